@@ -64,8 +64,19 @@ class Grid:
             for address, (data, children), answer in zip(addresses, blocks, answers)
             if not answer.HasField("receipt")
         ]
-        written = iter(self.call("Write", api.WriteRequest(blocks=missing)).receipts if missing else [])
+        written = iter(self.write(missing) if missing else [])
         return [answer.receipt if answer.HasField("receipt") else next(written) for answer in answers]
+
+    def write(self, blocks):
+        """Waits for a turn first, so that a busy grid is not sent what it has no room for."""
+        sizes = ((len(it.compressed.payload) + 96 * (1 + len(it.children)), it.compressed.data_bytes) for it in blocks)
+        cost = sum(max(sent, decompressed // 4) for sent, decompressed in sizes)
+        intent = api.AdmitRequest(stream=os.getpid(), addresses=[block.address for block in blocks], cost=cost)
+        give_up = time.monotonic() + TIMEOUT_SECONDS
+        while time.monotonic() < give_up and (turn := self.call("Admit", intent).turn) != api.AdmitReply.TURN_GRANTED:
+            if turn == api.AdmitReply.TURN_QUEUED:
+                give_up = time.monotonic() + TIMEOUT_SECONDS
+        return self.call("Write", api.WriteRequest(blocks=blocks)).receipts
 
     def read(self, salt, addresses):
         """Yields the data of the leaves under these blocks, in order."""

@@ -18,6 +18,10 @@ pub const MAX_DECOMPRESSED_BYTES: usize = 16 << 20;
 /// The most children, of all its blocks together, in one call of [`BlockApi::derive`]. The call may have
 /// [`MAX_ADDRESSES`] blocks, with [`MAX_WRITE_BYTES`] of data.
 pub const MAX_DERIVED: usize = 16 << 10;
+/// A write of up to this cost need not be announced while the grid has room. See [`BlockApi::admit`].
+pub const SMALL_WRITE_BYTES: usize = 512 << 10;
+/// No valid write has a higher [`WriteIntent::cost`].
+pub const MAX_WRITE_COST: usize = MAX_WRITE_BYTES + MAX_DECOMPRESSED_BYTES / 4;
 /// A reply to a read ends with the block that takes it past this many bytes.
 pub const MAX_READ_BYTES: usize = 8 << 20;
 /// The most roots that [`BlockApi::bases`] returns.
@@ -45,6 +49,14 @@ pub trait BlockApi: Send + Sync + 'static {
     /// then told to expect those blocks, which may save them from sending the same data.
     async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
         Ok(self.query(addresses).await?.into_iter().map(|hit| hit.map_or(Answer::Missing, Answer::Stored)).collect())
+    }
+
+    /// Waits, for a few seconds at most, until the grid has room for a write. Once the turn is granted, send the write
+    /// to the same gateway, with its blocks in the same order. Until then, call again at once to keep the place.
+    ///
+    /// A write that was not announced in this way waits for the same turn, but fails as `Overloaded` if that takes long.
+    async fn admit(&self, _intent: WriteIntent) -> Result<AdmitOutcome> {
+        Ok(AdmitOutcome::Granted)
     }
 
     /// Returns once every block is durable on 12 nodes. After an error, any of the blocks may or may not be stored.
@@ -127,6 +139,38 @@ impl Answer {
     pub fn receipt(&self) -> Option<&Receipt> {
         if let Self::Stored(receipt) = self { Some(receipt) } else { None }
     }
+}
+
+/// A write without its payload, for [`BlockApi::admit`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WriteIntent {
+    /// Any number that is the same for all writes of one backup. A token's streams take turns.
+    pub stream: u64,
+    pub addresses: Vec<Address>,
+    /// The grid's work for the write, in bytes: for each block its [`NewBlock::weight`] or a quarter of its
+    /// decompressed size, whichever is more.
+    pub cost: usize,
+}
+
+impl WriteIntent {
+    pub fn of<'a>(blocks: impl IntoIterator<Item = &'a NewBlock>) -> Self {
+        let mut intent = Self { stream: 0, addresses: Vec::new(), cost: 0 };
+        for block in blocks {
+            intent.addresses.push(block.address);
+            intent.cost += block.weight().max(block.compressed.data_bytes as usize / 4);
+        }
+        intent
+    }
+}
+
+/// The reply to [`BlockApi::admit`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AdmitOutcome {
+    Granted,
+    /// The grid is busy with other writes, and is finishing them. This is no reason to give up.
+    Queued,
+    /// The writes that this one waits for are not finishing.
+    Stalled,
 }
 
 /// A hint of whether a write favours latency or throughput. It has no effect on durability.

@@ -1,13 +1,18 @@
 //! Retries, backoff and timeouts. The calls of one operation share a session, and time out only when none of them makes
-//! progress.
+//! progress. Waiting for a turn at a busy grid does not count against any timeout.
 
-use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    pin::pin,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
-use gridvault_api::{self as api, Gateway, GridInfo, Placement, TRANSFER_TIMEOUT};
+use gridvault_api::{self as api, AdmitOutcome, Gateway, GridInfo, Placement, TRANSFER_TIMEOUT, WriteIntent};
 use gridvault_block::{Epoch, Salt};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Client, Error, Result, progress::Counter};
+use crate::{Client, Error, Result, gateways, progress::Counter};
 
 /// How many times an operation is tried if its receipts keep expiring.
 pub(crate) const MAX_TRIES: usize = 4;
@@ -23,20 +28,28 @@ const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// The pause when the grid is full. Space is not freed quickly, and each attempt sends the blocks again.
 const PAUSE_WHEN_FULL: Duration = Duration::from_secs(2);
-/// The backoff after `Overloaded` is long, because a rejected write has already cost its gateway a MiB. Thousands of
-/// immediate retries would leave the gateway no time for the writes that it has admitted.
+/// A grid that has taken this long over a call may have no room, so even small writes wait for their turn here.
+const BUSY_AFTER: Duration = Duration::from_millis(250);
+/// The backoff after `Overloaded` is long. Thousands of immediate retries would leave the gateway no time for its work.
 const FIRST_PAUSE_WHEN_OVERLOADED: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE_WHEN_OVERLOADED: Duration = Duration::from_secs(16);
 
 pub(crate) struct Session {
     pub client: Client,
+    /// Names this session's writes, which take turns with those of the token's other sessions.
+    stream: OnceLock<u64>,
     successes: Counter,
     longest_wait_us: Counter,
 }
 
 impl Session {
     pub fn new(client: &Client) -> Self {
-        Self { client: client.clone(), successes: Counter::default(), longest_wait_us: Counter::default() }
+        Self {
+            client: client.clone(),
+            stream: OnceLock::new(),
+            successes: Counter::default(),
+            longest_wait_us: Counter::default(),
+        }
     }
 
     /// A session that starts at another gateway. See [`Gateways::rotated`](crate::gateways::Gateways::rotated).
@@ -50,7 +63,7 @@ impl Session {
     where
         F: Future<Output = api::Result<T>>,
     {
-        self.repeat(FIRST_ATTEMPT_TIMEOUT, attempt).await
+        self.repeat(FIRST_ATTEMPT_TIMEOUT, None, attempt).await
     }
 
     /// Like [`Self::call`], with a longer attempt timeout for a call that carries blocks. Restarting a slow transfer
@@ -59,12 +72,29 @@ impl Session {
     where
         F: Future<Output = api::Result<T>>,
     {
-        // Even with a short overall timeout, there must be time to try another gateway.
-        self.repeat((self.client.options.timeout / 4).clamp(FIRST_ATTEMPT_TIMEOUT, TRANSFER_TIMEOUT), attempt).await
+        self.repeat(self.transfer_timeout(), None, attempt).await
+    }
+
+    /// Like [`Self::transfer`], for a write. Each `attempt` is made only once its gateway has room for it.
+    pub async fn write<T, F>(&self, intent: WriteIntent, attempt: impl FnMut(Arc<dyn Gateway>) -> F) -> Result<T>
+    where
+        F: Future<Output = api::Result<T>>,
+    {
+        self.repeat(self.transfer_timeout(), Some(intent), attempt).await
+    }
+
+    /// Even with a short overall timeout, there must be time to try another gateway.
+    fn transfer_timeout(&self) -> Duration {
+        (self.client.options.timeout / 4).clamp(FIRST_ATTEMPT_TIMEOUT, TRANSFER_TIMEOUT)
     }
 
     /// The retry loop. `limit` is the timeout of the first attempt.
-    async fn repeat<T, F>(&self, mut limit: Duration, mut attempt: impl FnMut(Arc<dyn Gateway>) -> F) -> Result<T>
+    async fn repeat<T, F>(
+        &self,
+        mut limit: Duration,
+        intent: Option<WriteIntent>,
+        mut attempt: impl FnMut(Arc<dyn Gateway>) -> F,
+    ) -> Result<T>
     where
         F: Future<Output = api::Result<T>>,
     {
@@ -73,31 +103,40 @@ impl Session {
         let mut deadline = ProgressDeadline::new(self.client.options.timeout, self.successes.get());
         let mut causes = Causes::default();
         let mut failure_counts = FailureCounts::default();
+        let mut must_ask = self.longest_wait() >= BUSY_AFTER;
         loop {
             gateways.find_live_gateway().await;
             let (turn, gateway) = gateways.current();
-            let attempted = Instant::now();
-            let reply = gateway.map(&mut attempt);
-            let mut reply = pin!(async { reply?.await });
-            let failure = loop {
-                match timeout(TICK, &mut reply).await {
-                    Ok(Ok(value)) => {
-                        self.successes.add(1);
-                        gateways.answered();
-                        self.longest_wait_us.raise_to(started.elapsed().as_micros() as u64);
-                        return Ok(value);
+            let (attempted, waited) = (Instant::now(), deadline.waited);
+            let mut outcome = gateway.map(|gateway| (gateway, AdmitOutcome::Granted));
+            if let Some(intent) =
+                intent.as_ref().filter(|intent| must_ask || intent.cost > self.client.options.small_write_bytes)
+                && let Ok((gateway, _)) = outcome
+            {
+                let stream = *self.stream.get_or_init(|| self.client.host.random());
+                let asking = gateway.admit(WriteIntent { stream, ..intent.clone() });
+                let answer = self.wait_for(asking, turn, &mut limit, &mut deadline, &causes).await?;
+                outcome = answer.map(|answer| (gateway, answer));
+            }
+            must_ask = true;
+            let failure = match outcome {
+                Ok((gateway, AdmitOutcome::Granted)) => {
+                    match self.wait_for(attempt(gateway), turn, &mut limit, &mut deadline, &causes).await? {
+                        Ok(value) => {
+                            self.successes.add(1);
+                            gateways.answered();
+                            self.longest_wait_us.raise_to(started.elapsed().as_micros() as u64);
+                            return Ok(value);
+                        }
+                        Err(failure) => failure,
                     }
-                    Ok(Err(failure)) => break failure,
-                    Err(_) if deadline.has_expired(self.successes.get()) => {
-                        gateways.failed(turn);
-                        return Err(Error::TimedOut(self.cause(&causes)));
-                    }
-                    Err(_) if attempted.elapsed() >= limit => {
-                        limit = limit.saturating_mul(2);
-                        break no_answer();
-                    }
-                    Err(_) => self.report_wait(&causes, &deadline),
                 }
+                Ok((_, AdmitOutcome::Queued)) => {
+                    deadline.waited = deadline.waited.min(waited);
+                    continue;
+                }
+                Ok((_, AdmitOutcome::Stalled)) => continue,
+                Err(failure) => failure,
             };
             if failure == api::Error::Expired {
                 gateways.expired(turn, attempted);
@@ -122,6 +161,32 @@ impl Session {
                 let nap = pause.min(TICK);
                 sleep(nap).await;
                 pause -= nap;
+            }
+        }
+    }
+
+    /// Waits for one reply, for at most `limit`, which is doubled if it passes. Fails if the `deadline` expires.
+    async fn wait_for<T>(
+        &self,
+        reply: impl Future<Output = api::Result<T>>,
+        turn: gateways::Turn,
+        limit: &mut Duration,
+        deadline: &mut ProgressDeadline<u64>,
+        causes: &Causes,
+    ) -> Result<api::Result<T>> {
+        let (mut reply, began) = (pin!(reply), Instant::now());
+        loop {
+            match timeout(TICK, &mut reply).await {
+                Ok(reply) => return Ok(reply),
+                Err(_) if deadline.has_expired(self.successes.get()) => {
+                    self.client.gateways.failed(turn);
+                    return Err(Error::TimedOut(self.cause(causes)));
+                }
+                Err(_) if began.elapsed() >= *limit => {
+                    *limit = limit.saturating_mul(2);
+                    return Ok(Err(no_answer()));
+                }
+                Err(_) => self.report_wait(causes, deadline),
             }
         }
     }

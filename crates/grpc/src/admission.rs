@@ -1,4 +1,5 @@
-//! Admission control: bounds the memory that clients' requests can make a gateway use.
+//! Bounds the memory that clients' requests can make a gateway use. How much work the grid takes on is decided behind the
+//! API, by the gateway itself.
 //!
 //! A request waits here before its body is read, so HTTP/2's flow control passes the backpressure on to the client.
 //! Each [`Kind`] of request has its own memory pool. One connection may use only part of a pool, and so may all the
@@ -10,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_api::{Error, Grant, MAX_DECOMPRESSED_BYTES, MAX_LISTING_BYTES, MAX_READ_BYTES, Role, Serial};
+use gridvault_api::{Error, Grant, MAX_LISTING_BYTES, MAX_READ_BYTES, Role, SMALL_WRITE_BYTES, Serial};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::Status;
@@ -24,14 +25,11 @@ const POOL_BYTES: usize = 192 << 20;
 const SHARE_BYTES: usize = 32 << 20;
 /// The minimum charge for a request, so that the limit on bytes also limits the number of requests.
 const MIN_BYTES: usize = 32 << 10;
-/// Writes up to this size have their own pool, or a small backup would queue behind hundreds of full writes.
-const SMALL_WRITE_BYTES: usize = 512 << 10;
+/// The same for a write that waits for its turn. It holds little, and thousands of clients may each have several.
+const MIN_ADMIT_BYTES: usize = 4 << 10;
 /// The charge for a listing, since a gateway merges several pages into one. An admin call, such as a status that polls
 /// every node, is charged the same.
 const LISTING_BYTES: usize = 4 * MAX_LISTING_BYTES;
-/// Leaders decompress and hash everything that is written, so a write is charged at least one byte for every this many
-/// decompressed bytes.
-const DECOMPRESSED_PER_BYTE: usize = 4;
 /// The most requests that may wait for one pool. Each may have a stream's window of bytes buffered. Further requests
 /// are rejected as overloaded.
 const MAX_WAITING: usize = 512;
@@ -46,7 +44,9 @@ const PARTS: usize = 4;
 #[derive(Clone, Copy)]
 pub enum Kind {
     Write,
+    /// These have their own pool, or a small backup would queue behind hundreds of full writes.
     SmallWrite,
+    Admit,
     Read,
     Other,
     List,
@@ -56,6 +56,7 @@ impl Kind {
     /// What a request with a body of this length is charged.
     fn charge(self, declared: usize) -> usize {
         MIN_BYTES.max(match self {
+            Self::Admit => return MIN_ADMIT_BYTES.max(declared),
             // The reply's size is not known yet. An address takes 34 bytes, and its block 64 KiB on average.
             Self::Read => MAX_READ_BYTES.min(declared / 34 * (64 << 10)).max(declared),
             Self::List => LISTING_BYTES.max(declared),
@@ -72,7 +73,7 @@ pub fn declared_bytes(start: &[u8]) -> usize {
     }
 }
 
-type Pools = [Arc<Semaphore>; 5];
+type Pools = [Arc<Semaphore>; 6];
 
 fn pools(size: usize) -> Pools {
     std::array::from_fn(|_| Arc::new(Semaphore::new(size)))
@@ -82,7 +83,6 @@ fn pools(size: usize) -> Pools {
 pub struct Admission {
     memory: Pools,
     waiting: Pools,
-    decompressing: Arc<Semaphore>,
     overdraft: Arc<Semaphore>,
     /// Keyed by token and by the divisor of its limits, because the S3 endpoint makes amendments as an administrator
     /// under other tokens' serial numbers.
@@ -94,7 +94,6 @@ pub struct TokenAllowance {
     whole: Arc<Admission>,
     memory: Pools,
     waiting: Pools,
-    decompressing: Arc<Semaphore>,
     overdraft: Arc<Semaphore>,
     connections: Arc<Semaphore>,
     calls: Arc<Semaphore>,
@@ -116,7 +115,6 @@ impl Admission {
         Arc::new(Self {
             memory: pools(POOL_BYTES),
             waiting: pools(MAX_WAITING),
-            decompressing: Arc::new(Semaphore::new(POOL_BYTES)),
             overdraft: Arc::new(Semaphore::new(OVERDRAFT_BYTES)),
             allowances: Mutex::default(),
         })
@@ -134,7 +132,6 @@ impl Admission {
             whole: self.clone(),
             memory: pools(POOL_BYTES / parts),
             waiting: pools(MAX_WAITING / parts),
-            decompressing: part(POOL_BYTES),
             overdraft: part(OVERDRAFT_BYTES),
             connections: part(MAX_CONNECTIONS),
             calls: part(MAX_CALLS),
@@ -182,23 +179,6 @@ fn overloaded<E>(_: E) -> Status {
 }
 
 impl Admitted {
-    /// Waits for an extra charge, if a write was charged too little for its decompressed size. The extra comes from a
-    /// separate pool, so that no write waits for a pool of which it already holds a part, which could deadlock.
-    pub async fn admit_decompressing(
-        &self,
-        decompressed_bytes: usize,
-    ) -> Result<Option<[OwnedSemaphorePermit; 2]>, Error> {
-        // The gateway refuses a larger write without decompressing it.
-        let charge = decompressed_bytes.min(MAX_DECOMPRESSED_BYTES) / DECOMPRESSED_PER_BYTE;
-        let excess = charge.saturating_sub(self.permits[0].num_permits()) as u32;
-        if excess == 0 {
-            return Ok(None);
-        }
-        let take =
-            async |pool: &Arc<Semaphore>| pool.clone().acquire_many_owned(excess).await.or(Err(Error::Overloaded));
-        Ok(Some([take(&self.allowance.decompressing).await?, take(&self.allowance.whole.decompressing).await?]))
-    }
-
     /// Reserves memory for a reply of this total size. It fails rather than waits, since the request may already hold
     /// some of that pool.
     pub fn reserve(&self, reply_bytes: usize) -> Result<(), Error> {

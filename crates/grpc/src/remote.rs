@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, GridInfo, Key, ListRequest, Listing, NewBlock, Pace,
-    Result, Root, RootRequest, Status, StoredBlock, Version,
+    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, GridInfo, Key, ListRequest, Listing,
+    NewBlock, Pace, Result, Root, RootRequest, Status, StoredBlock, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Child, Epoch, Receipt};
 use hyper::{Uri, http::uri::Authority};
@@ -93,6 +93,15 @@ impl BlockApi for Remote {
             Ok(Option::decode(receipt)?.map_or(absent, Answer::Stored))
         };
         self.reply(self.blocks().await?.query(request).await)?.answers.into_iter().map(decode).collect()
+    }
+
+    async fn admit(&self, WriteIntent { stream, addresses, cost }: WriteIntent) -> Result<AdmitOutcome> {
+        let request = proto::AdmitRequest { stream, addresses: addresses.encode(), cost: cost as u32 };
+        Ok(match self.reply(self.blocks().await?.admit(request).await)?.turn() {
+            proto::admit_reply::Turn::Granted => AdmitOutcome::Granted,
+            proto::admit_reply::Turn::Queued => AdmitOutcome::Queued,
+            proto::admit_reply::Turn::Stalled => AdmitOutcome::Stalled,
+        })
     }
 
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {

@@ -182,6 +182,7 @@ impl Caller {
                 let beats = bearer.route(request.map(Body::new), 0).await;
                 return Ok(beats.map(|beats| Body::new(beats.map_frame(move |frame| (frame, &call).0))));
             }
+            "/gridvault.v1.Blocks/Admit" => Kind::Admit,
             "/gridvault.v1.Blocks/Write" => Kind::Write,
             "/gridvault.v1.Blocks/Read" => Kind::Read,
             "/gridvault.v1.Blocks/List" => Kind::List,

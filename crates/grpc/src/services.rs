@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream::BoxStream};
-use gridvault_api::{Answer, Gateway, Pace, Version};
+use gridvault_api::{AdmitOutcome, Answer, Gateway, Pace, Version, WriteIntent};
 use gridvault_block::Epoch;
 use tonic::{Request, Response, Status};
 
@@ -50,29 +50,24 @@ impl Blocks for Services {
         .await
     }
 
-    async fn write(&self, request: Request<WriteRequest>) -> Reply<WriteReply> {
-        let admitted = admission_of(&request)?;
-        let WriteRequest { blocks, bulk } = request.into_inner();
+    async fn admit(&self, request: Request<AdmitRequest>) -> Reply<AdmitReply> {
+        let AdmitRequest { stream, addresses, cost } = request.into_inner();
         reply(async {
-            let (blocks, pace) =
-                (Vec::<gridvault_api::NewBlock>::decode(blocks)?, if bulk { Pace::Bulk } else { Pace::Prompt });
-            let decompressed_bytes = blocks.iter().map(|block| block.compressed.data_bytes as usize).sum();
-            let receipts = match admitted.admit_decompressing(decompressed_bytes).await? {
-                None => self.0.write(blocks, pace).await?,
-                // A write cannot be cancelled at the leaders, so it keeps its charge even if the client hangs up.
-                // Otherwise a client could start unlimited work.
-                Some(decompressing) => {
-                    let gateway = self.0.clone();
-                    let write = tokio::spawn(async move {
-                        let _charged = (admitted, decompressing);
-                        gateway.write(blocks, pace).await
-                    });
-                    write.await.map_err(|error| gridvault_api::Error::Unavailable(error.to_string()))??
-                }
+            let intent = WriteIntent { stream, addresses: Wire::decode(addresses)?, cost: cost as usize };
+            let turn = match self.0.admit(intent).await? {
+                AdmitOutcome::Granted => admit_reply::Turn::Granted,
+                AdmitOutcome::Queued => admit_reply::Turn::Queued,
+                AdmitOutcome::Stalled => admit_reply::Turn::Stalled,
             };
-            Ok(WriteReply { receipts: receipts.encode() })
+            Ok(AdmitReply { turn: turn.into() })
         })
         .await
+    }
+
+    async fn write(&self, request: Request<WriteRequest>) -> Reply<WriteReply> {
+        let WriteRequest { blocks, bulk } = request.into_inner();
+        let pace = if bulk { Pace::Bulk } else { Pace::Prompt };
+        reply(async { Ok(WriteReply { receipts: self.0.write(Wire::decode(blocks)?, pace).await?.encode() }) }).await
     }
 
     async fn renew(&self, request: Request<RenewRequest>) -> Reply<RenewReply> {

@@ -397,33 +397,3 @@ async fn a_read_is_charged_for_its_reply_before_that_is_fetched() {
         }
     }
 }
-
-#[tokio::test]
-async fn a_write_is_charged_for_what_it_decompresses_to_even_after_its_client_has_hung_up() {
-    let mirror = Arc::new(Mirror::default());
-    mirror.writes_held.send_replace(true);
-    let (endpoint, _server) = serve(&mirror).await;
-    let zeros = NewBlock { compressed: Compressed::new(&vec![0; 1 << 20].into()), ..block(0, 0) };
-    let bomb = vec![zeros; MAX_DECOMPRESSED_BYTES >> 20];
-    let remote = remote(&endpoint);
-    // Each write is charged just under 4 MiB, and the pool has 192 MiB.
-    for sent in 1..=48 {
-        tokio::select! {
-            answer = remote.write(bomb.clone(), Pace::Prompt) => panic!("it was to be held: {answer:?}"),
-            () = writes_reach(&mirror, sent) => {}
-        }
-    }
-    let more = join_all((0..8).map(|_| remote.write(bomb.clone(), Pace::Prompt)));
-    let others = async {
-        // Writes that compress less are not held up. These come later, on the same connection.
-        let plain = join_all((0..4).map(|_| remote.write(vec![block(100, 0)], Pace::Prompt)));
-        tokio::select! {
-            _ = plain => panic!("they were to be held"),
-            () = writes_reach(&mirror, 52) => {}
-        }
-        remote.hello().await.unwrap();
-        assert_eq!(mirror.writes.load(SeqCst), 52);
-        mirror.writes_held.send_replace(false);
-    };
-    assert!(tokio::join!(biased; more, others).0.iter().all(Result::is_ok));
-}

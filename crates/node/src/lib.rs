@@ -21,6 +21,7 @@ mod budget;
 mod contact;
 mod coordinator_link;
 mod expected;
+mod fair_queue;
 mod fragment_count;
 mod gateway;
 mod gather;
@@ -61,7 +62,7 @@ use crate::{
     budget::Budget,
     coordinator_link::CoordinatorLink,
     expected::Expected,
-    gateway::{Gateway, Meter, NodeGate, Postponements, WriteThrottle},
+    gateway::{Admission, Gateway, Meter, NodeGate, Postponements},
     gather::BlockReader,
     leader::Leaders,
     local_map::LocalMap,
@@ -105,7 +106,7 @@ pub struct Node {
     sender: u32,
     postponements: Arc<Postponements>,
     meter: Arc<Meter>,
-    write_throttle: Arc<WriteThrottle>,
+    admission: Arc<Admission>,
 }
 
 impl Node {
@@ -114,6 +115,7 @@ impl Node {
         let node = Arc::new(Self::new(config, platform));
         let too_full = node.mount_all(&disks).await?;
         node.host.spawn(node.clone().follow_map());
+        node.host.spawn(node.admission.clone().run());
         node.host.spawn(node.clone().stay_registered());
         node.host.spawn(node.clone().gossip());
         node.host.spawn(node.clone().keep_remounting(too_full));
@@ -136,7 +138,7 @@ impl Node {
             expected: Arc::default(),
             postponements: Arc::default(),
             meter: Arc::default(),
-            write_throttle: Arc::default(),
+            admission: Arc::new(Admission::new(config.limits)),
             config,
             host,
             map,

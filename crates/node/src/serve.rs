@@ -13,8 +13,8 @@ use gridvault_wire::{
     control::{Adopt, Deltas, Fence, Prepare, Probe, ProbeNodes, SavedMap},
     leader::{AddHint, Announce, AskRelease, FindHints, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
     peer::{
-        Append, AskBases, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, CopyFragments, Fill, Find, Join, Ping,
-        ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,
+        Append, AskBases, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, CopyFragments, Fill, Find, IsAppending,
+        Join, Ping, ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,
     },
     reject,
     round::{Conclude, Pull, Step},
@@ -59,6 +59,7 @@ impl Service for Node {
             Adopt => |request| self.peer(request.holder)?.terms.adopt(request).await,
             Join => |request| self.peer(request.0.holder)?.terms.clone().join(request).await,
             Append => |request| self.peer(request.shard.holder)?.terms.append(request).await,
+            IsAppending => |request| self.peer(request.0.holder)?.terms.is_appending(request),
             Confirm => |request| self.peer(request.0.holder)?.terms.confirm(request).await,
             Checkpointing => |request| self.peer(request.0.holder)?.checkpoints.checkpoint(request).await,
             Compare => |request| self.peer(request.holder)?.log_reader.compare(request).await,

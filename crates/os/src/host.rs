@@ -39,6 +39,10 @@ impl Host for OsHost {
         self.compute.submit(job);
     }
 
+    fn compute_bulk_boxed(&self, job: Job) {
+        self.compute.submit_bulk(job);
+    }
+
     fn wall_clock_ms(&self) -> u64 {
         SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
     }

@@ -30,8 +30,22 @@ struct Shared {
 #[derive(Default)]
 struct State {
     jobs: VecDeque<Job>,
+    bulk_jobs: VecDeque<Job>,
+    is_bulks_turn: bool,
     threads: usize,
     idle: usize,
+}
+
+impl State {
+    fn waiting(&self) -> usize {
+        self.jobs.len() + self.bulk_jobs.len()
+    }
+
+    fn next_job(&mut self) -> Option<Job> {
+        let is_bulk = self.jobs.is_empty() || (self.is_bulks_turn && !self.bulk_jobs.is_empty());
+        self.is_bulks_turn = !is_bulk;
+        if is_bulk { self.bulk_jobs.pop_front() } else { self.jobs.pop_front() }
+    }
 }
 
 impl Pool {
@@ -41,9 +55,18 @@ impl Pool {
     }
 
     pub fn submit(&self, job: Job) {
+        self.enqueue(|state| state.jobs.push_back(job));
+    }
+
+    /// Bulk jobs have their own queue, which takes turns with that of the other jobs.
+    pub fn submit_bulk(&self, job: Job) {
+        self.enqueue(|state| state.bulk_jobs.push_back(job));
+    }
+
+    fn enqueue(&self, push: impl FnOnce(&mut State)) {
         let mut state = self.0.state.lock();
-        state.jobs.push_back(job);
-        let needs_thread = state.jobs.len() > state.idle && state.threads < self.0.most_threads;
+        push(&mut state);
+        let needs_thread = state.waiting() > state.idle && state.threads < self.0.most_threads;
         state.threads += usize::from(needs_thread);
         drop(state);
         self.0.job_ready.notify_one();
@@ -66,7 +89,7 @@ impl Shared {
     fn work(&self) {
         let mut state = self.state.lock();
         loop {
-            while let Some(job) = state.jobs.pop_front() {
+            while let Some(job) = state.next_job() {
                 // A panic is caught because the S3 endpoint keeps running after one, and a thread that died here would
                 // still be counted.
                 MutexGuard::unlocked(&mut state, || drop(catch_unwind(AssertUnwindSafe(job))));
@@ -74,7 +97,7 @@ impl Shared {
             state.idle += 1;
             let lingered = self.job_ready.wait_for(&mut state, LINGER).timed_out();
             state.idle -= 1;
-            if lingered && state.jobs.is_empty() {
+            if lingered && state.waiting() == 0 {
                 state.threads -= 1;
                 return;
             }
@@ -99,6 +122,20 @@ mod tests {
             assert!(pool.0.state.lock().threads <= 3);
         }
         assert_eq!(finished.iter().take(9).filter(|leader| *leader).count(), 3);
+    }
+
+    #[test]
+    fn a_job_does_not_wait_for_all_the_bulk_jobs_before_it() {
+        let (pool, (done, finished), (go, gate)) = (Pool::new("test", 1), mpsc::channel(), mpsc::channel());
+        let job = |name: char| -> Job {
+            let done = done.clone();
+            Box::new(move || done.send(name).unwrap())
+        };
+        pool.submit(Box::new(move || gate.recv().unwrap()));
+        "abc".chars().for_each(|name| pool.submit_bulk(job(name)));
+        "XY".chars().for_each(|name| pool.submit(job(name)));
+        go.send(()).unwrap();
+        assert_eq!(String::from_iter(finished.iter().take(5)), "aXbYc");
     }
 
     #[test]

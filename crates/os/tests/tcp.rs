@@ -93,7 +93,7 @@ async fn each_of_many_calls_gets_its_own_reply() {
 #[tokio::test]
 async fn a_full_lane_takes_no_more_and_blocks_no_other() {
     let (peer, network) = (Peer::start().await, TcpNetwork::new());
-    let request = Bytes::from(vec![b'H'; 4 << 20]);
+    let request = Bytes::from(vec![b'H'; 16 << 20]);
     let writes = join_all((0..24).map(|_| network.call(&peer.endpoint, Lane::Write, request.clone())));
     let meanwhile = async {
         peer.holds(16).await;

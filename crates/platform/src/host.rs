@@ -13,6 +13,12 @@ pub trait Host: Send + Sync + 'static {
     /// Queues a CPU-bound job. It runs even if nobody waits for it.
     fn compute_boxed(&self, job: Job);
 
+    /// Like [`Self::compute_boxed`], for the work of bulk writes. However much of it is queued, other jobs take turns
+    /// with it.
+    fn compute_bulk_boxed(&self, job: Job) {
+        self.compute_boxed(job);
+    }
+
     /// Milliseconds since 1970. It may be wrong, and may jump.
     fn wall_clock_ms(&self) -> u64;
 
@@ -47,6 +53,12 @@ impl dyn Host {
     pub async fn compute<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let (done, outcome) = completion();
         self.compute_boxed(Box::new(move || done.send(job())));
+        outcome.await
+    }
+
+    pub async fn compute_bulk<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let (done, outcome) = completion();
+        self.compute_bulk_boxed(Box::new(move || done.send(job())));
         outcome.await
     }
 }

@@ -29,6 +29,8 @@ pub struct Limits {
     pub spill_after_bytes: usize,
     /// A backup of this size or more leaves hints. A smaller one would not repay the calls that they take.
     pub hint_from_bytes: u64,
+    /// The most that a gateway has in flight to the leaders, of large writes and again of small ones.
+    pub write_window_bytes: usize,
 }
 
 impl Default for Limits {
@@ -40,6 +42,24 @@ impl Default for Limits {
             log_backlog_bytes: 64 << 20,
             spill_after_bytes: 64 << 20,
             hint_from_bytes: 2 << 20,
+            write_window_bytes: 32 << 20,
         }
+    }
+}
+
+impl Limits {
+    /// Whether a write of this cost goes ahead of larger ones. By default, that is up to 1 MiB.
+    pub fn is_small_write(&self, cost: usize) -> bool {
+        cost <= self.write_window_bytes / 32
+    }
+
+    /// What each block adds to the cost of a write, whatever its size. By default, 1 KiB.
+    pub fn block_cost(&self) -> usize {
+        self.write_window_bytes.div_ceil(32 << 10)
+    }
+
+    /// The most that may wait in one leader's queue. Several gateways may aim their whole windows at one supernode.
+    pub fn leader_queue_bytes(&self) -> usize {
+        4 * self.write_window_bytes
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridvault_api::{Answer, Grant, Key, ListRequest, Listing, Pace, Root, RootRequest, Version};
+use gridvault_api::{Answer, Grant, Key, ListRequest, Listing, Pace, Root, RootRequest, Serial, Version};
 use gridvault_block::{Address, Compressed, Domain, Epoch, Receipt};
 use gridvault_protocol::{
     locate::BlockLocation,
@@ -48,6 +48,8 @@ pub struct Write {
     pub uploads: Vec<BlockWrite>,
     /// A number that the sending gateway drew at random. Group commit counts the senders (`beat.rs`).
     pub sender: u32,
+    /// Whose share of the leader's queue and log the blocks take.
+    pub token: Serial,
     pub pace: Pace,
 }
 

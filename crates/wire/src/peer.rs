@@ -27,6 +27,7 @@ requests! {
     21: Append => FreeSpace, on Append;
     22: Confirm => (), on Control;
     23: Checkpointing => (), on Append;
+    38: IsAppending => bool, on Append;
 
     24: Compare => Comparison, on Read;
     25: ReadLog => Bytes, on Read;
@@ -43,6 +44,11 @@ requests! {
     35: CheckDisk => (), on Read;
     39: AskBases => Vec<(Prefix, Option<Checkpoint>)>, on Read;
 }
+
+/// Asks whether a peer is still at work on its log. This travels behind the batch that the leader is waiting for, so
+/// `false` means that the batch or its reply was lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsAppending(pub Shard);
 
 /// One slot of one supernode on one disk, in the sender's term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,8 +10,9 @@ use std::{
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, Gateway, Grant, GridInfo, Key, ListRequest, Listing,
-    MAX_BASES, NewBlock, Pace, Result, Role, Root, RootRequest, Status, StoredBlock, Token, Version,
+    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Gateway, Grant, GridInfo, Key,
+    ListRequest, Listing, MAX_BASES, NewBlock, Pace, Result, Role, Root, RootRequest, Status, StoredBlock, Token,
+    Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Compressed, Domain, Epoch, Receipt};
 use tokio::time::sleep;
@@ -191,6 +192,13 @@ impl BlockApi for Link {
     async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
         self.call(self.needs(Role::Append), |link, gateway| async move {
             link.judge("query", None, gateway.announce(addresses).await)
+        })
+        .await
+    }
+
+    async fn admit(&self, intent: WriteIntent) -> Result<AdmitOutcome> {
+        self.call(self.needs(Role::Append), |link, gateway| async move {
+            link.judge("admit", None, gateway.admit(intent).await)
         })
         .await
     }

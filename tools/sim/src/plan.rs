@@ -141,6 +141,7 @@ impl Plan {
             segment_bytes: dice.scale(4 << 10..=256 << 10),
             log_backlog_bytes: dice.scale(256..=4 << 10),
             spill_after_bytes: dice.scale(64..=4 << 10) as usize,
+            write_window_bytes: dice.scale(16 << 10..=1 << 20) as usize,
             ..self.shape.limits
         };
         self.shape.settings.checkpoint_after_bytes = dice.scale(512..=2 << 10);

@@ -137,13 +137,11 @@ macro_rules! tests_on {
         static MACHINES: Machines = Machines::new(module_path!(), $hardware);
 
         #[test]
-        #[ignore = "does not pass yet"]
         fn no_load_is_taken_for_a_failure() {
             MACHINES.no_load_is_taken_for_a_failure();
         }
 
         #[test]
-        #[ignore = "does not pass yet"]
         fn four_times_the_load_keeps_the_rate_and_quick_lookups() {
             MACHINES.four_times_the_load_keeps_the_rate_and_quick_lookups();
         }
@@ -181,7 +179,6 @@ mod short_of_cpu {
 
     /// A tenth of this disk's speed is still more than the cores can use, so the disk may stay.
     #[test]
-    #[ignore = "does not pass yet"]
     fn a_disk_ten_times_slower_causes_no_flapping() {
         MACHINES.a_slow_disk_causes_no_flapping(4.0, READING_TIME);
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use gridvault_api::{self as api, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_WRITE_BYTES, NewBlock, Pace};
+use gridvault_api::{self as api, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, WriteIntent};
 use gridvault_block::{Address, Compressed, Home};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -57,7 +57,7 @@ impl Upload<'_> {
 
     async fn write(&self, mut blocks: Vec<NewBlock>) -> Result<()> {
         let pace = if self.is_small { Pace::Prompt } else { Pace::Bulk };
-        let writing = self.session.transfer(|gateway| {
+        let writing = self.session.write(WriteIntent::of(&blocks), |gateway| {
             // Each attempt picks up renewed receipts, because retries may go on for longer than a receipt is valid.
             blocks.iter_mut().for_each(|block| self.receipt_table.refresh(&mut block.children));
             let blocks = blocks.clone();

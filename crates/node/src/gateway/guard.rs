@@ -6,9 +6,9 @@ use std::{pin::Pin, sync::Arc};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, Answer, BlockApi, DELETE_MARKER, Error, Gate, Grant, GridInfo, Key,
-    ListRequest, Listing, NewBlock, Pace, Reserve, Result, Role, Root, RootRequest, Serial, Status, StoredBlock,
-    TokenKey, Version,
+    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, DELETE_MARKER, Error, Gate, Grant, GridInfo,
+    Key, ListRequest, Listing, NewBlock, Pace, Reserve, Result, Role, Root, RootRequest, Serial, Status, StoredBlock,
+    TokenKey, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Epoch, Receipt};
 
@@ -78,6 +78,11 @@ impl BlockApi for Guard {
     async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
         self.may_store()?;
         self.0.announce(addresses).await
+    }
+
+    async fn admit(&self, intent: WriteIntent) -> Result<AdmitOutcome> {
+        self.may_store()?;
+        self.0.admit(intent).await
     }
 
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {

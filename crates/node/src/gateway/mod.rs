@@ -2,10 +2,12 @@
 //! to another gateway.
 //!
 //! This is the trust boundary. `guard` checks the caller's rights, this file checks limits and receipts, and from here
-//! on nodes trust each other. `router` then takes each request to the right leader. The calls that take several steps
-//! have their own files: `scatter`, `read`, `list`, `bases`, `status_poll` and `admin_commands`.
+//! on nodes trust each other. `admission` decides when a write may begin, and `router` takes each request to the right
+//! leader. The calls that take several steps have their own files: `scatter`, `read`, `list`, `bases`, `status_poll`
+//! and `admin_commands`.
 
 mod admin_commands;
+mod admission;
 mod bases;
 mod fail_fast;
 mod guard;
@@ -17,15 +19,14 @@ mod retries;
 mod router;
 mod scatter;
 mod status_poll;
-mod write_throttle;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, Grant, GridInfo, Key, ListRequest, Listing,
-    MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_DERIVED, MAX_METADATA_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, Reserve,
-    Result, Root, RootRequest, Status, StoredBlock, TokenKey, Version,
+    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Grant, GridInfo, Key, ListRequest,
+    Listing, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_DERIVED, MAX_METADATA_BYTES, MAX_WRITE_BYTES, MAX_WRITE_COST,
+    NewBlock, Pace, Reserve, Result, Root, RootRequest, Status, StoredBlock, TokenKey, Version, WriteIntent,
 };
 use gridvault_block::{Address, BadBlock, Block, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_platform::Host;
@@ -35,12 +36,18 @@ use gridvault_protocol::{
 };
 use gridvault_wire::leader::{Announce, BlockWrite, LookUp, Query, Renew, Write, WriteRoot};
 
-use self::{admin_commands::AdminCommands, read::Reader, router::Router, scatter::scatter, status_poll::StatusPoll};
-pub use self::{
-    guard::NodeGate, meter::Meter, postponements::Postponements, status_poll::probe_as_witness,
-    write_throttle::WriteThrottle,
+use self::{
+    admin_commands::AdminCommands,
+    admission::Claim,
+    read::Reader,
+    router::{Router, supernode_of},
+    scatter::{scatter, scatter_noting},
+    status_poll::StatusPoll,
 };
-use crate::{Node, gather::BlockReader};
+pub use self::{
+    admission::Admission, guard::NodeGate, meter::Meter, postponements::Postponements, status_poll::probe_as_witness,
+};
+use crate::{Node, fair_queue::Flow, gather::BlockReader};
 
 /// A client is told of at most this many gateways.
 const GATEWAYS_NAMED: usize = 32;
@@ -52,7 +59,8 @@ pub struct Gateway {
     sender: u32,
     block_reader: Arc<BlockReader>,
     postponements: Arc<Postponements>,
-    write_throttle: Arc<WriteThrottle>,
+    admission: Arc<Admission>,
+    block_cost: usize,
     meter: Arc<Meter>,
     hint_from_bytes: u64,
     /// The caller's rights. `guard.rs` has checked each call against them.
@@ -70,12 +78,13 @@ impl Gateway {
                 coordinators: node.coordinators.clone(),
                 rpc: node.rpc.clone(),
                 meter: node.meter.clone(),
-                leader_calls: 0.into(),
+                leader_calls: Arc::default(),
             },
             sender: node.sender,
             block_reader: node.block_reader.clone(),
             postponements: node.postponements.clone(),
-            write_throttle: node.write_throttle.clone(),
+            admission: node.admission.clone(),
+            block_cost: node.config.limits.block_cost(),
             meter: node.meter.clone(),
             hint_from_bytes: node.config.limits.hint_from_bytes,
             grant: grant.into(),
@@ -116,6 +125,16 @@ impl Gateway {
             shape: Shape { domain: self.grant.domain, subtree, children },
             oldest_receipt,
             compressed,
+        })
+    }
+
+    fn claim(&self, map: &Map, WriteIntent { stream, addresses, cost }: &WriteIntent) -> Result<Claim> {
+        let supernodes = addresses.iter().map(|address| Ok(supernode_of(map, address)?.prefix));
+        Ok(Claim {
+            flow: Flow { token: Some(self.grant.serial), stream: *stream },
+            first: addresses.first().copied(),
+            cost: MAX_WRITE_COST.min(*cost) + self.block_cost * addresses.len().max(1),
+            supernodes: supernodes.collect::<Result<_>>()?,
         })
     }
 
@@ -183,12 +202,19 @@ impl BlockApi for Gateway {
         Ok(answers)
     }
 
+    async fn admit(&self, intent: WriteIntent) -> Result<AdmitOutcome> {
+        let map = self.begin(intent.addresses.len())?;
+        let claim = self.claim(&map, &intent)?;
+        self.admission.announce(claim).await
+    }
+
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {
         let map = self.begin(blocks.len())?;
         let weight: usize = blocks.iter().map(NewBlock::weight).sum();
         if weight > MAX_WRITE_BYTES {
             return Err(Error::Invalid(format!("a write of {weight} bytes is over the limit of {MAX_WRITE_BYTES}")));
         }
+        let claim = self.claim(&map, &WriteIntent::of(&blocks))?;
         let uploads = blocks.into_iter().map(|block| self.check_block(&map, block)).collect::<Result<Vec<_>>>()?;
         let decompressed: usize = uploads.iter().map(|upload| upload.compressed.data_bytes as usize).sum();
         if decompressed > MAX_DECOMPRESSED_BYTES {
@@ -198,14 +224,18 @@ impl BlockApi for Gateway {
             return Err(Error::Invalid(why));
         }
         let timing = self.meter.begin(|served| &mut served.writes);
-        let _permit = self.write_throttle.acquire(weight, pace).await;
-        let receipts = scatter(
-            &self.router,
-            &uploads,
-            |upload| upload.address,
-            |leader, uploads| Write { leader, uploads, sender: self.sender, pace },
-        )
-        .await?;
+        let permit = self.admission.begin(claim).await?;
+        let (router, sender, token) = (self.router.clone(), self.sender, self.grant.serial);
+        // Leaders cannot cancel a write, so it keeps its permit even if the client hangs up. Otherwise a client could
+        // start unlimited work.
+        let write = async move {
+            let write = |leader, uploads| Write { leader, uploads, sender, token, pace };
+            let note = |supernode, is_stored| permit.note_reply(supernode, is_stored);
+            let receipts = scatter_noting(&router, &uploads, |upload| upload.address, write, note).await;
+            permit.finish(receipts.as_ref().err());
+            receipts
+        };
+        let receipts = self.host.detach(write).await?;
         self.postpone_for(&receipts);
         timing.succeeded(receipts.iter().filter(|it| it.subtree.height == 0).map(|leaf| leaf.subtree.bytes));
         Ok(receipts)

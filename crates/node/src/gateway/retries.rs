@@ -1,9 +1,10 @@
-//! Retrying a request at this gateway, with exponential backoff, for about as long as a leader failover takes.
+//! Retrying a request at this gateway, with exponential backoff, for about as long as a leader failover takes. A
+//! leader that is merely busy is waited for much longer.
 
 use std::time::Duration;
 
 use gridvault_api::{Error, Result};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{coordinator_link::CoordinatorLink, local_map::LocalMap};
 
@@ -11,12 +12,20 @@ use crate::{coordinator_link::CoordinatorLink, local_map::LocalMap};
 const RETRY_FOR: Duration = Duration::from_millis(1700);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+/// The longest that a request is kept going for a busy leader, or from one leader to the next. Later than this its client
+/// may have gone, and blocks written for it would only be garbage.
+const KEEP_GOING_FOR: Duration = Duration::from_secs(15);
+/// The first pause for a busy leader. Each later pause is as long as all before it, since each attempt carries blocks.
+const PAUSE_WHEN_BUSY: Duration = Duration::from_millis(250);
 
+#[derive(Clone)]
 pub struct Retries<'a> {
     map: &'a LocalMap,
     coordinators: &'a CoordinatorLink,
-    /// When the first attempt began, or the last progress was made.
     began: Instant,
+    /// When the first attempt began, or the request last started afresh.
+    afresh: Instant,
+    has_paused: bool,
     pause: Duration,
     map_version: u64,
 }
@@ -24,23 +33,39 @@ pub struct Retries<'a> {
 impl<'a> Retries<'a> {
     pub fn new(map: &'a LocalMap, coordinators: &'a CoordinatorLink) -> Self {
         let map_version = map.current().map_or(0, |map| map.version);
-        Self { map, coordinators, began: Instant::now(), pause: FIRST_PAUSE, map_version }
+        Self {
+            map,
+            coordinators,
+            began: Instant::now(),
+            afresh: Instant::now(),
+            has_paused: false,
+            pause: FIRST_PAUSE,
+            map_version,
+        }
     }
 
-    pub fn note_progress(&mut self) {
-        self.began = Instant::now();
+    pub fn is_first(&self) -> bool {
+        !self.has_paused
     }
 
-    pub fn time_without_progress(&self) -> Duration {
-        self.began.elapsed()
+    /// Allows the whole time for retries again, unless the request is too old for that.
+    pub fn start_afresh(&mut self) -> bool {
+        let is_young = self.began.elapsed() < KEEP_GOING_FOR;
+        if is_young {
+            (self.afresh, self.pause) = (Instant::now(), FIRST_PAUSE);
+        }
+        is_young
     }
 
     /// Backs off until the next attempt is due or a new map arrives. Fails with `error` if that is not worth retrying
     /// here, or if the time for retries is up.
     pub async fn pause(&mut self, error: Error) -> Result<()> {
-        if !matches!(error, Error::Unavailable(_))
-            || self.time_without_progress() >= self.coordinators.stretched(RETRY_FOR)
-        {
+        self.has_paused = true;
+        if error == Error::Overloaded {
+            sleep(self.began.elapsed().clamp(PAUSE_WHEN_BUSY, KEEP_GOING_FOR / 4)).await;
+            return if self.start_afresh() { Ok(()) } else { Err(error) };
+        }
+        if !matches!(error, Error::Unavailable(_)) || self.afresh.elapsed() >= self.coordinators.stretched(RETRY_FOR) {
             return Err(self.coordinators.explain(error));
         }
         if let Ok(map) = timeout(self.pause, self.map.newer_than(self.map_version)).await {

@@ -24,13 +24,14 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 /// A request that has taken this long starts to watch the map and ping its node. Most finish sooner, and cost neither.
 pub const WATCH_AFTER: Duration = Duration::from_millis(100);
 
+#[derive(Clone)]
 pub struct Router {
     pub map: Arc<LocalMap>,
     pub coordinators: Arc<CoordinatorLink>,
     pub rpc: Arc<Rpc>,
     pub meter: Arc<Meter>,
     /// The requests sent to leaders that the client has not been told of yet.
-    pub leader_calls: AtomicU64,
+    pub leader_calls: Arc<AtomicU64>,
 }
 
 impl Router {

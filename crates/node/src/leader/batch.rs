@@ -50,6 +50,12 @@ impl Item {
             }
     }
 
+    /// About what this item adds to the log.
+    pub fn log_bytes(&self) -> u64 {
+        let payload_bytes = if let Self::Block { encoded, .. } = self { encoded.payload.compressed_bytes } else { 0 };
+        BLOCK_RECORD_BYTES + (self.weight() - RECORD_WEIGHT) as u64 - u64::from(payload_bytes)
+    }
+
     /// The space that this item needs on each disk. Everything may pass through the journal (the write-ahead log), and
     /// so counts twice. A record counts once more, for the space that a disk keeps free for its next checkpoint.
     fn disk_bytes(&self) -> u64 {

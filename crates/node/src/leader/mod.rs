@@ -25,6 +25,7 @@ mod leaders;
 mod peer_wait;
 mod peers;
 mod pins;
+mod queue;
 mod reach;
 mod reconciler;
 mod requests;
@@ -50,10 +51,11 @@ pub use self::leaders::Leaders;
 use self::{
     chain::{Chain, Snapshot},
     clock::Clock,
+    queue::Receiver,
     reach::Reach,
     reconciler::Reconciler,
     round::Collector,
-    sequencer::{Queue, Sequencer},
+    sequencer::Sequencer,
 };
 use crate::{Node, beat::Beat, budget::Budget, expected::Expected, local_map::LocalMap, peer::Peer, tasks::Tasks};
 
@@ -111,7 +113,7 @@ impl Leader {
     }
 
     /// Opens the term, and commits batches until that fails. From then on the term is broken, and takes no writes.
-    async fn lead(self: Arc<Self>, before: Option<Snapshot>, queue: Queue) {
+    async fn lead(self: Arc<Self>, before: Option<Snapshot>, queue: Receiver) {
         let lead = async {
             let state = self.chain.open(before).await?;
             self.reconciler.wake();

@@ -25,7 +25,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault, Request,
-    peer::{Append, Confirm, Fragments, Join, Joined, Shard},
+    peer::{Append, Confirm, Fragments, IsAppending, Join, Joined, Shard},
 };
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
@@ -33,7 +33,7 @@ use tokio::{sync::watch, time::Instant};
 use super::{peer_wait::PeerWait, stragglers::StragglerDetector};
 use crate::{Node, coordinator_link::CoordinatorLink, rpc::Rpc};
 
-/// A request that has had no answer for this long is sent again.
+/// A request that has had no answer for this long is sent again, unless the peer says that it is still at work.
 const TIMEOUT: Duration = Duration::from_secs(8);
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
 /// A peer lags if it answers this much later than the ninth.
@@ -151,11 +151,26 @@ impl Peers {
     async fn ask_until_answered<R: Request>(&self, shard: Shard, request: &R) -> Result<R::Reply, Fault> {
         let mut pause = Duration::from_millis(20);
         loop {
-            match self.rpc.ask(shard.holder.node, request, TIMEOUT).await {
+            let reply = tokio::select! {
+                biased;
+                reply = self.rpc.ask(shard.holder.node, request, Duration::MAX) => reply,
+                fault = self.until_lost(shard) => Err(fault),
+            };
+            match reply {
                 Err(Fault::Unreachable(_) | Fault::NotNow(_)) => tokio::time::sleep(pause).await,
                 reply => return reply.inspect_err(|fault| self.mark_broken(fault)),
             }
             pause = (pause * 2).min(Duration::from_millis(500));
+        }
+    }
+
+    /// Returns once a request that is still unanswered has most likely been lost.
+    async fn until_lost(&self, shard: Shard) -> Fault {
+        loop {
+            tokio::time::sleep(TIMEOUT / 2).await;
+            if self.rpc.ask(shard.holder.node, &IsAppending(shard), TIMEOUT / 2).await != Ok(true) {
+                return Fault::Unreachable("a request or its reply was lost".into());
+            }
         }
     }
 

@@ -55,7 +55,7 @@ impl Leader {
         }
         let touches = condemned.iter().map(|(_, address, _)| touch(*address, None)).collect();
         for ((index, address, shape), (outcome, _)) in
-            condemned.iter().zip(self.sequencer.propose(touches, Pace::Prompt).await?)
+            condemned.iter().zip(self.sequencer.propose(touches, None, Pace::Prompt).await?)
         {
             if let Outcome::Touched(epoch) = outcome {
                 receipts[*index] = Some(sign(&map, *address, *shape, epoch));
@@ -78,7 +78,7 @@ impl Leader {
     }
 
     /// Verifies and erasure-codes blocks, and returns their receipts once all 12 peers have the fragments on disk.
-    pub async fn write(&self, Write { uploads, sender, pace, .. }: Write) -> Result<Vec<Receipt>, Fault> {
+    pub async fn write(&self, Write { uploads, sender, token, pace, .. }: Write) -> Result<Vec<Receipt>, Fault> {
         let (map, state) = self.ready_for_writers().await?;
         if !uploads.iter().all(|upload| state.honours(upload.oldest_receipt)) {
             return Err(Error::Expired.into());
@@ -107,12 +107,12 @@ impl Leader {
             true => verify_and_encode(&map, uploads, hits),
             false => {
                 let map = map.clone();
-                self.host.compute(move || verify_and_encode(&map, uploads, hits)).await
+                self.host.compute_bulk(move || verify_and_encode(&map, uploads, hits)).await
             }
         };
         let (blocks, items) = verified.map_err(Error::from)?;
 
-        let mut applied = self.sequencer.propose(items, pace).await?.into_iter();
+        let mut applied = self.sequencer.propose(items, Some(token), pace).await?.into_iter();
         let (mut receipts, mut copies) = (Vec::with_capacity(blocks.len()), Vec::new());
         for Verified { address, shape, is_hit } in blocks {
             let epoch = if is_hit {
@@ -140,7 +140,7 @@ impl Leader {
         let heal = |(address, copy): (&Address, &Option<Location>)| {
             Some(Item::Record(Record::Healed { address: *address, location: (*copy)? }))
         };
-        let outcomes = self.sequencer.propose(unsound.iter().filter_map(heal).collect(), pace).await?;
+        let outcomes = self.sequencer.propose(unsound.iter().filter_map(heal).collect(), None, pace).await?;
         let healed = outcomes.iter().filter(|(outcome, _)| *outcome == Outcome::Done).count() == unsound.len();
         if healed { Ok(()) } else { Err(raced()) }
     }
@@ -164,7 +164,9 @@ impl Leader {
                 touched.push(receipt);
             }
         }
-        for (receipt, (outcome, _)) in touched.into_iter().zip(self.sequencer.propose(touches, Pace::Prompt).await?) {
+        for (receipt, (outcome, _)) in
+            touched.into_iter().zip(self.sequencer.propose(touches, None, Pace::Prompt).await?)
+        {
             *receipt = renewed(*receipt, touched_in(outcome)?);
         }
         Ok(receipts)

@@ -8,7 +8,7 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use gridvault_api::{Error, Pace};
+use gridvault_api::{Error, Pace, Serial};
 use gridvault_platform::Host;
 use gridvault_protocol::{
     SLOTS, invariant,
@@ -18,20 +18,19 @@ use gridvault_protocol::{
     state::{Outcome, State},
 };
 use gridvault_wire::Fault;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 
 use super::{
     batch::{Batch, BatchBuilder, Item},
     chain::Chain,
+    queue::{Proposal, Queue, Receiver, Shares},
     reach::Reach,
 };
 use crate::{Node, beat::Beat, local_map::LocalMap, tasks::Tasks, wait::within};
 
 /// Applying more records than this takes milliseconds, so it is done on a compute thread.
 const MAX_QUICK_RECORDS: usize = 512;
-/// Backpressure: beyond this many bytes in the queue, proposers wait.
-const MAX_WAITING_BYTES: usize = 2 * MAX_PROPOSAL_BYTES;
-const MAX_WAITING_PROPOSALS: usize = 4096;
+/// Admission control keeps the queue far shorter than this, so a proposal that has waited this long is stuck.
 const TIMEOUT: Duration = Duration::from_secs(20);
 /// After this long without a proposal, the sequencer writes an empty batch. That puts on record that the last batch was
 /// acknowledged, so that its blocks are not in doubt after a failover (R6).
@@ -40,26 +39,18 @@ const IDLE: Duration = Duration::from_millis(300);
 /// The outcome of applying an item, and the location of its fragments if any were stored.
 pub type Applied = (Outcome, Option<Location>);
 
-/// Items that must go into one batch together.
-struct Proposal {
-    items: Vec<Item>,
-    pace: Pace,
-    reply: oneshot::Sender<Result<Vec<Applied>, Fault>>,
-    permit: OwnedSemaphorePermit,
-}
-
 /// A proposal whose items are in the current batch, and which is waiting for its answer.
 struct Taken {
     locations: Vec<Option<Location>>,
     reply: oneshot::Sender<Result<Vec<Applied>, Fault>>,
-    _permit: OwnedSemaphorePermit,
 }
 
-/// The proposals that have yet to go into a batch.
-pub struct Queue {
-    proposals: mpsc::Receiver<Proposal>,
-    /// A proposal that did not fit into the last batch, and so begins the next.
-    left_over: Option<Proposal>,
+/// The length of the log on the leader's own disk, and who has written it in this term.
+#[derive(Default)]
+struct Backlog {
+    bytes: u64,
+    max_bytes: u64,
+    shares: Shares,
 }
 
 pub struct Sequencer {
@@ -70,25 +61,15 @@ pub struct Sequencer {
     tasks: Tasks,
     chain: Arc<Chain>,
     reach: Arc<Reach>,
-    proposals: mpsc::Sender<Proposal>,
-    queue_bytes: Arc<Semaphore>,
+    queue: Arc<Queue>,
     /// The position of the closing batch, once the term is being handed over.
     closing: watch::Sender<Option<Position>>,
 }
 
-impl Queue {
-    async fn next(&mut self) -> Option<Proposal> {
-        match self.left_over.take() {
-            None => self.proposals.recv().await,
-            left_over => left_over,
-        }
-    }
-}
-
 impl Sequencer {
     /// Also returns the queue, which must be passed to [`Self::run`]. Proposals fail once `tasks` end.
-    pub fn new(node: &Node, tasks: Tasks, chain: Arc<Chain>, reach: Arc<Reach>) -> (Self, Queue) {
-        let (proposals, receiver) = mpsc::channel(MAX_WAITING_PROPOSALS);
+    pub fn new(node: &Node, tasks: Tasks, chain: Arc<Chain>, reach: Arc<Reach>) -> (Self, Receiver) {
+        let (queue, receiver) = Queue::new(node.config.limits);
         let sequencer = Self {
             host: node.host.clone(),
             map: node.map.clone(),
@@ -97,16 +78,15 @@ impl Sequencer {
             tasks,
             chain,
             reach,
-            proposals,
-            queue_bytes: Arc::new(Semaphore::new(MAX_WAITING_BYTES)),
+            queue,
             closing: watch::Sender::new(None),
         };
-        (sequencer, Queue { proposals: receiver, left_over: None })
+        (sequencer, receiver)
     }
 
     /// Puts the items into one batch, and returns once all 12 peers have acknowledged it. After an error, the items may
     /// or may not end up in the chain.
-    pub async fn propose(&self, items: Vec<Item>, pace: Pace) -> Result<Vec<Applied>, Fault> {
+    pub async fn propose(&self, items: Vec<Item>, token: Option<Serial>, pace: Pace) -> Result<Vec<Applied>, Fault> {
         if items.is_empty() {
             return Ok(Vec::new());
         }
@@ -114,23 +94,18 @@ impl Sequencer {
         if self.chain.peers.is_broken() || !self.chain.peers.laggards().is_empty() {
             return Err(not_writable());
         }
-        self.check_backlog(&items)?;
         let weight = items.iter().map(Item::weight).sum::<usize>();
         if weight > MAX_PROPOSAL_BYTES {
             return Err(Fault::Malformed(format!("{weight} bytes are too much for one batch")));
         }
-        let propose = async {
-            let permit = self.queue_bytes.clone().acquire_many_owned(weight as u32).await.ok()?;
-            let (reply, applied) = oneshot::channel();
-            self.proposals.send(Proposal { items, pace, reply, permit }).await.ok()?;
-            applied.await.ok()
-        };
+        let (reply, applied) = oneshot::channel();
+        self.queue.push(Proposal { items, weight, token, pace, reply })?;
         let applied = tokio::select! {
             biased;
-            applied = within(TIMEOUT, "a supernode's peers", self.tasks.unless_ended(propose)) => applied?,
+            applied = within(TIMEOUT, "a supernode's peers", self.tasks.unless_ended(applied)) => applied?,
             () = self.chain.peers.until_cut_off() => return Err(not_writable()),
         };
-        applied.flatten().unwrap_or(Err(Fault::Fenced))
+        applied.and_then(Result::ok).unwrap_or(Err(Fault::Fenced))
     }
 
     /// Proposes one record, and returns its outcome.
@@ -139,7 +114,12 @@ impl Sequencer {
     }
 
     pub async fn record_at(&self, pace: Pace, record: Record) -> Result<Outcome, Fault> {
-        let applied = self.propose(vec![Item::Record(record)], pace).await?;
+        let token = match &record {
+            Record::Root { stamp, .. } => Some(stamp.by.serial),
+            Record::Hint { hint, .. } => Some(hint.token),
+            _ => None,
+        };
+        let applied = self.propose(vec![Item::Record(record)], token, pace).await?;
         applied.into_iter().next().map(|(outcome, _)| outcome).ok_or(Fault::Fenced)
     }
 
@@ -153,10 +133,11 @@ impl Sequencer {
     pub async fn run(
         &self,
         mut state: Arc<State>,
-        mut queue: Queue,
+        mut queue: Receiver,
         on_checkpoint_overdue: impl Fn(),
     ) -> Result<Infallible, Fault> {
         let (mut closing, mut was_overdue) = (self.closing.subscribe(), false);
+        let mut backlog = Backlog::default();
         loop {
             let is_overdue = self.is_checkpoint_overdue();
             if !std::mem::replace(&mut was_overdue, is_overdue) && is_overdue {
@@ -173,12 +154,17 @@ impl Sequencer {
             let first = tokio::select! {
                 biased;
                 _ = closing.changed() => continue,
-                proposal = queue.next() => Some(proposal.ok_or(Fault::Fenced)?),
+                proposal = queue.next(0) => Some(proposal),
                 () = tokio::time::sleep(IDLE), if state.index.has_tail() => None,
             };
-            let (batch, pace, taken) = self.form_batch(&state, first, &mut queue).await;
+            backlog.update(self.backlog());
+            let (batch, pace, taken) = self.form_batch(&state, first, &mut queue, &mut backlog).await;
+            // Refusals must not make the log grow.
+            if taken.is_empty() && !state.index.has_tail() {
+                continue;
+            }
             let mut outcomes = self.commit(&mut state, batch, pace).await?.into_iter();
-            for Taken { locations, reply, _permit } in taken {
+            for Taken { locations, reply } in taken {
                 let applied = locations.into_iter().zip(&mut outcomes).map(|(location, outcome)| (outcome, location));
                 drop(reply.send(Ok(applied.collect())));
             }
@@ -191,7 +177,8 @@ impl Sequencer {
         &self,
         state: &State,
         mut next: Option<Proposal>,
-        queue: &mut Queue,
+        queue: &mut Receiver,
+        backlog: &mut Backlog,
     ) -> (Batch, Pace, Vec<Taken>) {
         let mut batch = BatchBuilder::new(&self.map, &self.chain, &self.reach, state);
         let (mut taken, mut is_bulk) = (Vec::new(), true);
@@ -203,25 +190,26 @@ impl Sequencer {
                 queue.left_over = Some(proposal);
                 break;
             }
-            let Proposal { items, pace, reply, permit } = proposal;
+            let Proposal { items, weight, token, pace, reply } = proposal;
             if !fits {
                 gridvault_protocol::mark("blocks that were waiting when a disk filled");
                 drop(reply.send(Err(Error::Full.into())));
             } else if reply.is_closed() {
                 // The sender has given up.
-            } else if let Err(fault) = batch.screen_root(&items) {
+            } else if let Err(fault) = backlog.check(state, token, &items).and_then(|()| batch.screen_root(&items)) {
                 drop(reply.send(Err(fault)));
             } else {
+                backlog.shares.add(token, items.iter().map(Item::log_bytes).sum());
                 let locations = items.into_iter().map(|item| batch.add(item)).collect();
-                batch.weight += permit.num_permits();
-                taken.push(Taken { locations, reply, _permit: permit });
+                batch.weight += weight;
+                taken.push(Taken { locations, reply });
             }
             is_bulk &= pace == Pace::Bulk;
             due = due.filter(|_| is_bulk && !batch.is_worthwhile());
             next = match due {
                 _ if batch.is_complete(&self.limits) => None,
-                Some(due) => tokio::time::timeout_at(due, queue.proposals.recv()).await.ok().flatten(),
-                None => queue.proposals.try_recv().ok(),
+                Some(due) => tokio::time::timeout_at(due, queue.next(batch.weight)).await.ok(),
+                None => queue.try_next(batch.weight),
             };
         }
         (batch.finish(), if is_bulk { Pace::Bulk } else { Pace::Prompt }, taken)
@@ -267,31 +255,6 @@ impl Sequencer {
         }
     }
 
-    /// Backpressure: refuses clients' items, with a retryable error, while the log is over its limit (R19).
-    ///
-    /// Checkpoints run under the background budget and writes do not, so without this a log could grow until the disks
-    /// were full. The grid's own records are never held back: they grow with the state, not with what clients send.
-    fn check_backlog(&self, items: &[Item]) -> Result<(), Fault> {
-        let (log_bytes, max_bytes) = self.backlog();
-        // `frees_space` counts lifting a version's hold as a deletion, since the version cannot be deleted before that.
-        let frees_space =
-            |by: &_, request: &_| self.chain.snapshot().is_some_and(|now| now.state.roots.frees_space(by, request));
-        let must_wait = |item: &Item| match item {
-            // A deletion may free the space that the checkpoint needs, so deletions go on up to twice the limit.
-            Item::Record(Record::Root { request, stamp }) if frees_space(&stamp.by, request) => {
-                log_bytes / 2 > max_bytes
-            }
-            Item::Block { .. } | Item::Record(Record::Root { .. } | Record::Touch { .. } | Record::Hint { .. }) => true,
-            Item::Record(_) => false,
-        };
-        if log_bytes > max_bytes && items.iter().any(must_wait) {
-            gridvault_protocol::mark("a write that is held back for a checkpoint");
-            let why = "a supernode's checkpoint has fallen behind its writes; a larger `gridvault budget` speeds it up";
-            return Err(Fault::NotNow(why.into()));
-        }
-        Ok(())
-    }
-
     /// Whether the log is half way to its limit, which makes the next checkpoint urgent.
     pub fn is_checkpoint_overdue(&self) -> bool {
         let (log_bytes, max_bytes) = self.backlog();
@@ -303,6 +266,39 @@ impl Sequencer {
         let (log_bytes, checkpoint) = self.chain.disk.state_reader.log_size(self.chain.supernode.prefix);
         let least_bytes = self.map.current().map_or(0, |map| map.settings.checkpoint_after_bytes);
         (log_bytes, checkpoint.max_log_bytes(least_bytes, &self.limits))
+    }
+}
+
+impl Backlog {
+    fn update(&mut self, (bytes, max_bytes): (u64, u64)) {
+        if bytes < self.bytes {
+            self.shares.shrink(self.bytes, bytes);
+        }
+        (self.bytes, self.max_bytes) = (bytes, max_bytes);
+    }
+
+    /// Backpressure: refuses a client's items, with a retryable error, while its token has used up its share of the
+    /// log's limit (R19).
+    ///
+    /// Checkpoints run under the background budget and writes do not, so without this a log could grow until the disks
+    /// were full. The grid's own records are never held back: they grow with the state, not with what clients send.
+    fn check(&self, state: &State, token: Option<Serial>, items: &[Item]) -> Result<(), Fault> {
+        // `frees_space` counts lifting a version's hold as a deletion, since the version cannot be deleted before that.
+        let must_wait = |item: &Item| match item {
+            // A deletion may free the space that the checkpoint needs, so deletions go on up to twice the limit.
+            Item::Record(Record::Root { request, stamp }) if state.roots.frees_space(&stamp.by, request) => {
+                self.bytes / 2 > self.max_bytes
+            }
+            Item::Block { .. } | Item::Record(Record::Root { .. } | Record::Hint { .. }) => true,
+            Item::Record(Record::Touch { .. }) => self.bytes > self.max_bytes,
+            Item::Record(_) => false,
+        };
+        if !self.shares.has_room(token, self.bytes, self.max_bytes) && items.iter().any(must_wait) {
+            gridvault_protocol::mark("a write that is held back for a checkpoint");
+            let why = "a supernode's checkpoint has fallen behind its writes; a larger `gridvault budget` speeds it up";
+            return Err(Fault::NotNow(why.into()));
+        }
+        Ok(())
     }
 }
 

@@ -16,7 +16,7 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault,
     control::{Adopt, Fence, LogEnd},
-    peer::{Append, Confirm, Fragments, FreeSpace, Join, Joined, Shard},
+    peer::{Append, Confirm, Fragments, FreeSpace, IsAppending, Join, Joined, Shard},
 };
 
 use super::{
@@ -191,6 +191,10 @@ impl Terms {
         status.log.push(link.position, end);
         status.taken = status.taken.max(link.position);
         Ok(self.free_space())
+    }
+
+    pub fn is_appending(&self, IsAppending(shard): IsAppending) -> Result<bool, Fault> {
+        Ok(self.replicas.get(shard.prefix)?.write_lock.try_lock().is_err())
     }
 
     /// Tells a leader whether its term is still current here (R7). This needs no disk access: a fence that is still

@@ -26,7 +26,7 @@ use gridvault_protocol::{
 use gridvault_wire::Fault;
 use tokio::sync::{Mutex, RwLock, Semaphore, mpsc, oneshot};
 
-use self::journal::{Journal, Request};
+use self::journal::{Journal, Pacing, Request};
 pub use self::{
     bad_sectors::{Salvaged, is_resource_exhaustion},
     edit::{DirectWrite, Edit},
@@ -52,6 +52,7 @@ pub struct Store {
     host: Arc<dyn Host>,
     capacity_bytes: u64,
     journal: mpsc::Sender<Request>,
+    pacing: Arc<Pacing>,
     /// Every running job holds a read lock, so that [`Self::quiesce`] can wait for them all before a remount.
     jobs: Arc<RwLock<()>>,
     /// See [`Self::run_long`].
@@ -101,6 +102,7 @@ impl Store {
             host,
             capacity_bytes,
             journal,
+            pacing: Arc::default(),
             jobs,
             long_jobs,
             generation,
@@ -144,6 +146,9 @@ impl Store {
         direct_write: Option<DirectWrite>,
         pace: Pace,
     ) -> Result<(), Fault> {
+        if pace == Pace::Bulk {
+            self.pacing.until_room().await;
+        }
         self.ask_journal(|reply| Request::Commit(edits, direct_write, pace, reply)).await?
     }
 

@@ -30,7 +30,9 @@ fn limits(lane: Lane) -> (usize, usize) {
         Lane::Copy => (128, 64 << 20),
         // Large, so that requests that wait for one stalled disk leave space for the node's other disks.
         Lane::Append => (8192, 256 << 20),
-        Lane::Control | Lane::Ask | Lane::Write | Lane::Background => (4096, 64 << 20),
+        // Twice what one leader lets wait, so that a crowded supernode leaves space for the node's other leaders.
+        Lane::Write => (16_384, 256 << 20),
+        Lane::Control | Lane::Ask | Lane::Background => (4096, 64 << 20),
     }
 }
 

@@ -102,6 +102,11 @@ impl BlockApi for Tap {
         .await
     }
 
+    /// Not recorded, since no promise is about it.
+    async fn admit(&self, intent: gridvault_api::WriteIntent) -> Result<gridvault_api::AdmitOutcome> {
+        self.remote.admit(intent).await
+    }
+
     async fn write(&self, new: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {
         let blocks = new.iter().map(|block| Sent { id: block.address.into(), children: held(&block.children) });
         let blocks = blocks.collect();

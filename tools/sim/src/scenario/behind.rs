@@ -19,7 +19,18 @@ use crate::{inspector, world::Leg};
 impl SimGrid {
     /// One call at one node's gateway, with no retry, and past the transcript.
     pub fn call<T>(&self, node: &str, call: impl AsyncFnOnce(&dyn Gateway) -> api::Result<T>) -> api::Result<T> {
-        let (process, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
+        self.call_as(node, api::Grant::founder(), call)
+    }
+
+    /// Like [`Self::call`], with another token's rights.
+    pub fn call_as<T>(
+        &self,
+        node: &str,
+        grant: api::Grant,
+        call: impl AsyncFnOnce(&dyn Gateway) -> api::Result<T>,
+    ) -> api::Result<T> {
+        let (process, gate) = self.grid().gate(node).unwrap_or_else(|| panic!("{node} is not running"));
+        let gateway = gate.gateway(grant);
         self.run(async { process.run(call(&*gateway)).await.ok_or_else(|| format!("{node} died")) })
     }
 

@@ -71,6 +71,7 @@ impl Shape {
                 piece_bytes: limits.piece_bytes / SCALE as usize,
                 batch_bytes: limits.batch_bytes / SCALE as usize,
                 segment_bytes: limits.segment_bytes / SCALE,
+                write_window_bytes: limits.write_window_bytes / SCALE as usize,
                 ..limits
             },
             ..Self::default()
@@ -254,7 +255,9 @@ impl Load {
         let mut user = User::new(&self.grid, name, TIMEOUT).with_token(TOKEN_KEY.sign(&grant));
         let chunking = Chunking::new((64 << 10) / SCALE as usize, 64);
         let window_bytes = Options::default().window_bytes / SCALE as usize;
-        user.client = user.client.with_options(Options { chunking, window_bytes, ..user.client.options() });
+        let small_write_bytes = Options::default().small_write_bytes / SCALE as usize;
+        user.client =
+            user.client.with_options(Options { chunking, window_bytes, small_write_bytes, ..user.client.options() });
         user
     }
 }

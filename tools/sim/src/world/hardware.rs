@@ -152,6 +152,8 @@ pub(super) type Connection = (String, Lane, super::Leg, Direction);
 pub(super) struct Queues {
     pub hardware: Hardware,
     pub cores: Pool,
+    /// Bulk jobs join the pool's queue only a few at a time, so that they take turns with the other jobs.
+    pub bulk_turns: Semaphore,
     /// By [`Direction`].
     link: [Resource; 2],
     connections: Mutex<BTreeMap<Connection, Arc<Semaphore>>>,
@@ -162,6 +164,7 @@ impl Queues {
         Self {
             hardware,
             cores: Pool::new(Resource::new(hardware.cores, TICK), hardware.cores),
+            bulk_turns: Semaphore::new(hardware.cores),
             link: [(); 2].map(|()| Resource::new(1, TICK)),
             connections: Mutex::default(),
         }

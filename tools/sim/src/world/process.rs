@@ -211,6 +211,18 @@ impl Host for Inside {
         }));
     }
 
+    fn compute_bulk_boxed(&self, job: Job) {
+        if self.0.queues.is_none() {
+            return self.compute_boxed(job);
+        }
+        let process = self.0.clone();
+        self.spawn_boxed(Box::pin(async move {
+            let Some(queues) = &process.queues else { return };
+            let _turn = queues.bulk_turns.acquire().await;
+            queues.cores.run(job).await;
+        }));
+    }
+
     fn wall_clock_ms(&self) -> u64 {
         self.0.world.wall_clock_ms().saturating_add_signed(self.0.state.lock().clock_error_ms)
     }

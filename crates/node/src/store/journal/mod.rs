@@ -8,6 +8,7 @@
 //! Journaling writes every byte twice. So on a disk that syncs quickly, a large append of fragments bypasses the
 //! journal as a *direct write*: the journal records only its checksum, and its file is synced as part of the commit.
 
+mod pacing;
 mod segment;
 mod sync_times;
 #[cfg(test)]
@@ -26,7 +27,7 @@ use tokio::{
     time::Instant,
 };
 
-pub use self::segment::replay;
+pub use self::{pacing::Pacing, segment::replay};
 use self::{
     segment::{encode_group, flush},
     sync_times::SyncTimes,
@@ -35,6 +36,9 @@ use super::{DirectWrite, Edit, FileName, Store, Volume};
 
 /// A group takes no more commits once it has this many bytes.
 const MAX_GROUP_BYTES: usize = 16 << 20;
+/// While the previous segment is being flushed, a segment may grow to this many times its usual size. A flush costs a
+/// sync for each file however little was written to it, so a disk that falls behind does better with fewer flushes.
+const MAX_STRETCH: u64 = 4;
 /// An idle disk flushes its journal, and measures its free space, this often.
 const IDLE_FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a group waits for more bulk commits. Batches that were sent on the same beat arrive within about this time.
@@ -95,11 +99,17 @@ impl Journal {
                 let outcome = self.commit(edits, direct_writes).await;
                 replies.into_iter().for_each(|reply| drop(reply.send(outcome.clone())));
             }
-            if self.length >= self.store.limits.segment_bytes.min(self.store.capacity_bytes / 64) {
+            if self.length >= self.longest_segment() {
                 self.rotate().await;
+            } else if self.length >= self.store.limits.segment_bytes {
+                self.rotate_unless_flushing().await;
             }
             self.answer_purges().await;
         }
+    }
+
+    fn longest_segment(&self) -> u64 {
+        (MAX_STRETCH * self.store.limits.segment_bytes).min(self.store.capacity_bytes / 64)
     }
 
     /// Forms a group from the waiting requests. While the group has only bulk commits, it waits a moment for more.
@@ -174,7 +184,9 @@ impl Journal {
             volume.measure_space();
             Ok(group.len() as u64)
         };
-        self.length += self.store.run(write).await?;
+        let written = self.store.run(write).await?;
+        self.length += written;
+        self.store.pacing.add(-(written as i64));
         self.sync_times.note(began.elapsed() / syncs);
         Ok(())
     }
@@ -190,7 +202,15 @@ impl Journal {
         }
         let (store, segment) = (self.store.clone(), FileName::Journal(self.segment));
         let touched = self.touched.clone();
-        let flush = async move { store.run(move |volume| flush(volume, &touched, &[segment])).await };
+        let (longest, pacing) = (self.longest_segment(), store.pacing.clone());
+        pacing.reset(longest / MAX_STRETCH);
+        let room_per_file = (longest - longest / MAX_STRETCH) as i64 / touched.len() as i64;
+        let job = move |volume: &Volume| flush(volume, &touched, &[segment], || pacing.add(room_per_file));
+        let flush = async move {
+            let flushed = store.run(job).await;
+            store.pacing.reset(u64::MAX);
+            flushed
+        };
         self.last_flush = Some((self.store.host.detach(flush).boxed().shared(), std::mem::take(&mut self.touched)));
         (self.segment, self.length) = (self.segment + 1, 0);
     }

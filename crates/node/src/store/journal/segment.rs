@@ -154,11 +154,16 @@ pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
     touched.extend(
         last_bypassed.iter().map(|direct_write| direct_write.name).filter(|name| volume.length(*name).is_some()),
     );
-    flush(volume, &touched, &segments)
+    flush(volume, &touched, &segments, || {})
 }
 
 /// Syncs the files that some segments have touched, and then deletes those segments.
-pub fn flush(volume: &Volume, touched: &BTreeSet<FileName>, segments: &[FileName]) -> io::Result<()> {
-    touched.iter().try_for_each(|name| volume.sync(*name))?;
+pub fn flush(
+    volume: &Volume,
+    touched: &BTreeSet<FileName>,
+    segments: &[FileName],
+    on_synced: impl Fn(),
+) -> io::Result<()> {
+    touched.iter().try_for_each(|name| volume.sync(*name).map(|()| on_synced()))?;
     segments.iter().try_for_each(|segment| volume.remove(*segment))
 }

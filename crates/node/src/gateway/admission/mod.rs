@@ -1,0 +1,337 @@
+//! Admission control for writes: a gateway lets in only what the grid can finish soon, and the rest waits at the
+//! clients.
+//!
+//! - A client announces a write, without its payload, and waits here for a *ticket*. A write that comes unannounced
+//!   waits in the same queue, but for a bounded time, since its payload takes memory.
+//! - Tickets and running writes together fill the [`Window`], whose size follows the measured delay.
+//! - Tokens take turns, and so do the streams of a token. A token that holds more than its share of the window lets
+//!   the others go first.
+//! - Small writes have a queue and a window's worth of their own, so a small backup does not wait for a crowd.
+//! - An overdue write leaves the window, and instead holds back further writes to the supernodes that it waits for. So
+//!   a stalled supernode, or a client that never uses its ticket, holds up the others for a moment at most.
+
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use gridvault_api::{AdmitOutcome, Error, Result, Serial, TRANSFER_TIMEOUT};
+use gridvault_block::Address;
+use gridvault_protocol::{limits::Limits, prefix::Prefix};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, oneshot},
+    time::{Instant, sleep, timeout},
+};
+
+use self::window::Window;
+use crate::fair_queue::{FairQueue, Flow};
+
+/// A waiting client is answered this often. It keeps its place if it asks again within as long.
+const ANSWER_EVERY: Duration = Duration::from_secs(5);
+/// The longest that a write waits with its payload. It is less than any client's timeout.
+const UNANNOUNCED_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often writes are checked for being overdue, while others wait.
+const TICK: Duration = Duration::from_millis(100);
+/// The most that one token may have waiting: writes, and the supernodes that they name.
+const MAX_WAITING_ENTRIES: usize = 1 << 18;
+/// What a waiting write counts towards that, besides its supernodes.
+const ENTRIES_PER_WRITE: usize = 16;
+/// Overdue writes still take memory. Nothing is admitted while there are this many of the largest windows of them.
+const MAX_OVERDUE_WINDOWS: usize = 4;
+
+/// A write, as far as admission needs to know it.
+pub struct Claim {
+    pub flow: Flow,
+    /// The address of the first block, by which a write finds its ticket.
+    pub first: Option<Address>,
+    pub cost: usize,
+    pub supernodes: BTreeSet<Prefix>,
+}
+
+pub struct Admission {
+    state: Mutex<State>,
+    has_waiters: Notify,
+}
+
+struct State {
+    limits: Limits,
+    window: Window,
+    /// Indexed by [`Limits::is_small_write`].
+    waiting: [FairQueue<Waiter>; 2],
+    /// See [`MAX_WAITING_ENTRIES`].
+    waiting_entries: BTreeMap<Option<Serial>, usize>,
+    admitted: BTreeMap<u64, Admitted>,
+    next_number: u64,
+    last_success: Option<Instant>,
+}
+
+struct Waiter {
+    claim: Claim,
+    /// Gets the number of the ticket. It is closed while nobody listens, and the waiter is then passed over.
+    turn: Option<oneshot::Sender<Result<u64>>>,
+    expires: Instant,
+}
+
+/// A ticket, or a running write. The supernodes in its claim are those that have yet to store their blocks.
+struct Admitted {
+    claim: Claim,
+    since: Instant,
+    is_running: bool,
+    /// The supernodes that have refused the write. They are not stalled, and may well take other tokens' writes.
+    refused: BTreeSet<Prefix>,
+}
+
+/// A running write's part of the window.
+pub struct Permit {
+    admission: Arc<Admission>,
+    number: u64,
+}
+
+impl Admission {
+    pub fn new(limits: Limits) -> Self {
+        let state = State {
+            limits,
+            window: Window::new(limits.write_window_bytes),
+            waiting: Default::default(),
+            waiting_entries: BTreeMap::new(),
+            admitted: BTreeMap::new(),
+            next_number: 0,
+            last_success: None,
+        };
+        Self { state: Mutex::new(state), has_waiters: Notify::new() }
+    }
+
+    /// Admits waiting writes as others become overdue, and forgets those whose clients have gone.
+    pub async fn run(self: Arc<Self>) {
+        loop {
+            sleep(TICK).await;
+            if !self.state.lock().tick() {
+                self.has_waiters.notified().await;
+            }
+        }
+    }
+
+    /// Waits a while for a ticket.
+    pub async fn announce(&self, claim: Claim) -> Result<AdmitOutcome> {
+        let (began, flow, supernodes) = (Instant::now(), claim.flow, claim.supernodes.clone());
+        if self.wait(claim, ANSWER_EVERY, 2 * ANSWER_EVERY).await?.is_some() {
+            return Ok(AdmitOutcome::Granted);
+        }
+        let state = self.state.lock();
+        let is_moving = state.last_success >= Some(began) && !state.occupancy().holds_back(flow, &supernodes);
+        Ok(if is_moving { AdmitOutcome::Queued } else { AdmitOutcome::Stalled })
+    }
+
+    /// Begins a write: at once if it has a ticket, and otherwise when its turn comes.
+    pub async fn begin(self: &Arc<Self>, claim: Claim) -> Result<Permit> {
+        let ticket = self.state.lock().use_ticket(&claim);
+        let number = match ticket {
+            Some(number) => number,
+            // Without its address, the ticket that this write gets cannot be taken by another.
+            None => {
+                let claim = Claim { first: None, supernodes: claim.supernodes.clone(), ..claim };
+                self.wait(claim, UNANNOUNCED_TIMEOUT, UNANNOUNCED_TIMEOUT).await?.ok_or(Error::Overloaded)?
+            }
+        };
+        let running = Admitted { claim, since: Instant::now(), is_running: true, refused: BTreeSet::new() };
+        self.state.lock().admitted.insert(number, running);
+        Ok(Permit { admission: self.clone(), number })
+    }
+
+    /// Returns the number of a ticket, or `None` after `wait`. The write's place is kept for `keep`.
+    async fn wait(&self, claim: Claim, wait: Duration, keep: Duration) -> Result<Option<u64>> {
+        let (turn, mut number) = oneshot::channel();
+        self.state.lock().enter(Waiter { claim, turn: Some(turn), expires: Instant::now() + keep })?;
+        if let Ok(number) = number.try_recv() {
+            return number.map(Some);
+        }
+        self.has_waiters.notify_one();
+        if let Ok(number) = timeout(wait, &mut number).await {
+            return number.ok().transpose();
+        }
+        number.close();
+        number.try_recv().ok().transpose()
+    }
+}
+
+impl Permit {
+    pub fn note_reply(&self, supernode: Prefix, is_stored: bool) {
+        let mut state = self.admission.state.lock();
+        let Some(write) = state.admitted.get_mut(&self.number) else { return };
+        match is_stored {
+            true => write.claim.supernodes.remove(&supernode),
+            false => write.refused.insert(supernode),
+        };
+    }
+
+    pub fn finish(self, failure: Option<&Error>) {
+        self.admission.state.lock().finish(self.number, failure);
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let mut state = self.admission.state.lock();
+        state.admitted.remove(&self.number);
+        state.admit_waiters();
+    }
+}
+
+/// What the admitted writes hold at one moment.
+#[derive(Default)]
+struct Occupancy {
+    /// The bytes in the window, indexed like [`State::waiting`].
+    in_window: [usize; 2],
+    overdue_bytes: usize,
+    /// Overdue writes and unused tickets count here too, so a token gains nothing by them.
+    by_token: BTreeMap<Option<Serial>, usize>,
+    /// The supernodes that overdue writes wait for, with the token if only that token is being refused.
+    stalled: BTreeSet<(Prefix, Option<Serial>)>,
+}
+
+impl Occupancy {
+    fn holds_back(&self, flow: Flow, supernodes: &BTreeSet<Prefix>) -> bool {
+        self.stalled
+            .iter()
+            .any(|(prefix, token)| (token.is_none() || *token == flow.token) && supernodes.contains(prefix))
+    }
+}
+
+impl State {
+    fn class(&self, claim: &Claim) -> usize {
+        self.limits.is_small_write(claim.cost).into()
+    }
+
+    fn occupancy(&self) -> Occupancy {
+        let (mut occupancy, now, overdue_after) = (Occupancy::default(), Instant::now(), self.window.overdue_after());
+        for Admitted { claim, since, is_running, refused } in self.admitted.values() {
+            *occupancy.by_token.entry(claim.flow.token).or_default() += claim.cost;
+            if now - *since < overdue_after {
+                occupancy.in_window[self.class(claim)] += claim.cost;
+            } else if *is_running {
+                occupancy.overdue_bytes += claim.cost;
+                let stall = |prefix: &Prefix| (*prefix, claim.flow.token.filter(|_| refused.contains(prefix)));
+                occupancy.stalled.extend(claim.supernodes.iter().map(stall));
+            }
+        }
+        occupancy
+    }
+
+    /// Queues a write, in its old place if its client is asking again.
+    fn enter(&mut self, waiter: Waiter) -> Result<()> {
+        let (class, Claim { flow, first, .. }) = (self.class(&waiter.claim), &waiter.claim);
+        let entries = self.waiting_entries.entry(flow.token).or_default();
+        if *entries >= MAX_WAITING_ENTRIES {
+            return Err(Error::Overloaded);
+        }
+        *entries += waiter.entries();
+        let queue = self.waiting[class].flow(*flow);
+        match queue.iter_mut().find(|old| old.claim.first == *first && !old.is_listening()) {
+            Some(old) => *entries -= std::mem::replace(old, waiter).entries(),
+            None => queue.push_back(waiter),
+        }
+        self.admit_waiters();
+        Ok(())
+    }
+
+    /// Hands out tickets while there is room. A write may overshoot the window, so that one of any size gets in.
+    fn admit_waiters(&mut self) {
+        if self.waiting_entries.is_empty() {
+            return;
+        }
+        let mut occupancy = self.occupancy();
+        if occupancy.overdue_bytes >= MAX_OVERDUE_WINDOWS * self.limits.write_window_bytes {
+            return;
+        }
+        for (class, queue) in self.waiting.iter_mut().enumerate() {
+            while occupancy.in_window[class] < self.window.bytes {
+                let share = self.window.bytes / queue.tokens().max(1);
+                let is_modest = |token| occupancy.by_token.get(&token).is_none_or(|held| *held < share);
+                let may_go =
+                    |it: &Waiter| it.is_listening() && !occupancy.holds_back(it.claim.flow, &it.claim.supernodes);
+                let next = queue.pop_where(is_modest, may_go).or_else(|| queue.pop_where(|_| true, may_go));
+                let Some(mut waiter) = next else { break };
+                waiter.leave(&mut self.waiting_entries, Ok(self.next_number));
+                let claim = waiter.claim;
+                occupancy.in_window[class] += claim.cost;
+                *occupancy.by_token.entry(claim.flow.token).or_default() += claim.cost;
+                let ticket = Admitted { claim, since: Instant::now(), is_running: false, refused: BTreeSet::new() };
+                self.admitted.insert(self.next_number, ticket);
+                self.next_number += 1;
+            }
+        }
+    }
+
+    fn use_ticket(&mut self, write: &Claim) -> Option<u64> {
+        let fits = |ticket: &Claim| {
+            (ticket.flow.token, ticket.first) == (write.flow.token, write.first) && ticket.cost >= write.cost
+        };
+        let (number, ticket) = self.admitted.iter_mut().find(|(_, it)| !it.is_running && fits(&it.claim))?;
+        (ticket.is_running, ticket.since) = (true, Instant::now());
+        Some(*number)
+    }
+
+    fn finish(&mut self, number: u64, failure: Option<&Error>) {
+        let in_flight = self.occupancy().in_window.iter().sum();
+        let Some(Admitted { claim, since, .. }) = self.admitted.remove(&number) else { return };
+        match failure {
+            None => {
+                self.window.note(claim.cost, since.elapsed(), claim.cost.max(in_flight));
+                self.last_success = Some(Instant::now());
+            }
+            // The writes that would fail likewise are told now, or their clients would find out one turn at a time. If
+            // nothing has succeeded meanwhile, this gateway may be cut off, and that goes for all writes.
+            Some(error @ Error::Unavailable(_)) => {
+                let is_general = self.last_success < Some(since);
+                let is_alike =
+                    |it: &Claim| it.flow.token == claim.flow.token && !it.supernodes.is_disjoint(&claim.supernodes);
+                self.dismiss(error, |waiter| is_general || is_alike(&waiter.claim));
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Returns whether any write is still waiting.
+    fn tick(&mut self) -> bool {
+        let now = Instant::now();
+        self.admitted.retain(|_, it| it.is_running || now - it.since < TRANSFER_TIMEOUT);
+        self.dismiss(&Error::Overloaded, |waiter| waiter.expires <= now && !waiter.is_listening());
+        self.admit_waiters();
+        !self.waiting_entries.is_empty() || self.admitted.values().any(|it| !it.is_running)
+    }
+
+    fn dismiss(&mut self, error: &Error, is_dismissed: impl Fn(&Waiter) -> bool) {
+        for queue in &mut self.waiting {
+            queue.retain(|waiter| {
+                let leaves = is_dismissed(waiter);
+                if leaves {
+                    waiter.leave(&mut self.waiting_entries, Err(error.clone()));
+                }
+                !leaves
+            });
+        }
+    }
+}
+
+impl Waiter {
+    fn entries(&self) -> usize {
+        ENTRIES_PER_WRITE + self.claim.supernodes.len()
+    }
+
+    fn is_listening(&self) -> bool {
+        self.turn.as_ref().is_some_and(|turn| !turn.is_closed())
+    }
+
+    fn leave(&mut self, waiting_entries: &mut BTreeMap<Option<Serial>, usize>, outcome: Result<u64>) {
+        let token = self.claim.flow.token;
+        let left = waiting_entries.remove(&token).unwrap_or(0).saturating_sub(self.entries());
+        waiting_entries.extend((left > 0).then_some((token, left)));
+        drop(self.turn.take().map(|turn| turn.send(outcome)));
+    }
+}

@@ -1,0 +1,102 @@
+//! Backpressure, from the client to the disks: who waits for whom, and that no payload is sent twice.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use gridvault_api::{AdminCommand, AdmitOutcome, Grant, NewBlock, Pace, Role, Serial, WriteIntent};
+use gridvault_block::{Block, Compressed, Salt};
+use gridvault_protocol::limits::Limits;
+use gridvault_sim::{DiskFault, Leg, Shape, SimGrid};
+use gridvault_wire::{
+    leader::Write,
+    peer::{Append, Checkpointing},
+};
+
+fn leaves(grid: &SimGrid, count: usize) -> Vec<NewBlock> {
+    let leaf = |data: bytes::Bytes| {
+        let address = Block::leaf(data.clone()).address(Salt::default());
+        NewBlock { address, children: Vec::new(), compressed: Compressed::raw(data) }
+    };
+    (0..count).map(|_| leaf(grid.data(100))).collect()
+}
+
+fn grid_whose_checkpoints_are_stuck() -> SimGrid {
+    let mut shape = Shape { nodes: 12, ..Shape::default() };
+    (shape.limits.log_backlog_bytes, shape.settings.checkpoint_after_bytes) = (32 << 10, 1 << 10);
+    let grid = SimGrid::new(1, shape);
+    grid.hold(Leg::Request, |_, _: Checkpointing| true);
+    grid
+}
+
+fn writes_until_held_back(grid: &SimGrid, token: u32) -> usize {
+    let grant = Grant { serial: Serial(token), role: Role::Append, ..Grant::founder() };
+    let write = |blocks| grid.call_as(&grid.peers()[0], grant.clone(), async |it| it.write(blocks, Pace::Bulk).await);
+    (0..1000).take_while(|_| write(leaves(grid, 8)).is_ok()).count()
+}
+
+#[test]
+fn r19_a_token_that_fills_its_share_of_a_log_holds_back_no_other() {
+    let grid = grid_whose_checkpoints_are_stuck();
+    writes_until_held_back(&grid, 100);
+    grid.assert_reached("a write that is held back for a checkpoint");
+    grid.back_up("monday", &grid.data(2000));
+    assert_eq!(writes_until_held_back(&grid, 100), 0);
+}
+
+#[test]
+fn a_write_keeps_its_part_of_the_window_after_its_client_has_hung_up() {
+    let grid = SimGrid::new(2, Shape::default());
+    grid.hold(Leg::Reply, |_, _: Write| true);
+    let (gateway, next) = (&grid.peers()[1], WriteIntent::of(&leaves(&grid, 1)));
+    let write = grid.begin_write_at(gateway, leaves(&grid, 1));
+    grid.wait(Duration::from_secs(2));
+    write.abort();
+    let admit = || grid.call(gateway, async |gateway| gateway.admit(next.clone()).await);
+    assert_eq!(admit(), Ok(AdmitOutcome::Stalled));
+    grid.let_go();
+    assert_eq!(admit(), Ok(AdmitOutcome::Granted));
+}
+
+#[test]
+fn a_leader_that_all_gateways_aim_at_bounds_its_queue_and_fails_no_write() {
+    let grid = SimGrid::new(
+        3,
+        Shape { limits: Limits { write_window_bytes: 32 << 10, ..Limits::default() }, ..Shape::default() },
+    );
+    grid.hold(Leg::Reply, |_, _: Append| true);
+    let writes: Vec<_> = grid.nodes().iter().map(|node| grid.begin_write_at(node, leaves(&grid, 16))).collect();
+    grid.wait(Duration::from_millis(500));
+    grid.assert_reached("a proposal beyond its token's share of the queue");
+    grid.let_go();
+    assert!(writes.into_iter().all(|write| grid.finish(write).is_ok()));
+}
+
+#[test]
+fn a_batch_is_not_sent_again_to_a_peer_that_is_still_writing_it() {
+    let (grid, sent) = (SimGrid::new(4, Shape::default()), Arc::new(AtomicUsize::new(0)));
+    let counted = sent.clone();
+    grid.hold(Leg::Request, move |_, append: Append| {
+        counted.fetch_add(append.fragments.is_some().into(), Relaxed);
+        false
+    });
+    grid.inject_disk_fault(&grid.nodes(), DiskFault::Stalled);
+    let write = grid.begin_write_at(&grid.peers()[0], leaves(&grid, 1));
+    grid.wait(Duration::from_secs(18));
+    grid.calm();
+    grid.finish(write).unwrap();
+    assert_eq!(sent.load(Relaxed), 12);
+}
+
+#[test]
+fn r19_many_tokens_stop_at_the_limit_of_a_log_and_garbage_collection_does_not() {
+    let grid = grid_whose_checkpoints_are_stuck();
+    assert!((100..200).any(|token| writes_until_held_back(&grid, token) == 0), "the log grows without bound");
+    let epoch = grid.epoch();
+    grid.execute(AdminCommand::Collect { audit: false });
+    grid.wait_for_map(|map| map.collection.epoch > epoch.next());
+}
