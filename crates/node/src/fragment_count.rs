@@ -114,7 +114,7 @@ impl FragmentCount {
                 fragments.iter_mut().zip(found).for_each(|(count, good)| *count += usize::from(good));
             }
             fragments.iter().for_each(|&count| self.blocks_by_fragments[count] += 1);
-            let short = locations.iter().zip(fragments).filter(|(_, count)| *count < QUORUM);
+            let short = locations.iter().zip(fragments).filter(|(at, count)| *count < at.payload.fragments_needed());
             self.unreadable_blocks += unreadable(prefix, &Vec::from_iter(short.map(|(at, _)| *at)), disks);
         }
         Some(state)

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{QUORUM, SLOTS};
 
-const CHECKSUM_BYTES: usize = 4;
+pub(crate) const CHECKSUM_BYTES: usize = 4;
 
 static CODER: LazyLock<Coder> = LazyLock::new(|| {
     Matrix::cauchy(QUORUM, SLOTS - QUORUM).and_then(rusty_erasure::coder).expect("9 + 3 is a valid code")
@@ -55,6 +55,12 @@ impl Payload {
         (self.column_bytes() + CHECKSUM_BYTES) as u32
     }
 
+    /// How many fragments [`Self::decode`] needs. An empty payload, such as that of a stream's pointer block, needs
+    /// none. So it is read without asking any disk, and repair can always make its fragments again.
+    pub fn fragments_needed(&self) -> usize {
+        if self.compressed_bytes == 0 { 0 } else { QUORUM }
+    }
+
     /// Whether `fragment` belongs to this payload and this slot, and is not corrupt.
     pub fn verifies(&self, slot: usize, fragment: &[u8]) -> bool {
         let column = fragment.split_at_checked(self.column_bytes());
@@ -73,7 +79,7 @@ impl Payload {
                 None => bytes.resize(bytes.len() + width, 0),
             }
         }
-        if columns[..QUORUM].contains(&None) {
+        if self.fragments_needed() > 0 && columns[..QUORUM].contains(&None) {
             let plan = decode_plan(columns.map(|column| column.is_some()))?;
             for part in vector_parts(width) {
                 let sources = columns.map(|column| Some(&column?[part.clone()]));

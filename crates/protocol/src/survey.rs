@@ -118,7 +118,7 @@ impl Finding {
     /// Whether too few fragments are in reach to read the container. Meanwhile its blocks are reported missing to
     /// writers, as damaged blocks are.
     pub fn is_out_of_reach(&self) -> bool {
-        self.fragments() < QUORUM
+        self.fragments() < QUORUM && self.container.has_data()
     }
 }
 

@@ -34,6 +34,8 @@ struct World {
     addresses: Vec<Address>,
     children: Vec<Vec<usize>>,
     keys: Vec<Key>,
+    /// Breaks R21, by giving derived receipts the epoch of the child's supernode.
+    derives_fresh_receipts: bool,
 }
 
 impl World {
@@ -96,7 +98,13 @@ enum Step {
     Query(usize),
     Write(usize),
     Renew(usize),
-    Retain { key: usize, top: usize, replace: bool },
+    /// Turns the receipt for a block into receipts for its children (R21).
+    Derive(usize),
+    Retain {
+        key: usize,
+        top: usize,
+        replace: bool,
+    },
     DeleteOldest(usize),
     Advance(usize),
     Round,
@@ -151,7 +159,7 @@ impl<'a> Grid<'a> {
     fn take(&mut self, step: Step) -> Option<()> {
         match step {
             Step::Query(block) => match self.state_of(block).offer(Domain::SHARED, &self.world.addresses[block]) {
-                Offer::Hit(_) => self.blocks[block].receipt = Some(self.state_of(block).epoch()),
+                Offer::Hit(_) => self.receive(block, self.state_of(block).epoch()),
                 Offer::AfterTouch(_) => self.touch(block, None),
                 Offer::Missing => {}
             },
@@ -161,6 +169,14 @@ impl<'a> Grid<'a> {
                 self.write(block, receipts.collect::<Option<Vec<_>>>()?.into_iter().min());
             }
             Step::Renew(block) => self.touch(block, Some(self.blocks[block].receipt?)),
+            // A gateway's map may be old, so it may derive from a receipt that has expired.
+            Step::Derive(block) => {
+                let (world, issued) = (self.world, self.blocks[block].receipt?);
+                for &child in &world.children[block] {
+                    let now = self.state_of(child).epoch();
+                    self.receive(child, if world.derives_fresh_receipts && now.honours(issued) { now } else { issued });
+                }
+            }
             Step::Retain { key, top, replace } => {
                 let newest = self.keys[key].live.last().filter(|_| replace);
                 let delete = newest.map(|(version, _)| Deletion::Through(*version));
@@ -171,6 +187,10 @@ impl<'a> Grid<'a> {
             Step::Round => self.finish_round()?,
         }
         Some(())
+    }
+
+    fn receive(&mut self, block: usize, issued: Epoch) {
+        self.blocks[block].receipt = self.blocks[block].receipt.max(Some(issued));
     }
 
     fn touch(&mut self, block: usize, oldest_receipt: Option<Epoch>) {
@@ -198,7 +218,8 @@ impl<'a> Grid<'a> {
     fn propose(&mut self, block: usize, record: Record) {
         let supernode = self.supernode(&self.world.addresses[block]);
         if let Outcome::Touched(epoch) = self.supernodes[supernode].record(record) {
-            (self.blocks[block].receipt, self.blocks[block].touched_now) = (Some(epoch), true);
+            self.receive(block, epoch);
+            self.blocks[block].touched_now = true;
         }
     }
 
@@ -388,18 +409,20 @@ fn fingerprint(grid: &Grid, index: usize) -> u64 {
 }
 
 /// Returns the number of states.
-fn explore(children: &[&[usize]]) -> usize {
+fn explore(children: &[&[usize]], derives_fresh_receipts: bool) -> usize {
     let blocks = 0..children.len();
     let key = (0..).map(|number| format!("{number}").parse::<Key>().unwrap()).find(|key| key.address().0[0] >= 0xc0);
     let world = World {
         addresses: blocks.clone().map(|block| Address([block as u8 * 0x40; 32])).collect(),
         children: children.iter().map(|children| children.to_vec()).collect(),
         keys: key.into_iter().collect(),
+        derives_fresh_receipts,
     };
     let mut steps = vec![Step::DeleteOldest(0), Step::Round, Step::Advance(children.len())];
     for block in blocks.clone() {
         let retain = Step::Retain { key: 0, top: block, replace: true };
         steps.extend([Step::Query(block), Step::Write(block), Step::Renew(block), retain, Step::Advance(block)]);
+        steps.extend((!children[block].is_empty()).then_some(Step::Derive(block)));
     }
 
     let start = Grid::new(&world, &[&["00", "01", "10"][blocks], &["11"]].concat());
@@ -433,7 +456,13 @@ fn explore(children: &[&[usize]]) -> usize {
 
 #[test]
 fn no_order_of_steps_collects_a_live_block_or_keeps_a_dead_one() {
-    println!("{} states", explore(&[&[], &[0]]));
+    println!("{} states", explore(&[&[], &[0]], false));
+}
+
+#[test]
+#[should_panic = "UnknownChild"]
+fn r21_a_derived_receipt_of_the_present_epoch_would_outlive_its_block() {
+    explore(&[&[], &[0]], true);
 }
 
 #[test]
@@ -442,7 +471,7 @@ fn nor_does_any_with_three_blocks() {
     let shapes: [&[&[usize]]; 3] = [&[&[], &[0], &[1]], &[&[], &[0], &[0]], &[&[], &[0], &[0, 1]]];
     std::thread::scope(|scope| {
         for shape in shapes {
-            scope.spawn(move || println!("{shape:?}: {} states", explore(shape)));
+            scope.spawn(move || println!("{shape:?}: {} states", explore(shape, false)));
         }
     });
 }
@@ -465,7 +494,12 @@ fn random_world(dice: &mut Dice) -> World {
     let addresses = addresses.collect();
     // A parent may name a child twice.
     let children = blocks.map(|block| (0..dice.below(4).min(block)).map(|_| dice.below(block)).collect()).collect();
-    World { addresses, children, keys: ["a", "b", "c"].map(|key| key.parse().unwrap()).into() }
+    World {
+        addresses,
+        children,
+        keys: ["a", "b", "c"].map(|key| key.parse().unwrap()).into(),
+        derives_fresh_receipts: false,
+    }
 }
 
 fn through_checkpoint(state: &State) -> State {
@@ -503,7 +537,7 @@ fn run(seed: u64, reached: &mut BTreeSet<&'static str>) -> Result<(), &'static s
         if dice.below(100) < busy_percent {
             let retain = Step::Retain { key, top: block, replace: dice.below(2) == 0 };
             let (write, delete) = (Step::Write(block), Step::DeleteOldest(key));
-            let steps = [Step::Query(block), write, write, Step::Renew(block), retain, delete];
+            let steps = [Step::Query(block), write, write, Step::Renew(block), Step::Derive(block), retain, delete];
             grid.take(steps[dice.below(steps.len())]);
         } else {
             match dice.below(40) {

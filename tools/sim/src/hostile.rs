@@ -17,7 +17,8 @@ use gridvault_api::{
     RootRequest, Serial, Token, Until, Version,
 };
 use gridvault_block::{
-    Address, Block, Codec, Compressed, Domain, Epoch, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Receipt, Subtree,
+    Address, Block, Child, Codec, Compressed, Domain, Epoch, Home, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Receipt,
+    Subtree,
 };
 
 use crate::{
@@ -43,6 +44,8 @@ pub enum Attack {
     /// Uses a genuine receipt of another domain.
     ForeignReceipt,
     StaleReceipt,
+    /// Asks for derived receipts to which its own receipt does not entitle it.
+    WrongDerivation,
     /// Sends other bytes under the address of a live block.
     WrongHash,
     /// Builds the highest tree, or the largest, and then one more level.
@@ -71,6 +74,7 @@ impl Attack {
         Self::ForgedReceipt,
         Self::ForeignReceipt,
         Self::StaleReceipt,
+        Self::WrongDerivation,
         Self::WrongHash,
         Self::WrongShape,
         Self::ExtremeSizes,
@@ -94,6 +98,7 @@ impl Attack {
                 misuse(user, key, new_leaf(&user.in_domain(elsewhere)).await?).await
             }
             Self::StaleReceipt => use_stale_receipt(user, key).await,
+            Self::WrongDerivation => derive_wrongly(user).await,
             Self::WrongHash => send_wrong_bytes(user).await,
             Self::WrongShape => build_tower(user, key).await,
             Self::ExtremeSizes => send_extremes(user, key).await,
@@ -231,13 +236,45 @@ async fn use_stale_receipt(user: &User, key: Key) -> Result<()> {
     Ok(())
 }
 
+/// R21: only a genuine receipt, with the very blocks under it, gives further receipts.
+async fn derive_wrongly(user: &User) -> Result<()> {
+    let pair = async |user: &User| {
+        let leaf = new_leaf(user).await?;
+        let block = Block { children: vec![leaf.child()], data: Bytes::new() };
+        store(user, Bytes::new(), vec![leaf]).await.map(|receipt| (receipt, block))
+    };
+    let elsewhere = if user.grant.domain == Domain::SHARED { Domain(1) } else { Domain::SHARED };
+    let ((receipt, block), (foreign, foreign_block)) = (pair(user).await?, pair(&user.in_domain(elsewhere)).await?);
+    let with_child = |child| Block { children: vec![child], data: Bytes::new() };
+    let child = block.children[0];
+    let moved = Address::at(child.address, Home(child.address.home().0.map(|byte| !byte)));
+    for (what, receipt, blocks) in [
+        ("a forged receipt", forge(user, receipt), vec![block.clone()]),
+        ("another domain's receipt", foreign, vec![foreign_block.clone()]),
+        ("another block", receipt, vec![foreign_block.clone()]),
+        ("an unrelated block", receipt, vec![block.clone(), foreign_block]),
+        ("a child at another home", receipt, vec![with_child(Child { address: moved, ..child })]),
+        ("a forged shape", receipt, vec![with_child(Child { subtree: Subtree { height: 0, bytes: 1 }, ..child })]),
+        ("too many blocks", receipt, vec![block; MAX_ADDRESSES + 1]),
+    ] {
+        let derive =
+            |gateway: Arc<dyn Gateway>, (receipt, blocks)| async move { gateway.derive(receipt, blocks).await };
+        let derived = unchecked(user, (receipt, blocks), derive).await;
+        must_refuse(user, &format!("a derivation with {what}"), derived.and_then(|it| it.ok_or(Error::Expired)));
+    }
+    Ok(())
+}
+
 async fn send_wrong_bytes(user: &User) -> Result<()> {
     let sound = block(user, user.grid.world.dice.bytes(300).into(), Vec::new());
+    let (leaf, subtree) = (new_leaf(user).await?, Subtree { height: 0, bytes: 1 });
     let repacked = |compressed| NewBlock { compressed, ..sound.clone() };
     let mut blocks = vec![
         repacked(Compressed { codec: Codec::Zstd, ..sound.compressed.clone() }),
         repacked(Compressed { data_bytes: 299, ..sound.compressed.clone() }),
-        NewBlock { children: vec![new_leaf(user).await?], ..sound.clone() },
+        NewBlock { children: vec![leaf], ..sound.clone() },
+        // The parent's hash misstates the size of its child.
+        NewBlock { children: vec![leaf], ..block(user, Bytes::new(), vec![Receipt { subtree, ..leaf }]) },
     ];
     blocks.extend(live_blocks(user, 3).into_iter().map(|address| NewBlock { address, ..sound.clone() }));
     for block in blocks {

@@ -224,7 +224,16 @@ impl BlockApi for Link {
 
     async fn derive(&self, receipt: Receipt, blocks: Vec<Block>) -> Result<Option<Vec<Receipt>>> {
         self.call(self.needs(Role::Append), move |link, gateway| async move {
-            link.judge("derive", Some(receipt.epoch), gateway.derive(receipt, blocks).await)
+            let map = link.grid.node(&link.node).and_then(|(_, node)| node.map());
+            let children: Vec<_> = blocks.iter().flat_map(|block| block.children.clone()).collect();
+            let derived = link.judge("derive", Some(receipt.epoch), gateway.derive(receipt, blocks).await)?;
+            if let Some(derived) = &derived {
+                let is_right = derived.iter().map(Receipt::child).eq(children)
+                    && derived.iter().all(|it| (it.domain, it.epoch) == (receipt.domain, receipt.epoch))
+                    && map.is_none_or(|map| !map.loss_suspected);
+                link.expect(is_right.then_some(()).ok_or_else(|| format!("R21: {receipt:?} gave {derived:?}")));
+            }
+            Ok(derived)
         })
         .await
     }

@@ -40,7 +40,8 @@ pub enum Activity {
     /// The client is frozen in the middle, perhaps until its receipts have expired.
     Oversleep,
     Abandon,
-    /// Builds a tree through the block API, using each receipt in the last epoch that honours it.
+    /// Builds a tree through the block API, using each receipt in the last epoch that honours it. Some receipts are
+    /// derived from that of a parent which is then abandoned.
     BuildByHand,
     Collect,
     Scrub,
@@ -193,7 +194,16 @@ async fn build_by_hand(user: &User, key: Key) -> api::Result<()> {
     let mut receipts = futures::future::try_join_all(leaves).await?;
     for _ in 0..dice.within(1..=2) {
         receipts = delay_receipts(user, receipts).await?;
+        let children = receipts.iter().map(Receipt::child).collect();
         receipts = vec![store(user, Bytes::new(), receipts).await?];
+        if dice.chance(0.4) {
+            let parent = delay_receipts(user, receipts.clone()).await?[0];
+            let blocks = &vec![Block { children, data: Bytes::new() }];
+            if let Some(derived) = user.call(|link| async move { link.derive(parent, blocks.clone()).await }).await? {
+                user.grid.world.mark("a tree built on derived receipts");
+                receipts = derived;
+            }
+        }
     }
     let receipt = delay_receipts(user, receipts).await?[0];
     retain(user, key, receipt).await.map(drop)

@@ -33,6 +33,7 @@ const RACES: &[&str] = &[
     "a root request that is refused: Denied",
     "a token revoked during a backup",
     "an attack with a stale receipt",
+    "a tree built on derived receipts",
     "wide pointer blocks",
     "a spilled page",
     "a pull in several parts",

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::try_join_all;
 use gridvault_api::{Error, Grant, MAX_READ_BYTES, Reserve, Result, StoredBlock};
 use gridvault_block::{Address, Child, Compressed};
@@ -176,9 +175,7 @@ impl Reader<'_> {
     /// Returns one block for each of `places`. A block's copies are tried from the last, which is the likeliest.
     async fn fetch(&self, map: &Map, addresses: &[Address], places: &[BlockLocation]) -> Result<Vec<Compressed>> {
         let reach = if addresses.len() >= RESTORE_BLOCKS { Reach::Around } else { Reach::Exact };
-        // A block without data, such as a stream's pointer block, is whole once it has been located.
-        let is_empty = |place: &BlockLocation| place.copies.iter().any(|copy| copy.payload.data_bytes == 0);
-        let mut read: Vec<_> = places.iter().map(|it| is_empty(it).then(|| Compressed::raw(Bytes::new()))).collect();
+        let mut read: Vec<Option<Compressed>> = vec![None; places.len()];
         for attempt in 0.. {
             let copy = |index: usize| places[index].copies.iter().nth_back(attempt).copied();
             let open = (0..places.len()).filter(|&index| read[index].is_none() && copy(index).is_some());

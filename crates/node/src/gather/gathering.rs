@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use gridvault_block::Compressed;
 use gridvault_protocol::{
-    QUORUM, SLOTS,
+    SLOTS,
     manifest::{ContainerId, Location},
     map::{NodeId, Supernode},
 };
@@ -58,7 +58,7 @@ impl<'a> Gathering<'a> {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.blocks.iter().all(|block| block.found >= QUORUM)
+        self.blocks.iter().all(|block| block.found >= block.location.payload.fragments_needed())
     }
 
     /// Which blocks to ask of each source, so that each block has nine slots either found or awaited.
@@ -72,7 +72,8 @@ impl<'a> Gathering<'a> {
             for (shard, _) in self.sources.iter().zip(&block.asked).filter(|(_, asked)| **asked == Asked::Waiting) {
                 covered[usize::from(shard.slot)] = true;
             }
-            let mut short = QUORUM.saturating_sub(covered.iter().filter(|covered| **covered).count());
+            let needed = block.location.payload.fragments_needed();
+            let mut short = needed.saturating_sub(covered.iter().filter(|covered| **covered).count());
             for (source, shard) in self.sources.iter().enumerate() {
                 if short > 0 && block.asked[source] == Asked::No && !covered[usize::from(shard.slot)] {
                     (block.asked[source], covered[usize::from(shard.slot)], short) = (Asked::Waiting, true, short - 1);

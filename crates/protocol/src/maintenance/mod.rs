@@ -148,7 +148,7 @@ impl TaskPlanner<'_> {
         let mut findings: Vec<_> = self.in_reach().collect();
         findings.sort_by_key(|finding| finding.fragments());
         findings.into_iter().filter_map(move |finding| {
-            let urgency = match finding.fragments() - QUORUM {
+            let urgency = match finding.fragments().saturating_sub(QUORUM) {
                 0 => Urgency::Critical,
                 1 => Urgency::High,
                 _ => Urgency::Normal,

@@ -7,7 +7,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Entry;
-use crate::manifest::{ContainerId, Location};
+use crate::{
+    erasure::CHECKSUM_BYTES,
+    manifest::{ContainerId, Location},
+};
 
 /// The totals of one container. Sizes are those of one peer's file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +22,11 @@ pub struct Container {
 }
 
 impl Container {
+    /// Whether any of its live blocks has data. If none has, repair can make its files again from nothing.
+    pub fn has_data(&self) -> bool {
+        u64::from(self.live_bytes) > u64::from(self.blocks) * CHECKSUM_BYTES as u64
+    }
+
     pub(super) fn add_block(&mut self, location: Location) {
         self.blocks = self.blocks.saturating_add(1);
         self.live_bytes = self.live_bytes.saturating_add(location.payload.fragment_bytes());

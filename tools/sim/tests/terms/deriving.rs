@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gridvault_api::{AdminCommand, Error, NewBlock, Pace};
-use gridvault_block::{Block, Compressed, Receipt};
+use gridvault_block::{Block, Compressed, Domain, Receipt};
 use gridvault_sim::{Leg, SimGrid};
 use gridvault_wire::{control::SavedMap, leader::Query};
 
@@ -80,5 +80,19 @@ fn r21_nothing_is_derived_while_a_block_may_be_lost_even_by_a_gateway_that_has_n
         assert_eq!(pair.derive(&grid, &gateway), Ok(None));
         assert_eq!(pair.derive(&grid, &peers[0]), Ok(None));
         grid.assert_reached("receipts not derived, for fear of a loss");
+    }
+}
+
+#[test]
+fn r21_nothing_is_derived_from_a_forged_receipt_or_across_domains() {
+    let grid = grid();
+    let gateway = &grid.peers()[5];
+    let mut pair = Pair::write(&grid, gateway);
+    let key = grid.map().receipt_key.clone();
+    let Receipt { subtree, epoch, .. } = pair.parent_receipt;
+    let foreign = key.sign(pair.parent.address(Domain(1)), Domain(1), subtree, epoch);
+    for receipt in [Receipt { epoch: epoch.next(), ..pair.parent_receipt }, foreign] {
+        pair.parent_receipt = receipt;
+        assert!(matches!(pair.derive(&grid, gateway), Err(Error::Invalid(_))));
     }
 }

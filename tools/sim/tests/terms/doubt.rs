@@ -176,3 +176,25 @@ fn r10_a_block_of_a_terms_last_batch_counts_as_lost_once_four_holders_are_given_
     // An undecided block is counted too, but R6 would keep the four in the map for as long as it stayed so.
     assert!(grid.supernode().slots.iter().all(|slot| slot.previous_owners.is_empty()), "the loss was never recorded");
 }
+
+#[test]
+fn r6_a_block_without_data_needs_no_healing() {
+    let grid = grid();
+    let (peers, data) = (grid.peers(), grid.data(500));
+    let child = leaf(&data, Compressed::raw(data.clone()));
+    let past = grid.snapshot(&peers[1..5]);
+    write(&grid, &peers[0], &child).unwrap();
+    let parent = parent_of(receipt(&grid, &peers[0], child.address));
+    write(&grid, &peers[0], &parent).unwrap();
+    grid.back_up("later", &Bytes::new());
+    grid.roll_back(past);
+    grid.calm();
+    grid.wait(Duration::from_secs(10));
+    assert_eq!([&child, &parent].map(|block| grid.holders_of(block.address).len()), [8, 8]);
+    assert_eq!(read(&grid, &peers[0], parent.address), Ok(Bytes::new()));
+
+    write(&grid, &peers[0], &child).unwrap();
+    grid.settle();
+    assert_eq!(grid.holders_of(parent.address).len(), 12);
+    assert!(is_offered(&grid, &peers[0], parent.address));
+}
