@@ -48,6 +48,7 @@ code as it is.
 - 025 [Expansion, splits and rebalancing, measured](025-expansion-benchmarks.md)
 - 035 [Full disks and space reservations](035-full-disks.md) *(partly overturned by 076)*
 - 080 [Garbage collection in bounded memory, and splits by metadata size](080-garbage-collection-in-bounded-memory.md)
+- 088 [Derived receipts, and pointer blocks without data](088-derived-receipts.md)
 
 ## Performance
 

@@ -62,7 +62,7 @@ impl Address {
         key[12..28].copy_from_slice(&salt.0);
         key[28..].copy_from_slice(&u32::try_from(children.len()).unwrap_or(u32::MAX).to_le_bytes());
         let mut hasher = blake3::Hasher::new_keyed(&key);
-        // One long update is several times as fast as many short ones.
+        // BLAKE3 hashes several chunks at once only within one update.
         let mut described = Vec::with_capacity(size_of_val(children));
         for Child { address, subtree } in children {
             described.extend(address.0);

@@ -90,7 +90,7 @@ fn r21_nothing_is_derived_from_a_forged_receipt_or_across_domains() {
     let mut pair = Pair::write(&grid, gateway);
     let key = grid.map().receipt_key.clone();
     let Receipt { subtree, epoch, .. } = pair.parent_receipt;
-    let foreign = key.sign(pair.parent.address(Domain(1)), Domain(1), subtree, epoch);
+    let foreign = key.sign(pair.parent.address(grid.map().salt_of(Domain(1))), Domain(1), subtree, epoch);
     for receipt in [Receipt { epoch: epoch.next(), ..pair.parent_receipt }, foreign] {
         pair.parent_receipt = receipt;
         assert!(matches!(pair.derive(&grid, gateway), Err(Error::Invalid(_))));
