@@ -35,6 +35,8 @@ pub enum BenchCommand {
     Small(RunArgs),
     /// Restore fresh backups, and the newest after many nights [defaults: 8 clients, 2GiB, 30 nights, keep 7]
     Restore(RunArgs),
+    /// Clients that all start at once, with lookups and small backups beside them [defaults: 200 clients, 4GiB]
+    Overload(RunArgs),
     /// Restore and compare every backup that is left of an earlier run
     #[command(mut_arg("seed", |seed| seed.required(true)))]
     Check {
@@ -89,6 +91,9 @@ pub struct RunArgs {
     /// For `small`: backups a second in the second phase [default: half of the top rate]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
     rate: Option<u64>,
+    /// For `overload`: the bytes a second that all clients offer together [default: as many as they can]
+    #[arg(long, value_name = "SIZE", value_parser = parse_rate)]
+    offer: Option<u64>,
     /// This machine's part of a run on several, such as 0/4; shard 0 reports for all
     #[arg(long, value_name = "I/N", default_value = "0/1", requires = "seed")]
     shard: Shard,
@@ -135,6 +140,12 @@ pub struct StreamArgs {
     length: bool,
 }
 
+fn parse_rate(text: &str) -> Result<u64> {
+    let bytes = parse_size(text).map_err(anyhow::Error::msg)?;
+    anyhow::ensure!(bytes > 0, "the rate must be above zero");
+    Ok(bytes)
+}
+
 fn workload_by_name(name: &str) -> Result<Workload, &'static str> {
     Workload::ALL.into_iter().find(|workload| workload.name() == name).ok_or("there is no such workload")
 }
@@ -151,6 +162,7 @@ impl BenchCommand {
             }
             Self::Small(run) => run.perform(grid, Workload::Small),
             Self::Restore(run) => run.perform(grid, Workload::Restore),
+            Self::Overload(run) => run.perform(grid, Workload::Overload),
             Self::Check { expect, run } => {
                 run.report(grid, "check", run.settings(Workload::Night), async |run| run.check(expect).await)
             }
@@ -168,6 +180,7 @@ impl RunArgs {
             Workload::OneStream => (1, 4 * GIB, 2, 2),
             Workload::Small => (64, 0, 1, 1),
             Workload::Restore => (8, 2 * GIB, 30, 7),
+            Workload::Overload => (200, 4 * GIB, 1, 1),
         };
         Settings {
             // 48 bits, so that every JSON parser keeps the seed exactly.
@@ -181,6 +194,7 @@ impl RunArgs {
             dated_keys: self.dated_keys,
             duration: self.duration,
             rate: self.rate,
+            offered_bytes_per_second: self.offer,
             sample: self.sample,
             memory_bytes: self.memory,
             unmetered: self.unmetered,

@@ -4,7 +4,8 @@ use std::{io, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use gridvault_api::{Key, Root};
-use gridvault_client::{Client, PutOptions};
+use gridvault_client::{Client, PutOptions, Stored};
+use gridvault_platform::Host;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -25,9 +26,46 @@ pub(crate) async fn back_up(
     let data_cpu = Arc::new(Mutex::new(Duration::ZERO));
     let source = Source { stream: recipe.stream(), cpu: data_cpu.clone() };
     let pieces = gridvault_os::pieces(source, client.options().piece_bytes());
-    let metadata = serde_json::to_vec(&recipe).expect("a recipe is only numbers").into();
-    let outcome = client.put_blocking(key, pieces, PutOptions { metadata, ..PutOptions::default() }).await;
+    let outcome = client.put_blocking(key, pieces, options_for(recipe)).await;
     totals.data_cpu += *data_cpu.lock();
+    count(outcome, key, recipe, due, totals)
+}
+
+/// The same from a source that takes at least `reading_time`, at an even pace. `host` makes the data.
+pub(crate) async fn back_up_paced(
+    client: &Client,
+    host: Arc<dyn Host>,
+    key: &Key,
+    recipe: Recipe,
+    reading_time: Duration,
+    totals: &mut Totals,
+) -> Option<Root> {
+    let (began, data_cpu, host) = (Instant::now(), Arc::new(Mutex::new(Duration::ZERO)), &host);
+    let source = Source { stream: recipe.stream(), cpu: data_cpu.clone() };
+    let pieces = gridvault_os::pieces(source, client.options().piece_bytes());
+    let paced = futures::stream::unfold((pieces, 0), |(mut pieces, read)| async move {
+        tokio::time::sleep_until(began + reading_time.mul_f64(read as f64 / recipe.bytes.max(1) as f64)).await;
+        let (piece, pieces) = host.compute(move || Some((pieces.next()?, pieces))).await?;
+        let read = read + piece.as_ref().map_or(0, |piece| piece.len());
+        Some((piece, (pieces, read)))
+    });
+    let outcome = client.put(key, paced, options_for(recipe)).await;
+    totals.data_cpu += *data_cpu.lock();
+    count(outcome, key, recipe, began, totals)
+}
+
+fn options_for(recipe: Recipe) -> PutOptions {
+    let metadata = serde_json::to_vec(&recipe).expect("a recipe is only numbers").into();
+    PutOptions { metadata, ..PutOptions::default() }
+}
+
+fn count(
+    outcome: gridvault_client::Result<Stored>,
+    key: &Key,
+    recipe: Recipe,
+    due: Instant,
+    totals: &mut Totals,
+) -> Option<Root> {
     match outcome {
         Ok(stored) => {
             totals.completed.push(Completion { bytes: stored.bytes, took: due.elapsed() });

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use gridvault_api::{Status, Usage};
+use gridvault_api::{Health, Status, Usage};
 
 /// What the grid did during a phase, and what it held at the end.
 #[derive(Clone, Copy, Debug, Default)]
@@ -16,6 +16,9 @@ pub(crate) struct GridUse {
     pub disk_written_bytes: u64,
     /// The growth of `compressed_bytes`.
     pub new_compressed_bytes: u64,
+    pub terms_ended: u64,
+    /// The readings in which the status said `unavailable`.
+    pub unavailable: u64,
     /// The sum of each node's peak since it started.
     pub peak_memory_bytes: u64,
     pub nodes_up: usize,
@@ -32,6 +35,8 @@ impl GridUse {
             disk_syncs: self.disk_syncs + later.disk_syncs,
             disk_written_bytes: self.disk_written_bytes + later.disk_written_bytes,
             new_compressed_bytes: self.new_compressed_bytes + later.new_compressed_bytes,
+            terms_ended: self.terms_ended + later.terms_ended,
+            unavailable: self.unavailable + later.unavailable,
             peak_memory_bytes: self.peak_memory_bytes.max(later.peak_memory_bytes),
             ..later
         };
@@ -41,6 +46,8 @@ impl GridUse {
 pub(crate) struct GridMeter {
     /// The last counters of each node. `None` for one that has been down since the start, and may only be frozen.
     seen: BTreeMap<String, Option<Usage>>,
+    /// The last term of each supernode, by its prefix.
+    terms: BTreeMap<String, u64>,
     compressed_bytes_at_start: u64,
     used: GridUse,
 }
@@ -48,7 +55,12 @@ pub(crate) struct GridMeter {
 impl GridMeter {
     pub fn start(status: &Status) -> Self {
         let seen = status.nodes.iter().map(|node| (node.name.clone(), node.up.then_some(node.usage))).collect();
-        let mut meter = Self { seen, compressed_bytes_at_start: status.compressed_bytes, used: GridUse::default() };
+        let mut meter = Self {
+            seen,
+            terms: BTreeMap::new(),
+            compressed_bytes_at_start: status.compressed_bytes,
+            used: GridUse::default(),
+        };
         meter.read(status);
         meter
     }
@@ -70,6 +82,12 @@ impl GridMeter {
             memory_bytes += now.peak_memory_bytes;
             nodes_up += 1;
         }
+        for supernode in &status.supernodes {
+            let last = self.terms.entry(supernode.prefix.clone()).or_insert(supernode.term);
+            used.terms_ended += supernode.term.saturating_sub(*last);
+            *last = supernode.term.max(*last);
+        }
+        used.unavailable += u64::from(status.health == Health::Unavailable);
         *used = GridUse {
             new_compressed_bytes: status.compressed_bytes.saturating_sub(self.compressed_bytes_at_start),
             peak_memory_bytes: used.peak_memory_bytes.max(memory_bytes),

@@ -1,6 +1,6 @@
 //! The figures of a phase. A GB is 10^9 bytes. A ratio with nothing to divide by is `null`.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use serde::Serialize;
 
@@ -35,6 +35,9 @@ pub struct Phase {
     /// Requests that gateways have sent to supernodes for the clients, retries and expiry included.
     pub calls: u64,
     pub calls_per_gb: Option<f64>,
+    /// The times of the probes beside an overload.
+    pub lookup_seconds: Option<Spread>,
+    pub small_backup_seconds: Option<Spread>,
     pub clients: Clients,
     /// Only the leading shard meters the grid.
     pub grid: Option<Grid>,
@@ -77,6 +80,10 @@ pub struct Grid {
     pub disk_syncs: u64,
     pub disk_reads: u64,
     pub disk_reads_per_mib: Option<f64>,
+    /// By failovers and moves. A split does not count.
+    pub terms_ended: u64,
+    /// How many readings of the status said `unavailable`.
+    pub unavailable: u64,
     /// This and the rest are as at the end of the phase.
     pub nodes_up: usize,
     pub blocks: u64,
@@ -108,6 +115,8 @@ impl Phase {
             longest_stall_seconds: totals.longest_stall.as_secs_f64(),
             calls: totals.calls,
             calls_per_gb: per(totals.calls as f64, GB),
+            lookup_seconds: Spread::of(totals.lookups.iter().map(Duration::as_secs_f64).collect()),
+            small_backup_seconds: Spread::of(totals.small_backups.iter().map(Duration::as_secs_f64).collect()),
             clients: Clients {
                 cpu_seconds,
                 cpu_seconds_per_gb: per(cpu_seconds, GB),
@@ -126,6 +135,8 @@ impl Phase {
                 disk_syncs: grid.disk_syncs,
                 disk_reads: grid.disk_reads,
                 disk_reads_per_mib: per(grid.disk_reads as f64, MIB),
+                terms_ended: grid.terms_ended,
+                unavailable: grid.unavailable,
                 nodes_up: grid.nodes_up,
                 blocks: grid.blocks,
                 compressed_bytes: grid.compressed_bytes,
@@ -156,6 +167,10 @@ impl fmt::Display for Phase {
             write!(f, "; by size {:.1} and {:.1} s/GB", per_gb.median, per_gb.p99)?;
             writeln!(f, "; longest stall {:.2} s", self.longest_stall_seconds)?;
         }
+        if let (Some(lookups), Some(small)) = (self.lookup_seconds, self.small_backup_seconds) {
+            write!(f, "  probes   lookups: median {:.3} s, slowest 1% {:.3} s", lookups.median, lookups.p99)?;
+            writeln!(f, "; small backups: median {:.3} s, slowest {:.3} s", small.median, small.worst)?;
+        }
         write!(f, "  clients  {} CPU s/GB, peak {}", ratio(clients.cpu_seconds_per_gb), mb(clients.peak_memory_bytes))?;
         write!(f, "; {} new, {} sent", mb(clients.new_bytes), mb(clients.sent_bytes))?;
         writeln!(
@@ -167,7 +182,8 @@ impl fmt::Display for Phase {
         writeln!(f, "  calls    {} to supernodes, {} a GB", self.calls, ratio(self.calls_per_gb))?;
         let Some(grid) = &self.grid else { return Ok(()) };
         write!(f, "  grid     {} CPU s/GB, peak {}", ratio(grid.cpu_seconds_per_gb), mb(grid.peak_memory_bytes))?;
-        writeln!(f, " on {} nodes; {} new compressed", grid.nodes_up, mb(grid.new_compressed_bytes))?;
+        write!(f, " on {} nodes; {} new compressed", grid.nodes_up, mb(grid.new_compressed_bytes))?;
+        writeln!(f, "; {} terms ended", grid.terms_ended)?;
         write!(f, "  disks    {} written, {} syncs", mb(grid.disk_written_bytes), grid.disk_syncs)?;
         write!(f, ", {} reads/MiB", ratio(grid.disk_reads_per_mib))?;
         writeln!(f, "; holding {} compressed in {}", mb(grid.compressed_bytes), mb(grid.stored_bytes))

@@ -17,6 +17,9 @@ pub(crate) struct Totals {
     /// Requests that gateways have sent to supernodes.
     pub calls: u64,
     pub longest_stall: Duration,
+    /// The times of the probes that run beside an overload.
+    pub lookups: Vec<Duration>,
+    pub small_backups: Vec<Duration>,
     /// Of the whole process, `data_cpu` included.
     pub cpu: Duration,
     /// Spent on making streams, and on comparing with them.
@@ -48,6 +51,8 @@ impl Totals {
 
     fn add(&mut self, other: Self) {
         self.completed.extend(other.completed);
+        self.lookups.extend(other.lookups);
+        self.small_backups.extend(other.small_backups);
         self.failed += other.failed;
         self.wrong += other.wrong;
         self.new_bytes += other.new_bytes;

@@ -1,6 +1,7 @@
 //! What happens in each workload, phase by phase.
 
 mod nights;
+mod overload;
 mod small;
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -18,10 +19,12 @@ pub enum Workload {
     OneStream,
     Small,
     Restore,
+    Overload,
 }
 
 impl Workload {
-    pub const ALL: [Self; 5] = [Self::FirstNight, Self::Night, Self::OneStream, Self::Small, Self::Restore];
+    pub const ALL: [Self; 6] =
+        [Self::FirstNight, Self::Night, Self::OneStream, Self::Small, Self::Restore, Self::Overload];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -30,17 +33,18 @@ impl Workload {
             Self::OneStream => "one-stream",
             Self::Small => "small",
             Self::Restore => "restore",
+            Self::Overload => "overload",
         }
     }
 
     /// The key and the stream of each backup of the first night; or of the first `count` small ones.
     pub fn backups(self, seed: u64, count: u64, bytes: u64) -> Vec<(Key, Recipe)> {
-        let with_image = match self {
+        let clients = match self {
             Self::Small => return (0..count).map(|number| small::backup(seed, number)).collect(),
-            Self::FirstNight | Self::OneStream => false,
-            Self::Night | Self::Restore => true,
+            Self::FirstNight | Self::OneStream => population::clients(seed, count, bytes, false),
+            Self::Night | Self::Restore => population::clients(seed, count, bytes, true),
+            Self::Overload => overload::recipes(seed, count, bytes),
         };
-        let clients = population::clients(seed, count, bytes, with_image);
         clients.into_iter().map(|recipe| (self.key(seed, recipe.client), recipe)).collect()
     }
 
@@ -60,6 +64,7 @@ impl Run {
         self.meeting.agree(true).await?;
         let newest = match workload {
             Workload::Small => self.small().await?,
+            Workload::Overload => self.overload().await?,
             _ => self.nights(workload).await?,
         };
         if self.settings.collect {
