@@ -16,7 +16,7 @@ use crate::{
     nemesis::Fault,
     wide::WideTree,
     workload::Activity,
-    world::{Dice, ProcessFault},
+    world::{Dice, Hardware, ProcessFault},
 };
 
 /// A change to the ordinary plan that steers a run towards something that it would otherwise meet only by chance.
@@ -40,6 +40,8 @@ pub enum Theme {
     WideTrees,
     /// A careless operator: old snapshots of the registry, stray registries, and rebuilds in any order.
     Registries,
+    /// Nodes with so little CPU and such slow disks that the run's small data makes queues.
+    Scarcity,
 }
 
 impl Theme {
@@ -53,6 +55,7 @@ impl Theme {
         (Self::Outage, 0.12),
         (Self::WideTrees, 0.1),
         (Self::Registries, 0.12),
+        (Self::Scarcity, 0.1),
     ];
 }
 
@@ -100,6 +103,7 @@ impl Plan {
                 Theme::Outage => {}
                 Theme::WideTrees => plan.add_wide_trees(&dice),
                 Theme::Registries => plan.add_careless_operator(&dice),
+                Theme::Scarcity => plan.add_scarcity(&dice),
             }
         }
         plan
@@ -184,6 +188,20 @@ impl Plan {
         self.faults.extend(&mishaps[..3]);
         self.faults.extend([Fault::Strike(ProcessFault::Kill), Fault::StrikeCoordinator]);
         self.fault_gap_ms = dice.scale(1_000..=6_000);
+    }
+
+    fn add_scarcity(&mut self, dice: &Dice) {
+        self.shape.hardware = Some(Hardware {
+            cores: dice.within(1..=2),
+            message_time: Duration::from_micros(dice.scale(20..=1_000)),
+            copy_bytes_per_second: dice.scale(128 << 10..=4 << 20),
+            coding_bytes_per_second: dice.scale(16 << 10..=1 << 20),
+            link_bytes_per_second: dice.scale(256 << 10..=4 << 20),
+            disk_iops: dice.scale(50..=500),
+            disk_bytes_per_second: dice.scale(128 << 10..=4 << 20),
+        });
+        self.activities.extend([Activity::BackUp; 3]);
+        self.users = dice.within(4..=8);
     }
 
     fn draw(dice: &Dice) -> Self {
