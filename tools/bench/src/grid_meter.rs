@@ -113,7 +113,7 @@ fn has_restarted(before: Usage, now: Usage) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use gridvault_api::NodeStatus;
+    use gridvault_api::{NodeStatus, SupernodeStatus};
 
     use super::*;
 
@@ -129,6 +129,17 @@ mod tests {
         let mut meter = GridMeter::start(&status(readings[0]));
         readings[1..].iter().for_each(|row| meter.read(&status(row)));
         meter.used().cpu_ms
+    }
+
+    #[test]
+    fn a_term_is_counted_once_even_if_a_gateway_has_an_older_map() {
+        let status = |term| {
+            let supernodes = vec![SupernodeStatus { prefix: "0".into(), term, ..SupernodeStatus::default() }];
+            Status { supernodes, ..Status::default() }
+        };
+        let mut meter = GridMeter::start(&status(5));
+        [7, 6, 8].into_iter().for_each(|term| meter.read(&status(term)));
+        assert_eq!(meter.used().terms_ended, 3);
     }
 
     #[test]

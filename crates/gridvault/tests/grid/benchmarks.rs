@@ -33,6 +33,18 @@ fn every_workload_runs_and_reports_its_phases() {
 }
 
 #[test]
+fn an_overload_offers_no_more_than_it_is_told_to_and_reports_its_probes() {
+    let report = Grid::up("").run("bench overload --clients 4 --size 32MiB --offer 32MiB --json").json();
+    assert_eq!(names(&report), ["overload", "check"]);
+    let figure = |name: &str| report["phases"][0].pointer(name).and_then(Value::as_f64).expect(name);
+    assert_eq!([figure("/completed"), figure("/logical_bytes")], [4.0, (32 * MIB) as f64]);
+    assert!(figure("/seconds") >= 1.0, "{report}");
+    for name in ["/lookup_seconds/p99", "/small_backup_seconds/worst", "/grid/terms_ended", "/grid/unavailable"] {
+        assert!(figure(name) >= 0.0);
+    }
+}
+
+#[test]
 fn shards_run_one_workload_between_them() {
     let grid = Grid::up("");
     let shard = |index| {
