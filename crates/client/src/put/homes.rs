@@ -6,17 +6,21 @@
 //!
 //! 1. A wave's new leaves are cut into *bundles*, by the rule that ends a segment.
 //! 2. The least hashes of each bundle are *probed*: the grid is asked for them at their own homes.
-//! 3. If no probe is a hit, each bundle goes to the home of its least hash. That leaf is then at its own home, where it
-//!    will be the hit of another client's probe.
-//! 4. Otherwise the homes of the hits are asked for all the leaves. What they lack goes by its own hash.
+//! 3. The homes of the hits are asked for all the wave's leaves, and so are the homes that had some of the last wave.
+//! 4. A bundle of which nothing is found goes to the home of its least hash. That leaf is then at its own home, where
+//!    it will be the hit of another client's probe.
+//! 5. A bundle of which something is found is shared with others. Its other leaves *spill*: they go by their own hash.
+//!
+//! So a leaf is seldom stored more than twice: once in a bundle, and once at its own home.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::future::try_join_all;
 use gridvault_api::Answer;
-use gridvault_block::{Address, Home};
+use gridvault_block::{Address, ContentHash, Home, Receipt};
 
 use super::upload::{Lookup, Pending, Upload};
-use crate::{Result, chunking::is_run_of_one_byte};
+use crate::{Chunking, Result, chunking::is_run_of_one_byte};
 
 const PROBES_PER_BUNDLE: usize = 4;
 /// How many of the stream's own leaves are remembered, at least. That is 2 GiB of new data, in 1.5 MiB.
@@ -27,13 +31,15 @@ pub(super) struct Homes<'a> {
     /// The homes of the stream's latest leaves by short hash, in two generations. A leaf that comes again goes where it
     /// went before.
     recent: [BTreeMap<u64, Home>; 2],
+    /// The homes in which leaves of the last wave were found. A stored bundle often runs on into the next wave.
+    followed: BTreeSet<Home>,
     /// The home for new pointer blocks over bundles, and how many more it takes.
     for_pointers: Option<(Home, usize)>,
 }
 
 impl<'a> Homes<'a> {
     pub fn new(upload: &'a Upload<'a>) -> Self {
-        Self { upload, recent: Default::default(), for_pointers: None }
+        Self { upload, recent: Default::default(), followed: BTreeSet::new(), for_pointers: None }
     }
 
     /// Chooses a home for each of a wave's leaves that has none.
@@ -46,22 +52,24 @@ impl<'a> Homes<'a> {
                 && distinct.insert(leaf.child.address)
         };
         let new: Vec<_> = blocks.iter().filter(is_new).map(|leaf| leaf.child.address).collect();
-        let chosen = self.choose(&new).await?;
+        let mut chosen = BTreeMap::from_iter(new.iter().map(|leaf| (leaf.hash(), (leaf.home(), Lookup::Due))));
+        let mut hits = Vec::new();
+        // Too few leaves for a bundle are most likely a small change that other machines have too.
+        if new.len() >= self.chunking().mean_children() {
+            hits = self.bundle(&new, &mut chosen).await?;
+        }
 
         for leaf in blocks.iter_mut().filter(|leaf| leaf.lookup == Lookup::Unplaced) {
             let own = leaf.child.address;
-            let (home, lookup) = match chosen.homes.get(&own) {
-                Some(chosen) => *chosen,
-                None => (self.recent_home(own).unwrap_or(own.home()), Lookup::Due),
-            };
+            let repeated = || (self.recent_home(own).unwrap_or(own.home()), Lookup::Due);
+            let (home, lookup) = chosen.get(&own.hash()).copied().unwrap_or_else(repeated);
             leaf.move_to(home, lookup);
         }
-        self.upload.receipt_table.record(chosen.receipts);
+        self.upload.receipt_table.record(hits);
         if self.recent[0].len() >= RECENT_LEAVES {
             self.recent = [BTreeMap::new(), std::mem::take(&mut self.recent[0])];
         }
-        let home_of = |own: &Address| chosen.homes.get(own).map_or(own.home(), |(home, _)| *home);
-        self.recent[0].extend(new.iter().map(|own| (own.hash().short(), home_of(own))));
+        self.recent[0].extend(chosen.iter().map(|(hash, (home, _))| (hash.short(), *home)));
         Ok(())
     }
 
@@ -69,7 +77,7 @@ impl<'a> Homes<'a> {
     /// and joins its neighbours, so that the next backup reads them in one call.
     pub fn for_pointer(&mut self, children: &[Pending]) -> Option<Home> {
         let bundled = children.iter().find(|child| child.lookup == Lookup::Bundled)?;
-        let fresh = (bundled.child.address.home(), self.upload.session.client.options.chunking.mean_children());
+        let fresh = (bundled.child.address.home(), self.chunking().mean_children());
         let (home, room) = self.for_pointers.filter(|(_, room)| *room > 0).unwrap_or(fresh);
         self.for_pointers = Some((home, room - 1));
         Some(home)
@@ -79,60 +87,66 @@ impl<'a> Homes<'a> {
         self.recent.iter().find_map(|generation| generation.get(&address.hash().short())).copied()
     }
 
-    /// Steps 1 to 4, for distinct leaves that are given by their own addresses.
-    async fn choose(&self, leaves: &[Address]) -> Result<Chosen> {
-        let chunking = self.upload.session.client.options.chunking;
-        let mut chosen = Chosen::default();
-        if leaves.len() < chunking.mean_children() {
-            return Ok(chosen);
-        }
-        let mut count = 0;
-        let bundles: Vec<_> = leaves
-            .split_inclusive(|leaf| {
-                count += 1;
-                chunking.ends_pointer(count, *leaf) && std::mem::take(&mut count) > 0
-            })
-            .collect();
+    fn chunking(&self) -> Chunking {
+        self.upload.session.client.options.chunking
+    }
+
+    /// Takes the steps above, for distinct leaves that are given by their own addresses. Changes what is `chosen` for
+    /// those that are found or bundled, and returns the receipts of the former.
+    async fn bundle(
+        &mut self,
+        leaves: &[Address],
+        chosen: &mut BTreeMap<ContentHash, (Home, Lookup)>,
+    ) -> Result<Vec<Receipt>> {
+        let bundles = cut_into_bundles(self.chunking(), leaves);
         let probes: Vec<_> = bundles.iter().flat_map(|bundle| least(bundle)).collect();
-        let mut answers = self.upload.announce(&probes).await?;
-        // Another client is about to write the same data. Once it has, the probes will find where.
-        let expected: Vec<_> = probes.iter().copied().filter(|probe| answers[probe] == Answer::Expected).collect();
-        let appeared = self.upload.wait_for_others(&expected, |hits| hits > 0).await?;
-        answers.extend(appeared.into_iter().map(|receipt| (receipt.address, Answer::Stored(receipt))));
+        let answers = self.upload.announce(&probes).await?;
+        let mut hits: Vec<_> = answers.values().filter_map(Answer::receipt).copied().collect();
+        // Another client is about to write the same data. Once it has, a probe of each bundle will find where.
+        let waits = bundles.iter().map(|bundle| {
+            let probes = least(bundle);
+            let is_found = probes.iter().any(|probe| answers[probe].receipt().is_some());
+            let expected = Vec::from_iter(probes.into_iter().filter(|it| !is_found && answers[it] == Answer::Expected));
+            let upload = self.upload;
+            async move { upload.wait_for_others(&expected, |hits| hits > 0).await }
+        });
+        hits.extend(try_join_all(waits).await?.concat());
 
-        let hits: BTreeSet<_> = answers.values().filter_map(Answer::receipt).map(|hit| hit.address.home()).collect();
-        if hits.is_empty() {
-            for bundle in bundles {
-                let home = least(bundle)[0].home();
-                chosen.homes.extend(bundle.iter().map(|leaf| (*leaf, (home, Lookup::Bundled))));
-            }
-            return Ok(chosen);
-        }
+        let probed: BTreeSet<_> = hits.iter().map(|hit| hit.address).collect();
+        let homes: BTreeSet<_> = probed.iter().map(Address::home).chain(std::mem::take(&mut self.followed)).collect();
+        let others = || leaves.iter().filter(|leaf| !probed.contains(leaf));
+        let guesses: Vec<_> = homes.iter().flat_map(|home| others().map(|leaf| leaf.at(*home))).collect();
+        let neighbours = self.upload.query(&guesses).await?;
+        self.followed.extend(neighbours.iter().map(|hit| hit.address.home()));
+        hits.extend(neighbours);
 
-        for (probe, answer) in answers {
-            let lookup = if answer == Answer::Missing { Lookup::Missing } else { Lookup::Due };
-            chosen.homes.insert(probe, (probe.home(), lookup));
-            chosen.receipts.extend(answer.receipt());
-        }
-        let stored: BTreeSet<_> = chosen.receipts.iter().map(|receipt| receipt.address).collect();
-        let others = || leaves.iter().filter(|leaf| !stored.contains(leaf));
-        let owns: BTreeMap<_, _> = others().map(|leaf| (leaf.hash(), *leaf)).collect();
-        let guesses: Vec<_> = hits.iter().flat_map(|home| others().map(|leaf| leaf.at(*home))).collect();
-        for receipt in self.upload.query(&guesses).await? {
-            if let Some(own) = owns.get(&receipt.address.hash()) {
-                chosen.homes.insert(*own, (receipt.address.home(), Lookup::Due));
-                chosen.receipts.push(receipt);
+        let found: BTreeMap<_, _> = hits.iter().map(|hit| (hit.address.hash(), hit.address.home())).collect();
+        for bundle in bundles {
+            let is_shared = bundle.iter().any(|leaf| found.contains_key(&leaf.hash()));
+            let bundle_home = least(bundle)[0].home();
+            for leaf in bundle {
+                let choice = match found.get(&leaf.hash()) {
+                    Some(home) => (*home, Lookup::Due),
+                    None if !is_shared => (bundle_home, Lookup::Bundled),
+                    None if answers.get(leaf) == Some(&Answer::Missing) => (leaf.home(), Lookup::Missing),
+                    None => (leaf.home(), Lookup::Due),
+                };
+                chosen.insert(leaf.hash(), choice);
             }
         }
-        Ok(chosen)
+        Ok(hits)
     }
 }
 
-#[derive(Default)]
-struct Chosen {
-    /// By each leaf's own address. A leaf that is not here goes by its own hash.
-    homes: BTreeMap<Address, (Home, Lookup)>,
-    receipts: Vec<gridvault_block::Receipt>,
+fn cut_into_bundles(chunking: Chunking, leaves: &[Address]) -> Vec<&[Address]> {
+    let (mut bundles, mut start) = (Vec::new(), 0);
+    for (end, leaf) in (1..).zip(leaves) {
+        if end == leaves.len() || chunking.ends_pointer(end - start, *leaf) {
+            bundles.push(&leaves[start..end]);
+            start = end;
+        }
+    }
+    bundles
 }
 
 /// The leaves of a bundle that have the least hashes, the least first. A hash leaves out the bytes that give the home,

@@ -21,6 +21,10 @@ use crate::{
     tree::{Builder, Closing, Pointer},
 };
 
+/// A wave spans at most about this many segments, which is 128 MiB of the stream. Changes that are further apart have
+/// little to do with each other: in one bundle, the shared ones would be hidden among the client's own.
+const SEGMENTS_IN_WAVE: u64 = 32;
+
 pub(super) struct TreeBuilder<'a> {
     upload: &'a Upload<'a>,
     /// `None` under exact placement.
@@ -62,8 +66,9 @@ impl<'a> TreeBuilder<'a> {
     async fn gather(&self, runs: &mut UnboundedReceiver<Run>) -> (Option<Run>, bool) {
         let Some(mut wave) = runs.recv().await else { return (None, true) };
         let options = self.upload.session.client.options;
-        let (due, mut new_leaves) = (Instant::now() + LINGER, wave.new_leaves());
-        while wave.share.num_permits() < options.wave_permits() {
+        let (due, mut new_leaves, mut bytes) = (Instant::now() + LINGER, wave.new_leaves(), wave.bytes());
+        let longest = SEGMENTS_IN_WAVE * options.chunking.mean_segment_bytes();
+        while wave.share.num_permits() < options.wave_permits() && bytes < longest {
             // However slow the source, leaves wait until there are enough for a bundle.
             let next = match self.homes.is_some() && new_leaves < options.chunking.mean_children() {
                 true => Ok(runs.recv().await),
@@ -72,6 +77,7 @@ impl<'a> TreeBuilder<'a> {
             let Ok(next) = next else { break };
             let Some(run) = next else { return (Some(wave), true) };
             new_leaves += run.new_leaves();
+            bytes += run.bytes();
             wave.blocks.extend(run.blocks);
             wave.share.merge(run.share);
         }

@@ -84,6 +84,10 @@ pub(super) struct Run {
 }
 
 impl Run {
+    pub fn bytes(&self) -> u64 {
+        self.blocks.iter().map(|block| block.child.subtree.bytes).sum()
+    }
+
     pub fn new_leaves(&self) -> usize {
         self.blocks.iter().filter(|block| block.data.is_some()).count()
     }
