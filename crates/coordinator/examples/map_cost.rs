@@ -99,7 +99,15 @@ fn node(number: u64, disks: u64) -> NodeReport {
     let disk = |disk: u64| {
         let id = noise(number << 16 | disk);
         let (id, mount) = (DiskId(id), Mount(noise(id)));
-        DiskReport { id, mount, capacity_bytes: 5 << 40, used_bytes: 0, full: false, failed: false }
+        DiskReport {
+            id,
+            mount,
+            capacity_bytes: 5 << 40,
+            used_bytes: 0,
+            full: false,
+            failed: false,
+            timing: Default::default(),
+        }
     };
     let info =
         NodeInfo { host: name.clone(), rack: format!("rack-{}", number / 20), name, peer_endpoint, gateway_endpoint };
@@ -115,8 +123,7 @@ fn node(number: u64, disks: u64) -> NodeReport {
         sweep_due,
         usage,
         served,
-        unreached: Vec::new(),
-        testimony: Vec::new(),
+        pinged: Vec::new(),
         governance: Default::default(),
     }
 }

@@ -28,7 +28,7 @@ use crate::{
     Coordinator,
     admin_commands::{self, Answer, PendingCommands, Reply},
     balancer::Balancer,
-    delivery, probe, rebuild,
+    delivery, heartbeat, rebuild,
     round::{self, Outcome},
     schedule::Schedule,
     shared::{Shared, TICK},
@@ -285,7 +285,9 @@ impl Active {
     async fn begin_work(&mut self) -> Result<(), RegistryChanged> {
         let (shared, map) = (self.shared.clone(), self.stored.map.clone());
         let watch = shared.snapshot();
-        let health_view = watch.health_view(&map);
+        let mut health_view = watch.health_view(&map);
+        let slowness = watch.detector.find_slowness(&map, &health_view);
+        shared.watch.lock().review_slowness(slowness, &mut health_view);
         *shared.bulletin.lock() = Bulletin {
             rebuild_in: self.terms.rebuild_in(&map, &watch),
             outage: Outage::of(&map, &health_view),
@@ -303,7 +305,7 @@ impl Active {
             return Ok(());
         }
         for ending in due {
-            let Some((supernode, cause)) = self.terms.begin(ending, &mut shared.watch.lock().probation) else {
+            let Some((supernode, cause)) = self.terms.begin(ending, &mut shared.watch.lock()) else {
                 shared.wake.notify_one();
                 continue;
             };
@@ -319,7 +321,7 @@ impl Active {
 
 async fn pulse(shared: Arc<Shared>, began: Instant) {
     loop {
-        shared.watch.lock().pulse();
+        heartbeat::review(&shared);
         shared.trend.lock().observe(began.elapsed().as_millis() as u64, &shared.watch.lock().reports);
         sleep(TICK).await;
     }
@@ -328,8 +330,11 @@ async fn pulse(shared: Arc<Shared>, began: Instant) {
 /// Probes one node and keeps its map up to date.
 async fn probe_and_deliver(shared: Arc<Shared>, node: NodeId) {
     let outdated = Notify::new();
-    futures::future::join(probe::probe(&shared, node, &outdated), delivery::keep_current(&shared, node, &outdated))
-        .await;
+    futures::future::join(
+        heartbeat::keep_sending(&shared, node, &outdated),
+        delivery::keep_current(&shared, node, &outdated),
+    )
+    .await;
 }
 
 /// Whether the owners of most slots are unreachable from here. Slots are counted rather than nodes, so that nodes which

@@ -7,7 +7,7 @@ use gridvault_wire::{Fault, ask, control::Probe};
 use tokio::sync::Notify;
 
 use crate::{
-    probe::{call, version},
+    heartbeat::{call, version},
     shared::Shared,
 };
 
@@ -39,16 +39,14 @@ pub async fn keep_current(shared: &Shared, node: NodeId, outdated: &Notify) {
 
 /// Returns the version that the node then has.
 async fn deliver(shared: &Shared, node: NodeId, has: u64, map: &Arc<Map>) -> Result<u64, Fault> {
-    let slack = shared.watch.lock().slack.factor();
+    let latency = shared.watch.lock().detector.latency();
     // Send even an empty list of deltas: the reply gives the node's version, which may be newer than its heartbeat's.
     let (deltas, endpoint) = (shared.history.lock().since(has), map.endpoint(node).ok_or(Fault::Misdirected)?);
-    let now = ask(shared.network(), endpoint, &deltas, DELTA_TIMEOUT * slack.into()).await?;
+    let now = ask(shared.network(), endpoint, &deltas, latency.stretch(DELTA_TIMEOUT)).await?;
     if now >= map.version {
         return Ok(now);
     }
     let _turn = shared.deliveries.acquire().await;
-    let coordinator = Some(shared.coordinator.config.name.clone());
-    let bulletin = *shared.bulletin.lock();
-    let probe = Probe { coordinator, map: Some(shared.map()), slack, doubted: Vec::new(), bulletin };
+    let probe = Probe { map: Some(shared.map()), ..Probe::default() };
     Ok(version(&call(shared, map, node, probe, TIMEOUT).await?))
 }

@@ -1,9 +1,9 @@
 //! The coordinator (control plane): detects failures, drives failover, rebalancing and garbage collection, and is the
 //! only writer of the cluster map. It is off the data path: reads and writes go on without it.
 //!
-//! The decisions are made in [`gridvault_protocol::placement`]. This crate adds the timeouts and makes the calls. Start
-//! at `active.rs`, the main loop. `terms/` does failover, and `schedule.rs` and `round.rs` do garbage collection.
-//! Rule numbers such as R5 refer to docs/design.md.
+//! The decisions are made in [`gridvault_protocol::detector`] and [`gridvault_protocol::placement`]. This crate keeps
+//! the time and makes the calls. Start at `active.rs`, the main loop. `terms/` does failover, and `schedule.rs` and
+//! `round.rs` do garbage collection. Rule numbers such as R5 refer to docs/design.md.
 //!
 //! One coordinator holds a lease and is active, while the others stand by. Safety does not depend on the lease: every
 //! change is a compare-and-swap of the whole map, and only committed maps are sent out. Nor does safety depend on there
@@ -16,17 +16,14 @@ mod active;
 mod admin_commands;
 mod balancer;
 mod delivery;
-mod doubts;
+mod heartbeat;
 mod history;
 mod lease;
-mod probation;
-mod probe;
 mod rebuild;
 mod registrations;
 mod round;
 mod schedule;
 mod shared;
-mod slack;
 mod store;
 mod terms;
 mod watch;
@@ -273,7 +270,7 @@ impl Service for Coordinator {
             ReadTrend::KIND => request.serve(async |ReadTrend(span)| self.recall(span).ok_or_else(stands_by)).await,
             ProbeNodes::KIND => {
                 let active = self.active.lock().upgrade().ok_or_else(stands_by);
-                request.serve(async |ProbeNodes(nodes)| Ok(probe::ask_after(&*active?, nodes).await)).await
+                request.serve(async |ProbeNodes(nodes)| Ok(heartbeat::ask_after(&*active?, nodes).await)).await
             }
             _ => request.unknown(),
         }

@@ -33,6 +33,8 @@ pub struct Shared {
     pub bulletin: Mutex<Bulletin>,
     /// Wakes the main loop for an immediate step.
     pub wake: Notify,
+    /// Has every node sent a heartbeat at once, to name the first suspect to its witnesses.
+    pub suspected: Notify,
     /// Limits how many whole maps are being sent at once.
     pub deliveries: Semaphore,
     pub over: CancellationToken,
@@ -49,6 +51,7 @@ impl Shared {
             trend: Mutex::default(),
             bulletin: Mutex::default(),
             wake: Notify::new(),
+            suspected: Notify::new(),
             deliveries: Semaphore::new(MAX_DELIVERIES),
             over: CancellationToken::new(),
         }

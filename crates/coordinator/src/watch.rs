@@ -1,4 +1,4 @@
-//! What the active coordinator knows about the nodes: their latest reports, and which of them are down.
+//! What the active coordinator knows about the nodes: their latest reports, and the failure detector that they feed.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,18 +8,15 @@ use std::{
 use gridvault_api::RegistryFault;
 use gridvault_block::Epoch;
 use gridvault_protocol::{
+    detector::{Detector, Slowness},
     map::{Holder, Map, Membership, NodeId, Slot, Supernode},
     placement::{Ending, HealthView},
     report::NodeReport,
 };
 use tokio::time::Instant;
 
-use crate::{doubts::Doubts, probation::Probation, slack::Slack};
+use crate::shared::TICK;
 
-/// A node that has been silent this long is not yet down, but is not counted on to end a term.
-const DOUBTED_AFTER: Duration = Duration::from_millis(700);
-/// A longer gap between two pulses means that this process was paused.
-const PAUSE_THRESHOLD: Duration = Duration::from_millis(400);
 /// Long enough for a client to move from a dead gateway to another.
 const POSTPONEMENT_OUTLIVES_GATEWAY: Duration = Duration::from_secs(6);
 
@@ -31,12 +28,9 @@ const IDLE_AFTER: Duration = Duration::from_secs(20);
 pub struct Watch {
     /// The latest reports of the nodes that are up.
     pub reports: BTreeMap<NodeId, NodeReport>,
-    pub slack: Slack,
-    pub doubts: Doubts,
-    pub probation: Probation,
-    /// For each node, when its last answered probe was sent, and when the answer came.
-    heard: BTreeMap<NodeId, (Instant, Instant)>,
-    down_since: BTreeMap<NodeId, Instant>,
+    pub detector: Detector,
+    /// For each node, when its last answered heartbeat was sent.
+    heard: BTreeMap<NodeId, Duration>,
     /// For gateways that have died or restarted: the oldest receipt that their clients had reported, and when the
     /// gateway was lost. These still postpone the next epoch while the clients find another gateway.
     orphaned_postponements: BTreeMap<NodeId, (Epoch, Instant)>,
@@ -50,41 +44,43 @@ pub struct Watch {
     news: Instant,
     /// When a gateway last served a client.
     used: Instant,
-    pulse: Instant,
-    paused_at: Option<Instant>,
+    /// The last review, by the clock and by [`Self::now`].
+    reviewed: (Instant, Duration),
 }
 
 impl Watch {
     pub fn new(author: u64) -> Self {
         Self {
             reports: BTreeMap::new(),
-            slack: Slack::default(),
-            doubts: Doubts::default(),
-            probation: Probation::default(),
+            detector: Detector::default(),
             heard: BTreeMap::new(),
-            down_since: BTreeMap::new(),
             orphaned_postponements: BTreeMap::new(),
             objection: None,
             author,
             bound: BTreeSet::new(),
             news: Instant::now(),
             used: Instant::now(),
-            pulse: Instant::now(),
-            paused_at: None,
+            reviewed: (Instant::now(), Duration::ZERO),
         }
     }
 
-    /// Records a node's answer to a probe. `map` must be no older than the report.
-    pub fn heard(&mut self, node: NodeId, probed: Instant, report: NodeReport, map: &Map) {
+    /// For how long this coordinator has been running. Time in which it was paused or starved is left out, since a
+    /// node's silence during that time is no evidence.
+    pub fn now(&self) -> Duration {
+        self.reviewed.1 + self.reviewed.0.elapsed().min(2 * TICK)
+    }
+
+    /// Records a node's answer to the heartbeat that was `sent`. `map` must be no older than the report.
+    pub fn heard(&mut self, node: NodeId, sent: Duration, report: NodeReport, map: &Map) {
+        if self.heard.get(&node).is_some_and(|newest| *newest > sent) {
+            return;
+        }
         let now = Instant::now();
-        let returned = self.down_since.remove(&node).is_some();
-        if returned {
+        if self.is_down(node) {
             tracing::info!(node = report.info.name, "a node is up");
         }
-        for disk in &report.disks {
-            if self.probation.see(Holder { node, disk: disk.id }, disk.mount, returned) {
-                self.orphan_postponement(node);
-            }
+        if self.detector.note_answer(node, sent, &report, self.now()) {
+            self.orphan_postponement(node);
         }
         // `NotRebuilt` can clear by itself, so any other objection takes precedence.
         let graver = self.objection.filter(|objection| *objection != RegistryFault::NotRebuilt);
@@ -97,24 +93,36 @@ impl Watch {
             Some(before) if !report.is_news_since(before) => self.used = now,
             _ => self.news = now,
         }
-        self.heard.insert(node, (probed, now));
+        self.heard.insert(node, sent);
         self.reports.insert(node, report);
     }
 
-    /// Marks a node as down. Returns false if it was already.
-    pub fn lost(&mut self, node: NodeId) -> bool {
-        if self.is_down(node) {
-            return false;
+    /// To be called every [`TICK`]. Returns the nodes that have just been found down.
+    pub fn review(&mut self) -> Vec<NodeId> {
+        self.reviewed = (Instant::now(), self.now());
+        let down = self.detector.review(self.now());
+        for &node in &down {
+            if !self.heard.contains_key(&node) {
+                // The previous coordinator may have been postponing any epoch for this node's clients.
+                self.orphaned_postponements.insert(node, (Epoch::default(), Instant::now()));
+            }
+            self.orphan_postponement(node);
+            self.news = Instant::now();
+            self.reports.remove(&node);
         }
-        if !self.heard.contains_key(&node) {
-            // The previous coordinator may have been postponing any epoch for this node's clients.
-            self.orphaned_postponements.insert(node, (Epoch::default(), Instant::now()));
+        down
+    }
+
+    /// Brings the verdicts on slow disks up to date, in `health_view` too.
+    pub fn review_slowness(&mut self, slowness: Slowness, health_view: &mut HealthView) {
+        let before = std::mem::take(&mut health_view.slow);
+        self.detector.review_slowness(slowness, self.now());
+        self.detector.annotate(health_view, self.now());
+        for holder in health_view.slow.difference(&before) {
+            let Some(report) = self.reports.get(&holder.node) else { continue };
+            let timing = health_view.disk(*holder).map(|disk| disk.timing);
+            tracing::warn!(node = report.info.name, ?timing, "a disk or its node is slow");
         }
-        self.orphan_postponement(node);
-        self.news = Instant::now();
-        self.reports.remove(&node);
-        self.down_since.insert(node, Instant::now());
-        true
     }
 
     fn orphan_postponement(&mut self, node: NodeId) {
@@ -125,10 +133,7 @@ impl Watch {
 
     pub fn health_view(&self, map: &Map) -> HealthView {
         let mut health_view = HealthView::new(map, &self.reports);
-        health_view.on_probation = self.probation.disks();
-        health_view.cut_off = self.doubts.cut_off(self.slack.factor());
-        health_view.accused = self.doubts.accused();
-        health_view.beside_partial_partitions = self.doubts.beside_partial_partitions();
+        self.detector.annotate(&mut health_view, self.now());
         health_view
     }
 
@@ -161,23 +166,17 @@ impl Watch {
         Ending::of(map, supernode).is_possible_with(supernode.slots.iter().filter(is_bound).count())
     }
 
-    /// The node's report, if it answers a probe that was sent after `then`.
-    pub fn report_since(&self, node: NodeId, then: Instant) -> Option<&NodeReport> {
-        self.reports.get(&node).filter(|_| self.heard.get(&node).is_some_and(|(probed, _)| *probed > then))
+    /// The node's report, if it answers a heartbeat that was sent after `then`.
+    pub fn report_since(&self, node: NodeId, then: Duration) -> Option<&NodeReport> {
+        self.reports.get(&node).filter(|_| self.heard.get(&node).is_some_and(|sent| *sent > then))
     }
 
     pub fn is_down(&self, node: NodeId) -> bool {
-        self.down_since.contains_key(&node)
+        self.detector.down_since(node).is_some()
     }
 
     pub fn down_for(&self, node: NodeId) -> Duration {
-        self.down_since.get(&node).map_or(Duration::ZERO, Instant::elapsed)
-    }
-
-    /// Whether the node has answered recently. If the coordinator itself is cut off, this turns false for all nodes
-    /// before the first is declared down, which prevents needless failovers.
-    pub fn is_prompt(&self, node: NodeId) -> bool {
-        self.heard.get(&node).is_some_and(|(_, at)| at.elapsed() < DOUBTED_AFTER * self.slack.factor().into())
+        self.detector.down_since(node).map_or(Duration::ZERO, |since| self.now().saturating_sub(since))
     }
 
     /// The oldest epoch of any receipt that an open backup may hold.
@@ -185,21 +184,5 @@ impl Watch {
         let orphaned =
             self.orphaned_postponements.values().filter(|(_, at)| at.elapsed() < POSTPONEMENT_OUTLIVES_GATEWAY);
         self.reports.values().filter_map(|report| report.oldest_receipt).chain(orphaned.map(|(epoch, _)| *epoch)).min()
-    }
-
-    /// To be called several times within [`PAUSE_THRESHOLD`].
-    pub fn pulse(&mut self) -> &Self {
-        self.slack.review(self.reports.len());
-        self.doubts.review(self.slack.factor());
-        if self.pulse.elapsed() > PAUSE_THRESHOLD {
-            self.paused_at = Some(Instant::now());
-        }
-        self.pulse = Instant::now();
-        self
-    }
-
-    /// Whether this process has been paused since `then`, in which case a node's silence may be this process's fault.
-    pub fn was_paused_since(&self, then: Instant) -> bool {
-        self.pulse.elapsed() > PAUSE_THRESHOLD || self.paused_at.is_some_and(|at| at > then)
     }
 }

@@ -4,11 +4,11 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use gridvault_protocol::map::NodeId;
+use gridvault_protocol::{detector::timeouts::SILENT, map::NodeId};
 use gridvault_wire::control::{Register, SavedMap};
 use tokio::time::Instant;
 
-use crate::{Node, coordinator_link::HEARTBEAT_TIMEOUT};
+use crate::Node;
 
 const REGISTER_EVERY: Duration = Duration::from_millis(250);
 const WARN_EVERY: Duration = Duration::from_secs(30);
@@ -19,7 +19,8 @@ impl Node {
         let mut warned_at: Option<Instant> = None;
         loop {
             self.coordinators.until_lost().await;
-            let answers = self.coordinators.ask_all(&Register(self.report()), HEARTBEAT_TIMEOUT).await;
+            self.rpc.set_suspects(&[]);
+            let answers = self.coordinators.ask_all(&Register(self.report()), SILENT).await;
             let ungoverned = answers.iter().flatten().flatten().next().filter(|_| self.coordinators.active().is_none());
             let before = std::mem::replace(&mut *self.coordinators.ungoverned.lock(), ungoverned.cloned());
             if let Some(ungoverned) = ungoverned.filter(|now| before.as_ref() != Some(now)) {
@@ -48,7 +49,7 @@ impl Node {
             let pick = |_| map.nodes.keys().nth(self.host.random() as usize % map.nodes.len().max(1));
             let request = SavedMap { asker: self.map.acceptor() };
             let ask = async |node: &NodeId| {
-                if let Ok(Some(newer)) = self.rpc.ask(*node, &request, HEARTBEAT_TIMEOUT).await {
+                if let Ok(Some(newer)) = self.rpc.ask(*node, &request, SILENT).await {
                     gridvault_protocol::mark("a map that came from another node");
                     self.map.offer(newer);
                 }

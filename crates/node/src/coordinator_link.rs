@@ -5,15 +5,16 @@ use std::{sync::Arc, time::Duration};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_api::{Error, Ungoverned};
 use gridvault_platform::{Endpoint, Network};
-use gridvault_protocol::status::Bulletin;
+use gridvault_protocol::{
+    detector::{
+        Latency,
+        timeouts::{LATENCY_LASTS, SILENT},
+    },
+    status::Bulletin,
+};
 use gridvault_wire::{Fault, Request};
 use parking_lot::Mutex;
 use tokio::time::Instant;
-
-/// How long a heartbeat's timeout multiplier stays in force.
-const MULTIPLIER_LASTS: Duration = Duration::from_secs(10);
-/// A node that gets no heartbeat for this long, times the multiplier, carries on without a coordinator.
-pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct CoordinatorLink {
     network: Arc<dyn Network>,
@@ -26,8 +27,7 @@ pub struct CoordinatorLink {
 /// What the active coordinator said when it probed this node.
 struct Heartbeat {
     coordinator: String,
-    /// Above 1 while answers are late all over the grid.
-    timeout_multiplier: u8,
+    latency: Latency,
     bulletin: Bulletin,
     at: Instant,
 }
@@ -37,17 +37,16 @@ impl CoordinatorLink {
         Self { network, endpoints, last_heartbeat: Mutex::default(), ungoverned: Mutex::default() }
     }
 
-    pub fn note_heartbeat(&self, coordinator: String, timeout_multiplier: u8, bulletin: Bulletin) {
-        let (timeout_multiplier, at) = (timeout_multiplier.max(1), Instant::now());
-        *self.last_heartbeat.lock() = Some(Heartbeat { coordinator, timeout_multiplier, bulletin, at });
+    pub fn note_heartbeat(&self, coordinator: String, latency: Latency, bulletin: Bulletin) {
+        *self.last_heartbeat.lock() = Some(Heartbeat { coordinator, latency, bulletin, at: Instant::now() });
         *self.ungoverned.lock() = None;
     }
 
     /// The name of the coordinator whose heartbeat has not yet expired, and the time at which it expires.
     pub fn active(&self) -> Option<(String, Instant)> {
         let heartbeat = self.last_heartbeat.lock();
-        let Heartbeat { coordinator, timeout_multiplier, at, .. } = heartbeat.as_ref()?;
-        let until = *at + HEARTBEAT_TIMEOUT * u32::from(*timeout_multiplier);
+        let Heartbeat { coordinator, latency, at, .. } = heartbeat.as_ref()?;
+        let until = *at + latency.stretch(SILENT);
         (Instant::now() < until).then(|| (coordinator.clone(), until))
     }
 
@@ -69,16 +68,21 @@ impl CoordinatorLink {
     /// Returns once the last heartbeat has expired.
     pub async fn until_lost(&self) {
         while let Some((_, until)) = self.active() {
-            // Wake early, since the next heartbeat may bring a smaller multiplier.
-            tokio::time::sleep_until(until.min(Instant::now() + HEARTBEAT_TIMEOUT)).await;
+            // Wake early, since the next heartbeat may bring a lower latency.
+            tokio::time::sleep_until(until.min(Instant::now() + SILENT)).await;
         }
     }
 
-    /// Scales a timeout after which some node is suspected, so that an overloaded grid does not suspect healthy nodes.
-    pub fn stretched(&self, timeout: Duration) -> Duration {
+    /// The grid's latency, as the active coordinator has measured it. Zero if none has been heard for long.
+    pub fn latency(&self) -> Latency {
         let heartbeat = self.last_heartbeat.lock();
-        let recent = heartbeat.as_ref().filter(|it| it.at.elapsed() < MULTIPLIER_LASTS);
-        timeout * recent.map_or(1, |it| it.timeout_multiplier.into())
+        let fresh = heartbeat.as_ref().filter(|it| it.at.elapsed() < LATENCY_LASTS);
+        fresh.map(|it| it.latency).unwrap_or_default()
+    }
+
+    /// Scales a timeout for another node's answer, so that it holds in an overloaded grid too.
+    pub fn stretched(&self, timeout: Duration) -> Duration {
+        self.latency().stretch(timeout)
     }
 
     /// Returns every coordinator's answer, in the order in which they are configured.

@@ -25,7 +25,6 @@ mod fair_queue;
 mod fragment_count;
 mod gateway;
 mod gather;
-mod hearing;
 pub mod inspect;
 mod leader;
 mod local_map;
@@ -125,7 +124,7 @@ impl Node {
     fn new(config: NodeConfig, Platform { host, network }: Platform) -> Self {
         let map = Arc::<LocalMap>::default();
         let coordinators = Arc::new(CoordinatorLink::new(network.clone(), config.coordinators.clone()));
-        let rpc = Arc::new(Rpc::new(network, map.clone(), coordinators.clone()));
+        let rpc = Arc::new(Rpc::new(Platform { host: host.clone(), network }, map.clone(), coordinators.clone()));
         Self {
             block_reader: Arc::new(BlockReader::new(host.clone(), rpc.clone())),
             budget: Arc::new(Budget::new(map.subscribe())),
@@ -205,8 +204,7 @@ impl Node {
             coordinator: self.coordinators.active().map(|(name, _)| name),
             sweep_due: peers.iter().any(|peer| peer.sweeper.is_due()),
             served: self.meter.served(),
-            unreached: self.rpc.unreached(),
-            testimony: Vec::new(),
+            pinged: self.rpc.report(),
             usage: Usage {
                 cpu_ms: process.cpu_ms,
                 peak_memory_bytes: process.peak_memory_bytes,

@@ -1,109 +1,126 @@
-//! Calls to other nodes, and this node's part in failure detection: what the calls show of who is alive.
+//! Calls to other nodes, and the pings with which this node feeds the [failure detector](gridvault_protocol::detector).
 //!
-//! A busy node is told from a dead node by pinging it. All the requests that wait on one node share a single ping.
+//! A node is pinged while it is *watched*: while some call has long been waiting for it, or the coordinator suspects
+//! it. All its watchers share the same pings.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
-use gridvault_platform::Network;
-use gridvault_protocol::map::NodeId;
+use futures::FutureExt;
+use gridvault_platform::{Host, Network, Platform};
+use gridvault_protocol::{
+    detector::{
+        Link,
+        timeouts::{GIVE_UP, PING_EVERY},
+    },
+    map::NodeId,
+    report::Pinged,
+};
 use gridvault_wire::{Fault, Request, peer::Ping};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use crate::{coordinator_link::CoordinatorLink, hearing::Hearing, local_map::LocalMap, shunned::Shunned};
-
-pub const PING_EVERY: Duration = Duration::from_millis(600);
-const PING_TIMEOUT: Duration = Duration::from_millis(1200);
-/// The timeout for a node that has not answered since its last failed ping. A call to such a node may be retried, and
-/// its client must not wait the full timeout twice.
-const PING_TIMEOUT_AGAIN: Duration = Duration::from_millis(500);
+use crate::{coordinator_link::CoordinatorLink, local_map::LocalMap, shunned::Shunned};
 
 pub struct Rpc {
     pub network: Arc<dyn Network>,
+    host: Arc<dyn Host>,
     map: Arc<LocalMap>,
     coordinators: Arc<CoordinatorLink>,
-    pub hearing: Hearing,
     pub shunned: Shunned,
-    pings: Pings,
-    readers_pings: Pings,
+    started: Instant,
+    links: Mutex<BTreeMap<NodeId, (Link, Weak<Watch>)>>,
+    suspects: Mutex<BTreeMap<NodeId, Arc<Watch>>>,
 }
 
+/// A node is pinged for as long as its watch exists.
+pub struct Watch;
+
 impl Rpc {
-    pub fn new(network: Arc<dyn Network>, map: Arc<LocalMap>, coordinators: Arc<CoordinatorLink>) -> Self {
-        let (hearing, shunned, pings, readers_pings) = Default::default();
-        Self { network, map, coordinators, hearing, shunned, pings, readers_pings }
+    pub fn new(Platform { host, network }: Platform, map: Arc<LocalMap>, coordinators: Arc<CoordinatorLink>) -> Self {
+        let (shunned, links, suspects) = Default::default();
+        Self { network, host, map, coordinators, shunned, started: Instant::now(), links, suspects }
     }
 
     pub async fn ask<R: Request>(&self, node: NodeId, request: &R, timeout: Duration) -> Result<R::Reply, Fault> {
         let map = self.map.current()?;
         let endpoint = map.endpoint(node).ok_or_else(|| Fault::Unreachable("the node has left the grid".into()))?;
-        self.hearing.listen(node, gridvault_wire::ask(&*self.network, endpoint, request, timeout)).await
-    }
-
-    /// Returns once the node answers neither pings nor anything else. While a ping is late, the node is reported to the
-    /// coordinator as [`Self::unreached`].
-    pub async fn until_silent(&self, node: NodeId) -> Fault {
-        self.ping_until_silent(node, &self.pings, || self.hearing.note_ping(node)).await
-    }
-
-    /// Like [`Self::until_silent`], but does not report the node. Reads touch every peer, so a few gateways that are
-    /// cut off would otherwise put the whole grid under suspicion.
-    pub async fn until_silent_to_readers(&self, node: NodeId) -> Fault {
-        self.ping_until_silent(node, &self.readers_pings, || ()).await
-    }
-
-    async fn ping_until_silent(&self, node: NodeId, pings: &Pings, before_each: impl Fn()) -> Fault {
-        let is_heard = |time| self.hearing.has_heard_within(node, time);
-        let ping = async || {
-            let began = Instant::now();
-            if is_heard(PING_EVERY / 2) {
-                return Ok(());
-            }
-            before_each();
-            let timeout = if self.hearing.is_given_up(node) { PING_TIMEOUT_AGAIN } else { PING_TIMEOUT };
-            let pinged = self.ask(node, &Ping, self.coordinators.stretched(timeout)).await;
-            if is_heard(began.elapsed()) { Ok(()) } else { pinged }
-        };
-        let first_pause = if self.hearing.is_given_up(node) { Duration::ZERO } else { PING_EVERY };
-        let fault = pings.until_silent(node, first_pause, ping).await;
-        self.hearing.give_up(node);
-        self.shunned.add(node);
-        fault
-    }
-
-    /// The nodes whose pings are late. They are reported well before the pings time out, so that a leader can be
-    /// replaced before its clients give up on this gateway.
-    pub fn unreached(&self) -> Vec<NodeId> {
-        self.hearing.pinged_in_vain(self.coordinators.stretched(PING_TIMEOUT / 3))
-    }
-}
-
-/// When the last ping of a node ended, and its result. The sender of the next ping holds the lock until that ends.
-type LastPing = tokio::sync::Mutex<Option<(Instant, Result<(), Fault>)>>;
-
-#[derive(Default)]
-struct Pings(Mutex<BTreeMap<NodeId, Arc<LastPing>>>);
-
-impl Pings {
-    /// Returns once a ping fails, whichever caller sent it. This caller's first `ping` is sent after `pause`.
-    async fn until_silent<F: Future<Output = Result<(), Fault>>>(
-        &self,
-        node: NodeId,
-        mut pause: Duration,
-        ping: impl Fn() -> F,
-    ) -> Fault {
-        let last = self.0.lock().entry(node).or_default().clone();
-        loop {
-            let since = Instant::now();
-            tokio::time::sleep(std::mem::replace(&mut pause, PING_EVERY)).await;
-            let mut last = last.lock().await;
-            if last.as_ref().is_none_or(|(ended, _)| *ended <= since) {
-                let outcome = ping().await;
-                *last = Some((Instant::now(), outcome));
-            }
-            if let Some((_, Err(fault))) = &*last {
-                return fault.clone();
-            }
+        let reply = gridvault_wire::ask(&*self.network, endpoint, request, timeout).await;
+        if !matches!(reply, Err(Fault::Unreachable(_))) {
+            self.with_link(node, |link| link.note_answer(self.started.elapsed()));
         }
+        reply
+    }
+
+    pub fn watch(self: &Arc<Self>, node: NodeId) -> Arc<Watch> {
+        let mut links = self.links.lock();
+        let (link, shared) = links.entry(node).or_default();
+        shared.upgrade().unwrap_or_else(|| {
+            let watch = Arc::new(Watch);
+            *shared = Arc::downgrade(&watch);
+            link.begin_watching();
+            self.host.spawn(self.clone().keep_pinging(node, shared.clone()));
+            watch
+        })
+    }
+
+    async fn keep_pinging(self: Arc<Self>, node: NodeId, watch: Weak<Watch>) {
+        while watch.strong_count() > 0 {
+            let (rpc, latency) = (self.clone(), self.coordinators.latency());
+            if self.with_link(node, |link| link.tick(latency, self.started.elapsed())) {
+                self.host.spawn(async move { rpc.ask(node, &Ping, latency.stretch(GIVE_UP)).await }.map(drop));
+            }
+            sleep(PING_EVERY).await;
+        }
+    }
+
+    /// Runs beside a call, and watches its node once the call is late. Most calls finish sooner, and cost no ping.
+    pub async fn keep_watching(self: &Arc<Self>, node: NodeId) -> Infallible {
+        sleep(PING_EVERY).await;
+        let _watch = self.watch(node);
+        std::future::pending().await
+    }
+
+    /// Like [`Self::keep_watching`], but returns once the node has long answered neither pings nor anything else.
+    pub async fn until_silent(self: &Arc<Self>, node: NodeId) -> Fault {
+        sleep(PING_EVERY).await;
+        let _watch = self.watch(node);
+        while !self.is_silent(node) {
+            sleep(PING_EVERY / 4).await;
+        }
+        self.shunned.add(node);
+        Fault::Unreachable("a node answers no pings".into())
+    }
+
+    /// Whether the node is being watched, and is no longer worth waiting for.
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        let (latency, links) = (self.coordinators.latency(), self.links.lock());
+        links.get(&node).is_some_and(|(link, watch)| watch.strong_count() > 0 && link.is_given_up(latency))
+    }
+
+    pub fn has_answered_within(&self, node: NodeId, time: Duration) -> bool {
+        self.with_link(node, |link| link.has_answered_within(time, self.started.elapsed()))
+    }
+
+    /// Watches these nodes for the coordinator, in place of those that it named before.
+    pub fn set_suspects(self: &Arc<Self>, suspects: &[NodeId]) {
+        let is_member = |node: &&NodeId| self.map.current().is_ok_and(|map| map.nodes.contains_key(*node));
+        let watches = suspects.iter().filter(is_member).map(|&node| (node, self.watch(node))).collect();
+        *self.suspects.lock() = watches;
+    }
+
+    pub fn report(&self) -> Vec<Pinged> {
+        let (latency, now) = (self.coordinators.latency(), self.started.elapsed());
+        let (suspects, links) = (self.suspects.lock(), self.links.lock());
+        let watched = links.iter().filter(|(_, (_, watch))| watch.strong_count() > 0);
+        watched.filter_map(|(node, (link, _))| link.report(*node, suspects.contains_key(node), latency, now)).collect()
+    }
+
+    fn with_link<T>(&self, node: NodeId, work: impl FnOnce(&mut Link) -> T) -> T {
+        work(&mut self.links.lock().entry(node).or_default().0)
     }
 }

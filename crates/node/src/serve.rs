@@ -101,15 +101,18 @@ impl Service for Node {
 }
 
 impl Node {
-    fn answer_probe(&self, Probe { coordinator, map, slack, doubted, bulletin }: Probe) -> NodeReport {
+    fn answer_probe(&self, Probe { coordinator, map, latency, suspects, slow_disks, bulletin }: Probe) -> NodeReport {
         if let Some(map) = map {
             self.map.offer(map);
         }
         if let Some(name) = coordinator {
-            self.coordinators.note_heartbeat(name, slack, bulletin);
+            self.coordinators.note_heartbeat(name, latency, bulletin);
+            self.rpc.set_suspects(&suspects);
         }
-        let testimony = doubted.into_iter().map(|node| self.rpc.hearing.testimony(node)).collect();
-        NodeReport { testimony, ..self.report() }
+        for peer in self.peers().into_iter().filter(|peer| slow_disks.contains(&peer.store.id)) {
+            self.host.spawn(async move { peer.store.time_test_write().await });
+        }
+        self.report()
     }
 
     async fn until_revoked(&self, AwaitRevocation { grid, serial }: AwaitRevocation) -> Result<(), Fault> {

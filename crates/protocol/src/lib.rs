@@ -6,8 +6,9 @@
 //! - **A write.** The [`map`] says which supernode stores a block, and which peer leads it. The leader applies
 //!   Reed-Solomon [`erasure`] coding, and replicates a [`manifest`] to all 12 peers. Applying the manifests in order
 //!   gives the supernode's [`state`], which includes the deduplication index. A [`checkpoint`] lets the log be trimmed.
-//! - **A failover.** Nodes [`report`] to the coordinator. [`placement`] decides where the failed term ends and which
-//!   disks form the next. [`lineage`] prevents split brain between coordinators.
+//! - **A failover.** Nodes [`report`] to the coordinator, whose [`detector`] finds what has failed. [`placement`]
+//!   decides where the failed term ends and which disks form the next. [`lineage`] prevents split brain between
+//!   coordinators.
 //! - **Repair.** A leader takes a [`survey`] of its disks, plans [`maintenance`] from it, and finally [`release`]s the
 //!   files that are no longer needed.
 //! - **Garbage collection.** Once an epoch, a [`round`] updates the reference counts. The [`state`] drops the blocks
@@ -19,6 +20,7 @@
 pub mod access;
 pub mod checkpoint;
 pub mod delta;
+pub mod detector;
 pub mod erasure;
 pub mod frame;
 pub mod limits;

@@ -2,6 +2,8 @@
 //!
 //! The coordinator bases failover and placement on these reports. Everything in them is a hint, and may be stale.
 
+use std::time::Duration;
+
 use gridvault_api::{RegistryFault, Ungoverned, Usage};
 use gridvault_block::Epoch;
 use serde::{Deserialize, Serialize};
@@ -32,10 +34,8 @@ pub struct NodeReport {
     pub sweep_due: bool,
     pub usage: Usage,
     pub served: Served,
-    /// Nodes that this node is waiting for, and that do not even answer a ping.
-    pub unreached: Vec<NodeId>,
-    /// What this node has seen of the nodes that the probe asked about.
-    pub testimony: Vec<Testimony>,
+    /// The nodes that are late with this node's pings, and the suspects that answer them.
+    pub pinged: Vec<Pinged>,
 }
 
 /// Which coordinators' maps a node would accept (R8), and whether it has been told that none can govern it.
@@ -48,14 +48,12 @@ pub struct Governance {
     pub ungoverned: Option<Ungoverned>,
 }
 
-/// One node's evidence of whether another node is alive, gathered from the calls that it makes anyway.
+/// Another node that a node is pinging.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Testimony {
-    pub of: NodeId,
-    /// The time since the other node last answered a call, if it ever has.
-    pub heard_ms_ago: Option<u32>,
-    /// How long calls to the other node have been waiting with no answer to any of them.
-    pub awaited_ms: u32,
+pub struct Pinged {
+    pub node: NodeId,
+    /// For how long it has answered neither pings nor anything else.
+    pub silence: Duration,
 }
 
 impl NodeReport {
@@ -76,16 +74,15 @@ impl NodeReport {
 
     /// Whether anything but sizes and counters has changed.
     pub fn is_news_since(&self, before: &Self) -> bool {
-        let disk = |disk: &DiskReport| (disk.id, disk.mount, disk.full, disk.failed);
+        let disk = |disk: &DiskReport| (disk.id, disk.mount, disk.full, disk.failed, disk.timing.stalled_for.as_secs());
         let same_chain = |(now, before): (&ChainReport, &ChainReport)| {
             let progress = |it: &ChainReport| it.contents.map(|it| (it.epoch, it.inherited_bytes > 0));
-            let membership = |it: &ChainReport| (it.prefix, it.term, it.condition, it.isolated, progress(it));
-            (membership(now), &now.laggards, &now.stragglers, &now.survey)
-                == (membership(before), &before.laggards, &before.stragglers, &before.survey)
+            let membership = |it: &ChainReport| (it.prefix, it.term, it.condition, progress(it));
+            (membership(now), &now.awaited, &now.survey) == (membership(before), &before.awaited, &before.survey)
         };
         (&self.info, self.map, self.leading.len()) != (&before.info, before.map, before.leading.len())
             || self.governance != before.governance
-            || self.unreached != before.unreached
+            || self.pinged != before.pinged
             || !self.disks.iter().map(disk).eq(before.disks.iter().map(disk))
             || !self.leading.iter().zip(&before.leading).all(same_chain)
     }
@@ -101,6 +98,20 @@ pub struct DiskReport {
     pub full: bool,
     /// A write or a sync has failed. The disk may still be read, but acknowledges nothing more under this mount.
     pub failed: bool,
+    pub timing: Timing,
+}
+
+/// How quickly a disk works. See [`crate::detector::DiskMeter`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timing {
+    /// The recent service time for one sync or one MiB, which a few outliers do not raise. A disk is judged by this,
+    /// and by its peers' plain `mean`, which rises first when all disks slow down.
+    pub typical: Duration,
+    pub mean: Duration,
+    /// The longest that a recent commit took, with its time in the queue.
+    pub delay: Duration,
+    /// For how long commits have been waiting while the disk completed nothing.
+    pub stalled_for: Duration,
 }
 
 /// A leader's report on its supernode.
@@ -109,12 +120,9 @@ pub struct ChainReport {
     pub prefix: Prefix,
     pub term: Term,
     pub condition: Condition,
-    /// Slots that have kept a batch, or the term's opening, waiting long after 9 others answered.
-    pub laggards: Vec<u8>,
-    /// Slots that answer, but far later than the others, batch after batch.
-    pub stragglers: Vec<u8>,
-    /// The leader has long had answers from fewer than 9 peers, so it may be the one that is partitioned.
-    pub isolated: bool,
+    /// Slots that have kept a batch, or the term's opening, waiting for over a second with no sign of progress; each
+    /// with that time.
+    pub awaited: Vec<(u8, Duration)>,
     /// `None` until the leader has loaded the supernode's state.
     pub contents: Option<Contents>,
     /// `None` until the leader has compared, in this term, what its peers hold with what they should.

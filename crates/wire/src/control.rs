@@ -5,8 +5,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use gridvault_api::{AdminCommand, AdminReply, AuditEvent, Ungoverned};
 use gridvault_protocol::{
     delta::MapDelta,
+    detector::Latency,
     lineage::Acceptor,
-    map::{Holder, Map, NodeId, Position, Term},
+    map::{DiskId, Holder, Map, NodeId, Position, Term},
     prefix::Prefix,
     report::NodeReport,
     status::Bulletin,
@@ -64,11 +65,12 @@ pub struct Probe {
     pub coordinator: Option<String>,
     /// The node ignores this map unless it is of the node's grid and descends from the node's own map (R8).
     pub map: Option<Arc<Map>>,
-    /// From a coordinator: the factor by which to multiply timeouts, because replies are late all over the grid.
-    pub slack: u8,
-    /// From a coordinator: nodes whose replies are overdue. The report should say what the receiver has heard from
-    /// them.
-    pub doubted: Vec<NodeId>,
+    /// From a coordinator: the grid's latency, with which timeouts grow.
+    pub latency: Latency,
+    /// From a coordinator: the nodes to ping, until the next heartbeat.
+    pub suspects: Vec<NodeId>,
+    /// From a coordinator: the receiver's disks that have been found slow, and that it should time with a test write.
+    pub slow_disks: Vec<DiskId>,
     /// From a coordinator: grid-wide facts for the status and for clients' errors, such as how long repair will wait.
     pub bulletin: Bulletin,
 }

@@ -147,19 +147,16 @@ macro_rules! tests_on {
         }
 
         #[test]
-        #[ignore = "does not pass yet"]
         fn a_killed_node_adds_little_at_any_load() {
             MACHINES.a_failure_adds_little_at_any_load("killed", |grid, node| grid.strike(node, ProcessFault::Kill));
         }
 
         #[test]
-        #[ignore = "does not pass yet"]
         fn a_frozen_node_adds_little_at_any_load() {
             MACHINES.a_failure_adds_little_at_any_load("frozen", |grid, node| grid.strike(node, ProcessFault::Freeze));
         }
 
         #[test]
-        #[ignore = "does not pass yet"]
         fn a_node_that_is_cut_off_adds_little_at_any_load() {
             MACHINES.a_failure_adds_little_at_any_load("cut off", SimGrid::isolate);
         }
@@ -191,7 +188,6 @@ mod hard_disks {
 
     /// Each disk serves some two hundred supernodes, and the killed node's terms all end at once.
     #[test]
-    #[ignore = "does not pass yet"]
     fn hundreds_of_supernodes_lose_a_node_under_192_writers() {
         let mut shape = Shape { nodes: 20, ..Shape::to_scale(Hardware::HARD_DISK) };
         shape.settings.slots_per_node = 212;
@@ -207,7 +203,6 @@ mod hard_disks {
     }
 
     #[test]
-    #[ignore = "does not pass yet"]
     fn a_disk_ten_times_slower_is_routed_around_once() {
         for (load, reading_time) in [(0.5, 8 * READING_TIME), (4.0, READING_TIME)] {
             assert_eq!(MACHINES.a_slow_disk_causes_no_flapping(load, reading_time), 0);

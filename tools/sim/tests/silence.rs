@@ -7,7 +7,7 @@ use gridvault_block::{Address, Block, Compressed, Salt};
 use gridvault_protocol::map::Slot;
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
-    control::{Probe, SavedMap},
+    control::SavedMap,
     leader::Write,
     peer::{Append, Fill, ReadFragments},
 };
@@ -213,11 +213,12 @@ fn a_gateway_that_is_cut_off_does_not_accuse_every_peer_that_its_readers_miss() 
     let grid = SimGrid::new(13, Shape::default());
     let address = grid.first_leaf(&grid.back_up("monday", &grid.data(5000)));
     let gateway = grid.nodes().into_iter().find(|node| !grid.peers().contains(node)).unwrap();
+    let before = terms(&grid);
     grid.cut(std::slice::from_ref(&gateway), &grid.peers()[1..]);
     for _ in 0..50 {
         drop(grid.begin_read_at(&gateway, vec![address]));
         grid.wait(TICK);
-        assert_eq!(grid.ask(&gateway, &Probe::default()).unwrap().unreached, []);
+        assert_eq!(terms(&grid), before);
     }
 }
 

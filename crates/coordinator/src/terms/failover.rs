@@ -1,20 +1,19 @@
 //! The failover state of one supernode: whether its term should end now, and how far an attempt to end it has got.
 //!
-//! A *complaint* is a reason to end a term although its disks are up: the term is broken, a peer is slow or
-//! unreachable, or the leader seems to be at fault. Repeated complaints are acted on with exponential backoff.
+//! The failure detector's verdicts are acted on at once. A *complaint* is a reason to end a term that names no failed
+//! peer: the term is broken, or its leader does not get on. Repeated complaints are acted on with exponential backoff.
 
 use std::time::Duration;
 
 use gridvault_protocol::{
     QUORUM, SLOTS,
-    map::{Holder, Map, Position, Slot, Supernode, Term},
+    map::{Holder, Map, Position, Supernode, Term},
     placement::{self, Cause, Ending, HealthView, Layout, PlannedChange},
     prefix::Prefix,
     report::Condition,
 };
 use tokio::time::Instant;
 
-use super::stall::Stall;
 use crate::watch::Watch;
 
 /// After an outage, the first 9 peers to return wait this long for the others before taking stand-ins.
@@ -25,10 +24,8 @@ const RETRY_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_DOUBLINGS: u32 = 6;
 /// A term that is open and has no complaint at this age resets the backoff.
 const PROVEN_AFTER: Duration = Duration::from_secs(3);
-/// A leader that has not taken up its term, or has peers that it cannot reach or replace, is changed after this.
+/// A leader that has not taken up its term, or has stuck peers that cannot be replaced, is changed after this.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
-/// Once writes have been blocked this long, one node's failed ping is enough to treat a lagging peer as unreachable.
-const BLOCKED_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub struct Failover {
     pub term: Term,
@@ -43,8 +40,6 @@ pub struct Failover {
     /// After an outage, the deadline for the remaining peers to return.
     rejoin_deadline: Option<Instant>,
     troubled_since: Option<Instant>,
-    /// Since when the supernode has taken no writes, in this term or those before.
-    blocked_since: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,18 +63,15 @@ pub struct GridSnapshot<'a> {
     pub health_view: &'a HealthView,
     pub layout: Layout,
     pub watch: &'a Watch,
-    pub stall: Stall,
 }
 
 /// A term that should end now.
 pub struct Due {
     pub supernode: Supernode,
     pub cause: Cause,
-    /// The term is broken, or a peer or the leader is blamed.
     pub complaint: bool,
-    /// Slow or full disks that are being replaced, and a deposed leader. Like `stragglers`, they go on probation.
+    /// Full disks that are being replaced, and a deposed leader. They go on probation.
     pub offenders: Vec<Holder>,
-    pub stragglers: Vec<Holder>,
     pub hand_over: bool,
 }
 
@@ -95,7 +87,6 @@ impl Failover {
             failed_attempts: 0,
             rejoin_deadline: None,
             troubled_since: None,
-            blocked_since: None,
         }
     }
 
@@ -116,11 +107,12 @@ impl Failover {
         if !self.may_end(grid, supernode) {
             return None;
         }
-        let GridSnapshot { map, health_view, layout, stall, .. } = grid;
+        let GridSnapshot { map, health_view, layout, .. } = grid;
         let (mut cause, broken) = self.complaints(grid, supernode);
-        self.add_unreachable_owners(grid, supernode, &mut cause);
-        let cannot_close = supernode.predecessor.as_ref().is_some_and(|before| !health_view.all_serve(&before.slots));
-        let broken = broken || cannot_close;
+        let serving = (0..).zip(&supernode.slots).filter(|(_, slot)| health_view.serves(slot) && !self.awaits_rejoin());
+        cause.slow = serving.filter(|(_, slot)| health_view.holds_up_writes(slot.owner)).map(|it| it.0).collect();
+        let predecessor = supernode.predecessor.as_ref().map(|before| before.supernode());
+        let broken = broken || predecessor.is_some_and(|before| !placement::may_close(health_view, &before));
         let next = placement::successor(map, health_view, layout, supernode, &cause);
         let pairs = || supernode.slots.iter().zip(&next.slots);
         // A dead owner with no stand-in is no reason to end the term: the next term would be read-only too.
@@ -129,16 +121,12 @@ impl Failover {
         if !changed && !broken && self.stage == Stage::Running {
             cause.planned_change = Some(planned_change?);
         }
-        let replaced = pairs().zip(0..).filter(|((old, new), index)| {
-            let full = health_view.disk(old.owner).is_some_and(|disk| disk.full);
-            old.owner != new.owner && (full || cause.slow.contains(index))
-        });
-        let (stragglers, mut offenders): (_, Vec<_>) =
-            replaced.map(|((old, _), _)| old.owner).partition(|holder| stall.stragglers.contains(holder));
-        offenders.extend(cause.depose.then_some(supernode.leading_slot().owner));
-        let complaint = broken || cause.depose || !cause.slow.is_empty();
+        let replaced = pairs().filter(|(old, new)| old.owner != new.owner).map(|(old, _)| old.owner);
+        let full = replaced.filter(|holder| health_view.disk(*holder).is_some_and(|disk| disk.full));
+        let offenders = full.chain(cause.depose.then_some(supernode.leading_slot().owner)).collect();
+        let complaint = broken || cause.depose;
         let hand_over = !complaint && self.stage == Stage::Running && placement::may_hand_over(health_view, supernode);
-        Some(Due { supernode: supernode.clone(), cause, complaint, offenders, stragglers, hand_over })
+        Some(Due { supernode: supernode.clone(), cause, complaint, offenders, hand_over })
     }
 
     pub fn attempted(&mut self, supernode: &Supernode, end: Option<Position>) {
@@ -153,8 +141,7 @@ impl Failover {
     /// Catches up with the map.
     fn follow(&mut self, supernode: &Supernode) {
         if self.term != supernode.term {
-            let streak = self.streak + u32::from(self.complaint);
-            *self = Self { blocked_since: self.blocked_since, ..Self::new(supernode.term, streak) };
+            *self = Self::new(supernode.term, self.streak + u32::from(self.complaint));
         }
         // The rescue is recorded, or a rebuilt map has brought back a predecessor, which must end first.
         if let (Stage::Rescued(..), None) | (Stage::Ended(_), Some(_)) = (self.stage, &supernode.predecessor) {
@@ -181,57 +168,22 @@ impl Failover {
             Stage::RetryAt(at) => Instant::now() >= at,
             Stage::Ending | Stage::Ended(_) | Stage::HandOver | Stage::Rescued(..) => false,
         };
-        idle && !awaited && ending.is_possible_with(up().filter(|slot| watch.is_prompt(slot.owner.node)).count())
+        let prompt = up().filter(|slot| watch.detector.is_prompt(slot.owner.node, watch.now()));
+        idle && !awaited && ending.is_possible_with(prompt.count())
     }
 
-    /// Adds to `cause` the owners that answer no ping. Replacing them always helps, so neither the backoff nor a
-    /// general stall delays it.
-    fn add_unreachable_owners(
-        &mut self,
-        GridSnapshot { health_view, watch, .. }: &GridSnapshot,
-        supernode: &Supernode,
-        cause: &mut Cause,
-    ) {
-        let laggards = health_view.chain(supernode).map_or(&[][..], |chain| &chain.laggards);
-        let is_blocked = !health_view.is_open(supernode) || !laggards.is_empty();
-        self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or_else(Instant::now));
-        if self.stage != Stage::Running || self.awaits_rejoin() {
-            return;
-        }
-        let timeout = BLOCKED_TIMEOUT * watch.slack.factor().into();
-        let is_overdue = self.blocked_since.is_some_and(|since| since.elapsed() >= timeout);
-        let are_few = health_view.cut_off.len() <= SLOTS - QUORUM;
-        for (index, slot) in (0..).zip(&supernode.slots).filter(|(_, slot)| health_view.serves(slot)) {
-            let is_missed = laggards.contains(&index) && health_view.accused.contains(&slot.owner.node);
-            if (are_few && health_view.cut_off.contains(&slot.owner.node)) || (is_overdue && is_missed) {
-                cause.unreached.push(index);
-                cause.slow.extend(Some(index).filter(|index| !cause.slow.contains(index)));
-            }
-        }
-    }
-
-    /// Returns the complaints that have lasted long enough to act on, and whether the term is broken.
+    /// Returns whether to change the leader, and whether the term is broken.
     fn complaints(
         &mut self,
-        GridSnapshot { health_view, stall, .. }: &GridSnapshot,
+        GridSnapshot { health_view, watch, .. }: &GridSnapshot,
         supernode: &Supernode,
     ) -> (Cause, bool) {
         if self.stage != Stage::Running {
             return (self.cause.clone(), self.complaint);
         }
-        let chain = health_view.chain(supernode);
-        let lags = |index: &u8| chain.is_some_and(|chain| chain.laggards.contains(index));
-        // Treat a cut-off owner as slow in all its supernodes at once. Otherwise each would find out only with its next
-        // batch, and a backup would wait for each in turn.
-        let is_cut_off = |slot: &Slot| health_view.cut_off.contains(&slot.owner.node);
-        let serving = (0..).zip(&supernode.slots).filter(|(_, slot)| health_view.serves(slot));
-        let slow: Vec<u8> = serving.filter(|(index, slot)| lags(index) || is_cut_off(slot)).map(|it| it.0).collect();
-        // A leader that no gateway reaches has no batch to write, and so may never notice.
-        let isolated = chain.is_some_and(|chain| chain.isolated || is_cut_off(supernode.leading_slot()));
-        let condition = chain.map(|chain| chain.condition);
-
+        let condition = health_view.chain(supernode).map(|chain| chain.condition);
         // Ignore complaints just after an outage, since they are about the outage.
-        let troubled = (chain.is_none() || isolated || !slow.is_empty()) && !self.awaits_rejoin();
+        let troubled = (condition.is_none() || health_view.stuck.contains(&supernode.prefix)) && !self.awaits_rejoin();
         self.troubled_since = troubled.then(|| self.troubled_since.unwrap_or_else(Instant::now));
         if !troubled && condition == Some(Condition::Open) && self.began.elapsed() > PROVEN_AFTER {
             self.streak = 0;
@@ -240,33 +192,11 @@ impl Failover {
             return (Cause::default(), false);
         }
         let broken = condition == Some(Condition::Broken);
-        if troubled && should_step_down(health_view, supernode, &slow, isolated) {
-            return (Cause { depose: true, ..Cause::default() }, broken);
-        }
-        let Some(since) = self.troubled_since.filter(|since| since.elapsed() >= stall.timeout) else {
-            // A straggler gets a stand-in if there is one. The term works, so it is never held against the leader.
-            let slow = (0..).zip(&supernode.slots).filter(|(_, slot)| stall.stragglers.contains(&slot.owner));
-            // If its terms keep breaking, the fault may be the leader's.
-            let depose = broken && self.streak >= 2;
-            return (Cause { slow: slow.map(|(index, _)| index).collect(), depose, ..Cause::default() }, broken);
-        };
-        let slow = if isolated { vec![supernode.leader] } else { slow };
-        let depose = isolated || since.elapsed() > stall.timeout + LEADER_TIMEOUT;
-        (Cause { slow, depose, ..Cause::default() }, broken)
+        let timeout = watch.detector.latency().stretch(LEADER_TIMEOUT);
+        // If its terms keep breaking, the fault may be the leader's.
+        let depose = (broken && self.streak >= 2) || self.troubled_since.is_some_and(|since| since.elapsed() > timeout);
+        (Cause { depose, ..Cause::default() }, broken)
     }
-}
-
-/// Whether the leader should step down because it is in a partial partition and some peer is not. That peer can reach
-/// both sides, so no owner needs to be replaced.
-fn should_step_down(health_view: &HealthView, supernode: &Supernode, slow: &[u8], isolated: bool) -> bool {
-    let is_beside_partial_partition = |slot: &Slot| health_view.beside_partial_partitions.contains(&slot.owner.node);
-    // Any node that has failed to reach a cut-off node looks partly partitioned, so more evidence is needed.
-    let is_parted =
-        isolated || slow.iter().any(|index| is_beside_partial_partition(&supernode.slots[usize::from(*index)]));
-    is_parted
-        && is_beside_partial_partition(supernode.leading_slot())
-        && !supernode.slots.iter().any(|slot| health_view.cut_off.contains(&slot.owner.node))
-        && supernode.slots.iter().any(|slot| health_view.serves(slot) && !is_beside_partial_partition(slot))
 }
 
 fn backoff(unit: Duration, times: u32) -> Duration {

@@ -67,7 +67,7 @@ impl Attempt<'_> {
     /// early at an answer for which `settles_it` holds.
     async fn fence(&mut self, slow: &[u8], settles_it: impl Fn(Position) -> bool) -> ControlFlow<()> {
         let &Supernode { prefix, term, ref slots, .. } = self.supernode;
-        let timeout = FENCE_TIMEOUT * self.shared.watch.lock().slack.factor().into();
+        let timeout = self.shared.watch.lock().detector.latency().stretch(FENCE_TIMEOUT);
         let mut awaited: Vec<usize> =
             (0..SLOTS).filter(|at| self.health_view.disk(slots[*at].owner).is_some()).collect();
         for &index in &awaited {

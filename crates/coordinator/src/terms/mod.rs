@@ -3,8 +3,8 @@
 //! A *term* is a period in which a supernode has one leader and one set of 12 disks. There are no elections: to replace
 //! the leader or any other peer, the coordinator ends the term and names the next.
 //!
-//! A term ends at once if a peer has died (`probe.rs` finds that out), after a backoff if its leader reports a problem,
-//! and for the balancer only if nothing else is wrong. A failover takes these steps:
+//! A term ends at once if the [failure detector](gridvault_protocol::detector) has a verdict on a peer, after a backoff
+//! if it is broken, and for the balancer only if nothing else is wrong. A failover takes these steps:
 //!
 //! 1. [`Terms::due`] finds the terms that should end, and [`Terms::begin`] notes the attempt.
 //! 2. [`end`] *fences* a quorum of the term's disks, which then refuse the term's batches. It picks the end of the log,
@@ -18,7 +18,6 @@
 
 mod failover;
 mod fencing;
-mod stall;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -30,11 +29,8 @@ use gridvault_protocol::{
 };
 use tokio::time::Instant;
 
-use self::{
-    failover::{Due, Failover, GridSnapshot, Stage},
-    stall::Stalls,
-};
-use crate::{probation::Probation, watch::Watch};
+use self::failover::{Due, Failover, GridSnapshot, Stage};
+use crate::watch::Watch;
 
 /// A split weighs as much as this many other new terms, since all 12 peers copy the log for each child.
 const TERMS_PER_SPLIT: usize = 8;
@@ -45,7 +41,6 @@ pub struct Terms {
     /// For each supernode and each of its absent owners (disks that are away and expected back): since when a
     /// stand-in has had the absent owner's slot.
     away_since: BTreeMap<(Prefix, Holder), Instant>,
-    stalls: Stalls,
 }
 
 impl Terms {
@@ -119,8 +114,7 @@ impl Terms {
         planned_changes: BTreeMap<Prefix, PlannedChange>,
     ) -> Vec<Due> {
         self.failovers.retain(|prefix, _| map.supernodes.contains_key(prefix));
-        let (layout, stall) = (Layout::new(map, health_view), self.stalls.review(map, health_view));
-        let grid = GridSnapshot { map, health_view, layout, watch, stall };
+        let grid = GridSnapshot { map, health_view, layout: Layout::new(map, health_view), watch };
         let mut planned_changes = self.rate_limit(map, health_view, planned_changes);
         let due = map.supernodes.values().filter_map(|supernode| {
             let failover = self.failovers.entry(supernode.prefix).or_insert_with(|| Failover::new(supernode.term, 0));
@@ -154,11 +148,10 @@ impl Terms {
     }
 
     /// Starts to end a term. Returns the term to fence, or `None` if the next draft can simply hand it over.
-    pub fn begin(&mut self, due: Due, probation: &mut Probation) -> Option<(Supernode, Cause)> {
-        let Due { supernode, cause, complaint, offenders, stragglers, hand_over } = due;
+    pub fn begin(&mut self, due: Due, watch: &mut Watch) -> Option<(Supernode, Cause)> {
+        let Due { supernode, cause, complaint, offenders, hand_over } = due;
         tracing::info!(prefix = ?supernode.prefix, term = supernode.term.0, complaint, hand_over, ?cause, "ending a term");
-        offenders.into_iter().for_each(|holder| probation.offend(holder));
-        stragglers.into_iter().for_each(|holder| probation.straggled(holder));
+        offenders.into_iter().for_each(|holder| watch.detector.put_on_probation(holder, watch.now()));
         if let Some(failover) = self.failovers.get_mut(&supernode.prefix) {
             let stage = if hand_over { Stage::HandOver } else { Stage::Ending };
             (failover.stage, failover.cause, failover.complaint) = (stage, cause.clone(), complaint);

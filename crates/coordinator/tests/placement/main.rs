@@ -210,7 +210,7 @@ async fn a_saturated_network_is_not_taken_for_dead_nodes_but_three_late_nodes_ex
     delay(0..3, SECOND / 2);
     sleep(15 * SECOND).await;
     stage.cut("*", "n9");
-    assert!(stage.until(|map| map.version > version).await < 3 * SECOND);
+    assert!(stage.until(|map| owned_by(map, "n9") == 0).await < 3 * SECOND);
 }
 
 #[tokio::test(start_paused = true)]

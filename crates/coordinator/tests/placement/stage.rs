@@ -23,6 +23,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+const LONG: Duration = Duration::from_secs(60);
+
 #[derive(Default)]
 pub struct Script {
     pub nodes: BTreeMap<String, Actor>,
@@ -46,9 +48,9 @@ pub struct Actor {
     pub promised: u64,
     pub mount: u64,
     pub dead: bool,
-    /// Every leader reports it as a laggard.
+    /// Every leader reports it as stuck.
     pub slow: bool,
-    /// Every leader reports it as a straggler.
+    /// Its disk reports a long service time.
     pub straggles: bool,
     /// How long calls take to reach it, beyond the usual.
     pub delay: Duration,
@@ -156,6 +158,8 @@ impl Script {
     fn report(&self, name: &str) -> NodeReport {
         let (node, text) = (&self.nodes[name], String::from);
         let (id, mount) = (DiskId(node.number), Mount(node.mount));
+        let sync = Duration::from_millis(if node.straggles { 50 } else { 5 });
+        let timing = Timing { typical: sync, mean: sync, ..Timing::default() };
         let lead = |map: &Map, supernode: &Supernode| {
             let actor = |slot: &Slot| &self.nodes[&map.nodes[&slot.owner.node].info.name];
             let slots = supernode.slots.each_ref();
@@ -164,9 +168,7 @@ impl Script {
                 prefix: supernode.prefix,
                 term: supernode.term,
                 condition: Condition::Open,
-                laggards: (0..12).filter(|index| actor(slots[usize::from(*index)]).slow).collect(),
-                stragglers: (0..12).filter(|index| actor(slots[usize::from(*index)]).straggles).collect(),
-                isolated: false,
+                awaited: (0..12).filter(|at| actor(slots[usize::from(*at)]).slow).map(|at| (at, LONG)).collect(),
                 contents: Some(Contents { epoch: map.collection.epoch, ..Contents::default() }),
                 survey: Some(Survey {
                     spreads,
@@ -189,15 +191,22 @@ impl Script {
             },
             map: node.map.as_ref().map(|map| (map.grid, map.version)),
             governance: Governance { acceptor: node.acceptor(), is_bound: true, ungoverned: None },
-            disks: vec![DiskReport { id, mount, capacity_bytes: 1 << 40, used_bytes: 0, full: false, failed: false }],
+            disks: vec![DiskReport {
+                id,
+                mount,
+                capacity_bytes: 1 << 40,
+                used_bytes: 0,
+                full: false,
+                failed: false,
+                timing,
+            }],
             leading: leading.collect(),
             oldest_receipt: node.oldest_receipt,
             coordinator: None,
             sweep_due: false,
             usage: Default::default(),
             served: Default::default(),
-            unreached: Vec::new(),
-            testimony: Vec::new(),
+            pinged: Vec::new(),
         }
     }
 

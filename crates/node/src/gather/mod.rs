@@ -25,13 +25,10 @@ use gridvault_wire::{
     leader::Suspect,
     peer::{CopyFragments, FragmentSpan, FragmentsRead, Reach, ReadFragments, Shard, Urgency},
 };
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use self::gathering::Gathering;
-use crate::{
-    rpc::{PING_EVERY, Rpc},
-    shunned::Shunned,
-};
+use crate::{rpc::Rpc, shunned::Shunned};
 
 /// How long to wait before hedging while most holders have not answered, so that there is no usual time to go by.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
@@ -122,11 +119,8 @@ impl BlockReader {
     /// Returns once a holder is no longer worth waiting for, because it does not even answer pings.
     async fn until_given_up(&self, holder: Holder, purpose: Purpose, is_previous_owner: bool) -> Fault {
         match purpose {
-            // The client may do better at another gateway. Most reads finish during the pause, and send no pings.
-            Purpose::Client(_) => {
-                sleep(PING_EVERY).await;
-                self.rpc.until_silent_to_readers(holder.node).await
-            }
+            // The client may do better at another gateway.
+            Purpose::Client(_) => self.rpc.until_silent(holder.node).await,
             // A previous owner may be dead for good, and a repair that waits for it holds up other repairs.
             Purpose::Background(_) if is_previous_owner => self.rpc.until_silent(holder.node).await,
             Purpose::Background(_) => std::future::pending().await,

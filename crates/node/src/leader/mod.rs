@@ -22,7 +22,6 @@ mod batch;
 mod chain;
 mod clock;
 mod leaders;
-mod peer_wait;
 mod peers;
 mod pins;
 mod queue;
@@ -31,12 +30,12 @@ mod reconciler;
 mod requests;
 mod round;
 mod sequencer;
-mod stragglers;
 
 use std::sync::Arc;
 
 use gridvault_platform::Host;
 use gridvault_protocol::{
+    detector::timeouts::SILENT,
     map::Supernode,
     region::Region,
     report::{ChainReport, Condition},
@@ -147,9 +146,7 @@ impl Leader {
             prefix: self.chain.supernode.prefix,
             term: self.chain.supernode.term,
             condition,
-            laggards: self.chain.peers.laggards(),
-            stragglers: self.chain.peers.stragglers(),
-            isolated: self.chain.peers.is_isolated(),
+            awaited: self.chain.peers.awaited(SILENT),
             contents,
             survey,
         }

@@ -1,7 +1,7 @@
 //! Replication: how a leader talks to the 12 peers of its term.
 //!
 //! A batch is acknowledged only when all 12 have it on disk (R4). A lookup needs a quorum of nine to confirm that the
-//! term has not been fenced (R7). This module also notes which peers are slow or full, for the leader's report.
+//! term has not been fenced (R7). This module also notes which peers are awaited or full, for the leader's report.
 
 use std::{
     sync::{
@@ -19,7 +19,9 @@ use futures::{
 };
 use gridvault_api::Pace;
 use gridvault_protocol::{
-    QUORUM, SLOTS, frame,
+    QUORUM, SLOTS,
+    detector::timeouts::{DISPUTED, PING_EVERY, STUCK},
+    frame,
     manifest::{Link, Manifest},
     map::Supernode,
 };
@@ -30,15 +32,11 @@ use gridvault_wire::{
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
-use super::{peer_wait::PeerWait, stragglers::StragglerDetector};
 use crate::{Node, coordinator_link::CoordinatorLink, rpc::Rpc};
 
 /// A request that has had no answer for this long is sent again, unless the peer says that it is still at work.
 const TIMEOUT: Duration = Duration::from_secs(8);
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
-/// A peer lags if it answers this much later than the ninth.
-const LAG: Duration = Duration::from_millis(1200);
-const ISOLATED_AFTER: Duration = Duration::from_secs(2);
 
 pub struct Peers {
     coordinators: Arc<CoordinatorLink>,
@@ -49,8 +47,8 @@ pub struct Peers {
     joined: watch::Sender<[bool; SLOTS]>,
     spare_bytes: [AtomicU64; SLOTS],
     broken: AtomicBool,
-    wait: Mutex<Option<PeerWait>>,
-    stragglers: Mutex<StragglerDetector>,
+    /// For each peer that has yet to join the term or to acknowledge the batch in flight: when it last made progress.
+    awaited: Mutex<[Option<Instant>; SLOTS]>,
     confirmations_begun: AtomicU64,
     /// The number of the last confirmation that succeeded. One confirmation runs at a time, and serves all the callers
     /// that were waiting when it began.
@@ -68,8 +66,7 @@ impl Peers {
             joined: watch::Sender::default(),
             spare_bytes: [u64::MAX; SLOTS].map(AtomicU64::new),
             broken: AtomicBool::new(false),
-            wait: Mutex::new(None),
-            stragglers: Mutex::new(StragglerDetector::new()),
+            awaited: Mutex::default(),
             confirmations_begun: AtomicU64::new(0),
             confirmed: tokio::sync::Mutex::new(0),
         }
@@ -90,10 +87,10 @@ impl Peers {
         let mut copied = 0;
         while let Joined::Copying { copied_bytes } = self.ask_until_answered(shard, &Join(shard)).await? {
             if copied_bytes != std::mem::replace(&mut copied, copied_bytes) {
-                self.note(|wait| wait.note_progress(slot));
+                self.note_progress(shard);
             }
         }
-        self.note(|wait| wait.note_answer(slot));
+        self.awaited.lock()[slot] = None;
         self.joined.send_modify(|joined| joined[slot] = true);
         Ok(())
     }
@@ -118,19 +115,16 @@ impl Peers {
         pace: Pace,
     ) -> Result<(), Fault> {
         let (manifest, mut fragments) = (Bytes::from(frame::encode(manifest)), fragments.into_iter().flatten());
-        let began = Instant::now();
         let append = async |request: Append| {
             let slot = usize::from(request.shard.slot);
             self.note_spare_bytes(slot, self.ask_until_answered(request.shard, &request).await?.spare_bytes);
-            self.note(|wait| wait.note_answer(slot));
-            Ok::<_, Fault>(began.elapsed())
+            self.awaited.lock()[slot] = None;
+            Ok::<_, Fault>(())
         };
         self.begin_waiting();
         let requests =
             self.shards.map(|shard| Append { shard, manifest: manifest.clone(), fragments: fragments.next(), pace });
-        let times = try_join_all(requests.map(append)).await?;
-        self.stragglers.lock().note_batch(&times);
-        Ok(())
+        try_join_all(requests.map(append)).await.map(drop)
     }
 
     /// Sends the empty batch that closes a term that is handed over (R5). Errors are ignored: a peer that has the batch
@@ -147,8 +141,17 @@ impl Peers {
         join_all(self.shards.map(append)).await;
     }
 
-    /// Retries, with exponential backoff, until the peer answers or says that it never will in this term.
+    /// Waits for the peer's answer, and pings it meanwhile, so that the coordinator learns of a broken link.
     async fn ask_until_answered<R: Request>(&self, shard: Shard, request: &R) -> Result<R::Reply, Fault> {
+        tokio::select! {
+            biased;
+            reply = self.retry(shard, request) => reply,
+            never = self.rpc.keep_watching(shard.holder.node) => match never {},
+        }
+    }
+
+    /// Retries, with exponential backoff, until the peer answers or says that it never will in this term.
+    async fn retry<R: Request>(&self, shard: Shard, request: &R) -> Result<R::Reply, Fault> {
         let mut pause = Duration::from_millis(20);
         loop {
             let reply = tokio::select! {
@@ -171,6 +174,7 @@ impl Peers {
             if self.rpc.ask(shard.holder.node, &IsAppending(shard), TIMEOUT / 2).await != Ok(true) {
                 return Fault::Unreachable("a request or its reply was lost".into());
             }
+            self.note_progress(shard);
         }
     }
 
@@ -229,37 +233,38 @@ impl Peers {
         self.spare_bytes() == 0
     }
 
-    /// The slots that are holding up the batch in flight, or the opening of the term.
-    pub fn laggards(&self) -> Vec<u8> {
-        self.wait.lock().as_ref().map(|wait| wait.laggards(self.coordinators.stretched(LAG))).unwrap_or_default()
+    /// The slots that have made no progress with the batch in flight, or the term's opening, for at least `time`.
+    pub fn awaited(&self, time: Duration) -> Vec<(u8, Duration)> {
+        let waits = (0..).zip(*self.awaited.lock()).filter_map(|(slot, since)| Some((slot, since?.elapsed())));
+        waits.filter(|(_, waited)| *waited >= time).collect()
     }
 
-    /// Whether so many peers are silent that the fault may be the leader's own, as in a network partition.
-    pub fn is_isolated(&self) -> bool {
-        self.wait.lock().as_ref().is_some_and(|wait| wait.lacks_quorum(self.coordinators.stretched(ISOLATED_AFTER)))
+    /// Whether writes are waiting for a peer that is down, or for a few that are stuck. A busy grid is never blocked,
+    /// since there all the peers are late alike.
+    pub fn is_blocked(&self) -> bool {
+        let is_down = |slot: usize| !self.mounted[slot] || self.rpc.is_silent(self.shards[slot].holder.node);
+        self.awaited(PING_EVERY).iter().any(|(slot, _)| is_down(usize::from(*slot)))
+            || (1..=SLOTS - QUORUM).contains(&self.awaited(self.coordinators.stretched(STUCK)).len())
     }
 
     /// Returns once this leader reaches neither nine peers nor a coordinator, and so would never learn of its
     /// successor.
     pub async fn until_cut_off(&self) {
         loop {
-            tokio::time::sleep(ISOLATED_AFTER / 8).await;
-            if self.is_isolated() && self.coordinators.active().is_none() {
+            tokio::time::sleep(PING_EVERY).await;
+            if self.awaited(DISPUTED).len() > SLOTS - QUORUM && self.coordinators.active().is_none() {
                 return;
             }
         }
     }
 
-    /// The slots that answer, but late time after time.
-    pub fn stragglers(&self) -> Vec<u8> {
-        self.stragglers.lock().stragglers()
+    fn note_progress(&self, shard: Shard) {
+        if let Some(since) = &mut self.awaited.lock()[usize::from(shard.slot)] {
+            *since = Instant::now();
+        }
     }
 
     fn begin_waiting(&self) {
-        *self.wait.lock() = Some(PeerWait::new());
-    }
-
-    fn note(&self, change: impl FnOnce(&mut PeerWait)) {
-        self.wait.lock().as_mut().map(change);
+        *self.awaited.lock() = [Some(Instant::now()); SLOTS];
     }
 }

@@ -91,7 +91,7 @@ impl Sequencer {
             return Ok(Vec::new());
         }
         // Refuse at once while the chain is stalled, or waiting writes would fill the lanes that lookups need.
-        if self.chain.peers.is_broken() || !self.chain.peers.laggards().is_empty() {
+        if self.chain.peers.is_broken() || self.chain.peers.is_blocked() {
             return Err(not_writable());
         }
         let weight = items.iter().map(Item::weight).sum::<usize>();

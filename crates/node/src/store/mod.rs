@@ -12,6 +12,7 @@ mod journal;
 mod name;
 mod space;
 mod spill;
+mod timing;
 mod volume;
 
 use std::{io, sync::Arc};
@@ -26,7 +27,6 @@ use gridvault_protocol::{
 use gridvault_wire::Fault;
 use tokio::sync::{Mutex, RwLock, Semaphore, mpsc, oneshot};
 
-use self::journal::{Journal, Pacing, Request};
 pub use self::{
     bad_sectors::{Salvaged, is_resource_exhaustion},
     edit::{DirectWrite, Edit},
@@ -34,6 +34,10 @@ pub use self::{
     journal::replay,
     name::{ChainFile, FileName},
     volume::{Counters, MAX_WHOLE_BYTES, Reservation, Volume},
+};
+use self::{
+    journal::{Journal, Pacing, Request},
+    timing::Timer,
 };
 use crate::tasks::Tasks;
 
@@ -59,6 +63,7 @@ pub struct Store {
     long_jobs: Arc<Semaphore>,
     /// The value in the `generation` file. It is raised only after the file has been.
     generation: Mutex<u64>,
+    timer: Timer,
 }
 
 impl Store {
@@ -106,6 +111,7 @@ impl Store {
             jobs,
             long_jobs,
             generation,
+            timer: Timer::new(),
         });
         tasks.spawn(Journal::new(store.clone()).run(requests));
         Ok((store, promises))
@@ -146,6 +152,7 @@ impl Store {
         direct_write: Option<DirectWrite>,
         pace: Pace,
     ) -> Result<(), Fault> {
+        let _waiting = self.begin_wait();
         if pace == Pace::Bulk {
             self.pacing.until_room().await;
         }
@@ -223,6 +230,7 @@ impl Store {
             used_bytes: self.volume.used_bytes(),
             full: self.is_full(),
             failed: self.volume.failure().is_some(),
+            timing: self.timing(),
         }
     }
 }

@@ -24,6 +24,9 @@ pub const MAX_WHOLE_BYTES: u64 = 384 << 20;
 /// The longest file of any kind. No real log or checkpoint comes near it, since a leader holds the state in memory.
 const MAX_FILE_BYTES: u64 = 1 << 40;
 
+/// Writing this much takes a disk about as long as a sync.
+const SYNC_BYTES: u64 = 1 << 20;
+
 /// I/O totals since the process started, over all its disks.
 #[derive(Default)]
 pub struct Counters {
@@ -39,6 +42,8 @@ pub struct Volume {
     sizes: Mutex<Sizes>,
     /// The space reserved by the writes that are under way.
     reserved_bytes: AtomicU64,
+    /// The bytes that have been written, with each sync counted as [`SYNC_BYTES`] more.
+    work_bytes: AtomicU64,
     failure: OnceLock<io::Error>,
 }
 
@@ -70,7 +75,8 @@ impl Volume {
         let lengths: BTreeMap<_, _> = files.list()?.into_iter().filter_map(ours).collect();
         let state_bytes = lengths.iter().filter(|(name, _)| is_state(**name)).map(|(_, length)| length).sum();
         let sizes = Sizes { used_bytes: lengths.values().sum(), state_bytes, lengths, space: files.space()? };
-        Ok(Self { files, counters, sizes: Mutex::new(sizes), reserved_bytes: 0.into(), failure: OnceLock::new() })
+        let (reserved_bytes, work_bytes, failure) = Default::default();
+        Ok(Self { files, counters, sizes: Mutex::new(sizes), reserved_bytes, work_bytes, failure })
     }
 
     pub fn length(&self, name: FileName) -> Option<u64> {
@@ -171,6 +177,7 @@ impl Volume {
         check_length(name, offset)?;
         self.change(|files| files.write(&name.to_string(), offset, bytes))?;
         self.counters.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        self.work_bytes.fetch_add(bytes.len() as u64, Relaxed);
         self.sizes.lock().resize(name, |length| Some(length.unwrap_or(0).max(offset + bytes.len() as u64)));
         Ok(())
     }
@@ -197,13 +204,13 @@ impl Volume {
 
     pub fn sync(&self, name: FileName) -> io::Result<()> {
         self.counters.syncs.fetch_add(1, Relaxed);
-        self.change(|files| files.sync(&name.to_string()))
+        self.change_durably(|files| files.sync(&name.to_string()))
     }
 
     /// Syncs a file that another task may delete at any time. A missing file does not mark the disk as failed.
     pub fn sync_if_there(&self, name: FileName) -> io::Result<()> {
         self.counters.syncs.fetch_add(1, Relaxed);
-        self.change(|files| match files.sync(&name.to_string()) {
+        self.change_durably(|files| match files.sync(&name.to_string()) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             synced => synced,
         })
@@ -212,7 +219,7 @@ impl Volume {
     /// Durably puts a draft in the place of `name`.
     pub fn install(&self, draft: FileName, name: FileName) -> io::Result<()> {
         self.sync(draft)?;
-        self.change(|files| files.rename(&draft.to_string(), &name.to_string()))?;
+        self.change_durably(|files| files.rename(&draft.to_string(), &name.to_string()))?;
         let mut sizes = self.sizes.lock();
         let length = sizes.resize(draft, |_| None);
         sizes.resize(name, |_| length);
@@ -230,9 +237,18 @@ impl Volume {
     }
 
     pub fn remove(&self, name: FileName) -> io::Result<()> {
-        self.change(|files| files.remove(&name.to_string()))?;
+        self.change_durably(|files| files.remove(&name.to_string()))?;
         self.sizes.lock().resize(name, |_| None);
         Ok(())
+    }
+
+    /// A running count of the work that the disk has completed, in syncs and MiB written.
+    pub(super) fn work(&self) -> u64 {
+        self.work_bytes.load(Relaxed) / SYNC_BYTES
+    }
+
+    fn change_durably(&self, change: impl FnOnce(&dyn Files) -> io::Result<()>) -> io::Result<()> {
+        self.change(change).inspect(|()| _ = self.work_bytes.fetch_add(SYNC_BYTES, Relaxed))
     }
 
     /// Runs a change, unless an earlier change has failed. After a failed fsync the kernel may drop the dirty pages and

@@ -93,8 +93,7 @@ impl Plan {
     pub fn planned_changes(&self, map: &Map, health_view: &HealthView) -> BTreeMap<Prefix, PlannedChange> {
         let whole = |prefix: &Prefix| map.supernodes.get(prefix).filter(|supernode| is_whole(supernode, health_view));
         let trusted = |holder: Holder| !health_view.on_probation.contains(&holder);
-        let may_lead =
-            |holder: Holder| trusted(holder) && !health_view.beside_partial_partitions.contains(&holder.node);
+        let may_lead = |holder: Holder| trusted(holder) && !health_view.has_broken_link(holder.node);
         let mut planned_changes = BTreeMap::new();
         planned_changes
             .extend(self.splits.iter().filter_map(whole).map(|supernode| (supernode.prefix, PlannedChange::Split)));

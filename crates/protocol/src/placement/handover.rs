@@ -25,10 +25,17 @@ pub fn closing_position(term: Term, start: Position) -> Position {
 
 /// Whether the term is healthy enough that its leader can be expected to write a closing batch.
 pub fn may_hand_over(health_view: &HealthView, supernode: &Supernode) -> bool {
-    let is_untroubled = health_view.chain(supernode).is_some_and(|chain| chain.laggards.is_empty() && !chain.isolated);
-    let works = health_view.is_open(supernode) && is_untroubled;
+    let works = health_view.is_open(supernode)
+        && !health_view.stuck.contains(&supernode.prefix)
+        && may_close(health_view, supernode);
     let room = closing_position(supernode.term, supernode.start).number < u64::MAX / 2;
-    works && room && supernode.predecessor.is_none() && health_view.all_serve(&supernode.slots)
+    works && room && supernode.predecessor.is_none()
+}
+
+/// Whether all the term's peers would take a batch from its leader without delay.
+pub fn may_close(health_view: &HealthView, supernode: &Supernode) -> bool {
+    supernode.slots.iter().all(|slot| health_view.serves(slot) && !health_view.holds_up_writes(slot.owner))
+        && health_view.unreachable_from(supernode.leading_slot().owner.node, &supernode.slots) == 0
 }
 
 /// Records the successor of a term that is still running, and keeps that term as the successor's predecessor.

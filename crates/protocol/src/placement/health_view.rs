@@ -20,11 +20,12 @@ pub struct HealthView {
     pub on_probation: BTreeSet<Holder>,
     /// Nodes that answer the coordinator, but not the other nodes.
     pub cut_off: BTreeSet<NodeId>,
-    /// Nodes that have recently failed to answer some node's ping. Either end may be at fault.
-    pub accused: BTreeSet<NodeId>,
-    /// Nodes in a partial network partition: most nodes reach them, but some cannot. They can be peers, but should not
-    /// lead.
-    pub beside_partial_partitions: BTreeSet<NodeId>,
+    /// Pairs of nodes that are up and cannot reach each other, in both orders.
+    pub broken_links: BTreeSet<(NodeId, NodeId)>,
+    /// Disks that answer, but are to be replaced because they hold up writes.
+    pub slow: BTreeSet<Holder>,
+    /// Supernodes whose writes have long been waiting for a peer that answers pings.
+    pub stuck: BTreeSet<Prefix>,
 }
 
 impl HealthView {
@@ -86,6 +87,21 @@ impl HealthView {
 
     pub fn all_serve(&self, slots: &[Slot]) -> bool {
         slots.iter().all(|slot| self.serves(slot))
+    }
+
+    /// Whether the disk is up, and yet holds up the writes of any supernode that it is a peer in.
+    pub fn holds_up_writes(&self, holder: Holder) -> bool {
+        self.slow.contains(&holder) || self.cut_off.contains(&holder.node)
+    }
+
+    /// Whether some node that is up cannot reach this one.
+    pub fn has_broken_link(&self, node: NodeId) -> bool {
+        self.broken_links.range((node, NodeId(0))..).next().is_some_and(|(from, _)| *from == node)
+    }
+
+    /// How many of the slots' owners are up, and cannot be reached from `node`.
+    pub fn unreachable_from(&self, node: NodeId, slots: &[Slot]) -> usize {
+        slots.iter().filter(|slot| self.broken_links.contains(&(node, slot.owner.node))).count()
     }
 
     /// Whether there is no point in waiting for this disk: it is forgotten, or its node is up without it.

@@ -18,12 +18,12 @@ mod merge;
 mod preview;
 mod succession;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 pub use balance::{Move, Plan, plan};
 pub use ending::{Ending, Fenced};
 pub use formation::form;
-pub use handover::{closing_position, finish_handovers, hand_over, may_hand_over, rescue_handover};
+pub use handover::{closing_position, finish_handovers, hand_over, may_close, may_hand_over, rescue_handover};
 pub use health_view::HealthView;
 pub use layout::Layout;
 pub use loss::Losses;

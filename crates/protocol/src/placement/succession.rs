@@ -25,8 +25,6 @@ const MAX_REPLACED: usize = 2 * QUORUM - SLOTS - 1;
 pub struct Cause {
     /// Slots whose owners are up, but keep the leader waiting.
     pub slow: Vec<u8>,
-    /// Those of the slow slots whose owners other nodes cannot reach at all.
-    pub unreached: Vec<u8>,
     /// Choose another leader, since the present one may be at fault.
     pub depose: bool,
     /// Applied only if nothing has failed in the meantime.
@@ -292,7 +290,7 @@ impl Draft<'_> {
         let behind = self.next.slots.iter().filter(|slot| self.health_view.is_behind(slot)).count();
         // Keep a slow owner if 3 slots are already behind, since no redundancy is left. An unreachable owner is
         // replaced regardless: it adds no redundancy, and would block all writes.
-        let is_unreached = slow && self.cause.unreached.contains(&(index as u8));
+        let is_unreached = slow && self.health_view.cut_off.contains(&slot.owner.node);
         if behind >= SLOTS - QUORUM && !self.health_view.is_behind(slot) && !is_unreached {
             return;
         }
@@ -338,19 +336,26 @@ impl Draft<'_> {
     }
 
     /// Keeps the leader if possible, since it has the state in memory. Otherwise picks the healthiest, least busy peer.
+    ///
+    /// Only the leader must reach all the peers. So in a partial partition it makes way for a peer that reaches more of
+    /// them, and no peer needs to be replaced.
     fn choose_leader(&mut self, ended: &Supernode) {
         let leader = usize::from(self.next.leader);
         let slot = &self.next.slots[leader];
-        if slot.mount.is_some() && slot.owner == ended.slots[leader].owner && !self.cause.depose {
+        let candidates = self.next.slots.iter().enumerate().filter(|(_, slot)| slot.mount.is_some());
+        let unreachable = |slot: &Slot| self.health_view.unreachable_from(slot.owner.node, &self.next.slots);
+        let misses = unreachable(slot);
+        let reaches_most = misses == 0 || candidates.clone().all(|(_, other)| unreachable(other) >= misses);
+        if slot.mount.is_some() && slot.owner == ended.slots[leader].owner && !self.cause.depose && reaches_most {
             return;
         }
-        let candidates = self.next.slots.iter().enumerate().filter(|(_, slot)| slot.mount.is_some());
         let best = candidates.min_by_key(|(index, slot)| {
             let doubtful = self.health_view.on_probation.contains(&slot.owner);
             let leaving = self.layout.is_draining(slot.owner);
             let unfit = (
+                unreachable(slot),
                 *index == leader,
-                self.health_view.beside_partial_partitions.contains(&slot.owner.node),
+                self.health_view.has_broken_link(slot.owner.node),
                 self.is_slow(*index),
                 !slot.previous_owners.is_empty(),
                 doubtful,

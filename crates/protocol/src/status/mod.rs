@@ -44,7 +44,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, rebuild_in: Opt
         && surveys().flatten().all(|survey| !survey.rewriting)
         && nodes.iter().all(|node| node.drained || !node.draining)
         && reports.values().all(|report| is_swept(map, report) && report.objection(map).is_none())
-        && all().filter_map(|one| health_view.chain(one)).all(|chain| chain.laggards.is_empty() && !chain.isolated)
+        && all().filter_map(|one| health_view.chain(one)).all(|chain| chain.awaited.is_empty())
         && plan.is_empty();
     let has_round_result = |contents: Contents| contents.has_round_result && contents.epoch == map.collection.epoch;
     let mut status = Status {

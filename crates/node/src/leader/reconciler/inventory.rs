@@ -65,9 +65,8 @@ impl Reconciler {
                 }
                 findings = compare(state, supernode, holdings);
             }
-            previous_owners.retain(|previous_owner| {
-                self.rpc.hearing.has_heard_within(previous_owner.holder.node, INVENTORY_TIMEOUT)
-            });
+            previous_owners
+                .retain(|previous_owner| self.rpc.has_answered_within(previous_owner.holder.node, INVENTORY_TIMEOUT));
             if previous_owners.is_empty() || summarize(state, supernode, holdings, &findings).lost_blocks == 0 {
                 break;
             }

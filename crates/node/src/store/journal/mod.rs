@@ -184,7 +184,7 @@ impl Journal {
             volume.measure_space();
             Ok(group.len() as u64)
         };
-        let written = self.store.run(write).await?;
+        let written = self.store.run_timed(write).await?;
         self.length += written;
         self.store.pacing.add(-(written as i64));
         self.sync_times.note(began.elapsed() / syncs);

@@ -24,8 +24,15 @@ const TB: u64 = 1 << 40;
 fn node(number: u64, rack: u64, capacity_bytes: u64) -> NodeReport {
     let name = format!("n{number}");
     let (peer_endpoint, gateway_endpoint) = (format!("{name}:1"), format!("{name}:2"));
-    let disk =
-        DiskReport { id: DiskId(number), mount: Mount(0), capacity_bytes, used_bytes: 0, full: false, failed: false };
+    let disk = DiskReport {
+        id: DiskId(number),
+        mount: Mount(0),
+        capacity_bytes,
+        used_bytes: 0,
+        full: false,
+        failed: false,
+        timing: Default::default(),
+    };
     NodeReport {
         info: NodeInfo { host: name.clone(), rack: format!("r{rack}"), name, peer_endpoint, gateway_endpoint },
         map: None,
@@ -36,13 +43,12 @@ fn node(number: u64, rack: u64, capacity_bytes: u64) -> NodeReport {
         sweep_due: false,
         usage: Default::default(),
         served: Default::default(),
-        unreached: Vec::new(),
-        testimony: Vec::new(),
+        pinged: Vec::new(),
         governance: Default::default(),
     }
 }
 
-fn alike(numbers: std::ops::Range<u64>) -> impl Iterator<Item = NodeReport> {
+pub(crate) fn alike(numbers: std::ops::Range<u64>) -> impl Iterator<Item = NodeReport> {
     numbers.map(|number| node(number, 0, TB))
 }
 

@@ -1,0 +1,67 @@
+//! Times a disk's commits for the failure detector. See [`DiskMeter`].
+
+use std::io;
+
+use gridvault_protocol::{detector::DiskMeter, report::Timing};
+use gridvault_wire::Fault;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::{Store, Volume};
+
+const TEST_WRITE: [u8; 4096] = [0; _];
+
+pub(super) struct Timer {
+    meter: Mutex<DiskMeter>,
+    started: Instant,
+    /// Held during a test write.
+    testing: tokio::sync::Mutex<()>,
+}
+
+impl Timer {
+    pub fn new() -> Self {
+        Self { meter: Mutex::default(), started: Instant::now(), testing: Default::default() }
+    }
+}
+
+/// A commit that is waiting for the disk.
+pub(super) struct Waiting<'a>(&'a Timer, Instant);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.meter.lock().end_wait(self.1.elapsed());
+    }
+}
+
+impl Store {
+    pub(super) fn begin_wait(&self) -> Waiting<'_> {
+        self.timer.meter.lock().begin_wait(self.volume.work(), self.timer.started.elapsed());
+        Waiting(&self.timer, Instant::now())
+    }
+
+    /// Like [`Self::run`], for a job that syncs.
+    pub(super) async fn run_timed<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Volume) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Fault> {
+        let (began, before) = (Instant::now(), self.volume.work());
+        let outcome = self.run(job).await?;
+        self.timer.meter.lock().note_commit(began.elapsed(), self.volume.work() - before, self.timer.started.elapsed());
+        Ok(outcome)
+    }
+
+    /// Lets a disk that was found slow show that it has recovered, by a write that nobody waits for.
+    pub async fn time_test_write(&self) {
+        let Ok(_testing) = self.timer.testing.try_lock() else { return };
+        let Ok(_reservation) = self.reserve_for_checkpoint(TEST_WRITE.len()) else { return };
+        let draft = self.draft();
+        let write = move |volume: &Volume| volume.write(draft, 0, &TEST_WRITE).and_then(|()| volume.sync(draft));
+        if self.run_timed(write).await.is_ok() {
+            drop(self.run(move |volume| volume.remove(draft)).await);
+        }
+    }
+
+    pub(super) fn timing(&self) -> Timing {
+        self.timer.meter.lock().timing(self.volume.work(), self.timer.started.elapsed())
+    }
+}

@@ -1,0 +1,135 @@
+//! What an observer keeps in order to measure: the silence of another node, and the service time of a disk.
+
+use std::time::Duration;
+
+use super::timeouts::{GIVE_UP, HEARTBEAT_EVERY, LATE, Latency, PING_EVERY};
+use crate::{
+    map::NodeId,
+    report::{Pinged, Timing},
+};
+
+const SAMPLES: usize = 16;
+
+/// The latest samples of some duration. Those not yet taken count as zero.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Samples([Duration; SAMPLES]);
+
+impl Samples {
+    pub fn push(&mut self, sample: Duration) {
+        self.0.rotate_right(1);
+        self.0[0] = sample;
+    }
+
+    pub fn max(&self) -> Duration {
+        self.0.into_iter().max().unwrap_or_default()
+    }
+
+    pub fn mean(&self) -> Duration {
+        self.0.iter().sum::<Duration>() / SAMPLES as u32
+    }
+
+    /// The mean, but at most twice the median, so that it takes more than a few outliers to raise it.
+    pub fn typical(mut self) -> Duration {
+        self.mean().min(2 * *self.0.select_nth_unstable(SAMPLES / 2 - 1).1)
+    }
+}
+
+/// What one node knows of whether another answers it. Silence is counted in pings, and not by the clock, so a node that
+/// is starved or paused does not count the time in which it did not run.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Link {
+    answered: Option<Duration>,
+    /// The pings sent since the last answer of any kind, and since the node began to be watched.
+    pings: u32,
+    /// The node's silence once reached the timeout, and it has not answered since.
+    has_timed_out: bool,
+}
+
+impl Link {
+    /// Any answer to any call counts, since a busy node is late with each answer but keeps answering.
+    pub fn note_answer(&mut self, now: Duration) {
+        *self = Self { answered: Some(now), ..Self::default() };
+    }
+
+    pub fn has_answered_within(&self, time: Duration, now: Duration) -> bool {
+        self.answered.is_some_and(|answered| now.saturating_sub(answered) < time)
+    }
+
+    pub fn begin_watching(&mut self) {
+        self.pings = 0;
+    }
+
+    /// To be called every [`PING_EVERY`] while the node is watched. Returns whether to ping it.
+    pub fn tick(&mut self, latency: Latency, now: Duration) -> bool {
+        let is_quiet = !self.has_answered_within(PING_EVERY, now);
+        self.pings = self.pings.saturating_add(is_quiet.into());
+        self.has_timed_out |= self.silence() >= latency.stretch(GIVE_UP);
+        is_quiet
+    }
+
+    fn silence(&self) -> Duration {
+        PING_EVERY * self.pings.saturating_sub(1)
+    }
+
+    /// Whether to stop waiting for the node. After one timeout a single late ping is enough, so that a call that is
+    /// retried does not wait in full twice.
+    pub fn is_given_up(&self, latency: Latency) -> bool {
+        self.has_timed_out && self.silence() >= latency.pad(LATE)
+    }
+
+    /// What to tell the coordinator, if anything. It is told of a node that answers only if that is a `suspect`.
+    pub fn report(&self, node: NodeId, is_suspect: bool, latency: Latency, now: Duration) -> Option<Pinged> {
+        let answers = is_suspect && self.has_answered_within(latency.pad(3 * PING_EVERY), now);
+        (answers || self.silence() >= latency.pad(LATE)).then_some(Pinged { node, silence: self.silence() })
+    }
+}
+
+/// Measures a disk by the `work` that it has completed: a running count of its syncs and of the MiB written.
+///
+/// A commit's time is divided by all the work that the disk did meanwhile, for whomever. That gives the service time,
+/// which stays the same however long the queue is.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskMeter {
+    service: Samples,
+    /// For each sample of `service`, the longest that a commit waited.
+    delays: Samples,
+    /// The time and the work of the commits since the last sample, and when that sample was taken.
+    unsampled: (Duration, u64),
+    sampled: Duration,
+    waiting: usize,
+    /// The work at the last look, and since when commits have been waiting with no more done.
+    progress: (u64, Duration),
+}
+
+impl DiskMeter {
+    pub fn begin_wait(&mut self, work: u64, now: Duration) {
+        if self.waiting == 0 {
+            self.progress = (work, now);
+        }
+        self.waiting += 1;
+    }
+
+    pub fn end_wait(&mut self, waited: Duration) {
+        self.waiting -= 1;
+        self.delays.0[0] = self.delays.0[0].max(waited);
+    }
+
+    /// Commits are pooled into one sample for each heartbeat, so that a short burst of slow ones is a single sample.
+    pub fn note_commit(&mut self, took: Duration, work: u64, now: Duration) {
+        self.unsampled = (self.unsampled.0 + took, self.unsampled.1 + work);
+        if now >= self.sampled + HEARTBEAT_EVERY {
+            let (took, work) = std::mem::take(&mut self.unsampled);
+            self.service.push(took.div_f64(work.max(1) as f64));
+            self.delays.push(Duration::ZERO);
+            self.sampled = now;
+        }
+    }
+
+    pub fn timing(&mut self, work: u64, now: Duration) -> Timing {
+        if self.waiting == 0 || work != self.progress.0 {
+            self.progress = (work, now);
+        }
+        let stalled_for = now.saturating_sub(self.progress.1);
+        Timing { typical: self.service.typical(), mean: self.service.mean(), delay: self.delays.max(), stalled_for }
+    }
+}
