@@ -48,7 +48,7 @@ pub trait BlockApi: Send + Sync + 'static {
     /// Like [`Self::query`], but also announces that the caller will soon write the missing blocks. Other clients are
     /// then told to expect those blocks, which may save them from sending the same data.
     async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        Ok(self.query(addresses).await?.into_iter().map(|hit| hit.map_or(Answer::Missing, Answer::Stored)).collect())
+        Ok(self.query(addresses).await?.into_iter().map(Answer::from).collect())
     }
 
     /// Waits, for a few seconds at most, until the grid has room for a write. Once the turn is granted, send the write
@@ -133,6 +133,15 @@ pub enum Answer {
     /// The block is missing, but a client has just announced that it will write it. Query again before writing the
     /// block, but do not rely on it to arrive.
     Expected,
+    /// The block's supernode is not taking writes just now, and was not asked. Choose another home for a new bundle.
+    /// For any other block use [`BlockApi::query`], which waits for the supernode.
+    Stalled,
+}
+
+impl From<Option<Receipt>> for Answer {
+    fn from(hit: Option<Receipt>) -> Self {
+        hit.map_or(Self::Missing, Self::Stored)
+    }
 }
 
 impl Answer {

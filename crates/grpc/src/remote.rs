@@ -88,8 +88,12 @@ impl BlockApi for Remote {
 
     async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
         let request = proto::QueryRequest { addresses: addresses.encode(), will_write: true };
-        let decode = |proto::query_reply::Answer { receipt, expected }| {
-            let absent = if expected { Answer::Expected } else { Answer::Missing };
+        let decode = |proto::query_reply::Answer { receipt, expected, stalled }| {
+            let absent = match (stalled, expected) {
+                (true, _) => Answer::Stalled,
+                (false, true) => Answer::Expected,
+                (false, false) => Answer::Missing,
+            };
             Ok(Option::decode(receipt)?.map_or(absent, Answer::Stored))
         };
         self.reply(self.blocks().await?.query(request).await)?.answers.into_iter().map(decode).collect()

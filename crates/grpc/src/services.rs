@@ -38,13 +38,16 @@ impl Blocks for Services {
         reply(async {
             let QueryRequest { addresses, will_write } = request.into_inner();
             let addresses = Wire::decode(addresses)?;
-            let encode = |receipt: Option<_>, expected| query_reply::Answer { receipt: receipt.encode(), expected };
-            let answers = if will_write {
-                let answers = self.0.announce(addresses).await?.into_iter();
-                answers.map(|answer| encode(answer.receipt().copied(), answer == Answer::Expected)).collect()
-            } else {
-                self.0.query(addresses).await?.into_iter().map(|receipt| encode(receipt, false)).collect()
+            let answers = match will_write {
+                true => self.0.announce(addresses).await?,
+                false => self.0.query(addresses).await?.into_iter().map(Answer::from).collect(),
             };
+            let encode = |answer: Answer| query_reply::Answer {
+                receipt: answer.receipt().copied().encode(),
+                expected: answer == Answer::Expected,
+                stalled: answer == Answer::Stalled,
+            };
+            let answers = answers.into_iter().map(encode).collect();
             Ok(QueryReply { answers })
         })
         .await

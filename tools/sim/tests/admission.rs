@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use gridvault_api::{AdminCommand, AdmitOutcome, Grant, NewBlock, Pace, Role, Serial, WriteIntent};
+use gridvault_api::{AdminCommand, AdmitOutcome, Answer, Grant, NewBlock, Pace, Role, Serial, WriteIntent};
 use gridvault_block::{Block, Compressed, Salt};
 use gridvault_protocol::limits::Limits;
 use gridvault_sim::{DiskFault, Leg, Shape, SimGrid};
@@ -99,4 +99,22 @@ fn r19_many_tokens_stop_at_the_limit_of_a_log_and_garbage_collection_does_not() 
     let epoch = grid.epoch();
     grid.execute(AdminCommand::Collect { audit: false });
     grid.wait_for_map(|map| map.collection.epoch > epoch.next());
+}
+
+#[test]
+fn a_client_is_told_which_homes_are_stalled_and_gets_its_other_answers() {
+    let mut shape = Shape::default();
+    shape.settings.slots_per_node = 6;
+    let grid = SimGrid::new(3, shape);
+    let (gateway, blocks) = (&grid.nodes()[0], leaves(&grid, 40));
+    let (map, addresses) = (grid.map(), Vec::from_iter(blocks.iter().map(|block| block.address)));
+    let prefix = map.supernode_of(&addresses[0]).unwrap().prefix;
+    grid.hold(Leg::Reply, move |_, write: Write| write.leader.prefix == prefix);
+    let _write = grid.begin_write_at(gateway, blocks[..1].to_vec());
+    grid.wait(Duration::from_secs(2));
+    let answers = grid.call(gateway, async |gateway| gateway.announce(addresses.clone()).await).unwrap();
+    for (address, answer) in addresses.iter().zip(&answers) {
+        assert_eq!(*answer, if prefix.contains(address) { Answer::Stalled } else { Answer::Missing });
+    }
+    assert!(answers.contains(&Answer::Missing));
 }

@@ -8,7 +8,7 @@
 //! 2. The least hashes of each bundle are *probed*: the grid is asked for them at their own homes.
 //! 3. The homes of the hits are asked for all the wave's leaves, and so are the homes that had some of the last wave.
 //! 4. A bundle of which nothing is found goes to the home of its least hash. That leaf is then at its own home, where
-//!    it will be the hit of another client's probe.
+//!    it will be the hit of another client's probe. If that home is stalled, the next least hash takes its place.
 //! 5. A bundle of which something is found is shared with others. Its other leaves *spill*: they go by their own hash.
 //!
 //! So a leaf is seldom stored more than twice: once in a bundle, and once at its own home.
@@ -123,7 +123,8 @@ impl<'a> Homes<'a> {
         let found: BTreeMap<_, _> = hits.iter().map(|hit| (hit.address.hash(), hit.address.home())).collect();
         for bundle in bundles {
             let is_shared = bundle.iter().any(|leaf| found.contains_key(&leaf.hash()));
-            let bundle_home = least(bundle)[0].home();
+            let probes = least(bundle);
+            let bundle_home = probes.iter().find(|it| answers[*it] != Answer::Stalled).unwrap_or(&probes[0]).home();
             for leaf in bundle {
                 let choice = match found.get(&leaf.hash()) {
                     Some(home) => (*home, Lookup::Due),

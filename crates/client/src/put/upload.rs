@@ -191,11 +191,11 @@ impl<'a> Upload<'a> {
         if at_once {
             asked.extend(children(parents));
         }
-        let answers = self.announce(&asked).await?;
+        let answers = self.announce_and_wait(&asked).await?;
         for stored in parents.extract_if(.., |parent| parent.block_ref.state().receipt().is_some()) {
             self.progress.done.add(stored.leaf_bytes());
         }
-        if at_once { Ok(answers) } else { self.announce(&children(parents)).await }
+        if at_once { Ok(answers) } else { self.announce_and_wait(&children(parents)).await }
     }
 
     async fn write_unless_others_do(&self, mut leaves: Vec<NewLeaf>) -> Result<()> {
@@ -268,6 +268,14 @@ impl<'a> Upload<'a> {
             self.write_leaves(vec![NewLeaf { address: top.block_ref.address, data, share: None }]).await?;
         }
         top.block_ref.state().receipt().ok_or(Error::EXPIRED)
+    }
+
+    /// Like [`Self::announce`], for blocks that cannot go elsewhere, and so wait for a supernode that is stalled.
+    async fn announce_and_wait(&self, addresses: &[Address]) -> Result<BTreeMap<Address, Answer>> {
+        let answers = self.announce(addresses).await?;
+        let stalled = answers.iter().filter(|(_, answer)| **answer == Answer::Stalled);
+        self.query(&Vec::from_iter(stalled.map(|(address, _)| *address))).await?;
+        Ok(answers)
     }
 
     /// Queries blocks that will be written if they are missing, and records the receipts of the hits.

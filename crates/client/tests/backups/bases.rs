@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::{future::join_all, stream};
 use gridvault_api::{self as api, Key, Placement, Root};
-use gridvault_block::{Block, Child, Epoch, Subtree};
+use gridvault_block::{Block, Child, Epoch, Home, Subtree};
 use gridvault_client::{Client, PutOptions, Stored};
 
 use crate::{
@@ -233,4 +233,20 @@ async fn a_slow_source_is_bundled_all_the_same() {
     let state = grid.state();
     let leaves: Vec<_> = state.written.iter().filter(|address| state.blocks[address].0.children.is_empty()).collect();
     assert!(leaves.iter().map(|leaf| leaf.home()).collect::<BTreeSet<_>>().len() < leaves.len() * 2 / 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bundle_avoids_a_stalled_home_and_other_blocks_wait_for_theirs() {
+    let (stalled_below, data) = (Home([32, 0]), noise("stalled", 400_000));
+    let grid = grid_with(Placement::Grouped);
+    grid.state().stalled_below = stalled_below;
+    back_up(&grid.client(), "ledger", None, &data).await;
+    let (stalled, all): (Vec<_>, Vec<_>) = grid.state().leaves().partition(|leaf| leaf.home() < stalled_below);
+    assert!(stalled.len() < all.len() / 50, "{}", stalled.len());
+
+    let grid = grid_with(Placement::Exact);
+    let client = grid.client();
+    back_up(&client, "ledger", None, &data).await;
+    grid.state().stalled_below = Home([255, 255]);
+    assert_eq!(back_up(&client, "another", None, &data).await.new_bytes, 0);
 }

@@ -13,7 +13,7 @@ use std::{
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use gridvault_api::{Pace, *};
-use gridvault_block::{Address, Block, Compressed, Domain, Epoch, Receipt, ReceiptKey, Salt, Subtree};
+use gridvault_block::{Address, Block, Compressed, Domain, Epoch, Home, Receipt, ReceiptKey, Salt, Subtree};
 use gridvault_client::{Chunking, Client, Options};
 use gridvault_platform::{Host, Job, ProcessUsage};
 use parking_lot::{Mutex, MutexGuard};
@@ -38,6 +38,8 @@ pub struct State {
     pub calls: Vec<&'static str>,
     pub asked: Vec<Address>,
     pub is_grouped: bool,
+    /// Announcements are answered as stalled for the homes before this one.
+    pub stalled_below: Home,
     pub written: Vec<Address>,
     /// The oldest epoch in the last `postpone`.
     pub postponed: Epoch,
@@ -194,6 +196,7 @@ impl BlockApi for Door {
     async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
         let receipts = self.query(addresses.clone()).await?;
         let answer = |(address, receipt)| match receipt {
+            _ if Address::home(&address) < self.grid.state().stalled_below => Answer::Stalled,
             Some(receipt) => Answer::Stored(receipt),
             None if self.grid.state().announced.insert(address) => Answer::Missing,
             None => Answer::Expected,

@@ -32,7 +32,7 @@ use gridvault_block::{Address, BadBlock, Block, Epoch, MAX_DATA_BYTES, Receipt, 
 use gridvault_platform::Host;
 use gridvault_protocol::{
     manifest::Shape,
-    map::{Map, Membership},
+    map::{Map, Membership, Supernode},
 };
 use gridvault_wire::leader::{Announce, BlockWrite, LookUp, Query, Renew, Write, WriteRoot};
 
@@ -193,10 +193,16 @@ impl BlockApi for Gateway {
     }
 
     async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        self.begin(addresses.len())?;
+        let map = self.begin(addresses.len())?;
         let timing = self.meter.begin(|served| &mut served.queries);
         let announce = |leader, addresses| Announce(Query { leader, domain: self.grant.domain, addresses });
-        let answers = scatter(&self.router, &addresses, |address| *address, announce).await?;
+        let overdue = self.admission.stalled_for(Some(self.grant.serial));
+        let is_stalled = |supernode: &Supernode| overdue.contains(&supernode.prefix) || self.router.is_down(supernode);
+        let stalled: Vec<_> = addresses.iter().map(|it| map.supernode_of(it).is_some_and(is_stalled)).collect();
+        let asked: Vec<_> = addresses.iter().zip(&stalled).filter(|(_, stalled)| !**stalled).map(|it| *it.0).collect();
+        let mut answers = scatter(&self.router, &asked, |address| *address, announce).await?.into_iter();
+        let answer = |stalled| if stalled { Some(Answer::Stalled) } else { answers.next() };
+        let answers: Vec<_> = stalled.into_iter().filter_map(answer).collect();
         self.postpone_for(answers.iter().filter_map(Answer::receipt));
         timing.succeeded(answers.iter().filter_map(Answer::receipt).map(|receipt| receipt.subtree.bytes));
         Ok(answers)

@@ -39,6 +39,12 @@ impl Router {
         Retries::new(&self.map, &self.coordinators)
     }
 
+    /// Whether this node already knows that a supernode can take no write: it lacks a peer, or its leader is silent.
+    pub fn is_down(&self, supernode: &Supernode) -> bool {
+        supernode.slots.iter().any(|slot| slot.mount.is_none())
+            || self.rpc.shunned.contains(supernode.leading_slot().owner.node)
+    }
+
     pub async fn ask_leader_of<R: Request>(
         &self,
         address: Address,

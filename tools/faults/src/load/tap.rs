@@ -93,11 +93,17 @@ impl BlockApi for Tap {
         .await
     }
 
+    /// `Stalled` says nothing of a block, so such answers are left out of the record.
     async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        let ids = ids(&addresses);
-        self.record(self.remote.announce(addresses), |answer| Event::Query {
-            ids,
-            answer: answer.map(|answers| answers.iter().map(|answer| answer.receipt().map(Held::from)).collect()),
+        let mut ids = ids(&addresses);
+        self.record(self.remote.announce(addresses), |answer| {
+            let answer = answer.map(|answers| {
+                let mut in_order = answers.iter();
+                ids.retain(|_| in_order.next() != Some(&Answer::Stalled));
+                let given = answers.iter().filter(|answer| **answer != Answer::Stalled);
+                given.map(|answer| answer.receipt().map(Held::from)).collect()
+            });
+            Event::Query { ids, answer }
         })
         .await
     }

@@ -128,6 +128,12 @@ impl Admission {
         Ok(if is_moving { AdmitOutcome::Queued } else { AdmitOutcome::Stalled })
     }
 
+    /// The supernodes that overdue writes are waiting for, and to which no write of this token would be admitted.
+    pub fn stalled_for(&self, token: Option<Serial>) -> BTreeSet<Prefix> {
+        let stalled = self.state.lock().occupancy().stalled.into_iter();
+        stalled.filter(|(_, refused)| refused.is_none() || *refused == token).map(|(prefix, _)| prefix).collect()
+    }
+
     /// Begins a write: at once if it has a ticket, and otherwise when its turn comes.
     pub async fn begin(self: &Arc<Self>, claim: Claim) -> Result<Permit> {
         let ticket = self.state.lock().use_ticket(&claim);
