@@ -54,7 +54,7 @@ pub(crate) enum Handle<'a> {
     Located(&'a OwnedFd),
 }
 
-fn in_proc(located: &OwnedFd) -> String {
+pub(crate) fn in_proc(located: &OwnedFd) -> String {
     format!("/proc/self/fd/{}", located.as_raw_fd())
 }
 

@@ -5,16 +5,21 @@ use std::{
     ffi::OsStr,
     io,
     os::fd::{BorrowedFd, OwnedFd},
-    sync::{Arc, atomic::AtomicU64},
+    path::Path,
+    sync::{Arc, LazyLock, atomic::AtomicU64},
 };
 
 use parking_lot::Mutex;
 use rustix::{
-    fs::{AtFlags, Mode, renameat, unlinkat},
+    fs::{AtFlags, CWD, Mode, OFlags, linkat, renameat, unlinkat},
     io::Errno,
 };
 
-use crate::{Catalog, Entry, Problem, cursor::Cursor, metadata::Handle};
+use crate::{
+    Catalog, Entry, Problem,
+    cursor::{Cursor, open},
+    metadata::{Handle, in_proc},
+};
 
 pub(crate) struct Target {
     pub catalog: Catalog,
@@ -43,6 +48,24 @@ impl Target {
     pub fn locate<'a>(&'a self, cursor: &'a mut Cursor, index: usize) -> io::Result<(BorrowedFd<'a>, &'a Entry)> {
         Ok((cursor.enter(&self.catalog.path(self.catalog.parent(index)))?, &self.catalog.entries()[index]))
     }
+}
+
+/// Creates a regular file under `name`, like [`replace`]. Where the system allows, the file has no name until it is
+/// complete, so a restore that is killed leaves no part of a file behind.
+pub(crate) fn replace_file(
+    directory: BorrowedFd,
+    name: &OsStr,
+    fill: impl FnOnce(OwnedFd) -> io::Result<OwnedFd>,
+) -> io::Result<()> {
+    /// Without `/proc`, an ordinary user cannot give an open file a name.
+    static HAS_PROC: LazyLock<bool> = LazyLock::new(|| Path::new("/proc/self/fd").exists());
+    let unnamed = HAS_PROC.then(|| open(directory, ".".as_ref(), OFlags::WRONLY | OFlags::TMPFILE));
+    let Some(Ok(unnamed)) = unnamed else {
+        let create = |name: &OsStr| open(directory, name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL);
+        return replace(directory, name, create, |made| fill(made).map(drop));
+    };
+    let complete = fill(unnamed)?;
+    replace(directory, name, |name| linkat(CWD, in_proc(&complete), directory, name, AtFlags::SYMLINK_FOLLOW), Ok)
 }
 
 /// Creates a file under `name`. An existing file is never written to, and stays until its replacement is complete.

@@ -1,7 +1,6 @@
 //! Restores file data: downloads the stream once, in order, and hands its files to writer threads.
 
 use std::{
-    ffi::OsStr,
     fs, io,
     ops::Range,
     os::unix::fs::FileExt,
@@ -16,14 +15,13 @@ use bytes::{Buf, Bytes};
 use gridvault_api::Root;
 use gridvault_client::Client;
 use parking_lot::Mutex;
-use rustix::fs::OFlags;
 use tokio::runtime::Handle as Runtime;
 
 use crate::{
     File, Result, THREADS,
-    cursor::{Cursor, open},
+    cursor::Cursor,
     metadata::Handle,
-    target::{Target, replace},
+    target::{Target, replace_file},
 };
 
 /// How much a writer thread is given at a time.
@@ -99,8 +97,7 @@ fn deal<'a>(client: &Client, root: &Root, mut run: &'a [Wanted], writers: &SyncS
 
 fn write_file(target: &Target, cursor: &mut Cursor, index: usize, file: &File, data: &mut Feed) -> io::Result<()> {
     let (directory, entry) = target.locate(cursor, index)?;
-    let create = |name: &OsStr| open(directory, name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL);
-    replace(directory, entry.os_name(), create, |output| {
+    replace_file(directory, entry.os_name(), |output| {
         while data.place < file.place {
             data.take(file.place - data.place)?;
         }
@@ -116,8 +113,9 @@ fn write_file(target: &Target, cursor: &mut Cursor, index: usize, file: &File, d
         if !file.holes.is_empty() {
             output.set_len(file.bytes)?;
         }
-        target.apply(index, Handle::Open(&output.into()));
-        Ok(())
+        let output = output.into();
+        target.apply(index, Handle::Open(&output));
+        Ok(output)
     })
 }
 

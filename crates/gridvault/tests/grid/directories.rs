@@ -202,6 +202,17 @@ with open(sys.argv[1], 'r+b') as file, mmap.mmap(file.fileno(), 0) as page:
 }
 
 #[test]
+fn a_restore_that_is_killed_leaves_no_part_of_a_file() {
+    let grid = Grid::up("");
+    write(grid.path("in/large"), vec![7; 8 * MIB as usize]);
+    grid.run("backup monday in").succeeds();
+    write(grid.path("old/large"), "as it was");
+    // The kernel kills it when the file reaches the limit.
+    let line = "for out in old new; do (ulimit -c 0; ulimit -f 1024; gridvault restore monday $out) || ls -A $out; done; cat old/*";
+    assert_eq!(String::from_utf8_lossy(&grid.shell(line).succeeds().stdout), "large\nas it was");
+}
+
+#[test]
 fn a_restore_writes_nothing_outside_its_directory() {
     let grid = Grid::up("");
     write(grid.path("outside/victim"), "untouched");
