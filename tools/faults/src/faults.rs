@@ -6,11 +6,12 @@
 //! ```
 //!
 //! It can excuse slowness, a lock that many wrong clocks have ended at the wrong time, and "lost" as the answer to a
-//! read while more than three nodes are given up. No fault excuses another wrong answer, or data that stays lost.
+//! read while more than three of a block's holders are given up. No fault excuses another wrong answer, or data that
+//! stays lost.
 
 use anyhow::{Context, Result};
 
-use crate::record::{Need, SECOND, Time};
+use crate::record::{Id, Need, SECOND, Time};
 
 /// Reads may stop as well as writes.
 pub const OUTAGE: &str = "[outage]";
@@ -20,7 +21,8 @@ pub const NO_WRITES: &str = "[no writes]";
 pub const UNDER_TWELVE: &str = "[under twelve]";
 /// More than four nodes' clocks were wrong, so a lock may end at any time.
 pub const WRONG_CLOCKS: &str = "[wrong clocks]";
-/// An operator gave up more than three nodes, which were started again at its end. Until then a read may say "lost".
+/// An operator gave up more than three nodes, which were started again at its end. It is followed by the
+/// prefixes, such as `01*`, of the supernodes that lost more than three holders. Only their blocks may be called "lost".
 pub const GIVEN_UP: &str = "[given up]";
 /// Not a fault, but something wrong that only whoever injects them can see, such as a crash.
 pub const VIOLATION: &str = "[violation]";
@@ -35,6 +37,12 @@ pub struct Fault {
 impl Fault {
     pub fn excuses(&self, need: Need) -> bool {
         self.what.contains(OUTAGE) || (need != Need::Read && self.what.contains(NO_WRITES))
+    }
+
+    /// Whether this fault gave up more than three of a block's holders. See [`GIVEN_UP`].
+    pub fn gives_up(&self, block: Id) -> bool {
+        let (bits, prefixes) = (format!("{:064b}", block.0), self.what.split_once(GIVEN_UP).unwrap_or_default().1);
+        prefixes.split_whitespace().filter_map(|word| word.strip_suffix('*')).any(|prefix| bits.starts_with(prefix))
     }
 
     pub fn line(&self) -> String {

@@ -6,7 +6,7 @@ use gridvault_api::Error;
 
 use super::{Report, Rule, epochs::Epochs, roots::Life, service::READ_TIMEOUT};
 use crate::{
-    faults::{Fault, GIVEN_UP},
+    faults::Fault,
     record::{Entry, Event, FIRST_CLIENT, Held, Id, Time},
 };
 
@@ -30,7 +30,7 @@ pub fn receipts_in(event: &Event) -> Vec<Held> {
 
 pub fn check(entries: &[Entry], lives: &[Life], epochs: &Epochs, faults: &[Fault], report: &mut Report) {
     let graph = Graph::new(entries, lives);
-    let true_losses: Vec<_> = entries.iter().filter(|entry| is_true_loss(entry, faults)).collect();
+    let true_losses: Vec<_> = entries.iter().filter(|entry| is_true_loss(entry, epochs, faults)).collect();
     for (index, entry) in entries.iter().enumerate() {
         for receipt in receipts_in(&entry.event) {
             if epochs.first_sent(receipt.id).is_none_or(|sent| sent > entry.end) {
@@ -43,7 +43,9 @@ pub fn check(entries: &[Entry], lives: &[Life], epochs: &Epochs, faults: &[Fault
                     report.add(Rule::Bytes, index, format!("block {asked:?} came back as {got:?}"));
                 }
             }
-            Event::Read { .. } if is_true_loss(entry, faults) => report.count("reads of blocks that were given up", 1),
+            Event::Read { .. } if is_true_loss(entry, epochs, faults) => {
+                report.count("reads of blocks that were given up", 1)
+            }
             // The error does not say which block it means, so it is wrong only if all of them had to be there.
             Event::Read { ids, answer: Err(error @ (Error::NotFound(_) | Error::Lost(_))), .. } => {
                 let claims: Option<Vec<_>> = ids.iter().map(|&id| graph.claim_on(id, entry, epochs)).collect();
@@ -64,11 +66,14 @@ pub fn check(entries: &[Entry], lives: &[Life], epochs: &Epochs, faults: &[Fault
     check_final_read(entries, &graph, report);
 }
 
-/// A read that said "lost" while its holders were given up. They get as long to start again as a read may wait.
-fn is_true_loss(entry: &Entry, faults: &[Fault]) -> bool {
-    let covers = |fault: &Fault| fault.start < entry.end && entry.start < fault.end + READ_TIMEOUT;
-    matches!(entry.event, Event::Read { answer: Err(Error::Lost(_)), .. })
-        && faults.iter().any(|fault| fault.what.contains(GIVEN_UP) && covers(fault))
+/// A read that said "lost", and asked for a block whose holders were given up: one of a supernode that the fault names,
+/// and that was sent before the fault ended. The holders get as long to start again as a read may wait.
+fn is_true_loss(entry: &Entry, epochs: &Epochs, faults: &[Fault]) -> bool {
+    let Event::Read { ids, answer: Err(Error::Lost(_)), .. } = &entry.event else { return false };
+    let covers = |fault: &&Fault| fault.start < entry.end && entry.start < fault.end + READ_TIMEOUT;
+    let is_given_up =
+        |fault: &Fault, id| fault.gives_up(id) && epochs.first_sent(id).is_some_and(|sent| sent < fault.end);
+    faults.iter().filter(covers).any(|fault| ids.iter().any(|&id| is_given_up(fault, id)))
 }
 
 fn is_part_of(read: &Entry, restore: &Entry) -> bool {

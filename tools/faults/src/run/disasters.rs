@@ -1,7 +1,9 @@
 //! Faults that take an operator to mend, or that an operator causes. Each follows `docs/operations.md`, under load.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
-use gridvault_api::{AdminApi, AdminCommand, Status};
+use gridvault_api::{AdminApi, AdminCommand, Status, SupernodeStatus};
 use nix::sys::signal::Signal;
 use rand::prelude::*;
 
@@ -77,6 +79,14 @@ impl Nemesis<'_> {
 
         let are_down = |status: &Status| status.nodes.iter().all(|node| !(node.up && lost.contains(&node.name)));
         let mut is_well = self.wait_until("without them", are_down)?;
+        // A supernode that has lost more than three peers cannot end its term, so it still names them. Any slot that is
+        // being moved may have its only copy on a lost node too.
+        let is_hit = |it: &SupernodeStatus| {
+            it.peers.iter().filter(|peer| lost.contains(peer)).count() + it.moving_slots as usize > 3
+        };
+        let now = self.status().unwrap_or_default().supernodes;
+        let hit: BTreeSet<_> = supernodes.iter().chain(&now).filter(|it| is_hit(it)).map(|it| &it.prefix).collect();
+        let what = hit.into_iter().fold(what, |what, prefix| format!("{what} {prefix}*"));
         let careful = AdminCommand::Forget { node: lost[0].clone(), accept_data_loss: false };
         if is_well && let Some(admin_reply) = self.ask(|gateway| async move { gateway.execute(careful).await }) {
             self.note(start, format!("{VIOLATION} a loss that nobody had accepted was not refused: {admin_reply:?}"))?;

@@ -148,12 +148,14 @@ fn a_block_may_be_called_lost_only_while_its_holders_are_given_up() {
         record.final_read(&[1], final_blocks).broken_under(faults)
     };
     let (lost, both) = (|| Error::Lost("too few fragments".into()), [Rule::Kept, Rule::Whole]);
-    assert_eq!(broken(lost(), &[TOP, LEAF], "90 110 four [outage] [given up]"), []);
+    assert_eq!(broken(lost(), &[TOP, LEAF], "90 110 four [outage] [given up] 1* 00*"), []);
     assert_eq!(broken(lost(), &[TOP, LEAF], "90 110 four [outage]"), both);
-    assert_eq!(broken(lost(), &[TOP, LEAF], "50 80 four [outage] [given up]"), both);
-    assert_eq!(broken(lost(), &[TOP, LEAF], "105 110 four [outage] [given up]"), both);
-    assert_eq!(broken(not_found(), &[TOP, LEAF], "90 110 four [outage] [given up]"), both);
-    assert_eq!(broken(lost(), &[TOP], "90 110 four [outage] [given up]"), [Rule::Whole]);
+    assert_eq!(broken(lost(), &[TOP, LEAF], "50 80 four [outage] [given up] 1* 00*"), both);
+    assert_eq!(broken(lost(), &[TOP, LEAF], "105 110 four [outage] [given up] 1* 00*"), both);
+    assert_eq!(broken(lost(), &[TOP, LEAF], "90 110 four [outage] [given up] 1* 01*"), both);
+    assert_eq!(broken(lost(), &[TOP, LEAF], "90 110 four [outage] [given up]"), both);
+    assert_eq!(broken(not_found(), &[TOP, LEAF], "90 110 four [outage] [given up] 1* 00*"), both);
+    assert_eq!(broken(lost(), &[TOP], "90 110 four [outage] [given up] 1* 00*"), [Rule::Whole]);
 }
 
 #[test]
