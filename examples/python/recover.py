@@ -229,9 +229,10 @@ class Grid:
                 self.note(address, location_in(entry))
         for address, children in rows(run, directory["children"]):
             self.children[address] = decode("Children", children)
-        for page in directory["roots"]:
+        for page in directory["tables"]:
             body = next(frames(run, page["start"]), b"\0")
-            for root in (row for kind, row in decode("RootPage", body) if kind == "Live"):
+            root_rows = (row for table, row in decode("TablePage", body) if table == "Root")
+            for root in (row for kind, row in root_rows if kind == "Live"):
                 self.roots.add((root["key"], root["time_ms"], root["address"], root["bytes"], root["salt"]))
 
     def note(self, address, location):

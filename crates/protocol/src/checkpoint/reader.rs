@@ -14,7 +14,7 @@ use crate::{
     locate::{BlockLocation, pointers_among},
     prefix::Prefix,
     rows::{Row, leading, overlay},
-    state::{Entry, EpochState, RootRow, Segments, State},
+    state::{Entry, EpochState, Segments, State, StateRow},
 };
 
 /// The size of a part: large enough that a hard disk mostly reads rather than seeks, and small enough that several fit
@@ -87,11 +87,11 @@ impl Checkpoint {
         let (run, directory) = reader.runs.last().ok_or(Corrupt)?;
         let mut state: State = frame::decode(&run.read(read, directory.state_offset..run.directory_offset)?)?;
         // Many pages to a read, since a hard disk would seek for each.
-        for pages in directory.roots.chunks(PART_BYTES as usize / PAGE_BYTES) {
+        for pages in directory.tables.chunks(PART_BYTES as usize / PAGE_BYTES) {
             let bytes = run.read(read, pages[0].start..pages[pages.len() - 1].end)?;
             let mut pages = &bytes[..];
             while !pages.is_empty() {
-                frame::take::<Vec<RootRow>>(&mut pages)?.into_iter().for_each(|row| state.roots.restore(row));
+                frame::take::<Vec<StateRow>>(&mut pages)?.into_iter().for_each(|row| state.restore(row));
             }
         }
         if state.position == self.position { Ok(state) } else { Err(Corrupt.into()) }

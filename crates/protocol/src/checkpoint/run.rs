@@ -1,5 +1,5 @@
-//! The file format of one run of a checkpoint: pages of entries, of children and of roots, then the rest of the state,
-//! and a directory.
+//! The file format of one run of a checkpoint: pages of entries, of children and of the state's other tables,
+//! then the rest of the state, and a directory.
 //!
 //! Each of these is a checksummed frame. A page of entries or children holds rows sorted by address, and a row is the
 //! address, a length, and that many bytes.
@@ -88,8 +88,8 @@ pub struct Directory {
     pub entries: Section,
     /// The children of the pointer blocks that were stored in the period that the run covers.
     pub children: Section,
-    /// Where each page of roots lies. Every run has all of them.
-    pub roots: Vec<Range<u64>>,
+    /// Where each page of the state's other tables lies. Every run has all of them.
+    pub tables: Vec<Range<u64>>,
     pub state_offset: u64,
 }
 

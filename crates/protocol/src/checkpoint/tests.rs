@@ -99,6 +99,21 @@ fn r19_many_roots_are_written_and_read_in_pieces() {
 }
 
 #[test]
+fn r19_the_frame_of_the_state_does_not_grow_with_containers_or_lost_blocks() {
+    let frame_bytes = |blocks: u32| {
+        let (mut chain, mut disk) = (Chain::new(), TestDisk::default());
+        let copies: Vec<_> = (0..blocks).map(|block| (address(block), at(container(1, block), 0))).collect();
+        (0..).zip(&copies).for_each(|(block, (_, location))| drop(chain.append([leaf(block, *location)])));
+        chain.append([Record::Lost(copies)]);
+        disk.write(&chain, 0);
+        assert!(disk.load().unwrap() == chain.state);
+        let (run, directory) = &disk.reader().unwrap().runs[0];
+        run.directory_offset - directory.state_offset
+    };
+    assert!(frame_bytes(2000) < frame_bytes(2) + 32);
+}
+
+#[test]
 fn a_checkpoint_costs_what_has_changed_and_not_what_is_stored() {
     let (mut chain, mut disk) = (busy_chain(20_000), TestDisk::default());
     let whole = disk.write(&chain, 0);

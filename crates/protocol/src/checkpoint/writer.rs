@@ -18,7 +18,7 @@ use crate::{
     manifest::{Manifest, Record},
     rows::{leading, overlay},
     spill::{Cursor, Page, Sorter, Workspace},
-    state::{Entry, RootRow, State, index_bytes},
+    state::{Entry, State, StateRow, index_bytes},
     varint,
 };
 
@@ -68,7 +68,7 @@ impl Delta {
 enum Step {
     Entries(Part),
     Children(Part),
-    Roots(Box<dyn Iterator<Item = RootRow> + Send>),
+    Tables(Box<dyn Iterator<Item = StateRow> + Send>),
     State,
 }
 
@@ -104,7 +104,7 @@ impl Writer {
             new_children.iter().map(|(address, page)| (leading(address), index_bytes(1, 0) + page.length() as u64));
         let children = Part::cut(state.prefix, last.page_sizes(kept, CHILDREN).chain(new));
         let steps = entries.into_iter().map(Step::Entries).chain(children.into_iter().map(Step::Children));
-        let steps = steps.chain([Step::Roots(Box::new(state.roots.take_rows())), Step::State]).collect();
+        let steps = steps.chain([Step::Tables(Box::new(state.take_rows())), Step::State]).collect();
         let changed = changed.rows_from(*state.prefix.addresses().start())?;
         let run = Run { id, bytes: 0, rows: 0, children: 0, directory_offset: 0, digest: 0 };
         let (directory, digest, pending) = Default::default();
@@ -120,12 +120,12 @@ impl Writer {
             match step {
                 Step::Entries(part) => self.write_entries(read, part, &mut bytes, offset)?,
                 Step::Children(part) => self.write_children(read, part, &mut bytes, offset)?,
-                Step::Roots(mut rows) => {
+                Step::Tables(mut rows) => {
                     let page = next_page(&mut rows);
                     if !page.is_empty() {
                         frame::append(&mut bytes, &page);
-                        self.directory.roots.push(offset..offset + bytes.len() as u64);
-                        self.steps.push_front(Step::Roots(rows));
+                        self.directory.tables.push(offset..offset + bytes.len() as u64);
+                        self.steps.push_front(Step::Tables(rows));
                     }
                 }
                 Step::State => {
@@ -149,7 +149,7 @@ impl Writer {
             crate::mark("a checkpoint that keeps older runs");
         }
         let kept = self.last.runs.iter().take(self.kept).map(|(run, _)| *run);
-        let rest_offset = self.directory.roots.first().map_or(self.directory.state_offset, |page| page.start);
+        let rest_offset = self.directory.tables.first().map_or(self.directory.state_offset, |page| page.start);
         Checkpoint {
             position: self.state.position,
             runs: kept.chain([Run { digest: self.digest.digest(), ..self.run }]).collect(),
@@ -197,7 +197,7 @@ impl Writer {
     }
 }
 
-fn next_page(rows: &mut impl Iterator<Item = RootRow>) -> Vec<RootRow> {
+fn next_page(rows: &mut impl Iterator<Item = StateRow>) -> Vec<StateRow> {
     let (mut page, mut bytes) = (Vec::new(), 0);
     while bytes < PAGE_BYTES
         && let Some(row) = rows.next()

@@ -34,10 +34,10 @@ pub struct Index {
     entries: Table,
     /// The containers in use. A closed container is removed when its last block goes, and never comes back.
     #[serde(deserialize_with = "super::read_map")]
-    containers: OrdMap<ContainerId, Container>,
+    pub(super) containers: OrdMap<ContainerId, Container>,
     open: Option<ContainerId>,
     #[serde(deserialize_with = "super::read_map")]
-    damaged: OrdMap<Address, Damage>,
+    pub(super) damaged: OrdMap<Address, Damage>,
     tail: Option<Tail>,
     sums: Sums,
 }

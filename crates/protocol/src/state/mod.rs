@@ -15,6 +15,7 @@ mod key_sizes;
 mod page;
 mod requests;
 mod roots;
+mod rows;
 mod sums;
 mod table;
 #[cfg(test)]
@@ -36,7 +37,8 @@ pub use self::{
     index::{Damage, Index, index_bytes},
     key_sizes::KeySizes,
     requests::Requests,
-    roots::{RootRow, Roots},
+    roots::Roots,
+    rows::StateRow,
     sums::{Container, Recount},
     table::Segments,
     tokens::{ADMIN_ADDRESS, Tokens},

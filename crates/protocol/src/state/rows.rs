@@ -1,0 +1,34 @@
+//! The tables of a [`State`] that can grow large, as rows. A checkpoint stores them a page at a time, so that what is
+//! left of the state fits into one frame of a bounded size (R19).
+
+use gridvault_block::Address;
+use serde::{Deserialize, Serialize};
+
+use super::{Container, Damage, State, roots::RootRow};
+use crate::manifest::ContainerId;
+
+#[derive(Serialize, Deserialize)]
+pub enum StateRow {
+    Root(RootRow),
+    Container(ContainerId, Container),
+    Damaged(Address, Damage),
+}
+
+impl State {
+    /// Empties the large tables, and yields their rows. [`Self::restore`] puts them back.
+    pub fn take_rows(&mut self) -> impl Iterator<Item = StateRow> + Send + use<> {
+        let containers = std::mem::take(&mut self.index.containers).into_iter();
+        let damaged = std::mem::take(&mut self.index.damaged).into_iter();
+        (self.roots.take_rows().map(StateRow::Root))
+            .chain(containers.map(|(id, container)| StateRow::Container(id, container)))
+            .chain(damaged.map(|(address, damage)| StateRow::Damaged(address, damage)))
+    }
+
+    pub fn restore(&mut self, row: StateRow) {
+        match row {
+            StateRow::Root(row) => self.roots.restore(row),
+            StateRow::Container(id, container) => drop(self.index.containers.insert(id, container)),
+            StateRow::Damaged(address, damage) => drop(self.index.damaged.insert(address, damage)),
+        }
+    }
+}
