@@ -18,7 +18,7 @@ pub enum Role {
     Watch,
     /// Look up, list and read.
     Read,
-    /// Add versions, and lock them.
+    /// Add versions, and lock those that it has added.
     Append,
     /// Delete versions that are not locked.
     Write,
@@ -120,6 +120,12 @@ impl Grant {
                 Err(Error::Denied(format!("the token {} has the role {}, and may not {act}", self.name, self.role)))
             }
         }
+    }
+
+    /// Fails unless the grant may lock or hold a version that already exists, and that the token `writer` wrote. A
+    /// stolen `append` token must not be able to keep other tokens' backups from expiring.
+    pub fn may_protect(&self, writer: Serial) -> Result<()> {
+        if writer == self.serial { Ok(()) } else { self.require(Role::Write, "lock or hold what another token wrote") }
     }
 
     /// Fails unless `key`, which may also be a key prefix, lies under the grant's prefix.

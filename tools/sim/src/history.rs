@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_api::{Amendment, Condition, Deletion, Grant, Role, Root, Version};
+use gridvault_api::{Amendment, Condition, Deletion, Grant, Role, Root, Serial, Version};
 use gridvault_block::Domain;
 
 /// Counts the calls and replies of a run, many of which fall in one instant of its clock.
@@ -80,10 +80,17 @@ struct Model {
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Live {
     domain: Domain,
+    writer: Serial,
     annotation: Bytes,
     /// The earliest and the latest time at which its lock may end.
     lock_ms: (u64, u64),
     held_until_ms: u64,
+}
+
+impl Live {
+    fn may_be_locked_by(&self, by: &Grant) -> bool {
+        by.role >= Role::Write || by.serial == self.writer
+    }
 }
 
 struct Search<'a> {
@@ -132,7 +139,13 @@ impl Search<'_> {
             let unseen = Some(Version(model.highest.0 + 1)).filter(|version| !self.claimed.contains(version));
             after.highest = made.or(unseen).filter(|version| *version > model.highest)?;
             let lock_ms = change.lock.clone().map_or((0, 0), |(_, end)| end.into_inner());
-            let live = Live { domain: operation.by.domain, annotation: Bytes::new(), lock_ms, held_until_ms: 0 };
+            let live = Live {
+                domain: operation.by.domain,
+                writer: operation.by.serial,
+                annotation: Bytes::new(),
+                lock_ms,
+                held_until_ms: 0,
+            };
             after.live.insert(after.highest, live);
         }
         // A version that nobody saw can explain nothing but a refusal or an ambiguous key.
@@ -201,7 +214,8 @@ impl Model {
             (live.annotation, live.held_until_ms) = (amendment.annotation.clone(), amendment.held_until_ms);
         }
         if let Some((Some(version), end)) = &change.lock {
-            let (earliest, _) = self.version(by, *version).filter(|live| live.lock_ms.0 <= *end.end())?.lock_ms;
+            let live = self.version(by, *version).filter(|live| live.may_be_locked_by(by));
+            let (earliest, _) = live.filter(|live| live.lock_ms.0 <= *end.end())?.lock_ms;
             after.live.get_mut(version)?.lock_ms = (earliest.max(*end.start()), *end.end());
         }
         for (version, live) in self.named(by, change.delete) {
@@ -246,7 +260,9 @@ impl Model {
             // An expired lock may still refuse one attempt. The final checks of the run make sure that locks end.
             Refusal::Denied => {
                 self.named(by, change.delete).iter().any(|(_, live)| live.lock_ms.1.max(live.held_until_ms) > 0)
-                    || extension.is_some_and(|(live, end)| live.is_some_and(|live| live.lock_ms.1 > *end.start()))
+                    || extension.is_some_and(|(live, end)| {
+                        live.is_some_and(|live| live.lock_ms.1 > *end.start() || !live.may_be_locked_by(by))
+                    })
             }
         }
     }

@@ -103,11 +103,26 @@ class Locks(Case):
 
     def test_a_version_is_never_without_the_hold_that_it_was_written_with(self):
         # Its room takes one request, so a second would be refused.
-        cramped = connect(new_token("--role", "append", "--room", "100")[2])
+        cramped = connect(new_token("--role", "write", "--room", "100")[2])
         version = self.put("a", by=cramped, ObjectLockLegalHoldStatus="ON")["VersionId"]
         self.assertEqual(self.call("get_object_legal_hold", "a")["LegalHold"]["Status"], "ON")
         with self.refused("AccessDenied"):
             self.call("delete_object", "a", VersionId=version)
+
+    def test_an_append_token_retains_only_its_own_versions_and_sets_no_legal_hold(self):
+        appender = connect(new_token("--role", "append")[2])
+        until = datetime.datetime.now(datetime.UTC) + datetime.timedelta(1)
+        self.put("theirs")
+        for mode in ["GOVERNANCE", "COMPLIANCE"]:
+            retention = {"Mode": mode, "RetainUntilDate": until}
+            with self.refused("AccessDenied"):
+                self.call("put_object_retention", "theirs", by=appender, Retention=retention)
+            self.put("own", by=appender)
+            self.call("put_object_retention", "own", by=appender, Retention=retention)
+        with self.refused("AccessDenied"):
+            self.call("put_object_legal_hold", "own", by=appender, LegalHold={"Status": "ON"})
+        with self.refused("AccessDenied"):
+            self.put("held", by=appender, ObjectLockLegalHoldStatus="ON")
 
     def test_no_retention_outlasts_the_longest_lock_of_the_token_that_sets_it(self):
         writer = connect(new_token("--role", "write", "--longest-lock", "2d")[2])

@@ -119,7 +119,7 @@ class Locks(Case):
         self.assertEqual(self.call("get_object_retention", "a")["Retention"]["Mode"], "COMPLIANCE")
 
     def test_a_hold_in_another_domain_can_be_released(self):
-        tenant, key = connect(new_token("--role", "append", "--domain", self.bucket)[2]), f"{self.bucket}/a"
+        tenant, key = connect(new_token("--role", "write", "--domain", self.bucket)[2]), f"{self.bucket}/a"
         self.call("create_bucket", by=tenant, **self.bucket_options)
         self.put("a", by=tenant, ObjectLockLegalHoldStatus="ON")
         gridvault("release", key)

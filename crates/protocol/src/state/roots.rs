@@ -319,6 +319,7 @@ impl Roots {
         let key = request.key.clone();
         let root = self.look_up(&stamp.by, &key, Some(version));
         let root = root.ok_or_else(|| Error::NotFound(format!("there is no version {version} of {key}")))?;
+        stamp.by.may_protect(root.token)?;
         if until_ms < root.locked_until_ms {
             return Err(Error::Denied(format!("the lock lasts until {}, and cannot be shortened", root.lock_ends())));
         }

@@ -262,6 +262,20 @@ fn a_version_is_held_by_the_request_that_writes_it_and_no_longer_than_its_token_
 }
 
 #[test]
+fn an_append_token_locks_only_the_versions_that_it_wrote() {
+    let mut chain = Chain::new();
+    let token = |serial, role| Grant { serial: Serial(serial), role, ..Grant::founder() };
+    let retention = chain.retention("ledger", 0);
+    send(&mut chain, &token(1, Role::Append), retention, false);
+    let locks = [token(2, Role::Append), token(1, Role::Append), token(3, Role::Write)].map(|by| {
+        let lock = Some(Lock { version: Some(Version(1)), until: Until::At { time_ms: 1000 } });
+        let request = RootRequest { retain: None, lock, ..chain.retention("ledger", 1) };
+        matches!(send(&mut chain, &by, request, false), Outcome::Rooted(Some(Root { locked_until_ms: 1000, .. })))
+    });
+    assert_eq!(locks, [false, true, true]);
+}
+
+#[test]
 fn r2_a_token_that_uses_anothers_request_id_neither_sees_nor_decides_its_answer() {
     let (mut chain, founder) = (Chain::new(), Grant::founder());
     let other = Grant { serial: Serial(1), role: Role::Write, domain: Domain(1), ..founder.clone() };

@@ -44,6 +44,10 @@ impl Protection {
         if self.retention.is_some() || self.legal_hold.is_some() {
             check_enabled(bucket)?;
         }
+        // A legal hold has no end, so it would take an `append` token past its longest lock.
+        if self.legal_hold == Some(true) {
+            caller.grant.require(Role::Write, "set a legal hold").map_err(|why| s3_error!(AccessDenied, "{why}"))?;
+        }
         let asked_ms = self.retention.map(|(_, until_ms)| until_ms.saturating_sub(now_ms()));
         caller.may_lock_for(asked_ms.or(bucket.default_lock.map(|lock| lock.days() * DAY_MS)).unwrap_or(0))?;
         let (until, governed_until_ms) = match (self.retention, bucket.default_lock) {
@@ -97,6 +101,7 @@ pub async fn lockable(caller: &Caller, bucket: &str, name: &str, version_id: Opt
 pub async fn set_retention(caller: &Caller, input: PutObjectRetentionInput) -> S3Result<()> {
     let object = lockable(caller, &input.bucket, &input.key, input.version_id.as_deref()).await?;
     caller.may(Role::Append, object.root.key.as_str())?;
+    caller.grant.may_protect(object.root.token).map_err(|why| s3_error!(AccessDenied, "{why}"))?;
     let ObjectLockRetention { mode, retain_until_date } = input.retention.unwrap_or_default();
     let retention = retention(mode.as_ref().map(ObjectLockRetentionMode::as_str), retain_until_date)?;
     let (mode, until_ms) = retention.unwrap_or((Mode::Governance, 0));
@@ -132,12 +137,7 @@ pub async fn set_legal_hold(caller: &Caller, input: PutObjectLegalHoldInput) -> 
     let is_on = is_on(input.legal_hold.and_then(|hold| hold.status).as_ref().map_or("", |it| it.as_str()))?;
     let hold = |object: &Object| {
         let holds = object.description.holds;
-        // An append token may add protection to what exists, and change nothing else.
-        let role = match (is_on, holds.is_legal()) {
-            (true, _) => Role::Append,
-            (false, false) => Role::Write,
-            (false, true) => Role::Admin,
-        };
+        let role = if holds.is_legal() && !is_on { Role::Admin } else { Role::Write };
         caller.may(role, object.root.key.as_str())?;
         Ok(Description { holds: Holds { legal: Some(is_on), ..holds }, ..object.description.clone() })
     };
