@@ -97,6 +97,7 @@ code as it is.
 - 074 [Immutable metadata, and annotations](074-immutable-metadata.md)
 - 075 [Bounding the idempotency records of refused requests](075-idempotency-records.md)
 - 081 [Denial of service through retention locks](081-denial-of-service-through-locks.md)
+- 086 [What an `append` token may protect](086-what-an-append-token-may-protect.md)
 
 ## Testing
 
@@ -113,6 +114,7 @@ code as it is.
 - 078 [Simulating access control, retention locks and hostile clients](078-simulating-access-control.md)
 - 082 [Fault injection with operator errors](082-fault-injection-with-operator-errors.md)
 - 084 [Rare stalls, found by simulating 50,000 seeds at a time](084-rare-stalls-in-large-simulations.md)
+- 085 [Evidence about unconfirmed blocks](085-evidence-about-unconfirmed-blocks.md)
 
 ## Code review and terminology
 
