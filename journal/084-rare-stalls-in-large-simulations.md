@@ -38,7 +38,7 @@ the peer answered.
 
 We also wanted to be rid of the 6 s that a coordinator waits before it finishes an abandoned rebuild. It stays. An
 operator's rebuild into another registry looks the same as an abandoned one until its map arrives. A coordinator that
-did not wait would win that race, and take the nodes back to the registry that the operator meant to leave. No promise
+did not wait could win that race, and take the nodes back to the registry that the operator meant to leave. No promise
 rests on the wait.
 
 ## Wrong guesses

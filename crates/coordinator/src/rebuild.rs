@@ -119,8 +119,8 @@ async fn rebuild_into(
 async fn attempt(poll: &mut Poll<'_>, store: &Store, author: u64, force: bool) -> Result<Arc<Map>, RebuildError> {
     poll.refresh().await;
     poll.merge(force).await?;
-    // Read before the nodes promise, so that the swap below cannot overwrite the map of a later rebuild. This also shows
-    // that the registry is reachable, before any promise blocks failover.
+    // Read before the nodes promise, so that the swap below cannot overwrite the map of a later rebuild. This also
+    // shows that the registry is reachable, before any promise blocks failover.
     let revision = store.revision().await?;
     let generation = poll.highest_generation().saturating_add(1);
     poll.update(&Prepare { generation }, |before| before).await;

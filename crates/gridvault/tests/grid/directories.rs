@@ -208,7 +208,8 @@ fn a_restore_that_is_killed_leaves_no_part_of_a_file() {
     grid.run("backup monday in").succeeds();
     write(grid.path("old/large"), "as it was");
     // The kernel kills it when the file reaches the limit.
-    let line = "for out in old new; do (ulimit -c 0; ulimit -f 1024; gridvault restore monday $out) || ls -A $out; done; cat old/*";
+    let line = "for out in old new; do (ulimit -c 0; ulimit -f 1024; gridvault restore monday $out) \
+                || ls -A $out; done; cat old/*";
     assert_eq!(String::from_utf8_lossy(&grid.shell(line).succeeds().stdout), "large\nas it was");
 }
 

@@ -266,8 +266,8 @@ impl Terms {
 /// is being handed over.
 ///
 /// The disk may have promised itself to a later term all the same: to the successor in the handover, or to a term that
-/// a rebuild of the registry has left out (R8). That promise fences `term` too. But a disk that has a batch of the later
-/// term refuses, since all 12 peers had then joined that term, and it may have acknowledged something.
+/// a rebuild of the registry has left out (R8). That promise fences `term` too. But a disk that has a batch of the
+/// later term refuses, since all 12 peers had then joined that term, and it may have acknowledged something.
 fn may_end(map: &Map, replica: &Replica, term: Term) -> bool {
     let is_named = map.supernodes.get(&replica.chain).is_some_and(|supernode| supernode.term == term)
         || map.closing(replica.chain, term).is_some();

@@ -62,8 +62,8 @@ impl Reconciler {
         Ok(Vec::new())
     }
 
-    /// Asks an owner for work that may take long. No other task begins meanwhile, not even a checkpoint that writers are
-    /// waiting for, so a lost message must not cost the whole timeout. An owner that is still at work refuses a
+    /// Asks an owner for work that may take long. No other task begins meanwhile, not even a checkpoint that writers
+    /// are waiting for, so a lost message must not cost the whole timeout. An owner that is still at work refuses a
     /// repeated request, or answers it together with the first.
     async fn ask_owner<R: Request>(&self, shard: Shard, request: &R) -> Result<R::Reply, Fault> {
         let ask = || self.rpc.ask(shard.holder.node, request, TIMEOUT);
