@@ -9,7 +9,7 @@ use crate::manifest::ContainerId;
 
 #[derive(Serialize, Deserialize)]
 pub enum StateRow {
-    Root(RootRow),
+    Root(Box<RootRow>),
     Container(ContainerId, Container),
     Damaged(Address, Damage),
 }
@@ -19,14 +19,14 @@ impl State {
     pub fn take_rows(&mut self) -> impl Iterator<Item = StateRow> + Send + use<> {
         let containers = std::mem::take(&mut self.index.containers).into_iter();
         let damaged = std::mem::take(&mut self.index.damaged).into_iter();
-        (self.roots.take_rows().map(StateRow::Root))
+        (self.roots.take_rows().map(|row| StateRow::Root(row.into())))
             .chain(containers.map(|(id, container)| StateRow::Container(id, container)))
             .chain(damaged.map(|(address, damage)| StateRow::Damaged(address, damage)))
     }
 
     pub fn restore(&mut self, row: StateRow) {
         match row {
-            StateRow::Root(row) => self.roots.restore(row),
+            StateRow::Root(row) => self.roots.restore(*row),
             StateRow::Container(id, container) => drop(self.index.containers.insert(id, container)),
             StateRow::Damaged(address, damage) => drop(self.index.damaged.insert(address, damage)),
         }
