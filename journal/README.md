@@ -129,7 +129,7 @@ code as it is.
 
 ## Old words
 
-Entries before [083](083-renaming-to-standard-terms.md) use these words. The code still has beat, shelf and slack.
+Entries before [083](083-renaming-to-standard-terms.md) use these words. The code still has beat and slack.
 
 | In old entries | Now | In old entries | Now |
 |---|---|---|---|

@@ -4,7 +4,10 @@ use std::{
     collections::HashSet,
     fs::{self, File, TryLockError},
     io::{self, ErrorKind},
-    os::unix::fs::{FileExt, MetadataExt},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    },
     path::{Path, PathBuf},
     sync::{Arc, OnceLock, atomic::Ordering::SeqCst},
     time::{Duration, Instant},
@@ -12,13 +15,12 @@ use std::{
 
 use gridvault_platform::{Files, Reach, Space, Stretch};
 use memmap2::MmapMut;
+use nix::libc::O_DIRECT;
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    kernel::open_direct,
     open_files::{OpenFile, OpenFiles},
     reading::{fill, prefetch},
-    shelf::Shelf,
 };
 
 /// How long to wait for the folder's lock. A process that has just been killed holds it for a moment longer.
@@ -37,7 +39,6 @@ pub(crate) struct Folder {
     /// being pruned before its file is created, and a file from being cached under a name that it has just lost.
     names: RwLock<()>,
     open: OpenFiles,
-    shelf: Shelf,
     /// Serializes prefetching. Two threads that prefetched the same extent at once would each get some of its pages,
     /// and the disk would get many small requests.
     prefetching: Mutex<()>,
@@ -65,8 +66,8 @@ impl Folder {
                 _ => return Err(io::Error::new(ErrorKind::ResourceBusy, "another process is using the folder")),
             }
         }
-        let (names, open, shelf, prefetching, synced_folders, sync_failure) = Default::default();
-        Ok(Self { root, locked, names, open, shelf, prefetching, synced_folders, sync_failure })
+        let (names, open, prefetching, synced_folders, sync_failure) = Default::default();
+        Ok(Self { root, locked, names, open, prefetching, synced_folders, sync_failure })
     }
 
     fn path(&self, name: &str) -> io::Result<PathBuf> {
@@ -131,7 +132,7 @@ impl Folder {
     fn change(&self, name: &str, change: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
         let open = self.file(name, true)?;
         let outcome = change(&open.file);
-        open.mark_changed();
+        open.dirty.store(true, SeqCst);
         outcome
     }
 
@@ -224,8 +225,9 @@ impl Files for Folder {
     fn read_uncached(&self, name: &str) -> io::Result<()> {
         let open = self.file(name, false)?;
         // Not every file system can bypass the cache. Where one can, the buffer must be a whole page.
-        let file = open.direct.get_or_init(|| open_direct(&open.file).ok()).as_ref().unwrap_or(&open.file);
-        match file.read_at(&mut MmapMut::map_anon(PAGE_BYTES)?, 0) {
+        let path = format!("/proc/self/fd/{}", open.file.as_raw_fd());
+        let direct = File::options().read(true).custom_flags(O_DIRECT).open(path);
+        match direct.as_ref().unwrap_or(&open.file).read_at(&mut MmapMut::map_anon(PAGE_BYTES)?, 0) {
             Err(error) if error.kind() == ErrorKind::InvalidInput => self.read(name, 0, 1).map(drop),
             outcome => outcome.map(drop),
         }
@@ -241,13 +243,12 @@ impl Files for Folder {
                     Err(error) => stretches.iter_mut().for_each(|it| it.outcome = Some(Err(error.kind().into()))),
                 }
             }
-            reads += if reach == Reach::Around { self.shelf.read(&mut opened) } else { 0 };
             let turn = (reach == Reach::Around).then(|| self.prefetching.lock());
             reads += opened.iter().map(|(open, stretches)| prefetch(&open.file, stretches, reach)).sum::<usize>();
             drop(turn);
             for (open, stretches) in opened {
                 for Stretch { offset, buffer, outcome } in stretches {
-                    outcome.get_or_insert_with(|| fill(&open.file, *offset, buffer));
+                    *outcome = Some(fill(&open.file, *offset, buffer));
                 }
             }
         }

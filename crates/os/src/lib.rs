@@ -6,14 +6,11 @@
 mod disk;
 mod folder;
 mod host;
-mod kernel;
 mod open_files;
 mod pieces;
 mod pool;
 mod reading;
 mod registry;
-mod seeks;
-mod shelf;
 mod tcp;
 
 pub use disk::OsDisk;

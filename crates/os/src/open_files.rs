@@ -4,8 +4,8 @@ use std::{
     collections::HashMap,
     fs::File,
     sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
     },
 };
 
@@ -21,27 +21,6 @@ pub(crate) struct OpenFile {
     /// Whether the file's name is known to be durable. The lock is held throughout a sync, because the kernel reports a
     /// failure to only one of several overlapping syncs.
     pub name_synced: Mutex<bool>,
-    /// A second descriptor with `O_DIRECT`, if the file system allows that.
-    pub direct: OnceLock<Option<File>>,
-    version: AtomicU64,
-}
-
-impl OpenFile {
-    /// A number that identifies the file's current contents. It is unique among all files, and changes with every
-    /// write.
-    pub fn version(&self) -> u64 {
-        self.version.load(SeqCst)
-    }
-
-    pub fn mark_changed(&self) {
-        self.dirty.store(true, SeqCst);
-        self.version.store(new_version(), SeqCst);
-    }
-}
-
-fn new_version() -> u64 {
-    static NEXT: AtomicU64 = AtomicU64::new(1);
-    NEXT.fetch_add(1, SeqCst)
 }
 
 /// The most recently used files of a folder. A file that is in use is never closed, so each name has at most one entry.
@@ -66,8 +45,7 @@ impl OpenFiles {
 
     /// Adds a file. If another thread has added that name first, its file is returned instead.
     pub fn insert(&self, name: &str, file: File) -> Arc<OpenFile> {
-        let (dirty, name_synced, direct) = Default::default();
-        let file = Arc::new(OpenFile { file, dirty, name_synced, direct, version: new_version().into() });
+        let file = Arc::new(OpenFile { file, dirty: AtomicBool::default(), name_synced: Mutex::default() });
         let Table { files, now } = &mut *self.0.lock();
         files.entry(name.into()).or_insert((file, *now)).0.clone()
     }

@@ -37,19 +37,16 @@ pub(crate) fn fill(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<us
     Ok(filled)
 }
 
-/// Starts to prefetch the unread stretches into the page cache. Returns how many requests went to the device.
+/// Starts to prefetch the stretches into the page cache. Returns how many requests went to the device.
 pub(crate) fn prefetch(file: &File, stretches: &[Stretch], reach: Reach) -> usize {
-    let unread: Vec<_> = stretches.iter().filter(|it| it.outcome.is_none()).map(Stretch::range).collect();
-    if unread.is_empty() {
-        return 0;
-    }
+    let wanted: Vec<_> = stretches.iter().map(Stretch::range).collect();
     let sectors_read = || getrusage(UsageWho::RUSAGE_THREAD).map_or(0, |usage| usage.block_reads());
-    let (mut sectors, unit) = (sectors_read(), unit(&unread, reach));
+    let (mut sectors, unit) = (sectors_read(), unit(&wanted, reach));
     let went_to_the_device = |request: &Range<u64>| {
         advise(file, request.clone());
         std::mem::replace(&mut sectors, sectors_read()) != sectors
     };
-    requests(&unread, unit).into_iter().filter(went_to_the_device).count()
+    requests(&wanted, unit).into_iter().filter(went_to_the_device).count()
 }
 
 /// Requests a prefetch without waiting, so that the device sees all the requests at once and can reorder them.

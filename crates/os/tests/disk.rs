@@ -150,8 +150,8 @@ fn an_uncached_read_works_on_a_short_file_in_any_file_system() {
 
 #[test]
 fn scattered_reads_give_what_the_file_has_now() {
-    // The file is larger than the read cache, and ends in a partial extent.
-    const LENGTH: usize = (40 << 20) + 1234;
+    // The file ends in a partial extent.
+    const LENGTH: usize = (4 << 20) + 1234;
     let content = |salt: usize| (0..LENGTH).map(|at| (at % 251 + at / 4096 + salt) as u8).collect::<Vec<_>>();
     let mut ranges = vec![0..0, 0..1, 65_535..65_537, 70_000..400_000];
     ranges.extend((500_000..LENGTH - 9000).step_by(47_111).map(|start| start..start + 3600));
