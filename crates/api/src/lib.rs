@@ -13,6 +13,7 @@ mod blocks;
 mod error;
 mod root;
 mod status;
+mod stems;
 mod token;
 
 pub use access::{DEFAULT_DOMAIN, Gate, Grant, OpenGate, Role, Serial};
@@ -33,6 +34,7 @@ pub use status::{
     CollectionStatus, Health, Margin, NodeStatus, Obstacle, Planned, RegistryFault, Status, SupernodeStatus,
     Ungoverned, Usage,
 };
+pub use stems::Stems;
 pub use token::{Issued, NewToken, Secret, Token, TokenKey};
 
 /// Everything that a gateway serves: the block API and the admin API.

@@ -61,6 +61,11 @@ impl Client {
         newest_own(&Session::new(self), key).await
     }
 
+    /// The backups that a new version of `key` may build on, the likeliest first.
+    pub async fn bases(&self, key: &Key) -> Result<Vec<Root>> {
+        Session::new(self).call(|gateway| async move { gateway.bases(key.clone()).await }).await
+    }
+
     /// The newest version, or all, of each key that begins with `prefix`, in the order of keys and then of versions.
     pub fn list(&self, prefix: &str, all_versions: bool) -> impl Stream<Item = Result<Root>> + Send + use<> {
         self.pages(ListRequest { prefix: prefix.to_owned(), all_versions, ..ListRequest::default() })

@@ -34,7 +34,7 @@ pub struct BackupOptions {
     pub own_store: Option<Arc<dyn OwnStore>>,
     /// Do not enter other file systems.
     pub one_file_system: bool,
-    /// Read even the files that have not changed since the key's newest backup.
+    /// Read even the files that have not changed since the previous backup.
     pub read_all: bool,
     /// Reuse data only from a backup that this token wrote. Otherwise an attacker who forged one backup could choose
     /// the content of unchanged files in all later backups, long after being revoked.
@@ -90,13 +90,15 @@ impl Backup<'_> {
         blocking(move || Ok(scan(&top, &options)?)).await
     }
 
+    /// The backup whose catalog is believed when it says that a file is unchanged. Another host's will not do, even
+    /// with the same token: clones have the same inodes, and may change a file in the same tick.
     async fn previous(&self) -> Result<Option<(Root, Encoded)>> {
-        let is_own = |root: &Root| self.options.token.is_none_or(|token| token == root.token);
-        match self.client.newest_own(self.key).await? {
-            Some(root) if is_directory(&root) && is_own(&root) => {
-                Encoded::fetch(self.client, &root).await.map(|old| Some((root, old)))
-            }
-            _ => Ok(None),
+        let is_own = |root: &Root| {
+            self.options.token.is_none_or(|token| token == root.token) && root.key.differs_only_in_time(self.key)
+        };
+        match self.client.bases(self.key).await?.into_iter().find(|root| is_directory(root) && is_own(root)) {
+            Some(root) => Encoded::fetch(self.client, &root).await.map(|old| Some((root, old))),
+            None => Ok(None),
         }
     }
 

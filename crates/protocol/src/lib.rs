@@ -40,7 +40,6 @@ pub mod served;
 pub mod spill;
 pub mod state;
 pub mod status;
-pub mod stems;
 pub mod survey;
 pub mod trend;
 mod varint;

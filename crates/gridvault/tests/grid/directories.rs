@@ -177,6 +177,27 @@ fn later_nights_read_and_store_only_what_has_changed() {
 }
 
 #[test]
+fn a_dated_key_builds_on_last_night_and_believes_no_other_hosts_catalog() {
+    let grid = Grid::up("--placement grouped --slots-per-node 48");
+    let file = |number: u64| grid.path(&format!("in/{}/{number}", number % 37));
+    (0..1000).for_each(|number| write(file(number), data(recipe(number, 20_000))));
+    write(grid.path("in/table"), data(recipe(0, 64 * MIB)));
+    let back_up = |key: &str| {
+        let summary = grid.run(&format!("backup {key} in --json")).json();
+        ["read_files", "new_bytes", "calls"].map(|field| summary[field].as_u64().unwrap())
+    };
+    back_up("host-1/2026-12-31");
+    write(file(7), "changed");
+    File::options().write(true).open(grid.path("in/table")).unwrap().write_all_at(b"changed", 40 * MIB).unwrap();
+    let [read_files, new_bytes, calls] = back_up("host-1/2027-01-01");
+    assert!(read_files == 2 && new_bytes < MIB && calls < 60, "{read_files}, {new_bytes}, {calls}");
+    grid.run("rm host-1/2026-12-31").succeeds();
+    grid.run("gc").succeeds();
+    assert_restores(&grid, "host-1/2027-01-01");
+    assert_eq!(back_up("host-2/2027-01-01")[0], 1001);
+}
+
+#[test]
 fn a_second_write_to_a_mapped_page_is_backed_up() {
     const SCRIBE: &str = "import mmap, sys
 with open(sys.argv[1], 'r+b') as file, mmap.mmap(file.fileno(), 0) as page:

@@ -7,9 +7,8 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::{join, join_all};
-use gridvault_api::{Grant, Key, MAX_BASES, Result, Root};
+use gridvault_api::{Grant, Key, MAX_BASES, Result, Root, Stems};
 use gridvault_block::Address;
-use gridvault_protocol::stems::Stems;
 use gridvault_wire::leader::{AddHint, FindHints, LookUp};
 use tokio::time::{Instant, timeout, timeout_at};
 

@@ -1,4 +1,4 @@
-//! Hints: the keys that were last written under each [stem](crate::stems), so that a backup with a new key can find
+//! Hints: the keys that were last written under each [stem](gridvault_api::Stems), so that a backup with a new key can find
 //! last night's without a listing.
 //!
 //! A hint names a key, and no version or tree. So it protects nothing from garbage collection, and may outlive its
@@ -129,10 +129,10 @@ fn ids(stem: Address, tokens: RangeInclusive<Serial>) -> RangeInclusive<Id> {
 
 #[cfg(test)]
 mod tests {
+    use gridvault_api::Stems;
     use gridvault_block::Domain;
 
     use super::*;
-    use crate::stems::Stems;
 
     const STEM: Address = Address([7; 32]);
 

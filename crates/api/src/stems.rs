@@ -1,5 +1,5 @@
 //! Stems: what the keys of one series of backups have in common. `db-17/2027-01-03.sql` and `db-17/2027-01-04.sql` have
-//! the stem `db-17/*.sql`, and so the second can find the first, through a [`Hint`](crate::state::Hint).
+//! the stem `db-17/*.sql`, and so the second can find the first, through a hint that the grid keeps under it.
 //!
 //! Times are left out of every stem. Any other number may count nights or name a host, and the key does not say which.
 //! So a key has several stems, each without one such number.
@@ -8,9 +8,10 @@
 
 use std::{ops::Range, sync::LazyLock};
 
-use gridvault_api::Key;
 use gridvault_block::{Address, Domain};
 use regex::bytes::Regex;
+
+use crate::Key;
 
 /// The first number of a key gets a stem, and so do the last ones, up to this many in all.
 const MAX_NUMBERS: usize = 4;
@@ -38,7 +39,7 @@ static PATTERNS: LazyLock<Vec<(Kind, Regex)>> = LazyLock::new(|| {
     let month = "(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:tember)?\
                  |oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)";
     let weekday = "(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?";
-    let clock = r"(?:t\d+(?:[-:.]\d+)*)?";
+    let clock = r"(?:t\d+(?:[-:.]\d+)*|[-_. ][0-2]\d(?:[0-5]\d[0-5]\d|(?:-[0-5]\d){2}))?";
     let (digit, letter, either) = ("0-9", "a-z", "0-9a-z");
     let patterns = [
         (Kind::Number, either, "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-9a-f]{32,}".into()),
@@ -88,6 +89,14 @@ impl Stems {
             if follows_a_time { &mut stems.timeless } else { &mut stems.numberless }.push(stem(Some(index)));
         }
         stems
+    }
+}
+
+impl Key {
+    /// Whether the keys are equal but for their times, and so most likely name backups of the same source.
+    pub fn differs_only_in_time(&self, other: &Self) -> bool {
+        let stem = |key| Stems::of(Domain::SHARED, key).timeless.first().copied();
+        self == other || stem(self).is_some_and(|own| stem(other) == Some(own))
     }
 }
 
@@ -150,6 +159,7 @@ mod tests {
             ("host@/12-31-2026", "host@/01-01-2027"),
             ("host-20@/2026/12/db20261231235959", "host-20@/2027/01/db20270101000001"),
             ("host-@/20261231_030017.tar", "host-@/20270101_030104.tar"),
+            ("host-@/2026-12-31_0300", "host-@/2027-01-01_0301"),
             ("host-@/2026-12-31_03-00-17", "host-@/2027-01-01_03-01-04"),
             ("host-@/2026-12-31T23:59:59.5+01:00", "host-@/2027-01-01T00:00:01.25+01:00"),
             ("host-@/20261231T235959Z", "host-@/20270101T000001Z"),
@@ -177,6 +187,14 @@ mod tests {
         ] {
             assert!(!is_found_by_time(last_night, tonight), "{tonight}");
         }
+    }
+
+    #[test]
+    fn no_number_that_may_name_a_host_is_taken_for_a_time() {
+        let is_series = |[a, b]: [&str; 2]| a.parse::<Key>().unwrap().differs_only_in_time(&b.parse().unwrap());
+        assert!([["db", "db"], ["a-1/20261231_030017", "a-1/20270101_030104"]].into_iter().all(is_series));
+        let others = [["a", "b"], ["a-1", "a-2"], ["a-1/monday", "a-2/monday"], ["2027-01-04_0017", "2027-01-04_0018"]];
+        assert!(!others.into_iter().any(is_series));
     }
 
     #[test]
