@@ -44,7 +44,7 @@ impl Client {
             {
                 return Ok(receipt);
             }
-            let hint = BaseHint { key, named: None, offset: 0 };
+            let hint = BaseHint::of(key);
             match store_leaves(&session, hint, false, spliced(&session, salt, &stretches)).await {
                 // Either a leaf is damaged and must be sent again, or another program chunked the stream. Copy the data
                 // instead.
@@ -162,7 +162,8 @@ async fn join(session: &Session, salt: Salt, before: Arc<Stretch>, after: Arc<St
     let hash = move || seam.into_iter().map(|data| Leaf::new(salt, data)).collect::<Vec<_>>();
     let mut leaves = host.compute(hash).await;
     let kept = after.leaves.iter().filter(|leaf| (resumed..after.unsure_from).contains(&leaf.offset));
-    leaves.extend(kept.map(|leaf| Leaf::stored(leaf.child)));
+    // A part may have stored a leaf again that the base has at another home. The base's copy is then the one to keep.
+    leaves.extend(kept.map(|leaf| Leaf { is_placed: false, ..Leaf::stored(leaf.child) }));
     Ok(leaves)
 }
 

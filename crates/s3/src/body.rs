@@ -85,19 +85,22 @@ impl Body {
     }
 
     /// Stores the body, but writes no root. After an error, garbage collection therefore frees the blocks.
-    pub async fn store(mut self, caller: &Caller, key: &Key) -> S3Result<Received> {
+    ///
+    /// The body will lie at about `offset` in the object `key`. That says where earlier objects may have its data.
+    pub async fn store(mut self, caller: &Caller, key: &Key, offset: u64) -> S3Result<Received> {
         let mut digests = Digests::new(self.algorithm);
         // Reserve memory only once some data has arrived, so that a large Content-Length alone holds none. An
         // `aws-chunked` body reserves first, since a single chunk may need it all.
         let must_show = self.is_large() && !self.headers.contains_key("x-amz-decoded-content-length");
         let first = if must_show { self.next_piece(FIRST_PIECE_BYTES, &mut digests).await? } else { None };
         let (client, _reservation) = caller.memory.transfer(&caller.client, self.bytes).await?;
+        let range = offset..offset.saturating_add(self.bytes);
         let rest = stream::try_unfold((&mut self, &mut digests), |(body, digests)| async {
             let piece = body.next_piece(PIECE_BYTES, digests).await.map_err(io::Error::other)?;
             Ok(piece.map(|piece| (piece, (body, digests))))
         });
         let pieces = stream::iter(first.map(Ok)).chain(rest);
-        let receipt = client.store(key, pieces).await.s3()?;
+        let receipt = client.store_part(key, range, pieces).await.s3()?;
         let (md5, checksum) = digests.finish().await?;
         self.md5.check(md5)?;
         self.check(checksum.as_ref())?;

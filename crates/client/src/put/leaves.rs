@@ -29,7 +29,7 @@ const MAX_JOBS: usize = 3;
 pub(crate) struct Leaf {
     pub child: Child,
     pub data: Option<Bytes>,
-    /// The address is where an earlier backup has the block. Otherwise it is at the home of its own hash, and may move.
+    /// The address is where an earlier backup has the block. Otherwise the block may move to another home.
     pub is_placed: bool,
 }
 

@@ -33,6 +33,7 @@ mod writer;
 
 use std::{
     io,
+    ops::Range,
     pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -174,14 +175,14 @@ impl Client {
     /// Nothing renews the returned receipt, so pass it to [`Client::change`] at once. `key` is where the stream is
     /// headed, and serves only to find a base.
     pub async fn store(&self, key: &Key, source: impl Stream<Item = io::Result<Bytes>> + Send) -> Result<Receipt> {
-        self.store_part(key, 0, source).await
+        self.store_part(key, 0..u64::MAX, source).await
     }
 
-    /// Like [`Self::store`], for a stream that will be the part of a backup from about `offset` on.
+    /// Like [`Self::store`], for a stream that will be about this `range` of a backup.
     pub async fn store_part(
         &self,
         key: &Key,
-        offset: u64,
+        range: Range<u64>,
         source: impl Stream<Item = io::Result<Bytes>> + Send,
     ) -> Result<Receipt> {
         let session = Session::new(self);
@@ -189,7 +190,8 @@ impl Client {
         let mut input =
             Source::Stream(Input::new(source.map_ok(Piece::Data), self.options.job_bytes(), Arc::default()));
         let first = input.first(self).await?;
-        let hint = BaseHint { key, named: None, offset };
+        let hint =
+            BaseHint { offset: range.start, max_bytes: range.end.saturating_sub(range.start), ..BaseHint::of(key) };
         if !first.is_last {
             return store_leaves(&session, hint, false, leaves(self, salt, first, &mut input)).await;
         }
@@ -230,7 +232,7 @@ impl Put<'_> {
     async fn run(&self, first: Portion, input: &mut Source<'_>) -> Result<Root> {
         let (session, is_small) = (self.session, first.is_small_stream());
         let upload = Upload::new(session, self.salt, &self.options.progress, is_small);
-        let hint = BaseHint { key: self.key, named: self.options.base.as_ref(), offset: 0 };
+        let hint = BaseHint { named: self.options.base.as_ref(), ..BaseHint::of(self.key) };
         let mut keeping = pin!(keep_alive(&upload));
         let top = tokio::select! {
             biased;
@@ -348,7 +350,7 @@ async fn store_tree<'u>(
 
     let reading = async move {
         let mut batcher = Batcher::new(session.client.options, leaves);
-        let mut base = Base::new(upload, &candidates, hint.offset);
+        let mut base = Base::new(upload, &candidates, hint);
         while let Some(mut batch) = batcher.next().await? {
             let proofs = base.look_up(&mut batch.segments).await?;
             drop(batches.send(take_over(upload, batch, proofs)));

@@ -188,10 +188,25 @@ async fn a_part_builds_on_its_stretch_of_the_base() {
     let (grid, data) = (grid_with(Placement::Grouped), noise("whole", 4_000_000));
     let client = grid.client();
     back_up(&client, "ledger", None, &data).await;
-    grid.state().asked.clear();
-    let part = stream::iter([Ok(data[3_000_000..3_100_000].to_vec().into())]);
-    client.store_part(&ledger(), 3_000_000, part).await.unwrap();
-    assert!(grid.state().asked.len() < 100_000 / 256 / 4, "{}", grid.state().asked.len());
+    // What precedes the part has stayed as it was, has grown, or has shrunk.
+    for offset in [3_000_000, 3_040_000, 2_800_000] {
+        grid.state().asked.clear();
+        let part = stream::iter([Ok(data[3_000_000..3_100_000].to_vec().into())]);
+        client.store_part(&ledger(), offset..offset + 100_000, part).await.unwrap();
+        assert!(grid.state().asked.len() < 100_000 / 256 / 4, "{offset}: {}", grid.state().asked.len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_splice_keeps_the_bases_copy_of_what_its_parts_have_stored_again() {
+    let (grid, data) = (grid_with(Placement::Grouped), noise("whole", 300_000));
+    let client = grid.client();
+    let whole = back_up(&client, "ledger", None, &data).await.root;
+    let mut parts = Vec::new();
+    for (number, part) in data.chunks(3000).enumerate() {
+        parts.push((back_up(&client, &format!("part {number}"), None, part).await.root, 0..u64::MAX));
+    }
+    assert_eq!(client.splice(&ledger(), parts).await.unwrap().address, whole.address);
 }
 
 #[tokio::test(start_paused = true)]

@@ -17,7 +17,7 @@ use std::{
 use futures::future::BoxFuture;
 use gridvault_api::{Amendment, BlockApi, Key, RequestId, Role, RootRequest, Token};
 use gridvault_client::{Client, Options};
-use gridvault_grpc::{ClientConfig, Remote};
+use gridvault_grpc::{ClientConfig, Remote, Traffic};
 use gridvault_os::OsHost;
 use gridvault_platform::{Host, Job, ProcessUsage};
 use gridvault_tls::{Acceptor, Credentials};
@@ -176,6 +176,45 @@ fn awscli_rclone_restic_and_boto3_work_while_nodes_are_killed() {
             }
         }
     });
+}
+
+#[test]
+fn a_later_night_makes_few_calls_and_stores_little_whether_it_is_put_whole_or_in_parts() {
+    let grid = Grid::up("--placement grouped --slots-per-node 48");
+    let (runtime, traffic) = (Runtime::new().unwrap(), Arc::<Traffic>::default());
+    let config = ClientConfig::read(&grid.path("grid/client.toml")).unwrap();
+    let (host, counted) = (runtime.block_on(async { OsHost::current() }), traffic.clone());
+    let connect = move |token: Token| {
+        let pass = ClientConfig { token: Some(token), ..config.clone() }.credentials().unwrap();
+        let traffic = counted.clone();
+        let connect = move |to: &str| Ok(Arc::new(Remote::new(to, &pass, traffic.clone())?) as _);
+        Client::new(host.clone(), config.gateways.clone(), connect, Options::default())
+    };
+    let shell = serve_in_process(&grid, &runtime, Box::new(connect));
+    shell.run("aws s3 mb s3://dumps");
+    let mut dump = data(recipe(0, 96 * MIB));
+    let mut night = |command: &str| {
+        // An insertion, so that every part begins elsewhere than last night's.
+        dump.splice(1000..1000, vec![7; 100_000]);
+        fs::write(grid.path("dump"), &dump).unwrap();
+        let (calls, stored_bytes) = (traffic.leader_calls(), grid.status().compressed_bytes);
+        shell.run(command);
+        let calls = traffic.leader_calls() - calls;
+        grid.run("gc").succeeds();
+        eprintln!("CALLS {command} {calls} {}", grid.status().compressed_bytes - stored_bytes);
+        (calls, grid.status().compressed_bytes - stored_bytes)
+    };
+    night("aws s3 cp dump s3://dumps/2026-12-30");
+    for (command, most_calls) in [
+        ("aws s3 cp dump s3://dumps/2026-12-31", 4000),
+        ("aws s3api put-object --bucket dumps --key 2027-01-01 --body dump", 600),
+        ("aws s3api copy-object --bucket dumps --key 2027-01-02 --copy-source dumps/2027-01-01", 200),
+        ("aws s3 rm s3://dumps/2027-01-01; aws s3 cp dump s3://dumps/2027-01-03", 4000),
+    ] {
+        let (calls, new_bytes) = night(command);
+        assert!(calls < most_calls && new_bytes < MIB / 2, "{command}: {calls} calls, {new_bytes} bytes");
+    }
+    shell.run("gridvault get dumps/2027-01-03 | cmp - dump");
 }
 
 #[test]

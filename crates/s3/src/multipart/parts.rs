@@ -54,6 +54,13 @@ fn key_of(name: &UploadName, number: i32) -> S3Result<Key> {
     }
 }
 
+/// Guesses where a part will lie in its object. Clients make all parts but the last the same size.
+async fn likely_offset(caller: &Caller, name: &UploadName, number: i32, bytes: u64) -> S3Result<u64> {
+    let parts_before @ 1.. = number as u64 - 1 else { return Ok(0) };
+    let first = caller.records_client.look_up(&name.part(1)?, None).await.if_found()?;
+    Ok(first.map_or(bytes, |first| first.bytes).saturating_mul(parts_before))
+}
+
 /// A part that is sent again becomes a newer version of the same key. Both are deleted when the upload ends.
 pub async fn upload(
     caller: &Caller,
@@ -71,7 +78,8 @@ pub async fn upload(
         }
         (wanted, sent) => wanted.or(sent),
     };
-    let received = body.store(caller, &key).await?;
+    let offset = likely_offset(caller, &name, input.part_number, body.bytes).await?;
+    let received = body.store(caller, &name.object, offset).await?;
     let part = Part { md5: received.md5, checksum: received.checksum };
     part.retain(caller, &key, received.receipt).await?;
     let mut headers = HeaderMap::new();

@@ -137,7 +137,7 @@ pub async fn put(caller: &Caller, mut request: S3Request<PutObjectInput>) -> S3R
         }
         Ok(bucket)
     };
-    let received = body.store(caller, &draft.key);
+    let received = body.store(caller, &draft.key, 0);
     let (bucket, received) = if is_large { (bucket.await?, received.await?) } else { try_join!(bucket, received)? };
 
     let mut headers = HeaderMap::new();

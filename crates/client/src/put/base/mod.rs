@@ -50,6 +50,8 @@ const MAX_READ_AHEAD: u64 = 256;
 /// of the deleted bytes is taken for new. The search costs at most 8% of the new bytes on the wire, however large a
 /// hostile base claims to be.
 const SEARCH_FACTOR: u64 = 128;
+/// The search for a part of a backup begins this many segments before its offset, since what precedes it may have grown.
+const LOOK_BACK: u64 = 64;
 
 /// Where to look for a base.
 #[derive(Clone, Copy)]
@@ -60,6 +62,15 @@ pub(crate) struct BaseHint<'a> {
     pub named: Option<&'a Key>,
     /// About where in the base the stream begins, if it is only a part of a backup.
     pub offset: u64,
+    /// The length of such a part, beyond which the base is not read ahead.
+    pub max_bytes: u64,
+}
+
+impl<'a> BaseHint<'a> {
+    /// For a whole backup.
+    pub fn of(key: &'a Key) -> Self {
+        Self { key, named: None, offset: 0, max_bytes: u64::MAX }
+    }
 }
 
 /// A place in one of the candidates.
@@ -86,6 +97,7 @@ pub(super) struct Base<'a> {
     position: Position,
     /// The bytes of the stream so far.
     stream_bytes: u64,
+    max_bytes: u64,
 }
 
 /// The pointer blocks of one candidate that lead from its top to the blocks that a batch takes over.
@@ -119,11 +131,12 @@ fn or_nothing<T: Default>(outcome: Result<T>) -> Result<T> {
 }
 
 impl<'a> Base<'a> {
-    pub fn new(upload: &'a Upload<'a>, roots: &[Root], offset: u64) -> Self {
+    pub fn new(upload: &'a Upload<'a>, roots: &[Root], BaseHint { offset, max_bytes, .. }: BaseHint) -> Self {
+        let look_back = LOOK_BACK * upload.session.client.options.chunking.mean_segment_bytes();
         let candidate = |root: &Root| Candidate {
             top: Part::top(root),
             top_ref: Arc::new(upload.receipt_table.optional_ref(root.address)),
-            searched_to: offset,
+            searched_to: offset.saturating_sub(look_back),
         };
         Self {
             upload,
@@ -132,6 +145,7 @@ impl<'a> Base<'a> {
             anchors: Anchors::default(),
             position: Position { candidate: 0, offset },
             stream_bytes: 0,
+            max_bytes,
         }
     }
 
@@ -177,7 +191,7 @@ impl<'a> Base<'a> {
         }
         let segment_bytes = self.upload.session.client.options.chunking.mean_segment_bytes();
         let ahead = self.stream_bytes.saturating_mul(READ_AHEAD_FACTOR).min(MAX_READ_AHEAD * segment_bytes);
-        self.read_around_position(bytes, ahead).await
+        self.read_around_position(bytes, ahead.min(self.max_bytes.saturating_sub(self.stream_bytes))).await
     }
 
     /// Reads at least `bytes` before and after a batch of that size, and up to about `ahead` more.
@@ -191,8 +205,10 @@ impl<'a> Base<'a> {
 
     /// Whether the cache has hardly any of the leaves. A few, such as leaves of zeros, are found anywhere.
     fn is_lost(&self, segments: &[Segment]) -> bool {
-        let leaves = || segments.iter().flat_map(|segment| &segment.children).filter(|leaf| leaf.data.is_some());
-        leaves().filter(|leaf| self.cache.find(leaf.child.address).is_some()).count() * 8 < leaves().count()
+        let leaves = segments.iter().flat_map(|segment| &segment.children).filter(|leaf| !leaf.is_placed);
+        let mut leaves: Vec<_> = leaves.map(|leaf| leaf.child.address).collect();
+        leaves.dedup();
+        leaves.iter().filter(|leaf| self.cache.find(**leaf).is_some()).count() * 8 < leaves.len()
     }
 
     async fn search(&mut self, lost_bytes: u64) -> Result<()> {
