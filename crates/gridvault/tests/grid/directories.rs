@@ -190,7 +190,6 @@ fn a_dated_key_builds_on_last_night_and_believes_no_other_hosts_catalog() {
     write(file(7), "changed");
     File::options().write(true).open(grid.path("in/table")).unwrap().write_all_at(b"changed", 40 * MIB).unwrap();
     let [read_files, new_bytes, calls] = back_up("host-1/2027-01-01");
-    eprintln!("CALLS {calls} {new_bytes}");
     assert!(read_files == 2 && new_bytes < MIB && calls < 60, "{read_files}, {new_bytes}, {calls}");
     grid.run("rm host-1/2026-12-31").succeeds();
     grid.run("gc").succeeds();

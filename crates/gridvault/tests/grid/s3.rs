@@ -206,10 +206,10 @@ fn a_later_night_makes_few_calls_and_stores_little_whether_it_is_put_whole_or_in
     };
     night("aws s3 cp dump s3://dumps/2026-12-30");
     for (command, most_calls) in [
-        ("aws s3 cp dump s3://dumps/2026-12-31", 4000),
-        ("aws s3api put-object --bucket dumps --key 2027-01-01 --body dump", 600),
-        ("aws s3api copy-object --bucket dumps --key 2027-01-02 --copy-source dumps/2027-01-01", 200),
-        ("aws s3 rm s3://dumps/2027-01-01; aws s3 cp dump s3://dumps/2027-01-03", 4000),
+        ("aws s3 cp dump s3://dumps/2026-12-31", 750),
+        ("aws s3api put-object --bucket dumps --key 2027-01-01 --body dump", 60),
+        ("aws s3api copy-object --bucket dumps --key 2027-01-02 --copy-source dumps/2027-01-01", 10),
+        ("aws s3 rm s3://dumps/2027-01-01; aws s3 cp dump s3://dumps/2027-01-03", 750),
     ] {
         let (calls, new_bytes) = night(command);
         assert!(calls < most_calls && new_bytes < MIB / 2, "{command}: {calls} calls, {new_bytes} bytes");

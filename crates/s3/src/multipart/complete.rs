@@ -1,8 +1,8 @@
 //! `CompleteMultipartUpload`: joins the parts into the same tree that a single `put` of the whole would have made.
 
-use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use gridvault_api::Root;
 use hyper::HeaderMap;
 use s3s::{
@@ -14,7 +14,7 @@ use s3s::{
 use tokio::time::timeout;
 
 use super::{
-    Upload, discard,
+    PARTS_AT_ONCE, Upload, discard,
     parts::{MAX_PARTS, Part},
 };
 use crate::{
@@ -122,20 +122,18 @@ async fn choose(caller: &Caller, name: &UploadName, chosen: &[CompletedPart]) ->
     if !chosen.is_sorted_by(|a, b| a.part_number < b.part_number) {
         return Err(s3_error!(InvalidPartOrder));
     }
-    let (mut roots, mut stored) = (pin!(caller.records_client.list(&name.parts(), false)), BTreeMap::new());
-    while let Some(root) = roots.try_next().await.s3()? {
-        if let (Some((of, number)), Some(part)) = (UploadName::of_part(&root.key), Part::of(&root))
-            && of == *name
-        {
-            stored.insert(Some(i32::from(number)), (part, root));
-        }
-    }
-    let mut parts = Vec::with_capacity(chosen.len());
-    for wanted in chosen {
-        let found = stored.remove(&wanted.part_number).filter(|(part, _)| is_described(part, wanted));
+    // A listing would ask every supernode, so each part is looked up.
+    let find = |wanted: CompletedPart| async move {
         let number = wanted.part_number.unwrap_or_default();
-        parts.push(found.ok_or_else(|| s3_error!(InvalidPart, "part {number} is missing, or is another"))?);
-    }
+        let root = match number.try_into() {
+            Ok(number) => caller.records_client.look_up(&name.part(number)?, None).await.if_found()?,
+            Err(_) => None,
+        };
+        let found =
+            root.and_then(|root| Some((Part::of(&root)?, root))).filter(|(part, _)| is_described(part, &wanted));
+        found.ok_or_else(|| s3_error!(InvalidPart, "part {number} is missing, or is another"))
+    };
+    let parts: Vec<_> = stream::iter(chosen.to_vec()).map(find).buffered(PARTS_AT_ONCE).try_collect().await?;
     match parts.iter().rev().skip(1).all(|(_, root)| root.bytes >= MIN_PART_BYTES) {
         true => Ok(parts),
         false => Err(s3_error!(EntityTooSmall, "each part but the last must have at least 5 MiB")),

@@ -23,7 +23,7 @@ use crate::{
     record::{Record, now_ms},
 };
 
-const DELETED_AT_ONCE: usize = 64;
+const PARTS_AT_ONCE: usize = 64;
 
 /// The record of an upload: the object's metadata and lock, as given when the upload began.
 #[derive(Serialize, Deserialize)]
@@ -118,5 +118,5 @@ async fn discard(records_client: &Client, name: &UploadName, record: Option<&Roo
     // Check each key, since the parts of an object with a crafted name may share this upload's prefix.
     let is_its_own = |part: &Root| ready(UploadName::of_part(&part.key).is_some_and(|(of, _)| of == *name));
     let parts = records_client.list(&name.parts(), false).try_filter(is_its_own);
-    parts.try_for_each_concurrent(DELETED_AT_ONCE, delete).boxed().await.s3()
+    parts.try_for_each_concurrent(PARTS_AT_ONCE, delete).boxed().await.s3()
 }
