@@ -201,7 +201,6 @@ fn a_later_night_makes_few_calls_and_stores_little_whether_it_is_put_whole_or_in
         shell.run(command);
         let calls = traffic.leader_calls() - calls;
         grid.run("gc").succeeds();
-        eprintln!("CALLS {command} {calls} {}", grid.status().compressed_bytes - stored_bytes);
         (calls, grid.status().compressed_bytes - stored_bytes)
     };
     night("aws s3 cp dump s3://dumps/2026-12-30");

@@ -50,7 +50,7 @@ const MAX_READ_AHEAD: u64 = 256;
 /// of the deleted bytes is taken for new. The search costs at most 8% of the new bytes on the wire, however large a
 /// hostile base claims to be.
 const SEARCH_FACTOR: u64 = 128;
-/// The search for a part of a backup begins this many segments before its offset, since what precedes it may have grown.
+/// The search for a part of a backup begins this many segments before its offset, since the data before may have grown.
 const LOOK_BACK: u64 = 64;
 
 /// Where to look for a base.
