@@ -93,7 +93,10 @@ fn blocks_are_not_lost_because_their_previous_owner_holders_are_late() {
 
 #[test]
 fn blocks_that_only_their_leader_cannot_reach_are_not_lost_until_their_holders_die() {
-    let grid = grid_with_a_backup(6, 20);
+    // One leaf, since a pointer block needs no fragments, and so need not be lost with them.
+    let grid = SimGrid::new(6, Shape { nodes: 20, ..Shape::default() });
+    grid.back_up("monday", &grid.data(60));
+    assert_eq!(grid.settle().blocks, 1);
     let leaving = grid.peers()[1..3].to_vec();
     grid.hold(Leg::Request, |_, _: Fill| true);
     leaving.iter().for_each(|node| grid.execute(AdminCommand::Drain { node: node.clone() }));
@@ -175,12 +178,20 @@ fn rotten_blocks_are_lost_though_a_previous_owner_is_up() {
 fn one_death_is_not_unavailable_by_a_survey_from_when_only_nine_had_joined() {
     let grid = grid_with_a_backup(11, 16);
     let (peers, term) = (grid.peers(), grid.supernode().term);
-    let late = peers[9..].to_vec();
-    grid.hold(Leg::Request, move |to, _: Join| late.iter().any(|node| node == to));
+    let hold_late_joins = || {
+        let late = peers[9..].to_vec();
+        grid.hold(Leg::Request, move |to, _: Join| late.iter().any(|node| node == to));
+    };
+    hold_late_joins();
+    grid.hold(Leg::Request, |_, _: TakeInventory| true);
     grid.fence(1);
     drop(grid.begin_back_up("tuesday", &grid.data(3000), Duration::ZERO));
     grid.wait_for_map(|map| map.supernodes.values().all(|supernode| supernode.term > term));
-    grid.wait(Duration::from_millis(400));
+    // The survey is held back until all of the other nine have joined.
+    grid.wait(Duration::from_millis(100));
+    grid.let_go();
+    hold_late_joins();
+    grid.wait(Duration::from_millis(300));
     grid.let_go();
     grid.hold(Leg::Request, |_, _: TakeInventory| true);
     grid.wait(Duration::from_millis(200));

@@ -57,7 +57,7 @@ fn waits_for_absent_owner(map: &Map, health_view: &HealthView, supernode: &Super
     let is_unreached = survey.is_some_and(|survey| survey.unreached_absent_owners.contains(&(index as u8)));
     let is_away = (health_view.disk(absent_owner).is_none() || is_unreached) && !health_view.is_gone(map, absent_owner);
     // Containers that have no fragment to spare are repaired without waiting.
-    let can_wait = survey.is_none_or(|survey| {
+    let can_wait = survey.filter(|survey| !survey.spreads.is_empty()).is_none_or(|survey| {
         survey.spreads.iter().any(|spread| {
             let is_held = spread[index].is_some_and(|(holder, mount)| health_view.mount(holder) == Some(mount));
             !is_held && health_view.holding(spread).count() > QUORUM
