@@ -115,7 +115,7 @@ pub(crate) fn covers_once(supernodes: &OrdMap<Prefix, Supernode>) -> bool {
     let prefixes = || supernodes.keys().copied();
     let apart = prefixes().zip(prefixes().skip(1)).all(|(one, next)| !one.covers(next));
     let named = supernodes.iter().all(|(prefix, own)| own.prefix == *prefix && usize::from(own.leader) < SLOTS);
-    // Shares are powers of two, so their sum is exact.
+    // Shares are powers of two, and none is too small for an `f64` to add exactly.
     named && apart && prefixes().map(Prefix::share).sum::<f64>() == 1.0
 }
 

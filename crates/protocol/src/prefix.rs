@@ -5,24 +5,27 @@ use std::{fmt, ops::RangeInclusive, str::FromStr};
 use gridvault_block::Address;
 use serde::{Deserialize, Serialize};
 
+use crate::rows::leading;
+
 /// Sorts as a walk of the prefix tree does: a parent, then all under its `0` child, then all under its `1` child.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "u32", into = "u32")]
+#[serde(try_from = "u64", into = "u64")]
 pub struct Prefix {
     /// From the top bit down; the rest are zero.
-    bits: u32,
+    bits: u64,
     length: u8,
 }
 
 impl Prefix {
-    pub const MAX_LENGTH: u8 = 31;
+    /// The 16 bits of a home, and 31 of the hash. A client chooses the home for free, but must try two billion contents
+    /// for each block that it wants in a supernode that cannot split.
+    pub const MAX_LENGTH: u8 = 47;
     /// The empty prefix, which every address has.
     pub const ALL: Self = Self { bits: 0, length: 0 };
 
     /// The longest prefix of `address`.
     pub fn of(address: &Address) -> Self {
-        let [a, b, c, d, ..] = address.0;
-        Self { bits: u32::from_be_bytes([a, b, c, d]), length: 32 }.shortened(Self::MAX_LENGTH)
+        Self { bits: leading(address), length: 64 }.shortened(Self::MAX_LENGTH)
     }
 
     pub fn length(self) -> u8 {
@@ -35,7 +38,7 @@ impl Prefix {
     }
 
     pub fn children(self) -> Option<[Self; 2]> {
-        let child = |bit: u32| Self { bits: self.bits | bit << (31 - self.length), length: self.length + 1 };
+        let child = |bit: u64| Self { bits: self.bits | bit << (63 - self.length), length: self.length + 1 };
         (self.length < Self::MAX_LENGTH).then(|| [child(0), child(1)])
     }
 
@@ -64,50 +67,50 @@ impl Prefix {
     }
 
     pub fn addresses(self) -> RangeInclusive<Address> {
-        let address = |leading: u32, rest: u8| {
+        let address = |leading: u64, rest: u8| {
             let mut bytes = [rest; 32];
-            bytes[..4].copy_from_slice(&leading.to_be_bytes());
+            bytes[..8].copy_from_slice(&leading.to_be_bytes());
             Address(bytes)
         };
-        address(self.bits, 0)..=address(self.bits | u32::MAX >> self.length, 0xff)
+        address(self.bits, 0)..=address(self.bits | u64::MAX >> self.length, 0xff)
     }
 
     pub(crate) fn shortened(self, length: u8) -> Self {
-        Self { bits: self.bits & !(u32::MAX >> length), length }
+        Self { bits: self.bits & !(u64::MAX >> length), length }
     }
 }
 
 /// As a number, a prefix is a one followed by its bits.
-impl From<Prefix> for u32 {
-    fn from(prefix: Prefix) -> u32 {
-        1 << prefix.length | (u64::from(prefix.bits) >> (32 - prefix.length)) as u32
+impl From<Prefix> for u64 {
+    fn from(prefix: Prefix) -> u64 {
+        1 << prefix.length | prefix.bits.unbounded_shr(64 - u32::from(prefix.length))
     }
 }
 
-impl TryFrom<u32> for Prefix {
+impl TryFrom<u64> for Prefix {
     type Error = NotAPrefix;
 
-    fn try_from(number: u32) -> Result<Self, NotAPrefix> {
-        let length = number.checked_ilog2().ok_or(NotAPrefix)?;
-        Ok(Self { bits: (u64::from(number) << (32 - length)) as u32, length: length as u8 })
+    fn try_from(number: u64) -> Result<Self, NotAPrefix> {
+        let length = number.checked_ilog2().filter(|length| *length <= Self::MAX_LENGTH.into()).ok_or(NotAPrefix)?;
+        Ok(Self { bits: number.unbounded_shl(64 - length), length: length as u8 })
     }
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("a prefix is at most 31 zeros and ones")]
+#[error("a prefix is at most 47 zeros and ones")]
 pub struct NotAPrefix;
 
 impl FromStr for Prefix {
     type Err = NotAPrefix;
 
     fn from_str(bits: &str) -> Result<Self, NotAPrefix> {
-        u32::from_str_radix(&format!("1{bits}"), 2).map_err(|_| NotAPrefix)?.try_into()
+        u64::from_str_radix(&format!("1{bits}"), 2).map_err(|_| NotAPrefix)?.try_into()
     }
 }
 
 impl fmt::Display for Prefix {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&format!("{:b}", u32::from(*self))[1..])
+        f.pad(&format!("{:b}", u64::from(*self))[1..])
     }
 }
 
@@ -127,10 +130,10 @@ mod tests {
 
     #[test]
     fn a_prefix_is_written_as_its_bits() {
-        for bits in ["", "0", "1", "0010", &"1".repeat(31)] {
+        for bits in ["", "0", "1", "0010", &"1".repeat(47)] {
             assert_eq!(prefix(bits).to_string(), bits);
         }
-        assert!("2".parse::<Prefix>().is_err() && "0".repeat(32).parse::<Prefix>().is_err());
+        assert!("2".parse::<Prefix>().is_err() && "0".repeat(48).parse::<Prefix>().is_err());
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::{
 
 use super::{
     HealthView, Layout, PlannedChange,
-    layout::{Disk, sort_key, tiebreak},
+    layout::{Disk, is_narrow, sort_key, tiebreak},
     succession::transfer_slot,
 };
 use crate::{
@@ -42,6 +42,8 @@ pub struct Plan {
     pub splits: BTreeSet<Prefix>,
     /// The most needed first.
     pub moves: Vec<Move>,
+    /// How many of the last moves must wait, because they level loads that are not all known.
+    unsure_moves: usize,
     pub leaders: BTreeMap<Prefix, u8>,
 }
 
@@ -73,7 +75,12 @@ pub fn plan(map: &Map, health_view: &HealthView) -> Plan {
         }
     }
     map.supernodes.values().filter(intact).for_each(|supernode| planner.drain_and_spread(supernode));
+    let needed = planner.plan.moves.len();
     planner.level();
+    // A narrow supernode seems light until its leader reports. Moves that were made meanwhile would be undone later.
+    if map.supernodes.values().any(|it| is_narrow(map, it.prefix) && health_view.contents(it).is_none()) {
+        planner.plan.unsure_moves = planner.plan.moves.len() - needed;
+    }
     planner.split_the_large(map);
     planner.split_for_more_slots(map);
     planner.split_the_coarse(map);
@@ -107,7 +114,8 @@ impl Plan {
             *arriving.entry(slot.owner).or_default() += usize::from(!slot.previous_owners.is_empty());
         }
         let mut moves = BTreeMap::<Prefix, Vec<(u8, Holder)>>::new();
-        for step in self.moves.iter().filter(|step| !planned_changes.contains_key(&step.prefix) && trusted(step.to)) {
+        let sure_moves = self.moves.iter().take(self.moves.len().saturating_sub(self.unsure_moves));
+        for step in sure_moves.filter(|step| !planned_changes.contains_key(&step.prefix) && trusted(step.to)) {
             let Some(supernode) = whole(&step.prefix) else { continue };
             // A slot that moved with inherited containers would take its sibling's fragments along.
             let is_rewritten = health_view.contents(supernode).is_some_and(|contents| contents.inherited_bytes == 0);
@@ -149,7 +157,7 @@ fn behind(supernode: &Supernode) -> usize {
 /// The size at which a supernode splits: `split_at_bytes` with a jitter of 25% either way. Without the jitter,
 /// supernodes of equal width would all split in the same night.
 fn threshold(prefix: Prefix, split_at_bytes: u64) -> f64 {
-    let spin = xxhash_rust::xxh3::xxh3_64(&u32::from(prefix).to_le_bytes()) as f64 / u64::MAX as f64;
+    let spin = xxhash_rust::xxh3::xxh3_64(&u64::from(prefix).to_le_bytes()) as f64 / u64::MAX as f64;
     split_at_bytes as f64 * (0.75 + spin / 2.0)
 }
 
@@ -207,18 +215,25 @@ impl Planner<'_> {
     }
 
     /// Moves slots from the heaviest disk to the lightest that can take one, until no move helps.
+    ///
+    /// No disk both gives and takes. Only part of a plan begins at once, and a move that relied on another could be undone
+    /// by the next plan, again and again.
     fn level(&mut self) {
         let place = |layout: &Layout, holder: Holder| (sort_key(layout.disks[&holder].load_with(0.0)), holder);
         let live = self.layout.counted().filter(|(holder, _)| self.health_view.disk(**holder).is_some());
-        let mut by_load: BTreeSet<_> = live.map(|(holder, _)| place(&self.layout, *holder)).collect();
+        let by_load: BTreeSet<_> = live.map(|(holder, _)| place(&self.layout, *holder)).collect();
         let mean = self.layout.mean_load();
+        let (mut givers, mut takers) = (by_load.clone(), by_load);
         // A disk that can give nothing away is dropped for good. It is the heaviest, so it would receive nothing
         // either.
-        while let Some((_, from)) = by_load.pop_last() {
-            let Some((prefix, index, to)) = self.best_move(from, mean, &by_load) else { continue };
-            by_load.remove(&place(&self.layout, to));
+        while let Some(heaviest @ (_, from)) = givers.pop_last() {
+            takers.remove(&heaviest);
+            let Some((prefix, index, to)) = self.best_move(from, mean, &takers) else { continue };
+            givers.remove(&place(&self.layout, to));
+            takers.remove(&place(&self.layout, to));
             self.shift(prefix, index, to);
-            by_load.extend([from, to].map(|holder| place(&self.layout, holder)));
+            givers.insert(place(&self.layout, from));
+            takers.insert(place(&self.layout, to));
         }
     }
 
@@ -226,7 +241,7 @@ impl Planner<'_> {
     fn best_move(&self, from: Holder, mean: f64, lighter: &BTreeSet<(u64, Holder)>) -> Option<(Prefix, usize, Holder)> {
         let load = self.layout.disks[&from].load_with(0.0);
         let movable = self.movable.get(&from)?;
-        let finest = movable.iter().map(|(prefix, _)| prefix.share()).reduce(f64::min)?;
+        let finest = movable.iter().map(|(prefix, _)| self.layout.weight(*prefix)).reduce(f64::min)?;
         let mut targets = lighter
             .iter()
             .map(|(_, to)| (*to, &self.layout.disks[to]))
@@ -241,7 +256,7 @@ impl Planner<'_> {
             // that would be the best so far.
             let mut best = None;
             for (supernode, index, vacancy) in &movable {
-                let (prefix, load_after) = (supernode.prefix, disk.load_with(supernode.prefix.share()));
+                let (prefix, load_after) = (supernode.prefix, disk.load_with(self.layout.weight(supernode.prefix)));
                 let (arriving, leads) =
                     (!supernode.slots[*index].previous_owners.is_empty(), usize::from(supernode.leader) == *index);
                 let rank = (arriving, load_after > HEAVY * mean, behind(supernode), leads, tiebreak(prefix, to));
@@ -270,7 +285,11 @@ impl Planner<'_> {
                 if contents.blocks > 1 { (contents.compressed_bytes, contents.index_bytes) } else { (0, 0) };
             let root_bytes = contents.root_bytes.saturating_sub(contents.largest_key_bytes);
             let metadata_bytes = index_bytes as f64 + root_bytes as f64;
-            if data_bytes as f64 + metadata_bytes > threshold(supernode.prefix, map.settings.split_at_bytes)
+            // If `split_at_bytes` is less than a bundle, each bundle would otherwise split its supernode until the prefix
+            // had the whole home, and leave an empty supernode at each step.
+            let least_bytes = if is_narrow(map, supernode.prefix) { map.settings.container_bytes } else { 0 };
+            let split_at_bytes = map.settings.split_at_bytes.max(least_bytes);
+            if data_bytes as f64 + metadata_bytes > threshold(supernode.prefix, split_at_bytes)
                 || metadata_bytes > threshold(supernode.prefix, SPLIT_AT_METADATA_BYTES)
             {
                 self.plan.splits.insert(supernode.prefix);
@@ -283,7 +302,11 @@ impl Planner<'_> {
         let mut widest: Vec<_> = map.supernodes.keys().copied().collect();
         widest.sort_by_key(|prefix| prefix.length());
         let shortest = widest.first().map(|prefix| prefix.length());
-        let lacking = map.settings.supernodes_for(self.layout.counted_nodes().len()).saturating_sub(widest.len());
+        let wanted = map.settings.supernodes_for(self.layout.counted_nodes().len());
+        // All the supernodes of a crowded home count as one, since they take few of the other clients' writes.
+        let depth = wanted.next_power_of_two().ilog2() as u8;
+        let spread: BTreeSet<_> = widest.iter().map(|prefix| prefix.shortened(depth.min(prefix.length()))).collect();
+        let lacking = wanted.saturating_sub(spread.len());
         self.plan.splits.extend(widest.into_iter().take(lacking).filter(|prefix| Some(prefix.length()) == shortest));
     }
 
@@ -298,7 +321,9 @@ impl Planner<'_> {
                 let widest = movable.map(|(prefix, _)| *prefix).min_by_key(|prefix| prefix.length());
                 // If the disk is over by more than a whole slot, the cause is something else, and a split would not
                 // help.
-                self.plan.splits.extend(widest.filter(|prefix| disk.load_with(-prefix.share()) < HEAVY * mean));
+                self.plan
+                    .splits
+                    .extend(widest.filter(|prefix| disk.load_with(-self.layout.weight(*prefix)) < HEAVY * mean));
             }
         }
     }

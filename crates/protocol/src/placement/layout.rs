@@ -2,7 +2,8 @@
 //! domains of hosts and racks (R12).
 //!
 //! Load is measured in shares of the address space, not in bytes. Hashing makes the two proportional, and shares do not
-//! change when a slot is half copied or a node is silent.
+//! change when a slot is half copied or a node is silent. The exception is a [narrow](is_narrow) supernode, which counts
+//! for the share that its bytes would take elsewhere.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,6 +18,9 @@ use crate::{
 const SPREAD_SLACK: f64 = 1.08;
 /// Small hosts or racks are given up to this many times their share, if the grid then survives losing any one.
 const SURVIVAL_SLACK: f64 = 2.0;
+/// All narrow supernodes together count for at most this many address spaces. The others take most new writes, so they
+/// must stay spread out even while they are empty.
+const MAX_NARROW_WEIGHT: f64 = 4.0;
 
 pub struct Layout {
     pub(super) disks: BTreeMap<Holder, Disk>,
@@ -26,6 +30,27 @@ pub struct Layout {
     places: BTreeMap<NodeId, [usize; 2]>,
     /// How many slots of one supernode each host and each rack should have at most.
     quotas: Vec<usize>,
+    /// The narrow supernodes that hold more than their shares, each with the share that it counts for.
+    weights: BTreeMap<Prefix, f64>,
+}
+
+/// Whether a supernode has under half of the mean share. Uniform addresses seldom make one, but clients that aim many
+/// blocks at a few homes do: those supernodes split again and again, and their shares then say nothing of their sizes.
+pub(super) fn is_narrow(map: &Map, prefix: Prefix) -> bool {
+    prefix.share() * (map.supernodes.len() as f64) < 0.5
+}
+
+/// Converts the bytes of each narrow supernode into a share, at the density of the other supernodes.
+fn weigh_the_narrow(map: &Map, health_view: &HealthView) -> BTreeMap<Prefix, f64> {
+    let known =
+        map.supernodes.values().filter_map(|it| Some((it.prefix, health_view.contents(it)?.slot_bytes() as f64)));
+    let (narrow, wide): (Vec<_>, Vec<_>) = known.partition(|(prefix, _)| is_narrow(map, *prefix));
+    let bytes = |supernodes: &[(Prefix, f64)]| supernodes.iter().map(|(_, bytes)| bytes).sum::<f64>();
+    let density = bytes(&wide) / wide.iter().map(|(prefix, _)| prefix.share()).sum::<f64>();
+    // `max` also replaces the NaN of a grid in which no wide supernode has reported.
+    let density = density.max(bytes(&narrow) / MAX_NARROW_WEIGHT).max(1.0);
+    let weights = narrow.into_iter().map(|(prefix, bytes)| (prefix, bytes / density));
+    weights.filter(|(prefix, weight)| *weight > prefix.share()).collect()
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -54,8 +79,13 @@ impl Disk {
 
 impl Layout {
     pub fn new(map: &Map, health_view: &HealthView) -> Self {
-        let mut layout =
-            Self { disks: BTreeMap::new(), leading: BTreeMap::new(), places: BTreeMap::new(), quotas: Vec::new() };
+        let mut layout = Self {
+            disks: BTreeMap::new(),
+            leading: BTreeMap::new(),
+            places: BTreeMap::new(),
+            quotas: Vec::new(),
+            weights: weigh_the_narrow(map, health_view),
+        };
         for (&node, member) in &map.nodes {
             for (&disk, &capacity) in &member.disks {
                 let holder = Holder { node, disk };
@@ -77,6 +107,11 @@ impl Layout {
         layout
     }
 
+    /// The share that each slot of a supernode counts for.
+    pub(super) fn weight(&self, prefix: Prefix) -> f64 {
+        self.weights.get(&prefix).copied().unwrap_or(prefix.share())
+    }
+
     pub(super) fn add(&mut self, supernode: &Supernode, health_view: &HealthView) {
         self.count(supernode, health_view, 1.0);
     }
@@ -86,8 +121,8 @@ impl Layout {
     }
 
     fn count(&mut self, supernode: &Supernode, health_view: &HealthView, sign: f64) {
-        let share = sign * supernode.prefix.share();
-        *self.leading.entry(supernode.leading_slot().owner.node).or_default() += share;
+        let share = sign * self.weight(supernode.prefix);
+        *self.leading.entry(supernode.leading_slot().owner.node).or_default() += sign * supernode.prefix.share();
         for slot in &supernode.slots {
             if let Some(disk) = self.disks.get_mut(&slot.absent_owner.unwrap_or(slot.owner)) {
                 disk.share += share;
@@ -141,7 +176,8 @@ impl Layout {
 
     /// The load that every disk would have in a perfect balance.
     pub(super) fn mean_load(&self) -> f64 {
-        SLOTS as f64 / self.counted().map(|(_, disk)| disk.capacity).sum::<f64>().max(1.0)
+        let extra: f64 = self.weights.iter().map(|(prefix, weight)| weight - prefix.share()).sum();
+        SLOTS as f64 * (1.0 + extra) / self.counted().map(|(_, disk)| disk.capacity).sum::<f64>().max(1.0)
     }
 
     pub(super) fn leads(&self, node: NodeId) -> f64 {
@@ -190,10 +226,11 @@ impl Layout {
         prefix: Prefix,
         rank: impl Fn(Holder, &Disk) -> Option<R>,
     ) -> Option<Holder> {
+        let weight = self.weight(prefix);
         let candidates = self.disks.iter().filter(|(holder, _)| vacancy.admits(holder.node));
         let ranked = candidates.filter_map(|(&holder, disk)| {
             let rank = rank(holder, disk)?;
-            let load = sort_key(disk.load_with(disk.borrowed + prefix.share()));
+            let load = sort_key(disk.load_with(disk.borrowed + weight));
             Some((rank, self.crowding(vacancy, holder.node), load, tiebreak(prefix, holder), holder))
         });
         ranked.min().map(|(.., holder)| holder)
@@ -219,5 +256,5 @@ pub(super) fn sort_key(load: f64) -> u64 {
 
 /// Breaks ties differently for each supernode, so that a node has many partners to share its repair.
 pub(super) fn tiebreak(prefix: Prefix, holder: Holder) -> u64 {
-    xxhash_rust::xxh3::xxh3_64_with_seed(&holder.disk.0.to_le_bytes(), u32::from(prefix).into())
+    xxhash_rust::xxh3::xxh3_64_with_seed(&holder.disk.0.to_le_bytes(), prefix.into())
 }

@@ -3,6 +3,7 @@
 mod extremes;
 mod failures;
 mod growth;
+mod homes;
 mod lineage;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -56,7 +57,10 @@ struct Grid {
     map: Map,
     up: BTreeMap<NodeId, NodeReport>,
     on_probation: BTreeSet<Holder>,
+    /// Spread evenly over all addresses.
     compressed_bytes: u64,
+    /// More bytes, each lot spread evenly under a prefix.
+    clusters: Vec<(Prefix, u64)>,
     /// The shares of all the slots that have changed owner.
     moved: f64,
 }
@@ -66,7 +70,8 @@ impl Grid {
         let nodes: Vec<_> = nodes.into_iter().collect();
         let map = form(GridId(1), ReceiptKey([0; 32]), Default::default(), Settings::default(), 0, &nodes).unwrap();
         let up = map.nodes.keys().copied().zip(nodes).collect();
-        let mut grid = Self { map, up, on_probation: BTreeSet::new(), compressed_bytes: 0, moved: 0.0 };
+        let mut grid =
+            Self { map, up, on_probation: BTreeSet::new(), compressed_bytes: 0, clusters: Vec::new(), moved: 0.0 };
         grid.work();
         grid
     }
@@ -136,7 +141,10 @@ impl Grid {
             report.disks.iter_mut().for_each(|disk| disk.used_bytes = 0);
         }
         for supernode in self.map.supernodes.values() {
-            let compressed_bytes = (self.compressed_bytes as f64 * supernode.prefix.share()) as u64;
+            let lots = self.clusters.iter().copied().chain([(Prefix::ALL, self.compressed_bytes)]);
+            let lots = lots.filter(|(under, _)| under.overlaps(supernode.prefix));
+            let part = |under: Prefix| (supernode.prefix.share() / under.share()).min(1.0);
+            let compressed_bytes = lots.map(|(under, bytes)| (bytes as f64 * part(under)) as u64).sum::<u64>();
             let filled = supernode.slots.each_ref().map(|slot| health_view.serves(slot) && slot.absent_owner.is_none());
             let spread = std::array::from_fn(|index| {
                 let slot = &supernode.slots[index];
