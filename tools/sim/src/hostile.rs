@@ -25,7 +25,7 @@ use crate::{
     grid::TOKEN_KEY,
     grid::salt_of,
     user::{User, key},
-    workload::{await_epoch, blank_request, retain, store},
+    workload::{await_epoch, blank_request, edge_home, retain, store},
 };
 
 /// The token of [`Attack::PileUpRefusals`], and its quota. Nothing else is sent under that serial number.
@@ -65,6 +65,8 @@ pub enum Attack {
     /// Backups under ever new, long keys with many stems, from a token with a small quota. The oracle checks how many
     /// hints they leave. Also asks for the bases of others' keys.
     PileUpHints,
+    /// Keeps a tree whose blocks all have one home, with a block that honest users write too.
+    CrowdOneHome,
 }
 
 impl Attack {
@@ -83,6 +85,7 @@ impl Attack {
         Self::ReplayOthersId,
         Self::Flood,
         Self::PileUpRefusals,
+        Self::CrowdOneHome,
         Self::PileUpHints,
     ];
 
@@ -107,6 +110,7 @@ impl Attack {
             Self::ReplayOthersId => replay_others_id(user).await,
             Self::Flood => flood(user).await,
             Self::PileUpRefusals => pile_up_refusals(user, key).await,
+            Self::CrowdOneHome => crowd_one_home(user, key).await,
             Self::PileUpHints => pile_up_hints(user).await,
         }
     }
@@ -197,6 +201,7 @@ fn forge(user: &User, genuine: Receipt) -> Receipt {
     let dice = &user.grid.world.dice;
     let forgeries = [
         Receipt { address: live_blocks(user, 1).pop().unwrap_or(Address([0; 32])), ..genuine },
+        Receipt { address: genuine.address.at(edge_home(dice)), ..genuine },
         Receipt { domain: Domain::ANY, ..genuine },
         Receipt { subtree: Subtree { height: 1, ..genuine.subtree }, ..genuine },
         Receipt { subtree: Subtree { bytes: u64::MAX, ..genuine.subtree }, ..genuine },
@@ -374,6 +379,19 @@ async fn flood(user: &User) -> Result<()> {
     };
     join_all((0..dice.scale(16..=256)).map(call)).await;
     Ok(())
+}
+
+async fn crowd_one_home(user: &User, key: Key) -> Result<()> {
+    let (dice, home) = (&user.grid.world.dice, edge_home(&user.grid.world.dice));
+    let store_all = async |mut blocks: Vec<NewBlock>| {
+        blocks.iter_mut().for_each(|block| block.address = block.address.at(home));
+        let blocks = &blocks;
+        user.call(|link| async move { link.write(blocks.clone(), Pace::Bulk).await }).await
+    };
+    let data = (0..dice.scale(4..=64)).map(|_| dice.bytes(100)).chain([vec![dice.within(0..4); 300]]);
+    let leaves = store_all(data.map(|data| block(user, data.into(), Vec::new())).collect()).await?;
+    let top = store_all(vec![block(user, Bytes::new(), leaves)]).await?[0];
+    retain(user, key, top).await.map(drop)
 }
 
 /// The deletions name a live version if there is one, since a deletion that succeeds needs no quota.

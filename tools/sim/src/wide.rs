@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use gridvault_api::{self as api, BlockApi, NewBlock, Pace, RequestId, Retention, RootRequest};
-use gridvault_block::{Address, Compressed, MAX_HEIGHT, Receipt, Salt};
+use gridvault_block::{Address, Compressed, Home, MAX_HEIGHT, Receipt, Salt};
 
 use crate::{
     user::{User, key},
@@ -18,7 +18,7 @@ pub struct WideTree {
     pub fan_out: usize,
     /// The height of the top. Each block between it and the parents points at all the parents again.
     pub height: u8,
-    /// Whether all the leaves, and all the parents, are aimed at one narrow prefix and so at one supernode.
+    /// Whether all the leaves, and all the parents, are aimed at one home.
     pub aimed_leaves: bool,
     pub aimed_parents: bool,
     /// Whether it gets a root, under the key `wide`, or is abandoned.
@@ -63,13 +63,10 @@ impl WideTree {
 
 fn block(dice: &Dice, children: Vec<Receipt>, aimed: bool) -> NewBlock {
     let described: Vec<_> = children.iter().map(Receipt::child).collect();
-    loop {
-        let data = Bytes::from(dice.bytes(8));
-        let address = Address::of(Salt::default(), &described, &data);
-        if !aimed || address.0[0] >= 0xe0 {
-            return NewBlock { address, children, compressed: Compressed::raw(data) };
-        }
-    }
+    let data = Bytes::from(dice.bytes(8));
+    let address = Address::of(Salt::default(), &described, &data);
+    let address = if aimed { address.at(Home([0xe0, 0])) } else { address };
+    NewBlock { address, children, compressed: Compressed::raw(data) }
 }
 
 async fn store(user: &User, blocks: Vec<NewBlock>) -> api::Result<Vec<Receipt>> {

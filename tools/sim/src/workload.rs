@@ -8,7 +8,7 @@ use futures::{Stream, StreamExt, stream};
 use gridvault_api::{
     self as api, AdminCommand, BlockApi, Grant, Key, NewBlock, Pace, RequestId, Retention, RootRequest,
 };
-use gridvault_block::{Block, Compressed, Epoch, Receipt};
+use gridvault_block::{Block, Compressed, Epoch, Home, Receipt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -225,11 +225,18 @@ pub async fn retain(user: &User, key: Key, receipt: Receipt) -> api::Result<Root
     Ok(request.clone())
 }
 
+/// The first and the last home, and their neighbours.
+pub fn edge_home(dice: &Dice) -> Home {
+    Home(dice.pick([0u16, 1, 0xfffe, 0xffff]).unwrap_or_default().to_be_bytes())
+}
+
+/// Stores a block at its own hash's home, or at one of a few others. So the same content comes to lie at several.
 pub async fn store(user: &User, data: Bytes, children: Vec<Receipt>) -> api::Result<Receipt> {
     let dice = &user.grid.world.dice;
     let compressed = if dice.chance(0.5) { Compressed::new(&data) } else { Compressed::raw(data.clone()) };
     let address =
         Block { children: children.iter().map(Receipt::child).collect(), data }.address(salt_of(user.grant.domain));
+    let address = if dice.chance(0.3) { address.at(edge_home(dice)) } else { address };
     if dice.chance(0.7)
         && let [Some(hit)] = user.call(|link| async move { link.query(vec![address]).await }).await?[..]
     {

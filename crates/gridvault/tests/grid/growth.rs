@@ -1,6 +1,9 @@
 //! Nodes come and go, and supernodes split, while backups run.
 
-use crate::harness::{Grid, MIB, recipe, wait_until};
+use gridvault_api::{BlockApi, NewBlock, Pace};
+use gridvault_block::{Address, Compressed, Home};
+
+use crate::harness::{Grid, MIB, data, recipe, wait_until};
 
 #[test]
 fn added_nodes_take_their_share() {
@@ -45,6 +48,38 @@ fn supernodes_split_as_they_grow_even_while_nodes_die() {
     assert_eq!(grid.back_up("again", large.recipe).summary["new_bytes"], 0);
     grid.run("gc --audit").succeeds();
     grid.assert_restores(&[large]);
+}
+
+#[test]
+fn a_client_that_aims_everything_at_one_home_splits_it_while_other_backups_go_on() {
+    let grid = Grid::up("--split-at 8MiB --container-size 1MiB");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _entered = runtime.enter();
+    let (gateway, salt, aimed) = (grid.gateway(), runtime.block_on(grid.salt()), data(recipe(0, 48 * MIB)));
+    let leaf = |data: &[u8]| NewBlock {
+        address: Address::of(salt, &[], data).at(Home([0xff; 2])),
+        children: Vec::new(),
+        compressed: Compressed::raw(data.to_vec().into()),
+    };
+    let leaves: Vec<_> = aimed.chunks(64 << 10).map(leaf).collect();
+    let crowded = || grid.status().supernodes.into_iter().filter(|it| it.prefix.starts_with(&"1".repeat(16)));
+    grid.under_load(|load| {
+        for bundle in leaves.chunks(32) {
+            runtime.block_on(gateway.write(bundle.to_vec(), Pace::Bulk)).unwrap();
+        }
+        wait_until("the home has split", || crowded().count() >= 4);
+        load.goes_on();
+    });
+    grid.settle();
+    assert!(crowded().all(|supernode| supernode.compressed_bytes <= 10 * MIB) && crowded().count() <= 16);
+
+    // The gateway that this test talks to is spared.
+    let spared = &grid.names("node")[0];
+    grid.kill(&Vec::from_iter(crowded().next().unwrap().peers.into_iter().filter(|peer| peer != spared).take(3)));
+    for bundle in leaves.chunks(32) {
+        let read = runtime.block_on(gateway.read(bundle.iter().map(|leaf| leaf.address).collect())).unwrap();
+        assert!(read.iter().map(|block| &block.compressed).eq(bundle.iter().map(|leaf| &leaf.compressed)));
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! What clients of the raw block API do, over and over. An error ends a scenario, and is for the checker to judge.
 
 use gridvault_api::{AdminApi, AdminCommand, BlockApi, Deletion, Pace, Result, RootRequest, Version};
-use gridvault_block::{Compressed, Epoch, Receipt};
+use gridvault_block::{Compressed, Epoch, Home, Receipt};
 use rand::prelude::*;
 
 use super::{
@@ -149,10 +149,15 @@ impl Caller {
         let parent_of = |child: &Tree| Tree::new(salt, Default::default(), vec![child.clone()]);
         let mut wrong_bytes = self.pack(&absent, Vec::new());
         wrong_bytes.compressed = Compressed::raw(leaf.data.clone());
+        let moved = Receipt { address: leaf.address.at(Home(leaf.address.home().0.map(|byte| !byte))), ..genuine };
         let postdated = Receipt { epoch: Epoch(genuine.epoch.0 + 1), ..genuine };
         let blocks = [
             ("a block under another's address", wrong_bytes),
             ("a parent with a forged receipt", self.pack(&parent_of(&absent), vec![stolen])),
+            (
+                "a parent of a block at a home that never had it",
+                self.pack(&parent_of(&Tree::of_receipt(&moved)), vec![moved]),
+            ),
             ("a parent with another child's receipt", self.pack(&parent_of(&absent), vec![genuine])),
             ("a parent with a postdated receipt", self.pack(&parent_of(&leaf), vec![postdated])),
         ];

@@ -1,7 +1,9 @@
 //! Data that is a function of its name, so that clients can share it, and bring it back, without talking.
 
 use bytes::Bytes;
-use gridvault_block::{Address, Block, Child, Receipt, Salt, Subtree};
+use gridvault_block::{Address, Block, Child, Home, Receipt, Salt, Subtree};
+
+const CROWDED: Home = Home([0x5a, 0x5a]);
 
 /// About half of all names give bytes that compress.
 pub fn noise(name: &str, most_bytes: usize) -> Bytes {
@@ -28,7 +30,10 @@ impl Tree {
         let described = children.iter().map(|&Tree { address, subtree, .. }| Child { address, subtree });
         let block = Block { children: described.collect(), data };
         let subtree = Subtree::of(block.data.len(), &block.children).expect("the load's trees are small");
-        Self { address: block.address(salt), subtree, data: block.data, children }
+        // A quarter of all blocks go to one home, whose supernode must split again and again.
+        let address = block.address(salt);
+        let home = if address.hash().0[8].is_multiple_of(4) { CROWDED } else { address.home() };
+        Self { address: address.at(home), subtree, data: block.data, children }
     }
 
     /// Stands for a stored tree, as the child of a new block.
@@ -36,14 +41,17 @@ impl Tree {
         Self { address, subtree, data: Bytes::new(), children: Vec::new() }
     }
 
-    /// Each pointer block has three children, of which the first may be there twice.
+    /// Each pointer block has three children, of which the first may be there twice, at one home or at two.
     pub fn named(salt: Salt, name: &str, height: u32) -> Self {
         if height == 0 {
             return Self::new(salt, noise(name, 4 << 10), Vec::new());
         }
         let mut children: Vec<_> = (0..3).map(|i| Self::named(salt, &format!("{name}.{i}"), height - 1)).collect();
-        if children[0].address.0[0].is_multiple_of(4) {
-            children.push(children[0].clone());
+        let (first, [dice, high, low, ..]) = (&children[0], children[0].address.hash().0);
+        match dice % 4 {
+            0 => children.push(first.clone()),
+            1 => children.push(Self { address: first.address.at(Home([high, low])), ..first.clone() }),
+            _ => {}
         }
         Self::new(salt, noise(name, 32), children)
     }
