@@ -25,6 +25,9 @@ const LIGHT: f64 = 0.90;
 const HEAVY: f64 = 1.05;
 /// If moves cannot bring a disk below this multiple of the mean load, its widest supernode is split.
 const TOO_HEAVY: f64 = 1.095;
+/// A move must gain this fraction of its slot's weight. Weights that are measured are not exact, and a slot would
+/// otherwise go back and forth between two disks that differ by just that slot.
+const LEAST_GAIN: f64 = 1.0 / 16.0;
 /// A node may lead up to this multiple of the mean share of the address space.
 const LEADS_TOO_MUCH: f64 = 1.2;
 /// No move fills a disk beyond this fraction of its capacity.
@@ -260,7 +263,8 @@ impl Planner<'_> {
                 let (arriving, leads) =
                     (!supernode.slots[*index].previous_owners.is_empty(), usize::from(supernode.leader) == *index);
                 let rank = (arriving, load_after > HEAVY * mean, behind(supernode), leads, tiebreak(prefix, to));
-                if load_after >= load || best.is_some_and(|(best, _)| best <= rank) {
+                let helps = disk.load_with(self.layout.weight(prefix) * (1.0 + LEAST_GAIN)) < load;
+                if !helps || best.is_some_and(|(best, _)| best <= rank) {
                     continue;
                 }
                 let vacancy = vacancy.get_or_init(|| self.layout.vacancy(supernode, *index));
