@@ -49,6 +49,9 @@ code as it is.
 - 035 [Full disks and space reservations](035-full-disks.md) *(partly overturned by 076)*
 - 080 [Garbage collection in bounded memory, and splits by metadata size](080-garbage-collection-in-bounded-memory.md)
 - 088 [Derived receipts, and pointer blocks without data](088-derived-receipts.md)
+- 090 [Homes in addresses: two bytes, and what a client can do with them](090-homes-in-addresses.md)
+- 091 [Balancing the supernodes of a crowded home](091-balancing-crowded-homes.md)
+- 092 [A salt for each domain](092-a-salt-for-each-domain.md)
 
 ## Performance
 

@@ -99,7 +99,8 @@ impl Domain {
 }
 
 /// An input to the hash of every block, which differs between any two domains, of one grid or of two. So no domain can
-/// write at another's addresses. A domain's number would not do, since it means nothing to a second grid that holds a copy.
+/// write at another's addresses. A domain's number would not do, since it means nothing to a second grid that holds a
+/// copy.
 ///
 /// A salt is no secret. The default is all zeros, for hashes that belong to no domain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

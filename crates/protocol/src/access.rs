@@ -1,4 +1,5 @@
-//! What every node must know of tokens and domains, and so is kept in the map: above all, which tokens have been revoked.
+//! What every node must know of tokens and domains, and so is kept in the map: above all, which tokens have been
+//! revoked.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -219,8 +219,8 @@ impl Planner<'_> {
 
     /// Moves slots from the heaviest disk to the lightest that can take one, until no move helps.
     ///
-    /// No disk both gives and takes. Only part of a plan begins at once, and a move that relied on another could be undone
-    /// by the next plan, again and again.
+    /// No disk both gives and takes. Only part of a plan begins at once, and a move that relied on another could be
+    /// undone by the next plan, again and again.
     fn level(&mut self) {
         let place = |layout: &Layout, holder: Holder| (sort_key(layout.disks[&holder].load_with(0.0)), holder);
         let live = self.layout.counted().filter(|(holder, _)| self.health_view.disk(**holder).is_some());
@@ -289,8 +289,8 @@ impl Planner<'_> {
                 if contents.blocks > 1 { (contents.compressed_bytes, contents.index_bytes) } else { (0, 0) };
             let root_bytes = contents.root_bytes.saturating_sub(contents.largest_key_bytes);
             let metadata_bytes = index_bytes as f64 + root_bytes as f64;
-            // If `split_at_bytes` is less than a bundle, each bundle would otherwise split its supernode until the prefix
-            // had the whole home, and leave an empty supernode at each step.
+            // If `split_at_bytes` is less than a bundle, each bundle would otherwise split its supernode until the
+            // prefix had the whole home, and leave an empty supernode at each step.
             let least_bytes = if is_narrow(map, supernode.prefix) { map.settings.container_bytes } else { 0 };
             let split_at_bytes = map.settings.split_at_bytes.max(least_bytes);
             if data_bytes as f64 + metadata_bytes > threshold(supernode.prefix, split_at_bytes)

@@ -2,8 +2,8 @@
 //! domains of hosts and racks (R12).
 //!
 //! Load is measured in shares of the address space, not in bytes. Hashing makes the two proportional, and shares do not
-//! change when a slot is half copied or a node is silent. The exception is a [narrow](is_narrow) supernode, which counts
-//! for the share that its bytes would take elsewhere.
+//! change when a slot is half copied or a node is silent. The exception is a [narrow](is_narrow) supernode, which
+//! counts for the share that its bytes would take elsewhere.
 
 use std::collections::{BTreeMap, BTreeSet};
 

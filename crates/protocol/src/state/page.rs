@@ -1,7 +1,7 @@
 //! An immutable page of the index: encoded entries in one allocation, bucketed by the leading bits of their addresses.
 //!
-//! Blocks that share a home share a bucket if the page spans many homes. That slows only the lookups in that bucket, and
-//! at worst to a scan of one page. The larger an index is, the fewer homes a page spans.
+//! Blocks that share a home share a bucket if the page spans many homes. That slows only the lookups in that bucket,
+//! and at worst to a scan of one page. The larger an index is, the fewer homes a page spans.
 
 use std::sync::Arc;
 

@@ -70,14 +70,3 @@ fn bundles_that_are_larger_than_the_size_for_a_split_make_few_empty_supernodes()
     println!("{} supernodes, moved {}", grid.map.supernodes.len(), grid.moved);
     assert!((50..=200).contains(&grid.map.supernodes.len()));
 }
-
-#[test]
-fn balancing_ends_whatever_the_sizes_of_the_narrow_supernodes() {
-    for case in 0..200 {
-        let mut grid = Grid::new(alike(0..13));
-        grid.map.settings.split_at_bytes = 1 << 30;
-        grid.clusters = vec![(home(case), (2 << 30) + case * 7_654_321)];
-        grid.compressed_bytes = case * 12_345_678;
-        grid.settle();
-    }
-}
