@@ -46,6 +46,11 @@ Rows three to six are the mean of three salts, and the others are of one. Chance
 The chosen policy is the simplest that met both targets, 1.10 and 500 calls.
 [performance.md](../docs/performance.md) has what it does on a real grid.
 
+Three quarters of a database's calls are probes that never hit. So we also tried fewer probes for a stream whose base is
+nearly all bundles. With one probe, the uniform database fell from 609 calls a GB to 319, but the images rose from 1.086
+to between 1.105 and 1.141, with clients in a new order each night. With two it was 416 and 1.097. Space won. Sending new
+pointer blocks to their old neighbours' home saved 2% of the calls, and was not built.
+
 ## Wrong guesses
 
 - **That longer waves could only help.** They were worse for space *and* for calls. A shared update was hidden among

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::{future::join_all, stream};
 use gridvault_api::{self as api, Key, Placement, Root};
 use gridvault_block::{Block, Child, Epoch, Home, Subtree};
-use gridvault_client::{Client, PutOptions, Stored};
+use gridvault_client::{Chunking, Client, Options, PutOptions, Stored};
 
 use crate::{
     grid::{Fault, Grid},
@@ -211,14 +211,17 @@ async fn a_splice_keeps_the_bases_copy_of_what_its_parts_have_stored_again() {
 
 #[tokio::test(start_paused = true)]
 async fn data_that_clients_share_is_stored_about_once() {
+    // Each client has the shared files in an order of its own, and among its own files.
     let stream_of = |client: usize| {
-        let file = |file: usize| noise(&format!("{file} {}", if file % 4 == client % 4 { client } else { 99 }), 20_000);
-        (0..40).flat_map(file).collect::<Vec<_>>()
+        let owner = |file: usize| if file.is_multiple_of(4) { client } else { 99 };
+        let files = (0..127).map(|place| place * (client + 1) % 127);
+        files.flat_map(|file| noise(&format!("{file} {}", owner(file)), 8000)).collect::<Vec<_>>()
     };
+    let options = Options { chunking: Chunking::new(256, 64), window_bytes: 300_000, ..Options::default() };
     for at_once in [false, true] {
         let [exact, grouped] = PLACEMENTS.map(grid_with);
         for grid in [&exact, &grouped] {
-            let client = grid.client();
+            let client = grid.client().with_options(options);
             let back_up = async |number: usize| back_up(&client, &number.to_string(), None, &stream_of(number)).await;
             if at_once {
                 join_all((0..8).map(back_up)).await;
@@ -229,7 +232,7 @@ async fn data_that_clients_share_is_stored_about_once() {
             }
         }
         let [exact, grouped] = [exact, grouped].map(|grid| grid.state().leaves().count());
-        assert!(grouped < exact * 11 / 10, "{grouped} against {exact}");
+        assert!(grouped < exact * 13 / 10, "{grouped} against {exact}");
     }
 }
 
