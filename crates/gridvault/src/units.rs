@@ -1,8 +1,10 @@
-//! Sizes such as `64MiB` and durations such as `10s`, as flags and files spell them.
+//! Sizes such as `64MiB`, durations such as `10s`, and placements, as flags and files spell them.
 
 use std::{str::FromStr, time::Duration};
 
 use bytesize::ByteSize;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use gridvault_api::Placement;
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::commands::console::note;
@@ -91,4 +93,9 @@ impl From<Span> for String {
     fn from(span: Span) -> Self {
         humantime::format_duration(span.0).to_string()
     }
+}
+
+/// Parses a placement, and lists the choices in `--help`.
+pub fn placements() -> impl TypedValueParser<Value = Placement> {
+    PossibleValuesParser::new(Placement::ALL.map(Placement::name)).try_map(|name| name.parse())
 }

@@ -17,7 +17,8 @@ fn refuse<T>() -> Result<T> {
 impl BlockApi for Canned {
     async fn hello(&self) -> Result<GridInfo> {
         Ok(GridInfo {
-            domain: Domain::SHARED, salt: Default::default(),
+            domain: Domain::SHARED,
+            salt: Default::default(),
             placement: Default::default(),
             epoch: Epoch::FIRST,
             gateways: Vec::new(),

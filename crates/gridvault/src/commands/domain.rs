@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, bail};
-use clap::builder::{PossibleValuesParser, TypedValueParser};
 use gridvault_api::{AdminCommand, AdminReply, DomainInfo, Placement};
 use gridvault_client::Client;
 use serde_json::json;
@@ -12,6 +11,7 @@ use super::{
     admin_commands::execute_by_name,
     console::{note, print},
 };
+use crate::units::placements;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -31,10 +31,6 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
-}
-
-pub fn placements() -> impl TypedValueParser<Value = Placement> {
-    PossibleValuesParser::new(Placement::ALL.map(Placement::name)).try_map(|name| name.parse())
 }
 
 pub async fn run(client: &Client, command: Command) -> anyhow::Result<()> {

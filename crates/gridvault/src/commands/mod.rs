@@ -3,7 +3,7 @@
 pub mod admin_commands;
 mod backup;
 pub mod console;
-pub mod domain;
+mod domain;
 mod expire;
 mod files;
 mod get;

@@ -9,10 +9,7 @@ use gridvault_protocol::map::Settings;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use toml::{Table, Value};
 
-use crate::{
-    commands::domain::placements,
-    units::{Size, Span},
-};
+use crate::units::{Size, Span, placements};
 
 /// Reads the options in `file`, if there is one, and overrides them with `flags`.
 pub fn load<T: Serialize + DeserializeOwned>(file: Option<&Path>, flags: T) -> anyhow::Result<T> {

@@ -153,6 +153,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         subtree_bytes: 1,
         time_ms: 1,
         metadata: short.clone(),
+        salt: vec![1; 16].into(),
         ..Root::default()
     };
     let retain = Some(Retention { receipt: Some(receipt.clone()), metadata: short.clone() });
@@ -165,12 +166,18 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let messages = [
         (12, DeriveRequest { blocks, receipt: Some(receipt.clone()) }.encode_to_vec()),
         (12, DeriveReply { macs: short.clone(), declined: false }.encode_to_vec()),
-        (0, HelloReply { domain: 1, epoch: 1, gateways: vec!["a:1".into()] }.encode_to_vec()),
+        (
+            0,
+            HelloReply { domain: 1, salt: vec![1; 16].into(), placement: 1, epoch: 1, gateways: vec!["a:1".into()] }
+                .encode_to_vec(),
+        ),
         (1, QueryRequest { addresses: addresses.clone(), will_write: true }.encode_to_vec()),
         (
             1,
-            QueryReply { answers: vec![query_reply::Answer { receipt: Some(receipt), expected: false }] }
-                .encode_to_vec(),
+            QueryReply {
+                answers: vec![query_reply::Answer { receipt: Some(receipt), expected: false, stalled: false }],
+            }
+            .encode_to_vec(),
         ),
         (2, WriteRequest { blocks: vec![block], bulk: true }.encode_to_vec()),
         (3, RenewRequest { receipts }.encode_to_vec()),

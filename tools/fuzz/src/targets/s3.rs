@@ -106,7 +106,8 @@ fn root(key: Key) -> Root {
         bytes,
         time_ms: u64::MAX,
         metadata,
-        domain, salt: Default::default(),
+        domain,
+        salt: Default::default(),
         token,
         locked_until_ms: 0,
         held_until_ms: 0,
@@ -118,7 +119,8 @@ fn root(key: Key) -> Root {
 impl BlockApi for Agreeable {
     async fn hello(&self) -> Result<GridInfo> {
         Ok(GridInfo {
-            domain: Domain::SHARED, salt: Default::default(),
+            domain: Domain::SHARED,
+            salt: Default::default(),
             placement: Default::default(),
             epoch: Epoch::FIRST,
             gateways: Vec::new(),

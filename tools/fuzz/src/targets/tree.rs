@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use arbitrary::{Arbitrary, Unstructured};
 use gridvault_api::{Root, StoredBlock, Version};
-use gridvault_block::{Block, Child, Compressed, Subtree, Salt};
+use gridvault_block::{Block, Child, Compressed, Salt, Subtree};
 use gridvault_client::{Policy, Progress};
 
 use crate::{
@@ -71,7 +71,8 @@ pub fn run(input: &[u8]) {
         bytes,
         time_ms,
         metadata: Default::default(),
-        domain: Default::default(), salt: Default::default(),
+        domain: Default::default(),
+        salt: Default::default(),
         token: Default::default(),
         locked_until_ms: 0,
         held_until_ms: 0,
