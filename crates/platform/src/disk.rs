@@ -65,6 +65,10 @@ pub trait Files: Send + Sync {
     /// durability.
     fn sync(&self, name: &str) -> io::Result<()>;
 
+    /// Starts to write the file's changes to the device, without waiting. It promises nothing, but files that are
+    /// started together and then synced share one commit of the file system's own journal.
+    fn start_write_back(&self, _name: &str) {}
+
     /// Renames atomically, replacing `to`. The rename is durable on return.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 

@@ -207,6 +207,11 @@ impl Volume {
         self.change_durably(|files| files.sync(&name.to_string()))
     }
 
+    /// See [`Files::start_write_back`].
+    pub fn start_write_back(&self, name: FileName) {
+        self.files.start_write_back(&name.to_string());
+    }
+
     /// Syncs a file that another task may delete at any time. A missing file does not mark the disk as failed.
     pub fn sync_if_there(&self, name: FileName) -> io::Result<()> {
         self.counters.syncs.fetch_add(1, Relaxed);

@@ -16,6 +16,8 @@ use crate::store::{DirectWrite, Edit, FileName, Volume};
 
 /// The most bytes that a frame takes besides the file data in it.
 const FRAME_OVERHEAD_BYTES: usize = frame::HEADER_BYTES + 64;
+/// A flush starts to write so many files back at once. More would keep commits waiting for longer on a hard disk.
+const FILES_FLUSHED_TOGETHER: usize = 32;
 
 /// One frame of the journal.
 #[derive(Serialize, Deserialize)]
@@ -164,6 +166,9 @@ pub fn flush(
     segments: &[FileName],
     on_synced: impl Fn(),
 ) -> io::Result<()> {
-    touched.iter().try_for_each(|name| volume.sync(*name).map(|()| on_synced()))?;
+    for names in Vec::from_iter(touched).chunks(FILES_FLUSHED_TOGETHER) {
+        names.iter().for_each(|name| volume.start_write_back(**name));
+        names.iter().try_for_each(|name| volume.sync(**name).map(|()| on_synced()))?;
+    }
     segments.iter().try_for_each(|segment| volume.remove(*segment))
 }
