@@ -42,6 +42,8 @@ pub struct Shape {
     pub coordinators: usize,
     pub settings: Settings,
     pub limits: Limits,
+    /// The window of each client. A stream that is small beside its window is backed up without a base.
+    pub window_bytes: usize,
     /// The speed of each node. Without it, nodes are never busy.
     pub hardware: Option<Hardware>,
 }
@@ -64,6 +66,7 @@ impl Default for Shape {
             coordinators: 1,
             settings,
             limits: Limits::default(),
+            window_bytes: gridvault_client::Options::default().window_bytes,
             hardware: None,
         }
     }

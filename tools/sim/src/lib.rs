@@ -15,6 +15,7 @@ mod inspector;
 mod large;
 mod link;
 mod nemesis;
+mod nights;
 mod oracle;
 mod outage;
 mod plan;

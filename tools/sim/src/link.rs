@@ -228,6 +228,7 @@ impl BlockApi for Link {
             let children: Vec<_> = blocks.iter().flat_map(|block| block.children.clone()).collect();
             let derived = link.judge("derive", Some(receipt.epoch), gateway.derive(receipt, blocks).await)?;
             if let Some(derived) = &derived {
+                link.grid.transcript.note_derivation(&link.client.name);
                 let is_right = derived.iter().map(Receipt::child).eq(children)
                     && derived.iter().all(|it| (it.domain, it.epoch) == (receipt.domain, receipt.epoch))
                     && map.is_none_or(|map| !map.loss_suspected);

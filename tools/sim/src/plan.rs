@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::{NewToken, Role};
+use gridvault_api::{NewToken, Placement, Role};
 use gridvault_protocol::{limits::Limits, map::Settings};
 
 use crate::{
@@ -30,6 +30,8 @@ pub enum Theme {
     Growth,
     /// Size limits so small that the run's data reaches them, and checkpoints so slow that logs run ahead of them.
     SmallLimits,
+    /// Nightly backups that are large enough to build on a base, which is deleted, split or damaged meanwhile.
+    Nights,
     /// More users, whose tokens have all roles, prefixes and domains. Locks, holds, conditions and revocations.
     Tenants,
     /// More users, who attack the grid through the raw API.
@@ -50,6 +52,7 @@ impl Theme {
         (Self::Strain, 0.17),
         (Self::Growth, 0.17),
         (Self::SmallLimits, 0.2),
+        (Self::Nights, 0.2),
         (Self::Tenants, 0.3),
         (Self::Hostile, 0.2),
         (Self::Outage, 0.12),
@@ -98,6 +101,7 @@ impl Plan {
                 Theme::Strain => plan.add_strain(&dice),
                 Theme::Growth => plan.add_growth(&dice),
                 Theme::SmallLimits => plan.add_small_limits(&dice),
+                Theme::Nights => plan.add_nights(&dice),
                 Theme::Tenants => plan.add_tenants(&dice),
                 Theme::Hostile => plan.add_attackers(&dice),
                 Theme::Outage => {}
@@ -151,6 +155,18 @@ impl Plan {
         self.shape.settings.checkpoint_after_bytes = dice.scale(512..=2 << 10);
         self.faults.extend([Fault::HeldCheckpoints; 2]);
         self.activities.extend([Activity::BackUp; 3]);
+    }
+
+    fn add_nights(&mut self, dice: &Dice) {
+        let settings = &mut self.shape.settings;
+        settings.placement = if dice.chance(0.5) { Placement::Exact } else { Placement::Grouped };
+        // A threshold that suits the other data would make dozens of supernodes.
+        settings.split_at_bytes = settings.split_at_bytes.max(dice.scale(12 << 10..=40 << 10));
+        self.shape.window_bytes = dice.scale(6 << 10..=48 << 10) as usize;
+        let nights = swarm(dice, &[false, true]).into_iter().map(|is_dated| Activity::Night { is_dated });
+        self.activities.extend(Vec::from_iter(nights.cycle().take(self.activities.len())));
+        self.keys = self.keys.min(3);
+        self.disaster |= dice.chance(0.2);
     }
 
     fn add_tenants(&mut self, dice: &Dice) {

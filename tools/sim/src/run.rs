@@ -1,6 +1,7 @@
 //! The run of one seed: faults under load, and then the checks that the grid recovers and has kept its promises.
 
 use std::{
+    cmp::Reverse,
     ops::Range,
     sync::{
         Arc,
@@ -10,8 +11,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
-use gridvault_api::{AdminCommand, Deletion, Root};
+use futures::{
+    future::{join_all, try_join_all},
+    stream,
+};
+use gridvault_api::{AdminCommand, Deletion, Placement, Root};
+use gridvault_client::PutOptions;
 use gridvault_protocol::{QUORUM, SLOTS};
 use tokio::{
     task::JoinSet,
@@ -24,6 +29,7 @@ use crate::{
     grid::{Grid, within},
     inspector,
     nemesis::{Fault, Nemesis},
+    nights,
     outage::outage,
     plan::{Plan, Theme},
     rig::Rig,
@@ -81,7 +87,7 @@ async fn run_plan(grid: &Arc<Grid>, plan: &Plan) -> Check {
         outage(grid, &User::new(grid, "checker", TIMEOUT)).await?;
     }
     if plan.disaster {
-        disaster(grid).await?;
+        disaster(grid, plan.has(Theme::Nights)).await?;
     }
     check_recovery(grid).await?;
     access::check_log(&User::new(grid, "checker", TIMEOUT)).await?;
@@ -178,10 +184,51 @@ async fn lose_three_after(grid: &Arc<Grid>, root: &Root, unsound: Vec<String>) -
 }
 
 /// Destroys more than 3 nodes. Reads may fail but not lie, and backing the same data up again heals it (R6, R10).
-async fn disaster(grid: &Arc<Grid>) -> Check {
-    let (dice, user) = (&grid.world.dice, User::new(grid, "checker", TIMEOUT));
+async fn disaster(grid: &Arc<Grid>, during_a_night: bool) -> Check {
+    let user = User::new(grid, "checker", TIMEOUT);
     user.wait_until_settled().await?;
     let roots = user.roots().await?;
+    match during_a_night {
+        true => lose_base(&user, destroy_nodes(&user, &roots)).await?,
+        false => destroy_nodes(&user, &roots).await?,
+    }
+
+    let mut roots = user.roots().await?;
+    roots.sort_by_key(|root| Reverse(root.version));
+    let mut unhealed = Vec::new();
+    for root in roots {
+        let Some(content) = grid.transcript.content_of(&root) else {
+            unhealed.push(root);
+            continue;
+        };
+        let writer = user.in_domain(root.domain);
+        let is_the_base = writer.client.look_up(&root.key, None).await.is_ok_and(|it| it.version == root.version);
+        let options = PutOptions { base: Some(root.key.clone()), ..PutOptions::default() };
+        let backup = writer.put(&root.key, &content, stream::iter([Ok(content.clone())]), options);
+        let mended = async { user.restore(&backup.await?).await }.await;
+        mended.map_err(|error| format!("R10: after a disaster, a new backup of {root:?} is not whole: {error}"))?;
+        // Only a backup that builds on this version is sure to find the homes of its bundles.
+        let is_grouped = grid.map().is_some_and(|map| map.placement(root.domain) == Placement::Grouped);
+        let may_stay_lost = is_grouped && during_a_night && !(is_the_base && content.len() >= nights::LARGE_BYTES);
+        match user.restore(&root).await {
+            Ok(()) => {}
+            Err(_) if may_stay_lost => unhealed.push(root),
+            Err(error) => return Err(format!("R6: a new backup of the same data has not healed {root:?}: {error}")),
+        }
+    }
+    access::end_locks(&user, &unhealed).await?;
+    for root in unhealed {
+        let deleted = user.client.delete(&root.key, Deletion::Only(root.version)).await;
+        deleted.map_err(|error| format!("after a disaster, {root:?} cannot be deleted: {error}"))?;
+    }
+    user.carry_out(AdminCommand::Collect { audit: true }).await?;
+    grid.transcript.set_beyond_the_promise(false);
+    Ok(())
+}
+
+/// Returns once the grid has given the nodes up, and can be written to again.
+async fn destroy_nodes(user: &User, roots: &[Root]) -> Check {
+    let (grid, dice) = (&user.grid, &user.grid.world.dice);
     grid.world.mark("fault: disaster");
     grid.transcript.set_beyond_the_promise(true);
     let lost = dice.several(dice.within(4..=8), grid.nodes());
@@ -205,18 +252,24 @@ async fn disaster(grid: &Arc<Grid>) -> Check {
             Err(error) => return Err(format!("a node could not be forgotten: {error}")),
         }
     }
-    user.wait_until("writable after a disaster", |status| status.writable).await?;
-    for root in &roots {
-        let mended = match grid.transcript.content_of(root) {
-            Some(content) => {
-                async { user.restore(&user.in_domain(root.domain).back_up(&root.key, &content).await?).await }.await
-            }
-            None => user.client.delete(&root.key, Deletion::Only(root.version)).await.map(drop),
-        };
-        mended.map_err(|error| format!("R10: after a disaster, a new backup of {root:?} is not whole: {error}"))?;
+    user.wait_until("writable after a disaster", |status| status.writable).await.map(drop)
+}
+
+/// R21: has `disaster` strike in the middle of a backup on a base. What the backup took over before may be lost, but
+/// not what it reads afterwards.
+async fn lose_base(user: &User, disaster: impl Future<Output = Check>) -> Check {
+    let (world, key) = (&user.grid.world, key("the night of the disaster"));
+    // The data is new, so no leaf of the second half can have got its receipt in the first.
+    let content = nights::first_night(&world.dice);
+    user.back_up(&key, &content).await.map_err(|error| format!("P4: a settled grid took no backup: {error}"))?;
+    let (outcome, has_base, struck) = nights::interrupted(user, &key, &content, disaster).await;
+    struck?;
+    let Ok(root) = outcome else { return Ok(()) };
+    let mut download = user.client.get(&root, root.bytes / 2..root.bytes);
+    while download.next().await.map_err(|error| format!("R21: a known loss has spread: {error}"))?.is_some() {}
+    if has_base {
+        world.mark("a base that is lost during a backup");
     }
-    user.carry_out(AdminCommand::Collect { audit: true }).await?;
-    grid.transcript.set_beyond_the_promise(false);
     Ok(())
 }
 

@@ -33,6 +33,8 @@ struct Records {
     reads: Vec<(Key, Operation)>,
     blocks: BTreeMap<Address, (Domain, Vec<Address>)>,
     leaf_bytes_sent: u64,
+    /// How often each client has been given derived receipts.
+    derivations: BTreeMap<String, u64>,
     /// The tokens whose revocation has been ordered, whatever came of that.
     revoked: BTreeSet<Serial>,
     beyond_the_promise: bool,
@@ -72,6 +74,7 @@ impl Transcript {
             reads,
             blocks,
             leaf_bytes_sent,
+            derivations: BTreeMap::new(),
             revoked,
             beyond_the_promise,
         }))
@@ -111,6 +114,14 @@ impl Transcript {
 
     pub fn leaf_bytes_sent(&self) -> u64 {
         self.0.lock().leaf_bytes_sent
+    }
+
+    pub fn note_derivation(&self, client: &str) {
+        *self.0.lock().derivations.entry(client.into()).or_default() += 1;
+    }
+
+    pub fn derivations(&self, client: &str) -> u64 {
+        self.0.lock().derivations.get(client).copied().unwrap_or(0)
     }
 
     pub fn first_leaf(&self, top: Address) -> Address {

@@ -59,7 +59,8 @@ impl User {
 
     fn on(grid: &Arc<Grid>, process: Arc<Process>, token: Token, timeout: Duration) -> Self {
         let (grant, token) = (rights::grant_of(&token), Arc::new(token));
-        let options = Options { timeout, chunking: Chunking::new(256, 4), ..Options::default() };
+        let (chunking, window_bytes) = (Chunking::new(256, 4), grid.shape.window_bytes);
+        let options = Options { timeout, chunking, window_bytes, ..Options::default() };
         let connect = {
             let (grid, process, token) = (grid.clone(), process.clone(), token.clone());
             move |node: &str| Ok(Arc::new(Link::new(&grid, &process, &token, node)) as Arc<dyn Gateway>)

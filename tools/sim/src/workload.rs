@@ -17,6 +17,7 @@ use crate::{
     grid::TOKEN_KEY,
     grid::salt_of,
     hostile::Attack,
+    nights::Nights,
     rights,
     user::{User, key},
     world::{Dice, ProcessFault},
@@ -45,6 +46,10 @@ pub enum Activity {
     BuildByHand,
     Collect,
     Scrub,
+    /// The next of a series of large backups that share most of their data.
+    Night {
+        is_dated: bool,
+    },
     Access(AccessActivity),
     Attack(Attack),
 }
@@ -72,11 +77,17 @@ pub struct Workload {
     /// What backups are put together from.
     passages: Vec<Bytes>,
     contents: Mutex<Vec<Bytes>>,
+    nights: Nights,
 }
 
 impl Workload {
     pub fn new(dice: &Dice, keys: usize) -> Self {
-        Self { keys, passages: (0..dice.within(2..=8)).map(|_| passage(dice)).collect(), contents: Mutex::default() }
+        Self {
+            keys,
+            passages: (0..dice.within(2..=8)).map(|_| passage(dice)).collect(),
+            contents: Mutex::default(),
+            nights: Nights::default(),
+        }
     }
 
     /// An activity may fail. Whether it failed in a way that is allowed is checked by `user` and its links.
@@ -139,6 +150,7 @@ impl Workload {
             Activity::BuildByHand => drop(build_by_hand(user, key).await),
             Activity::Collect => drop(user.client.execute(AdminCommand::Collect { audit: dice.chance(0.5) }).await),
             Activity::Scrub => drop(user.client.execute(AdminCommand::Scrub).await),
+            Activity::Night { is_dated } => drop(self.nights.back_up(user, &key, is_dated).await),
             Activity::Access(activity) => drop(activity.perform(user, &key, self.content(dice)).await),
             Activity::Attack(attack) => drop(attack.perform(user, key).await),
         }

@@ -94,6 +94,15 @@ impl SimGrid {
         })
     }
 
+    /// While this is set, a backup that has lost blocks does not end the scenario.
+    pub fn expect_losses(&self, expected: bool) {
+        self.grid().transcript.set_beyond_the_promise(expected);
+    }
+
+    pub fn leaf_bytes_sent(&self) -> u64 {
+        self.grid().transcript.leaf_bytes_sent()
+    }
+
     /// The first leaf of a backup. Unlike a pointer block, a leaf cannot be read without its fragments.
     pub fn first_leaf(&self, root: &Root) -> Address {
         self.grid().transcript.first_leaf(root.address)

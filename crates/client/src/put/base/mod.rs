@@ -116,7 +116,11 @@ pub(super) async fn find_candidates(session: &Session, salt: Salt, hint: BaseHin
     let similar = session.call(|gateway| async move { gateway.bases(hint.key.clone()).await }).await;
     let mut tops = BTreeSet::new();
     let roots = named.into_iter().chain(or_nothing(similar)?);
-    Ok(roots.filter(|root| root.salt == salt && tops.insert(root.address)).take(MAX_BASES).collect())
+    // The top of a small backup may be a leaf. Reading that takes nine fragments, which may be out of reach for days,
+    // while a pointer block takes none.
+    let min_bytes = session.client.options.chunking.mean_segment_bytes();
+    let is_usable = |root: &Root| root.salt == salt && root.bytes > min_bytes;
+    Ok(roots.filter(|root| is_usable(root) && tops.insert(root.address)).take(MAX_BASES).collect())
 }
 
 /// A backup goes on without what it cannot get of a base, unless the grid does not answer at all.
