@@ -70,9 +70,9 @@ code as it is.
 - 054 [Restore speed: direct I/O on SSDs, and read-ahead on hard disks](054-restore-direct-io-and-read-ahead.md)
 - 058 [Client timeouts and retries on slow links](058-client-timeouts-and-retries.md)
 - 093 [Finding a base: hints under the stems of a key](093-finding-a-base.md)
+- 094 [Bases for directories and S3 uploads, and counting calls](094-bases-for-directories-and-s3.md)
 - 107 [Following a base of any size in a few MiB](107-following-a-base.md)
 - 108 [Which leaves are bundled](108-which-leaves-are-bundled.md)
-- 094 [Bases for directories and S3 uploads, and counting calls](094-bases-for-directories-and-s3.md)
 
 ## Scale
 
