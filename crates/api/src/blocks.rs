@@ -173,7 +173,7 @@ impl WriteIntent {
 }
 
 /// The reply to [`BlockApi::admit`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdmitOutcome {
     Granted,
     /// The grid is busy with other writes, and is finishing them. This is no reason to give up.

@@ -62,8 +62,9 @@ pub struct Options {
     /// The most data that one put or get has in flight, which bounds its memory. A small stream takes only what it
     /// needs.
     pub window_bytes: usize,
-    /// While the grid answers quickly, a write of up to this size is sent without first asking for a turn.
-    pub small_write_bytes: usize,
+    /// The largest write, up to the API's limit. While the grid answers quickly, a write of an eighth of this is sent
+    /// without first asking for a turn.
+    pub write_bytes: usize,
 }
 
 impl Default for Options {
@@ -75,7 +76,7 @@ impl Default for Options {
             discover: true,
             chunking: Chunking::STANDARD,
             window_bytes: 36 << 20,
-            small_write_bytes: gridvault_api::SMALL_WRITE_BYTES,
+            write_bytes: gridvault_api::MAX_WRITE_BYTES,
         }
     }
 }

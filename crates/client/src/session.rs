@@ -110,7 +110,7 @@ impl Session {
             let (attempted, waited) = (Instant::now(), deadline.waited);
             let mut outcome = gateway.map(|gateway| (gateway, AdmitOutcome::Granted));
             if let Some(intent) =
-                intent.as_ref().filter(|intent| must_ask || intent.cost > self.client.options.small_write_bytes)
+                intent.as_ref().filter(|intent| must_ask || intent.cost > self.client.options.write_bytes / 8)
                 && let Ok((gateway, _)) = outcome
             {
                 let stream = *self.stream.get_or_init(|| self.client.host.random());

@@ -16,6 +16,7 @@
 // A simulated run must depend only on its seed, so the bans in clippy.toml apply here.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod admission;
 mod beat;
 mod budget;
 mod contact;
@@ -57,11 +58,12 @@ use parking_lot::RwLock;
 
 pub use crate::fragment_count::FragmentCount;
 use crate::{
+    admission::Admission,
     beat::Beat,
     budget::Budget,
     coordinator_link::CoordinatorLink,
     expected::Expected,
-    gateway::{Admission, Gateway, Meter, NodeGate, Postponements},
+    gateway::{Gateway, Meter, NodeGate, Postponements},
     gather::BlockReader,
     leader::Leaders,
     local_map::LocalMap,

@@ -11,7 +11,9 @@ use gridvault_wire::{
     Fault, Incoming, Request,
     access::{AwaitRevocation, Issue, ReadAuditEvents, ReadClock, ReadDomains, ReadTokens, StoreAuditEvents},
     control::{Adopt, Deltas, Fence, Prepare, Probe, ProbeNodes, SavedMap},
-    leader::{AddHint, Announce, AskRelease, FindHints, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
+    leader::{
+        AddHint, Admit, Announce, AskRelease, FindHints, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot,
+    },
     peer::{
         Append, AskBases, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, CopyFragments, Fill, Find, IsAppending,
         Join, Ping, ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,
@@ -77,6 +79,7 @@ impl Service for Node {
 
             Announce => |request| self.leaders.get(request.0.leader)?.announce(request).await,
             Query => |request| self.leaders.get(request.leader)?.query(request).await,
+            Admit => |request| self.leaders.get(request.leader)?.admit(request).await,
             Write => |request| self.leaders.get(request.leader)?.write(request).await,
             Renew => |request| self.leaders.get(request.leader)?.renew(request).await,
             Locate => |request| self.leaders.get(request.leader)?.locate(request).await,

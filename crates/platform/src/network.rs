@@ -29,6 +29,8 @@ pub enum Lane {
     Ask,
     /// Block writes from a gateway to a leader.
     Write,
+    /// Writes that wait for their turn at a leader, without their payload.
+    Admit,
     /// Requests for repair, compaction and garbage collection.
     Background,
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridvault_api::{Answer, Grant, Key, ListRequest, Listing, Pace, Root, RootRequest, Serial, Version};
+use gridvault_api::{AdmitOutcome, Answer, Grant, Key, ListRequest, Listing, Pace, Root, RootRequest, Serial, Version};
 use gridvault_block::{Address, Compressed, Domain, Epoch, Receipt};
 use gridvault_protocol::{
     locate::BlockLocation,
@@ -25,6 +25,7 @@ requests! {
     47: Suspect => (), on Control;
     48: AskRelease => Release, on Background;
     49: Announce => Vec<Answer>, on Ask;
+    55: Admit => Vec<AdmitOutcome>, on Admit;
     60: AddHint => (), on Ask;
     61: FindHints => Vec<Key>, on Ask;
 }
@@ -41,6 +42,17 @@ pub struct Query {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Announce(pub Query);
 
+/// Waits a while until the leader's node has room for a write. The reply has one outcome.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Admit {
+    pub leader: Leader,
+    pub token: Serial,
+    pub stream: u64,
+    /// The address of the write's first block.
+    pub first: Address,
+    pub cost: u32,
+}
+
 /// Stores blocks. The reply comes once all 12 peers have them durably (R4).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Write {
@@ -50,6 +62,8 @@ pub struct Write {
     pub sender: u32,
     /// Whose share of the leader's queue and log the blocks take.
     pub token: Serial,
+    /// The cost for which a leader has admitted the write, unless its gateway alone has.
+    pub ticket: Option<u32>,
     pub pace: Pace,
 }
 

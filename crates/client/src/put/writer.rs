@@ -51,7 +51,8 @@ impl Upload<'_> {
 
     /// Writes blocks and records their receipts. If a child's receipt has expired, it is discarded and this fails.
     pub async fn write_blocks(&self, blocks: Vec<NewBlock>) -> Result<()> {
-        let writes = split_evenly(blocks, MAX_WRITE_BYTES, NewBlock::weight);
+        let writes =
+            split_evenly(blocks, self.session.client.options.write_bytes.clamp(1, MAX_WRITE_BYTES), NewBlock::weight);
         try_join_all(writes.into_iter().map(|blocks| self.write(blocks))).await.map(drop)
     }
 

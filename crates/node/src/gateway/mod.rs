@@ -2,12 +2,11 @@
 //! to another gateway.
 //!
 //! This is the trust boundary. `guard` checks the caller's rights, this file checks limits and receipts, and from here
-//! on nodes trust each other. `admission` decides when a write may begin, and `router` takes each request to the right
+//! on nodes trust each other. `crate::admission` decides when a write may begin, and `router` takes each request to the right
 //! leader. The calls that take several steps have their own files: `scatter`, `read`, `list`, `bases`, `status_poll`
 //! and `admin_commands`.
 
 mod admin_commands;
-mod admission;
 mod bases;
 mod fail_fast;
 mod guard;
@@ -31,23 +30,26 @@ use gridvault_api::{
 use gridvault_block::{Address, BadBlock, Block, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_platform::Host;
 use gridvault_protocol::{
+    limits::Limits,
     manifest::Shape,
     map::{Map, Membership, Supernode},
 };
-use gridvault_wire::leader::{Announce, BlockWrite, LookUp, Query, Renew, Write, WriteRoot};
+use gridvault_wire::leader::{Admit, Announce, BlockWrite, LookUp, Query, Renew, Write, WriteRoot};
 
 use self::{
     admin_commands::AdminCommands,
-    admission::Claim,
     read::Reader,
     router::{Router, supernode_of},
     scatter::{scatter, scatter_noting},
     status_poll::StatusPoll,
 };
-pub use self::{
-    admission::Admission, guard::NodeGate, meter::Meter, postponements::Postponements, status_poll::probe_as_witness,
+pub use self::{guard::NodeGate, meter::Meter, postponements::Postponements, status_poll::probe_as_witness};
+use crate::{
+    Node,
+    admission::{Admission, Claim, Stage},
+    fair_queue::Flow,
+    gather::BlockReader,
 };
-use crate::{Node, fair_queue::Flow, gather::BlockReader};
 
 /// A client is told of at most this many gateways.
 const GATEWAYS_NAMED: usize = 32;
@@ -60,7 +62,7 @@ pub struct Gateway {
     block_reader: Arc<BlockReader>,
     postponements: Arc<Postponements>,
     admission: Arc<Admission>,
-    block_cost: usize,
+    limits: Limits,
     meter: Arc<Meter>,
     hint_from_bytes: u64,
     /// The caller's rights. `guard.rs` has checked each call against them.
@@ -84,7 +86,7 @@ impl Gateway {
             block_reader: node.block_reader.clone(),
             postponements: node.postponements.clone(),
             admission: node.admission.clone(),
-            block_cost: node.config.limits.block_cost(),
+            limits: node.config.limits,
             meter: node.meter.clone(),
             hint_from_bytes: node.config.limits.hint_from_bytes,
             grant: grant.into(),
@@ -131,9 +133,10 @@ impl Gateway {
     fn claim(&self, map: &Map, WriteIntent { stream, addresses, cost }: &WriteIntent) -> Result<Claim> {
         let supernodes = addresses.iter().map(|address| Ok(supernode_of(map, address)?.prefix));
         Ok(Claim {
+            stage: Stage::Gateway,
             flow: Flow { token: Some(self.grant.serial), stream: *stream },
             first: addresses.first().copied(),
-            cost: MAX_WRITE_COST.min(*cost) + self.block_cost * addresses.len().max(1),
+            cost: MAX_WRITE_COST.min(*cost) + self.limits.block_cost() * addresses.len().max(1),
             supernodes: supernodes.collect::<Result<_>>()?,
         })
     }
@@ -210,7 +213,18 @@ impl BlockApi for Gateway {
 
     async fn admit(&self, intent: WriteIntent) -> Result<AdmitOutcome> {
         let map = self.begin(intent.addresses.len())?;
-        let claim = self.claim(&map, &intent)?;
+        let mut claim = self.claim(&map, &intent)?;
+        if let Some(first) = claim.first
+            && claim.supernodes.len() == 1
+            && !self.limits.is_small_write(claim.cost)
+        {
+            let (token, stream, cost) = (self.grant.serial, intent.stream, claim.cost as u32);
+            let admit = |leader, _| Admit { leader, token, stream, first, cost };
+            match scatter(&self.router, &[first], |first| *first, admit).await?[..] {
+                [waiting @ (AdmitOutcome::Queued | AdmitOutcome::Stalled)] => return Ok(waiting),
+                _ => claim.stage = Stage::Forwarding,
+            }
+        }
         self.admission.announce(claim).await
     }
 
@@ -230,12 +244,14 @@ impl BlockApi for Gateway {
             return Err(Error::Invalid(why));
         }
         let timing = self.meter.begin(|served| &mut served.writes);
+        let cost = claim.cost as u32;
         let permit = self.admission.begin(claim).await?;
+        let ticket = (permit.stage == Stage::Forwarding).then_some(cost);
         let (router, sender, token) = (self.router.clone(), self.sender, self.grant.serial);
         // Leaders cannot cancel a write, so it keeps its permit even if the client hangs up. Otherwise a client could
         // start unlimited work.
         let write = async move {
-            let write = |leader, uploads| Write { leader, uploads, sender, token, pace };
+            let write = |leader, uploads| Write { leader, uploads, sender, token, ticket, pace };
             let note = |supernode, is_stored| permit.note_reply(supernode, is_stored);
             let receipts = scatter_noting(&router, &uploads, |upload| upload.address, write, note).await;
             permit.finish(receipts.as_ref().err());

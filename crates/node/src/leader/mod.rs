@@ -6,7 +6,7 @@
 //!
 //! | Requests | From | Answered in |
 //! |---|---|---|
-//! | `Query`, `Announce`, `Write`, `Renew`, `Locate` | Gateways, about blocks | `requests.rs` |
+//! | `Query`, `Announce`, `Admit`, `Write`, `Renew`, `Locate` | Gateways, about blocks | `requests.rs` |
 //! | `WriteRoot`, `LookUp`, `List` | Gateways, about roots | `requests.rs` |
 //! | `Issue`, `ReadTokens`, `ReadDomains` | Gateways, about access tokens | `requests.rs` |
 //! | `StoreAuditEvents`, `ReadAuditEvents` | Gateways, about the audit log | `requests.rs` |
@@ -56,7 +56,10 @@ use self::{
     round::Collector,
     sequencer::Sequencer,
 };
-use crate::{Node, beat::Beat, budget::Budget, expected::Expected, local_map::LocalMap, peer::Peer, tasks::Tasks};
+use crate::{
+    Node, admission::Admission, beat::Beat, budget::Budget, expected::Expected, local_map::LocalMap, peer::Peer,
+    tasks::Tasks,
+};
 
 pub struct Leader {
     /// The term's peers, and the state that they have acknowledged.
@@ -77,6 +80,7 @@ pub struct Leader {
     // Shared with the rest of the node.
     host: Arc<dyn Host>,
     map: Arc<LocalMap>,
+    admission: Arc<Admission>,
     budget: Arc<Budget>,
     beat: Arc<Beat>,
     expected: Arc<Expected>,
@@ -101,6 +105,7 @@ impl Leader {
             tasks,
             host: node.host.clone(),
             map: node.map.clone(),
+            admission: node.admission.clone(),
             budget: node.budget.clone(),
             beat: node.beat.clone(),
             expected: node.expected.clone(),

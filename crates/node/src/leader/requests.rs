@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use gridvault_api::{Answer, AuditEvent, Error, Grant, Issued, Key, Listing, Pace, Root};
+use gridvault_api::{AdmitOutcome, Answer, AuditEvent, Error, Grant, Issued, Key, Listing, Pace, Root, Serial};
 use gridvault_block::{Address, BadBlock, Domain, Epoch, Receipt};
 use gridvault_protocol::{
     erasure::Encoded,
@@ -18,11 +18,17 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault,
     access::{Issue, ReadAuditEvents, ReadDomains, ReadTokens, StoreAuditEvents},
-    leader::{AddHint, Announce, BlockWrite, FindHints, List, Locate, Located, LookUp, Query, Renew, Write, WriteRoot},
+    leader::{
+        AddHint, Admit, Announce, BlockWrite, FindHints, List, Locate, Located, LookUp, Query, Renew, Write, WriteRoot,
+    },
 };
 
 use super::{Leader, batch::Item, chain::OPENING_TIMEOUT, sequencer::not_writable};
-use crate::wait::within;
+use crate::{
+    admission::{Claim, Stage},
+    fair_queue::Flow,
+    wait::within,
+};
 
 /// A write of up to this size is verified in place. That takes under a millisecond, and waking a compute thread would
 /// add a tenth or more.
@@ -77,8 +83,28 @@ impl Leader {
         Ok(addresses.iter().zip(receipts).map(answer).collect())
     }
 
+    pub async fn admit(&self, Admit { token, stream, first, cost, .. }: Admit) -> Result<Vec<AdmitOutcome>, Fault> {
+        self.ready_for_writers().await?;
+        self.sequencer.check_writable()?;
+        Ok(vec![self.admission.announce(self.claim(token, stream, Some(first), cost)).await?])
+    }
+
+    fn claim(&self, token: Serial, stream: u64, first: Option<Address>, cost: u32) -> Claim {
+        let (flow, supernodes) = (Flow { token: Some(token), stream }, [self.chain.supernode.prefix].into());
+        Claim { stage: Stage::Leader, flow, first, cost: cost as usize, supernodes }
+    }
+
+    /// Stores blocks, within the node's window if that is where they were admitted.
+    pub async fn write(&self, write: Write) -> Result<Vec<Receipt>, Fault> {
+        let claim = |cost| self.claim(write.token, 0, write.uploads.first().map(|upload| upload.address), cost);
+        let permit = write.ticket.map(|cost| self.admission.begin_at_once(claim(cost)));
+        let receipts = self.store(write).await?;
+        permit.into_iter().for_each(|permit| permit.finish(None));
+        Ok(receipts)
+    }
+
     /// Verifies and erasure-codes blocks, and returns their receipts once all 12 peers have the fragments on disk.
-    pub async fn write(&self, Write { uploads, sender, token, pace, .. }: Write) -> Result<Vec<Receipt>, Fault> {
+    async fn store(&self, Write { uploads, sender, token, pace, .. }: Write) -> Result<Vec<Receipt>, Fault> {
         let (map, state) = self.ready_for_writers().await?;
         if !uploads.iter().all(|upload| state.honours(upload.oldest_receipt)) {
             return Err(Error::Expired.into());

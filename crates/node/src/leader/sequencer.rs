@@ -90,10 +90,7 @@ impl Sequencer {
         if items.is_empty() {
             return Ok(Vec::new());
         }
-        // Refuse at once while the chain is stalled, or waiting writes would fill the lanes that lookups need.
-        if self.chain.peers.is_broken() || self.chain.peers.is_blocked() {
-            return Err(not_writable());
-        }
+        self.check_writable()?;
         let weight = items.iter().map(Item::weight).sum::<usize>();
         if weight > MAX_PROPOSAL_BYTES {
             return Err(Fault::Malformed(format!("{weight} bytes are too much for one batch")));
@@ -106,6 +103,14 @@ impl Sequencer {
             () = self.chain.peers.until_cut_off() => return Err(not_writable()),
         };
         applied.and_then(Result::ok).unwrap_or(Err(Fault::Fenced))
+    }
+
+    /// Refuses at once while the chain is stalled, or waiting writes would fill the lanes that lookups need.
+    pub fn check_writable(&self) -> Result<(), Fault> {
+        if self.chain.peers.is_broken() || self.chain.peers.is_blocked() {
+            return Err(not_writable());
+        }
+        Ok(())
     }
 
     /// Proposes one record, and returns its outcome.

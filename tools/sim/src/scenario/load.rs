@@ -255,9 +255,9 @@ impl Load {
         let mut user = User::new(&self.grid, name, TIMEOUT).with_token(TOKEN_KEY.sign(&grant));
         let chunking = Chunking::new((64 << 10) / SCALE as usize, 64);
         let window_bytes = Options::default().window_bytes / SCALE as usize;
-        let small_write_bytes = Options::default().small_write_bytes / SCALE as usize;
+        let write_bytes = Options::default().write_bytes / SCALE as usize;
         user.client =
-            user.client.with_options(Options { chunking, window_bytes, small_write_bytes, ..user.client.options() });
+            user.client.with_options(Options { chunking, window_bytes, write_bytes, ..user.client.options() });
         user
     }
 }

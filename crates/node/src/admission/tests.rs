@@ -27,7 +27,7 @@ fn claim(token: u32, stream: u64, cost: usize, to: usize) -> Claim {
     let flow = Flow { token: Some(Serial(token)), stream };
     let mut first = Address([to as u8; 32]);
     first.0[..8].copy_from_slice(&stream.to_le_bytes());
-    Claim { flow, first: Some(first), cost, supernodes: [supernode(to)].into() }
+    Claim { stage: Stage::Gateway, flow, first: Some(first), cost, supernodes: [supernode(to)].into() }
 }
 
 /// What a client does.
@@ -93,9 +93,9 @@ async fn a_token_with_many_streams_gets_no_more_than_one_with_few() {
 #[tokio::test(start_paused = true)]
 async fn a_token_that_never_uses_its_tickets_does_not_starve_another() {
     let (admission, grid) = (admission(), Grid::new(100 * MIB, MOMENT));
-    let hoard = async |stream| {
-        loop {
-            drop(admission.announce(claim(1, stream, FULL, 0)).await);
+    let hoard = async |stream: u64| {
+        for again in 0.. {
+            drop(admission.announce(claim(1, stream + 100 * again, FULL, 0)).await);
         }
     };
     let victim = join_all((0..8).map(|stream| grid.write_on(&admission, 2, stream, 0)));

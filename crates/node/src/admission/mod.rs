@@ -1,9 +1,9 @@
-//! Admission control for writes: a gateway lets in only what the grid can finish soon, and the rest waits at the
-//! clients.
+//! Admission control for writes: a node lets in only what can be finished soon, and the rest waits at the clients.
 //!
-//! - A client announces a write, without its payload, and waits here for a *ticket*. A write that comes unannounced
-//!   waits in the same queue, but for a bounded time, since its payload takes memory.
-//! - Tickets and running writes together fill the [`Window`], whose size follows the measured delay.
+//! - A client announces a write, without its payload, and waits for a *ticket*. A large write for one supernode waits at
+//!   that supernode's leader, and any other write at its gateway (see [`Stage`]). A write that comes unannounced waits
+//!   at its gateway too, but for a bounded time, since its payload takes memory.
+//! - Tickets and running writes together fill the node's [`Window`], whose size follows the measured delay.
 //! - Tokens take turns, and so do the streams of a token. A token that holds more than its share of the window lets
 //!   the others go first.
 //! - Small writes have a queue and a window's worth of their own, so a small backup does not wait for a crowd.
@@ -45,8 +45,29 @@ const ENTRIES_PER_WRITE: usize = 16;
 /// Overdue writes still take memory. Nothing is admitted while there are this many of the largest windows of them.
 const MAX_OVERDUE_WINDOWS: usize = 4;
 
+/// Which part a node has in admitting a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// The gateway alone admits a write that is small, unannounced or for several supernodes. Holding tickets of some
+    /// leaders while waiting for others would leave them idle.
+    Gateway,
+    /// The leader admits the rest. It sees all that is meant for it, so no number of gateways can crowd it, and a
+    /// token gets the same share however many gateways it uses.
+    Leader,
+    /// Their gateway then only bounds how many of them it carries at once, by the largest window.
+    Forwarding,
+}
+
+/// The writes of each class have a queue and a limit of their own.
+const CLASSES: usize = 3;
+const LARGE: usize = 0;
+const SMALL: usize = 1;
+const FORWARDED: usize = 2;
+
 /// A write, as far as admission needs to know it.
+#[derive(Clone)]
 pub struct Claim {
+    pub stage: Stage,
     pub flow: Flow,
     /// The address of the first block, by which a write finds its ticket.
     pub first: Option<Address>,
@@ -62,8 +83,7 @@ pub struct Admission {
 struct State {
     limits: Limits,
     window: Window,
-    /// Indexed by [`Limits::is_small_write`].
-    waiting: [FairQueue<Waiter>; 2],
+    waiting: [FairQueue<Waiter>; CLASSES],
     /// See [`MAX_WAITING_ENTRIES`].
     waiting_entries: BTreeMap<Option<Serial>, usize>,
     admitted: BTreeMap<u64, Admitted>,
@@ -91,6 +111,7 @@ struct Admitted {
 pub struct Permit {
     admission: Arc<Admission>,
     number: u64,
+    pub stage: Stage,
 }
 
 impl Admission {
@@ -117,8 +138,11 @@ impl Admission {
         }
     }
 
-    /// Waits a while for a ticket.
+    /// Waits a while for a ticket, unless the write already has one.
     pub async fn announce(&self, claim: Claim) -> Result<AdmitOutcome> {
+        if self.state.lock().admitted.values().any(|it| it.is_ticket_for(&claim) && it.claim.flow == claim.flow) {
+            return Ok(AdmitOutcome::Granted);
+        }
         let (began, flow, supernodes) = (Instant::now(), claim.flow, claim.supernodes.clone());
         if self.wait(claim, ANSWER_EVERY, 2 * ANSWER_EVERY).await?.is_some() {
             return Ok(AdmitOutcome::Granted);
@@ -134,20 +158,37 @@ impl Admission {
         stalled.filter(|(_, refused)| refused.is_none() || *refused == token).map(|(prefix, _)| prefix).collect()
     }
 
-    /// Begins a write: at once if it has a ticket, and otherwise when its turn comes.
+    /// Begins a write at its gateway: at once if it has a ticket, and otherwise when its turn comes.
     pub async fn begin(self: &Arc<Self>, claim: Claim) -> Result<Permit> {
-        let ticket = self.state.lock().use_ticket(&claim);
-        let number = match ticket {
-            Some(number) => number,
-            // Without its address, the ticket that this write gets cannot be taken by another.
-            None => {
-                let claim = Claim { first: None, supernodes: claim.supernodes.clone(), ..claim };
-                self.wait(claim, UNANNOUNCED_TIMEOUT, UNANNOUNCED_TIMEOUT).await?.ok_or(Error::Overloaded)?
-            }
-        };
-        let running = Admitted { claim, since: Instant::now(), is_running: true, refused: BTreeSet::new() };
-        self.state.lock().admitted.insert(number, running);
-        Ok(Permit { admission: self.clone(), number })
+        if let Some(permit) = self.use_ticket(&claim) {
+            return Ok(permit);
+        }
+        // Without its address, the ticket that this write gets cannot be taken by another.
+        let nameless = Claim { first: None, ..claim.clone() };
+        let number = self.wait(nameless, UNANNOUNCED_TIMEOUT, UNANNOUNCED_TIMEOUT).await?.ok_or(Error::Overloaded)?;
+        Ok(self.start(&mut self.state.lock(), number, claim))
+    }
+
+    /// Begins a write at its leader. If an earlier leader gave it its ticket, it does not wait a second time.
+    pub fn begin_at_once(self: &Arc<Self>, claim: Claim) -> Permit {
+        self.use_ticket(&claim).unwrap_or_else(|| {
+            let state = &mut *self.state.lock();
+            state.next_number += 1;
+            self.start(state, state.next_number - 1, claim)
+        })
+    }
+
+    fn use_ticket(self: &Arc<Self>, write: &Claim) -> Option<Permit> {
+        let state = &mut *self.state.lock();
+        let (&number, ticket) = state.admitted.iter().find(|(_, it)| it.is_ticket_for(write))?;
+        let claim = Claim { stage: ticket.claim.stage, ..write.clone() };
+        Some(self.start(state, number, claim))
+    }
+
+    fn start(self: &Arc<Self>, state: &mut State, number: u64, claim: Claim) -> Permit {
+        let stage = claim.stage;
+        state.admitted.insert(number, Admitted::new(claim, true));
+        Permit { admission: self.clone(), number, stage }
     }
 
     /// Returns the number of a ticket, or `None` after `wait`. The write's place is kept for `keep`.
@@ -163,6 +204,17 @@ impl Admission {
         }
         number.close();
         number.try_recv().ok().transpose()
+    }
+}
+
+impl Admitted {
+    fn new(claim: Claim, is_running: bool) -> Self {
+        Self { claim, since: Instant::now(), is_running, refused: BTreeSet::new() }
+    }
+
+    fn is_ticket_for(&self, write: &Claim) -> bool {
+        let key = |claim: &Claim| (claim.stage == Stage::Leader, claim.flow.token, claim.first);
+        !self.is_running && write.first.is_some() && key(&self.claim) == key(write) && self.claim.cost >= write.cost
     }
 }
 
@@ -192,11 +244,10 @@ impl Drop for Permit {
 /// What the admitted writes hold at one moment.
 #[derive(Default)]
 struct Occupancy {
-    /// The bytes in the window, indexed like [`State::waiting`].
-    in_window: [usize; 2],
+    in_window: [usize; CLASSES],
     overdue_bytes: usize,
     /// Overdue writes and unused tickets count here too, so a token gains nothing by them.
-    by_token: BTreeMap<Option<Serial>, usize>,
+    by_token: [BTreeMap<Option<Serial>, usize>; CLASSES],
     /// The supernodes that overdue writes wait for, with the token if only that token is being refused.
     stalled: BTreeSet<(Prefix, Option<Serial>)>,
 }
@@ -211,13 +262,17 @@ impl Occupancy {
 
 impl State {
     fn class(&self, claim: &Claim) -> usize {
-        self.limits.is_small_write(claim.cost).into()
+        match claim.stage {
+            Stage::Forwarding => FORWARDED,
+            _ if self.limits.is_small_write(claim.cost) => SMALL,
+            _ => LARGE,
+        }
     }
 
     fn occupancy(&self) -> Occupancy {
         let (mut occupancy, now, overdue_after) = (Occupancy::default(), Instant::now(), self.window.overdue_after());
         for Admitted { claim, since, is_running, refused } in self.admitted.values() {
-            *occupancy.by_token.entry(claim.flow.token).or_default() += claim.cost;
+            *occupancy.by_token[self.class(claim)].entry(claim.flow.token).or_default() += claim.cost;
             if now - *since < overdue_after {
                 occupancy.in_window[self.class(claim)] += claim.cost;
             } else if *is_running {
@@ -256,9 +311,10 @@ impl State {
             return;
         }
         for (class, queue) in self.waiting.iter_mut().enumerate() {
-            while occupancy.in_window[class] < self.window.bytes {
-                let share = self.window.bytes / queue.tokens().max(1);
-                let is_modest = |token| occupancy.by_token.get(&token).is_none_or(|held| *held < share);
+            let limit = if class == FORWARDED { self.limits.write_window_bytes } else { self.window.bytes };
+            while occupancy.in_window[class] < limit {
+                let share = limit / queue.tokens().max(1);
+                let is_modest = |token| occupancy.by_token[class].get(&token).is_none_or(|held| *held < share);
                 let may_go =
                     |it: &Waiter| it.is_listening() && !occupancy.holds_back(it.claim.flow, &it.claim.supernodes);
                 let next = queue.pop_where(is_modest, may_go).or_else(|| queue.pop_where(|_| true, may_go));
@@ -266,29 +322,26 @@ impl State {
                 waiter.leave(&mut self.waiting_entries, Ok(self.next_number));
                 let claim = waiter.claim;
                 occupancy.in_window[class] += claim.cost;
-                *occupancy.by_token.entry(claim.flow.token).or_default() += claim.cost;
-                let ticket = Admitted { claim, since: Instant::now(), is_running: false, refused: BTreeSet::new() };
-                self.admitted.insert(self.next_number, ticket);
+                *occupancy.by_token[class].entry(claim.flow.token).or_default() += claim.cost;
+                self.admitted.insert(self.next_number, Admitted::new(claim, false));
                 self.next_number += 1;
             }
         }
     }
 
-    fn use_ticket(&mut self, write: &Claim) -> Option<u64> {
-        let fits = |ticket: &Claim| {
-            (ticket.flow.token, ticket.first) == (write.flow.token, write.first) && ticket.cost >= write.cost
-        };
-        let (number, ticket) = self.admitted.iter_mut().find(|(_, it)| !it.is_running && fits(&it.claim))?;
-        (ticket.is_running, ticket.since) = (true, Instant::now());
-        Some(*number)
-    }
-
     fn finish(&mut self, number: u64, failure: Option<&Error>) {
-        let in_flight = self.occupancy().in_window.iter().sum();
+        let in_window = self.occupancy().in_window;
         let Some(Admitted { claim, since, .. }) = self.admitted.remove(&number) else { return };
         match failure {
             None => {
-                self.window.note(claim.cost, since.elapsed(), claim.cost.max(in_flight));
+                if claim.stage != Stage::Forwarding {
+                    self.window.adjust(
+                        claim.cost,
+                        since.elapsed(),
+                        claim.cost.max(in_window[LARGE] + in_window[SMALL]),
+                    );
+                }
+                self.window.note_delay(since.elapsed());
                 self.last_success = Some(Instant::now());
             }
             // The writes that would fail likewise are told now, or their clients would find out one turn at a time. If
@@ -297,7 +350,9 @@ impl State {
                 let is_general = self.last_success < Some(since);
                 let is_alike =
                     |it: &Claim| it.flow.token == claim.flow.token && !it.supernodes.is_disjoint(&claim.supernodes);
-                self.dismiss(error, |waiter| is_general || is_alike(&waiter.claim));
+                self.dismiss(error, |Waiter { claim, .. }| {
+                    claim.stage != Stage::Leader && (is_general || is_alike(claim))
+                });
             }
             Some(_) => {}
         }

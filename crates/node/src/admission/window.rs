@@ -1,9 +1,9 @@
-//! The congestion window: how many bytes of writes a gateway may have in flight.
+//! The congestion window: how many bytes of writes a node may have in flight.
 //!
 //! The only signal is how long writes take, which covers every core, link and disk on their way. The window moves
 //! towards the size at which `window × delay` is a constant. So a small window tolerates a long delay, which a slow
 //! disk has even when it is idle, and a large window only a short one. Unlike TCP Vegas or BBR, this needs no estimate
-//! of the delay without load, which a grid that is busy all night never shows. And gateways that see the same delay
+//! of the delay without load, which a grid that is busy all night never shows. And nodes that see the same delay
 //! arrive at the same window, with no messages between them.
 
 use std::time::Duration;
@@ -31,11 +31,14 @@ impl Window {
     /// Notes that a write of `cost` took `delay`, and ended with `in_flight` bytes in flight, its own included.
     ///
     /// As in TCP's slow start, the window at most doubles in one round of writes. It never exceeds twice what is in
-    /// use, so a crowd that arrives at an idle gateway meets a small window.
-    pub fn note(&mut self, cost: usize, delay: Duration, in_flight: usize) {
+    /// use, so a crowd that arrives at an idle node meets a small window.
+    pub fn adjust(&mut self, cost: usize, delay: Duration, in_flight: usize) {
         let is_quick = delay.as_micros() * self.bytes as u128 <= DELAY_AT_LARGEST.as_micros() * self.largest as u128;
         let moved = if is_quick { self.bytes + cost } else { self.bytes.saturating_sub(cost) };
         self.bytes = moved.min(2 * in_flight).clamp(self.largest.div_ceil(SMALLEST_PART), self.largest);
+    }
+
+    pub fn note_delay(&mut self, delay: Duration) {
         self.usual_delay = (self.usual_delay * 7 + delay.min(self.overdue_after())) / 8;
     }
 
