@@ -50,11 +50,6 @@ impl<T> FairQueue<T> {
             !streams.is_empty()
         });
     }
-
-    /// How many tokens have something waiting.
-    pub fn tokens(&self) -> usize {
-        self.0.len()
-    }
 }
 
 fn join<K: PartialEq, V: Default>(round: &mut Round<K, V>, key: K) -> &mut V {
@@ -92,7 +87,7 @@ mod tests {
     fn tokens_take_turns_and_so_do_the_streams_of_a_token() {
         let mut queue = queue_of(&[(1, 1, "aaa"), (1, 2, "b"), (2, 1, "xy")]);
         assert_eq!(String::from_iter(std::iter::from_fn(|| queue.pop())), "axbyaa");
-        assert_eq!(queue.tokens(), 0);
+        assert!(queue.0.is_empty());
     }
 
     #[test]

@@ -4,8 +4,8 @@
 //!   that supernode's leader, and any other write at its gateway (see [`Stage`]). A write that comes unannounced waits
 //!   at its gateway too, but for a bounded time, since its payload takes memory.
 //! - Tickets and running writes together fill the node's [`Window`], whose size follows the measured delay.
-//! - Tokens take turns, and so do the streams of a token. A token that holds more than its share of the window lets
-//!   the others go first.
+//! - Tokens take turns, and so do the streams of a token. A token gets one window at most, and all together two,
+//!   so however greedy some are, there is room at once for one that has nothing in flight.
 //! - Small writes have a queue and a window's worth of their own, so a small backup does not wait for a crowd.
 //! - An overdue write leaves the window, and instead holds back further writes to the supernodes that it waits for. So
 //!   a stalled supernode, or a client that never uses its ticket, holds up the others for a moment at most.
@@ -246,13 +246,18 @@ impl Drop for Permit {
 struct Occupancy {
     in_window: [usize; CLASSES],
     overdue_bytes: usize,
-    /// Overdue writes and unused tickets count here too, so a token gains nothing by them.
+    /// Each token's part of `in_window`.
     by_token: [BTreeMap<Option<Serial>, usize>; CLASSES],
     /// The supernodes that overdue writes wait for, with the token if only that token is being refused.
     stalled: BTreeSet<(Prefix, Option<Serial>)>,
 }
 
 impl Occupancy {
+    fn add(&mut self, class: usize, claim: &Claim) {
+        self.in_window[class] += claim.cost;
+        *self.by_token[class].entry(claim.flow.token).or_default() += claim.cost;
+    }
+
     fn holds_back(&self, flow: Flow, supernodes: &BTreeSet<Prefix>) -> bool {
         self.stalled
             .iter()
@@ -272,9 +277,8 @@ impl State {
     fn occupancy(&self) -> Occupancy {
         let (mut occupancy, now, overdue_after) = (Occupancy::default(), Instant::now(), self.window.overdue_after());
         for Admitted { claim, since, is_running, refused } in self.admitted.values() {
-            *occupancy.by_token[self.class(claim)].entry(claim.flow.token).or_default() += claim.cost;
             if now - *since < overdue_after {
-                occupancy.in_window[self.class(claim)] += claim.cost;
+                occupancy.add(self.class(claim), claim);
             } else if *is_running {
                 occupancy.overdue_bytes += claim.cost;
                 let stall = |prefix: &Prefix| (*prefix, claim.flow.token.filter(|_| refused.contains(prefix)));
@@ -312,18 +316,14 @@ impl State {
         }
         for (class, queue) in self.waiting.iter_mut().enumerate() {
             let limit = if class == FORWARDED { self.limits.write_window_bytes } else { self.window.bytes };
-            while occupancy.in_window[class] < limit {
-                let share = limit / queue.tokens().max(1);
-                let is_modest = |token| occupancy.by_token[class].get(&token).is_none_or(|held| *held < share);
+            while let Some(free) = (2 * limit).checked_sub(occupancy.in_window[class]) {
+                let has_room = |token| occupancy.by_token[class].get(&token).is_none_or(|held| *held < free);
                 let may_go =
                     |it: &Waiter| it.is_listening() && !occupancy.holds_back(it.claim.flow, &it.claim.supernodes);
-                let next = queue.pop_where(is_modest, may_go).or_else(|| queue.pop_where(|_| true, may_go));
-                let Some(mut waiter) = next else { break };
+                let Some(mut waiter) = queue.pop_where(has_room, may_go) else { break };
                 waiter.leave(&mut self.waiting_entries, Ok(self.next_number));
-                let claim = waiter.claim;
-                occupancy.in_window[class] += claim.cost;
-                *occupancy.by_token[class].entry(claim.flow.token).or_default() += claim.cost;
-                self.admitted.insert(self.next_number, Admitted::new(claim, false));
+                occupancy.add(class, &waiter.claim);
+                self.admitted.insert(self.next_number, Admitted::new(waiter.claim, false));
                 self.next_number += 1;
             }
         }
