@@ -103,6 +103,7 @@ impl Session {
         let mut deadline = ProgressDeadline::new(self.client.options.timeout, self.successes.get());
         let mut causes = Causes::default();
         let mut failure_counts = FailureCounts::default();
+        let queued = Causes([api::Error::Unavailable("a write is waiting for its turn".into())].into());
         let mut must_ask = self.longest_wait() >= BUSY_AFTER;
         loop {
             gateways.find_live_gateway().await;
@@ -115,7 +116,7 @@ impl Session {
             {
                 let stream = *self.stream.get_or_init(|| self.client.host.random());
                 let asking = gateway.admit(WriteIntent { stream, ..intent.clone() });
-                let answer = self.wait_for(asking, turn, &mut limit, &mut deadline, &causes).await?;
+                let answer = self.wait_for(asking, turn, &mut limit, &mut deadline, causes.or(&queued)).await?;
                 outcome = answer.map(|answer| (gateway, answer));
             }
             must_ask = true;
@@ -291,6 +292,10 @@ impl Causes {
             self.0.pop_front();
         }
         self.0.push_back(failure.clone());
+    }
+
+    fn or<'a>(&'a self, other: &'a Self) -> &'a Self {
+        if self.0.is_empty() { other } else { self }
     }
 
     fn commonest(&self) -> api::Error {

@@ -17,7 +17,6 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod admission;
-mod beat;
 mod budget;
 mod contact;
 mod coordinator_link;
@@ -59,7 +58,6 @@ use parking_lot::RwLock;
 pub use crate::fragment_count::FragmentCount;
 use crate::{
     admission::Admission,
-    beat::Beat,
     budget::Budget,
     coordinator_link::CoordinatorLink,
     expected::Expected,
@@ -100,11 +98,8 @@ pub struct Node {
 
     /// The leaders that run on this node.
     leaders: Leaders,
-    beat: Arc<Beat>,
     expected: Arc<Expected>,
 
-    /// Tells this gateway's writes from those of others.
-    sender: u32,
     postponements: Arc<Postponements>,
     meter: Arc<Meter>,
     admission: Arc<Admission>,
@@ -130,12 +125,10 @@ impl Node {
         Self {
             block_reader: Arc::new(BlockReader::new(host.clone(), rpc.clone())),
             budget: Arc::new(Budget::new(map.subscribe())),
-            sender: host.random() as u32,
             peers: RwLock::default(),
             counters: Arc::default(),
             spill_memory: Arc::default(),
             leaders: Leaders::default(),
-            beat: Arc::default(),
             expected: Arc::default(),
             postponements: Arc::default(),
             meter: Arc::default(),

@@ -29,7 +29,7 @@ pub struct Limits {
     pub spill_after_bytes: usize,
     /// A backup of this size or more leaves hints. A smaller one would not repay the calls that they take.
     pub hint_from_bytes: u64,
-    /// The most that a gateway has in flight to the leaders, of large writes and again of small ones.
+    /// The most that a node lets one token have in flight, of large writes and again of small ones.
     pub write_window_bytes: usize,
 }
 
@@ -53,9 +53,9 @@ impl Limits {
         cost <= self.write_window_bytes / 32
     }
 
-    /// What each block adds to the cost of a write, whatever its size. By default, 1 KiB.
-    pub fn block_cost(&self) -> usize {
-        self.write_window_bytes.div_ceil(32 << 10)
+    /// What a write takes of the window. By default each block adds 1 KiB to its bytes, and no write takes under 32 KiB.
+    pub fn write_cost(&self, bytes: usize, blocks: usize) -> usize {
+        (bytes + blocks * self.write_window_bytes.div_ceil(32 << 10)).max(self.write_window_bytes >> 10)
     }
 
     /// The most that may wait in one leader's queue. Several gateways may aim their whole windows at one supernode.

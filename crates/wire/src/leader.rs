@@ -58,8 +58,6 @@ pub struct Admit {
 pub struct Write {
     pub leader: Leader,
     pub uploads: Vec<BlockWrite>,
-    /// A number that the sending gateway drew at random. Group commit counts the senders (`beat.rs`).
-    pub sender: u32,
     /// Whose share of the leader's queue and log the blocks take.
     pub token: Serial,
     /// The cost for which a leader has admitted the write, unless its gateway alone has.

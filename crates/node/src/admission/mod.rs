@@ -42,6 +42,8 @@ const TICK: Duration = Duration::from_millis(100);
 const MAX_WAITING_ENTRIES: usize = 1 << 18;
 /// What a waiting write counts towards that, besides its supernodes.
 const ENTRIES_PER_WRITE: usize = 16;
+/// Beyond this many, the oldest overdue tickets are forgotten. Their writes then count as unannounced.
+const MAX_OVERDUE_TICKETS: usize = 1024;
 /// Overdue writes still take memory. Nothing is admitted while there are this many of the largest windows of them.
 const MAX_OVERDUE_WINDOWS: usize = 4;
 
@@ -290,6 +292,7 @@ impl State {
 
     /// Queues a write, in its old place if its client is asking again.
     fn enter(&mut self, waiter: Waiter) -> Result<()> {
+        self.forget_old_tickets();
         let (class, Claim { flow, first, .. }) = (self.class(&waiter.claim), &waiter.claim);
         let entries = self.waiting_entries.entry(flow.token).or_default();
         if *entries >= MAX_WAITING_ENTRIES {
@@ -303,6 +306,17 @@ impl State {
         }
         self.admit_waiters();
         Ok(())
+    }
+
+    fn forget_old_tickets(&mut self) {
+        let (now, overdue_after) = (Instant::now(), self.window.overdue_after());
+        let is_overdue = |it: &Admitted| !it.is_running && now - it.since >= overdue_after;
+        let mut overdue = self.admitted.values().filter(|it| is_overdue(it)).count();
+        self.admitted.retain(|_, it| {
+            let is_old = is_overdue(it) && (overdue > MAX_OVERDUE_TICKETS || now - it.since >= TRANSFER_TIMEOUT);
+            overdue -= usize::from(is_old);
+            !is_old
+        });
     }
 
     /// Hands out tickets while there is room. A write may overshoot the window, so that one of any size gets in.
@@ -361,10 +375,9 @@ impl State {
     /// Returns whether any write is still waiting.
     fn tick(&mut self) -> bool {
         let now = Instant::now();
-        self.admitted.retain(|_, it| it.is_running || now - it.since < TRANSFER_TIMEOUT);
         self.dismiss(&Error::Overloaded, |waiter| waiter.expires <= now && !waiter.is_listening());
         self.admit_waiters();
-        !self.waiting_entries.is_empty() || self.admitted.values().any(|it| !it.is_running)
+        !self.waiting_entries.is_empty()
     }
 
     fn dismiss(&mut self, error: &Error, is_dismissed: impl Fn(&Waiter) -> bool) {

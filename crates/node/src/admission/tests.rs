@@ -112,8 +112,9 @@ async fn a_stalled_supernode_holds_up_only_its_own_writes() {
     let admission = admission();
     running(&admission, async {
         let stuck = admission.begin(claim(1, 1, FULL, 0)).await.unwrap();
-        let (same, other) = (admission.announce(claim(2, 1, FULL, 0)), admission.announce(claim(1, 1, FULL, 1)));
+        let (same, other) = (admission.announce(claim(1, 3, FULL, 0)), admission.announce(claim(1, 1, FULL, 1)));
         assert_eq!(futures::future::join(same, other).await, (Ok(AdmitOutcome::Stalled), Ok(AdmitOutcome::Granted)));
+        assert_eq!(admission.announce(claim(2, 1, FULL, 0)).await, Ok(AdmitOutcome::Stalled));
 
         // A supernode that refuses one token's write may have room for another's.
         stuck.note_reply(supernode(0), false);
@@ -160,6 +161,7 @@ async fn a_client_that_asks_again_keeps_its_place_and_one_that_has_gone_takes_no
     assert_eq!(asking.map(FutureExt::now_or_never), [None, Some(Ok(AdmitOutcome::Granted))]);
 
     running(&admission, sleep(2 * TRANSFER_TIMEOUT)).await;
+    drop(admission.begin(claim(1, 5, FULL, 0)).await);
     let state = admission.state.lock();
     assert!(state.waiting_entries.is_empty() && state.admitted.is_empty());
 }
@@ -168,6 +170,7 @@ async fn a_client_that_asks_again_keeps_its_place_and_one_that_has_gone_takes_no
 async fn at_a_gateway_that_is_cut_off_all_clients_find_out_at_once() {
     let (admission, cut_off) = (admission(), Error::Unavailable("cut off".into()));
     let first = admission.begin(claim(1, 1, FULL, 0)).await.unwrap();
+    let _second = admission.begin(claim(2, 1, FULL, 1)).await.unwrap();
     let waiting = join_all((1..9).map(|token| admission.announce(claim(token, 2, FULL, token as usize))));
     let (outcomes, ()) = futures::future::join(waiting, async { first.finish(Some(&cut_off)) }).await;
     assert!(outcomes.iter().all(|outcome| *outcome == Err(cut_off.clone())));

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 /// The delay that the largest window tolerates. Half the window tolerates twice the delay.
-const DELAY_AT_LARGEST: Duration = Duration::from_millis(250);
+const DELAY_AT_LARGEST: Duration = Duration::from_millis(125);
 /// The smallest window is this fraction of the largest. By default that is one full write.
 const SMALLEST_PART: usize = 8;
 /// A write is overdue once it has taken this many times the usual delay, and at least [`SOONEST_OVERDUE`].

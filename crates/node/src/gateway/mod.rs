@@ -58,7 +58,6 @@ const GATEWAYS_NAMED: usize = 32;
 pub struct Gateway {
     host: Arc<dyn Host>,
     router: Router,
-    sender: u32,
     block_reader: Arc<BlockReader>,
     postponements: Arc<Postponements>,
     admission: Arc<Admission>,
@@ -82,7 +81,6 @@ impl Gateway {
                 meter: node.meter.clone(),
                 leader_calls: Arc::default(),
             },
-            sender: node.sender,
             block_reader: node.block_reader.clone(),
             postponements: node.postponements.clone(),
             admission: node.admission.clone(),
@@ -136,7 +134,7 @@ impl Gateway {
             stage: Stage::Gateway,
             flow: Flow { token: Some(self.grant.serial), stream: *stream },
             first: addresses.first().copied(),
-            cost: MAX_WRITE_COST.min(*cost) + self.limits.block_cost() * addresses.len().max(1),
+            cost: self.limits.write_cost(MAX_WRITE_COST.min(*cost), addresses.len()),
             supernodes: supernodes.collect::<Result<_>>()?,
         })
     }
@@ -247,11 +245,11 @@ impl BlockApi for Gateway {
         let cost = claim.cost as u32;
         let permit = self.admission.begin(claim).await?;
         let ticket = (permit.stage == Stage::Forwarding).then_some(cost);
-        let (router, sender, token) = (self.router.clone(), self.sender, self.grant.serial);
+        let (router, token) = (self.router.clone(), self.grant.serial);
         // Leaders cannot cancel a write, so it keeps its permit even if the client hangs up. Otherwise a client could
         // start unlimited work.
         let write = async move {
-            let write = |leader, uploads| Write { leader, uploads, sender, token, ticket, pace };
+            let write = |leader, uploads| Write { leader, uploads, token, ticket, pace };
             let note = |supernode, is_stored| permit.note_reply(supernode, is_stored);
             let receipts = scatter_noting(&router, &uploads, |upload| upload.address, write, note).await;
             permit.finish(receipts.as_ref().err());

@@ -17,8 +17,6 @@ use gridvault_wire::{Fault, peer::Fragments};
 use super::{chain::Chain, reach::Reach};
 use crate::local_map::LocalMap;
 
-/// A batch this large is sent at once: it would gain little by waiting for more writes.
-const WORTHWHILE_BYTES: usize = 4 << 20;
 /// A record costs a leader about as much time as this many bytes of a block. If records weighed nothing, a batch of
 /// tiny blocks would take a second.
 const RECORD_WEIGHT: usize = 1024;
@@ -105,10 +103,6 @@ impl<'a> BatchBuilder<'a> {
     pub fn is_complete(&self, limits: &Limits) -> bool {
         // `CloseContainer` ends a batch: a block that followed it in the same batch would open the container again.
         self.weight >= limits.batch_bytes || matches!(self.records.last(), Some(Record::CloseContainer))
-    }
-
-    pub fn is_worthwhile(&self) -> bool {
-        self.weight >= WORTHWHILE_BYTES
     }
 
     /// Reserves disk space in this batch for the items, and returns whether they may be added.

@@ -57,8 +57,7 @@ use self::{
     sequencer::Sequencer,
 };
 use crate::{
-    Node, admission::Admission, beat::Beat, budget::Budget, expected::Expected, local_map::LocalMap, peer::Peer,
-    tasks::Tasks,
+    Node, admission::Admission, budget::Budget, expected::Expected, local_map::LocalMap, peer::Peer, tasks::Tasks,
 };
 
 pub struct Leader {
@@ -82,7 +81,6 @@ pub struct Leader {
     map: Arc<LocalMap>,
     admission: Arc<Admission>,
     budget: Arc<Budget>,
-    beat: Arc<Beat>,
     expected: Arc<Expected>,
 }
 
@@ -107,7 +105,6 @@ impl Leader {
             map: node.map.clone(),
             admission: node.admission.clone(),
             budget: node.budget.clone(),
-            beat: node.beat.clone(),
             expected: node.expected.clone(),
         });
         leader.tasks.spawn(leader.clone().lead(before.and_then(|before| before.chain.snapshot()), queue));

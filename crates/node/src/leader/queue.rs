@@ -114,9 +114,9 @@ impl Receiver {
         })
     }
 
-    pub async fn next(&mut self, weight: usize) -> Proposal {
+    pub async fn next(&mut self) -> Proposal {
         loop {
-            match self.try_next(weight) {
+            match self.try_next(0) {
                 Some(proposal) => return proposal,
                 None => self.queue.filled.notified().await,
             }

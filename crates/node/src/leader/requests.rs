@@ -104,16 +104,13 @@ impl Leader {
     }
 
     /// Verifies and erasure-codes blocks, and returns their receipts once all 12 peers have the fragments on disk.
-    async fn store(&self, Write { uploads, sender, token, pace, .. }: Write) -> Result<Vec<Receipt>, Fault> {
+    async fn store(&self, Write { uploads, token, pace, .. }: Write) -> Result<Vec<Receipt>, Fault> {
         let (map, state) = self.ready_for_writers().await?;
         if !uploads.iter().all(|upload| state.honours(upload.oldest_receipt)) {
             return Err(Error::Expired.into());
         }
         if !uploads.iter().all(|upload| state.prefix.contains(&upload.address)) {
             return Err(Fault::Misdirected);
-        }
-        if pace == Pace::Bulk {
-            self.beat.note_write(sender);
         }
         // A full grid still accepts duplicates, but only within a domain: the addresses have not been verified yet, and
         // the answer must not reveal that another domain has a block.

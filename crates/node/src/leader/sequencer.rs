@@ -26,7 +26,7 @@ use super::{
     queue::{Proposal, Queue, Receiver, Shares},
     reach::Reach,
 };
-use crate::{Node, beat::Beat, local_map::LocalMap, tasks::Tasks, wait::within};
+use crate::{Node, local_map::LocalMap, tasks::Tasks, wait::within};
 
 /// Applying more records than this takes milliseconds, so it is done on a compute thread.
 const MAX_QUICK_RECORDS: usize = 512;
@@ -56,7 +56,6 @@ struct Backlog {
 pub struct Sequencer {
     host: Arc<dyn Host>,
     map: Arc<LocalMap>,
-    beat: Arc<Beat>,
     limits: Limits,
     tasks: Tasks,
     chain: Arc<Chain>,
@@ -73,7 +72,6 @@ impl Sequencer {
         let sequencer = Self {
             host: node.host.clone(),
             map: node.map.clone(),
-            beat: node.beat.clone(),
             limits: node.config.limits,
             tasks,
             chain,
@@ -159,11 +157,11 @@ impl Sequencer {
             let first = tokio::select! {
                 biased;
                 _ = closing.changed() => continue,
-                proposal = queue.next(0) => Some(proposal),
+                proposal = queue.next() => Some(proposal),
                 () = tokio::time::sleep(IDLE), if state.index.has_tail() => None,
             };
             backlog.update(self.backlog());
-            let (batch, pace, taken) = self.form_batch(&state, first, &mut queue, &mut backlog).await;
+            let (batch, pace, taken) = self.form_batch(&state, first, &mut queue, &mut backlog);
             // Refusals must not make the log grow.
             if taken.is_empty() && !state.index.has_tail() {
                 continue;
@@ -176,9 +174,8 @@ impl Sequencer {
         }
     }
 
-    /// Makes a batch of the waiting proposals, as many as fit. While the batch is small and has only bulk writes, this
-    /// waits for more until the next beat (the node's group commit tick).
-    async fn form_batch(
+    /// Makes a batch of the waiting proposals, as many as fit.
+    fn form_batch(
         &self,
         state: &State,
         mut next: Option<Proposal>,
@@ -187,7 +184,6 @@ impl Sequencer {
     ) -> (Batch, Pace, Vec<Taken>) {
         let mut batch = BatchBuilder::new(&self.map, &self.chain, &self.reach, state);
         let (mut taken, mut is_bulk) = (Vec::new(), true);
-        let mut due = self.beat.next(self.host.wall_clock_ms());
         while let Some(proposal) = next {
             // A proposal whose sender has given up is skipped, and reserves no disk space.
             let fits = proposal.reply.is_closed() || batch.reserve_space(&proposal.items);
@@ -210,12 +206,7 @@ impl Sequencer {
                 taken.push(Taken { locations, reply });
             }
             is_bulk &= pace == Pace::Bulk;
-            due = due.filter(|_| is_bulk && !batch.is_worthwhile());
-            next = match due {
-                _ if batch.is_complete(&self.limits) => None,
-                Some(due) => tokio::time::timeout_at(due, queue.next(batch.weight)).await.ok(),
-                None => queue.try_next(batch.weight),
-            };
+            next = if batch.is_complete(&self.limits) { None } else { queue.try_next(batch.weight) };
         }
         (batch.finish(), if is_bulk { Pace::Bulk } else { Pace::Prompt }, taken)
     }

@@ -153,7 +153,8 @@ impl Store {
         pace: Pace,
     ) -> Result<(), Fault> {
         let _waiting = self.begin_wait();
-        if pace == Pace::Bulk {
+        // One prompt record makes its whole batch prompt, however large that is.
+        if pace == Pace::Bulk || direct_write.is_some() {
             self.pacing.until_room().await;
         }
         self.ask_journal(|reply| Request::Commit(edits, direct_write, pace, reply)).await?

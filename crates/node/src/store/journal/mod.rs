@@ -41,7 +41,7 @@ const MAX_GROUP_BYTES: usize = 16 << 20;
 const MAX_STRETCH: u64 = 4;
 /// An idle disk flushes its journal, and measures its free space, this often.
 const IDLE_FLUSH_INTERVAL: Duration = Duration::from_secs(1);
-/// How long a group waits for more bulk commits. Batches that were sent on the same beat arrive within about this time.
+/// How long a group waits for more bulk commits. The batches of one scattered write arrive within about this time.
 const GROUP_COMMIT_DELAY: Duration = Duration::from_millis(2);
 
 type Flush = Shared<BoxFuture<'static, Result<(), Fault>>>;
