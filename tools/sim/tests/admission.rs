@@ -123,7 +123,7 @@ fn a_client_is_told_which_homes_are_stalled_and_gets_its_other_answers() {
 fn bundles_for_one_leader_wait_at_their_clients_however_many_gateways_they_come_through() {
     let limits = Limits { write_window_bytes: 32 << 10, ..Limits::default() };
     let grid = SimGrid::new(5, Shape { limits, ..Shape::default() });
-    let (nodes, [first, second]) = (grid.nodes(), [(); 2].map(|()| leaves(&grid, 32)));
+    let (nodes, [first, second]) = (grid.nodes(), [(); 2].map(|()| leaves(&grid, 64)));
     let admit = |node, blocks| grid.call(node, async |gateway| gateway.admit(WriteIntent::of(blocks)).await);
     grid.hold(Leg::Reply, |_, _: Append| true);
     assert_eq!(admit(&nodes[1], &first), Ok(AdmitOutcome::Granted));

@@ -70,10 +70,17 @@ impl Machines {
         }
     }
 
+    /// The rate is that of the same clients with sources that keep nobody waiting, as for the capacity. With a slow
+    /// source a client sends nothing until it has a bundle, and the grid would be blamed for those idle seconds.
     fn four_times_the_load_keeps_the_rate_and_quick_lookups(&self) {
-        let (best, measured) = (self.capacity().max(self.calm(1).bytes_per_second()), self.calm(2));
-        assert!(measured.bytes_per_second() >= 0.9 * best, "{measured}");
-        assert!(measured.slow_lookup() < Duration::from_secs(1), "{measured}");
+        let (grid, writers) =
+            (self.grid(), Writers { reading_time: Duration::ZERO, ..self.writers(4.0, READING_TIME) });
+        let at_once = self.show("load 4, all read at once", grid.finish(grid.begin_load(&[writers])));
+        let best = self.capacity().max(self.calm(1).bytes_per_second()).max(self.calm(2).bytes_per_second());
+        assert!(is_served(&at_once) && at_once.bytes_per_second() >= 0.9 * best, "{at_once}");
+        for measured in [&at_once, self.calm(2)] {
+            assert!(measured.slow_lookup() < Duration::from_secs(1), "{measured}");
+        }
     }
 
     /// The large backups may also take longer by the share of the grid's capacity that is gone.

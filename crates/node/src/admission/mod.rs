@@ -85,6 +85,8 @@ pub struct Admission {
 struct State {
     limits: Limits,
     window: Window,
+    /// See [`Admission::note_leading`].
+    weight: f64,
     waiting: [FairQueue<Waiter>; CLASSES],
     /// See [`MAX_WAITING_ENTRIES`].
     waiting_entries: BTreeMap<Option<Serial>, usize>,
@@ -121,6 +123,7 @@ impl Admission {
         let state = State {
             limits,
             window: Window::new(limits.write_window_bytes),
+            weight: 1.0,
             waiting: Default::default(),
             waiting_entries: BTreeMap::new(),
             admitted: BTreeMap::new(),
@@ -138,6 +141,12 @@ impl Admission {
                 self.has_waiters.notified().await;
             }
         }
+    }
+
+    /// Notes how many times the mean share of the address space this node leads. After a failover some node may lead
+    /// twice as much as the others, and with the same window its writes would be finished long after all the rest.
+    pub fn note_leading(&self, shares: f64) {
+        self.state.lock().weight = shares.clamp(1.0, 2.0);
     }
 
     /// Waits a while for a ticket, unless the write already has one.
@@ -329,8 +338,12 @@ impl State {
             return;
         }
         for (class, queue) in self.waiting.iter_mut().enumerate() {
-            let limit = if class == FORWARDED { self.limits.write_window_bytes } else { self.window.bytes };
-            while let Some(free) = (2 * limit).checked_sub(occupancy.in_window[class]) {
+            let limit = match class {
+                FORWARDED => self.limits.write_window_bytes,
+                LARGE => (self.window.bytes as f64 * self.weight) as usize,
+                _ => self.window.bytes,
+            };
+            while let Some(free) = (2 * limit).checked_sub(occupancy.in_window[class]).filter(|free| *free > 0) {
                 let has_room = |token| occupancy.by_token[class].get(&token).is_none_or(|held| *held < free);
                 let may_go =
                     |it: &Waiter| it.is_listening() && !occupancy.holds_back(it.claim.flow, &it.claim.supernodes);

@@ -66,6 +66,11 @@ impl Leaders {
         Collector::answer_pull(request, |leader| Ok(self.get(leader)?.collector.clone())).await
     }
 
+    /// The part of the address space that this node leads.
+    pub fn share(&self) -> f64 {
+        self.active.lock().keys().map(|prefix| prefix.share()).sum()
+    }
+
     pub fn reports(&self) -> Vec<ChainReport> {
         let leaders: Vec<_> = self.active.lock().values().cloned().collect();
         leaders.iter().map(|leader| leader.report()).collect()
