@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::timeouts::{GIVE_UP, HEARTBEAT_EVERY, LATE, Latency, PING_EVERY};
+use super::timeouts::{GIVE_UP, HEARTBEAT_AT_LEAST_EVERY, HEARTBEAT_EVERY, LATE, Latency, PING_EVERY};
 use crate::{
     map::NodeId,
     report::{Pinged, Timing},
@@ -97,15 +97,14 @@ pub struct DiskMeter {
     unsampled: (Duration, u64),
     sampled: Duration,
     waiting: usize,
-    /// The work at the last look, and since when commits have been waiting with no more done.
-    progress: (u64, Duration),
+    /// The work at the last look, and its time.
+    looked: (u64, Duration),
+    stalled_for: Duration,
 }
 
 impl DiskMeter {
     pub fn begin_wait(&mut self, work: u64, now: Duration) {
-        if self.waiting == 0 {
-            self.progress = (work, now);
-        }
+        self.look(work, now);
         self.waiting += 1;
     }
 
@@ -126,10 +125,15 @@ impl DiskMeter {
     }
 
     pub fn timing(&mut self, work: u64, now: Duration) -> Timing {
-        if self.waiting == 0 || work != self.progress.0 {
-            self.progress = (work, now);
-        }
-        let stalled_for = now.saturating_sub(self.progress.1);
+        self.look(work, now);
+        let stalled_for = self.stalled_for;
         Timing { typical: self.service.typical(), mean: self.service.mean(), delay: self.delays.max(), stalled_for }
+    }
+
+    /// Each heartbeat brings a look, so a longer gap between two is time in which the node did not run.
+    fn look(&mut self, work: u64, now: Duration) {
+        let (before, then) = std::mem::replace(&mut self.looked, (work, now));
+        let gap = now.saturating_sub(then).min(HEARTBEAT_AT_LEAST_EVERY);
+        self.stalled_for = if self.waiting > 0 && work == before { self.stalled_for + gap } else { Duration::ZERO };
     }
 }

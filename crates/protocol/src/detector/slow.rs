@@ -11,7 +11,9 @@
 //! The first three are still measured once the disk has been replaced, so it gets no slot back until it has recovered.
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
+    ops::Deref,
     time::Duration,
 };
 
@@ -24,6 +26,7 @@ use crate::{
     map::{Holder, Map, Mount, Slot, Supernode},
     placement::HealthView,
     prefix::Prefix,
+    report::DiskReport,
 };
 
 /// A disk is slow at this many times its peers' time, and has recovered at half of that.
@@ -73,24 +76,27 @@ impl Detector {
         let timing = |holder| health_view.disk(holder).map(|disk| disk.timing).unwrap_or_default();
         let unknown = Node::default();
         let node = |holder: Holder| self.nodes.get(&holder.node).unwrap_or(&unknown);
+        // Each of these scans every slot, and most are not needed unless some disk is doubtful.
         let usual = |time: &dyn Fn(Holder) -> Duration| usual_among_peers(map, health_view, time);
-        let (means, typicals) = (usual(&|it| timing(it).mean), usual(&|it| timing(it).typical));
-        let waits = usual(&|it| timing(it).delay.max(timing(it).stalled_for));
-        let heartbeats = usual(&|it| node(it).idle_delays.mean());
+        let means = LazyCell::new(|| usual(&|it| timing(it).mean));
+        let typicals = LazyCell::new(|| usual(&|it| timing(it).typical));
+        let waits = LazyCell::new(|| usual(&|it| timing(it).delay.max(timing(it).stalled_for)));
+        let heartbeats = LazyCell::new(|| usual(&|it| node(it).idle_delays.mean()));
 
         let mut slowness = Slowness::default();
-        for (holder, disk) in health_view.working_disks() {
+        for (holder, DiskReport { timing, .. }) in health_view.working_disks() {
             // A disk that has been replaced is idle, and so must do well beside peers that are not.
-            let (factor, syncs) = if self.slow.recovering.contains(&holder) {
-                (SLOW_FACTOR / 2, &typicals)
-            } else {
-                (SLOW_FACTOR, &means)
+            let (factor, syncs): (_, &dyn Deref<Target = Times>) = match self.slow.recovering.contains(&holder) {
+                true => (SLOW_FACTOR / 2, &typicals),
+                false => (SLOW_FACTOR, &means),
             };
-            let excess = |time: Duration, usual: &Times| time.saturating_sub(usual[&holder].saturating_mul(factor));
+            let exceeds = |time: Duration, allowance: Duration, usual: &dyn Deref<Target = Times>| {
+                time > allowance && time - allowance > usual[&holder].saturating_mul(factor)
+            };
             // A busy node is as late to see that a commit is done as it is to see a heartbeat.
-            if excess(disk.timing.typical, syncs) > SLOW_SYNC + node(holder).round_trips.mean()
-                || excess(node(holder).idle_delays.typical(), &heartbeats) > self.latency.stretch(SLOW_HEARTBEAT)
-                || excess(disk.timing.stalled_for, &waits) > self.latency.pad(STALLED)
+            if exceeds(timing.typical, SLOW_SYNC + node(holder).round_trips.mean(), syncs)
+                || exceeds(node(holder).idle_delays.typical(), self.latency.stretch(SLOW_HEARTBEAT), &heartbeats)
+                || exceeds(timing.stalled_for, self.latency.pad(STALLED), &waits)
             {
                 slowness.disks.insert(holder, SLOW_FAILURES);
             }

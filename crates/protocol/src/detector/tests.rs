@@ -249,8 +249,9 @@ fn service_time_does_not_grow_with_the_queue_or_with_one_long_commit() {
 fn a_disk_is_stalled_only_while_commits_wait_and_it_completes_nothing() {
     let mut meter = DiskMeter::default();
     meter.begin_wait(0, ms(5000));
-    let stalls = [(0, 6000), (1, 7000), (1, 10_000)].map(|(work, now)| meter.timing(work, ms(now)).stalled_for);
-    assert_eq!(stalls, [1000, 0, 3000].map(ms));
+    let looks = [(0, 5400), (1, 5800), (1, 6200), (1, 6600), (1, 19_000)];
+    let stalls = looks.map(|(work, now)| meter.timing(work, ms(now)).stalled_for);
+    assert_eq!(stalls, [400, 0, 400, 800, 1300].map(ms), "the node was paused before the last look");
     meter.end_wait(ms(5000));
     assert_eq!(meter.timing(1, ms(20_000)).stalled_for, Duration::ZERO);
 }
