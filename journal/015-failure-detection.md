@@ -2,6 +2,8 @@
 
 *2027-01-04*
 
+> The detection that is described here has been replaced by [one failure detector](099-one-failure-detector.md).
+
 > **Partly overturned.** The fixed timeouts now grow under overload ([044](044-adaptive-timeouts.md)), and other nodes
 > are asked about a node that is silent ([050](050-indirect-failure-detection.md)).
 

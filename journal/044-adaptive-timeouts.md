@@ -2,6 +2,8 @@
 
 *2027-01-04*
 
+> The detection that is described here has been replaced by [one failure detector](099-one-failure-detector.md).
+
 > **Partly overturned.** A node that no other node hears is now found down without the longer timeouts
 > ([050](050-indirect-failure-detection.md)), and `status` no longer gives each node just a second
 > ([052](052-status-under-overload.md)).

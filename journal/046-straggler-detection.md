@@ -2,6 +2,8 @@
 
 *2027-01-04*
 
+> The detection that is described here has been replaced by [one failure detector](099-one-failure-detector.md).
+
 ## The problem
 
 A leader named a peer only when one batch had waited 1.2 s for it. We had measured death and freezing, and never a disk

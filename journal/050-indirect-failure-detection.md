@@ -2,6 +2,8 @@
 
 *2027-01-04*
 
+> The detection that is described here has been replaced by [one failure detector](099-one-failure-detector.md).
+
 ## The problem
 
 On [a saturated grid](044-adaptive-timeouts.md) every wait is stretched up to eight times, also that for a frozen

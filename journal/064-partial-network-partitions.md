@@ -2,6 +2,8 @@
 
 *2027-01-04*
 
+> The detection that is described here has been replaced by [one failure detector](099-one-failure-detector.md).
+
 **The problem.** On 24 machines, 2 nodes were cut off from 5 others while everybody else, and the coordinators, reached
 both sides. One more node was off. A write waited 20.7 s, which was the whole cut.
 

@@ -21,17 +21,17 @@ code as it is.
 - 008 [Log replication: one batch in flight, and state as snapshots](008-log-replication-and-snapshots.md)
   *(partly overturned by 028, 030 and 041)*
 - 014 [Failover when only an unreachable leader has the last batch](014-failover-with-an-unreachable-leader.md)
-- 015 [Failure detection and failover](015-failure-detection.md) *(partly overturned by 044 and 050)*
+- 015 [Failure detection and failover](015-failure-detection.md) *(mostly overturned by 099)*
 - 018 [Graceful leader handover without fencing](018-graceful-leader-handover.md) *(partly overturned by 045)*
 - 024 [Failover and repair times, measured](024-failover-and-repair-benchmarks.md)
 - 030 [Failover without copying the checkpoint first](030-failover-without-copying-the-checkpoint.md)
 - 040 [Races in rebuilding a lost registry](040-registry-rebuild-races.md) *(mostly overturned by 072)*
-- 046 [Detecting stragglers: slow disks and slow nodes](046-straggler-detection.md)
+- 046 [Detecting stragglers: slow disks and slow nodes](046-straggler-detection.md) *(overturned by 099)*
 - 055 [Read timeouts during network partitions](055-read-timeouts-in-partitions.md)
 - 061 [Data loss on healthy disks: moved disks and transient read errors](061-data-loss-on-healthy-disks.md)
   *(partly overturned by 077 and 079)*
 - 063 [Resuming writes on twelve nodes after data loss](063-resuming-writes-after-data-loss.md)
-- 064 [Partial network partitions](064-partial-network-partitions.md)
+- 064 [Partial network partitions](064-partial-network-partitions.md) *(partly overturned by 099)*
 - 072 [Registry rollback and split brain](072-registry-rollback-and-split-brain.md)
 - 076 [Size limits shared by writers and readers](076-size-limits.md)
 - 079 [Keeping the last copies of fragments, and disks that return](079-last-copies-and-returning-disks.md)
@@ -77,11 +77,13 @@ code as it is.
 ## Scale
 
 - 041 [The deduplication index and its checkpoints](041-deduplication-index.md) *(partly overturned by 080)*
-- 044 [Adaptive timeouts under overload](044-adaptive-timeouts.md) *(partly overturned by 050 and 052)*
+- 044 [Adaptive timeouts under overload](044-adaptive-timeouts.md) *(mostly overturned by 052 and 099)*
 - 045 [Scalability of the control plane to 1,000 nodes](045-control-plane-scalability.md) *(partly overturned by 072)*
 - 050 [Indirect failure detection: telling dead nodes from slow nodes](050-indirect-failure-detection.md)
+  *(mostly overturned by 099)*
 - 051 [Write stalls during expansion](051-write-stalls-during-expansion.md)
 - 053 [Network overhead at scale: keep-alives and request relays](053-network-overhead-and-relays.md)
+- 099 [One failure detector, which does not go by how long batches take](099-one-failure-detector.md)
 
 ## Access, operation and clients
 

@@ -108,6 +108,8 @@ pub struct Timing {
     /// and by its peers' plain `mean`, which rises first when all disks slow down.
     pub typical: Duration,
     pub mean: Duration,
+    /// The typical time of a whole commit, whatever its size, without its time in the queue.
+    pub commit: Duration,
     /// The longest that a recent commit took, with its time in the queue.
     pub delay: Duration,
     /// For how long commits have been waiting while the disk completed nothing.

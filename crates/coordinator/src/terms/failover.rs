@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use gridvault_protocol::{
     QUORUM, SLOTS,
-    map::{Holder, Map, Position, Supernode, Term},
+    map::{Holder, Map, Position, Slot, Supernode, Term},
     placement::{self, Cause, Ending, HealthView, Layout, PlannedChange},
     prefix::Prefix,
     report::Condition,
@@ -73,6 +73,8 @@ pub struct Due {
     /// Full disks that are being replaced, and a deposed leader. They go on probation.
     pub offenders: Vec<Holder>,
     pub hand_over: bool,
+    /// The only reason is a slow disk, so the term can wait for its turn.
+    pub can_wait: bool,
 }
 
 impl Failover {
@@ -126,7 +128,10 @@ impl Failover {
         let offenders = full.chain(cause.depose.then_some(supernode.leading_slot().owner)).collect();
         let complaint = broken || cause.depose;
         let hand_over = !complaint && self.stage == Stage::Running && placement::may_hand_over(health_view, supernode);
-        Some(Due { supernode: supernode.clone(), cause, complaint, offenders, hand_over })
+        let works = |slot: &Slot| health_view.serves(slot) && !health_view.cut_off.contains(&slot.owner.node);
+        let can_wait =
+            !cause.slow.is_empty() && !complaint && self.stage == Stage::Running && supernode.slots.iter().all(works);
+        Some(Due { supernode: supernode.clone(), cause, complaint, offenders, hand_over, can_wait })
     }
 
     pub fn attempted(&mut self, supernode: &Supernode, end: Option<Position>) {

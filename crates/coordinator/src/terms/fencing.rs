@@ -72,6 +72,9 @@ impl Attempt<'_> {
             (0..SLOTS).filter(|at| self.health_view.disk(slots[*at].owner).is_some()).collect();
         for &index in &awaited {
             let holder = slots[index].owner;
+            // A fence that is given up stays in the disk's queue, and its repeat would only lengthen that.
+            let queue = self.health_view.disk(holder).map_or(Duration::ZERO, |disk| disk.timing.delay);
+            let timeout = timeout + 2 * queue.min(ADOPT_TIMEOUT);
             let fence = call(self.shared, holder, Fence { holder, prefix, term }, timeout);
             self.calls.push(fence.map(move |last| Answer::Fenced(index, last)).boxed());
         }

@@ -115,25 +115,31 @@ impl Terms {
     ) -> Vec<Due> {
         self.failovers.retain(|prefix, _| map.supernodes.contains_key(prefix));
         let grid = GridSnapshot { map, health_view, layout: Layout::new(map, health_view), watch };
-        let mut planned_changes = self.rate_limit(map, health_view, planned_changes);
+        let changing = self.changing(map, health_view);
+        let mut planned_changes = self.rate_limit((map.nodes.len() / 2).saturating_sub(changing), planned_changes);
         let due = map.supernodes.values().filter_map(|supernode| {
             let failover = self.failovers.entry(supernode.prefix).or_insert_with(|| Failover::new(supernode.term, 0));
             failover.due(&grid, supernode, planned_changes.remove(&supernode.prefix))
         });
-        due.collect()
+        // A slow disk still works, so its terms end only about as many at a time as there are nodes.
+        let mut turns = changing..map.nodes.len();
+        due.filter(|due| !due.can_wait || turns.next().is_some()).collect()
+    }
+
+    /// The number of supernodes that are between two terms.
+    fn changing(&self, map: &Map, health_view: &HealthView) -> usize {
+        let changing = map.supernodes.values().filter(|supernode| {
+            self.failovers.get(&supernode.prefix).is_none_or(|failover| failover.is_changing(health_view, supernode))
+        });
+        changing.count()
     }
 
     /// Limits how many planned changes run at once. A new term costs 12 nodes some syncs, and writes wait behind them.
     fn rate_limit(
         &self,
-        map: &Map,
-        health_view: &HealthView,
+        mut allowance: usize,
         planned_changes: BTreeMap<Prefix, PlannedChange>,
     ) -> BTreeMap<Prefix, PlannedChange> {
-        let changing = map.supernodes.values().filter(|supernode| {
-            self.failovers.get(&supernode.prefix).is_none_or(|failover| failover.is_changing(health_view, supernode))
-        });
-        let mut allowance = (map.nodes.len() / 2).saturating_sub(changing.count());
         // The oldest terms first. If the same few always went ahead, the rest of the plan would never follow, and the
         // next plan would take their moves back.
         let mut planned_changes: Vec<_> = planned_changes.into_iter().collect();
@@ -149,7 +155,7 @@ impl Terms {
 
     /// Starts to end a term. Returns the term to fence, or `None` if the next draft can simply hand it over.
     pub fn begin(&mut self, due: Due, watch: &mut Watch) -> Option<(Supernode, Cause)> {
-        let Due { supernode, cause, complaint, offenders, hand_over } = due;
+        let Due { supernode, cause, complaint, offenders, hand_over, .. } = due;
         tracing::info!(prefix = ?supernode.prefix, term = supernode.term.0, complaint, hand_over, ?cause, "ending a term");
         offenders.into_iter().for_each(|holder| watch.detector.put_on_probation(holder, watch.now()));
         if let Some(failover) = self.failovers.get_mut(&supernode.prefix) {

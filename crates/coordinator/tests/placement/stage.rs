@@ -159,7 +159,7 @@ impl Script {
         let (node, text) = (&self.nodes[name], String::from);
         let (id, mount) = (DiskId(node.number), Mount(node.mount));
         let sync = Duration::from_millis(if node.straggles { 50 } else { 5 });
-        let timing = Timing { typical: sync, mean: sync, ..Timing::default() };
+        let timing = Timing { typical: sync, mean: sync, commit: sync, ..Timing::default() };
         let lead = |map: &Map, supernode: &Supernode| {
             let actor = |slot: &Slot| &self.nodes[&map.nodes[&slot.owner.node].info.name];
             let slots = supernode.slots.each_ref();

@@ -91,7 +91,8 @@ impl Link {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DiskMeter {
     service: Samples,
-    /// For each sample of `service`, the longest that a commit waited.
+    /// For each sample of `service`: the time of its last commit, and the longest that any commit waited.
+    commits: Samples,
     delays: Samples,
     /// The time and the work of the commits since the last sample, and when that sample was taken.
     unsampled: (Duration, u64),
@@ -114,11 +115,13 @@ impl DiskMeter {
     }
 
     /// Commits are pooled into one sample for each heartbeat, so that a short burst of slow ones is a single sample.
+    /// One that takes seconds counts as up to three, or a very slow disk would take the longest to be found.
     pub fn note_commit(&mut self, took: Duration, work: u64, now: Duration) {
         self.unsampled = (self.unsampled.0 + took, self.unsampled.1 + work);
         if now >= self.sampled + HEARTBEAT_EVERY {
+            self.commits.push(took);
             let (took, work) = std::mem::take(&mut self.unsampled);
-            self.service.push(took.div_f64(work.max(1) as f64));
+            (0..=took.as_secs().min(2)).for_each(|_| self.service.push(took.div_f64(work.max(1) as f64)));
             self.delays.push(Duration::ZERO);
             self.sampled = now;
         }
@@ -127,7 +130,13 @@ impl DiskMeter {
     pub fn timing(&mut self, work: u64, now: Duration) -> Timing {
         self.look(work, now);
         let stalled_for = self.stalled_for;
-        Timing { typical: self.service.typical(), mean: self.service.mean(), delay: self.delays.max(), stalled_for }
+        Timing {
+            typical: self.service.typical(),
+            mean: self.service.mean(),
+            commit: self.commits.typical(),
+            delay: self.delays.max(),
+            stalled_for,
+        }
     }
 
     /// Each heartbeat brings a look, so a longer gap between two is time in which the node did not run.

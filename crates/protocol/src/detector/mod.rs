@@ -180,7 +180,7 @@ impl Detector {
         // A node that has paused has been late with its heartbeats too, which then explains the silence.
         let is_cut_off = |id: &NodeId, silence: Duration| {
             let own = self.nodes.get(id).map_or(Duration::ZERO, |node| node.round_trips.max().max(node.silence(now)));
-            missed.contains(id) && silence >= Latency(own.max(self.latency.0)).pad(CUT_OFF)
+            missed.contains(id) && silence >= self.latency.pad(CUT_OFF).max(own + CUT_OFF)
         };
         let cut_off: BTreeSet<_> = late.iter().filter(|it| is_cut_off(&blamed(it), it.1.silence)).map(blamed).collect();
 

@@ -19,7 +19,7 @@ use std::{
 
 use super::{
     Detector, Node,
-    timeouts::{FORGIVEN_AFTER, PROBATION, REPLACE_EVERY, SLOW_HEARTBEAT, SLOW_SYNC, STALLED, STUCK},
+    timeouts::{FORGIVEN_AFTER, PROBATION, REPLACE_EVERY, SLOW_HEARTBEAT, SLOW_SYNC, SLOWEST_SYNC, STALLED, STUCK},
 };
 use crate::{
     QUORUM, SLOTS,
@@ -33,6 +33,8 @@ use crate::{
 const SLOW_FACTOR: u32 = 4;
 /// A peer is allowed this many turns in its disk's queue beyond [`STUCK`], since joining a term takes several.
 const STUCK_FACTOR: u32 = 8;
+/// The files of a slot that its batches write to: a log and a container.
+const FILES_PER_SLOT: u32 = 2;
 const MAX_FAILURES: u32 = 6;
 /// Measured slowness counts as this many failures, since it tends to come back with the load.
 const SLOW_FAILURES: u32 = 5;
@@ -44,6 +46,9 @@ type Times = BTreeMap<Holder, Duration>;
 pub struct Slowness {
     /// The slow disks, each with the least number of failures that this counts as.
     disks: BTreeMap<Holder, u32>,
+    /// For how long each must stay slow. The kernel writes a disk's files back when it likes, and nobody sees that work.
+    /// It takes less than a sync of each file would.
+    must_last: Times,
     /// The supernodes with a stuck peer, each with the disk to blame. That is the leader's if more than 3 are stuck.
     stuck: Vec<(Prefix, Holder)>,
     /// The number of terms that are not open.
@@ -52,6 +57,8 @@ pub struct Slowness {
 
 #[derive(Clone, Default)]
 pub(super) struct SlowDisks {
+    /// Since when each disk has seemed slow.
+    since: Times,
     /// The disks whose evidence has passed the rate limit.
     blamed: BTreeSet<Holder>,
     to_replace: BTreeSet<Holder>,
@@ -79,15 +86,15 @@ impl Detector {
         // Each of these scans every slot, and most are not needed unless some disk is doubtful.
         let usual = |time: &dyn Fn(Holder) -> Duration| usual_among_peers(map, health_view, time);
         let means = LazyCell::new(|| usual(&|it| timing(it).mean));
-        let typicals = LazyCell::new(|| usual(&|it| timing(it).typical));
+        let commits = LazyCell::new(|| usual(&|it| timing(it).commit));
         let waits = LazyCell::new(|| usual(&|it| timing(it).delay.max(timing(it).stalled_for)));
         let heartbeats = LazyCell::new(|| usual(&|it| node(it).idle_delays.mean()));
 
         let mut slowness = Slowness::default();
         for (holder, DiskReport { timing, .. }) in health_view.working_disks() {
-            // A disk that has been replaced is idle, and so must do well beside peers that are not.
+            // A disk that has been replaced makes only test writes, each of which is like one small commit.
             let (factor, syncs): (_, &dyn Deref<Target = Times>) = match self.slow.recovering.contains(&holder) {
-                true => (SLOW_FACTOR / 2, &typicals),
+                true => (SLOW_FACTOR / 2, &commits),
                 false => (SLOW_FACTOR, &means),
             };
             let exceeds = |time: Duration, allowance: Duration, usual: &dyn Deref<Target = Times>| {
@@ -98,7 +105,11 @@ impl Detector {
                 || exceeds(node(holder).idle_delays.typical(), self.latency.stretch(SLOW_HEARTBEAT), &heartbeats)
                 || exceeds(timing.stalled_for, self.latency.pad(STALLED), &waits)
             {
+                let slots = map.slots().filter(|slot| slot.owner == holder).count() as u32;
                 slowness.disks.insert(holder, SLOW_FAILURES);
+                slowness
+                    .must_last
+                    .insert(holder, commits[&holder].min(SLOWEST_SYNC).saturating_mul(FILES_PER_SLOT * slots));
             }
         }
         for supernode in map.supernodes.values() {
@@ -127,8 +138,12 @@ impl Detector {
 
     /// Turns evidence into verdicts, at a limited rate. When many nodes seem slow at once, or one after another, or
     /// during a large failover, the cause is likely to be one that they share, and that stand-ins would share too.
-    pub fn review_slowness(&mut self, Slowness { disks, stuck, opening }: Slowness, now: Duration) {
+    pub fn review_slowness(&mut self, Slowness { mut disks, must_last, stuck, opening }: Slowness, now: Duration) {
         let slow = &mut self.slow;
+        slow.since = disks.keys().map(|holder| (*holder, slow.since.get(holder).copied().unwrap_or(now))).collect();
+        let has_lasted = |it: &Holder| must_last.get(it).is_none_or(|time| now >= slow.since[it].saturating_add(*time));
+        disks.retain(|holder, _| slow.recovering.contains(holder) || has_lasted(holder));
+        let stuck: Vec<_> = stuck.into_iter().filter(|(_, it)| disks.contains_key(it) || has_lasted(it)).collect();
         let accused: BTreeSet<_> = disks.keys().chain(stuck.iter().map(|(_, holder)| holder)).copied().collect();
         slow.blamed.extend(&slow.recovering);
         slow.blamed.retain(|holder| accused.contains(holder));

@@ -84,7 +84,7 @@ impl Grid {
     }
 
     fn syncs(&mut self, nodes: Range<u32>, millis: u64) -> &mut Self {
-        self.disks(nodes, |timing| (timing.typical, timing.mean) = (ms(millis), ms(millis)))
+        self.disks(nodes, |timing| [timing.typical, timing.mean, timing.commit] = [ms(millis); 3])
     }
 
     fn run(&mut self, millis: u64) -> &mut Self {
@@ -190,15 +190,16 @@ const CASES: &[(&str, &str, Trouble)] = &[
     ("p...............", "back from a cut", |grid| { grid.cut(0..1, 0..16).run(3000).cuts.clear(); grid.run(1000) }),
     ("................", "and then trusted", |grid| { grid.cut(0..1, 0..16).run(3000).cuts.clear(); grid.run(3000) }),
 
-    ("S...............", "a disk is ten times slower", |grid| grid.syncs(0..1, 50).run(200)),
-    ("S...............", "than hard disks", |grid| grid.syncs(0..16, 90).syncs(0..1, 900).run(200)),
+    ("S...............", "a disk is ten times slower", |grid| grid.syncs(0..1, 50).run(500)),
+    ("S...............", "than hard disks", |grid| grid.syncs(0..16, 90).syncs(0..1, 900).run(2500)),
+    ("................", "for as long as a write-back", |grid| grid.syncs(0..16, 90).syncs(0..1, 900).run(2000)),
     ("................", "a hard disk among SSDs", |grid| grid.syncs(0..16, 0).syncs(0..1, 15).run(200)),
     ("................", "all disks are slow", |grid| grid.syncs(0..16, 500).run(20_000)),
     ("................", "a disk has a long queue", |grid| grid.disks(0..1, |it| it.delay = ms(20_000)).run(200)),
-    ("S...............", "a slow disk is a bit better", |grid| grid.syncs(0..1, 50).run(200).syncs(0..1, 35).run(90_000)),
-    ("p...............", "a slow disk is well", |grid| grid.syncs(0..1, 50).run(200).syncs(0..1, 5).run(30_000)),
-    ("................", "and then trusted", |grid| grid.syncs(0..1, 50).run(200).syncs(0..1, 5).run(33_000)),
-    ("S...............", "a disk is stalled", |grid| grid.disks(0..1, |it| it.stalled_for = ms(2500)).run(200)),
+    ("S...............", "a slow disk is a bit better", |grid| grid.syncs(0..1, 50).run(500).syncs(0..1, 35).run(90_000)),
+    ("p...............", "a slow disk is well", |grid| grid.syncs(0..1, 50).run(500).syncs(0..1, 5).run(30_000)),
+    ("................", "and then trusted", |grid| grid.syncs(0..1, 50).run(500).syncs(0..1, 5).run(33_000)),
+    ("S...............", "a disk is stalled", |grid| grid.disks(0..1, |it| it.stalled_for = ms(2500)).run(500)),
     ("................", "all disks are stalled", |grid| grid.disks(0..16, |it| it.stalled_for = ms(9000)).run(20_000)),
     ("S...............", "a node is always late", |grid| grid.late(0..1, 200).run(5000)),
     ("................", "as it computes", |grid| grid.late(0..1, 200).each(0..1, |it| it.is_computing = true).run(5000)),

@@ -26,6 +26,8 @@ pub const STALLED: Duration = Duration::from_secs(2);
 pub const STUCK: Duration = Duration::from_secs(6);
 /// A disk is never *slow* while a sync takes less than this, which allows for a hard disk among SSDs.
 pub const SLOW_SYNC: Duration = Duration::from_millis(20);
+/// A sound disk takes no longer than this for one small sync, even if it is limited to 100 operations a second.
+pub const SLOWEST_SYNC: Duration = Duration::from_millis(100);
 /// A node is never *slow* while it answers heartbeats within this time.
 pub const SLOW_HEARTBEAT: Duration = Duration::from_millis(100);
 /// While many disks seem slow, only one of them is replaced in this time.
