@@ -46,4 +46,5 @@ killed; a test keeps that counterexample.
   old version, but not that version's own pointer blocks, so the loss would never have cleared. Now an empty payload
   decodes from no fragments, and a container without data is always in reach, so ordinary repair makes it again. Giving
   such blocks no container at all would save 48 bytes each, and needs a special case wherever a location is used.
-- **That a gateway can derive as soon as the grid is healthy.** It must wait for its next heartbeat, up to half a second.
+- **That a gateway can derive as soon as the grid is healthy.** It must wait for its next heartbeat, up to half a
+  second.
