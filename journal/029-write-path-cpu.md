@@ -3,7 +3,7 @@
 *2027-01-04*
 
 > **Partly overturned.** The fixed group commit interval of 10 ms now follows the number of streams
-> ([048](048-adaptive-group-commit.md)).
+> ([048](048-adaptive-group-commit.md)), and was then removed ([103](103-removing-the-beat.md)).
 
 ## The problem
 

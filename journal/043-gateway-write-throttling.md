@@ -2,6 +2,8 @@
 
 *2027-01-04*
 
+> **Overturned.** Writes are now admitted by measured delay ([102](102-admission-by-measured-delay.md)).
+
 ## The problem
 
 Among 64 first nights at one gateway, a small backup took 650 ms and not 7. With 1,024, `scripts/crowd` did not end.

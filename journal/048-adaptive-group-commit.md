@@ -2,6 +2,8 @@
 
 *2027-01-04*
 
+> **Overturned.** The beat is gone ([103](103-removing-the-beat.md)).
+
 ## The problem
 
 With 64 clients, the grid's CPU for a GB rose whenever a night was slow, so part of it went by the clock and not by the

@@ -2,6 +2,9 @@
 
 *2027-01-05*
 
+> **Partly overturned.** A write's decompressed size now counts in the node's window
+> ([102](102-admission-by-measured-delay.md)).
+
 A gateway admits calls by the length of their requests. At 5139007 three small requests cost far more than that.
 
 | Call | What it cost | Now |

@@ -60,12 +60,12 @@ code as it is.
 - 004 [RPC transport: framed TCP between nodes, gRPC for clients](004-rpc-transport.md) *(partly overturned by 053)*
 - 013 [The memory allocator: glibc against jemalloc and mimalloc](013-memory-allocator.md) *(partly overturned by 029)*
 - 028 [The write-ahead log, and direct writes that bypass it](028-write-ahead-log.md)
-- 029 [CPU on the write path: context switches and group commit](029-write-path-cpu.md) *(partly overturned by 048)*
+- 029 [CPU on the write path: context switches and group commit](029-write-path-cpu.md) *(partly overturned by 048 and 103)*
 - 036 [Request batching and CPU in the client](036-client-request-batching.md) *(partly overturned by 049)*
 - 038 [The CPU cost of a restore](038-restore-cpu.md) *(partly overturned by 054)*
 - 039 [Fragmentation and restore speed on hard disks](039-restore-fragmentation.md) *(partly overturned by 054)*
-- 043 [Write throttling at an overloaded gateway](043-gateway-write-throttling.md)
-- 048 [An adaptive interval for group commit](048-adaptive-group-commit.md)
+- 043 [Write throttling at an overloaded gateway](043-gateway-write-throttling.md) *(overturned by 102)*
+- 048 [An adaptive interval for group commit](048-adaptive-group-commit.md) *(overturned by 103)*
 - 049 [Performance of `put`: start-up, cloned machines, files and pipes](049-put-command-performance.md)
 - 054 [Restore speed: direct I/O on SSDs, and read-ahead on hard disks](054-restore-direct-io-and-read-ahead.md)
 - 058 [Client timeouts and retries on slow links](058-client-timeouts-and-retries.md)
@@ -73,6 +73,8 @@ code as it is.
 - 094 [Bases for directories and S3 uploads, and counting calls](094-bases-for-directories-and-s3.md)
 - 107 [Following a base of any size in a few MiB](107-following-a-base.md)
 - 108 [Which leaves are bundled](108-which-leaves-are-bundled.md)
+- 102 [Admission control by measured delay](102-admission-by-measured-delay.md)
+- 103 [Removing the beat](103-removing-the-beat.md)
 
 ## Scale
 
@@ -101,7 +103,7 @@ code as it is.
 - 069 [Failed, empty and incomplete backups](069-failed-and-incomplete-backups.md)
 - 070 [Key names across tenant domains, and prefix matching](070-key-names-across-tenants.md)
 - 071 [Status accuracy, repair estimates and gateway discovery](071-status-accuracy-and-gateway-discovery.md)
-- 073 [Admission control: request amplification and decompression bombs](073-admission-control.md)
+- 073 [Admission control: request amplification and decompression bombs](073-admission-control.md) *(partly overturned by 102)*
 - 074 [Immutable metadata, and annotations](074-immutable-metadata.md)
 - 075 [Bounding the idempotency records of refused requests](075-idempotency-records.md)
 - 081 [Denial of service through retention locks](081-denial-of-service-through-locks.md)
@@ -136,7 +138,7 @@ code as it is.
 
 ## Old words
 
-Entries before [083](083-renaming-to-standard-terms.md) use these words. The code still has beat and slack.
+Entries before [083](083-renaming-to-standard-terms.md) use these words. The code still has slack.
 
 | In old entries | Now | In old entries | Now |
 |---|---|---|---|

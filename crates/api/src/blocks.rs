@@ -54,7 +54,8 @@ pub trait BlockApi: Send + Sync + 'static {
     /// Waits, for a few seconds at most, until the grid has room for a write. Once the turn is granted, send the write
     /// to the same gateway, with its blocks in the same order. Until then, call again at once to keep the place.
     ///
-    /// A write that was not announced in this way waits for the same turn, but fails as `Overloaded` if that takes long.
+    /// A write that was not announced in this way waits for the same turn, but fails as `Overloaded` if that takes
+    /// long.
     async fn admit(&self, _intent: WriteIntent) -> Result<AdmitOutcome> {
         Ok(AdmitOutcome::Granted)
     }
@@ -187,7 +188,7 @@ pub enum AdmitOutcome {
 pub enum Pace {
     /// Latency matters, as in a small backup whose time is mostly round trips.
     Prompt,
-    /// The writer has other work meanwhile. A busy grid delays the blocks by some milliseconds for a group commit.
+    /// The writer has other work meanwhile. A disk may delay the blocks, to sync them with others.
     Bulk,
 }
 

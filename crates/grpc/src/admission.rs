@@ -1,5 +1,5 @@
-//! Bounds the memory that clients' requests can make a gateway use. How much work the grid takes on is decided behind the
-//! API, by the gateway itself.
+//! Bounds the memory that clients' requests can make a gateway use. How much work the grid takes on is decided behind
+//! the API, by the gateway itself.
 //!
 //! A request waits here before its body is read, so HTTP/2's flow control passes the backpressure on to the client.
 //! Each [`Kind`] of request has its own memory pool. One connection may use only part of a pool, and so may all the

@@ -53,7 +53,8 @@ impl Limits {
         cost <= self.write_window_bytes / 32
     }
 
-    /// What a write takes of the window. By default each block adds 1 KiB to its bytes, and no write takes under 32 KiB.
+    /// What a write takes of the window. By default each block adds 1 KiB to its bytes, and no write takes under 32
+    /// KiB.
     pub fn write_cost(&self, bytes: usize, blocks: usize) -> usize {
         (bytes + blocks * self.write_window_bytes.div_ceil(32 << 10)).max(self.write_window_bytes >> 10)
     }

@@ -1,11 +1,11 @@
 //! Admission control for writes: a node lets in only what can be finished soon, and the rest waits at the clients.
 //!
-//! - A client announces a write, without its payload, and waits for a *ticket*. A large write for one supernode waits at
-//!   that supernode's leader, and any other write at its gateway (see [`Stage`]). A write that comes unannounced waits
-//!   at its gateway too, but for a bounded time, since its payload takes memory.
+//! - A client announces a write, without its payload, and waits for a *ticket*. A large write for one supernode waits
+//!   at that supernode's leader, and any other write at its gateway (see [`Stage`]). A write that comes unannounced
+//!   waits at its gateway too, but for a bounded time, since its payload takes memory.
 //! - Tickets and running writes together fill the node's [`Window`], whose size follows the measured delay.
 //! - Tokens take turns, and so do the streams of a token. A token gets one window at most, and all together two,
-//!   so however greedy some are, there is room at once for one that has nothing in flight.
+//!   so a greedy token leaves room for the others.
 //! - Small writes have a queue and a window's worth of their own, so a small backup does not wait for a crowd.
 //! - An overdue write leaves the window, and instead holds back further writes to the supernodes that it waits for. So
 //!   a stalled supernode, or a client that never uses its ticket, holds up the others for a moment at most.
@@ -191,6 +191,11 @@ impl Admission {
 
     fn use_ticket(self: &Arc<Self>, write: &Claim) -> Option<Permit> {
         let state = &mut *self.state.lock();
+        // A token could otherwise hoard tickets, and use them all at once.
+        let running = state.admitted.values().filter(|it| it.is_running && it.claim.flow.token == write.flow.token);
+        if running.map(|it| it.claim.cost).sum::<usize>() >= 2 * MAX_OVERDUE_WINDOWS * state.limits.write_window_bytes {
+            return None;
+        }
         let (&number, ticket) = state.admitted.iter().find(|(_, it)| it.is_ticket_for(write))?;
         let claim = Claim { stage: ticket.claim.stage, ..write.clone() };
         Some(self.start(state, number, claim))

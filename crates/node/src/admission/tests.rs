@@ -108,6 +108,16 @@ async fn a_token_that_never_uses_its_tickets_does_not_starve_another() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn hoarded_tickets_cannot_all_be_used_at_once() {
+    let admission = admission();
+    for stream in 0..40 {
+        running(&admission, admission.announce(claim(1, stream, 2 * FULL, 0))).await.unwrap();
+    }
+    let begin = |stream| admission.begin(claim(1, stream, 2 * FULL, 0)).now_or_never();
+    assert_eq!(Vec::from_iter((0..40).filter_map(begin)).len(), 32);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stalled_supernode_holds_up_only_its_own_writes() {
     let admission = admission();
     running(&admission, async {

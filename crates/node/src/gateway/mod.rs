@@ -2,9 +2,9 @@
 //! to another gateway.
 //!
 //! This is the trust boundary. `guard` checks the caller's rights, this file checks limits and receipts, and from here
-//! on nodes trust each other. `crate::admission` decides when a write may begin, and `router` takes each request to the right
-//! leader. The calls that take several steps have their own files: `scatter`, `read`, `list`, `bases`, `status_poll`
-//! and `admin_commands`.
+//! on nodes trust each other. `crate::admission` decides when a write may begin, and `router` takes each request to the
+//! right leader. The calls that take several steps have their own files: `scatter`, `read`, `list`, `bases`,
+//! `status_poll` and `admin_commands`.
 
 mod admin_commands;
 mod bases;
