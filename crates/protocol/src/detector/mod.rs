@@ -1,8 +1,8 @@
 //! The failure detector: tells a node that is dead, partitioned or slow from one that is only busy.
 //!
 //! A batch needs all 12 peers, so a failed peer must be replaced within a second or two. But each replacement is more
-//! work for the grid, so a detector that takes load for failure feeds itself. This one therefore does not go by how long
-//! batches take. It goes by evidence about one part at a time, of kinds that a long queue does not produce:
+//! work for the grid, so a detector that takes load for failure feeds itself. This one therefore does not go by how
+//! long batches take. It goes by evidence about one part at a time, of kinds that a long queue does not produce:
 //!
 //! | Part | Evidence | Verdict |
 //! |---|---|---|

@@ -8,7 +8,8 @@
 //! - It is *stuck*: it keeps a leader waiting for far longer than its queue explains. This catches whatever the other
 //!   evidence misses, such as a network that passes only small packets.
 //!
-//! The first three are still measured once the disk has been replaced, so it gets no slot back until it has recovered.
+//! The first three must outlast a write-back of the disk's files. They are still measured once the disk has been replaced,
+//! so it gets no slot back until it has recovered.
 
 use std::{
     cell::LazyCell,
@@ -46,8 +47,8 @@ type Times = BTreeMap<Holder, Duration>;
 pub struct Slowness {
     /// The slow disks, each with the least number of failures that this counts as.
     disks: BTreeMap<Holder, u32>,
-    /// For how long each must stay slow. The kernel writes a disk's files back when it likes, and nobody sees that work.
-    /// It takes less than a sync of each file would.
+    /// For how long each must stay slow. The kernel's write-back of a disk's files is work that nobody counts, and
+    /// takes less time than a sync of each file would.
     must_last: Times,
     /// The supernodes with a stuck peer, each with the disk to blame. That is the leader's if more than 3 are stuck.
     stuck: Vec<(Prefix, Holder)>,

@@ -268,3 +268,12 @@ fn a_term_that_few_peers_have_joined_yet_is_not_reported_as_a_loss() {
     }
     assert_eq!(grid.status().health, Health::Degraded);
 }
+
+#[test]
+fn a_peer_that_is_cut_off_is_replaced_though_three_slots_are_behind() {
+    let mut grid = Grid::new(alike(0..20));
+    let slow: Vec<u8> = followers(&grid).iter().take(4).map(|(index, _)| *index).collect();
+    grid.cut_off.insert(grid.first().slots[usize::from(slow[3])].owner.node);
+    grid.end_terms([(grid.first().prefix, Cause { slow, ..Cause::default() })]);
+    assert_eq!(grid.first().slots.iter().filter(|slot| slot.absent_owner.is_some()).count(), 4);
+}

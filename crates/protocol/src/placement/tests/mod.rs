@@ -57,6 +57,7 @@ struct Grid {
     map: Map,
     up: BTreeMap<NodeId, NodeReport>,
     on_probation: BTreeSet<Holder>,
+    cut_off: BTreeSet<NodeId>,
     /// Spread evenly over all addresses.
     compressed_bytes: u64,
     /// More bytes, each lot spread evenly under a prefix.
@@ -70,8 +71,15 @@ impl Grid {
         let nodes: Vec<_> = nodes.into_iter().collect();
         let map = form(GridId(1), ReceiptKey([0; 32]), Default::default(), Settings::default(), 0, &nodes).unwrap();
         let up = map.nodes.keys().copied().zip(nodes).collect();
-        let mut grid =
-            Self { map, up, on_probation: BTreeSet::new(), compressed_bytes: 0, clusters: Vec::new(), moved: 0.0 };
+        let mut grid = Self {
+            map,
+            up,
+            on_probation: BTreeSet::new(),
+            cut_off: BTreeSet::new(),
+            compressed_bytes: 0,
+            clusters: Vec::new(),
+            moved: 0.0,
+        };
         grid.work();
         grid
     }
@@ -84,7 +92,7 @@ impl Grid {
 
     fn health_view(&self) -> HealthView {
         let mut health_view = HealthView::new(&self.map, &self.up);
-        health_view.on_probation = self.on_probation.clone();
+        (health_view.on_probation, health_view.cut_off) = (self.on_probation.clone(), self.cut_off.clone());
         health_view
     }
 
