@@ -31,5 +31,7 @@ need_to_build() {
         echo "Rust is missing: see https://rustup.rs" >&2
         return 1
     fi
+    # The program loads libnbd for `put --nbd`. A library is no command, so `need` cannot tell that it is there.
+    [[ $(PATH+=:/sbin; ldconfig -p) == *libnbd.so.0* ]] || set -- "$@" libnbd.so.0:libnbd0
     need cc:build-essential "$@"
 }

@@ -52,7 +52,8 @@ impl Chunking {
         (self.mean_leaf_bytes as u64 * 3 / 2).max(leaf_bytes + 1)
     }
 
-    fn longest_leaf(self) -> usize {
+    /// Only a run of one byte gives a leaf of this length.
+    pub(crate) fn longest_leaf(self) -> usize {
         4 * self.mean_leaf_bytes
     }
 

@@ -13,6 +13,7 @@
 
 mod admin;
 mod chunking;
+mod disk;
 mod error;
 mod expiry;
 mod gateways;
@@ -31,6 +32,7 @@ use gridvault_api::Gateway;
 use gridvault_platform::Host;
 
 pub use chunking::Chunking;
+pub use disk::{Disk, DiskOptions, Extents, FullRead};
 pub use error::{Error, Result};
 pub use expiry::Policy;
 use gateways::Gateways;

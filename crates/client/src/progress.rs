@@ -33,6 +33,11 @@ impl Progress {
     pub fn sent_bytes(&self) -> u64 {
         self.sent.get()
     }
+
+    /// For a put that reads its source a second time. What the first attempt has sent still counts.
+    pub(crate) fn start_again(&self) {
+        self.done.0.store(0, Relaxed);
+    }
 }
 
 #[derive(Debug, Default)]

@@ -20,6 +20,7 @@ use crate::{
     put::{BaseHint, Leaf, store_leaves},
     roots::ask_for,
     session::Session,
+    subtrees::leaves_in,
 };
 
 /// How far past a seam each try looks for a cut that coincides, in mean leaf sizes. After the last try a cut is forced.
@@ -27,7 +28,6 @@ const REACHES: [u64; 3] = [4, 12, 48];
 /// The longest stretch, in mean leaf sizes. A longer range is divided, which bounds the lists of leaves in memory.
 const LONGEST_STRETCH: u64 = 4096;
 const SEAMS_AT_ONCE: usize = 16;
-const POINTERS_AT_ONCE: usize = 64;
 
 impl Client {
     /// Stores the concatenation of these ranges of these streams. Returns a receipt for [`Client::change`] to retain
@@ -104,23 +104,7 @@ struct Stretch {
 impl Stretch {
     async fn lay_out(session: &Session, root: &Root, range: Range<u64>, ends_all: bool) -> Result<Self> {
         let chunking = session.client.options.chunking;
-        let most_leaves = 4 * LONGEST_STRETCH as usize;
-        let (mut unread, mut leaves) =
-            (session.client.subtrees_for_ranges(root, std::slice::from_ref(&range)).await?, Vec::new());
-        loop {
-            leaves.extend(unread.extract_if(.., |part| part.is_leaf()));
-            if leaves.len() + unread.len() > most_leaves {
-                return Err(Error::NotAStream);
-            }
-            let pointers = unread.split_off(unread.len().saturating_sub(POINTERS_AT_ONCE));
-            if pointers.is_empty() {
-                break;
-            }
-            for (pointer, block) in pointers.iter().zip(read(session, root.salt, &wanted(&pointers)).await?) {
-                unread.extend(pointer.children(&block)?);
-            }
-        }
-        leaves.sort_by_key(|leaf| leaf.offset);
+        let leaves = leaves_in(session, root, range.clone(), 4 * LONGEST_STRETCH as usize).await?;
         let is_unsure =
             |leaf: &&Part| leaf.offset.saturating_add(chunking.lookahead_bytes(leaf.child.subtree.bytes)) > range.end;
         let unsure = leaves.iter().find(is_unsure).filter(|_| !ends_all);

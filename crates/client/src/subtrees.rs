@@ -48,3 +48,27 @@ impl Client {
         Ok(parts)
     }
 }
+
+/// Returns the leaves that overlap `range`, in order. More than `max_leaves` mean that another program cut the stream.
+pub(crate) async fn leaves_in(
+    session: &Session,
+    root: &Root,
+    range: Range<u64>,
+    max_leaves: usize,
+) -> Result<Vec<Part>> {
+    let (mut unread, mut leaves) = (session.client.subtrees_for_ranges(root, &[range]).await?, Vec::new());
+    loop {
+        leaves.extend(unread.extract_if(.., |part| part.is_leaf()));
+        if leaves.len() + unread.len() > max_leaves {
+            return Err(Error::NotAStream);
+        }
+        let pointers = unread.split_off(unread.len().saturating_sub(POINTERS_AT_ONCE));
+        if pointers.is_empty() {
+            leaves.sort_by_key(|leaf| leaf.offset);
+            return Ok(leaves);
+        }
+        for (pointer, block) in pointers.iter().zip(read(session, root.salt, &wanted(&pointers)).await?) {
+            unread.extend(pointer.children(&block)?);
+        }
+    }
+}

@@ -1,10 +1,9 @@
 //! Reads files on several threads, and yields their data in the catalog's order.
 
 use std::{
-    fs,
     io::{self, ErrorKind},
     ops::Range,
-    os::{fd::OwnedFd, unix::fs::FileExt},
+    os::fd::OwnedFd,
     path::Path,
     sync::mpsc::{SyncSender, sync_channel},
     thread,
@@ -12,8 +11,9 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_client::Piece;
+use gridvault_os::{UncachedFile, holes};
 use rustix::{
-    fs::{OFlags, SeekFrom, fstat, seek},
+    fs::{OFlags, fstat},
     io::Errno,
 };
 
@@ -165,18 +165,18 @@ impl<'a, 'b> Reader<'a, 'b> {
         let (before, scanned) = (file.clone(), entry.file().and_then(|file| file.stamp));
         // Keep no stamp if the file has changed since the scan: it may have pages that were dirtied after the sync.
         file.stamp = file.stamp.filter(|&it| Some(it) == scanned && self.stamps.vouches(it, &source, stat.st_dev));
-        let source = fs::File::from(source);
+        let source = UncachedFile::new(source.into())?;
         if (stat.st_blocks as u64) * 512 < file.bytes {
-            file.holes = holes(&source, file.bytes).unwrap_or_default().into();
+            file.holes = holes(source.file(), 0..file.bytes).unwrap_or_default().into();
         }
         self.read_data(&source, file)?;
-        let is_steady = describe(&fstat(&source)?).file() == Some(&before);
+        let is_steady = describe(&fstat(source.file())?).file() == Some(&before);
         file.stamp = file.stamp.filter(|_| is_steady);
         *entry = Entry { name: std::mem::take(&mut entry.name), ..fresh };
         Ok(is_steady)
     }
 
-    fn read_data(&mut self, source: &fs::File, file: &mut File) -> io::Result<()> {
+    fn read_data(&mut self, source: &UncachedFile, file: &mut File) -> io::Result<()> {
         file.place = self.output.bytes;
         let is_alone = file.data_bytes() >= SMALL_FILE_BYTES;
         self.output.cuts.extend(is_alone.then_some(self.output.filled));
@@ -193,7 +193,7 @@ impl<'a, 'b> Reader<'a, 'b> {
     }
 
     /// Reads one extent. Returns the offset reached, which is short of the extent's end if the file has shrunk.
-    fn read_extent(&mut self, source: &fs::File, Range { mut start, end }: Range<u64>) -> io::Result<u64> {
+    fn read_extent(&mut self, source: &UncachedFile, Range { mut start, end }: Range<u64>) -> io::Result<u64> {
         while start < end {
             if self.output.filled == self.output.buffer.len() {
                 if self.output.filled > 0 {
@@ -232,21 +232,4 @@ impl<'a, 'b> Reader<'a, 'b> {
         pieces.push(Piece::Data(buffer.slice(start..)));
         self.sender.send(Message { pieces, done }).map_err(|_| ErrorKind::BrokenPipe.into())
     }
-}
-
-fn holes(file: &fs::File, bytes: u64) -> rustix::io::Result<Vec<Range<u64>>> {
-    let (mut holes, mut offset) = (Vec::new(), 0);
-    while offset < bytes {
-        let start = seek(file, SeekFrom::Hole(offset))?.min(bytes);
-        let end = match seek(file, SeekFrom::Data(start)) {
-            Err(Errno::NXIO) => bytes,
-            data => data?.min(bytes),
-        };
-        if start < offset || end <= offset {
-            return Err(Errno::NOTSUP);
-        }
-        holes.extend((start < end).then_some(start..end));
-        offset = end;
-    }
-    Ok(holes)
 }

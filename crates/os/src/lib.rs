@@ -12,9 +12,11 @@ mod pool;
 mod reading;
 mod registry;
 mod tcp;
+mod uncached;
 
 pub use disk::OsDisk;
 pub use host::{OsHost, allow_many_open_files, cores, peak_memory_bytes};
-pub use pieces::{piece_at, pieces};
+pub use pieces::{holes, piece_at, pieces};
 pub use registry::{EtcdRegistry, FileRegistry};
 pub use tcp::TcpNetwork;
+pub use uncached::{UncachedFile, absent_ranges};

@@ -3,12 +3,18 @@
 use std::{
     fs::File,
     io::{self, ErrorKind, Read},
-    os::unix::fs::FileExt,
+    ops::Range,
 };
 
 use bytes::Bytes;
 use memmap2::MmapMut;
 use parking_lot::Mutex;
+use rustix::{
+    fs::{SeekFrom, seek},
+    io::Errno,
+};
+
+use crate::UncachedFile;
 
 /// The size of one huge page, which is faulted in ten times as fast as 512 small pages.
 const BUFFER_BYTES: usize = 2 << 20;
@@ -31,12 +37,30 @@ pub fn pieces(mut source: impl Read + Send, most_bytes: usize) -> impl Iterator<
 }
 
 /// Reads `bytes` bytes of `file` at `offset`, or fewer at the end of the file.
-pub fn piece_at(file: &File, offset: u64, bytes: usize) -> io::Result<Bytes> {
+pub fn piece_at(file: &UncachedFile, offset: u64, bytes: usize) -> io::Result<Bytes> {
     read(At { file, offset }, bytes)
 }
 
+/// The holes of `file` within `range`, in order. This moves the file's offset.
+pub fn holes(file: &File, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    let (mut holes, mut offset) = (Vec::new(), range.start);
+    while offset < range.end {
+        let start = seek(file, SeekFrom::Hole(offset))?.min(range.end);
+        let end = match seek(file, SeekFrom::Data(start)) {
+            Err(Errno::NXIO) => range.end,
+            data => data?.min(range.end),
+        };
+        if start < offset || end <= offset {
+            return Err(Errno::NOTSUP.into());
+        }
+        holes.extend((start < end).then_some(start..end));
+        offset = end;
+    }
+    Ok(holes)
+}
+
 struct At<'a> {
-    file: &'a File,
+    file: &'a UncachedFile,
     offset: u64,
 }
 

@@ -7,6 +7,7 @@
 
 use std::{
     collections::BTreeMap,
+    ptr,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -169,11 +170,11 @@ fn cut(chunker: &mut Chunker, portion: Portion) -> Vec<Piece> {
     for piece in portion.pieces {
         match &piece {
             Piece::Data(data) => chunker.push(data.clone(), &mut leaves),
-            Piece::Cut | Piece::Stored(_) => chunker.finish(&mut leaves),
+            Piece::Cut | Piece::Leaf(_) | Piece::Stored(_) => chunker.finish(&mut leaves),
             Piece::Omission => {}
         }
-        cut.extend(leaves.drain(..).map(Piece::Data));
-        cut.extend(matches!(piece, Piece::Stored(_)).then_some(piece));
+        cut.extend(leaves.drain(..).map(Piece::Leaf));
+        cut.extend(matches!(piece, Piece::Leaf(_) | Piece::Stored(_)).then_some(piece));
     }
     cut
 }
@@ -183,12 +184,14 @@ fn hash(salt: Salt, cut: Vec<Piece>) -> Vec<Leaf> {
     for piece in cut {
         leaves.push(match (piece, leaves.last()) {
             // Comparing is far cheaper than hashing, and a run of one byte gives the same leaf again and again.
-            (Piece::Data(data), Some(last)) if last.data.as_ref() == Some(&data) => {
+            (Piece::Leaf(data), Some(last))
+                if last.data.as_deref().is_some_and(|it| ptr::eq(it, &*data) || it == data) =>
+            {
                 Leaf { child: last.child, data: Some(data), is_placed: false }
             }
-            (Piece::Data(data), _) => Leaf::new(salt, data),
+            (Piece::Leaf(data), _) => Leaf::new(salt, data),
             (Piece::Stored(child), _) => Leaf::stored(child),
-            (Piece::Cut | Piece::Omission, _) => continue,
+            (Piece::Data(_) | Piece::Cut | Piece::Omission, _) => continue,
         });
     }
     leaves

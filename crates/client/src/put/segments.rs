@@ -19,6 +19,9 @@ use crate::{Chunking, Options, Result};
 /// The window is a semaphore, in which each permit stands for this many bytes of data, or for one block that is waiting
 /// for its parent.
 pub(super) const PERMIT_BYTES: usize = 256;
+/// A batch spans at most about this many segments. Blocks without data take little of the window, and a batch of them
+/// could otherwise span more of the base than its cache holds.
+const MAX_SEGMENTS_IN_BATCH: u64 = 64;
 /// The longest that a batch or a wave waits for a slow source to fill it.
 pub(super) const LINGER: Duration = Duration::from_millis(250);
 
@@ -81,11 +84,14 @@ impl<'a> Batcher<'a> {
         let Some(first) = self.next_segment().await? else { return Ok(None) };
         let mut batch = Batch { share: self.take_share(&first).await, segments: vec![first] };
         let due = Instant::now() + LINGER;
+        let mut bytes = batch.segments[0].bytes();
         while batch.share.num_permits() < self.wave_permits
+            && bytes < MAX_SEGMENTS_IN_BATCH * self.chunking.mean_segment_bytes()
             && let Ok(next) = timeout_at(due, self.next_segment()).await
             && let Some(segment) = next?
         {
             batch.share.merge(self.take_share(&segment).await);
+            bytes = bytes.saturating_add(segment.bytes());
             batch.segments.push(segment);
         }
         Ok(Some(batch))

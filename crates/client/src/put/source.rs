@@ -5,6 +5,7 @@ use std::{
     io,
     ops::Range,
     pin::Pin,
+    ptr,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -23,6 +24,9 @@ pub enum Piece {
     Data(Bytes),
     /// Ends a leaf here, so that what follows is cut as if it began the stream.
     Cut,
+    /// One whole leaf, from a source that has done the chunking itself. Clones of one buffer that follow each other
+    /// are hashed only once.
+    Leaf(Bytes),
     /// A stored subtree to reuse, as [`Client::subtrees_for_ranges`] finds it. If the grid no longer has it, the put
     /// fails as expired.
     Stored(Child),
@@ -162,6 +166,12 @@ impl<'a> Input<'a> {
                 match piece.transpose().map_err(Error::Input)? {
                     Some(Piece::Data(data)) => self.rest = data,
                     Some(Piece::Omission) => self.progress.has_omissions.store(true, Relaxed),
+                    Some(Piece::Leaf(data)) => {
+                        let is_repeat = matches!(pieces.last(), Some(Piece::Leaf(last)) if ptr::eq(&**last, &*data));
+                        bytes += if is_repeat { MARK_BYTES } else { data.len().max(MARK_BYTES) };
+                        self.progress.read.add(data.len() as u64);
+                        pieces.extend((!data.is_empty()).then_some(Piece::Leaf(data)));
+                    }
                     Some(mark) => {
                         bytes += MARK_BYTES;
                         pieces.push(mark);

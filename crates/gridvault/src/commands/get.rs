@@ -1,12 +1,15 @@
-//! `gridvault get`: restores a backup, or a byte range of it, to a file or to stdout.
+//! `gridvault get`: restores a backup, or a byte range of it, to a file, a block device or stdout.
 
 use std::{
     fs::{self, File, Metadata, Permissions},
-    io::{self, IoSlice, Write},
+    io::{self, Seek, SeekFrom},
     ops::Range,
-    os::unix::{
-        ffi::OsStrExt,
-        fs::{MetadataExt, PermissionsExt, fchown},
+    os::{
+        fd::AsRawFd,
+        unix::{
+            ffi::OsStrExt,
+            fs::{FileTypeExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
+        },
     },
     path::{Path, PathBuf},
     str::FromStr,
@@ -14,10 +17,13 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use bytes::Bytes;
 use gridvault_api::{Error, Key, Version};
 use gridvault_client::Download;
-use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use nix::{
+    fcntl::{PosixFadviseAdvice, posix_fadvise},
+    libc::{O_EXCL, O_TMPFILE},
+};
+use rustix::fs::{AtFlags, CWD, linkat};
 use tempfile::TempPath;
 use tokio::{
     runtime::Handle,
@@ -27,6 +33,7 @@ use tokio::{
 
 use super::{
     console::{self, named, note, pace},
+    sparse::{Destination, SparseWriter},
     target::{DomainArg, parse_version},
 };
 use crate::{connect::GridArgs, stdio};
@@ -40,7 +47,7 @@ const FLUSH_EVERY_BYTES: u64 = 16 << 20;
 pub struct Args {
     /// The backup's name
     key: Key,
-    /// Where to write it; the file appears only when it is complete [default: stdout]
+    /// A block device, or a file, which is sparse and appears only when it is complete [default: stdout]
     file: Option<PathBuf>,
     /// This version rather than the newest
     #[arg(long, value_name = "V", value_parser = parse_version)]
@@ -68,7 +75,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let download = client.get(&root, range);
     let restored = match args.file.filter(|path| !NAMES_OF_STDOUT.iter().any(|name| path == *name)) {
         Some(path) => to_file(download, bytes, &path).await,
-        None => copy(download, bytes, stdio::stdout()?, false).await.map(drop),
+        None => copy(download, bytes, stdio::stdout()?, Destination::Stream).await.map(drop),
     };
     restored.with_context(|| format!("cannot restore {}", named(&root)))?;
     note(format_args!("Restored {}: {}", named(&root), pace(bytes, started.elapsed())));
@@ -79,10 +86,13 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
 async fn to_file(download: Download, bytes: u64, path: &Path) -> anyhow::Result<()> {
     let cannot_write = || format!("cannot write {}", path.display());
     let old = fs::metadata(path).ok();
+    if old.as_ref().is_some_and(|old| old.file_type().is_block_device()) {
+        return to_device(download, bytes, path).await.with_context(cannot_write);
+    }
     if old.as_ref().is_some_and(|old| !old.is_file()) {
-        // A device or a pipe is written in place, and not replaced.
+        // A character device or a pipe is written in place, and not replaced.
         let file = File::options().write(true).open(path).with_context(cannot_write)?;
-        return copy(download, bytes, file, false).await.map(drop);
+        return copy(download, bytes, file, Destination::Stream).await.map(drop);
     }
     ensure!(!path.as_os_str().as_bytes().ends_with(b"/"), "{} names a directory, and not a file", path.display());
     // If the path is a symbolic link, replace the file that it points to.
@@ -94,23 +104,64 @@ async fn to_file(download: Download, bytes: u64, path: &Path) -> anyhow::Result<
     let mut hangup = (!ignores_hangup()).then(|| signal(SignalKind::hangup())).transpose()?;
     let (file, partial) = partial_file(folder, old.as_ref()).with_context(cannot_write)?;
     let file = tokio::select! {
-        file = copy(download, bytes, file, true) => file?,
-        // Returning removes the partial file.
+        file = copy(download, bytes, file, Destination::NewFile) => file?,
+        // Returning removes the partial file, if it has a name.
         _ = interrupt.recv() => bail!("interrupted"),
         _ = terminate.recv() => bail!("terminated"),
         Some(()) = async { hangup.as_mut()?.recv().await } => bail!("hung up"),
     };
     // Sync before the rename, or a power cut could leave the new name without its data.
     file.sync_all().with_context(cannot_write)?;
-    partial.persist(&target).map_err(io::Error::from).with_context(cannot_write)
+    publish(&file, partial, folder, &target).with_context(cannot_write)
 }
 
-fn partial_file(folder: &Path, old: Option<&Metadata>) -> io::Result<(File, TempPath)> {
+/// Overwrites the first `bytes` of a block device, and leaves the rest of it as it is.
+async fn to_device(download: Download, bytes: u64, path: &Path) -> anyhow::Result<()> {
+    // With `O_EXCL`, the kernel refuses a device that is mounted or otherwise in use.
+    let mut device = File::options().write(true).custom_flags(O_EXCL).open(path)?;
+    let capacity = device.seek(SeekFrom::End(0))?;
+    ensure!(bytes <= capacity, "the device holds {capacity} bytes, and the backup has {bytes}; nothing is written");
+    device.rewind()?;
+    Ok(copy(download, bytes, device, Destination::Device).await?.sync_all()?)
+}
+
+fn temporary_names() -> tempfile::Builder<'static, 'static> {
+    let mut builder = tempfile::Builder::new();
+    builder.prefix(".gridvault-").suffix(".partial");
+    builder
+}
+
+/// Gives the complete file its name, in place of any other file of that name.
+fn publish(file: &File, partial: Option<TempPath>, folder: &Path, target: &Path) -> io::Result<()> {
+    let link = |name: &Path| io::Result::Ok(linkat(CWD, in_proc(file), CWD, name, AtFlags::SYMLINK_FOLLOW)?);
+    let partial = match partial {
+        Some(partial) => partial,
+        // A link cannot replace a file, so that takes a temporary name for a moment.
+        None => match link(target) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                temporary_names().make_in(folder, link)?.into_temp_path()
+            }
+            linked => return linked,
+        },
+    };
+    Ok(partial.persist(target)?)
+}
+
+fn in_proc(file: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+}
+
+/// Creates the file to restore into. Where the system allows, it has no name, so a `get` that is killed leaves nothing.
+fn partial_file(folder: &Path, old: Option<&Metadata>) -> io::Result<(File, Option<TempPath>)> {
     // Drop the setuid and setgid bits, or the backup's content could run as the user who restored it.
     let permissions = Permissions::from_mode(old.map_or(0o666, |old| old.mode() & 0o777));
-    let mut builder = tempfile::Builder::new();
-    builder.prefix(".gridvault-").suffix(".partial").permissions(permissions.clone());
-    let (file, path) = builder.tempfile_in(folder)?.into_parts();
+    let (file, path) = match File::options().write(true).custom_flags(O_TMPFILE).mode(permissions.mode()).open(folder) {
+        Ok(unnamed) if in_proc(&unnamed).exists() => (unnamed, None),
+        _ => {
+            let (file, path) = temporary_names().permissions(permissions.clone()).tempfile_in(folder)?.into_parts();
+            (file, Some(path))
+        }
+    };
     // The new file takes the old one's group, mode and owner as far as it may: only root can give a file away. If the
     // group differs, the mode stays as the umask has narrowed it.
     if let Some(old) = old {
@@ -127,37 +178,23 @@ fn ignores_hangup() -> bool {
     mask.is_none_or(|mask| mask & 1 == 1)
 }
 
-async fn copy(mut download: Download, bytes: u64, mut file: File, will_sync: bool) -> anyhow::Result<File> {
+async fn copy(mut download: Download, bytes: u64, file: File, destination: Destination) -> anyhow::Result<File> {
     console::widen_pipe(&file);
     let runtime = Handle::current();
     let bar = console::bar(Some(bytes));
     let copying = spawn_blocking(move || {
-        let (mut written, mut flushed) = (0, 0);
+        let (mut writer, mut flushed) = (SparseWriter::new(file, destination), 0);
         while let Some(pieces) = runtime.block_on(download.next_pieces())? {
-            written += write_all(&mut file, &pieces).context("cannot write it out")?;
+            writer.write(&pieces).context("cannot write it out")?;
+            let written = writer.position;
             bar.set_position(written);
-            if will_sync && written - flushed >= FLUSH_EVERY_BYTES {
-                start_flushing(&file, std::mem::replace(&mut flushed, written)..written);
+            if destination != Destination::Stream && written - flushed >= FLUSH_EVERY_BYTES {
+                start_flushing(&writer.file, std::mem::replace(&mut flushed, written)..written);
             }
         }
-        Ok(file)
+        writer.finish().context("cannot write it out")
     });
     copying.await?
-}
-
-/// Writes all the pieces, and returns their total length.
-fn write_all(file: &mut File, pieces: &[Bytes]) -> io::Result<u64> {
-    let mut slices: Vec<_> = pieces.iter().filter(|piece| !piece.is_empty()).map(|piece| IoSlice::new(piece)).collect();
-    let mut unwritten = &mut slices[..];
-    while !unwritten.is_empty() {
-        match file.write_vectored(unwritten) {
-            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
-            Ok(bytes) => IoSlice::advance_slices(&mut unwritten, bytes),
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(pieces.iter().map(|piece| piece.len() as u64).sum())
 }
 
 /// Starts writeback early, so that the disk works during the restore and not only at the final sync. Errors are ignored

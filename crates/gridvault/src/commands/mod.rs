@@ -17,6 +17,7 @@ mod release;
 mod remove;
 mod restore;
 mod roll;
+mod sparse;
 mod status;
 mod target;
 mod token;
@@ -26,7 +27,7 @@ use crate::connect::GridArgs;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Store a command's output, a file or stdin as a new version of a key
+    /// Store a command's output, a file, a disk or stdin as a new version of a key
     Put(put::Args),
     /// Restore a backup to a file, or to stdout
     Get(get::Args),

@@ -1,29 +1,35 @@
-//! `gridvault put`: stores a file, stdin or a command's output as a new version of a key.
+//! `gridvault put`: stores a file, stdin, a command's output or a disk as a new version of a key.
 
 use std::{
     ffi::OsString,
     fs::File,
     io::{self, IsTerminal, Seek, SeekFrom},
-    os::unix::fs::FileTypeExt,
+    os::unix::fs::{FileTypeExt, MetadataExt},
     path::{Path, PathBuf},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::Context;
+use clap::builder::NonEmptyStringValueParser;
 use gridvault_api::{Key, Root, Until};
-use gridvault_client::{Client, Error, Progress, PutOptions, Stored};
+use gridvault_client::{Client, Disk, DiskOptions, Error, Progress, PutOptions, Stored};
 use gridvault_grpc::{ClientConfig, Traffic};
+use gridvault_nbd::Export;
+use gridvault_os::UncachedFile;
 use indicatif::ProgressBar;
 use serde_json::json;
 
 use super::{
     console::{self, named, note, pace, shown, size},
     producer::Producer,
+    sparse::SparseFile,
     target::{DomainArg, Scope},
 };
 use crate::{connect::GridArgs, stdio};
 
-const LARGE_BYTES: u64 = 16 << 20;
+/// `put` looks for a file's holes only if they add up to more than this.
+const MIN_SKIPPED_BYTES: u64 = 1 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,9 +40,18 @@ pub struct Args {
     /// Run this command, and store its output only if it exits 0. Safer than a pipe, which hides its writer's failure
     #[arg(last = true, conflicts_with = "file")]
     command: Vec<OsString>,
+    /// Store the disk that an NBD server exports, such as nbd://host/vda or nbd+unix:///vda?socket=/run/backup.sock
+    #[arg(long, value_name = "URI", conflicts_with_all = ["file", "command"])]
+    nbd: Option<String>,
+    /// Record that a dirty bitmap of this name began with this version of the disk. Never use a name twice
+    #[arg(long, value_name = "NAME", requires = "nbd", value_parser = NonEmptyStringValueParser::new())]
+    checkpoint: Option<String>,
+    /// Read only what this dirty bitmap marks, on top of the version that recorded it as its checkpoint
+    #[arg(long, value_name = "NAME", requires = "nbd", value_parser = NonEmptyStringValueParser::new())]
+    bitmap: Option<String>,
     #[command(flatten)]
     version: VersionArgs,
-    /// Print key, version, address, bytes, new_bytes, sent_bytes and calls (to supernodes) as JSON
+    /// Print key, version, address, bytes, read_bytes (of a disk), new_bytes, sent_bytes and calls (to supernodes) as JSON
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -80,6 +95,51 @@ impl VersionArgs {
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let Scope { config, client, traffic, .. } = args.domain.connect(grid).await?;
     let options = args.version.options(&config, &args.key)?;
+    let started = Instant::now();
+    let (stored, read_bytes) = match &args.nbd {
+        Some(uri) => {
+            let token = config.grant().map(|grant| grant.serial);
+            let options = DiskOptions { put: options, checkpoint: args.checkpoint.clone(), token };
+            put_export(&client, &args, uri, options).await.map(|(stored, read_bytes)| (stored, Some(read_bytes)))?
+        }
+        None => (put_input(&client, &args, options).await?, None),
+    };
+
+    let (root, sent_bytes) = (&stored.root, traffic.sent_bytes());
+    let (pace, new, sent) = (pace(stored.bytes, started.elapsed()), size(stored.new_bytes), size(sent_bytes));
+    let read = read_bytes.map_or(String::new(), |bytes| format!("{} read, ", size(bytes)));
+    note(format_args!("Stored {}: {pace}, {read}{new} new, {sent} sent{}", named(root), lock(root)));
+    if args.json {
+        let mut summary = summary(&stored, &traffic);
+        if let Some(read_bytes) = read_bytes {
+            summary["read_bytes"] = read_bytes.into();
+        }
+        print_summary(root, summary)?;
+    }
+    Ok(())
+}
+
+/// Stores the disk at `uri`. Also returns how much of it was read.
+async fn put_export(client: &Client, args: &Args, uri: &str, options: DiskOptions) -> anyhow::Result<(Stored, u64)> {
+    let connecting = Export::connect(uri, args.bitmap.as_deref(), client.options().timeout);
+    let export = connecting.await.with_context(|| format!("cannot open {uri}"))?;
+    let (bar, progress) = (console::bar(Some(export.bytes())), options.put.progress.clone());
+    let (bitmap, own_bar) = (args.bitmap.as_deref().unwrap_or_default(), bar.clone());
+    let warn = |why: String| {
+        own_bar.suspend(|| {
+            note(format_args!("warning: cannot use the bitmap {bitmap:?}, so the whole disk is read: {why}"))
+        });
+    };
+    if export.bitmap() != args.bitmap.as_deref() {
+        warn("the NBD server does not offer it; it may be unknown there, or inconsistent after a crash".into());
+    }
+    let putting = client.put_disk(&args.key, &export, options, |why| warn(why.to_string()));
+    let stored = console::showing(bar, |bar| show(bar, &progress), putting).await;
+    Ok((stored.with_context(|| format!("cannot store {}", shown(&args.key)))?, export.read_bytes()))
+}
+
+/// Stores a command's output, a file or stdin.
+async fn put_input(client: &Client, args: &Args, options: PutOptions) -> anyhow::Result<Stored> {
     let (file, producer) = match args.command.split_first() {
         Some((program, arguments)) => Producer::start(program, arguments).map(|(output, it)| (output, Some(it)))?,
         None => (open(args.file.as_deref())?, None),
@@ -88,22 +148,18 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         note(format_args!("Storing what you type as {}. End with Ctrl-D, or give up with Ctrl-C.", shown(&args.key)));
     }
     let bar = console::bar(file.metadata().ok().filter(|about| about.is_file()).map(|about| about.len()));
-
-    let (started, progress) = (Instant::now(), options.progress.clone());
-    let stored = console::showing(bar, |bar| show(bar, &progress), put(&client, &args.key, file, producer, options))
-        .await
-        .with_context(|| format!("cannot store {}", shown(&args.key)))?;
-
-    let (root, sent_bytes) = (&stored.root, traffic.sent_bytes());
-    let (pace, new, sent) = (pace(stored.bytes, started.elapsed()), size(stored.new_bytes), size(sent_bytes));
-    note(format_args!("Stored {}: {pace}, {new} new, {sent} sent{}", named(root), lock(root)));
-    if args.json {
-        print_summary(root, summary(&stored, &traffic))?;
-    }
-    Ok(())
+    let progress = options.progress.clone();
+    let putting = async {
+        match start_if_seekable(&file) {
+            Some(start) => put_file(client, &args.key, file, start, options).await,
+            None => put_stream(client, &args.key, file, producer, options).await,
+        }
+    };
+    let stored = console::showing(bar, |bar| show(bar, &progress), putting).await;
+    stored.with_context(|| format!("cannot store {}", shown(&args.key)))
 }
 
-async fn put(
+async fn put_stream(
     client: &Client,
     key: &Key,
     file: File,
@@ -111,54 +167,56 @@ async fn put(
     options: PutOptions,
 ) -> gridvault_client::Result<Stored> {
     let piece_bytes = client.options().piece_bytes();
-    let opened = Opened::of(&file).map_err(Error::Input)?;
-    let Some(start) = start_if_large(&file) else {
-        // A command that has failed, or a file that has shrunk, ends its stream with an error, so no root is written.
-        let finish = move || producer.map_or_else(|| opened.check_size(), Producer::finish);
-        let ending = std::iter::once_with(finish).filter_map(Result::err).map(Err);
-        if console::widen_pipe(&file) {
-            let pieces = super::pipe::pieces(file, piece_bytes).map_err(Error::Input)?;
-            return client.put_blocking(key, pieces.chain(ending), options).await;
-        }
-        return client.put_blocking(key, gridvault_os::pieces(file, piece_bytes).chain(ending), options).await;
+    // A command that has failed ends its stream with an error, so no root is written.
+    let ending = producer.into_iter().map(Producer::finish).filter_map(Result::err).map(Err);
+    if console::widen_pipe(&file) {
+        let pieces = super::pipe::pieces(file, piece_bytes).map_err(Error::Input)?;
+        return client.put_blocking(key, pieces.chain(ending), options).await;
+    }
+    client.put_blocking(key, gridvault_os::pieces(file, piece_bytes).chain(ending), options).await
+}
+
+/// Stores a regular file or a block device, from the offset `start` on.
+async fn put_file(
+    client: &Client,
+    key: &Key,
+    file: File,
+    start: u64,
+    options: PutOptions,
+) -> gridvault_client::Result<Stored> {
+    let about = file.metadata().map_err(Error::Input)?;
+    let (input, bytes) = (Arc::new(UncachedFile::new(file).map_err(Error::Input)?), about.len());
+    // A file with few holes is read whole, which is quicker. Files such as those in /sys seem to be one small hole.
+    let hole_bytes = bytes.saturating_sub(about.blocks() * 512);
+    let stored = if start == 0 && hole_bytes > MIN_SKIPPED_BYTES.max(bytes / 8) {
+        let options = DiskOptions { put: options, ..DiskOptions::default() };
+        client.put_disk(key, &SparseFile { input: input.clone(), bytes }, options, drop).await?
+    } else {
+        let input = input.clone();
+        let read = move |at, wanted| {
+            let piece = gridvault_os::piece_at(&input, start + at, wanted)?;
+            if piece.len() < wanted { check_size(input.file(), bytes).map(|()| piece) } else { Ok(piece) }
+        };
+        client.put_seekable(key, read, options).await?
     };
-    let read = move |at, bytes| {
-        let piece = gridvault_os::piece_at(&opened.file, start + at, bytes)?;
-        if piece.len() < bytes { opened.check_size().map(|()| piece) } else { Ok(piece) }
-    };
-    let stored = client.put_seekable(key, read, options).await?;
     // Positioned reads have not moved the offset. Move it, for whichever program reads the same stdin next.
-    drop((&file).seek(SeekFrom::Start(start + stored.bytes)));
+    drop(input.file().seek(SeekFrom::Start(start + stored.bytes)));
     Ok(stored)
 }
 
-/// The input, and its size when it was opened.
-struct Opened {
-    file: File,
-    bytes: u64,
-}
-
-impl Opened {
-    fn of(file: &File) -> io::Result<Self> {
-        let about = file.metadata()?;
-        Ok(Self { file: file.try_clone()?, bytes: if about.is_file() { about.len() } else { 0 } })
-    }
-
-    /// Fails if the file has shrunk, as when the next dump has begun to overwrite it. Call this at the end of the
-    /// input.
-    fn check_size(&self) -> io::Result<()> {
-        match self.file.metadata()?.len() < self.bytes {
-            true => Err(io::Error::other("the file has shrunk while it was read, so nothing is stored or deleted")),
-            false => Ok(()),
-        }
+/// Fails if the file no longer has `bytes`, as when the next dump has begun to overwrite it.
+pub fn check_size(file: &File, bytes: u64) -> io::Result<()> {
+    match file.metadata()?.len() < bytes {
+        true => Err(io::Error::other("the file has shrunk while it was read, so nothing is stored or deleted")),
+        false => Ok(()),
     }
 }
 
-/// The current offset, if the input is a block device or a file that is large enough to be read by several cores.
-fn start_if_large(mut file: &File) -> Option<u64> {
+/// The current offset, if the input can be read at several places at once. The files in /proc cannot, and have size 0.
+fn start_if_seekable(mut file: &File) -> Option<u64> {
     let about = file.metadata().ok()?;
-    let is_large = about.file_type().is_block_device() || (about.is_file() && about.len() >= LARGE_BYTES);
-    file.stream_position().ok().filter(|_| is_large)
+    let is_seekable = about.file_type().is_block_device() || (about.is_file() && about.len() > 0);
+    file.stream_position().ok().filter(|_| is_seekable)
 }
 
 pub fn show(bar: &ProgressBar, progress: &Progress) {

@@ -1,0 +1,188 @@
+//! Cuts a disk into the leaves that a full read would give, while reading as little of it as possible.
+//!
+//! Where a leaf ends depends only on the bytes from its start to a little beyond its end, its *lookahead*. So at each
+//! cut, the next leaf is known without reading if the previous version has a leaf there whose lookahead is unmarked, or
+//! if a long hole follows. Otherwise the disk is read and chunked, until a cut falls where a leaf is known again. That
+//! happens a leaf or two after a change, as at the seams of a splice.
+
+use std::{collections::VecDeque, io, ops::Range};
+
+use bytes::Bytes;
+use gridvault_api::Root;
+use gridvault_block::{ContentHash, Salt};
+
+use super::{
+    Disk, FullRead,
+    reader::{Ranges, Reader},
+};
+use crate::{Chunking, Part, Piece, chunking::Chunker, put::Leaf, session::Session, subtrees::leaves_in};
+
+/// Extents and old leaves are loaded for this many mean leaves at a time (512 MiB), which bounds their memory.
+const STEP_LEAVES: u64 = 8192;
+/// At most one unmarked leaf in this many is read and compared.
+const LEAVES_PER_SAMPLE: u64 = 256;
+/// Enough samples to notice, all but once in 30,000 times, a bitmap that misses a hundredth of the leaves.
+const MAX_SAMPLES: u64 = 1024;
+
+pub(super) struct Cutter<'a> {
+    session: Session,
+    chunking: Chunking,
+    disk: &'a dyn Disk,
+    reader: Reader<'a>,
+    previous: Option<Root>,
+    /// Where the next leaf begins.
+    position: u64,
+    /// `dirty`, `old_leaves` and the reader's holes describe the disk from the position to this offset.
+    loaded_to: u64,
+    dirty: Ranges,
+    old_leaves: VecDeque<Part>,
+    /// Has been given the disk from the position to `chunked_to`, and has cut `new_leaves` from that.
+    chunker: Chunker,
+    chunked_to: u64,
+    new_leaves: VecDeque<Bytes>,
+    /// The first unmarked leaf that ends after this offset is compared with the disk.
+    next_sample: u64,
+    /// The hash of the longest leaf of zeros, once it has been needed.
+    hash_of_zeros: Option<ContentHash>,
+}
+
+impl<'a> Cutter<'a> {
+    pub fn new(session: Session, disk: &'a dyn Disk, previous: Option<Root>) -> Self {
+        let options = session.client.options;
+        Self {
+            session,
+            chunking: options.chunking,
+            disk,
+            reader: Reader::new(disk, options),
+            previous,
+            position: 0,
+            loaded_to: 0,
+            dirty: Ranges::default(),
+            old_leaves: VecDeque::new(),
+            chunker: Chunker::new(options.chunking),
+            chunked_to: 0,
+            new_leaves: VecDeque::new(),
+            next_sample: 0,
+            hash_of_zeros: None,
+        }
+    }
+
+    /// Returns the next leaf. The error wraps a [`FullRead`] if the bitmap is found to be wrong.
+    pub async fn next(&mut self) -> io::Result<Option<Piece>> {
+        while self.position < self.disk.bytes() {
+            self.advance().await?;
+            if let Some(leaf) = self.new_leaves.pop_front() {
+                self.position += leaf.len() as u64;
+                return Ok(Some(Piece::Leaf(leaf)));
+            }
+            let longest = self.position..self.position.saturating_add(self.chunking.longest_leaf() as u64);
+            if let Some(leaf) = self.unchanged_leaf() {
+                self.check(leaf).await?;
+                self.skip_to(leaf.range().end);
+                return Ok(Some(Piece::Stored(leaf.child)));
+            } else if self.reader.holes.cover(&longest) {
+                self.skip_to(longest.end);
+                return Ok(Some(Piece::Leaf(self.reader.zeros.clone())));
+            }
+            self.chunk_more().await?;
+        }
+        Ok(None)
+    }
+
+    /// Forgets what lies before the position, and makes sure that half a step beyond it is described.
+    async fn advance(&mut self) -> io::Result<()> {
+        self.dirty.forget_before(self.position);
+        while self.old_leaves.pop_front_if(|leaf| leaf.range().end <= self.position).is_some() {}
+        let step_bytes = STEP_LEAVES * self.mean_leaf_bytes();
+        if self.loaded_to < self.disk.bytes() && self.loaded_to - self.position < step_bytes / 2 {
+            self.load(self.loaded_to..self.disk.bytes().min(self.loaded_to.saturating_add(step_bytes))).await?;
+        }
+        self.reader.advance_to(self.position);
+        Ok(())
+    }
+
+    /// Loads the extents and the old leaves of `step`, and tells the reader what will be needed of it.
+    async fn load(&mut self, step: Range<u64>) -> io::Result<()> {
+        let extents = self.disk.extents(step.clone()).await?;
+        extents.holes.into_iter().for_each(|hole| self.reader.holes.push(hole));
+        self.loaded_to = step.end;
+        let Some(previous) = &self.previous else {
+            self.reader.expect(step);
+            return Ok(());
+        };
+        let leaves = leaves_in(&self.session, previous, step.clone(), 4 * STEP_LEAVES as usize).await;
+        self.old_leaves.extend(leaves.map_err(io::Error::other)?.into_iter().filter(|leaf| leaf.offset >= step.start));
+        for dirty in extents.dirty {
+            let first = self.old_leaves.partition_point(|leaf| self.lookahead(leaf).end <= dirty.start);
+            let start = self.old_leaves.get(first).map_or(dirty.start, |leaf| leaf.offset.min(dirty.start));
+            // How far the seam after a change goes is known only once it is cut. It seldom ends sooner than this.
+            self.reader.expect(start..step.end.min(dirty.end.saturating_add(self.mean_leaf_bytes())));
+            self.dirty.push(dirty);
+        }
+        Ok(())
+    }
+
+    /// The leaf at the position, if the previous version has it and the bitmap says that it would be cut the same.
+    fn unchanged_leaf(&self) -> Option<Part> {
+        let (old, next) = (self.old_leaves.front()?, self.old_leaves.get(1));
+        // A change inside a long run of one byte shifts all later cuts in that run, but gives the same leaves.
+        let is_in_a_run = old.child.subtree.bytes == self.chunking.longest_leaf() as u64
+            && next.is_some_and(|next| next.child.address.hash() == old.child.address.hash());
+        let leaf = Part { offset: self.position, ..*old };
+        ((old.offset == self.position || is_in_a_run) && !self.dirty.overlap(&self.lookahead(&leaf))).then_some(leaf)
+    }
+
+    /// Compares an unmarked leaf with the disk, if it is in the sample or in a hole. The last leaf is always in the
+    /// sample, because a disk that has shrunk and grown again has lost its end, and its bitmap does not show that.
+    async fn check(&mut self, leaf: Part) -> io::Result<()> {
+        let salt = self.previous.as_ref().map_or(Salt::default(), |root| root.salt);
+        let hash = move |data| Leaf::new(salt, data).child.address.hash();
+        let (range, zeros) = (leaf.range(), &self.reader.zeros);
+        let actual = if self.reader.holes.cover(&range) {
+            match leaf.child.subtree.bytes as usize {
+                bytes if bytes < zeros.len() => hash(zeros.slice(..bytes)),
+                _ => *self.hash_of_zeros.get_or_insert_with(|| hash(zeros.clone())),
+            }
+        } else if range.end > self.next_sample || range.end == self.disk.bytes() {
+            let mean_gap = (LEAVES_PER_SAMPLE * self.mean_leaf_bytes()).max(self.disk.bytes() / MAX_SAMPLES);
+            self.next_sample = range.end.saturating_add(self.session.client.host.random() % (2 * mean_gap));
+            hash(self.disk.read(range).await?)
+        } else {
+            return Ok(());
+        };
+        match actual == leaf.child.address.hash() {
+            true => Ok(()),
+            false => Err(io::Error::other(FullRead::Unmarked(leaf.offset))),
+        }
+    }
+
+    fn skip_to(&mut self, position: u64) {
+        (self.position, self.chunked_to, self.chunker) = (position, position, Chunker::new(self.chunking));
+    }
+
+    /// Gives the chunker the next piece of the disk.
+    async fn chunk_more(&mut self) -> io::Result<()> {
+        // The chunker decides once it has the shortest lookahead, unless it is in a run of one byte.
+        let needed_to = match self.position.saturating_add(self.chunking.lookahead_bytes(0)) {
+            end if end > self.chunked_to => end,
+            _ => self.chunked_to.saturating_add(self.mean_leaf_bytes()),
+        };
+        let piece = self.reader.read(self.chunked_to..needed_to.min(self.disk.bytes())).await?;
+        self.chunked_to += piece.len() as u64;
+        let mut leaves = Vec::new();
+        self.chunker.push(piece, &mut leaves);
+        if self.chunked_to == self.disk.bytes() {
+            self.chunker.finish(&mut leaves);
+        }
+        self.new_leaves.extend(leaves);
+        Ok(())
+    }
+
+    fn lookahead(&self, leaf: &Part) -> Range<u64> {
+        leaf.offset..leaf.offset.saturating_add(self.chunking.lookahead_bytes(leaf.child.subtree.bytes))
+    }
+
+    fn mean_leaf_bytes(&self) -> u64 {
+        self.chunking.mean_leaf_bytes() as u64
+    }
+}

@@ -1,0 +1,180 @@
+//! Backups of disks: sources that can say where their holes are, and perhaps what has changed (`docs/disks.md`).
+//!
+//! A hypervisor's *dirty bitmap* marks all that has been written since the bitmap began. A version that was taken at
+//! that moment records the bitmap's name, as its *checkpoint*. A later backup then reads what the bitmap marks, and
+//! takes the other leaves over from that *previous* version. It gives the very leaves that a full read would.
+//!
+//! This file finds the previous version, and falls back on a full read whenever that cannot be used. `cutter` decides
+//! on each leaf, and `reader` reads ahead for it.
+
+mod cutter;
+mod reader;
+
+use std::{io, ops::Range, pin::pin};
+
+use bytes::Bytes;
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{BoxFuture, ready},
+    stream,
+};
+use gridvault_api::{Key, Root, Serial};
+
+use self::cutter::Cutter;
+use crate::{Client, Error, PutOptions, Result, Stored, session::Session};
+
+/// A disk whose size and content stay the same for the whole backup.
+pub trait Disk: Send + Sync {
+    fn bytes(&self) -> u64;
+
+    /// The name of the dirty bitmap that [`Self::extents`] reports, if there is one.
+    fn bitmap(&self) -> Option<&str>;
+
+    /// Describes all of `range`.
+    fn extents(&self, range: Range<u64>) -> BoxFuture<'_, io::Result<Extents>>;
+
+    /// Reads exactly `range`. The read begins at once, not when the future is first polled.
+    fn read(&self, range: Range<u64>) -> BoxFuture<'static, io::Result<Bytes>>;
+}
+
+/// What is known about a range of a disk. Each list is in order, and its ranges are not empty and do not overlap.
+#[derive(Clone, Debug, Default)]
+pub struct Extents {
+    /// The ranges that are certain to read as zeros.
+    pub holes: Vec<Range<u64>>,
+    /// The ranges that the bitmap marks.
+    pub dirty: Vec<Range<u64>>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct DiskOptions {
+    /// Options for the stream. Their metadata is ignored, since the root's metadata holds the checkpoint.
+    pub put: PutOptions,
+    /// The name of a dirty bitmap that began with this version.
+    pub checkpoint: Option<String>,
+    /// Believe only a checkpoint that this token recorded. Otherwise an attacker who forged one backup could choose the
+    /// unchanged content of all later backups, long after being revoked.
+    pub token: Option<Serial>,
+}
+
+/// Why a disk is read in full although it has a bitmap.
+#[derive(Debug, thiserror::Error)]
+pub enum FullRead {
+    #[error("no version that this token wrote has that checkpoint")]
+    NoCheckpoint,
+    #[error("the disk had {0} bytes at that checkpoint, and has another size now")]
+    Resized(u64),
+    #[error("the disk has changed near byte {0}, which the bitmap does not mark; was it made anew under its old name?")]
+    Unmarked(u64),
+    #[error("the version with that checkpoint has been deleted meanwhile, or is not whole")]
+    NotWhole,
+}
+
+impl Client {
+    /// Stores `disk` as a new version of `key`, without reading its holes, or what its bitmap says is unchanged. If the
+    /// bitmap cannot be used, calls `on_full_read` and then reads the whole disk.
+    pub async fn put_disk(
+        &self,
+        key: &Key,
+        disk: &dyn Disk,
+        options: DiskOptions,
+        on_full_read: impl FnOnce(FullRead) + Send,
+    ) -> Result<Stored> {
+        let metadata = options.checkpoint.as_ref().map(|name| self.checkpoint_metadata(name)).unwrap_or_default();
+        let put = PutOptions { metadata, ..options.put.clone() };
+        if let Some(bitmap) = disk.bitmap() {
+            on_full_read(match self.find_checkpoint(key, bitmap, &options).await? {
+                None => FullRead::NoCheckpoint,
+                Some(previous) if previous.bytes != disk.bytes() => FullRead::Resized(previous.bytes),
+                Some(previous) => {
+                    let put = PutOptions { base: Some(previous.key.clone()), ..put.clone() };
+                    match self.put_leaves_of(key, disk, Some(previous), put).await {
+                        Ok(stored) => return Ok(stored),
+                        Err(error) => reason_for_full_read(error)?,
+                    }
+                }
+            });
+            put.progress.start_again();
+        }
+        self.put_leaves_of(key, disk, None, put).await
+    }
+
+    async fn put_leaves_of(
+        &self,
+        key: &Key,
+        disk: &dyn Disk,
+        previous: Option<Root>,
+        put: PutOptions,
+    ) -> Result<Stored> {
+        let pieces = stream::try_unfold(Cutter::new(Session::new(self), disk, previous), |mut cutter| async move {
+            Ok(cutter.next().await?.map(|piece| (piece, cutter)))
+        });
+        self.put_pieces(key, pieces.boxed(), put).await.map_err(|error| match error {
+            Error::Input(cause) => cause.downcast().unwrap_or_else(Error::Input),
+            error => error,
+        })
+    }
+
+    /// The metadata of a version with this checkpoint. It states the mean size of a leaf, because leaves can be taken
+    /// over only from a version that was cut by the same rule.
+    fn checkpoint_metadata(&self, name: &str) -> Bytes {
+        format!("gridvault disk 1 {} {name}", self.options.chunking.mean_leaf_bytes()).into()
+    }
+
+    /// Finds the newest version of this disk that has the checkpoint. All disks of a machine have the same checkpoints,
+    /// so its key must be the named base, or else differ from `key` only in a date or time.
+    async fn find_checkpoint(&self, key: &Key, name: &str, options: &DiskOptions) -> Result<Option<Root>> {
+        let (metadata, salt) = (self.checkpoint_metadata(name), Session::new(self).salt().await?);
+        let named = options.put.base.as_ref();
+        let is_this_disk = |root: &Root| named.map_or(root.key.differs_only_in_time(key), |named| root.key == *named);
+        let is_meant = |root: &Root| {
+            root.metadata == metadata
+                && root.salt == salt
+                && options.token.is_none_or(|token| token == root.token)
+                && is_this_disk(root)
+        };
+        let mut latest = match named {
+            Some(named) => Vec::from_iter(self.newest_own(named).await?),
+            None => self.bases(key).await?,
+        };
+        latest.retain(is_this_disk);
+        if let Some(root) = latest.iter().find(|root| is_meant(root)) {
+            return Ok(Some(root.clone()));
+        }
+        // The bitmap began before the latest backup, if at all. Only this case needs a listing, which asks every
+        // supernode.
+        let prefixes = latest.iter().map(|root| before_the_time(named.unwrap_or(key), &root.key));
+        let Some(prefix) = prefixes.min_by_key(|prefix| prefix.len()) else { return Ok(None) };
+        let mut newest: Option<Root> = None;
+        let mut roots = pin!(self.list(prefix, true).try_filter(|root| ready(is_meant(root))));
+        loop {
+            match roots.try_next().await {
+                Ok(Some(root)) if newest.as_ref().is_none_or(|it| it.key == root.key || it.time_ms < root.time_ms) => {
+                    newest = Some(root);
+                }
+                Ok(Some(_)) => {}
+                Ok(None) => return Ok(newest),
+                Err(Error::Refused(_)) => return Ok(None),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+/// The start of `key`, up to the date or time in which it differs from `other`. All of it, if it does not differ.
+fn before_the_time<'a>(key: &'a Key, other: &Key) -> &'a str {
+    let mut pairs = key.as_str().char_indices().zip(other.as_str().chars());
+    let Some(((end, _), _)) = pairs.find(|((_, own), other)| own != other) else { return key.as_str() };
+    key.as_str()[..end].trim_end_matches(|it: char| it.is_ascii_digit() || "-_.:T".contains(it))
+}
+
+/// Returns the error itself if a full read would not help. After any of the others, no root has been written.
+fn reason_for_full_read(error: Error) -> Result<FullRead> {
+    match error {
+        Error::Input(cause) => cause.downcast().map_err(Error::Input),
+        // A leaf that is lost (R10) or collected gets no receipt. A full read sends it again, which heals it.
+        Error::Broken(_) | Error::NotAStream => Ok(FullRead::NotWhole),
+        error if error.is_expired() => Ok(FullRead::NotWhole),
+        error => Err(error),
+    }
+}

@@ -1,0 +1,112 @@
+//! Reads a file and leaves the page cache as it was, so that a backup does not evict a server's working set.
+//!
+//! `RWF_DONTCACHE` does just that, since Linux 6.14 and on some file systems. Elsewhere `mincore` notes which pages are
+//! absent, well before the kernel's read-ahead reaches them, and `fadvise` drops those once they have been read. Direct
+//! I/O would be simpler, but it reads cached data from the disk again, and has no read-ahead.
+
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::{self, IoSliceMut},
+    num::NonZero,
+    ops::Range,
+    os::unix::fs::{FileExt, MetadataExt},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use memmap2::MmapOptions;
+use parking_lot::Mutex;
+use rustix::{
+    fs::{Advice, fadvise},
+    io::{Errno, ReadWriteFlags, preadv2},
+};
+
+const RWF_DONTCACHE: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
+/// Absent pages are noted, and dropped, a window at a time. Concurrent reads are less than a window apart.
+const WINDOW_BYTES: u64 = 32 << 20;
+/// How many windows beyond a read are noted first. The kernel's read-ahead must not go further.
+const WINDOWS_AHEAD: u64 = 3;
+
+/// A regular file or a block device, to be read roughly from front to back, by any number of threads.
+pub struct UncachedFile {
+    file: File,
+    bytes: u64,
+    uses_dontcache: AtomicBool,
+    /// For each window that has been noted, the ranges that were not cached.
+    absent: Mutex<BTreeMap<u64, Vec<Range<u64>>>>,
+}
+
+impl UncachedFile {
+    pub fn new(file: File) -> io::Result<Self> {
+        let about = file.metadata()?;
+        // `RWF_DONTCACHE` drops a page when it is read. So it would leave what is read ahead into a hole that is skipped.
+        let has_holes = about.blocks() * 512 < about.len();
+        let bytes = if about.is_file() { about.len() } else { u64::MAX };
+        Ok(Self { file, bytes, uses_dontcache: (!has_holes).into(), absent: Mutex::default() })
+    }
+
+    pub fn file(&self) -> &File {
+        &self.file
+    }
+
+    /// Like [`FileExt::read_at`].
+    pub fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<usize> {
+        if self.uses_dontcache.load(Relaxed) {
+            match preadv2(&self.file, &mut [IoSliceMut::new(into)], offset, RWF_DONTCACHE) {
+                Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::INVAL) => self.uses_dontcache.store(false, Relaxed),
+                outcome => return Ok(outcome?),
+            }
+        }
+        self.move_to(offset / WINDOW_BYTES);
+        self.file.read_at(into, offset)
+    }
+
+    /// Notes the windows ahead of this one, and drops what was brought into those behind it.
+    fn move_to(&self, window: u64) {
+        let mut absent = self.absent.lock();
+        for ahead in window..=window + WINDOWS_AHEAD {
+            let start = ahead.saturating_mul(WINDOW_BYTES);
+            if start < self.bytes {
+                let bytes = WINDOW_BYTES.min(self.bytes - start) as usize;
+                absent.entry(ahead).or_insert_with(|| absent_ranges(&self.file, start, bytes).unwrap_or_default());
+            }
+        }
+        let passed: Vec<_> = absent.extract_if(..window.saturating_sub(1), |_, _| true).collect();
+        drop(absent);
+        self.evict(passed.iter().flat_map(|(_, ranges)| ranges));
+    }
+
+    fn evict<'a>(&self, ranges: impl Iterator<Item = &'a Range<u64>>) {
+        for range in ranges {
+            // This is only advice, so its failure does not fail a backup.
+            let _ = fadvise(&self.file, range.start, NonZero::new(range.end - range.start), Advice::DontNeed);
+        }
+    }
+}
+
+impl Drop for UncachedFile {
+    fn drop(&mut self) {
+        self.evict(self.absent.lock().values().flatten());
+    }
+}
+
+/// Which of the `bytes` from `start` on are not in the page cache. `start` must be a multiple of the page size.
+///
+/// The kernel calls every page cached unless the caller owns the file or may write to it.
+#[allow(unsafe_code)]
+pub fn absent_ranges(file: &File, start: u64, bytes: usize) -> io::Result<Vec<Range<u64>>> {
+    let page_bytes = rustix::param::page_size();
+    let mapping = MmapOptions::new().offset(start).len(bytes).map_raw_read_only(file)?;
+    let mut pages = vec![0u8; bytes.div_ceil(page_bytes)];
+    // SAFETY: the mapping is `bytes` long and is never read, and `pages` has a byte for each of its pages.
+    if unsafe { nix::libc::mincore(mapping.as_mut_ptr().cast(), bytes, pages.as_mut_ptr()) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    let mut end = start;
+    let runs = pages.chunk_by(|a, b| a & 1 == b & 1).filter_map(|run| {
+        let range = end..end + (run.len() * page_bytes) as u64;
+        end = range.end;
+        (run[0] & 1 == 0).then_some(range)
+    });
+    Ok(runs.collect())
+}
