@@ -6,6 +6,7 @@ mod benchmarks;
 mod collection;
 mod database;
 mod directories;
+mod disks;
 mod domains;
 mod failed_backups;
 mod failures;

@@ -101,16 +101,16 @@ fn what_get_and_restore_write_into_keeps_its_owner_and_its_mode() {
 }
 
 #[test]
-fn a_get_that_is_hung_up_on_leaves_no_partial_file_unless_it_runs_under_nohup_and_finishes() {
+fn a_get_that_is_hung_up_on_or_killed_leaves_no_partial_file_unless_it_runs_under_nohup_and_finishes() {
     let grid = Grid::up("");
     grid.back_up("monday", recipe(1, 64 * MIB));
-    let hang_up = |prefix: &str| {
-        let begun = "until ls -A out | grep -q .; do :; done";
-        let line =
-            format!("mkdir -p out; {prefix} gridvault get monday out/file & {begun}; kill -HUP $!; wait; ls -A out");
-        String::from_utf8(grid.shell(&line).succeeds().stdout).unwrap()
+    let interrupt = |prefix: &str, signal: &str| {
+        let begun = r#"until ls -l /proc/$!/fd | grep -q "$(pwd -P)/out/" || [ -e out/file ]; do :; done"#;
+        let get = format!("rm -rf out; mkdir out; {prefix} gridvault get monday out/file");
+        String::from_utf8(grid.shell(&format!("{get} & {begun}; kill -{signal} $!; wait; ls -A out")).succeeds().stdout)
+            .unwrap()
     };
-    assert!(!hang_up("").contains("partial"));
-    fs::remove_dir_all(grid.path("out")).unwrap();
-    assert_eq!(hang_up("nohup"), "file\n");
+    assert!(!interrupt("", "HUP").contains("partial"));
+    assert!(!interrupt("", "KILL").contains("partial"));
+    assert_eq!(interrupt("nohup", "HUP"), "file\n");
 }

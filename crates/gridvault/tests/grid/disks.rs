@@ -1,0 +1,253 @@
+//! Disks over NBD, against QEMU's own server; sparse files and block devices; and the page cache.
+
+use std::{
+    fs::{self, File},
+    ops::Range,
+    os::unix::fs::{FileExt, MetadataExt},
+    process::{self, Child},
+};
+
+use gridvault_os::absent_ranges;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rustix::fs::{Advice, fadvise};
+use serde_json::Value;
+
+use crate::harness::{Grid, MIB, Outcome, Signal, data, recipe, send, wait_until};
+
+const URI: &str = "nbd+unix:///?socket=nbd.sock";
+const FULL_READ: &str = "the whole disk is read";
+
+/// A `qemu-nbd` that exports `disk.qcow2`.
+struct Server(Child);
+
+impl Server {
+    fn start(grid: &Grid, flags: &str) -> Self {
+        let _ = fs::remove_file(grid.path("nbd.pid"));
+        // The socket's path must be absolute, and yet short.
+        let line = format!("-r -t -f qcow2 -k /proc/self/cwd/nbd.sock --pid-file nbd.pid {flags} disk.qcow2");
+        let mut command = process::Command::new("qemu-nbd");
+        let server = Self(command.args(line.split_whitespace()).current_dir(grid.path("")).spawn().unwrap());
+        wait_until("qemu-nbd listens", || grid.path("nbd.pid").exists());
+        server
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// Makes `disk.qcow2`, with so much data and then a hole.
+fn create_disk(grid: &Grid, data_bytes: u64, bytes: u64) {
+    fs::write(grid.path("content"), data(recipe(1, data_bytes))).unwrap();
+    grid.shell(&format!("truncate -s {bytes} content && qemu-img convert -O qcow2 content disk.qcow2")).succeeds();
+}
+
+fn qemu_io(grid: &Grid, commands: impl IntoIterator<Item = String>) {
+    let commands: String = commands.into_iter().map(|command| format!(" -c '{command}'")).collect();
+    grid.shell(&format!("qemu-io -f qcow2 -d unmap {commands} disk.qcow2")).succeeds();
+}
+
+fn add_bitmap(grid: &Grid, name: &str) {
+    grid.shell(&format!("qemu-img bitmap --add disk.qcow2 {name}")).succeeds();
+}
+
+/// Backs the disk up, and compares the restore. Returns the summary, and whether it warned of a full read.
+#[track_caller]
+fn back_up(grid: &Grid, server_flags: &str, key: &str, flags: &str) -> (Value, bool) {
+    let server = Server::start(grid, server_flags);
+    let outcome = grid.run(&format!("put {key} --nbd {URI} --json {flags}"));
+    drop(server);
+    let is_full_read = outcome.stderr.contains(FULL_READ);
+    let summary = outcome.json();
+    assert_restores(grid, key);
+    (summary, is_full_read)
+}
+
+#[track_caller]
+fn assert_restores(grid: &Grid, key: &str) {
+    grid.shell(&format!("gridvault get {key} restored && qemu-img compare -f raw restored disk.qcow2")).succeeds();
+}
+
+fn number(summary: &Value, field: &str) -> u64 {
+    summary[field].as_u64().unwrap()
+}
+
+#[test]
+fn nights_of_random_writes_discards_and_resizes_all_restore_while_nodes_are_killed() {
+    let (grid, mut dice, mut bytes) = (Grid::up(""), StdRng::seed_from_u64(1), 96 * MIB);
+    create_disk(&grid, 64 * MIB, bytes);
+    add_bitmap(&grid, "c0");
+    let (first, _) = back_up(&grid, "", "vm/vda-2030-01-10", "--checkpoint c0");
+    assert_eq!(number(&first, "bytes"), bytes);
+    assert!(number(&first, "read_bytes") <= 65 * MIB, "{first}");
+    let mut victims = grid.peers(0).into_iter();
+    for night in 1..=9 {
+        let is_resized = night % 4 == 0;
+        if is_resized {
+            bytes = dice.random_range(60 * MIB..120 * MIB) / 512 * 512;
+            grid.shell(&format!("qemu-img resize --shrink disk.qcow2 {bytes}")).succeeds();
+        }
+        fs::write(grid.path("new"), data(recipe(1 + night, MIB))).unwrap();
+        let change = |_| {
+            let length = dice.random_range(1..=256) << dice.random_range(0..13);
+            let kinds = ["write -s new", "write -s new", "write -P 7", "write -z", "write -z -u", "discard"];
+            format!("{} {} {length}", kinds[dice.random_range(0..kinds.len())], dice.random_range(0..bytes - length))
+        };
+        qemu_io(&grid, (0..20).map(change));
+        add_bitmap(&grid, &format!("c{night}"));
+
+        let (key, last) = (format!("vm/vda-2030-01-{}", 10 + night), night - 1);
+        let server = Server::start(&grid, &format!("-B c{last}"));
+        let line = format!("put {key} --nbd {URI} --json --checkpoint c{night} --bitmap c{last}");
+        // The node is frozen first, so that a backup which needs it is still running when it dies.
+        let victim = Vec::from_iter(victims.next().filter(|_| night % 3 == 1));
+        grid.signal(&victim, Signal::SIGSTOP);
+        let outcome = std::thread::scope(|scope| {
+            let putting = scope.spawn(|| grid.run(&line));
+            let has_begun = || fs::read_dir(format!("/proc/{}/fd", server.0.id())).unwrap().count();
+            let idle = has_begun();
+            wait_until("the backup has connected", || has_begun() > idle || putting.is_finished());
+            grid.kill(&victim);
+            putting.join().unwrap()
+        });
+        drop(server);
+        assert_eq!(outcome.stderr.contains(FULL_READ), is_resized, "night {night}: {}", outcome.stderr);
+        let summary = outcome.json();
+        assert!(is_resized || number(&summary, "read_bytes") < 16 * MIB, "night {night}: {summary}");
+        assert_restores(&grid, &key);
+        let whole = grid.run(&format!("put whole restored --json --base {key}")).json();
+        assert_eq!(number(&whole, "new_bytes"), 0, "night {night} was cut as a full read is not");
+    }
+}
+
+#[test]
+fn a_disk_with_a_hundredth_changed_is_read_for_at_most_a_twentieth() {
+    let (grid, mut dice, bytes) = (Grid::up(""), StdRng::seed_from_u64(2), 256 * MIB);
+    create_disk(&grid, bytes, bytes);
+    add_bitmap(&grid, "monday");
+    back_up(&grid, "", "vm", "--checkpoint monday");
+    fs::write(grid.path("new"), data(recipe(2, MIB))).unwrap();
+    // Each of these marks two clusters.
+    qemu_io(&grid, (0..20).map(|_| format!("write -s new {} 128k", dice.random_range(0..bytes >> 17) << 17)));
+    let (summary, _) = back_up(&grid, "-B monday", "vm", "--bitmap monday");
+    assert!(number(&summary, "read_bytes") <= bytes / 20, "{summary}");
+}
+
+#[test]
+fn a_bitmap_that_cannot_be_trusted_means_a_full_read_and_a_warning() {
+    let grid = Grid::up("");
+    create_disk(&grid, 64 * MIB, 64 * MIB);
+    let begin = |name: &str| {
+        add_bitmap(&grid, name);
+        back_up(&grid, "", "vm/vda", &format!("--checkpoint {name}"));
+    };
+    let is_full_read = |name: &str| back_up(&grid, &format!("-B {name}"), "vm/vda", &format!("--bitmap {name}")).1;
+    begin("a");
+    qemu_io(&grid, ["write -P 1 5M 1k".into()]);
+    assert!(back_up(&grid, "", "vm/vda", "--bitmap a").1, "the server does not export it");
+    assert!(!is_full_read("a"), "an older version has the checkpoint");
+    assert!(back_up(&grid, "-B a", "vm/vdb", "--bitmap a").1, "another disk has the checkpoint");
+    assert!(!back_up(&grid, "-B a", "renamed", "--bitmap a --base vm/vda").1);
+    fs::write(grid.path("other.toml"), grid.run("token create other --role write").succeeds().stdout).unwrap();
+    assert!(back_up(&grid, "-B a", "vm/vda", "--bitmap a --config other.toml").1, "another token has the checkpoint");
+
+    qemu_io(&grid, ["write -P 2 8M 40M".into()]);
+    grid.shell("qemu-img bitmap --remove --add disk.qcow2 a").succeeds();
+    assert!(is_full_read("a"), "it was made anew");
+
+    begin("b");
+    grid.shell("qemu-img resize --shrink disk.qcow2 -128k && qemu-img resize disk.qcow2 +128k").succeeds();
+    // QEMU may or may not mark what was cut off. The restore is right either way.
+    is_full_read("b");
+
+    begin("c");
+    grid.run("rm vm/vda").succeeds();
+    assert!(is_full_read("c"), "its version is deleted");
+}
+
+#[test]
+fn a_server_that_is_absent_silent_or_failing_stores_nothing() {
+    let grid = Grid::up("");
+    create_disk(&grid, 8 * MIB, 8 * MIB);
+    let put = |flags: &str| -> Outcome { grid.run(&format!("put vm --nbd {URI} {flags}")).exits(1) };
+    assert!(put("").stderr.contains("cannot open nbd+unix"));
+    let server = Server::start(&grid, "");
+    send(server.0.id(), Signal::SIGSTOP);
+    assert!(put("--timeout 1s").stderr.contains("silent"));
+    drop(server);
+
+    // The reading of one sector fails. QEMU then reports that, or hangs up.
+    let image = r#"json:{"driver":"raw","file":{"driver":"blkdebug","image":{"driver":"file","filename":"content"},
+        "inject-error":[{"event":"read_aio","errno":5,"sector":9000}]}}"#;
+    grid.shell(&format!("rm disk.qcow2 && qemu-img create -f qcow2 -F raw -b '{image}' disk.qcow2")).succeeds();
+    let _server = Server::start(&grid, "");
+    assert!(put("").stderr.contains("cannot read the input"));
+    assert!(grid.versions("vm").is_empty());
+    grid.run("put vm content --bitmap a").exits(2);
+}
+
+#[test]
+fn a_sparse_file_is_stored_as_its_bytes_and_comes_back_sparse() {
+    let grid = Grid::up("");
+    let file = File::create(grid.path("sparse")).unwrap();
+    for (client, offset) in [(1, 3 * MIB + 5), (2, 4 * MIB + 200_000), (3, 400 * MIB)] {
+        file.write_all_at(&data(recipe(client, MIB)), offset).unwrap();
+    }
+    file.set_len(600 * MIB + 7).unwrap();
+    let address = |line| grid.shell(line).json()["address"].clone();
+    assert_eq!(address("gridvault put a sparse --json"), address("cat sparse | gridvault put a --json"));
+    grid.shell("gridvault get a restored && cmp sparse restored").succeeds();
+    assert!(fs::metadata(grid.path("restored")).unwrap().blocks() * 512 < 4 * MIB);
+}
+
+#[test]
+fn a_restore_to_a_block_device_overwrites_its_old_data_with_zeros_too() {
+    let grid = Grid::up("");
+    let image = [data(recipe(1, MIB)), vec![0; 5_000_000], data(recipe(2, MIB)), vec![0; 3_000_001]].concat();
+    fs::write(grid.path("image"), &image).unwrap();
+    fs::write(grid.path("backing"), vec![7; 16 * MIB as usize]).unwrap();
+    grid.shell("gridvault put image image && head -c 17M /dev/urandom | gridvault put large").succeeds();
+    let attached = grid.shell("PATH=$PATH:/usr/sbin losetup --find --show backing");
+    if attached.code != Some(0) {
+        return eprintln!("skipped, since a loop device takes root: {}", attached.stderr);
+    }
+    let device = String::from_utf8(attached.stdout).unwrap();
+    let outcomes = ["image", "large"].map(|key| grid.run(&format!("get {key} {device}")));
+    let again = grid.run(&format!("put device {device}"));
+    grid.shell(&format!("PATH=$PATH:/usr/sbin losetup --detach {device}")).succeeds();
+    assert_eq!(outcomes.map(|outcome| outcome.code), [Some(0), Some(1)]);
+    let expected = [&image[..], &vec![7; 16 * MIB as usize - image.len()]].concat();
+    assert!(fs::read(grid.path("backing")).unwrap() == expected);
+    again.succeeds();
+    assert!(grid.run("get device").succeeds().stdout == expected);
+}
+
+#[test]
+fn put_and_backup_leave_the_page_cache_as_they_found_it() {
+    let grid = Grid::up("");
+    fs::create_dir(grid.path("in")).unwrap();
+    // A file with holes is read as on a kernel without `RWF_DONTCACHE`.
+    for (name, data_bytes, bytes) in
+        [("in/small", 9000, 9000), ("in/dense", 80 * MIB, 80 * MIB), ("in/holes", 80 * MIB, 200 * MIB)]
+    {
+        let file = File::options().create_new(true).read(true).write(true).open(grid.path(name)).unwrap();
+        file.write_all_at(&data(recipe(1, data_bytes))[..data_bytes as usize], 0).unwrap();
+        file.set_len(bytes).and_then(|()| file.sync_all()).unwrap();
+        fadvise(&file, 0, None, Advice::DontNeed).and_then(|()| fadvise(&file, 0, None, Advice::Random)).unwrap();
+        let absent = || -> Vec<Range<u64>> { absent_ranges(&file, 0, bytes as usize).unwrap() };
+        if absent().is_empty() {
+            return eprintln!("skipped, since this file system lies in memory");
+        }
+        for (offset, length) in [(MIB, 4096), (10 * MIB, 7 * MIB), (70 * MIB + 8192, 65536)] {
+            file.read_at(&mut vec![0; length as usize], offset).unwrap();
+        }
+        let before = absent();
+        for line in [format!("put file {name}"), "backup dir in --read-all".into()] {
+            grid.run(&line).succeeds();
+            assert_eq!(absent(), before, "after {line}, of {name}");
+        }
+    }
+}
