@@ -8,8 +8,8 @@
 //! - It is *stuck*: it keeps a leader waiting for far longer than its queue explains. This catches whatever the other
 //!   evidence misses, such as a network that passes only small packets.
 //!
-//! The first three must outlast a write-back of the disk's files. They are still measured once the disk has been replaced,
-//! so it gets no slot back until it has recovered.
+//! The first three must outlast a write-back of the disk's files. They are still measured once the disk has been
+//! replaced, so it gets no slot back until it has recovered.
 
 use std::{
     cell::LazyCell,

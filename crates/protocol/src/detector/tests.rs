@@ -202,7 +202,7 @@ const CASES: &[(&str, &str, Trouble)] = &[
     ("S...............", "a disk is stalled", |grid| grid.disks(0..1, |it| it.stalled_for = ms(2500)).run(500)),
     ("................", "all disks are stalled", |grid| grid.disks(0..16, |it| it.stalled_for = ms(9000)).run(20_000)),
     ("S...............", "a node is always late", |grid| grid.late(0..1, 200).run(5000)),
-    ("................", "as it computes", |grid| grid.late(0..1, 200).each(0..1, |it| it.is_computing = true).run(5000)),
+    ("................", "computing", |grid| grid.late(0..1, 200).each(0..1, |it| it.is_computing = true).run(5000)),
     ("S...............", "a peer is stuck", |grid| grid.each(0..1, |it| it.keeps_waiting = ms(7000)).run(200)),
     ("................", "behind its disk's queue", |grid| {
         grid.each(0..1, |it| it.keeps_waiting = ms(7000)).disks(0..1, |it| it.delay = ms(1000)).run(200)
