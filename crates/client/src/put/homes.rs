@@ -7,9 +7,10 @@
 //! 1. A wave's new leaves are cut into *bundles*, by the rule that ends a segment.
 //! 2. The least hashes of each bundle are *probed*: the grid is asked for them at their own homes.
 //! 3. The homes of the hits are asked for all the wave's leaves, and so are the homes that had some of the last wave.
-//! 4. A bundle of which nothing is found goes to the home of its least hash. That leaf is then at its own home, where
-//!    it will be the hit of another client's probe. If that home is stalled, the next least hash takes its place.
-//! 5. A bundle of which something is found is shared with others. Its other leaves *spill*: they go by their own hash.
+//! 4. Data that lies near a leaf that was found is probably shared too. Its leaves *spill*: they go by their own hash.
+//! 5. The other leaves are cut into bundles again, and each goes to the home of its least hash. That leaf is then at its
+//!    own home, where it will be the hit of another client's probe. If that home is stalled, the next least hash takes
+//!    its place.
 //!
 //! So a leaf is seldom stored more than twice: once in a bundle, and once at its own home.
 
@@ -17,12 +18,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use gridvault_api::Answer;
-use gridvault_block::{Address, ContentHash, Home, Receipt};
+use gridvault_block::{Address, Home, Receipt};
 
 use super::upload::{Lookup, Pending, Upload};
 use crate::{Chunking, Result, chunking::is_run_of_one_byte};
 
 const PROBES_PER_BUNDLE: usize = 4;
+/// A leaf spills if one that was found is within this many segments of it in the stream, which is 12 MiB.
+const SPILL_DISTANCE: u64 = 3;
 /// How many of the stream's own leaves are remembered, at least. That is 2 GiB of new data, in 1.5 MiB.
 const RECENT_LEAVES: usize = 1 << 15;
 
@@ -44,19 +47,33 @@ impl<'a> Homes<'a> {
 
     /// Chooses a home for each of a wave's leaves that has none.
     pub async fn place(&mut self, blocks: &mut [Pending]) -> Result<()> {
-        let mut distinct = BTreeSet::new();
-        let is_new = |leaf: &&Pending| {
-            leaf.lookup == Lookup::Unplaced
-                && leaf.data.as_ref().is_some_and(|data| !is_run_of_one_byte(data))
-                && self.recent_home(leaf.child.address).is_none()
-                && distinct.insert(leaf.child.address)
-        };
-        let new: Vec<_> = blocks.iter().filter(is_new).map(|leaf| leaf.child.address).collect();
-        let mut chosen = BTreeMap::from_iter(new.iter().map(|leaf| (leaf.hash(), (leaf.home(), Lookup::Due))));
+        let (mut chosen, mut new, mut offsets, mut offset) = (BTreeMap::new(), Vec::new(), Vec::new(), 0u64);
+        for Pending { child, data, lookup, .. } in blocks.iter() {
+            if *lookup == Lookup::Unplaced
+                && data.as_ref().is_some_and(|data| !is_run_of_one_byte(data))
+                && self.recent_home(child.address).is_none()
+                && chosen.insert(child.address.hash(), (child.address.home(), Lookup::Due)).is_none()
+            {
+                new.push(child.address);
+                offsets.push(offset);
+            }
+            offset = offset.saturating_add(child.subtree.bytes);
+        }
         let mut hits = Vec::new();
         // Too few leaves for a bundle are most likely a small change that other machines have too.
         if new.len() >= self.chunking().mean_children() {
-            hits = self.bundle(&new, &mut chosen).await?;
+            let answers;
+            (answers, hits) = self.look_for(&new).await?;
+            for (leaf, _) in answers.iter().filter(|(_, answer)| **answer == Answer::Missing) {
+                chosen.insert(leaf.hash(), (leaf.home(), Lookup::Missing));
+            }
+            for bundle in cut_into_bundles(self.chunking(), &unshared(self.chunking(), &new, &offsets, &hits)) {
+                let candidates = least(bundle);
+                let usable = candidates.iter().find(|it| answers.get(*it) != Some(&Answer::Stalled));
+                let home = usable.unwrap_or(&candidates[0]).home();
+                chosen.extend(bundle.iter().map(|leaf| (leaf.hash(), (home, Lookup::Bundled))));
+            }
+            chosen.extend(hits.iter().map(|hit| (hit.address.hash(), (hit.address.home(), Lookup::Due))));
         }
 
         for leaf in blocks.iter_mut().filter(|leaf| leaf.lookup == Lookup::Unplaced) {
@@ -91,13 +108,9 @@ impl<'a> Homes<'a> {
         self.upload.session.client.options.chunking
     }
 
-    /// Takes the steps above, for distinct leaves that are given by their own addresses. Changes what is `chosen` for
-    /// those that are found or bundled, and returns the receipts of the former.
-    async fn bundle(
-        &mut self,
-        leaves: &[Address],
-        chosen: &mut BTreeMap<ContentHash, (Home, Lookup)>,
-    ) -> Result<Vec<Receipt>> {
+    /// Steps 1 to 3, for distinct leaves that are given by their own addresses. Returns the answers to the probes, and
+    /// the receipts of all the leaves that were found.
+    async fn look_for(&mut self, leaves: &[Address]) -> Result<(BTreeMap<Address, Answer>, Vec<Receipt>)> {
         let bundles = cut_into_bundles(self.chunking(), leaves);
         let probes: Vec<_> = bundles.iter().flat_map(|bundle| least(bundle)).collect();
         let answers = self.upload.announce(&probes).await?;
@@ -119,24 +132,19 @@ impl<'a> Homes<'a> {
         let neighbours = self.upload.query(&guesses).await?;
         self.followed.extend(neighbours.iter().map(|hit| hit.address.home()));
         hits.extend(neighbours);
-
-        let found: BTreeMap<_, _> = hits.iter().map(|hit| (hit.address.hash(), hit.address.home())).collect();
-        for bundle in bundles {
-            let is_shared = bundle.iter().any(|leaf| found.contains_key(&leaf.hash()));
-            let probes = least(bundle);
-            let bundle_home = probes.iter().find(|it| answers[*it] != Answer::Stalled).unwrap_or(&probes[0]).home();
-            for leaf in bundle {
-                let choice = match found.get(&leaf.hash()) {
-                    Some(home) => (*home, Lookup::Due),
-                    None if !is_shared => (bundle_home, Lookup::Bundled),
-                    None if answers.get(leaf) == Some(&Answer::Missing) => (leaf.home(), Lookup::Missing),
-                    None => (leaf.home(), Lookup::Due),
-                };
-                chosen.insert(leaf.hash(), choice);
-            }
-        }
-        Ok(hits)
+        Ok((answers, hits))
     }
+}
+
+/// Step 4: the leaves that lie far from every hit, or none if they are too few for a bundle.
+fn unshared(chunking: Chunking, leaves: &[Address], offsets: &[u64], hits: &[Receipt]) -> Vec<Address> {
+    let found: BTreeSet<_> = hits.iter().map(|hit| hit.address.hash()).collect();
+    let placed = || leaves.iter().zip(offsets.iter().copied());
+    let found_at: BTreeSet<_> = placed().filter(|(leaf, _)| found.contains(&leaf.hash())).map(|it| it.1).collect();
+    let distance = SPILL_DISTANCE * chunking.mean_segment_bytes();
+    let is_far = |at: u64| found_at.range(at.saturating_sub(distance)..=at.saturating_add(distance)).next().is_none();
+    let far: Vec<_> = placed().filter(|(_, offset)| is_far(*offset)).map(|(leaf, _)| *leaf).collect();
+    if far.len() >= chunking.mean_children() { far } else { Vec::new() }
 }
 
 fn cut_into_bundles(chunking: Chunking, leaves: &[Address]) -> Vec<&[Address]> {

@@ -3,11 +3,13 @@
 //! A *wave* is a group of pointer blocks that are stored together, with the new leaves under them. What a batch takes
 //! over from the base holds no data and so little of the window, and a wave of a later night spans many batches.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use gridvault_api::Placement;
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender},
-    time::{Instant, timeout_at},
+    time::{Instant, timeout, timeout_at},
 };
 
 use super::{
@@ -24,6 +26,10 @@ use crate::{
 /// A wave spans at most about this many segments, which is 128 MiB of the stream. Changes that are further apart have
 /// little to do with each other: in one bundle, the shared ones would be hidden among the client's own.
 const SEGMENTS_IN_WAVE: u64 = 32;
+
+/// Under grouped placement, a wave that is not full is sent only once its source has been idle for this long. Small waves
+/// find less of what other clients have stored, so a source that is merely slow must not make them.
+const IDLE: Duration = Duration::from_secs(5);
 
 pub(super) struct TreeBuilder<'a> {
     upload: &'a Upload<'a>,
@@ -69,10 +75,11 @@ impl<'a> TreeBuilder<'a> {
         let (due, mut new_leaves, mut bytes) = (Instant::now() + LINGER, wave.new_leaves(), wave.bytes());
         let longest = SEGMENTS_IN_WAVE * options.chunking.mean_segment_bytes();
         while wave.share.num_permits() < options.wave_permits() && bytes < longest {
-            // However slow the source, leaves wait until there are enough for a bundle.
-            let next = match self.homes.is_some() && new_leaves < options.chunking.mean_children() {
-                true => Ok(runs.recv().await),
-                false => timeout_at(due, runs.recv()).await,
+            let next = match self.homes {
+                None => timeout_at(due, runs.recv()).await,
+                Some(_) if new_leaves >= options.chunking.mean_children() => timeout(IDLE, runs.recv()).await,
+                // However long the source is idle, leaves wait until there are enough for a bundle.
+                Some(_) => Ok(runs.recv().await),
             };
             let Ok(next) = next else { break };
             let Some(run) = next else { return (Some(wave), true) };
