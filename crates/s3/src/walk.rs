@@ -8,7 +8,7 @@ use s3s::S3Result;
 
 use crate::errors::InS3Terms;
 
-/// Every page is requested from every supernode, so a shorter page would save little.
+/// Every page is requested from every node, so a shorter page would save little.
 const SHORTEST_PAGE: usize = 16;
 
 pub enum Entry {

@@ -52,6 +52,14 @@ class Multipart(Case):
         self.assertEqual((reply["Body"].read(), reply["PartsCount"], reply["Metadata"]), (last, 2, {"m": "1"}))
         self.assertEqual((self.get("a"), self.leftovers()), (first + last, []))
 
+    def test_a_part_after_the_last_that_is_chosen_is_not_in_the_object(self):
+        upload = self.begin("a")
+        first, _ = self.send("a", upload, 1, b"chosen"), self.send("a", upload, 2, b"not chosen")
+        self.complete("a", upload, [first])
+        self.assertEqual(self.get("a"), b"chosen")
+        with self.refused("NoSuchUpload"):
+            self.call("list_parts", "a", UploadId=upload)
+
     def test_checksums_of_parts_and_of_the_whole(self):
         pieces = [os.urandom(5 * MIB), b"end"]
         crc = lambda data: zlib.crc32(data).to_bytes(4, "big")

@@ -14,7 +14,7 @@ use s3s::{
 use tokio::time::timeout;
 
 use super::{
-    PARTS_AT_ONCE, Upload, discard,
+    PARTS_AT_ONCE, Upload, discard, discard_completed,
     parts::{MAX_PARTS, Part},
 };
 use crate::{
@@ -88,19 +88,27 @@ async fn join(caller: &Caller, input: &CompleteMultipartUploadInput, headers: &H
         description.set_parts(&sizes);
 
         let (key, condition) = (name.object.clone(), WriteCondition::given(headers)?);
-        let stretches = parts.into_iter().zip(sizes).map(|((_, root), bytes)| (root, 0..bytes));
+        let roots: Vec<_> = parts.into_iter().map(|(_, root)| root).collect();
+        let stretches = roots.iter().map(|root| (root.clone(), 0..root.bytes));
         let receipt = client.splice(&key, stretches.collect()).await.s3()?;
-        Draft { key, description, protection: upload.protection, condition }.commit(caller, &bucket, receipt).await
+        let draft = Draft { key, description, protection: upload.protection, condition };
+        Ok::<_, S3Error>((draft.commit(caller, &bucket, receipt).await?, roots))
     };
-    let object = match joining.await {
-        Ok(object) => object,
+    let (object, parts) = match joining.await {
+        Ok((object, parts)) => (object, Some(parts)),
         // An earlier attempt may have finished first, and so have deleted the parts or broken the precondition.
         Err(error) => match made().await {
-            Ok(Some(object)) => object,
+            Ok(Some(object)) => (object, None),
             _ => return Err(error),
         },
     };
-    if let Err(error) = discard(&caller.records_client, &name, Some(&record)).await {
+    // A gap in the part numbers suggests that some parts were not chosen, and only a listing can find those.
+    let has_no_gap = chosen.last().and_then(|last| last.part_number) == chosen.len().try_into().ok();
+    let discarded = match parts.filter(|_| has_no_gap) {
+        Some(parts) => discard_completed(&caller.records_client, record, parts).await,
+        None => discard(&caller.records_client, &name, Some(&record)).await,
+    };
+    if let Err(error) = discarded {
         tracing::warn!(%error, "the parts of a completed upload are left for the sweep");
     }
     Ok(object)
@@ -122,7 +130,7 @@ async fn choose(caller: &Caller, name: &UploadName, chosen: &[CompletedPart]) ->
     if !chosen.is_sorted_by(|a, b| a.part_number < b.part_number) {
         return Err(s3_error!(InvalidPartOrder));
     }
-    // A listing would ask every supernode, so each part is looked up.
+    // A listing would ask every node, so each part is looked up.
     let find = |wanted: CompletedPart| async move {
         let number = wanted.part_number.unwrap_or_default();
         let root = match number.try_into() {

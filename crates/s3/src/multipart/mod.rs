@@ -7,7 +7,7 @@ pub mod sweep;
 
 use std::{future::ready, pin::pin};
 
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use gridvault_api::{Deletion, Role, Root};
 use gridvault_client::{Change, Client};
 use s3s::{S3Request, S3Result, dto::*, s3_error};
@@ -108,15 +108,24 @@ pub async fn abort_all(caller: &Caller, bucket: &str) -> S3Result<()> {
 /// Deletes an upload. The record goes first, so that nobody finds an upload with missing parts. If this fails half way,
 /// the sweep deletes the remaining parts.
 async fn discard(records_client: &Client, name: &UploadName, record: Option<&Root>) -> S3Result<()> {
-    let delete = |root: Root| async move {
-        let change = Change { delete: Some(Deletion::Through(root.version)), ..Change::default() };
-        records_client.change(&root.key, change).await.map(drop)
-    };
     if let Some(record) = record {
-        delete(record.clone()).await.s3()?;
+        delete(records_client, record.clone()).await.s3()?;
     }
     // Check each key, since the parts of an object with a crafted name may share this upload's prefix.
     let is_its_own = |part: &Root| ready(UploadName::of_part(&part.key).is_some_and(|(of, _)| of == *name));
     let parts = records_client.list(&name.parts(), false).try_filter(is_its_own);
-    parts.try_for_each_concurrent(PARTS_AT_ONCE, delete).boxed().await.s3()
+    parts.try_for_each_concurrent(PARTS_AT_ONCE, |part| delete(records_client, part)).boxed().await.s3()
+}
+
+/// Like [`discard`], for an upload that has been completed from `parts`. It lists nothing, since that would ask every
+/// node, and so leaves to the sweep any part that was uploaded and not chosen.
+async fn discard_completed(records_client: &Client, record: Root, parts: Vec<Root>) -> S3Result<()> {
+    delete(records_client, record).await.s3()?;
+    let parts = stream::iter(parts).map(Ok);
+    parts.try_for_each_concurrent(PARTS_AT_ONCE, |part| delete(records_client, part)).boxed().await.s3()
+}
+
+async fn delete(records_client: &Client, root: Root) -> gridvault_client::Result<()> {
+    let change = Change { delete: Some(Deletion::Through(root.version)), ..Change::default() };
+    records_client.change(&root.key, change).await.map(drop)
 }
