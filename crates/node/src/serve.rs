@@ -12,11 +12,12 @@ use gridvault_wire::{
     access::{AwaitRevocation, Issue, ReadAuditEvents, ReadClock, ReadDomains, ReadTokens, StoreAuditEvents},
     control::{Adopt, Deltas, Fence, Prepare, Probe, ProbeNodes, SavedMap},
     leader::{
-        AddHint, Admit, Announce, AskRelease, FindHints, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot,
+        AddHint, Admit, Announce, AskRelease, FindHints, List, ListConfirmed, Locate, LookUp, Query, Renew, Suspect,
+        Write, WriteRoot,
     },
     peer::{
-        Append, AskBases, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, CopyFragments, Fill, Find, IsAppending,
-        Join, Ping, ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,
+        Append, AskBases, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, ConfirmAll, CopyFragments, Fill, Find,
+        IsAppending, Join, Ping, ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,
     },
     reject,
     round::{Conclude, Pull, Step},
@@ -62,7 +63,8 @@ impl Service for Node {
             Join => |request| self.peer(request.0.holder)?.terms.clone().join(request).await,
             Append => |request| self.peer(request.shard.holder)?.terms.append(request).await,
             IsAppending => |request| self.peer(request.0.holder)?.terms.is_appending(request),
-            Confirm => |request| self.peer(request.0.holder)?.terms.confirm(request).await,
+            Confirm => |request| self.peer(request.0.holder)?.terms.confirm(request),
+            ConfirmAll => |request| Ok(self.confirm_all(request)),
             Checkpointing => |request| self.peer(request.0.holder)?.checkpoints.checkpoint(request).await,
             Compare => |request| self.peer(request.holder)?.log_reader.compare(request).await,
             ReadLog => |request| self.peer(request.holder)?.log_reader.read_log(request).await,
@@ -86,6 +88,7 @@ impl Service for Node {
             WriteRoot => |request| self.leaders.get(request.leader)?.write_root(request).await,
             LookUp => |request| self.leaders.get(request.leader)?.look_up(request).await,
             List => |request| self.leaders.get(request.leader)?.list(request).await,
+            ListConfirmed => |request| Ok(self.leaders.list_confirmed(request)),
             AddHint => |request| self.leaders.get(request.leader)?.add_hint(request).await,
             FindHints => |request| self.leaders.get(request.leader)?.find_hints(request).await,
             Issue => |request| self.leaders.get(request.leader)?.issue(request).await,
@@ -116,6 +119,14 @@ impl Node {
             self.host.spawn(async move { peer.store.time_test_write().await });
         }
         self.report()
+    }
+
+    fn confirm_all(&self, ConfirmAll(shards): ConfirmAll) -> Vec<bool> {
+        shards
+            .into_iter()
+            .map(|shard| self.peer(shard.holder)?.terms.confirm(Confirm(shard)))
+            .map(|it| it.is_ok())
+            .collect()
     }
 
     async fn until_revoked(&self, AwaitRevocation { grid, serial }: AwaitRevocation) -> Result<(), Fault> {

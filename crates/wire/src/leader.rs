@@ -28,6 +28,7 @@ requests! {
     55: Admit => Vec<AdmitOutcome>, on Admit;
     60: AddHint => (), on Ask;
     61: FindHints => Vec<Key>, on Ask;
+    62: ListConfirmed => Vec<Option<Listing>>, on Ask;
 }
 
 /// The deduplication query: returns a receipt for each block that is stored.
@@ -119,6 +120,24 @@ pub struct List {
     pub by: Arc<Grant>,
     pub request: ListRequest,
     /// The reply ends with the root that takes it to this many bytes.
+    pub max_bytes: u32,
+}
+
+/// A [`List`] for several leaders on one node, whose terms the gateway has had confirmed since its client called (R7).
+/// The reply has `None` for a leader that is in another term, or has not loaded its state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListConfirmed {
+    pub by: Arc<Grant>,
+    pub request: ListRequest,
+    pub shares: Vec<Share>,
+}
+
+/// One leader's share of a page. Its `limit` replaces that of the request.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Share {
+    pub leader: Leader,
+    pub term: Term,
+    pub limit: u32,
     pub max_bytes: u32,
 }
 

@@ -26,6 +26,7 @@ requests! {
     20: Join => Joined, on Append;
     21: Append => FreeSpace, on Append;
     22: Confirm => (), on Control;
+    36: ConfirmAll => Vec<bool>, on Ask;
     23: Checkpointing => (), on Append;
     38: IsAppending => bool, on Append;
 
@@ -120,6 +121,10 @@ pub struct FreeSpace {
 /// fenced.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Confirm(pub Shard);
+
+/// A gateway's [`Confirm`] for many slots of one node. The reply says for each whether it succeeded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfirmAll(pub Vec<Shard>);
 
 /// Makes a peer carry out one step of writing a checkpoint.
 #[derive(Clone, Debug, Serialize, Deserialize)]

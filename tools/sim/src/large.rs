@@ -61,6 +61,8 @@ async fn live(grid: &Arc<Grid>, mut report: impl FnMut(Stage)) -> Check {
     end("idle");
     user.roots().await?;
     end("listing");
+    user.client.status().await.map_err(|error| error.to_string())?;
+    end("status");
 
     grid.destroy(&dice.pick(grid.nodes()).unwrap_or_default());
     night(grid).await?;
@@ -125,6 +127,6 @@ fn name_of(kind: u8) -> String {
     macro_rules! among {
         ($($request:ident)*) => { [$(($request::KIND, stringify!($request))),*] };
     }
-    let names = among!(Register Submit Probe Deltas SavedMap Fence Adopt Step Conclude Pull Join Confirm TakeInventory Fill Sweep Ping List AskRelease);
+    let names = among!(Register Submit Probe Deltas SavedMap Fence Adopt Step Conclude Pull Join Confirm ConfirmAll TakeInventory Fill Sweep Ping List ListConfirmed AskRelease);
     names.iter().find(|(known, _)| *known == kind).map_or(format!("kind {kind}"), |(_, name)| name.to_string())
 }

@@ -4,6 +4,8 @@ use gridvault_api::{Gateway, ListRequest};
 use gridvault_sim::{Shape, SimGrid, run_large};
 use gridvault_wire::{
     control::{Deltas, Probe},
+    leader::{List, ListConfirmed},
+    peer::{Confirm, ConfirmAll},
     round::{Pull, Step},
 };
 use tracing::level_filters::LevelFilter;
@@ -20,6 +22,10 @@ fn a_large_grid_is_told_only_what_changes_and_pulls_only_what_is_sent() {
     assert!(deltas >= collection.maps * NODES / 2 && delta_bytes / deltas < 1000, "{collection}");
     assert!(probed_bytes / probes < 1000, "whole maps were sent: {collection}");
     assert!(collection.of::<Pull>().0 < collection.of::<Step>().0, "{collection}");
+
+    let listing = stage("listing");
+    assert!(listing.of::<ConfirmAll>().0 <= NODES && listing.of::<ListConfirmed>().0 <= NODES, "{listing}");
+    assert_eq!(listing.of::<List>().0 + listing.of::<Confirm>().0, 0, "{listing}");
 
     let idle = stage("idle");
     let calls: u64 = idle.traffic.values().map(|(calls, _)| calls).sum();

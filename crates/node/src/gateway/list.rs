@@ -3,17 +3,23 @@
 //!
 //! Each supernode is first asked for about twice its even share of a page. The few whose parts stop before the end of
 //! the page are then asked for a whole page.
+//!
+//! The shares take two calls for each node, however many supernodes it has: one to confirm their terms (R7), and one to
+//! list. A supernode that this leaves out, as when its term is changing, is asked alone, and confirms its own term.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, stream};
 use gridvault_api::{Error, Grant, Key, ListRequest, Listing, MAX_KEY_BYTES, MAX_LISTING_BYTES, Result, Root, Version};
-use gridvault_protocol::{map::Supernode, prefix::Prefix};
-use gridvault_wire::leader::List;
+use gridvault_protocol::{
+    map::{NodeId, Supernode},
+    prefix::Prefix,
+};
+use gridvault_wire::leader::{List, ListConfirmed, Share};
 
-use super::router::Router;
+use super::{confirm::confirmed_supernodes, router::Router};
 
-/// How many supernodes are asked at once for their share of a page, and how many for a whole page.
+/// How many nodes or supernodes are asked at once for shares of a page, and how many for a whole page.
 const SHARES_AT_ONCE: usize = 64;
 const PAGES_AT_ONCE: usize = 4;
 /// Added to each supernode's share of a page, so that few supernodes have to be asked again.
@@ -42,10 +48,39 @@ pub async fn list_page(router: &Router, grant: &Arc<Grant>, request: &ListReques
         let of = |whole: usize, spare| whole.min((2.0 * whole as f64 * supernode.prefix.share()) as usize + spare);
         (of(size, SPARE_ROOTS), of(MAX_LISTING_BYTES, SPARE_BYTES))
     };
+    ask_nodes(router, grant, &mut parts, request, share).await?;
     ask_remaining(router, grant, &mut parts, request, SHARES_AT_ONCE, share).await?;
     parts.drop_short_parts();
     ask_remaining(router, grant, &mut parts, request, PAGES_AT_ONCE, |_| (size, MAX_LISTING_BYTES)).await?;
     parts.page()
+}
+
+/// Asks each node once for the parts of all its leaders whose terms are confirmed. Failures only leave parts missing.
+async fn ask_nodes(
+    router: &Router,
+    grant: &Arc<Grant>,
+    parts: &mut Parts,
+    request: &ListRequest,
+    limits: impl Fn(&Supernode) -> (usize, usize),
+) -> Result<()> {
+    let (map, mut by_node) = (router.map.current()?, BTreeMap::<NodeId, Vec<Share>>::new());
+    for supernode in confirmed_supernodes(router, &map).await {
+        let (Some((node, leader)), (limit, max_bytes)) = (supernode.leader(), limits(supernode)) else { continue };
+        let share = Share { leader, term: supernode.term, limit: limit as u32, max_bytes: max_bytes as u32 };
+        by_node.entry(node).or_default().push(share);
+    }
+    let ask = async |(node, shares): (NodeId, Vec<Share>)| {
+        let leaders: Vec<_> = shares.iter().map(|share| share.leader).collect();
+        let list = ListConfirmed { by: grant.clone(), request: request.clone(), shares };
+        let answer = router.ask_leaders(node, &leaders, &list).await;
+        leaders.into_iter().zip(answer.unwrap_or_default())
+    };
+    let asks: Vec<_> = by_node.into_iter().map(ask).collect();
+    let mut answers = stream::iter(asks).buffer_unordered(SHARES_AT_ONCE);
+    while let Some(answer) = answers.next().await {
+        answer.filter_map(|(leader, part)| Some((leader.prefix, part?))).for_each(|(of, part)| parts.insert(of, part));
+    }
+    Ok(())
 }
 
 /// Asks each supernode that has no part yet, for as many roots and bytes as `limits` gives. A retry keeps the parts

@@ -8,6 +8,7 @@
 
 mod admin_commands;
 mod bases;
+mod confirm;
 mod fail_fast;
 mod guard;
 mod list;

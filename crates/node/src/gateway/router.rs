@@ -12,7 +12,7 @@ use std::{
 use futures::FutureExt;
 use gridvault_api::{Error, Result};
 use gridvault_block::Address;
-use gridvault_protocol::map::{Leader, Map, Supernode};
+use gridvault_protocol::map::{Leader, Map, NodeId, Supernode};
 use gridvault_wire::{Fault, Request};
 use tokio::time::sleep;
 
@@ -61,14 +61,19 @@ impl Router {
     ) -> Result<R::Reply> {
         let (node, leader) =
             supernode.leader().ok_or_else(|| Error::Unavailable("a supernode has no leader".into()))?;
-        let request = request(leader);
+        self.ask_leaders(node, &[leader], &request(leader)).await
+    }
+
+    /// Like [`Self::ask_leader`], for a request to several leaders on one node.
+    pub async fn ask_leaders<R: Request>(&self, node: NodeId, leaders: &[Leader], request: &R) -> Result<R::Reply> {
         self.leader_calls.fetch_add(1, Relaxed);
         self.meter.note_leader_call();
-        let is_deposed =
-            |map: &Map| map.supernodes.get(&leader.prefix).and_then(Supernode::leader) != Some((node, leader));
+        let is_deposed = |map: &Map| {
+            leaders.iter().any(|&it| map.supernodes.get(&it.prefix).and_then(Supernode::leader) != Some((node, it)))
+        };
         tokio::select! {
             biased;
-            reply = self.rpc.ask(node, &request, TIMEOUT) => Ok(reply?),
+            reply = self.rpc.ask(node, request, TIMEOUT) => Ok(reply?),
             fault = sleep(WATCH_AFTER).then(|()| self.rpc.until_silent(node)) => Err(fault.into()),
             _ = sleep(WATCH_AFTER).then(|()| self.map.wait_until(is_deposed)) => Err(Fault::Fenced.into()),
         }

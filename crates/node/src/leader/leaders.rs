@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use gridvault_api::Listing;
 use gridvault_protocol::{
     map::{self, GENERATION, Map, Supernode},
     prefix::Prefix,
@@ -9,6 +10,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
+    leader::{ListConfirmed, Share},
     round::{Pull, Pulled},
 };
 use parking_lot::Mutex;
@@ -59,6 +61,13 @@ impl Leaders {
         leader
             .filter(|leader| leader.chain.supernode.leading_slot().mount == Some(wanted.mount))
             .ok_or(Fault::Misdirected)
+    }
+
+    pub fn list_confirmed(&self, ListConfirmed { by, request, shares }: ListConfirmed) -> Vec<Option<Listing>> {
+        shares
+            .into_iter()
+            .map(|share: Share| self.get(share.leader).ok()?.list_confirmed(&by, &request, share))
+            .collect()
     }
 
     /// Answers a pull of garbage collection changes, which may name several of this node's leaders.

@@ -6,7 +6,9 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use gridvault_api::{AdmitOutcome, Answer, AuditEvent, Error, Grant, Issued, Key, Listing, Pace, Root, Serial};
+use gridvault_api::{
+    AdmitOutcome, Answer, AuditEvent, Error, Grant, Issued, Key, ListRequest, Listing, Pace, Root, Serial,
+};
 use gridvault_block::{Address, BadBlock, Domain, Epoch, Receipt};
 use gridvault_protocol::{
     erasure::Encoded,
@@ -19,7 +21,8 @@ use gridvault_wire::{
     Fault,
     access::{Issue, ReadAuditEvents, ReadDomains, ReadTokens, StoreAuditEvents},
     leader::{
-        AddHint, Admit, Announce, BlockWrite, FindHints, List, Locate, Located, LookUp, Query, Renew, Write, WriteRoot,
+        AddHint, Admit, Announce, BlockWrite, FindHints, List, Locate, Located, LookUp, Query, Renew, Share, Write,
+        WriteRoot,
     },
 };
 
@@ -255,6 +258,13 @@ impl Leader {
     pub async fn list(&self, List { by, request, max_bytes, .. }: List) -> Result<Listing, Fault> {
         self.map.current()?.access.admits(&by)?;
         Ok(self.chain.confirmed_state().await?.roots.list(&by, &request, max_bytes as usize))
+    }
+
+    /// Lists for a gateway that has had the share's term confirmed (R7). After `None` it sends a [`List`] instead.
+    pub fn list_confirmed(&self, by: &Grant, request: &ListRequest, share: Share) -> Option<Listing> {
+        self.map.current().ok()?.access.admits(by).ok()?;
+        let state = self.chain.snapshot().filter(|_| self.chain.supernode.term == share.term)?.state;
+        Some(state.roots.list(by, &ListRequest { limit: share.limit, ..request.clone() }, share.max_bytes as usize))
     }
 
     // Hints.

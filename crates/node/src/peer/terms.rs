@@ -199,7 +199,7 @@ impl Terms {
 
     /// Tells a leader whether its term is still current here (R7). This needs no disk access: a fence that is still
     /// being written has not been answered, so no later term rests on it.
-    pub async fn confirm(&self, Confirm(shard): Confirm) -> Result<(), Fault> {
+    pub fn confirm(&self, Confirm(shard): Confirm) -> Result<(), Fault> {
         match self.replicas.get(shard.prefix)?.promise().cmp(&Promise::joined(shard.term)) {
             std::cmp::Ordering::Less => Err(Fault::NotNow("the peer has not joined the term".into())),
             std::cmp::Ordering::Equal => Ok(()),
