@@ -256,18 +256,6 @@ impl Files for Folder {
     }
 
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let is_aligned = offset.is_multiple_of(PAGE_BYTES as u64);
-        if gridvault_platform::switch!("XD") > 0 && bytes.len() >= 128 << 10 && is_aligned && !name.contains("journal")
-        {
-            let length = bytes.len().next_multiple_of(PAGE_BYTES);
-            let mut buffer = Vec::<u8>::with_capacity(length + PAGE_BYTES);
-            let skip = buffer.as_ptr().align_offset(PAGE_BYTES);
-            buffer.resize(skip, 0);
-            buffer.extend_from_slice(bytes);
-            buffer.resize(skip + length, 0);
-            let open = || File::options().write(true).custom_flags(O_DIRECT).open(self.path(name)?);
-            return self.change(name, |_| open()?.write_all_at(&buffer[skip..], offset));
-        }
         self.change(name, |file| file.write_all_at(bytes, offset))
     }
 

@@ -63,7 +63,6 @@ fn advise(file: &File, request: Range<u64>) {
 fn unit(wanted: &[Range<u64>], reach: Reach) -> u64 {
     match (reach, wanted) {
         (Reach::Exact, _) => 1,
-        _ if gridvault_platform::switch!("XE") > 0 => gridvault_platform::switch!("XE") << 10,
         (Reach::Around, [only]) if only.end - only.start < LONG_EXTENT_FROM_BYTES => EXTENT_BYTES,
         (Reach::Around, _) => LONG_EXTENT_BYTES,
     }

@@ -167,9 +167,7 @@ impl<'a> BatchBuilder<'a> {
     fn place(&self) -> (ContainerId, u32) {
         let limit = self.map.current().map_or(0, |map| map.settings.container_length());
         match self.state.index.open_container() {
-            Some((id, open)) if open.length < limit && open.blocks < MAX_CONTAINER_BLOCKS => {
-                (id, open.length.next_multiple_of(gridvault_platform::switch!("XD").max(1) as u32))
-            }
+            Some((id, open)) if open.length < limit && open.blocks < MAX_CONTAINER_BLOCKS => (id, open.length),
             _ => (self.chain.pins.new_container(self.chain.supernode.term), 0),
         }
     }

@@ -175,10 +175,6 @@ impl Journal {
         let write = move |volume: &Volume| {
             let group = encode_group(&edits, &direct_writes, &limits);
             volume.write(segment, offset, &group)?;
-            let (end, ahead) = (offset + group.len() as u64, gridvault_platform::switch!("XJ") << 10);
-            if group.len() as u64 * 8 < ahead && volume.length(segment) == Some(end) {
-                volume.write(segment, end, &vec![0; ahead as usize])?;
-            }
             volume.sync(segment)?;
             edits.iter().try_for_each(|edit| edit.apply(volume))?;
             for direct_write in &direct_writes {
