@@ -16,12 +16,9 @@ use nix::{
 const MAX_ADVISED_BYTES: u64 = 1 << 20;
 /// Ranges that are this close together are merged into one request to the disk.
 const MAX_GAP_BYTES: u64 = 256 << 10;
-/// A restore reads whole extents of this size, which takes a hard disk a sixth longer than one fragment.
+/// A restore reads whole extents of this size, which is about one disk's share of a bundle. That takes a hard disk a
+/// sixth longer than one fragment, and the restore is likely to come back for the rest.
 const EXTENT_BYTES: u64 = 256 << 10;
-/// The extent for a restore that wants more of a file. It takes a hard disk two thirds longer than one fragment.
-const LONG_EXTENT_BYTES: u64 = 1 << 20;
-/// A range of this size, which is a few fragments, gets the long extent.
-const LONG_EXTENT_FROM_BYTES: u64 = 16 << 10;
 
 /// Reads into `buffer`, and returns the count. It is less than the buffer's length only at the end of the file.
 pub(crate) fn fill(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
@@ -41,12 +38,12 @@ pub(crate) fn fill(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<us
 pub(crate) fn prefetch(file: &File, stretches: &[Stretch], reach: Reach) -> usize {
     let wanted: Vec<_> = stretches.iter().map(Stretch::range).collect();
     let sectors_read = || getrusage(UsageWho::RUSAGE_THREAD).map_or(0, |usage| usage.block_reads());
-    let (mut sectors, unit) = (sectors_read(), unit(&wanted, reach));
+    let mut sectors = sectors_read();
     let went_to_the_device = |request: &Range<u64>| {
         advise(file, request.clone());
         std::mem::replace(&mut sectors, sectors_read()) != sectors
     };
-    requests(&wanted, unit).into_iter().filter(went_to_the_device).count()
+    requests(&wanted, reach).into_iter().filter(went_to_the_device).count()
 }
 
 /// Requests a prefetch without waiting, so that the device sees all the requests at once and can reorder them.
@@ -58,18 +55,9 @@ fn advise(file: &File, request: Range<u64>) {
     }
 }
 
-/// The extent size in which to read a file, given the wanted ranges. The more of a file that one request of a restore
-/// wants, the likelier its next requests are to want the rest.
-fn unit(wanted: &[Range<u64>], reach: Reach) -> u64 {
-    match (reach, wanted) {
-        (Reach::Exact, _) => 1,
-        (Reach::Around, [only]) if only.end - only.start < LONG_EXTENT_FROM_BYTES => EXTENT_BYTES,
-        (Reach::Around, _) => LONG_EXTENT_BYTES,
-    }
-}
-
-/// Rounds the sorted ranges out to `unit`, and merges those that are close together into requests for the disk.
-fn requests(wanted: &[Range<u64>], unit: u64) -> Vec<Range<u64>> {
+/// Rounds the sorted ranges out as far as `reach` says, and merges those that are close into requests for the disk.
+fn requests(wanted: &[Range<u64>], reach: Reach) -> Vec<Range<u64>> {
+    let unit = if reach == Reach::Around { EXTENT_BYTES } else { 1 };
     let mut requests = Vec::<Range<u64>>::new();
     for range in wanted {
         let range = range.start / unit * unit..range.end.next_multiple_of(unit);
@@ -86,13 +74,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_restore_reads_further_around_where_it_wants_more() {
+    fn neighbours_are_read_in_one_request_and_a_restore_reads_whole_extents() {
         let asked = |starts: &[u64], reach| {
             let wanted: Vec<_> = starts.iter().map(|start| start << 10..(start + 4) << 10).collect();
-            requests(&wanted, unit(&wanted, reach)).iter().map(|it| (it.start >> 10, it.end >> 10)).collect::<Vec<_>>()
+            requests(&wanted, reach).iter().map(|it| (it.start >> 10, it.end >> 10)).collect::<Vec<_>>()
         };
         assert_eq!(asked(&[300, 400, 3000], Reach::Exact), [(300, 404), (3000, 3004)]);
         assert_eq!(asked(&[300], Reach::Around), [(256, 512)]);
-        assert_eq!(asked(&[300, 400, 3000], Reach::Around), [(0, 1024), (2048, 3072)]);
+        assert_eq!(asked(&[300, 400, 3000], Reach::Around), [(256, 512), (2816, 3072)]);
     }
 }
