@@ -3,7 +3,8 @@
 *2027-01-04*
 
 > **Partly overturned.** A second pipe is used after all, a file is read on several cores, and a client waits longer for
-> a block that another has announced ([049](049-put-command-performance.md)).
+> a block that another has announced ([049](049-put-command-performance.md)). The BLAKE3 driver is gone
+> ([095](095-removing-regrouping-and-the-relay.md)).
 
 ## The problem
 

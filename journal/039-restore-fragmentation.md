@@ -3,7 +3,8 @@
 *2027-01-04*
 
 > **Partly overturned.** An SSD is now read with direct I/O, and a hard disk reads 1 MiB ahead where several fragments
-> are wanted ([054](054-restore-direct-io-and-read-ahead.md)).
+> are wanted ([054](054-restore-direct-io-and-read-ahead.md)). Origins and regrouping are gone
+> ([095](095-removing-regrouping-and-the-relay.md)).
 
 ## The problem
 

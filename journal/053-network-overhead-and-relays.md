@@ -2,6 +2,8 @@
 
 *2027-01-04*
 
+> **Partly overturned.** The relay is gone ([095](095-removing-regrouping-and-the-relay.md)).
+
 ## The problem
 
 A node of 240 did 29% of what a node of 24 did, and 1,000 nodes collapsed. We had guessed at thin messages and at

@@ -2,6 +2,9 @@
 
 *2027-01-04*
 
+> **Partly overturned.** The read cache for SSDs and the longer read-ahead are gone
+> ([096](096-one-way-to-read-a-disk.md)).
+
 Two targets were missed: [CPU](038-restore-cpu.md), and [aged restores from hard
 disks](039-restore-fragmentation.md). Both are closer, and **the first is still missed by a factor of two**.
 [docs/performance.md](../docs/performance.md) has the alternating runs. Unless it says otherwise, a figure here is one

@@ -61,16 +61,20 @@ code as it is.
 - 013 [The memory allocator: glibc against jemalloc and mimalloc](013-memory-allocator.md) *(partly overturned by 029)*
 - 028 [The write-ahead log, and direct writes that bypass it](028-write-ahead-log.md)
 - 029 [CPU on the write path: context switches and group commit](029-write-path-cpu.md) *(partly overturned by 048 and 103)*
-- 036 [Request batching and CPU in the client](036-client-request-batching.md) *(partly overturned by 049)*
+- 036 [Request batching and CPU in the client](036-client-request-batching.md) *(partly overturned by 049 and 095)*
 - 038 [The CPU cost of a restore](038-restore-cpu.md) *(partly overturned by 054)*
-- 039 [Fragmentation and restore speed on hard disks](039-restore-fragmentation.md) *(partly overturned by 054)*
+- 039 [Fragmentation and restore speed on hard disks](039-restore-fragmentation.md) *(partly overturned by 054 and 095)*
 - 043 [Write throttling at an overloaded gateway](043-gateway-write-throttling.md) *(overturned by 102)*
 - 048 [An adaptive interval for group commit](048-adaptive-group-commit.md) *(overturned by 103)*
 - 049 [Performance of `put`: start-up, cloned machines, files and pipes](049-put-command-performance.md)
 - 054 [Restore speed: direct I/O on SSDs, and read-ahead on hard disks](054-restore-direct-io-and-read-ahead.md)
+  *(partly overturned by 096)*
 - 058 [Client timeouts and retries on slow links](058-client-timeouts-and-retries.md)
 - 093 [Finding a base: hints under the stems of a key](093-finding-a-base.md)
 - 094 [Bases for directories and S3 uploads, and counting calls](094-bases-for-directories-and-s3.md)
+- 095 [Removing regrouping, the relay and the BLAKE3 driver](095-removing-regrouping-and-the-relay.md)
+- 096 [One way to read a disk: no read cache for SSDs, and one size of read-ahead](096-one-way-to-read-a-disk.md)
+- 097 [The grid's cost for a new byte, with bundles](097-the-grids-cost-for-a-new-byte.md)
 - 107 [Following a base of any size in a few MiB](107-following-a-base.md)
 - 108 [Which leaves are bundled](108-which-leaves-are-bundled.md)
 - 102 [Admission control by measured delay](102-admission-by-measured-delay.md)
@@ -85,6 +89,7 @@ code as it is.
   *(mostly overturned by 099)*
 - 051 [Write stalls during expansion](051-write-stalls-during-expansion.md)
 - 053 [Network overhead at scale: keep-alives and request relays](053-network-overhead-and-relays.md)
+  *(partly overturned by 095)*
 - 099 [One failure detector, which does not go by how long batches take](099-one-failure-detector.md)
 
 ## Access, operation and clients
