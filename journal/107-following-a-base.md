@@ -48,4 +48,4 @@ With the standard fan-out, one wave in two has a second level.
 ## Left
 
 If a base has one leaf at two homes, a backup heals only the copy that it finds. That takes a repeat further apart than
-the client remembers, or in two parts of an upload.
+the client remembers, or in two parts of an upload. [A review](114-reviewing-the-client.md) mended that.

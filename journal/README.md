@@ -140,6 +140,7 @@ code as it is.
 - 060 [Code review of the leader, the peer and the state machine](060-code-review-of-leader-and-peer.md)
 - 066 [A check for performance regressions after bug fixes](066-performance-regression-check.md)
 - 083 [Renaming to the field's standard terms](083-renaming-to-standard-terms.md)
+- 114 [A review of the client that builds on a base](114-reviewing-the-client.md)
 
 ## Old words
 

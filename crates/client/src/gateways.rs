@@ -2,7 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use futures::future::select_ok;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, WeakShared, select_ok},
+};
 use gridvault_api::{self as api, Gateway};
 use gridvault_block::{Epoch, Salt};
 use gridvault_platform::Host;
@@ -22,14 +25,14 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(8);
 const EXPIRED_AGAIN_WITHIN: Duration = Duration::from_secs(5);
 
 type Connect = Arc<dyn Fn(&str) -> api::Result<Arc<dyn Gateway>> + Send + Sync>;
+/// The first candidate that answers, with its place in the queue. `None` if none answers or fails in time.
+type Search = BoxFuture<'static, Option<api::Result<(usize, Arc<dyn Gateway>)>>>;
 
 pub(crate) struct Gateways {
     host: Arc<dyn Host>,
     connect: Connect,
     known: Arc<Known>,
     state: Mutex<State>,
-    /// Held by the one call that searches for a live gateway, while the other calls wait for its result.
-    looking: tokio::sync::Mutex<()>,
 }
 
 /// The endpoints of the grid's gateways. Clients with different tokens can share this, so that each can fail over to
@@ -51,6 +54,9 @@ struct State {
     turn: Turn,
     /// The client has just moved to the front gateway, and does not know yet whether it is alive.
     untried: bool,
+    /// This turn's search for a live gateway. Every call that waits for it drives it. A lock would not do: its holder
+    /// may be a call that is not being polled, such as one in a stream that waits for room, and all others would hang.
+    search: Option<WeakShared<Search>>,
     /// How many gateways have failed to answer `hello` since the last reply from any gateway.
     unanswered: usize,
     /// When a call in this turn was last refused as expired.
@@ -63,7 +69,7 @@ struct State {
 impl State {
     fn next_turn(&mut self) {
         self.turn.0 += 1;
-        (self.connection, self.expired_at, self.untried) = (None, None, true);
+        (self.connection, self.expired_at, self.search, self.untried) = (None, None, None, true);
     }
 }
 
@@ -85,13 +91,7 @@ impl Gateways {
     fn knowing(host: Arc<dyn Host>, known: Arc<Known>, connect: Connect) -> Self {
         let mut endpoints = known.given.clone();
         shuffle(&*host, &mut endpoints);
-        Self {
-            host,
-            connect,
-            known,
-            looking: Default::default(),
-            state: Mutex::new(State { queue: endpoints.into(), ..State::default() }),
-        }
+        Self { host, connect, known, state: Mutex::new(State { queue: endpoints.into(), ..State::default() }) }
     }
 
     /// A copy that starts at the gateway `steps` places further down the queue, so that a restore can use several
@@ -103,46 +103,53 @@ impl Gateways {
         queue.push_front(first);
         let state = State { queue, untried: true, has_learnt: true, salt: state.salt, ..State::default() };
         let (host, connect, known) = (self.host.clone(), self.connect.clone(), self.known.clone());
-        Some(Self { host, connect, known, looking: Default::default(), state: Mutex::new(state) })
+        Some(Self { host, connect, known, state: Mutex::new(state) })
     }
 
     /// After a failover, tries the next few gateways concurrently and takes the first that answers. Detecting a dead
     /// gateway takes over a second, and when a rack has failed there may be several in a row.
     pub async fn find_live_gateway(&self) {
-        if !self.state.lock().untried {
-            return;
-        }
-        let _looking = self.looking.lock().await;
-        let (turn, candidates): (_, Vec<_>) = match &*self.state.lock() {
-            state if state.untried => (state.turn, state.queue.iter().take(TRIED_AT_ONCE).cloned().collect()),
-            _ => return,
+        let (turn, search) = {
+            let mut state = self.state.lock();
+            if !state.untried {
+                return;
+            }
+            let running = state.search.as_ref().and_then(WeakShared::upgrade);
+            let search = running.unwrap_or_else(|| self.search(&state.queue).shared());
+            state.search = search.downgrade();
+            (state.turn, search)
         };
-        let tried = candidates.len();
-        let greetings = candidates.into_iter().enumerate().map(|(place, endpoint)| {
-            Box::pin(async move {
-                if place > 0 {
-                    sleep(HEAD_START * place as u32).await;
-                }
-                let gateway = (self.connect)(&endpoint)?;
-                gateway.hello().await.map(|_| (place, gateway))
-            })
-        });
-        let first = timeout(SEARCH_TIMEOUT, select_ok(greetings.collect::<Vec<_>>())).await;
+        let first = search.await;
         let mut state = self.state.lock();
-        if state.turn == turn {
-            state.untried = false;
+        if state.turn == turn && std::mem::take(&mut state.untried) {
             match first {
-                Ok(Ok(((place, gateway), _))) => {
+                Some(Ok((place, gateway))) => {
                     state.queue.rotate_left(place);
                     (state.connection, state.unanswered) = (Some(gateway), 0);
                 }
-                Ok(Err(api::Error::Unavailable(_))) => {
+                Some(Err(api::Error::Unavailable(_))) => {
+                    let tried = state.queue.len().min(TRIED_AT_ONCE);
                     state.queue.rotate_left(tried);
                     state.unanswered = state.unanswered.saturating_add(tried);
                 }
                 _ => {}
             }
         }
+    }
+
+    fn search(&self, queue: &VecDeque<String>) -> Search {
+        let greetings = queue.iter().take(TRIED_AT_ONCE).cloned().enumerate().map(|(place, endpoint)| {
+            let connect = self.connect.clone();
+            Box::pin(async move {
+                if place > 0 {
+                    sleep(HEAD_START * place as u32).await;
+                }
+                let gateway = connect(&endpoint)?;
+                gateway.hello().await.map(|_| (place, gateway))
+            })
+        });
+        let first = select_ok(greetings).map(|first| first.map(|(found, _)| found));
+        timeout(SEARCH_TIMEOUT, first).map(Result::ok).boxed()
     }
 
     pub fn answered(&self) {

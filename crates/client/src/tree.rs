@@ -57,7 +57,7 @@ impl Part {
 }
 
 pub(crate) fn not_as_described(address: Address) -> Error {
-    Error::Broken(format!("block {address} is not the leaf that its parent describes"))
+    Error::Broken(format!("block {address} is not what its parent describes"))
 }
 
 /// A stream's pointer blocks have no data.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridvault_api::{self as api, StoredBlock};
-use gridvault_block::{Address, Block, Codec, Salt};
+use gridvault_block::{Address, Block, Codec, MAX_HEIGHT, Salt};
 use gridvault_platform::completion;
 
 use crate::{
@@ -24,9 +24,14 @@ const MAX_WRONG_REPLIES: usize = 3;
 /// memory by declaring large blocks to be small.
 pub(crate) type Wanted = (Address, Option<u64>);
 
-/// A parent gives the size of a leaf, but not that of a pointer block.
+/// A parent gives the size of a leaf, and a stream's pointer block has no data. Only the top could be either.
 pub(crate) fn wanted<'a>(parts: impl IntoIterator<Item = &'a Part>) -> Vec<Wanted> {
-    parts.into_iter().map(|part| (part.child.address, part.is_leaf().then_some(part.child.subtree.bytes))).collect()
+    let data_bytes = |part: &Part| match part.child.subtree.height {
+        0 => Some(part.child.subtree.bytes),
+        MAX_HEIGHT => None,
+        _ => Some(0),
+    };
+    parts.into_iter().map(|part| (part.child.address, data_bytes(part))).collect()
 }
 
 /// The unverified blocks that a gateway has sent. They can be taken out only through [`Fetched::check`].

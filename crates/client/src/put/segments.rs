@@ -6,6 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use futures::{Stream, StreamExt, stream::BoxStream};
 use gridvault_block::Child;
 use tokio::{
@@ -62,6 +63,8 @@ pub(super) struct Batcher<'a> {
     hashed: std::vec::IntoIter<Leaf>,
     /// The leaves of the unfinished segment. They are outside the window.
     open: Vec<Leaf>,
+    /// How many of those no longer share their memory with the source's buffers.
+    copied: usize,
     chunking: Chunking,
     window: Arc<Semaphore>,
     wave_permits: usize,
@@ -73,6 +76,7 @@ impl<'a> Batcher<'a> {
             leaves: leaves.fuse().boxed(),
             hashed: Vec::new().into_iter(),
             open: Vec::new(),
+            copied: 0,
             chunking: options.chunking,
             window: Arc::new(Semaphore::new(3 * options.wave_permits())),
             wave_permits: options.wave_permits(),
@@ -111,10 +115,11 @@ impl<'a> Batcher<'a> {
                 if subtree.height > 0 && !self.open.is_empty() {
                     return Ok(self.close());
                 }
-                // In a run of identical leaves, only the first keeps its data.
-                let is_repeat = self.open.last().is_some_and(|last| last.child.address == address);
+                // Of a segment's identical leaves, only the first keeps its data.
+                let is_repeat = self.open.iter().any(|leaf| leaf.child.address == address && leaf.data.is_some());
                 let leaf = self.hashed.next().map(|leaf| Leaf { data: leaf.data.filter(|_| !is_repeat), ..leaf });
                 self.open.extend(leaf);
+                self.copy_if_sparse();
                 if subtree.height > 0 || self.chunking.ends_pointer(self.open.len(), address) {
                     return Ok(self.close());
                 }
@@ -126,7 +131,21 @@ impl<'a> Batcher<'a> {
         }
     }
 
+    /// A leaf's data is a slice that keeps its whole buffer alive, while the window counts only the slice. So if much
+    /// of the segment has been dropped as repeats, as in a disk image that is mostly zeros, the rest is copied.
+    fn copy_if_sparse(&mut self) {
+        let kept: usize = self.open.iter().flat_map(|leaf| &leaf.data).map(Bytes::len).sum();
+        let all: u64 = self.open.iter().map(|leaf| leaf.child.subtree.bytes).sum();
+        if (kept as u64) < all - all / 4 {
+            for data in self.open[self.copied..].iter_mut().flat_map(|leaf| &mut leaf.data) {
+                *data = Bytes::copy_from_slice(data);
+            }
+            self.copied = self.open.len();
+        }
+    }
+
     fn close(&mut self) -> Option<Segment> {
+        self.copied = 0;
         let children = std::mem::take(&mut self.open);
         (!children.is_empty()).then_some(Segment { children, in_base: None })
     }

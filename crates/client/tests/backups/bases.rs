@@ -1,11 +1,11 @@
 //! Tests of building on a base, and of the homes that new leaves get.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::{future::join_all, stream};
-use gridvault_api::{self as api, Key, Placement, Root};
-use gridvault_block::{Block, Child, Epoch, Home, Subtree};
-use gridvault_client::{Chunking, Client, Options, PutOptions, Stored};
+use gridvault_api::{self as api, Key, Placement, Retention, Root};
+use gridvault_block::{Block, Child, Epoch, Home, MAX_DATA_BYTES, Subtree};
+use gridvault_client::{Change, Chunking, Client, Options, PutOptions, Stored};
 
 use crate::{
     grid::{Fault, Grid},
@@ -137,6 +137,26 @@ async fn r10_a_loss_does_not_spread_through_a_base_and_the_next_backup_heals_it(
 }
 
 #[tokio::test(start_paused = true)]
+async fn r10_a_base_that_has_a_leaf_at_two_homes_is_healed_at_both() {
+    let (grid, half) = (grid_with(Placement::Grouped), noise("twice", 30_000));
+    let client = grid.client();
+    // Parts of an upload that do not see each other.
+    let first = back_up(&client, "first", None, &half).await.root;
+    let hidden = std::mem::take(&mut grid.state().blocks);
+    grid.state().is_grouped = false;
+    let second = back_up(&client, "second", None, &half).await.root;
+    grid.state().blocks.extend(hidden);
+    let receipt = client.splice(&ledger(), vec![(first, 0..u64::MAX), (second, 0..u64::MAX)]).await.unwrap();
+    let retain = Some(Retention { receipt, metadata: Default::default() });
+    let old = client.change(&ledger(), Change { retain, ..Change::default() }).await.unwrap().unwrap();
+
+    grid.state().blocks.retain(|_, (block, _)| !block.children.is_empty());
+    grid.state().suspects_a_loss = true;
+    back_up(&client, "ledger", None, &half.repeat(2)).await;
+    assert!(client.get_bytes(&old).await.unwrap() == half.repeat(2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_base_that_is_collected_before_it_is_used_costs_only_time() {
     for placement in PLACEMENTS {
         for moment in ["read", "query", "derive"] {
@@ -183,6 +203,23 @@ async fn a_hostile_base_is_read_only_in_proportion_to_the_stream() {
     }
 }
 
+/// A few KiB on the wire can decompress to hundreds of MiB, and no parent says how much data a pointer block has.
+#[tokio::test(start_paused = true)]
+async fn a_hostile_base_whose_pointer_blocks_have_data_is_given_up_unread() {
+    let grid = grid_with(Placement::Grouped);
+    let leaf = Child { address: grid.plant(Block::leaf("x")), subtree: Subtree { height: 0, bytes: 1 } };
+    let padded = |number| {
+        let address = grid.plant(Block { children: vec![leaf; 8], data: vec![number; MAX_DATA_BYTES].into() });
+        Child { address, subtree: Subtree { height: 1, bytes: 8 } }
+    };
+    let top = grid.plant(Block { children: (0..=255).map(padded).collect(), data: Default::default() });
+    grid.state().roots.push(root_of(top, 256 * 8));
+    put(&grid.client(), &noise("victim", 300_000)).await.unwrap();
+    // A reply has five blocks.
+    let reads = grid.state().calls.iter().filter(|call| **call == "read").count();
+    assert!(reads < 10, "{reads}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_part_builds_on_its_stretch_of_the_base() {
     let (grid, data) = (grid_with(Placement::Grouped), noise("whole", 4_000_000));
@@ -207,6 +244,21 @@ async fn a_splice_keeps_the_bases_copy_of_what_its_parts_have_stored_again() {
         parts.push((back_up(&client, &format!("part {number}"), None, part).await.root, 0..u64::MAX));
     }
     assert_eq!(client.splice(&ledger(), parts).await.unwrap().address, whole.address);
+}
+
+/// Otherwise the splice may not find the leaf at its new home yet, and then copies all of its parts.
+#[tokio::test(start_paused = true)]
+async fn a_splice_leaves_a_parts_leaf_where_it_is_even_if_a_seam_has_it_too() {
+    let (grid, data) = (grid_with(Placement::Grouped), noise("period", 5000).repeat(200));
+    let client = grid.client();
+    let part = back_up(&client, "part", None, &data).await.root;
+    let mut delay = Some(Duration::from_secs(5));
+    grid.fail(move |_, _, call| delay.take_if(|_| call == "query").map_or(Fault::None, Fault::DelayRequest));
+    grid.state().read.clear();
+    client.splice(&ledger(), vec![(part.clone(), 0..6000), (part, 6000..u64::MAX)]).await.unwrap();
+    let state = grid.state();
+    let leaves_read = state.read.iter().filter(|address| state.blocks[address].0.children.is_empty()).count();
+    assert!(leaves_read < 20, "{leaves_read}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -244,7 +296,7 @@ async fn a_slow_source_is_bundled_all_the_same() {
     grid.state().written.clear();
     let changed = changed_every(8000, &data);
     let source = stream::unfold(changed.chunks(8000), async |mut pieces| {
-        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        tokio::time::sleep(Duration::from_secs(5)).await;
         Some((Ok(pieces.next()?.to_vec().into()), pieces))
     });
     client.put(&ledger(), source, PutOptions::default()).await.unwrap();

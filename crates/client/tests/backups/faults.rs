@@ -21,7 +21,7 @@ use gridvault_client::{Error, Options, PutOptions, Result, Stored};
 use parking_lot::Mutex;
 use tokio::{
     task::JoinHandle,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -328,4 +328,21 @@ async fn a_long_restore_takes_turns_at_several_gateways_and_needs_only_one() {
         });
         assert!(grid.client().get_bytes(&root).await.unwrap() == data);
     }
+}
+
+/// A splice has such calls: they are in a stream, which nobody polls while the window is full.
+#[tokio::test(start_paused = true)]
+async fn a_call_that_is_not_polled_during_a_failover_holds_up_no_other() {
+    let grid = Grid::default();
+    let (client, key) = (grid.client(), ledger());
+    put(&client, b"hello").await.unwrap();
+    let mut failures = 0..1;
+    grid.fail(move |_, _, call| match call {
+        "hello" => Fault::DelayReply(A_WHILE),
+        _ => failures.next().map_or(Fault::None, |_| down()),
+    });
+    let mut parked = Box::pin(client.look_up(&key, None));
+    assert!(timeout(A_WHILE / 2, &mut parked).await.is_err());
+    timeout(100 * A_WHILE, client.look_up(&key, None)).await.unwrap().unwrap();
+    parked.await.unwrap();
 }

@@ -17,6 +17,7 @@ use gridvault_block::{Address, Block, Compressed, Domain, Epoch, Home, Receipt, 
 use gridvault_client::{Chunking, Client, Options};
 use gridvault_platform::{Host, Job, ProcessUsage};
 use parking_lot::{Mutex, MutexGuard};
+use tokio::time::Instant;
 
 const KEY: ReceiptKey = ReceiptKey([1; 32]);
 pub const WINDOW_BYTES: usize = 64 << 10;
@@ -26,6 +27,8 @@ pub enum Fault {
     Refuse(Error),
     LoseReply,
     Hang,
+    DelayRequest(Duration),
+    DelayReply(Duration),
 }
 
 type Faults = Box<dyn FnMut(&mut State, &str, &str) -> Fault + Send>;
@@ -41,6 +44,9 @@ pub struct State {
     /// Announcements are answered as stalled for the homes before this one.
     pub stalled_below: Home,
     pub written: Vec<Address>,
+    pub read: Vec<Address>,
+    /// When each write or read was left unanswered.
+    pub hung_transfers: Vec<Instant>,
     /// The oldest epoch in the last `postpone`.
     pub postponed: Epoch,
     /// Writes are answered with receipts for other blocks.
@@ -51,6 +57,8 @@ pub struct State {
     /// No receipts are derived.
     pub suspects_a_loss: bool,
     pub announced: BTreeSet<Address>,
+    /// The epoch of the newest receipt that was given for each block, derived receipts aside.
+    promised: BTreeMap<Address, Epoch>,
     versions: u64,
     answered: BTreeMap<RequestId, Option<Root>>,
     faults: Option<Faults>,
@@ -91,8 +99,30 @@ impl State {
         self.blocks.iter().filter(|(_, (block, _))| block.children.is_empty()).map(|(address, _)| *address)
     }
 
-    fn receipt(&self, address: Address) -> Option<Receipt> {
-        Some(KEY.sign(address, Domain::SHARED, self.blocks.get(&address)?.1, self.epoch))
+    /// The blocks under `tops`, and those themselves, whether or not they are still stored.
+    pub fn under(&self, tops: impl IntoIterator<Item = Address>) -> BTreeSet<Address> {
+        let (mut found, mut unvisited) = (BTreeSet::new(), Vec::from_iter(tops));
+        while let Some(address) = unvisited.pop() {
+            if let Some((block, _)) = self.blocks.get(&address).filter(|_| !found.contains(&address)) {
+                unvisited.extend(block.children.iter().map(|child| child.address));
+            }
+            found.insert(address);
+        }
+        found
+    }
+
+    /// Begins the next epoch, and at once kills every block that neither a root nor an honoured receipt protects.
+    pub fn collect_garbage(&mut self) {
+        self.epoch = self.epoch.next();
+        self.promised.retain(|_, epoch| self.epoch.honours(*epoch));
+        let kept = self.under(self.roots.iter().map(|root| root.address).chain(self.promised.keys().copied()));
+        self.blocks.retain(|address, _| kept.contains(address));
+    }
+
+    fn receipt(&mut self, address: Address) -> Option<Receipt> {
+        let subtree = self.blocks.get(&address)?.1;
+        self.promised.insert(address, self.epoch);
+        Some(KEY.sign(address, Domain::SHARED, subtree, self.epoch))
     }
 
     fn honour(&self, receipt: &Receipt) -> Result<()> {
@@ -152,20 +182,30 @@ struct Door {
 impl Door {
     async fn serve<T>(&self, call: &'static str, answer: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
         tokio::time::sleep(Duration::from_millis(1)).await;
-        let outcome = {
+        let fault = {
             let state = &mut *self.grid.state();
             state.calls.push(call);
             let mut faults = state.faults.take();
             let fault = faults.as_mut().map_or(Fault::None, |faults| faults(state, &self.name, call));
             state.faults = faults;
-            match fault {
-                Fault::None => Some(answer(state)),
-                Fault::Refuse(error) => Some(Err(error)),
+            fault
+        };
+        if let Fault::DelayRequest(delay) = fault {
+            tokio::time::sleep(delay).await;
+        }
+        let outcome = {
+            let state = &mut *self.grid.state();
+            match &fault {
+                Fault::None | Fault::DelayRequest(_) | Fault::DelayReply(_) => Some(answer(state)),
+                Fault::Refuse(error) => Some(Err(error.clone())),
                 Fault::LoseReply => Some(answer(state).and(Err(Error::Unavailable("the reply was lost".into())))),
-                Fault::Hang => None,
+                Fault::Hang => {
+                    state.hung_transfers.extend(matches!(call, "write" | "read").then(Instant::now));
+                    None
+                }
             }
         };
-        tokio::time::sleep(Duration::from_millis(1)).await;
+        tokio::time::sleep(if let Fault::DelayReply(delay) = fault { delay } else { Duration::from_millis(1) }).await;
         match outcome {
             Some(outcome) => outcome,
             None => std::future::pending().await,
@@ -187,7 +227,8 @@ impl BlockApi for Door {
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
         self.serve("query", |state| {
             state.asked.extend(&addresses);
-            let is_hit = |receipt: &Receipt| receipt.subtree.height == 0 || !state.suspects_a_loss;
+            let suspects_a_loss = state.suspects_a_loss;
+            let is_hit = |receipt: &Receipt| receipt.subtree.height == 0 || !suspects_a_loss;
             Ok(addresses.iter().map(|address| state.receipt(*address).filter(is_hit)).collect())
         })
         .await
@@ -216,7 +257,7 @@ impl BlockApi for Door {
     }
 
     async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {
-        let renew = |state: &State, old: &Receipt| state.honour(old).map(|()| state.receipt(old.address).unwrap());
+        let renew = |state: &mut State, old: &Receipt| state.honour(old).map(|()| state.receipt(old.address).unwrap());
         self.serve("renew", |state| receipts.iter().map(|old| renew(state, old)).collect()).await
     }
 
@@ -237,7 +278,8 @@ impl BlockApi for Door {
     }
 
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
-        let read = |state: &State, address| {
+        let read = |state: &mut State, address: &Address| {
+            state.read.push(*address);
             state.blocks.get(address).map(|(block, _)| block.clone()).ok_or(Error::NotFound("no such block".into()))
         };
         let read_time = self.grid.state().read_time;

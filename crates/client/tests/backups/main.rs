@@ -4,16 +4,17 @@ mod bases;
 mod disks;
 mod faults;
 mod grid;
+mod random;
 mod splice;
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use grid::{Grid, WINDOW_BYTES};
+use grid::{Fault, Grid, WINDOW_BYTES};
 use gridvault_api::{Deletion, Key, Root, Version};
 use gridvault_block::{Address, Block, Child, Subtree};
-use gridvault_client::{Client, Error, Piece, Progress, PutOptions, Result, Stored};
+use gridvault_client::{Chunking, Client, Error, Options, Piece, Progress, PutOptions, Result, Stored};
 
 fn noise(seed: &str, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
@@ -132,6 +133,32 @@ async fn a_put_reads_only_a_window_ahead_of_the_grid() {
     client.put(&ledger(), source, options).await.unwrap();
 }
 
+/// A leaf is a slice of the source's buffer, and a repeated leaf takes next to nothing of the window.
+#[tokio::test(start_paused = true)]
+async fn a_sparse_stream_keeps_only_a_window_of_its_buffers_alive() {
+    /// The `Arc` counts the buffers that are alive.
+    struct Buffer(Vec<u8>, #[expect(dead_code)] Arc<()>);
+    impl AsRef<[u8]> for Buffer {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+    let sparse = |piece: usize| [vec![0; 1500], noise(&piece.to_string(), 600), vec![0; 6000]].concat();
+    let striped = |_| [[0; 1024], [1; 1024]].concat().repeat(4);
+    for data in [sparse as fn(usize) -> Vec<u8>, striped] {
+        let (grid, alive) = (Grid::default(), Arc::new(()));
+        grid.state().is_grouped = true;
+        grid.fail(|_, _, _| Fault::DelayReply(Duration::from_secs(1)));
+        let options = Options { chunking: Chunking::new(256, 64), window_bytes: 150_000, ..Options::default() };
+        let source = stream::iter(0..500).map(|piece| {
+            let buffer = Buffer(data(piece), alive.clone());
+            assert!(Arc::strong_count(&alive) * buffer.0.len() < options.window_bytes * 3 / 2, "at piece {piece}");
+            Ok(Bytes::from_owner(buffer))
+        });
+        grid.client().with_options(options).put(&ledger(), source, PutOptions::default()).await.unwrap();
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_get_reads_only_a_window_ahead_of_its_reader() {
     let grid = Grid::default();
@@ -139,7 +166,7 @@ async fn a_get_reads_only_a_window_ahead_of_its_reader() {
     let reads = || grid.state().calls.iter().filter(|call| **call == "read").count();
     let mut download = grid.client().get(&root, 0..root.bytes);
     download.next().await.unwrap();
-    tokio::time::sleep(std::time::Duration::from_secs(3600)).await;
+    tokio::time::sleep(Duration::from_secs(3600)).await;
     let ahead = reads();
     while download.next().await.unwrap().is_some() {}
     assert!(ahead * 2_000_000 / reads() < 2 * WINDOW_BYTES, "{ahead} of {}", reads());

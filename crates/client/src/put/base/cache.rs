@@ -9,6 +9,7 @@ use std::{
 
 use gridvault_block::{Address, Block, Child, Salt};
 
+use super::Position;
 use crate::{
     Result,
     get::fetch::{read, wanted},
@@ -38,20 +39,26 @@ impl Node {
         iter::successors(Some(self), |node| node.parent.clone())
     }
 
+    /// How far the node's part of the base is from a position. Another candidate is further than anything in its own.
+    fn distance(&self, Position { candidate, offset }: Position) -> (bool, u64) {
+        let Range { start, end } = self.part.range();
+        (self.candidate != candidate, start.saturating_sub(offset).max(offset.saturating_sub(end.saturating_sub(1))))
+    }
+
     fn key(&self) -> NodeKey {
-        (self.candidate, self.part.offset, self.depth)
+        (self.candidate as u8, self.part.offset, self.depth)
     }
 }
 
 /// A node's candidate, offset and depth.
-type NodeKey = (usize, u64, u8);
+type NodeKey = (u8, u64, u8);
 
 pub(super) struct Cache {
     nodes: BTreeMap<NodeKey, Arc<Node>>,
     /// The nodes in the order in which they were read, and will be evicted.
     queue: VecDeque<Arc<Node>>,
-    /// For the short hash of each child of a cached node: that node, and the child's index in it.
-    parents: BTreeMap<u64, (Arc<Node>, usize)>,
+    /// For the short hash of each child of each cached node: the child's index in that node.
+    places: BTreeMap<(u64, NodeKey), u16>,
     children: usize,
     max_children: usize,
 }
@@ -59,23 +66,31 @@ pub(super) struct Cache {
 impl Cache {
     pub fn new(window_bytes: usize) -> Self {
         let max_children = MIN_CHILDREN.max(window_bytes / WINDOW_BYTES_PER_CHILD);
-        Self { nodes: BTreeMap::new(), queue: VecDeque::new(), parents: BTreeMap::new(), children: 0, max_children }
+        Self { nodes: BTreeMap::new(), queue: VecDeque::new(), places: BTreeMap::new(), children: 0, max_children }
     }
 
     /// Finds the block that has the hash of `address`, at whichever home. Returns it with its parent.
-    pub fn find(&self, address: Address) -> Option<(Child, &Arc<Node>)> {
-        let (node, index) = self.parents.get(&address.hash().short())?;
-        let child = node.block.children[*index];
+    ///
+    /// The base may have it at several homes. Taking the nearest keeps each copy in use, so that each can be healed.
+    pub fn find(&self, address: Address, near: Position) -> Option<(Child, &Arc<Node>)> {
+        let (hash, here) = (address.hash().short(), (near.candidate as u8, near.offset, u8::MAX));
+        let before = self.places.range(..=(hash, here)).next_back();
+        let neighbours = before.into_iter().chain(self.places.range((hash, here)..).next());
+        let places = neighbours.filter(|((other, _), _)| *other == hash);
+        let places = places.filter_map(|((_, key), index)| Some((self.nodes.get(key)?, *index)));
+        let (node, index) = places.min_by_key(|(node, _)| node.distance(near))?;
+        let child = node.block.children[usize::from(index)];
         (child.address.hash() == address.hash()).then_some((child, node))
     }
 
     /// Moves a segment's leaves to the homes that they have in the base, and notes if the base has the whole segment.
     /// Returns the nodes whose children the segment takes over.
-    pub fn match_segment(&self, salt: Salt, segment: &mut Segment) -> Vec<Arc<Node>> {
+    pub fn match_segment(&self, salt: Salt, segment: &mut Segment, near: Position) -> Vec<Arc<Node>> {
         let mut parents = Vec::new();
         for leaf in &mut segment.children {
             // A block that the source took from a stored stream already has its home.
-            let found = self.find(leaf.child.address).filter(|(child, _)| !leaf.is_placed || *child == leaf.child);
+            let found =
+                self.find(leaf.child.address, near).filter(|(child, _)| !leaf.is_placed || *child == leaf.child);
             if let Some((child, parent)) = found {
                 (leaf.child, leaf.is_placed) = (child, true);
                 parents.push(parent);
@@ -83,7 +98,7 @@ impl Cache {
         }
         if parents.len() == segment.children.len() {
             let children: Vec<_> = segment.children.iter().map(|leaf| leaf.child).collect();
-            if let Some((pointer, parent)) = self.find(Address::of(salt, &children, &[]))
+            if let Some((pointer, parent)) = self.find(Address::of(salt, &children, &[]), near)
                 && pointer.subtree.height == 1
             {
                 segment.in_base = Some(pointer);
@@ -114,7 +129,8 @@ impl Cache {
             }
             let group = unvisited.split_off(unvisited.len().saturating_sub(POINTERS_AT_ONCE));
             let depth = |parent: &Option<Arc<Node>>| parent.as_ref().map_or(0, |parent| parent.depth + 1);
-            let cached = group.iter().map(|(part, parent)| self.nodes.get(&(candidate, part.offset, depth(parent))));
+            let key = |part: &Part, parent: &_| (candidate as u8, part.offset, depth(parent));
+            let cached = group.iter().map(|(part, parent)| self.nodes.get(&key(part, parent)));
             let cached: Vec<_> = cached.map(|node| node.cloned()).collect();
             let absent = group.iter().zip(&cached).filter(|(_, node)| node.is_none()).map(|((part, _), _)| part);
             let absent = wanted(absent);
@@ -126,7 +142,7 @@ impl Cache {
                 let is_cached = cached.is_some();
                 let depth = depth(&parent);
                 let Some(node) = cached.or_else(|| {
-                    // A block with data is a leaf at the top, or belongs to no stream. It stands for an empty part.
+                    // A top with data is a leaf, or belongs to no stream. It stands for an empty part.
                     let block = Some(blocks.next()?).filter(|block| block.data.is_empty()).unwrap_or_default();
                     Some(Arc::new(Node { candidate, part, depth, block, parent }))
                 }) else {
@@ -149,7 +165,7 @@ impl Cache {
 
     fn insert(&mut self, node: Arc<Node>) {
         for (index, child) in node.block.children.iter().enumerate() {
-            self.parents.insert(child.address.hash().short(), (node.clone(), index));
+            self.places.insert((child.address.hash().short(), node.key()), index as u16);
         }
         self.children += 1 + node.block.children.len();
         self.nodes.insert(node.key(), node.clone());
@@ -159,10 +175,8 @@ impl Cache {
         {
             self.children -= 1 + oldest.block.children.len();
             self.nodes.remove(&oldest.key());
-            for hash in oldest.block.children.iter().map(|child| child.address.hash().short()) {
-                if self.parents.get(&hash).is_some_and(|(parent, _)| Arc::ptr_eq(parent, &oldest)) {
-                    self.parents.remove(&hash);
-                }
+            for child in &oldest.block.children {
+                self.places.remove(&(child.address.hash().short(), oldest.key()));
             }
         }
     }

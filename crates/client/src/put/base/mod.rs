@@ -31,6 +31,7 @@ use self::{
     cache::{Cache, Node},
 };
 use super::{
+    leaves::Leaf,
     receipt_table::BlockRef,
     segments::{Batch, PERMIT_BYTES, Segment},
     upload::{Lookup, Run, Upload},
@@ -47,8 +48,8 @@ const READ_AHEAD_FACTOR: u64 = 16;
 /// That limit, in segments.
 const MAX_READ_AHEAD: u64 = 256;
 /// A batch that is found nowhere extends the search by this many times its size. After a deletion, about this fraction
-/// of the deleted bytes is taken for new. The search costs at most 8% of the new bytes on the wire, however large a
-/// hostile base claims to be.
+/// of the deleted bytes is taken for new. With leaves of the usual size, the search costs at most 8% of the new bytes on
+/// the wire. However small a hostile base makes its leaves, each read stops once it has filled half the cache.
 const SEARCH_FACTOR: u64 = 128;
 /// The search for a part of a backup begins this many segments before its offset, since the data before may have grown.
 const LOOK_BACK: u64 = 64;
@@ -86,6 +87,8 @@ struct Candidate {
     top_ref: Arc<BlockRef>,
     /// The search goes on from here.
     searched_to: u64,
+    /// A read has failed for good, as when the backup has been collected or is no stream. It is not read any further.
+    is_broken: bool,
 }
 
 pub(super) struct Base<'a> {
@@ -141,6 +144,7 @@ impl<'a> Base<'a> {
             top: Part::top(root),
             top_ref: Arc::new(upload.receipt_table.optional_ref(root.address)),
             searched_to: offset.saturating_sub(look_back),
+            is_broken: false,
         };
         Self {
             upload,
@@ -165,10 +169,16 @@ impl<'a> Base<'a> {
             self.search(bytes).await?;
             self.follow(segments, bytes).await?;
         }
-        self.position.offset = self.position.offset.saturating_add(bytes);
 
+        let mut nodes = Vec::new();
+        for segment in segments {
+            self.position.offset = self.position.offset.saturating_add(segment.bytes());
+            let end = self.anchors.end_of(segment.children.iter().map(|leaf| leaf.child)).unwrap_or(self.position);
+            let middle = Position { offset: end.offset.saturating_sub(segment.bytes().div_ceil(2)), ..end };
+            nodes.extend(self.cache.match_segment(self.upload.salt, segment, middle));
+        }
         let mut proofs = BTreeMap::<usize, Proof>::new();
-        for node in segments.iter_mut().flat_map(|segment| self.cache.match_segment(self.upload.salt, segment)) {
+        for node in nodes {
             let top_ref = &self.candidates[node.candidate].top_ref;
             let proof = proofs.entry(node.candidate);
             let proof = proof.or_insert_with(|| Proof { top_ref: top_ref.clone(), nodes: BTreeMap::new() });
@@ -212,7 +222,7 @@ impl<'a> Base<'a> {
         let leaves = segments.iter().flat_map(|segment| &segment.children).filter(|leaf| !leaf.is_placed);
         let mut leaves: Vec<_> = leaves.map(|leaf| leaf.child.address).collect();
         leaves.dedup();
-        leaves.iter().filter(|leaf| self.cache.find(**leaf).is_some()).count() * 8 < leaves.len()
+        leaves.iter().filter(|leaf| self.cache.find(**leaf, self.position).is_some()).count() * 8 < leaves.len()
     }
 
     async fn search(&mut self, lost_bytes: u64) -> Result<()> {
@@ -226,13 +236,17 @@ impl<'a> Base<'a> {
 
     /// Brings the pointer blocks over `range` into the cache, and notes their anchors. Returns how far it got.
     async fn read(&mut self, candidate: usize, range: Range<u64>) -> Result<u64> {
+        let end = range.end;
+        if self.candidates[candidate].is_broken {
+            return Ok(end);
+        }
         let (top, anchors) = (self.candidates[candidate].top, &mut self.anchors);
         let note = |node: &Node| {
             anchors.note(node.block.children.iter().copied(), Position { candidate, offset: node.part.range().end });
         };
-        let end = range.end;
-        let reached = self.cache.read(self.upload, candidate, top, range, note).await.map(Some);
-        Ok(or_nothing(reached)?.unwrap_or(end))
+        let reached = or_nothing(self.cache.read(self.upload, candidate, top, range, note).await.map(Some))?;
+        self.candidates[candidate].is_broken = reached.is_none();
+        Ok(reached.unwrap_or(end))
     }
 }
 
@@ -251,11 +265,14 @@ pub(super) async fn take_over(upload: &Upload<'_>, batch: Batch, proofs: Vec<Pro
             blocks.push(upload.pending(pointer, None, Lookup::InBase));
             continue;
         }
+        // A leaf that a splice has taken from a part has no data, so it must stay where it is stored.
+        let is_new = |leaf: &&Leaf| !leaf.is_placed && leaf.data.is_some();
+        let movable = BTreeSet::from_iter(segment.children.iter().filter(is_new).map(|leaf| leaf.child.address));
         for leaf in segment.children {
-            blocks.push(match (derived.contains_key(&leaf.child.address), leaf.is_placed) {
+            blocks.push(match (derived.contains_key(&leaf.child.address), movable.contains(&leaf.child.address)) {
                 (true, _) => upload.pending(leaf.child, None, Lookup::InBase),
-                (false, true) => upload.pending(leaf.child, leaf.data, Lookup::Due),
-                (false, false) => upload.pending(leaf.child, leaf.data, Lookup::Unplaced),
+                (false, false) => upload.pending(leaf.child, leaf.data, Lookup::Due),
+                (false, true) => upload.pending(leaf.child, leaf.data, Lookup::Unplaced),
             });
         }
         if let Some(last) = blocks.last_mut() {
