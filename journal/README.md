@@ -91,6 +91,8 @@ code as it is.
 - 053 [Network overhead at scale: keep-alives and request relays](053-network-overhead-and-relays.md)
   *(partly overturned by 095)*
 - 099 [One failure detector, which does not go by how long batches take](099-one-failure-detector.md)
+- 116 [A listing asks nodes, not supernodes](116-listing-by-node.md)
+- 117 [The coordinator's scans in a large grid](117-the-coordinators-scans.md)
 
 ## Access, operation and clients
 

@@ -2,19 +2,20 @@
 //!
 //! `cargo run --release -p gridvault-coordinator --example map_cost -- NODES DISKS_PER_NODE SUPERNODES`
 
-use std::{collections::BTreeMap, time::Instant};
+use std::{collections::BTreeMap, time::Duration};
 
 use gridvault_block::ReceiptKey;
 use gridvault_coordinator::{decode_map, encode_map};
 use gridvault_protocol::{
     SLOTS,
     delta::MapDelta,
+    detector::Detector,
     frame,
     map::*,
-    placement::{self, Cause, HealthView, Layout},
+    placement::{self, Cause, HealthView, Layout, Losses},
     prefix::Prefix,
     report::*,
-    status::status,
+    status::{Outage, status},
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -64,29 +65,63 @@ fn main() {
     println!("in the registry: {} kB", stored.len() / 1000);
     timed("status", || status(&map, &reports, None));
     let health_view = timed("a health view", || HealthView::new(&map, &reports));
-    let layout = timed("a layout", || Layout::new(&map, &health_view));
+    timed("a layout", || Layout::new(&map, &health_view));
     timed("a plan", || placement::plan(&map, &health_view));
-    let cause = Cause::default();
-    let next = |supernode| placement::successor(&map, &health_view, &layout, supernode, &cause);
-    timed("every successor", || map.supernodes.values().map(next).filter(|next| next.leader == 0).count());
+    timed("the scans of one step", || step(&map, &reports));
+    let heartbeats: Vec<_> = reports.values().map(frame::encode).collect();
+    println!("a heartbeat's answer: {} bytes", heartbeats.iter().map(Vec::len).sum::<usize>() / heartbeats.len());
+    let decode = |answer: &Vec<u8>| frame::decode::<NodeReport>(answer).expect("it can be read");
+    timed("reading every node's", || heartbeats.iter().map(decode).collect::<Vec<_>>());
+
+    let mut full = reports.clone();
+    for (number, disk) in full.values_mut().flat_map(|report| &mut report.disks).enumerate() {
+        (disk.used_bytes, disk.full) = (disk.capacity_bytes / 10 * 9, number % 100 == 0);
+    }
+    timed("a step with one disk in 100 full", || step(&map, &full));
 
     let (mut grown, mut all) = (map.clone(), reports.clone());
-    for report in (nodes..nodes + nodes / 6).map(|number| node(number, disks)) {
-        all.insert(placement::admit(&mut grown, &report, |_| true).expect("it is new"), report);
-    }
+    let admit = |report| (placement::admit(&mut grown, &report, |_| true).expect("it is new"), report);
+    timed("admitting a sixth more nodes", || {
+        all.extend((nodes..nodes + nodes / 6).map(|it| node(it, disks)).map(admit))
+    });
     let health_view = HealthView::new(&grown, &all);
     let moves = timed("a plan for a sixth more nodes", || placement::plan(&grown, &health_view)).moves;
     println!("its moves: {}, {:016x}", moves.len(), xxh3_64(format!("{moves:?}").as_bytes()));
 
     reports.pop_first();
-    let (health_view, mut after) = (HealthView::new(&map, &reports), map.clone());
-    let mut layout = Layout::new(&map, &health_view);
-    timed("new terms for a dead node's supernodes", || {
-        for ended in map.supernodes.values().filter(|it| it.slots.iter().any(|slot| !health_view.serves(slot))) {
-            placement::end_term(&mut after, &health_view, &mut layout, (ended.prefix, ended.term), ended.start, &cause);
-        }
-    });
+    let after = timed("new terms for a dead node's supernodes", || fail_over(&map, &reports));
     println!("their delta: {} kB", frame::encode(&MapDelta::between(&map, &after)).len() / 1000);
+
+    let spare = node(nodes, disks);
+    let drained = placement::admit(&mut map, &spare, |_| true).expect("it is new");
+    map.nodes[&drained].membership = Membership::Draining;
+    reports.insert(drained, spare);
+    timed("the same beside a drained node", || fail_over(&map, &reports));
+}
+
+/// The scans of the whole grid that the coordinator makes in each step of its loop, even if nothing is due.
+fn step(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> usize {
+    let (mut draft, mut losses, cause) = (map.clone(), Losses::new(map), Cause::default());
+    placement::refresh(&mut draft, &reports.clone());
+    let health_view = HealthView::new(map, reports);
+    losses.review(map, &health_view);
+    placement::drop_previous_owners(&mut draft, &health_view, &Layout::new(map, &health_view), |_, _| false);
+    losses.review(map, &health_view);
+
+    let health_view = HealthView::new(map, &reports.clone());
+    std::hint::black_box((Detector::default().find_slowness(map, &health_view), Outage::of(map, &health_view)));
+    let layout = Layout::new(map, &health_view);
+    map.supernodes.values().filter(|it| placement::successor(map, &health_view, &layout, it, &cause) != **it).count()
+}
+
+/// The map with a new term for each supernode that lacks a peer.
+fn fail_over(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> Map {
+    let (health_view, mut after, cause) = (HealthView::new(map, reports), map.clone(), Cause::default());
+    let mut layout = Layout::new(map, &health_view);
+    for ended in map.supernodes.values().filter(|it| !health_view.all_serve(&it.slots)) {
+        placement::end_term(&mut after, &health_view, &mut layout, (ended.prefix, ended.term), ended.start, &cause);
+    }
+    after
 }
 
 fn noise(number: u64) -> u64 {
@@ -129,7 +164,13 @@ fn node(number: u64, disks: u64) -> NodeReport {
 }
 
 fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
-    let (began, result) = (Instant::now(), std::hint::black_box(work()));
-    println!("{what}: {:.1?}", began.elapsed());
+    let (began, result) = (cpu_time(), std::hint::black_box(work()));
+    println!("{what}: {:.1?}", cpu_time() - began);
     result
+}
+
+/// Other work on the machine disturbs this less than it does the clock.
+fn cpu_time() -> Duration {
+    let figures = std::fs::read_to_string("/proc/thread-self/schedstat").expect("this is Linux");
+    Duration::from_nanos(figures.split(' ').next().and_then(|it| it.parse().ok()).expect("it begins with a number"))
 }

@@ -23,6 +23,7 @@ pub mod delta;
 pub mod detector;
 pub mod erasure;
 pub mod frame;
+mod id_map;
 pub mod limits;
 pub mod lineage;
 pub mod locate;

@@ -24,6 +24,7 @@ use super::{
 };
 use crate::{
     QUORUM, SLOTS,
+    id_map::IdMap,
     map::{Holder, Map, Mount, Slot, Supernode},
     placement::HealthView,
     prefix::Prefix,
@@ -40,7 +41,7 @@ const MAX_FAILURES: u32 = 6;
 /// Measured slowness counts as this many failures, since it tends to come back with the load.
 const SLOW_FAILURES: u32 = 5;
 
-type Times = BTreeMap<Holder, Duration>;
+type Times = IdMap<Holder, Duration>;
 
 /// The evidence of slowness at one moment.
 #[derive(Default)]
@@ -190,9 +191,9 @@ fn usual_among_peers(map: &Map, health_view: &HealthView, time: impl Fn(Holder) 
         times.sort_unstable();
         times.get(times.len() / 2).copied().unwrap_or_default()
     };
-    let times: BTreeMap<_, _> = health_view.working_disks().map(|(holder, _)| (holder, time(holder))).collect();
+    let times: Times = health_view.working_disks().map(|(holder, _)| (holder, time(holder))).collect();
     let of_grid = median(times.values().copied().collect());
-    let mut usual: BTreeMap<_, _> = times.keys().map(|holder| (*holder, of_grid)).collect();
+    let mut usual: Times = times.keys().map(|holder| (*holder, of_grid)).collect();
     for supernode in map.supernodes.values() {
         let of_peers = median(supernode.slots.iter().filter_map(|slot| times.get(&slot.owner).copied()).collect());
         for holder in supernode.slots.iter().flat_map(Slot::holders) {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
+    id_map::IdMap,
     map::{DiskId, Holder, Map, Mount, NodeId, Slot, Supernode},
     prefix::Prefix,
     report::{ChainReport, Condition, Contents, DiskReport, NodeReport, Spread, Survey},
@@ -10,9 +11,9 @@ use crate::{
 
 #[derive(Clone, Debug, Default)]
 pub struct HealthView {
-    up: BTreeSet<NodeId>,
+    up: IdMap<NodeId, ()>,
     /// The disks that were reported, have not failed and are not forgotten.
-    disks: BTreeMap<Holder, DiskReport>,
+    disks: IdMap<Holder, DiskReport>,
     /// Working disks that the map does not list under the node that has them.
     spares: BTreeSet<DiskId>,
     chains: BTreeMap<Prefix, ChainReport>,
@@ -33,7 +34,7 @@ impl HealthView {
     pub fn new<'a>(map: &Map, reports: impl IntoIterator<Item = (&'a NodeId, &'a NodeReport)>) -> Self {
         let mut health_view = Self::default();
         for (&node, report) in reports {
-            health_view.up.insert(node);
+            health_view.up.insert(node, ());
             for disk in &report.disks {
                 let holder = Holder { node, disk: disk.id };
                 if !disk.failed && !map.is_forgotten(holder) {
@@ -50,11 +51,12 @@ impl HealthView {
                 }
             }
         }
+        health_view.disks.sort_unstable_keys();
         health_view
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
-        self.up.contains(&node)
+        self.up.contains_key(&node)
     }
 
     /// The disk's report, or `None` unless the disk is up and working.

@@ -7,10 +7,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::HealthView;
+use super::{HealthView, NEARLY_FULL};
 use crate::{
     QUORUM, SLOTS,
-    map::{Holder, Map, Membership, NodeId, Supernode},
+    id_map::IdMap,
+    map::{Holder, Map, Membership, NodeId, Slot, Supernode},
     prefix::Prefix,
 };
 
@@ -23,11 +24,18 @@ const SURVIVAL_SLACK: f64 = 2.0;
 const MAX_NARROW_WEIGHT: f64 = 4.0;
 
 pub struct Layout {
-    pub(super) disks: BTreeMap<Holder, Disk>,
+    /// In the order of their ids.
+    pub(super) disks: IdMap<Holder, Disk>,
+    /// The disks that are not [`NEARLY_FULL`], which alone may stand in for a full one.
+    pub(super) roomy: Vec<Holder>,
+    /// Whether any split or move was under way when this layout was made.
+    pub(super) is_rebalancing: bool,
+    /// The draining nodes that hold nothing any more.
+    drained: BTreeSet<NodeId>,
     /// The share of the address space that each node leads.
     pub(super) leading: BTreeMap<NodeId, f64>,
     /// Each node's host and rack, as indexes into `quotas`.
-    places: BTreeMap<NodeId, [usize; 2]>,
+    places: IdMap<NodeId, [usize; 2]>,
     /// How many slots of one supernode each host and each rack should have at most.
     quotas: Vec<usize>,
     /// The narrow supernodes that hold more than their shares, each with the share that it counts for.
@@ -51,6 +59,23 @@ fn weigh_the_narrow(map: &Map, health_view: &HealthView) -> BTreeMap<Prefix, f64
     let density = density.max(bytes(&narrow) / MAX_NARROW_WEIGHT).max(1.0);
     let weights = narrow.into_iter().map(|(prefix, bytes)| (prefix, bytes / density));
     weights.filter(|(prefix, weight)| *weight > prefix.share()).collect()
+}
+
+fn is_rebalancing(map: &Map, health_view: &HealthView) -> bool {
+    map.supernodes.values().any(|supernode| {
+        health_view.contents(supernode).is_some_and(|contents| contents.inherited_bytes > 0)
+            || supernode.predecessor.is_some()
+            || supernode.slots.iter().any(|slot| slot.absent_owner.is_none() && !slot.previous_owners.is_empty())
+    })
+}
+
+fn drained_nodes(map: &Map) -> BTreeSet<NodeId> {
+    let leaving = map.nodes.iter().filter(|(_, it)| it.membership != Membership::Active && !it.disks.is_empty());
+    let mut drained: BTreeSet<_> = leaving.map(|(node, _)| *node).collect();
+    if !drained.is_empty() {
+        map.slots().flat_map(Slot::holders).for_each(|holder| _ = drained.remove(&holder.node));
+    }
+    drained
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -80,9 +105,12 @@ impl Disk {
 impl Layout {
     pub fn new(map: &Map, health_view: &HealthView) -> Self {
         let mut layout = Self {
-            disks: BTreeMap::new(),
+            disks: IdMap::default(),
+            roomy: Vec::new(),
+            is_rebalancing: is_rebalancing(map, health_view),
+            drained: drained_nodes(map),
             leading: BTreeMap::new(),
-            places: BTreeMap::new(),
+            places: IdMap::default(),
             quotas: Vec::new(),
             weights: weigh_the_narrow(map, health_view),
         };
@@ -102,6 +130,7 @@ impl Layout {
         for (&holder, disk) in &mut layout.disks {
             let expected = disk.share > 0.0 && !health_view.is_gone(map, holder);
             disk.counts = !disk.draining && (health_view.disk(holder).is_some() || expected);
+            layout.roomy.extend((disk.fullness_with(0) < NEARLY_FULL).then_some(holder));
         }
         layout.set_quotas(map);
         layout
@@ -219,6 +248,10 @@ impl Layout {
         self.disks.get(&holder).is_some_and(|disk| disk.draining)
     }
 
+    pub(super) fn is_drained(&self, node: NodeId) -> bool {
+        self.drained.contains(&node)
+    }
+
     /// The best disk for a slot of `prefix`: by `rank`, which may rule a disk out, then by spread, then by load.
     pub(super) fn choose<R: Ord>(
         &self,
@@ -226,14 +259,31 @@ impl Layout {
         prefix: Prefix,
         rank: impl Fn(Holder, &Disk) -> Option<R>,
     ) -> Option<Holder> {
-        let weight = self.weight(prefix);
-        let candidates = self.disks.iter().filter(|(holder, _)| vacancy.admits(holder.node));
-        let ranked = candidates.filter_map(|(&holder, disk)| {
-            let rank = rank(holder, disk)?;
-            let load = sort_key(disk.load_with(disk.borrowed + weight));
-            Some((rank, self.crowding(vacancy, holder.node), load, tiebreak(prefix, holder), holder))
-        });
-        ranked.min().map(|(.., holder)| holder)
+        self.choose_among(self.disks.iter(), vacancy, prefix, rank)
+    }
+
+    pub(super) fn choose_among<'a, R: Ord>(
+        &self,
+        candidates: impl Iterator<Item = (&'a Holder, &'a Disk)>,
+        vacancy: &Vacancy,
+        prefix: Prefix,
+        rank: impl Fn(Holder, &Disk) -> Option<R>,
+    ) -> Option<Holder> {
+        let (weight, mut best) = (self.weight(prefix), None);
+        for (&holder, disk) in candidates {
+            let Some(rank) = rank(holder, disk) else { continue };
+            let mut key =
+                (rank, [0; 2], sort_key(disk.load_with(disk.borrowed + weight)), tiebreak(prefix, holder), holder);
+            let is_best = |key: &_| best.as_ref().is_none_or(|best| key < best);
+            // The placement checks are costly, so they are made only for a disk that would be the best if uncrowded.
+            if is_best(&key) && vacancy.admits(holder.node) {
+                key.1 = self.crowding(vacancy, holder.node);
+                if is_best(&key) {
+                    best = Some(key);
+                }
+            }
+        }
+        best.map(|(.., holder)| holder)
     }
 }
 

@@ -86,7 +86,7 @@ pub fn refresh(map: &mut Map, reports: &BTreeMap<NodeId, NodeReport>) -> Vec<Ref
 /// The member takes over another member's disk only if that other member is up without the disk, has seen it fail, or
 /// has been given up. A node that is merely down keeps its disks, or stale copies could replace them after a power cut.
 fn describe(map: &mut Map, node: NodeId, report: &NodeReport, up: &BTreeMap<NodeId, NodeReport>) -> Vec<Refusal> {
-    let (mut member, mut refusals) = (map.nodes[&node].clone(), Vec::new());
+    let (mut member, mut arrived, mut refusals) = (map.nodes[&node].clone(), Vec::new(), Vec::new());
     member.info.clone_from(&report.info);
     for disk in report.disks.iter().filter(|disk| !disk.failed) {
         if !member.disks.contains_key(&disk.id) {
@@ -103,13 +103,16 @@ fn describe(map: &mut Map, node: NodeId, report: &NodeReport, up: &BTreeMap<Node
                 }
                 remove_disk(map, before);
             }
-            follow_disk(map, Holder { node, disk: disk.id });
+            arrived.push(disk.id);
         }
         let capacity = member.disks.entry(disk.id).or_insert(disk.capacity_bytes);
         // Some file systems' reported size fluctuates. Ignore small changes, since each new map goes to every node.
         if capacity.abs_diff(disk.capacity_bytes) > *capacity / 50 {
             *capacity = disk.capacity_bytes;
         }
+    }
+    if !arrived.is_empty() {
+        follow_disks(map, &arrived, node);
     }
     if map.nodes.get(&node) != Some(&member) {
         map.nodes.insert(node, member);
@@ -119,8 +122,8 @@ fn describe(map: &mut Map, node: NodeId, report: &NodeReport, up: &BTreeMap<Node
 
 /// A disk that has moved to another node keeps its place in every slot. It has a new mount there, so it serves only
 /// from the next term on, and that term is where R12 is enforced.
-fn follow_disk(map: &mut Map, now: Holder) {
-    let is_outdated = |holder: &Holder| holder.disk == now.disk && *holder != now;
+fn follow_disks(map: &mut Map, disks: &[DiskId], to: NodeId) {
+    let is_outdated = |holder: &Holder| disks.contains(&holder.disk) && holder.node != to;
     let names_it = |supernode: &&Supernode| {
         let before = supernode.predecessor.iter().flat_map(|before| &before.slots);
         supernode.slots.iter().chain(before).flat_map(Slot::holders).any(|holder| is_outdated(&holder))
@@ -130,7 +133,7 @@ fn follow_disk(map: &mut Map, now: Holder) {
         let before = supernode.predecessor.iter_mut().flat_map(|before| &mut before.slots);
         for Slot { owner, previous_owners, absent_owner, .. } in supernode.slots.iter_mut().chain(before) {
             let holders = [owner].into_iter().chain(previous_owners).chain(absent_owner);
-            holders.filter(|holder| is_outdated(holder)).for_each(|holder| *holder = now);
+            holders.filter(|holder| is_outdated(holder)).for_each(|holder| holder.node = to);
         }
         map.supernodes.insert(supernode.prefix, supernode);
     }

@@ -189,7 +189,8 @@ impl Draft<'_> {
     fn may_replace(&self, ended: &Supernode, index: usize) -> bool {
         let counts = |at: &usize| !self.map.is_forgotten(ended.slots[*at].owner);
         let is_replaced = |at: &usize| *at == index || ended.slots[*at].owner != self.next.slots[*at].owner;
-        (0..SLOTS).filter(is_replaced).filter(counts).count() <= MAX_REPLACED
+        let replaced = || (0..SLOTS).filter(is_replaced);
+        replaced().count() <= MAX_REPLACED || replaced().filter(counts).count() <= MAX_REPLACED
     }
 
     fn is_sound(&self, holder: Holder) -> bool {
@@ -198,9 +199,7 @@ impl Draft<'_> {
 
     /// The disk's report, if it may be given a slot. A drained node may not: its operator may be about to remove it.
     fn usable(&self, holder: Holder) -> Option<&DiskReport> {
-        let draining = self.layout.is_draining(holder);
-        let mut holders = self.map.slots().flat_map(Slot::holders);
-        self.health_view.disk(holder).filter(|_| !draining || holders.any(|other| other.node == holder.node))
+        self.health_view.disk(holder).filter(|_| !self.layout.is_drained(holder.node))
     }
 
     fn is_slow(&self, index: usize) -> bool {
@@ -212,8 +211,11 @@ impl Draft<'_> {
     /// and this says whether `index` is the other.
     fn is_displaced(&self, index: usize) -> bool {
         let (slots, node) = (&self.next.slots, self.next.slots[index].owner.node);
-        let working =
-            (0..SLOTS).filter(|&it| slots[it].owner.node == node && self.health_view.disk(slots[it].owner).is_some());
+        let in_node = || (0..SLOTS).filter(|&it| slots[it].owner.node == node);
+        if in_node().count() == 1 {
+            return false;
+        }
+        let working = in_node().filter(|&it| self.health_view.disk(slots[it].owner).is_some());
         working.min_by_key(|&it| !self.health_view.serves(&slots[it])).is_some_and(|keeper| keeper != index)
     }
 
@@ -284,7 +286,7 @@ impl Draft<'_> {
         // Stand-ins cannot relieve this many nearly full disks, and would block the balancer, which can.
         let tight = |disk: &&DiskReport| disk.used_bytes as f64 >= NEARLY_FULL * disk.capacity_bytes as f64;
         let owners = self.next.slots.iter().filter_map(|slot| self.health_view.disk(slot.owner));
-        if !slow && owners.filter(tight).count() > SLOTS - QUORUM && self.is_rebalancing() {
+        if !slow && owners.filter(tight).count() > SLOTS - QUORUM && self.layout.is_rebalancing {
             return;
         }
         let behind = self.next.slots.iter().filter(|slot| self.health_view.is_behind(slot)).count();
@@ -300,18 +302,16 @@ impl Draft<'_> {
             let helps = if slow { holder.node != slot.owner.node } else { disk.fullness_with(bytes) < NEARLY_FULL };
             (helps && self.is_sound(holder)).then_some((disk.draining, !slot.previous_owners.contains(&holder)))
         };
-        if let Some(to) = self.layout.choose(&self.layout.vacancy(&self.next, index), self.next.prefix, rank) {
+        let (layout, prefix) = (self.layout, self.next.prefix);
+        let roomy = layout.roomy.iter().filter_map(|holder| layout.disks.get_key_value(holder));
+        let to = match slow {
+            true => layout.choose(&layout.vacancy(&self.next, index), prefix, rank),
+            false if layout.roomy.is_empty() => None,
+            false => layout.choose_among(roomy, &layout.vacancy(&self.next, index), prefix, rank),
+        };
+        if let Some(to) = to {
             self.stand_in(index, to, true);
         }
-    }
-
-    /// Whether any split or move is under way.
-    fn is_rebalancing(&self) -> bool {
-        self.map.supernodes.values().any(|supernode| {
-            self.health_view.contents(supernode).is_some_and(|contents| contents.inherited_bytes > 0)
-                || supernode.predecessor.is_some()
-                || supernode.slots.iter().any(|slot| slot.absent_owner.is_none() && !slot.previous_owners.is_empty())
-        })
     }
 
     fn stand_in(&mut self, index: usize, to: Holder, expected_back: bool) {

@@ -1,12 +1,13 @@
 //! Redundancy in the status: each supernode's health, its lost blocks, and how many more failures the grid survives.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridvault_api::{Health, Margin};
 
-use super::{count_by_key, total};
+use super::total;
 use crate::{
     QUORUM, SLOTS,
+    id_map::IdMap,
     map::{Holder, Map, NodeId, NodeInfo, Slot, Supernode},
     placement::HealthView,
     report::{PossibleLoss, Survey},
@@ -88,9 +89,15 @@ pub fn margin(map: &Map, health_view: &HealthView) -> Margin {
     let holdings: Vec<_> = map.supernodes.values().flat_map(|supernode| holdings(supernode, health_view)).collect();
     // The worst case is to lose first the failure domains that hold the most fragments.
     let losable = |domain: fn(&NodeInfo) -> &String| {
+        // Each domain goes by the id of its first node, since names are slow to compare.
+        let (mut firsts, mut domains) = (BTreeMap::new(), IdMap::default());
+        for (&node, member) in &map.nodes {
+            domains.insert(node, *firsts.entry(domain(&member.info)).or_insert(node));
+        }
         let each = holdings.iter().map(|nodes| {
-            let members = nodes.iter().filter_map(|node| map.nodes.get(node));
-            let mut held: Vec<_> = count_by_key(members.map(|member| domain(&member.info))).into_values().collect();
+            let mut holding: Vec<_> = nodes.iter().filter_map(|node| domains.get(node)).collect();
+            holding.sort_unstable();
+            let mut held: Vec<_> = holding.chunk_by(|one, next| one == next).map(<[_]>::len).collect();
             held.sort_unstable();
             let mut left = nodes.len();
             let survives = |lost: &&usize| {
