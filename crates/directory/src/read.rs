@@ -165,7 +165,7 @@ impl<'a, 'b> Reader<'a, 'b> {
         let (before, scanned) = (file.clone(), entry.file().and_then(|file| file.stamp));
         // Keep no stamp if the file has changed since the scan: it may have pages that were dirtied after the sync.
         file.stamp = file.stamp.filter(|&it| Some(it) == scanned && self.stamps.vouches(it, &source, stat.st_dev));
-        let source = UncachedFile::new(source.into())?;
+        let source = UncachedFile::new(source.into(), &stat);
         if (stat.st_blocks as u64) * 512 < file.bytes {
             file.holes = holes(source.file(), 0..file.bytes).unwrap_or_default().into();
         }

@@ -10,14 +10,14 @@ use std::{
     io::{self, IoSliceMut},
     num::NonZero,
     ops::Range,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::FileExt,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use memmap2::MmapOptions;
 use parking_lot::Mutex;
 use rustix::{
-    fs::{Advice, fadvise},
+    fs::{Advice, FileType, Stat, fadvise},
     io::{Errno, ReadWriteFlags, preadv2},
 };
 
@@ -37,12 +37,12 @@ pub struct UncachedFile {
 }
 
 impl UncachedFile {
-    pub fn new(file: File) -> io::Result<Self> {
-        let about = file.metadata()?;
-        // `RWF_DONTCACHE` drops a page when it is read. So it would leave what is read ahead into a hole that is skipped.
-        let has_holes = about.blocks() * 512 < about.len();
-        let bytes = if about.is_file() { about.len() } else { u64::MAX };
-        Ok(Self { file, bytes, uses_dontcache: (!has_holes).into(), absent: Mutex::default() })
+    /// `stat` is the file's own. A second call for it would slow a backup of small files down.
+    pub fn new(file: File, stat: &Stat) -> Self {
+        let bytes = if FileType::from_raw_mode(stat.st_mode).is_file() { stat.st_size as u64 } else { u64::MAX };
+        // `RWF_DONTCACHE` drops a page when it is read, so it would leave what is read ahead into a skipped hole.
+        let has_holes = stat.st_blocks as u64 * 512 < stat.st_size as u64;
+        Self { file, bytes, uses_dontcache: (!has_holes).into(), absent: Mutex::default() }
     }
 
     pub fn file(&self) -> &File {

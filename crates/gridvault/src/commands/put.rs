@@ -4,7 +4,7 @@ use std::{
     ffi::OsString,
     fs::File,
     io::{self, IsTerminal, Seek, SeekFrom},
-    os::unix::fs::{FileTypeExt, MetadataExt},
+    os::unix::fs::FileTypeExt,
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
@@ -184,10 +184,10 @@ async fn put_file(
     start: u64,
     options: PutOptions,
 ) -> gridvault_client::Result<Stored> {
-    let about = file.metadata().map_err(Error::Input)?;
-    let (input, bytes) = (Arc::new(UncachedFile::new(file).map_err(Error::Input)?), about.len());
+    let stat = rustix::fs::fstat(&file).map_err(|errno| Error::Input(errno.into()))?;
+    let (input, bytes) = (Arc::new(UncachedFile::new(file, &stat)), stat.st_size as u64);
     // A file with few holes is read whole, which is quicker. Files such as those in /sys seem to be one small hole.
-    let hole_bytes = bytes.saturating_sub(about.blocks() * 512);
+    let hole_bytes = bytes.saturating_sub(stat.st_blocks as u64 * 512);
     let stored = if start == 0 && hole_bytes > MIN_SKIPPED_BYTES.max(bytes / 8) {
         let options = DiskOptions { put: options, ..DiskOptions::default() };
         client.put_disk(key, &SparseFile { input: input.clone(), bytes }, options, drop).await?
