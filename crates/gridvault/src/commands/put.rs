@@ -51,7 +51,7 @@ pub struct Args {
     bitmap: Option<String>,
     #[command(flatten)]
     version: VersionArgs,
-    /// Print key, version, address, bytes, read_bytes (of a disk), new_bytes, sent_bytes and calls (to supernodes) as JSON
+    /// Print JSON: key, version, address, bytes, new_bytes, sent_bytes, calls (to supernodes); with --nbd, read_bytes
     #[arg(long)]
     json: bool,
     #[command(flatten)]

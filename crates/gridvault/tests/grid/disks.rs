@@ -106,10 +106,9 @@ fn nights_of_random_writes_discards_and_resizes_all_restore_while_nodes_are_kill
         let victim = Vec::from_iter(victims.next().filter(|_| night % 3 == 1));
         grid.signal(&victim, Signal::SIGSTOP);
         let outcome = std::thread::scope(|scope| {
-            let putting = scope.spawn(|| grid.run(&line));
-            let has_begun = || fs::read_dir(format!("/proc/{}/fd", server.0.id())).unwrap().count();
-            let idle = has_begun();
-            wait_until("the backup has connected", || has_begun() > idle || putting.is_finished());
+            let open_files = || fs::read_dir(format!("/proc/{}/fd", server.0.id())).unwrap().count();
+            let (idle, putting) = (open_files(), scope.spawn(|| grid.run(&line)));
+            wait_until("the backup has connected", || open_files() > idle || putting.is_finished());
             grid.kill(&victim);
             putting.join().unwrap()
         });
