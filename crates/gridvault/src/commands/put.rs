@@ -44,10 +44,12 @@ pub struct Args {
     #[arg(long, value_name = "URI", conflicts_with_all = ["file", "command"])]
     nbd: Option<String>,
     /// Record that a dirty bitmap of this name began with this version of the disk. Never use a name twice
-    #[arg(long, value_name = "NAME", requires = "nbd", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(requires = "nbd", conflicts_with_all = ["file", "command"])]
     checkpoint: Option<String>,
     /// Read only what this dirty bitmap marks, on top of the version that recorded it as its checkpoint
-    #[arg(long, value_name = "NAME", requires = "nbd", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(requires = "nbd", conflicts_with_all = ["file", "command"])]
     bitmap: Option<String>,
     #[command(flatten)]
     version: VersionArgs,

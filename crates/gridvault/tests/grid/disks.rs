@@ -227,7 +227,9 @@ fn a_restore_to_a_block_device_overwrites_its_old_data_with_zeros_too() {
 #[test]
 fn put_and_backup_leave_the_page_cache_as_they_found_it() {
     let grid = Grid::up("");
-    fs::create_dir(grid.path("in")).unwrap();
+    // The grid's folder, and /tmp, may lie in memory.
+    let folder = tempfile::tempdir_in("/var/tmp").unwrap();
+    std::os::unix::fs::symlink(folder.path(), grid.path("in")).unwrap();
     // A file with holes is read as on a kernel without `RWF_DONTCACHE`.
     for (name, data_bytes, bytes) in
         [("in/small", 9000, 9000), ("in/dense", 80 * MIB, 80 * MIB), ("in/holes", 80 * MIB, 200 * MIB)]
@@ -244,7 +246,7 @@ fn put_and_backup_leave_the_page_cache_as_they_found_it() {
             file.read_at(&mut vec![0; length as usize], offset).unwrap();
         }
         let before = absent();
-        for line in [format!("put file {name}"), "backup dir in --read-all".into()] {
+        for line in [format!("put file {name}"), "backup dir in/ --read-all".into()] {
             grid.run(&line).succeeds();
             assert_eq!(absent(), before, "after {line}, of {name}");
         }
