@@ -50,16 +50,18 @@ fn time_for(amount: u64, per_second: u64) -> Duration {
 struct Resource {
     /// When each server will have done the turns that are booked.
     free_at: Mutex<Vec<Instant>>,
+    booked: Mutex<Duration>,
     turn: Duration,
 }
 
 impl Resource {
     fn new(servers: usize, turn: Duration) -> Self {
-        Self { free_at: Mutex::new(vec![Instant::now(); servers]), turn }
+        Self { free_at: Mutex::new(vec![Instant::now(); servers]), booked: Mutex::default(), turn }
     }
 
     /// Queues `time` of work in one piece, and returns when it will be done.
     fn book(&self, not_before: Instant, time: Duration) -> Instant {
+        *self.booked.lock() += time;
         let mut servers = self.free_at.lock();
         let free_at = servers.iter_mut().min().expect("a resource has a server");
         *free_at = not_before.max(*free_at) + time;
@@ -168,6 +170,12 @@ impl Queues {
             link: [(); 2].map(|()| Resource::new(1, TICK)),
             connections: Mutex::default(),
         }
+    }
+
+    /// The time for which the cores have worked so far.
+    pub fn cpu_time(&self) -> Duration {
+        let Resource { free_at, booked, .. } = &self.cores.resource;
+        booked.lock().saturating_sub(free_at.lock().iter().map(|free_at| *free_at - Instant::now()).sum())
     }
 
     pub fn charge_coding(&self, bytes: u64) {

@@ -232,6 +232,7 @@ impl Host for Inside {
     }
 
     fn usage(&self) -> ProcessUsage {
-        ProcessUsage::default()
+        let cpu_ms = self.0.queues.as_ref().map_or(0, |queues| queues.cpu_time().as_millis() as u64);
+        ProcessUsage { cpu_ms, ..ProcessUsage::default() }
     }
 }
