@@ -10,19 +10,19 @@ use std::{
     time::Duration,
 };
 
-use futures::FutureExt;
-use gridvault_platform::{Host, Network, Platform};
+use futures::{FutureExt, future::join};
+use gridvault_platform::{Host, Lane, Network, Platform};
 use gridvault_protocol::{
     detector::{
         Link,
         timeouts::{GIVE_UP, PING_EVERY},
     },
-    map::NodeId,
+    map::{Map, NodeId},
     report::Pinged,
 };
-use gridvault_wire::{Fault, Request, peer::Ping};
+use gridvault_wire::{Fault, Request, encode_request, peer::Ping};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{coordinator_link::CoordinatorLink, local_map::LocalMap, shunned::Shunned};
 
@@ -48,7 +48,54 @@ impl Rpc {
 
     pub async fn ask<R: Request>(&self, node: NodeId, request: &R, timeout: Duration) -> Result<R::Reply, Fault> {
         let map = self.map.current()?;
-        let endpoint = map.endpoint(node).ok_or_else(|| Fault::Unreachable("the node has left the grid".into()))?;
+        self.ask_at(node, endpoint_of(&map, node)?, request, timeout).await
+    }
+
+    /// Asks for a reply that may be large. If the `timeout` has passed, this still waits for a reply that may be on its
+    /// way: many nodes may share the sender's link, and asking again would only lengthen its queue.
+    pub async fn download<R: Request>(
+        self: &Arc<Self>,
+        node: NodeId,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Reply, Fault> {
+        let endpoint = endpoint_of(&*self.map.current()?, node)?.to_owned();
+        self.download_from(node, &endpoint, request, timeout).await
+    }
+
+    pub async fn download_from<R: Request>(
+        self: &Arc<Self>,
+        node: NodeId,
+        endpoint: &str,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Reply, Fault> {
+        tokio::select! {
+            biased;
+            reply = self.ask_at(node, endpoint, request, Duration::MAX) => reply,
+            ((), fault) = join(sleep(timeout), self.until_silent(node)) => Err(fault),
+            () = sleep(timeout).then(|()| self.until_drained(endpoint, R::LANE)) => {
+                Err(Fault::Unreachable(format!("{endpoint} did not answer within {timeout:?}")))
+            }
+        }
+    }
+
+    /// Returns once all that the node had sent on this lane has arrived. The answer to a ping travels behind it. It
+    /// takes two answers, since the network may reorder messages that are close together.
+    async fn until_drained(&self, endpoint: &str, lane: Lane) {
+        let Ok(ping) = encode_request(&Ping) else { return };
+        for _ in 0..2 {
+            while timeout(GIVE_UP, self.network.call(endpoint, lane, ping.clone())).await.is_err() {}
+        }
+    }
+
+    async fn ask_at<R: Request>(
+        &self,
+        node: NodeId,
+        endpoint: &str,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Reply, Fault> {
         let reply = gridvault_wire::ask(&*self.network, endpoint, request, timeout).await;
         if !matches!(reply, Err(Fault::Unreachable(_))) {
             self.with_link(node, |link| link.note_answer(self.started.elapsed()));
@@ -123,4 +170,8 @@ impl Rpc {
     fn with_link<T>(&self, node: NodeId, work: impl FnOnce(&mut Link) -> T) -> T {
         work(&mut self.links.lock().entry(node).or_default().0)
     }
+}
+
+fn endpoint_of(map: &Map, node: NodeId) -> Result<&str, Fault> {
+    map.endpoint(node).ok_or_else(|| Fault::Unreachable("the node has left the grid".into()))
 }

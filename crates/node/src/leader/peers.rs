@@ -34,7 +34,7 @@ use tokio::{sync::watch, time::Instant};
 
 use crate::{Node, coordinator_link::CoordinatorLink, rpc::Rpc};
 
-/// A request that has had no answer for this long is sent again, unless the peer says that it is still at work.
+/// Twice in this time, a peer that has not answered a request is asked whether it is still at work on it.
 const TIMEOUT: Duration = Duration::from_secs(8);
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -171,10 +171,12 @@ impl Peers {
     async fn until_lost(&self, shard: Shard) -> Fault {
         loop {
             tokio::time::sleep(TIMEOUT / 2).await;
-            if self.rpc.ask(shard.holder.node, &IsAppending(shard), TIMEOUT / 2).await != Ok(true) {
-                return Fault::Unreachable("a request or its reply was lost".into());
+            match self.rpc.ask(shard.holder.node, &IsAppending(shard), TIMEOUT / 2).await {
+                Ok(true) => self.note_progress(shard),
+                // The question travels behind the request, which may itself still be on its way.
+                Err(Fault::Unreachable(_)) => {}
+                _ => return Fault::Unreachable("a request or its reply was lost".into()),
             }
-            self.note_progress(shard);
         }
     }
 

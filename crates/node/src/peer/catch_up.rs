@@ -4,7 +4,7 @@
 //! Writers are waiting meanwhile, so the checkpoint is left for [`super::checkpoints`] to fetch later, unless it is on
 //! the same disk and can be hard-linked.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridvault_platform::Endpoint;
@@ -15,10 +15,9 @@ use gridvault_protocol::{
     prefix::Prefix,
 };
 use gridvault_wire::{
-    Fault, Request,
+    Fault,
     peer::{Compare, Comparison, ReadLog},
 };
-use tokio::time::Instant;
 
 use super::{
     PEER_TIMEOUT,
@@ -35,9 +34,6 @@ use crate::{
 /// How many of the newest positions are compared to find where two logs agree. If none matches, the log is copied
 /// whole. A few are enough, since a log can end in at most one void batch (R5).
 const COMPARED_POSITIONS: usize = 4;
-/// Each piece that comes too late doubles the timeout for the next, so many times at most. Eleven peers may be sharing
-/// one source's link, and with a fixed timeout they could all give up and ask again for ever.
-const MAX_DOUBLINGS: u32 = 4;
 
 /// A log to copy from. It is `local` if it is on this same disk.
 struct Source<'a> {
@@ -81,7 +77,7 @@ impl CatchUp {
             let mine: Vec<_> = replica.log().latest().take(COMPARED_POSITIONS).collect();
             let compare = async |(holder, endpoint): &(Holder, Endpoint)| {
                 let request = Compare { holder: *holder, prefix: replica.chain, end, mine: mine.clone() };
-                self.ask(endpoint, &request, PEER_TIMEOUT).await
+                gridvault_wire::ask(&*self.rpc.network, endpoint, &request, PEER_TIMEOUT).await
             };
             let mut answers = FuturesUnordered::new();
             for source in sources.iter().filter(|(holder, _)| (*holder == me) == local) {
@@ -91,10 +87,7 @@ impl CatchUp {
                 let Ok(comparison) = answer else { continue };
                 let source = Source { holder: *holder, endpoint, prefix: comparison.prefix, local };
                 match self.copy_log(replica, &source, comparison, end).await {
-                    Ok(()) => {
-                        replica.status.lock().late_pieces = 0;
-                        return Ok(());
-                    }
+                    Ok(()) => return Ok(()),
                     Err(failed) if self.store.volume.failure().is_some() => return Err(failed),
                     Err(failed) => fault = Fault::NotNow(format!("copying the log from {endpoint}: {failed}")),
                 }
@@ -122,11 +115,8 @@ impl CatchUp {
         };
         while log.last() != end {
             let request = ReadLog { holder: source.holder, prefix: source.prefix, after: log.last(), end };
-            let timeout = PEER_TIMEOUT * (1 << replica.status.lock().late_pieces.min(MAX_DOUBLINGS));
-            let (offset, asked) = (log.bytes(), Instant::now());
-            let frames = self.ask(source.endpoint, &request, timeout).await;
-            replica.status.lock().late_pieces += u32::from(asked.elapsed() >= timeout);
-            let frames = frames?;
+            let offset = log.bytes();
+            let frames = self.rpc.download_from(source.holder.node, source.endpoint, &request, PEER_TIMEOUT).await?;
             if frames.is_empty() || log.extend(&frames).is_err() {
                 return Err(Fault::NotNow(Corrupt.to_string()));
             }
@@ -149,9 +139,5 @@ impl CatchUp {
             gridvault_protocol::mark("a run shared with a child");
         }
         Ok(())
-    }
-
-    async fn ask<R: Request>(&self, endpoint: &str, request: &R, timeout: Duration) -> Result<R::Reply, Fault> {
-        gridvault_wire::ask(&*self.rpc.network, endpoint, request, timeout).await
     }
 }

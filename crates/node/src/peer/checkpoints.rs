@@ -147,7 +147,7 @@ impl Checkpoints {
         if start < own.start() {
             // Before any run is fetched, see that the source's log leads from its checkpoint to this log.
             let request = ReadLog { holder, prefix, after: start, end: own.start() };
-            self.rpc.ask(holder.node, &request, PEER_TIMEOUT).await?;
+            self.rpc.download(holder.node, &request, PEER_TIMEOUT).await?;
         } else if !own.contains(start) {
             return Err(Fault::Misdirected);
         }
@@ -190,7 +190,7 @@ impl Checkpoints {
         let ((holder, prefix), piece_bytes) = (source, self.store.limits.piece_bytes);
         for offset in (0..run.bytes).step_by(piece_bytes) {
             let request = ReadRun { holder, prefix, run: run.id, offset, urgency };
-            let piece = self.rpc.ask(holder.node, &request, 10 * PEER_TIMEOUT).await?;
+            let piece = self.rpc.download(holder.node, &request, 10 * PEER_TIMEOUT).await?;
             if piece.len() as u64 != (run.bytes - offset).min(piece_bytes as u64) {
                 return Err(Fault::NotNow(Corrupt.to_string()));
             }

@@ -82,8 +82,6 @@ pub struct ReplicaStatus {
     pub has_rotted: bool,
     /// How many bytes of log have been copied from other peers under this mount.
     pub copied_bytes: u64,
-    /// The pieces of a log that have timed out since a copy last succeeded.
-    pub late_pieces: u32,
 }
 
 impl Replica {

@@ -82,7 +82,7 @@ impl Trimmer {
     ) -> Result<(), Fault> {
         while draft.log.last() < end {
             let request = ReadLog { holder, prefix, after: draft.log.last(), end };
-            let (offset, frames) = (draft.log.bytes(), self.rpc.ask(holder.node, &request, PEER_TIMEOUT).await?);
+            let (offset, frames) = (draft.log.bytes(), self.rpc.download(holder.node, &request, PEER_TIMEOUT).await?);
             if frames.is_empty() || draft.log.extend(&frames).is_err() {
                 return Err(Fault::NotNow(Corrupt.to_string()));
             }

@@ -12,6 +12,7 @@ mod last_copies;
 mod rebuilding;
 mod registries;
 mod returning;
+mod slow_links;
 
 use std::sync::Arc;
 

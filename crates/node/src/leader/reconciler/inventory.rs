@@ -89,7 +89,7 @@ impl Reconciler {
             let (node, request) = (shard.holder.node, TakeInventory(shard));
             let inventory = tokio::select! {
                 biased;
-                inventory = self.rpc.ask(node, &request, timeout) => inventory,
+                inventory = self.rpc.download(node, &request, timeout) => inventory,
                 fault = self.rpc.until_silent(node) => Err(fault),
             };
             if let Err(Fault::Unreachable(_)) = inventory {

@@ -82,7 +82,7 @@ impl Collector {
         let pull = async |(node, leaders): Senders| {
             let pull = Pull { leaders, epoch, level, prefix };
             let _reply = workspace.meter(changes_per_pull(workspace) * CHANGE_BYTES);
-            (self.rpc.ask(node, &pull, TIMEOUT).await, (node, pull.leaders))
+            (self.rpc.download(node, &pull, TIMEOUT).await, (node, pull.leaders))
         };
         loop {
             let mut waiting = self.leaders_by_node(&std::mem::take(&mut unheard))?.into_iter();
