@@ -20,10 +20,13 @@ use tokio::{
     time::{Instant, Sleep, sleep, timeout},
 };
 
+use crate::PULSE_EVERY;
+
 /// A gateway that has sent nothing for this long, not even its heartbeat, is considered dead.
 const LONGEST_SILENCE: Duration = Duration::from_millis(1400);
 /// A gap this long, followed by more data, suggests a saturated network. Failing over and sending everything again
-/// would add to the load, so for [`LATENESS_LASTS`] the timeout is raised to a multiple of the gap.
+/// would add to the load, so for [`LATENESS_LASTS`] the timeout is raised to a multiple of the gap, less the
+/// pause between heartbeats, which says nothing about the network.
 const LATE: Duration = Duration::from_millis(800);
 const LATENESS_LASTS: Duration = Duration::from_secs(10);
 const LONGEST_SILENCE_WHEN_LATE: Duration = Duration::from_secs(8);
@@ -68,7 +71,7 @@ impl Traffic {
     }
 
     fn timeout(&self) -> Duration {
-        (4 * self.recent_gap()).clamp(LONGEST_SILENCE, LONGEST_SILENCE_WHEN_LATE)
+        (4 * self.recent_gap().saturating_sub(PULSE_EVERY)).clamp(LONGEST_SILENCE, LONGEST_SILENCE_WHEN_LATE)
     }
 }
 
@@ -174,5 +177,20 @@ impl AsyncWrite for Socket {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn one_hiccup_leaves_time_to_fail_over_within_3_s_and_a_saturated_network_gets_much_longer() {
+        let timeout_after = |gap_ms| {
+            let lateness = Mutex::new(Some((Duration::from_millis(gap_ms), Instant::now())));
+            Traffic { lateness, ..Traffic::default() }.timeout()
+        };
+        assert!(timeout_after(1000) < Duration::from_millis(2500));
+        assert!(timeout_after(1400) >= Duration::from_secs(4));
     }
 }

@@ -44,8 +44,11 @@ const MAX_WAITING_ENTRIES: usize = 1 << 18;
 const ENTRIES_PER_WRITE: usize = 16;
 /// Beyond this many, the oldest overdue tickets are forgotten. Their writes then count as unannounced.
 const MAX_OVERDUE_TICKETS: usize = 1024;
-/// Overdue writes still take memory. Nothing is admitted while there are this many of the largest windows of them.
-const MAX_OVERDUE_WINDOWS: usize = 4;
+/// Overdue writes still take memory. Nothing is admitted while there are this many of the largest windows of them. A
+/// token is held back once its own are a third of what is left, which for one token alone is at a quarter.
+const MAX_OVERDUE_WINDOWS: usize = 16;
+/// A token's tickets are not honoured while it has this many of the largest windows of running writes.
+const MAX_RUNNING_WINDOWS: usize = MAX_OVERDUE_WINDOWS / 2;
 
 /// Which part a node has in admitting a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -193,7 +196,7 @@ impl Admission {
         let state = &mut *self.state.lock();
         // A token could otherwise hoard tickets, and use them all at once.
         let running = state.admitted.values().filter(|it| it.is_running && it.claim.flow.token == write.flow.token);
-        if running.map(|it| it.claim.cost).sum::<usize>() >= 2 * MAX_OVERDUE_WINDOWS * state.limits.write_window_bytes {
+        if running.map(|it| it.claim.cost).sum::<usize>() >= MAX_RUNNING_WINDOWS * state.limits.write_window_bytes {
             return None;
         }
         let (&number, ticket) = state.admitted.iter().find(|(_, it)| it.is_ticket_for(write))?;
@@ -261,7 +264,7 @@ impl Drop for Permit {
 #[derive(Default)]
 struct Occupancy {
     in_window: [usize; CLASSES],
-    overdue_bytes: usize,
+    overdue_bytes: BTreeMap<Option<Serial>, usize>,
     /// Each token's part of `in_window`.
     by_token: [BTreeMap<Option<Serial>, usize>; CLASSES],
     /// The supernodes that overdue writes wait for, with the token if only that token is being refused.
@@ -269,9 +272,10 @@ struct Occupancy {
 }
 
 impl Occupancy {
-    fn add(&mut self, class: usize, claim: &Claim) {
-        self.in_window[class] += claim.cost;
-        *self.by_token[class].entry(claim.flow.token).or_default() += claim.cost;
+    /// A write counts for its class's `limit` at most, or one ticket could take the room that is left for other tokens.
+    fn add(&mut self, class: usize, limit: usize, claim: &Claim) {
+        self.in_window[class] += claim.cost.min(limit);
+        *self.by_token[class].entry(claim.flow.token).or_default() += claim.cost.min(limit);
     }
 
     fn holds_back(&self, flow: Flow, supernodes: &BTreeSet<Prefix>) -> bool {
@@ -290,13 +294,23 @@ impl State {
         }
     }
 
+    /// How much of the class one token may hold.
+    fn limit(&self, class: usize) -> usize {
+        match class {
+            FORWARDED => self.limits.write_window_bytes,
+            LARGE => (self.window.bytes as f64 * self.weight) as usize,
+            _ => self.window.bytes,
+        }
+    }
+
     fn occupancy(&self) -> Occupancy {
         let (mut occupancy, now, overdue_after) = (Occupancy::default(), Instant::now(), self.window.overdue_after());
         for Admitted { claim, since, is_running, refused } in self.admitted.values() {
             if now - *since < overdue_after {
-                occupancy.add(self.class(claim), claim);
+                let class = self.class(claim);
+                occupancy.add(class, self.limit(class), claim);
             } else if *is_running {
-                occupancy.overdue_bytes += claim.cost;
+                *occupancy.overdue_bytes.entry(claim.flow.token).or_default() += claim.cost;
                 let stall = |prefix: &Prefix| (*prefix, claim.flow.token.filter(|_| refused.contains(prefix)));
                 occupancy.stalled.extend(claim.supernodes.iter().map(stall));
             }
@@ -339,22 +353,20 @@ impl State {
             return;
         }
         let mut occupancy = self.occupancy();
-        if occupancy.overdue_bytes >= MAX_OVERDUE_WINDOWS * self.limits.write_window_bytes {
-            return;
-        }
-        for (class, queue) in self.waiting.iter_mut().enumerate() {
-            let limit = match class {
-                FORWARDED => self.limits.write_window_bytes,
-                LARGE => (self.window.bytes as f64 * self.weight) as usize,
-                _ => self.window.bytes,
-            };
+        let free_for_overdue = (MAX_OVERDUE_WINDOWS * self.limits.write_window_bytes)
+            .saturating_sub(occupancy.overdue_bytes.values().sum());
+        for class in 0..CLASSES {
+            let (limit, queue) = (self.limit(class), &mut self.waiting[class]);
             while let Some(free) = (2 * limit).checked_sub(occupancy.in_window[class]).filter(|free| *free > 0) {
-                let has_room = |token| occupancy.by_token[class].get(&token).is_none_or(|held| *held < free);
+                let has_room = |token| {
+                    let part = |of: &BTreeMap<_, usize>| of.get(&token).copied().unwrap_or(0);
+                    part(&occupancy.by_token[class]) < free && 3 * part(&occupancy.overdue_bytes) < free_for_overdue
+                };
                 let may_go =
                     |it: &Waiter| it.is_listening() && !occupancy.holds_back(it.claim.flow, &it.claim.supernodes);
                 let Some(mut waiter) = queue.pop_where(has_room, may_go) else { break };
                 waiter.leave(&mut self.waiting_entries, Ok(self.next_number));
-                occupancy.add(class, &waiter.claim);
+                occupancy.add(class, limit, &waiter.claim);
                 self.admitted.insert(self.next_number, Admitted::new(waiter.claim, false));
                 self.next_number += 1;
             }

@@ -108,6 +108,39 @@ async fn a_token_that_never_uses_its_tickets_does_not_starve_another() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn unused_tickets_for_the_costliest_writes_do_not_shut_another_token_out_of_a_small_window() {
+    let (admission, grid) = (admission(), Grid::new(100 * MIB, Duration::from_millis(900)));
+    let hoard = async {
+        for stream in 0.. {
+            drop(admission.announce(claim(1, stream, 3 * FULL, 0)).await);
+        }
+    };
+    let victim = join_all((0..8).map(|stream| grid.write_on(&admission, 2, stream, 0)));
+    let writes = tokio::select! {
+        biased;
+        () = hoard => unreachable!(),
+        writes = running(&admission, victim) => writes,
+    };
+    assert!(writes.iter().sum::<usize>() > 100, "{writes:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_token_whose_hoarded_writes_all_get_stuck_holds_back_only_itself() {
+    let admission = admission();
+    running(&admission, async {
+        for stream in 0..40 {
+            admission.announce(claim(1, stream, 2 * FULL, 0)).await.unwrap();
+        }
+        let begin = |stream| admission.begin(claim(1, stream, 2 * FULL, 0)).now_or_never();
+        let _stuck = Vec::from_iter((0..40).filter_map(begin));
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(admission.announce(claim(2, 1, FULL, 1)).await, Ok(AdmitOutcome::Granted));
+        assert_eq!(admission.announce(claim(1, 1, FULL, 1)).await, Ok(AdmitOutcome::Stalled));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn hoarded_tickets_cannot_all_be_used_at_once() {
     let admission = admission();
     for stream in 0..40 {
