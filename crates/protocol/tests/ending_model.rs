@@ -69,7 +69,7 @@ enum Action {
     Confirm,
     RollBack { peer: usize, length: u8 },
     Fence { candidate: usize, peer: usize },
-    Decide { candidate: usize, same_mount: bool },
+    Decide { candidate: usize, same_mount: bool, testifies: bool },
     Adopt { candidate: usize, peer: usize },
     Record { candidate: usize },
     Crash { candidate: usize },
@@ -129,7 +129,9 @@ impl Model for TermEnd {
             actions.extend((0..=BATCHES).map(|length| Action::RollBack { peer, length }));
         }
         for candidate in 0..2 {
-            actions.extend([false, true].map(|same_mount| Action::Decide { candidate, same_mount }));
+            for testifies in [false, true] {
+                actions.extend([false, true].map(|same_mount| Action::Decide { candidate, same_mount, testifies }));
+            }
             actions.extend([Action::Record { candidate }, Action::Crash { candidate }]);
             actions.extend(
                 (0..PEERS).flat_map(|peer| [Action::Fence { candidate, peer }, Action::Adopt { candidate, peer }]),
@@ -172,10 +174,12 @@ impl Model for TermEnd {
                     peer.answered[candidate].get_or_insert((peer.length, peer.taken));
                 }
             }
-            Action::Decide { candidate, same_mount } => {
+            Action::Decide { candidate, same_mount, testifies } => {
                 let lengths = next.peers.iter_mut().filter_map(|peer| peer.answered[candidate].take());
                 // Both extremes: it leaves out no batch, or all it may, not having heard that a disk was mounted again.
+                // No disk testifies if all have been mounted again.
                 let answers: Vec<_> = lengths
+                    .map(|(last, taken)| (last, if testifies { taken } else { NOT_JOINED }))
                     .map(|(last, taken)| Fenced { last: position(last), same_mount, taken: position(taken) })
                     .collect();
                 next.chosen[candidate] = Some(self.decide(&answers)?);
@@ -248,7 +252,8 @@ fn the_model_reaches_a_last_batch_that_is_left_out() {
     let answering =
         |length| Peer { length, fenced: true, answered: [Some((length, NOT_JOINED)), None], ..Peer::default() };
     let fenced = State { peers: [1, 1, 1, 2].map(answering), acknowledged: 1, ..State::default() };
-    let decided = TermEnd(None).next_state(&fenced, Action::Decide { candidate: 0, same_mount: true }).unwrap();
+    let decided =
+        TermEnd(None).next_state(&fenced, Action::Decide { candidate: 0, same_mount: true, testifies: false }).unwrap();
     assert_eq!(decided.chosen[0].map(kept), Some(1));
 }
 

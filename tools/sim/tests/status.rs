@@ -93,10 +93,16 @@ fn blocks_are_not_lost_because_their_previous_owner_holders_are_late() {
 
 #[test]
 fn blocks_that_only_their_leader_cannot_reach_are_not_lost_until_their_holders_die() {
-    // One leaf, since a pointer block needs no fragments, and so need not be lost with them.
     let grid = SimGrid::new(6, Shape { nodes: 20, ..Shape::default() });
-    grid.back_up("monday", &grid.data(60));
-    assert_eq!(grid.settle().blocks, 1);
+    let mut blocks = vec![grid.back_up("monday", &grid.data(30_000)).address];
+    grid.settle();
+    // A pointer block needs no fragments, so only the leaves are lost with them.
+    let mut leaves = 0;
+    while let Some(address) = blocks.pop() {
+        let block = grid.finish(grid.begin_read_at(&grid.peers()[0], vec![address])).unwrap().remove(0);
+        leaves += u64::from(block.children.is_empty());
+        blocks.extend(block.children.iter().map(|child| child.address));
+    }
     let leaving = grid.peers()[1..3].to_vec();
     grid.hold(Leg::Request, |_, _: Fill| true);
     leaving.iter().for_each(|node| grid.execute(AdminCommand::Drain { node: node.clone() }));
@@ -113,7 +119,7 @@ fn blocks_that_only_their_leader_cannot_reach_are_not_lost_until_their_holders_d
 
     grid.strike(&leaving, ProcessFault::Kill);
     let status = grid.status();
-    assert_eq!((status.health, status.lost_blocks), (Health::Unavailable, status.blocks));
+    assert_eq!((status.health, status.lost_blocks), (Health::Unavailable, leaves));
 }
 
 #[test]
