@@ -39,5 +39,6 @@ In the 414 seeds of `--seeds 0..2000 --theme nights --marks`:
 
 - **That backing the same data up again heals any old version.** That is so with exact placement. With grouped
   placement the client must learn the homes of the lost leaves, and is sure to only from its base. Under dated keys the
-  base is the latest date, whichever key is being written, and six seeds failed until the check named its base. There is
-  no way yet to name a version other than a key's newest.
+  base is the latest date, whichever key is being written, and six seeds failed until the check named its base. That
+  check still let a version stay lost if it was not its key's newest, since no other could be named. Now
+  `--base-version` names any, and the check again demands that every version is healed.

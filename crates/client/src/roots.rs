@@ -146,7 +146,7 @@ pub(crate) async fn newest_own(session: &Session, key: &Key) -> Result<Option<Ro
     }
 }
 
-async fn look_up(session: &Session, key: &Key, version: Option<Version>) -> Result<Root> {
+pub(crate) async fn look_up(session: &Session, key: &Key, version: Option<Version>) -> Result<Root> {
     session.call(|gateway| async move { gateway.look_up(key.clone(), version).await }).await
 }
 

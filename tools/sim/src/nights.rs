@@ -19,9 +19,6 @@ use crate::{
 /// Time enough for a backup to look up in its base what it has been given so far.
 const TO_BEGIN: Duration = Duration::from_millis(800);
 
-/// A stream of this size builds on a base, at any window that a random run draws.
-pub const LARGE_BYTES: usize = 8 << 10;
-
 /// The latest night of each series of backups.
 #[derive(Default)]
 pub struct Nights(Mutex<BTreeMap<Key, Night>>);

@@ -1,7 +1,6 @@
 //! The run of one seed: faults under load, and then the checks that the grid recovers and has kept its promises.
 
 use std::{
-    cmp::Reverse,
     ops::Range,
     sync::{
         Arc,
@@ -193,31 +192,24 @@ async fn disaster(grid: &Arc<Grid>, during_a_night: bool) -> Check {
         false => destroy_nodes(&user, &roots).await?,
     }
 
-    let mut roots = user.roots().await?;
-    roots.sort_by_key(|root| Reverse(root.version));
-    let mut unhealed = Vec::new();
-    for root in roots {
+    let mut unknown = Vec::new();
+    for root in user.roots().await? {
         let Some(content) = grid.transcript.content_of(&root) else {
-            unhealed.push(root);
+            unknown.push(root);
             continue;
         };
-        let writer = user.in_domain(root.domain);
-        let is_the_base = writer.client.look_up(&root.key, None).await.is_ok_and(|it| it.version == root.version);
-        let options = PutOptions { base: Some(root.key.clone()), ..PutOptions::default() };
+        // Only a backup that builds on this version is sure to find the homes of its bundles.
+        let is_grouped = grid.map().is_some_and(|map| map.placement(root.domain) == Placement::Grouped);
+        let base_version = (is_grouped && during_a_night).then_some(root.version);
+        let (writer, options) = (user.in_domain(root.domain), PutOptions { base_version, ..PutOptions::default() });
         let backup = writer.put(&root.key, &content, stream::iter([Ok(content.clone())]), options);
         let mended = async { user.restore(&backup.await?).await }.await;
         mended.map_err(|error| format!("R10: after a disaster, a new backup of {root:?} is not whole: {error}"))?;
-        // Only a backup that builds on this version is sure to find the homes of its bundles.
-        let is_grouped = grid.map().is_some_and(|map| map.placement(root.domain) == Placement::Grouped);
-        let may_stay_lost = is_grouped && during_a_night && !(is_the_base && content.len() >= nights::LARGE_BYTES);
-        match user.restore(&root).await {
-            Ok(()) => {}
-            Err(_) if may_stay_lost => unhealed.push(root),
-            Err(error) => return Err(format!("R6: a new backup of the same data has not healed {root:?}: {error}")),
-        }
+        let healed = user.restore(&root).await;
+        healed.map_err(|error| format!("R6: a new backup of the same data has not healed {root:?}: {error}"))?;
     }
-    access::end_locks(&user, &unhealed).await?;
-    for root in unhealed {
+    access::end_locks(&user, &unknown).await?;
+    for root in unknown {
         let deleted = user.client.delete(&root.key, Deletion::Only(root.version)).await;
         deleted.map_err(|error| format!("after a disaster, {root:?} cannot be deleted: {error}"))?;
     }

@@ -87,7 +87,7 @@ impl Client {
                 None => FullRead::NoCheckpoint,
                 Some(previous) if previous.bytes != disk.bytes() => FullRead::Resized(previous.bytes),
                 Some(previous) => {
-                    let put = PutOptions { base: Some(previous.key.clone()), ..put.clone() };
+                    let put = PutOptions { base: Some(previous.key.clone()), base_version: None, ..put.clone() };
                     match self.put_leaves_of(key, disk, Some(previous), put).await {
                         Ok(stored) => return Ok(stored),
                         Err(error) => reason_for_full_read(error)?,

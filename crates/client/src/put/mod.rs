@@ -46,7 +46,7 @@ use futures::{
     stream,
 };
 use gridvault_api::{
-    self as api, Deletion, INCOMPLETE_MARKER, Key, Lock, MAX_METADATA_BYTES, Placement, Retention, Root, Until,
+    self as api, Deletion, INCOMPLETE_MARKER, Key, Lock, MAX_METADATA_BYTES, Placement, Retention, Root, Until, Version,
 };
 use gridvault_block::{Receipt, Salt};
 use tokio::{sync::mpsc, time::sleep};
@@ -79,6 +79,9 @@ pub struct PutOptions {
     /// The key whose newest version is likeliest to share data with this backup. Without it, the backup builds on the
     /// newest version of its own key, or of a key that resembles it.
     pub base: Option<Key>,
+    /// Build on this version alone, of `base` or else of the backup's own key. It must exist. Backing a version's data
+    /// up again on that version heals all its lost blocks, wherever they were placed.
+    pub base_version: Option<Version>,
     /// Opaque bytes that are stored and returned with the root.
     pub metadata: Bytes,
     /// The counters that the put updates. Do not share them between puts.
@@ -232,7 +235,8 @@ impl Put<'_> {
     async fn run(&self, first: Portion, input: &mut Source<'_>) -> Result<Root> {
         let (session, is_small) = (self.session, first.is_small_stream());
         let upload = Upload::new(session, self.salt, &self.options.progress, is_small);
-        let hint = BaseHint { named: self.options.base.as_ref(), ..BaseHint::of(self.key) };
+        let (named, version) = (self.options.base.as_ref(), self.options.base_version);
+        let hint = BaseHint { named, version, ..BaseHint::of(self.key) };
         let mut keeping = pin!(keep_alive(&upload));
         let top = tokio::select! {
             biased;

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::Context;
 use clap::builder::NonEmptyStringValueParser;
-use gridvault_api::{Key, Root, Until};
+use gridvault_api::{Key, Root, Until, Version};
 use gridvault_client::{Client, Disk, DiskOptions, Error, Progress, PutOptions, Stored};
 use gridvault_grpc::{ClientConfig, Traffic};
 use gridvault_nbd::Export;
@@ -75,6 +75,9 @@ pub struct VersionArgs {
     /// Build on this key's newest version [default: that of KEY, or of a key like it, such as last night's]
     #[arg(long, value_name = "KEY")]
     base: Option<Key>,
+    /// Build on this version of the base, and heal its lost blocks if the data is the same [default: the newest]
+    #[arg(long, value_name = "N")]
+    base_version: Option<u64>,
 }
 
 impl VersionArgs {
@@ -89,6 +92,7 @@ impl VersionArgs {
             refuse_empty: !self.allow_empty,
             lock: self.lock_for.map(Until::After),
             base: self.base.clone(),
+            base_version: self.base_version.map(Version),
             ..PutOptions::default()
         })
     }

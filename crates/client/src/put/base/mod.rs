@@ -23,7 +23,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_api::{Key, MAX_ADDRESSES, MAX_BASES, MAX_DERIVED, Root};
+use gridvault_api::{Key, MAX_ADDRESSES, MAX_BASES, MAX_DERIVED, Root, Version};
 use gridvault_block::{Address, Block, Receipt, Salt};
 
 use self::{
@@ -38,6 +38,7 @@ use super::{
 };
 use crate::{
     Error, Result,
+    roots::{look_up, newest_own},
     session::{Session, check_answer_count},
     tree::Part,
 };
@@ -61,6 +62,8 @@ pub(crate) struct BaseHint<'a> {
     pub key: &'a Key,
     /// A key that the caller names as the base. Its newest version is tried first.
     pub named: Option<&'a Key>,
+    /// A version of the named key, or else of `key`, which is then the only candidate.
+    pub version: Option<Version>,
     /// About where in the base the stream begins, if it is only a part of a backup.
     pub offset: u64,
     /// The length of such a part, beyond which the base is not read ahead.
@@ -70,7 +73,7 @@ pub(crate) struct BaseHint<'a> {
 impl<'a> BaseHint<'a> {
     /// For a whole backup.
     pub fn of(key: &'a Key) -> Self {
-        Self { key, named: None, offset: 0, max_bytes: u64::MAX }
+        Self { key, named: None, version: None, offset: 0, max_bytes: u64::MAX }
     }
 }
 
@@ -112,18 +115,22 @@ pub(super) struct Proof {
 
 /// Asks the grid for the backups that a stream may build on, the likeliest first.
 pub(super) async fn find_candidates(session: &Session, salt: Salt, hint: BaseHint<'_>) -> Result<Vec<Root>> {
-    let named = match hint.named {
-        Some(key) => or_nothing(crate::roots::newest_own(session, key).await)?,
-        None => None,
-    };
-    let similar = session.call(|gateway| async move { gateway.bases(hint.key.clone()).await }).await;
+    let mut roots = Vec::new();
+    if hint.version.is_some() {
+        roots.push(look_up(session, hint.named.unwrap_or(hint.key), hint.version).await?);
+    } else {
+        if let Some(key) = hint.named {
+            roots.extend(or_nothing(newest_own(session, key).await)?);
+        }
+        let similar = session.call(|gateway| async move { gateway.bases(hint.key.clone()).await }).await;
+        roots.extend(or_nothing(similar)?);
+    }
     let mut tops = BTreeSet::new();
-    let roots = named.into_iter().chain(or_nothing(similar)?);
     // The top of a small backup may be a leaf. Reading that takes nine fragments, which may be out of reach for days,
     // while a pointer block takes none.
     let min_bytes = session.client.options.chunking.mean_segment_bytes();
     let is_usable = |root: &Root| root.salt == salt && root.bytes > min_bytes;
-    Ok(roots.filter(|root| is_usable(root) && tops.insert(root.address)).take(MAX_BASES).collect())
+    Ok(roots.into_iter().filter(|root| is_usable(root) && tops.insert(root.address)).take(MAX_BASES).collect())
 }
 
 /// A backup goes on without what it cannot get of a base, unless the grid does not answer at all.
