@@ -32,6 +32,13 @@ Random runs with scarce hardware found a term that could not be ended (seed 314 
 from one, each gave up on its piece after 2 s, and all asked again, for ever. A longer timeout would have delayed every
 failover whose source has a stalled disk. So the timeout doubles with each late piece, and that seed then passed.
 
+## A slow disk that seemed to recover
+
+In the simulator and on the machines, a slow disk got its slots back under load. Its test writes were compared with its
+peers' whole commits, which grow with the load. Comparing it with their service times as well changed nothing. Now it
+must also take half the time at which it was found slow, or little more than its peers. That mended the simulated case,
+and has not been run on the machines.
+
 ## Wrong guesses
 
 - **That one short run gives a grid's capacity.** One was disturbed, and gave half of what the grid took afterwards. The

@@ -51,6 +51,8 @@ pub struct Slowness {
     /// For how long each must stay slow. The kernel's write-back of a disk's files is work that nobody counts, and
     /// takes less time than a sync of each file would.
     must_last: Times,
+    /// The service times of the disks whose syncs are slow.
+    sync_times: Times,
     /// The supernodes with a stuck peer, each with the disk to blame. That is the leader's if more than 3 are stuck.
     stuck: Vec<(Prefix, Holder)>,
     /// The number of terms that are not open.
@@ -67,6 +69,8 @@ pub(super) struct SlowDisks {
     stuck: BTreeSet<Prefix>,
     /// The disks that are on a long probation. They are tested throughout it, and held to a stricter standard.
     recovering: BTreeSet<Holder>,
+    /// For those whose syncs were slow, their service time when the probation began.
+    found_slow_at: Times,
     /// While the rate limit applies, when the next disk may be blamed.
     next_turn: Option<Duration>,
     probation: BTreeMap<Holder, Probation>,
@@ -103,7 +107,18 @@ impl Detector {
                 time > allowance && time - allowance > usual[&holder].saturating_mul(factor)
             };
             // A busy node is as late to see that a commit is done as it is to see a heartbeat.
-            if exceeds(timing.typical, SLOW_SYNC + node(holder).round_trips.mean(), syncs)
+            let allowance = SLOW_SYNC + node(holder).round_trips.mean();
+            // Load makes its peers' commits longer, which must not pass for a recovery: it must have got faster itself.
+            let is_no_faster = self
+                .slow
+                .found_slow_at
+                .get(&holder)
+                .is_some_and(|then| timing.typical > *then / 2 && timing.typical > allowance + means[&holder]);
+            let has_slow_syncs = is_no_faster || exceeds(timing.typical, allowance, syncs);
+            if has_slow_syncs {
+                slowness.sync_times.insert(holder, timing.typical);
+            }
+            if has_slow_syncs
                 || exceeds(node(holder).idle_delays.typical(), self.latency.stretch(SLOW_HEARTBEAT), &heartbeats)
                 || exceeds(timing.stalled_for, self.latency.pad(STALLED), &waits)
             {
@@ -140,7 +155,8 @@ impl Detector {
 
     /// Turns evidence into verdicts, at a limited rate. When many nodes seem slow at once, or one after another, or
     /// during a large failover, the cause is likely to be one that they share, and that stand-ins would share too.
-    pub fn review_slowness(&mut self, Slowness { mut disks, must_last, stuck, opening }: Slowness, now: Duration) {
+    pub fn review_slowness(&mut self, slowness: Slowness, now: Duration) {
+        let Slowness { mut disks, must_last, sync_times, stuck, opening } = slowness;
         let slow = &mut self.slow;
         slow.since = disks.keys().map(|holder| (*holder, slow.since.get(holder).copied().unwrap_or(now))).collect();
         let has_lasted = |it: &Holder| must_last.get(it).is_none_or(|time| now >= slow.since[it].saturating_add(*time));
@@ -172,6 +188,8 @@ impl Detector {
         }
         let is_long = |holder: &Holder| slow.probation[holder].failures >= SLOW_FAILURES;
         slow.recovering = slow.on_probation(now).filter(is_long).collect();
+        let found_slow_at = |it: &Holder| Some((*it, *slow.found_slow_at.get(it).or(sync_times.get(it))?));
+        slow.found_slow_at = slow.recovering.iter().filter_map(found_slow_at).collect();
     }
 
     /// Puts a disk on probation for a reason of the coordinator's own: it was full, or failed to lead.
