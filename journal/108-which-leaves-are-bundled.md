@@ -36,15 +36,30 @@ and reading the base counts as calls. Every home is another supernode. `night` i
 | Any hit spills the whole wave, which may span gigabytes (898e257) | 1.079 | 1.102 | 586 | 618 |
 | The same, and a wave spans 128 MiB | 1.073 | 1.072 | 539 | 304 |
 | The same, and the last wave's homes are asked too | 1.067 | 1.064 | 545 | 304 |
-| **The same, but a hit spills only its bundle (a9570d5)** | 1.079 | 1.073 | 392 | 304 |
+| The same, but a hit spills only its bundle (a9570d5) | 1.079 | 1.073 | 392 | 304 |
 | Only the leaves between the first and the last hit spill | 1.088 | 1.069 | 364 | 304 |
 | Only the leaves within 16 MiB of a hit spill | 1.082 | 1.072 | 392 | 326 |
 | A hit spills only its bundle, with six probes | 1.071 | 1.079 | 467 | 382 |
 
 Rows three to six are the mean of three salts, and the others are of one. Chance moves a figure for space by about 0.01.
 
-The chosen policy is the simplest that met both targets, 1.10 and 500 calls.
-[performance.md](../docs/performance.md) has what it does on a real grid.
+We first chose the policy of a9570d5, as the simplest that met both targets in the model, 1.10 and 500 calls. **On a real
+grid it took 1.115** for the 18 images, and 1.124 with metadata. The model had left out the timer that sent a wave after
+250 ms once it had 64 new leaves, which on a busy machine was nearly always. With that timer the model gave 1.101. So the
+timer now runs only while the source is idle, and the spill goes by distance. Over four salts:
+
+| What spills | 18 images | 6 root file systems | Calls a GB on `night` |
+|---|--:|--:|--:|
+| The bundle | 1.078 | 1.093 | 394 |
+| The whole wave | 1.065 | 1.082 | 583 |
+| Leaves within 8 MiB of a hit, and the rest too if under 64 are left | 1.069 | 1.082 | 419 |
+| The same, within 16 MiB | 1.067 | 1.082 | 466 |
+
+We took 12 MiB, in 850aaa7. On the real grid the images then took 1.086, and 1.100 with metadata.
+[performance.md](../docs/performance.md#exact-and-grouped-placement) has the other traces.
+
+Stronger compression would not win that back in general. On pieces of 64 KiB, zstd's level 3 made the clones 4 to 5%
+smaller than level 1 does, but the database 9% larger.
 
 Three quarters of a database's calls are probes that never hit. So we also tried fewer probes for a stream whose base is
 nearly all bundles. With one probe, the uniform database fell from 609 calls a GB to 319, but the images rose from 1.086

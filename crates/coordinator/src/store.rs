@@ -6,7 +6,7 @@ use gridvault_platform::{MAX_MESSAGE_BYTES, OtherVersion, Registry, RegistryErro
 use gridvault_protocol::{limits::MAX_MAP_BYTES, map::Map};
 
 pub const MAP_KEY: &str = "map";
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 /// The zstd level. A map names the same disks again and again, and lower levels cannot match thousands of them.
 const LEVEL: i32 = 3;
 // A whole map goes to a node in one message, which must also fit the message's other fields.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{ChainFile, Edit, FileName, MAX_WHOLE_BYTES, Store, Volume};
 
 /// Raised with every change to the files that an older node would misread.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 /// The files `identity` and `generation` are never longer than this.
 const MAX_IDENTITY_BYTES: u64 = 64;
 
