@@ -75,6 +75,8 @@ pointer blocks to their old neighbours' home saved 2% of the calls, and was not 
 - **That a second client finds all that it shares.** It finds the bundles whose least hash it has. Of a shared 8 MiB at
   the start of two streams, one run found only half, since the bundle in which it ended had its least hash further on.
   The third client finds the rest, at its own hashes.
+- **That the leaves at the edges of a change make poor probes.** A bundle is lost to others if its least hash is such a
+  leaf, and an S3 test met that in two runs of nine. But passing over those leaves cost 0.4% more space in the model.
 
 ## A stalled home
 
