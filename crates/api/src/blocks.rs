@@ -51,6 +51,12 @@ pub trait BlockApi: Send + Sync + 'static {
         Ok(self.query(addresses).await?.into_iter().map(Answer::from).collect())
     }
 
+    /// Like [`Self::announce`], for blocks that the caller will not write at these addresses. It learns what other
+    /// clients have announced, and makes none of them wait.
+    async fn probe(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+        Ok(self.query(addresses).await?.into_iter().map(Answer::from).collect())
+    }
+
     /// Waits, for a few seconds at most, until the grid has room for a write. Once the turn is granted, send the write
     /// to the same gateway, with its blocks in the same order. Until then, call again at once to keep the place.
     ///

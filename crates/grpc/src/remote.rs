@@ -72,22 +72,8 @@ impl Remote {
     fn reply<T>(&self, outcome: Result<tonic::Response<T>, tonic::Status>) -> Result<T> {
         outcome.map(tonic::Response::into_inner).map_err(|status| from_status(status, &self.endpoint))
     }
-}
 
-#[async_trait]
-impl BlockApi for Remote {
-    async fn hello(&self) -> Result<GridInfo> {
-        Wire::decode(self.reply(self.blocks().await?.hello(proto::HelloRequest {}).await)?)
-    }
-
-    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
-        let request = proto::QueryRequest { addresses: addresses.encode(), will_write: false };
-        let reply = self.reply(self.blocks().await?.query(request).await)?;
-        reply.answers.into_iter().map(|answer| Wire::decode(answer.receipt)).collect()
-    }
-
-    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        let request = proto::QueryRequest { addresses: addresses.encode(), will_write: true };
+    async fn answers(&self, request: proto::QueryRequest) -> Result<Vec<Answer>> {
         let decode = |proto::query_reply::Answer { receipt, expected, stalled }| {
             let absent = match (stalled, expected) {
                 (true, _) => Answer::Stalled,
@@ -97,6 +83,27 @@ impl BlockApi for Remote {
             Ok(Option::decode(receipt)?.map_or(absent, Answer::Stored))
         };
         self.reply(self.blocks().await?.query(request).await)?.answers.into_iter().map(decode).collect()
+    }
+}
+
+#[async_trait]
+impl BlockApi for Remote {
+    async fn hello(&self) -> Result<GridInfo> {
+        Wire::decode(self.reply(self.blocks().await?.hello(proto::HelloRequest {}).await)?)
+    }
+
+    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
+        let request = proto::QueryRequest { addresses: addresses.encode(), will_write: false, is_probe: false };
+        let reply = self.reply(self.blocks().await?.query(request).await)?;
+        reply.answers.into_iter().map(|answer| Wire::decode(answer.receipt)).collect()
+    }
+
+    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+        self.answers(proto::QueryRequest { addresses: addresses.encode(), will_write: true, is_probe: false }).await
+    }
+
+    async fn probe(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+        self.answers(proto::QueryRequest { addresses: addresses.encode(), will_write: false, is_probe: true }).await
     }
 
     async fn admit(&self, WriteIntent { stream, addresses, cost }: WriteIntent) -> Result<AdmitOutcome> {

@@ -36,10 +36,11 @@ impl Blocks for Services {
 
     async fn query(&self, request: Request<QueryRequest>) -> Reply<QueryReply> {
         reply(async {
-            let QueryRequest { addresses, will_write } = request.into_inner();
+            let QueryRequest { addresses, will_write, is_probe } = request.into_inner();
             let addresses = Wire::decode(addresses)?;
             let answers = match will_write {
                 true => self.0.announce(addresses).await?,
+                false if is_probe => self.0.probe(addresses).await?,
                 false => self.0.query(addresses).await?.into_iter().map(Answer::from).collect(),
             };
             let encode = |answer: Answer| query_reply::Answer {

@@ -295,7 +295,7 @@ async fn malformed_requests_are_invalid_and_do_no_harm() {
     tokio::spawn(driver);
     let no_data = proto::NewBlock { address: vec![0; 32].into(), ..Default::default() };
     for (call, message) in [
-        ("Blocks/Query", proto::QueryRequest { addresses: vec!["short".into()], will_write: false }.encode_to_vec()),
+        ("Blocks/Query", proto::QueryRequest { addresses: vec!["short".into()], ..Default::default() }.encode_to_vec()),
         ("Blocks/Write", proto::WriteRequest { blocks: vec![no_data], bulk: false }.encode_to_vec()),
         ("Blocks/Renew", proto::RenewRequest { receipts: vec![Default::default()] }.encode_to_vec()),
         ("Blocks/WriteRoot", Vec::new()),

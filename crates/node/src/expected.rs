@@ -26,9 +26,9 @@ struct Periods {
 }
 
 impl Expected {
-    /// Notes that a block is expected, and returns whether it already was. No deduplication domain learns of another
-    /// domain's announcements (R1).
-    pub fn note(&self, domain: Domain, address: &Address) -> bool {
+    /// Returns whether a block is expected. If the caller `will_write` it, it is from now on. No deduplication domain
+    /// learns of another domain's announcements (R1).
+    pub fn look_up(&self, domain: Domain, address: &Address, will_write: bool) -> bool {
         let (Periods { current, previous, began }, now) = (&mut *self.0.lock(), Instant::now());
         let age = now - *began.get_or_insert(now);
         if age >= PERIOD || current.len() >= MAX_IN_PERIOD {
@@ -38,7 +38,7 @@ impl Expected {
             }
         }
         let key = (domain, address.fingerprint());
-        previous.contains(&key) || !current.insert(key)
+        previous.contains(&key) || if will_write { !current.insert(key) } else { current.contains(&key) }
     }
 }
 
@@ -51,9 +51,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn an_announcement_is_seen_only_in_its_domain_and_for_a_moment() {
         let (expected, address) = (Expected::default(), Address([7; 32]));
-        assert_eq!([1, 1, 2].map(|domain| expected.note(Domain(domain), &address)), [false, true, false]);
+        assert_eq!([1, 1, 2].map(|domain| expected.look_up(Domain(domain), &address, true)), [false, true, false]);
         assert!(!expected.note(Domain(1), &address.at(Home([0, 0]))));
         tokio::time::sleep(2 * PERIOD).await;
-        assert!(!expected.note(Domain(1), &address));
+        assert!(!expected.look_up(Domain(1), &address, true));
     }
 }

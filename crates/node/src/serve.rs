@@ -79,7 +79,7 @@ impl Service for Node {
             CheckLog => |request| self.peer(request.0.holder)?.log_scrubber.clone().check_log(request).await,
             Sweep => |request| self.peer(request.0.holder)?.sweeper.sweep_soon(request).await,
 
-            Announce => |request| self.leaders.get(request.0.leader)?.announce(request).await,
+            Announce => |request| self.leaders.get(request.query.leader)?.announce(request).await,
             Query => |request| self.leaders.get(request.leader)?.query(request).await,
             Admit => |request| self.leaders.get(request.leader)?.admit(request).await,
             Write => |request| self.leaders.get(request.leader)?.write(request).await,

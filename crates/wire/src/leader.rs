@@ -39,9 +39,13 @@ pub struct Query {
     pub addresses: Vec<Address>,
 }
 
-/// A query from a client that will write the missing blocks.
+/// A query that also asks which blocks other clients are about to write.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Announce(pub Query);
+pub struct Announce {
+    pub query: Query,
+    /// This client will write the missing blocks, so others are to expect them.
+    pub will_write: bool,
+}
 
 /// Waits a while until the leader's node has room for a write. The reply has one outcome.
 #[derive(Clone, Debug, Serialize, Deserialize)]

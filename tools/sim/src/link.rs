@@ -196,6 +196,13 @@ impl BlockApi for Link {
         .await
     }
 
+    async fn probe(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+        self.call(self.needs(Role::Append), |link, gateway| async move {
+            link.judge("query", None, gateway.probe(addresses).await)
+        })
+        .await
+    }
+
     async fn admit(&self, intent: WriteIntent) -> Result<AdmitOutcome> {
         self.call(self.needs(Role::Append), |link, gateway| async move {
             link.judge("admit", None, gateway.admit(intent).await)

@@ -16,7 +16,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use gridvault_api::Answer;
 use gridvault_block::{Address, Home, Receipt};
 
@@ -112,8 +112,12 @@ impl<'a> Homes<'a> {
     /// the receipts of all the leaves that were found.
     async fn look_for(&mut self, leaves: &[Address]) -> Result<(BTreeMap<Address, Answer>, Vec<Receipt>)> {
         let bundles = cut_into_bundles(self.chunking(), leaves);
-        let probes: Vec<_> = bundles.iter().flat_map(|bundle| least(bundle)).collect();
-        let answers = self.upload.announce(&probes).await?;
+        // Only a bundle's least hash is sure to be written at its own home, so no other client may wait for the rest.
+        // Nor can two clients then wait for each other: each waits only for a hash that is no less than its own least.
+        let firsts: Vec<_> = bundles.iter().map(|bundle| least(bundle)[0]).collect();
+        let rest: Vec<_> = bundles.iter().flat_map(|bundle| least(bundle).split_off(1)).collect();
+        let (mut answers, more) = try_join(self.upload.announce(&firsts), self.upload.probe(&rest)).await?;
+        answers.extend(more);
         let mut hits: Vec<_> = answers.values().filter_map(Answer::receipt).copied().collect();
         // Another client is about to write the same data. Once it has, a probe of each bundle will find where.
         let waits = bundles.iter().map(|bundle| {

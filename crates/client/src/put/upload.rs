@@ -291,6 +291,17 @@ impl<'a> Upload<'a> {
         Ok(addresses.iter().copied().zip(answers).collect())
     }
 
+    /// Like [`Self::announce`], for blocks that no other client is to wait for.
+    pub async fn probe(&self, addresses: &[Address]) -> Result<BTreeMap<Address, Answer>> {
+        let calls = addresses.chunks(MAX_ADDRESSES).map(|addresses| {
+            self.session.call(move |gateway| async move {
+                self.progress.sent.add(size_of_val(addresses) as u64);
+                check_answer_count(addresses.len(), gateway.probe(addresses.to_vec()).await?)
+            })
+        });
+        Ok(addresses.iter().copied().zip(try_join_all(calls).await?.concat()).collect())
+    }
+
     /// Queries blocks, and records and returns the receipts of the hits.
     pub async fn query(&self, addresses: &[Address]) -> Result<Vec<Receipt>> {
         let calls = addresses.chunks(MAX_ADDRESSES).map(|addresses| {

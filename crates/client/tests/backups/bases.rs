@@ -320,3 +320,11 @@ async fn a_bundle_avoids_a_stalled_home_and_other_blocks_wait_for_theirs() {
     grid.state().stalled_below = Home([255, 255]);
     assert_eq!(back_up(&client, "another", None, &data).await.new_bytes, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn nobody_is_told_to_expect_a_block_that_will_not_come() {
+    let grid = grid_with(Placement::Grouped);
+    back_up(&grid.client(), "ledger", None, &noise("announced", 300_000)).await;
+    let state = grid.state();
+    assert!(state.announced.iter().all(|address| state.blocks.contains_key(address)));
+}

@@ -245,6 +245,17 @@ impl BlockApi for Door {
         Ok(addresses.into_iter().zip(receipts).map(answer).collect())
     }
 
+    async fn probe(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+        let receipts = self.query(addresses.clone()).await?;
+        let state = self.grid.state();
+        let answer = |(address, receipt): (Address, _)| match receipt {
+            _ if address.home() < state.stalled_below => Answer::Stalled,
+            None if state.announced.contains(&address) => Answer::Expected,
+            receipt => Answer::from(receipt),
+        };
+        Ok(addresses.into_iter().zip(receipts).map(answer).collect())
+    }
+
     async fn write(&self, blocks: Vec<NewBlock>, _: Pace) -> Result<Vec<Receipt>> {
         assert!(blocks.iter().map(NewBlock::weight).sum::<usize>() <= MAX_WRITE_BYTES);
         let write_time = self.grid.state().write_time;

@@ -80,6 +80,11 @@ impl BlockApi for Guard {
         self.0.announce(addresses).await
     }
 
+    async fn probe(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+        self.may_store()?;
+        self.0.probe(addresses).await
+    }
+
     async fn admit(&self, intent: WriteIntent) -> Result<AdmitOutcome> {
         self.may_store()?;
         self.0.admit(intent).await

@@ -140,6 +140,23 @@ impl Gateway {
         })
     }
 
+    async fn query_unless_stalled(&self, addresses: Vec<Address>, will_write: bool) -> Result<Vec<Answer>> {
+        let map = self.begin(addresses.len())?;
+        let timing = self.meter.begin(|served| &mut served.queries);
+        let announce =
+            |leader, addresses| Announce { query: Query { leader, domain: self.grant.domain, addresses }, will_write };
+        let overdue = self.admission.stalled_for(Some(self.grant.serial));
+        let is_stalled = |supernode: &Supernode| overdue.contains(&supernode.prefix) || self.router.is_down(supernode);
+        let stalled: Vec<_> = addresses.iter().map(|it| map.supernode_of(it).is_some_and(is_stalled)).collect();
+        let asked: Vec<_> = addresses.iter().zip(&stalled).filter(|(_, stalled)| !**stalled).map(|it| *it.0).collect();
+        let mut answers = scatter(&self.router, &asked, |address| *address, announce).await?.into_iter();
+        let answer = |stalled| if stalled { Some(Answer::Stalled) } else { answers.next() };
+        let answers: Vec<_> = stalled.into_iter().filter_map(answer).collect();
+        self.postpone_for(answers.iter().filter_map(Answer::receipt));
+        timing.succeeded(answers.iter().filter_map(Answer::receipt).map(|receipt| receipt.subtree.bytes));
+        Ok(answers)
+    }
+
     async fn send_root(&self, request: &RootRequest) -> Result<Option<Root>> {
         let write = |leader| WriteRoot { leader, by: self.grant.clone(), request: request.clone() };
         let (mut retries, mut in_doubt) = (self.router.retries(), false);
@@ -195,19 +212,11 @@ impl BlockApi for Gateway {
     }
 
     async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        let map = self.begin(addresses.len())?;
-        let timing = self.meter.begin(|served| &mut served.queries);
-        let announce = |leader, addresses| Announce(Query { leader, domain: self.grant.domain, addresses });
-        let overdue = self.admission.stalled_for(Some(self.grant.serial));
-        let is_stalled = |supernode: &Supernode| overdue.contains(&supernode.prefix) || self.router.is_down(supernode);
-        let stalled: Vec<_> = addresses.iter().map(|it| map.supernode_of(it).is_some_and(is_stalled)).collect();
-        let asked: Vec<_> = addresses.iter().zip(&stalled).filter(|(_, stalled)| !**stalled).map(|it| *it.0).collect();
-        let mut answers = scatter(&self.router, &asked, |address| *address, announce).await?.into_iter();
-        let answer = |stalled| if stalled { Some(Answer::Stalled) } else { answers.next() };
-        let answers: Vec<_> = stalled.into_iter().filter_map(answer).collect();
-        self.postpone_for(answers.iter().filter_map(Answer::receipt));
-        timing.succeeded(answers.iter().filter_map(Answer::receipt).map(|receipt| receipt.subtree.bytes));
-        Ok(answers)
+        self.query_unless_stalled(addresses, true).await
+    }
+
+    async fn probe(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+        self.query_unless_stalled(addresses, false).await
     }
 
     async fn admit(&self, intent: WriteIntent) -> Result<AdmitOutcome> {

@@ -73,14 +73,14 @@ impl Leader {
         Ok(receipts)
     }
 
-    /// A query from a client that will write whatever is missing. Other clients that soon ask for the same block are
+    /// If the client will write whatever is missing, other clients that soon ask for the same block are
     /// told to expect it, so that it is uploaded only once.
-    pub async fn announce(&self, Announce(query): Announce) -> Result<Vec<Answer>, Fault> {
+    pub async fn announce(&self, Announce { query, will_write }: Announce) -> Result<Vec<Answer>, Fault> {
         let (domain, addresses) = (query.domain, query.addresses.clone());
         let receipts = self.query(query).await?;
         let answer = |(address, receipt)| match receipt {
             Some(receipt) => Answer::Stored(receipt),
-            None if self.expected.note(domain, address) => Answer::Expected,
+            None if self.expected.look_up(domain, address, will_write) => Answer::Expected,
             None => Answer::Missing,
         };
         Ok(addresses.iter().zip(receipts).map(answer).collect())

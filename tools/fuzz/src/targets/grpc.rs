@@ -171,7 +171,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
             HelloReply { domain: 1, salt: vec![1; 16].into(), placement: 1, epoch: 1, gateways: vec!["a:1".into()] }
                 .encode_to_vec(),
         ),
-        (1, QueryRequest { addresses: addresses.clone(), will_write: true }.encode_to_vec()),
+        (1, QueryRequest { addresses: addresses.clone(), will_write: true, is_probe: false }.encode_to_vec()),
         (
             1,
             QueryReply {
