@@ -52,7 +52,7 @@ mod tests {
     async fn an_announcement_is_seen_only_in_its_domain_and_for_a_moment() {
         let (expected, address) = (Expected::default(), Address([7; 32]));
         assert_eq!([1, 1, 2].map(|domain| expected.look_up(Domain(domain), &address, true)), [false, true, false]);
-        assert!(!expected.note(Domain(1), &address.at(Home([0, 0]))));
+        assert!(!expected.look_up(Domain(1), &address.at(Home([0, 0])), true));
         tokio::time::sleep(2 * PERIOD).await;
         assert!(!expected.look_up(Domain(1), &address, true));
     }
