@@ -1,8 +1,11 @@
 //! Reads a file and leaves the page cache as it was, so that a backup does not evict a server's working set.
 //!
-//! `RWF_DONTCACHE` does just that, since Linux 6.14 and on some file systems. Elsewhere `mincore` notes which pages are
-//! absent, well before the kernel's read-ahead reaches them, and `fadvise` drops those once they have been read. Direct
-//! I/O would be simpler, but it reads cached data from the disk again, and has no read-ahead.
+//! `mincore` notes which pages are absent, well before the kernel's read-ahead reaches them, and `fadvise` drops those
+//! once they have been read. Direct I/O would be simpler, but it reads cached data from the disk again.
+//!
+//! `RWF_DONTCACHE`, since Linux 6.14, drops a page as it is read. That is cheaper for a small file, and works where
+//! `mincore` tells nothing. But it leaves what is read ahead in vain: into a hole that is skipped, or into a range that
+//! another thread has already read.
 
 use std::{
     collections::BTreeMap,
@@ -27,11 +30,16 @@ const WINDOW_BYTES: u64 = 32 << 20;
 /// How many windows beyond a read are noted first. The kernel's read-ahead must not go further.
 const WINDOWS_AHEAD: u64 = 3;
 
+/// One thread reads a file of up to this size, in one piece.
+const SMALL_BYTES: u64 = 2 << 20;
+
 /// A regular file or a block device, to be read roughly from front to back, by any number of threads.
 pub struct UncachedFile {
     file: File,
     bytes: u64,
-    uses_dontcache: AtomicBool,
+    /// The file is small and has no holes, so nothing is read ahead in vain.
+    is_read_at_once: bool,
+    has_dontcache: AtomicBool,
     /// For each window that has been noted, the ranges that were not cached.
     absent: Mutex<BTreeMap<u64, Vec<Range<u64>>>>,
 }
@@ -40,9 +48,8 @@ impl UncachedFile {
     /// `stat` is the file's own. A second call for it would slow a backup of small files down.
     pub fn new(file: File, stat: &Stat) -> Self {
         let bytes = if FileType::from_raw_mode(stat.st_mode).is_file() { stat.st_size as u64 } else { u64::MAX };
-        // `RWF_DONTCACHE` drops a page when it is read, so it would leave what is read ahead into a skipped hole.
-        let has_holes = stat.st_blocks as u64 * 512 < stat.st_size as u64;
-        Self { file, bytes, uses_dontcache: (!has_holes).into(), absent: Mutex::default() }
+        let is_read_at_once = bytes <= SMALL_BYTES.min(stat.st_blocks as u64 * 512);
+        Self { file, bytes, is_read_at_once, has_dontcache: true.into(), absent: Mutex::default() }
     }
 
     pub fn file(&self) -> &File {
@@ -51,18 +58,23 @@ impl UncachedFile {
 
     /// Like [`FileExt::read_at`].
     pub fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<usize> {
-        if self.uses_dontcache.load(Relaxed) {
-            match preadv2(&self.file, &mut [IoSliceMut::new(into)], offset, RWF_DONTCACHE) {
-                Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::INVAL) => self.uses_dontcache.store(false, Relaxed),
-                outcome => return Ok(outcome?),
-            }
+        let has_dontcache = self.has_dontcache.load(Relaxed);
+        let will_evict = !(self.is_read_at_once && has_dontcache) && self.move_to(offset / WINDOW_BYTES);
+        if will_evict || !has_dontcache {
+            return self.file.read_at(into, offset);
         }
-        self.move_to(offset / WINDOW_BYTES);
-        self.file.read_at(into, offset)
+        match preadv2(&self.file, &mut [IoSliceMut::new(into)], offset, RWF_DONTCACHE) {
+            Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::INVAL) => {
+                self.has_dontcache.store(false, Relaxed);
+                self.read_at(into, offset)
+            }
+            outcome => Ok(outcome?),
+        }
     }
 
-    /// Notes the windows ahead of this one, and drops what was brought into those behind it.
-    fn move_to(&self, window: u64) {
+    /// Notes the windows ahead of this one, and drops what was brought into those behind it. Returns whether any page
+    /// nearby is known to have been absent.
+    fn move_to(&self, window: u64) -> bool {
         let mut absent = self.absent.lock();
         for ahead in window..=window + WINDOWS_AHEAD {
             let start = ahead.saturating_mul(WINDOW_BYTES);
@@ -72,8 +84,10 @@ impl UncachedFile {
             }
         }
         let passed: Vec<_> = absent.extract_if(..window.saturating_sub(1), |_, _| true).collect();
+        let has_absent = absent.values().any(|ranges| !ranges.is_empty());
         drop(absent);
         self.evict(passed.iter().flat_map(|(_, ranges)| ranges));
+        has_absent
     }
 
     fn evict<'a>(&self, ranges: impl Iterator<Item = &'a Range<u64>>) {

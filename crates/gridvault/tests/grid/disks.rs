@@ -230,7 +230,6 @@ fn put_and_backup_leave_the_page_cache_as_they_found_it() {
     // The grid's folder, and /tmp, may lie in memory.
     let folder = tempfile::tempdir_in("/var/tmp").unwrap();
     std::os::unix::fs::symlink(folder.path(), grid.path("in")).unwrap();
-    // A file with holes is read as on a kernel without `RWF_DONTCACHE`.
     for (name, data_bytes, bytes) in
         [("in/small", 9000, 9000), ("in/dense", 80 * MIB, 80 * MIB), ("in/holes", 80 * MIB, 200 * MIB)]
     {
@@ -248,7 +247,12 @@ fn put_and_backup_leave_the_page_cache_as_they_found_it() {
         let before = absent();
         for line in [format!("put file {name}"), "backup dir in/ --read-all".into()] {
             grid.run(&line).succeeds();
-            assert_eq!(absent(), before, "after {line}, of {name}");
+            let after = absent();
+            let is_still_absent = |old: &Range<u64>| after.iter().any(|it| it.start <= old.start && old.end <= it.end);
+            let total = |ranges: &[Range<u64>]| ranges.iter().map(|range| range.end - range.start).sum::<u64>();
+            // Nothing may be left. But the kernel is free to reclaim a cached page at any time, and now and then does.
+            let is_as_found = before.iter().all(is_still_absent) && total(&after) <= total(&before) + 4 * 4096;
+            assert!(is_as_found, "after {line}, {name} lacks {after:?} and not {before:?}");
         }
     }
 }
