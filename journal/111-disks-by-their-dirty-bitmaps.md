@@ -29,6 +29,10 @@ compared. It always includes the last leaf, and every leaf in a hole, because a 
 its old size and a clean bitmap. A sample finds a bitmap that missed much, and not one that missed a sector. So the
 guide's first rule is never to use a name twice.
 
+A review found "differs at most in a time" too loose. It took `vms/jan/vda` and `vms/may/vda` for one disk, and
+preferred the newer, so a backup of one clone got a sector of the other. Now a key that has a version builds only on
+itself, and a new key only on one that differs in a whole date.
+
 ## Measured
 
 `scripts/bench/bitmaps --gib 1`, with the code of 2faec6f, on 16 nodes on a machine that was very busy with other work.

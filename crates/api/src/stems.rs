@@ -27,6 +27,9 @@ pub struct Stems {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
+    /// A year, a month and a day, perhaps with the time of day.
+    Date,
+    /// Whatever else looks like a time. It may be a name all the same, as `may` or `mon` can.
     Time,
     /// Or any other identifier that a program makes up.
     Number,
@@ -43,10 +46,10 @@ static PATTERNS: LazyLock<Vec<(Kind, Regex)>> = LazyLock::new(|| {
     let (digit, letter, either) = ("0-9", "a-z", "0-9a-z");
     let patterns = [
         (Kind::Number, either, "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-9a-f]{32,}".into()),
-        (Kind::Time, digit, format!(r"{year}{gap}(?:[01]?\d|{month}){gap}{day}{clock}")),
-        (Kind::Time, digit, format!(r"{year}[01]\d[0-3]\d\d*{clock}")),
+        (Kind::Date, digit, format!(r"{year}{gap}(?:[01]?\d|{month}){gap}{day}{clock}")),
+        (Kind::Date, digit, format!(r"{year}[01]\d[0-3]\d\d*{clock}")),
         (Kind::Time, digit, r"\d\d?:\d\d(?::\d\d(?:\.\d+)?)?".into()),
-        (Kind::Time, digit, format!("{day}(?:{gap}{day}{gap}|{gap}?{month}{gap}?){year}")),
+        (Kind::Date, digit, format!("{day}(?:{gap}{day}{gap}|{gap}?{month}{gap}?){year}")),
         (Kind::Time, digit, format!(r"{year}(?:/[01]\d|-w[0-5]\d)")),
         // Seconds, or their fractions, from 2020 to 2039.
         (Kind::Time, digit, r"(?:1[6-9]|2[01])\d{8}(?:\d{3})*".into()),
@@ -72,10 +75,11 @@ impl Stems {
         let (key, mut stems) = (key.as_str().as_bytes(), Self::default());
         let parts = variable_parts(key);
         let stem = |number: Option<usize>| {
-            let left_out = (0..).zip(&parts).filter(|(index, (kind, _))| *kind == Kind::Time || number == Some(*index));
+            let left_out =
+                (0..).zip(&parts).filter(|(index, (kind, _))| *kind != Kind::Number || number == Some(*index));
             address_without(domain, key, left_out.map(|(_, (_, span))| span))
         };
-        if parts.iter().any(|(kind, _)| *kind == Kind::Time) {
+        if parts.iter().any(|(kind, _)| *kind != Kind::Number) {
             stems.timeless.push(stem(None));
         }
         let mut numbers: Vec<_> = (0..parts.len()).rev().filter(|&index| parts[index].0 == Kind::Number).collect();
@@ -84,7 +88,7 @@ impl Stems {
         }
         for index in numbers {
             // In `2027-01-04_0317` the number is likelier to be the time of day than a host.
-            let follows_a_time = matches!(parts[..index].last(), Some((Kind::Time, time))
+            let follows_a_time = matches!(parts[..index].last(), Some((Kind::Date | Kind::Time, time))
                 if matches!(key[time.end..parts[index].1.start], [b'-' | b'_' | b'.' | b' ']));
             if follows_a_time { &mut stems.timeless } else { &mut stems.numberless }.push(stem(Some(index)));
         }
@@ -97,6 +101,15 @@ impl Key {
     pub fn differs_only_in_time(&self, other: &Self) -> bool {
         let stem = |key| Stems::of(Domain::SHARED, key).timeless.first().copied();
         self == other || stem(self).is_some_and(|own| stem(other) == Some(own))
+    }
+
+    /// Like [`Self::differs_only_in_time`], but only whole dates count. Use it where a wrong guess would do harm.
+    pub fn differs_only_in_date(&self, other: &Self) -> bool {
+        let stem = |key: &Self| {
+            let (key, parts) = (key.as_str().as_bytes(), variable_parts(key.as_str().as_bytes()));
+            address_without(Domain::SHARED, key, parts.iter().filter(|it| it.0 == Kind::Date).map(|(_, span)| span))
+        };
+        stem(self) == stem(other)
     }
 }
 

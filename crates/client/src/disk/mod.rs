@@ -121,29 +121,29 @@ impl Client {
         format!("gridvault disk 1 {} {name}", self.options.chunking.mean_leaf_bytes()).into()
     }
 
-    /// Finds the newest version of this disk that has the checkpoint. All disks of a machine have the same checkpoints,
-    /// so its key must be the named base, or else differ from `key` only in a date or time.
+    /// Finds the newest version of this disk that has the checkpoint. Other disks may have a checkpoint of that name,
+    /// and a clone may differ too little for the sample to notice. So its key must be the named base, or else `key`.
+    /// Only a key that has no version yet builds on those that differ from it in a date.
     async fn find_checkpoint(&self, key: &Key, name: &str, options: &DiskOptions) -> Result<Option<Root>> {
         let (metadata, salt) = (self.checkpoint_metadata(name), Session::new(self).salt().await?);
-        let named = options.put.base.as_ref();
-        let is_this_disk = |root: &Root| named.map_or(root.key.differs_only_in_time(key), |named| root.key == *named);
+        let key = options.put.base.as_ref().unwrap_or(key);
+        let newest = self.newest_own(key).await?;
+        let is_new_key = newest.is_none() && options.put.base.is_none();
+        let is_this_disk = |root: &Root| root.key == *key || (is_new_key && root.key.differs_only_in_date(key));
         let is_meant = |root: &Root| {
             root.metadata == metadata
                 && root.salt == salt
                 && options.token.is_none_or(|token| token == root.token)
                 && is_this_disk(root)
         };
-        let mut latest = match named {
-            Some(named) => Vec::from_iter(self.newest_own(named).await?),
-            None => self.bases(key).await?,
-        };
+        let mut latest = if is_new_key { self.bases(key).await? } else { Vec::from_iter(newest) };
         latest.retain(is_this_disk);
         if let Some(root) = latest.iter().find(|root| is_meant(root)) {
             return Ok(Some(root.clone()));
         }
         // The bitmap began before the latest backup, if at all. Only this case needs a listing, which asks every
         // supernode.
-        let prefixes = latest.iter().map(|root| before_the_time(named.unwrap_or(key), &root.key));
+        let prefixes = latest.iter().map(|root| before_the_time(key, &root.key));
         let Some(prefix) = prefixes.min_by_key(|prefix| prefix.len()) else { return Ok(None) };
         let mut newest: Option<Root> = None;
         let mut roots = pin!(self.list(prefix, true).try_filter(|root| ready(is_meant(root))));

@@ -167,6 +167,30 @@ fn a_bitmap_that_cannot_be_trusted_means_a_full_read_and_a_warning() {
     assert!(is_full_read("c"), "its version is deleted");
 }
 
+/// Clones of one template are backed up in the same second, so their checkpoints have the same name. They differ in too
+/// little for a sample to notice.
+#[test]
+fn a_bitmap_never_builds_on_a_clone_whose_name_looks_like_a_time() {
+    let grid = Grid::up("");
+    create_disk(&grid, 32 * MIB, 32 * MIB);
+    add_bitmap(&grid, "c");
+    grid.shell("cp disk.qcow2 template.qcow2").succeeds();
+    for (own, clone, has_own_backup) in [
+        ("vms/jan/vda", "vms/may/vda", true),
+        ("hosts/mon", "hosts/sat", false),
+        ("customer-1700000001", "customer-1700000002", false),
+        ("clone-2030-01-10", "clone-2030-01-11", true),
+    ] {
+        if has_own_backup {
+            back_up(&grid, "", own, "--checkpoint c");
+        }
+        qemu_io(&grid, ["write -P 1 5M 1k".into()]);
+        back_up(&grid, "", clone, "--checkpoint c");
+        grid.shell("cp template.qcow2 disk.qcow2").succeeds();
+        assert_eq!(back_up(&grid, "-B c", own, "--bitmap c").1, !has_own_backup, "{own}");
+    }
+}
+
 #[test]
 fn a_server_that_is_absent_silent_or_failing_stores_nothing() {
     let grid = Grid::up("");
