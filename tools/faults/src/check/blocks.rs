@@ -24,6 +24,7 @@ pub fn receipts_in(event: &Event) -> Vec<Held> {
     match event {
         Event::Query { answer: Ok(hits), .. } => hits.iter().flatten().copied().collect(),
         Event::Write { answer: Ok(receipts), .. } | Event::Renew { answer: Ok(receipts), .. } => receipts.clone(),
+        Event::Derive { answer: Ok(Some(receipts)), .. } => receipts.clone(),
         _ => Vec::new(),
     }
 }

@@ -1,6 +1,7 @@
 //! Judges a record. Each [`Rule`] is a row of `docs/promises.md`.
 
 mod audit_events;
+mod bases;
 mod blocks;
 mod epochs;
 mod guards;
@@ -36,7 +37,7 @@ pub enum Rule {
     Objects,
     /// A hold or a lock stops a deletion while it lasts, and no longer.
     Guards,
-    /// A receipt is honoured for as long as R14 says, and no longer.
+    /// A receipt is honoured for as long as R14 says, and no longer. A derived one lasts as long as its source.
     Receipts,
     /// Nothing is acknowledged by fewer than 12 nodes.
     Twelve,
@@ -97,6 +98,7 @@ pub fn judge(entries: &[Entry], faults: &[Fault]) -> Report {
     let lives = roots::check(entries, &mut report);
     blocks::check(entries, &lives, &epochs, faults, &mut report);
     service::check(entries, faults, &epochs, &mut report);
+    bases::check(entries, &mut report);
     objects::check(entries, &mut report);
     guards::check(entries, faults, &mut report);
     audit_events::check(entries, &mut report);
@@ -145,6 +147,8 @@ fn tally(entries: &[Entry], report: &mut Report) {
             (Event::Write { .. }, None) => "writes",
             (Event::Query { .. }, None) => "queries",
             (Event::Renew { .. }, None) => "renewals",
+            (Event::Derive { answer: Ok(Some(_)), .. }, _) => "derivations",
+            (Event::Derive { .. }, None) => "derivations declined",
             (Event::WriteRoot { .. }, None) => "root writes",
             (Event::LookUp { .. } | Event::List { .. }, _) => "lookups and listings",
             (Event::Backup { failure: None, .. }, _) => "backups",

@@ -106,13 +106,12 @@ pub fn check<'a>(entries: &'a [Entry], report: &mut Report) -> Vec<Life<'a>> {
     lives
 }
 
-fn roots_in(event: &Event) -> &[SeenRoot] {
+fn roots_in(event: &Event) -> Vec<&SeenRoot> {
     match event {
-        Event::WriteRoot { answer: Ok(Some(root)), .. } | Event::LookUp { answer: Ok(root), .. } => {
-            std::slice::from_ref(root)
-        }
-        Event::List { answer: Ok(roots), .. } => roots,
-        _ => &[],
+        Event::WriteRoot { answer: Ok(Some(root)), .. } | Event::LookUp { answer: Ok(root), .. } => vec![root],
+        Event::List { answer: Ok(roots), .. } => roots.iter().collect(),
+        Event::Bases { answer: Ok(bases), .. } => bases.iter().map(|(root, _)| root).collect(),
+        _ => Vec::new(),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use gridvault_api::{Error, Health};
+use gridvault_api::{AdmitOutcome, Error, Health};
 
 use super::{Report, Rule, blocks::receipts_in, epochs::Epochs, roots};
 use crate::{
@@ -15,6 +15,8 @@ pub const READ_TIMEOUT: Time = 15 * SECOND;
 const WRITE_TIMEOUT: Time = 30 * SECOND;
 /// A caller that has tried fewer gateways than this may have met only those that are down or deleted.
 const ENOUGH_GATEWAYS: u32 = 6;
+/// A request for a turn that comes later than this after the last is another try at the same blocks.
+const ASKS_AGAIN_WITHIN: Time = 5 * SECOND;
 
 pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, report: &mut Report) {
     let mut first_sent: HashMap<Id, Time> = HashMap::new();
@@ -100,6 +102,27 @@ pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, report: &mut 
             report.count("writes accepted in their last epoch", 1);
         }
     }
+    check_turns(entries, faults, report);
+}
+
+/// The client library waits without end while it is told `Queued`, so no timeout of its own would show such a stall.
+/// The load is light, and a write may wait for its turn only as long as for anything else.
+fn check_turns(entries: &[Entry], faults: &[Fault], report: &mut Report) {
+    let mut waits: HashMap<_, (Time, Time)> = HashMap::new();
+    for (index, entry) in entries.iter().enumerate() {
+        let Event::Admit { first, answer } = &entry.event else { continue };
+        let write = (&entry.client, first);
+        let goes_on = waits.remove(&write).filter(|&(_, last)| entry.start < last + ASKS_AGAIN_WITHIN);
+        let start = goes_on.map_or(entry.start, |(start, _)| start);
+        let waited = longest_unexcused(&Entry { start, ..entry.clone() }, Need::Write, faults);
+        match answer {
+            Ok(AdmitOutcome::Granted) => report.count("turns granted", 1),
+            Ok(AdmitOutcome::Queued) if waited > WRITE_TIMEOUT => {
+                report.add(Rule::Served, index, format!("a write has waited {:.0} s for its turn", seconds(waited)));
+            }
+            _ => drop(waits.insert(write, (start, entry.end))),
+        }
+    }
 }
 
 pub fn error_of(event: &Event) -> Option<&Error> {
@@ -107,6 +130,9 @@ pub fn error_of(event: &Event) -> Option<&Error> {
         Event::Epoch { answer } => answer.as_ref().err(),
         Event::Query { answer, .. } => answer.as_ref().err(),
         Event::Write { answer, .. } | Event::Renew { answer, .. } => answer.as_ref().err(),
+        Event::Derive { answer, .. } => answer.as_ref().err(),
+        Event::Admit { answer, .. } => answer.as_ref().err(),
+        Event::Bases { answer, .. } => answer.as_ref().err(),
         Event::Read { answer, .. } => answer.as_ref().err(),
         Event::WriteRoot { answer, .. } => answer.as_ref().err(),
         Event::LookUp { answer, .. } => answer.as_ref().err(),
@@ -123,6 +149,7 @@ fn oldest_epoch(event: &Event) -> Option<u64> {
     match event {
         Event::Write { blocks, .. } => blocks.iter().flat_map(|block| &block.children).map(|child| child.epoch).min(),
         Event::Renew { receipts, .. } => receipts.iter().map(|receipt| receipt.epoch).min(),
+        Event::Derive { receipt, .. } => Some(receipt.epoch),
         Event::WriteRoot { request, .. } => {
             request.retain.iter().map(|(top, _)| top.epoch).chain([request.epoch]).min()
         }
@@ -138,6 +165,7 @@ fn answers_match(event: &Event) -> bool {
         }
         Event::Write { blocks, answer: Ok(_), .. } => are_for(blocks.iter().map(|block| block.id).collect()),
         Event::Renew { receipts, answer: Ok(_) } => are_for(receipts.iter().map(|receipt| receipt.id).collect()),
+        Event::Derive { children, answer: Ok(Some(_)), .. } => are_for(children.clone()),
         Event::Read { ids, answer: Ok(hashes), .. } => (1..=ids.len()).contains(&hashes.len()),
         _ => true,
     }

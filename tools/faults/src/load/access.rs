@@ -4,14 +4,20 @@
 //! answered, leaves a history that nothing explains.
 
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, Amendment, Answer, BlockApi, Deletion, Error, Grant, GridInfo, ListRequest,
-    NewToken, Pace, Result, Role, Root, RootRequest, Token, TokenKey,
+    AdminApi, AdminCommand, AdminReply, Amendment, Answer, BlockApi, Deletion, Error, Grant, GridInfo, Key,
+    ListRequest, NewToken, Pace, Placement, Result, Role, Root, RootRequest, Token, TokenKey,
 };
-use gridvault_block::Receipt;
+use gridvault_block::{Receipt, Salt};
 use gridvault_grpc::ClientConfig;
 use rand::prelude::*;
 
-use super::{account::Account, caller::Caller, tap::limited, tree::Tree};
+use super::{
+    account::Account,
+    caller::Caller,
+    nights::{SERIES, night_name},
+    tap::limited,
+    tree::Tree,
+};
 use crate::record::{Event, Need, now};
 
 /// All are confined to the keys of this run, or to its buckets.
@@ -29,6 +35,10 @@ pub struct Lesser {
     anonymous: Account,
     /// The administrator, acting in the tenant's domain alone.
     visitor: Account,
+    /// May delete, each in a domain of its own: one for each of [`Placement::ALL`].
+    pub placed: Vec<Account>,
+    /// May read only the keys under [`Caller::newcomer`], in the same domains.
+    newcomers: Vec<Account>,
     /// The administrator's, from which to make those of further tokens.
     pub config: ClientConfig,
 }
@@ -43,6 +53,11 @@ pub fn token_in(admin_reply: AdminReply) -> Result<Token> {
         AdminReply::Token(token) => Ok(token),
         admin_reply => Err(Error::Invalid(format!("asked for a token, and got {admin_reply:?}"))),
     }
+}
+
+/// Makes an empty answer count as a refusal.
+pub fn found(is_found: bool) -> Result<()> {
+    is_found.then_some(()).ok_or_else(|| Error::NotFound("nothing".into()))
 }
 
 impl Caller {
@@ -68,6 +83,8 @@ impl Caller {
             bucket_reader: make(Role::Read, &aside, false).await?,
             impostor: account(Some(TokenKey([0; 32]).sign(&Grant::founder())))?,
             anonymous: account(None)?,
+            placed: Vec::new(),
+            newcomers: Vec::new(),
             config: config.clone(),
         };
         let admin = std::mem::replace(&mut self.account, lesser.tenant.clone());
@@ -75,7 +92,68 @@ impl Caller {
         self.account = admin;
         let GridInfo { domain, salt, .. } = grid_info?;
         (lesser.tenant.salt, lesser.visitor) = (salt, Account::within(config, domain, salt)?);
+        for placement in Placement::ALL {
+            let domain = self.fresh_name();
+            let mut writer = self.join(config, Role::Write, &own, &domain).await?;
+            let command = &AdminCommand::SetPlacement { domain: domain.clone(), number: None, placement };
+            self.execute(command).await?;
+            writer.salt = self.wait_for_placement(&writer, placement).await?;
+            lesser.placed.push(writer);
+            lesser.newcomers.push(self.join(config, Role::Append, &self.newcomer(), &domain).await?);
+        }
         Ok(lesser)
+    }
+
+    /// The account of a new token in `domain`. Its salt is still to be set.
+    async fn join(&mut self, config: &ClientConfig, role: Role, prefix: &str, domain: &str) -> anyhow::Result<Account> {
+        let command = new_token(self.fresh_name(), role, prefix.into(), Some(domain.into()));
+        let token = Some(token_in(self.execute(&command).await?)?);
+        Account::new(&ClientConfig { token, ..config.clone() }, Salt::default())
+    }
+
+    /// Returns the salt of the account's domain.
+    async fn wait_for_placement(&mut self, account: &Account, placement: Placement) -> anyhow::Result<Salt> {
+        let (start, mut greeter) = (now(), self.companion());
+        greeter.account = account.clone();
+        while self.has_time(start) {
+            match greeter.any_gateway().hello().await {
+                Ok(grid_info) if grid_info.placement == placement => return Ok(grid_info.salt),
+                _ => self.pause(50..100).await,
+            }
+        }
+        anyhow::bail!("no gateway says that the domain's placement is {placement}")
+    }
+
+    /// The folder of a machine that has no backups, and whose keys differ from its neighbours' by one number.
+    fn newcomer(&self) -> String {
+        format!("{}series-9999/", self.load.prefix)
+    }
+
+    /// Asks for bases where the hints lead to backups that only some of the askers may read.
+    pub async fn snooper(&mut self, lesser: &Lesser) -> Result<()> {
+        let (name, other) = (night_name(self.dice.random(), 0), self.dice.random_range(0..SERIES));
+        let (own, foreign): (Key, _) =
+            (format!("{}{name}", self.newcomer()).parse()?, self.key(&format!("series-{other}/{name}"))?);
+        let strangers =
+            [&lesser.tenant, &lesser.neighbour, &lesser.visitor, &self.load.admin.clone()].map(Clone::clone);
+        for account in strangers.iter().chain(&lesser.placed) {
+            self.account = account.clone();
+            // The answers are in the record.
+            let _ = self.any_gateway().bases(own.clone()).await;
+            let _ = self.any_gateway().bases(foreign.clone()).await;
+        }
+        for account in &lesser.newcomers {
+            self.account = account.clone();
+            let _ = self.any_gateway().bases(own.clone()).await;
+        }
+        for account in lesser.newcomers.iter().chain([&lesser.impostor, &lesser.anonymous]) {
+            self.account = account.clone();
+            let gateway = self.any_gateway().remote;
+            let bases = async { found(!gateway.bases(foreign.clone()).await?.is_empty()) };
+            self.trespass("bases for a key that the caller may not read", bases).await;
+        }
+        self.pause(500..1500).await;
+        Ok(())
     }
 
     /// Backs up the same files as the others do, but in another domain.
@@ -94,6 +172,9 @@ impl Caller {
         let root = self.retain(&key, receipt).await?;
 
         self.cross_domains(stranger, &root, receipt).await?;
+        let gateway = self.any_gateway().remote;
+        let derive = async { found(gateway.derive(receipt, vec![tree.block()]).await?.is_some()) };
+        self.trespass("receipts derived in another domain", derive).await;
         if !is_tenants {
             self.exceed_role(&lesser.appender, "an append token", &root, receipt).await?;
             self.exceed_role(&lesser.reader, "a read token", &root, receipt).await?;
@@ -165,7 +246,6 @@ impl Caller {
     async fn cross_domains(&mut self, stranger: &Account, root: &Root, receipt: Receipt) -> Result<()> {
         self.account = stranger.clone();
         let (gateway, tops) = (self.any_gateway().remote, vec![root.address]);
-        let found = |is_found: bool| is_found.then_some(()).ok_or_else(|| Error::NotFound("nothing".into()));
         let query = async { found(gateway.query(tops.clone()).await?.iter().any(Option::is_some)) };
         self.trespass("a hit in another domain", query).await;
         let announce =

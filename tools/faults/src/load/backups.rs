@@ -4,28 +4,31 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::StreamExt;
-use gridvault_api::{Deletion, Error, Gateway, Result, Root};
-use gridvault_client::{Chunking, Client, Options, PutOptions};
+use gridvault_api::{Deletion, Error, Gateway, Key, Result, Root};
+use gridvault_client::{Chunking, Client, Options, PutOptions, Stored};
 use rand::prelude::*;
 
 use super::{caller::Caller, tree::noise};
-use crate::record::{Event, Id, Need, SECOND, now};
+use crate::record::{Event, Id, Need, SECOND, Time, now};
 
 const TIMEOUT_SECONDS: u64 = 60;
 /// A stream's tag ends in this and the hash of its bytes.
 const HASH_MARK: &str = " stream=";
 
 impl Caller {
+    /// Its small leaves give tall trees.
     fn client(&self) -> Client {
+        self.client_with(Options { chunking: Chunking::new(4 << 10, 6), ..Options::default() })
+    }
+
+    pub fn client_with(&self, options: Options) -> Client {
         let (account, recorder, name) = (self.account.clone(), self.load.recorder.clone(), self.name.clone());
         let endpoints: Vec<_> = account.gateways.iter().map(|(endpoint, _)| endpoint.clone()).collect();
         let connect = move |endpoint: &str| {
             let index = account.gateways.iter().position(|(known, _)| known == endpoint).unwrap_or(0);
             Ok(Arc::new(account.tap(&recorder, &name, index)) as Arc<dyn Gateway>)
         };
-        // Small leaves give tall trees.
-        let (timeout, chunking) = (Duration::from_secs(TIMEOUT_SECONDS), Chunking::new(4 << 10, 6));
-        let options = Options { timeout, chunking, discover: false, ..Options::default() };
+        let options = Options { timeout: Duration::from_secs(TIMEOUT_SECONDS), discover: false, ..options };
         Client::new(self.load.host.clone(), endpoints, connect, options)
     }
 
@@ -40,7 +43,7 @@ impl Caller {
             let name = if self.dice.random_ratio(1, 4) { self.fresh_name() } else { common };
             pieces.push(noise(&name, if is_long { 256 << 10 } else { 96 << 10 }));
         }
-        let metadata = format!("{}{HASH_MARK}{:?}", self.fresh_name(), Id::of(&pieces.concat())).into();
+        let metadata = self.tag(&pieces);
         let options = PutOptions { replace: self.dice.random_ratio(1, 4), metadata, ..PutOptions::default() };
         let (load, last) = (self.load.clone(), pieces.len() - 1);
         let source = futures::stream::iter(pieces).enumerate().then(move |(index, piece): (usize, Bytes)| {
@@ -55,12 +58,7 @@ impl Caller {
 
         let start = now();
         let outcome = self.client().put(&key, source, options).await;
-        let failure = outcome.as_ref().err();
-        let is_expected = failure.is_none_or(|error| self.is_explained(error, Need::Write));
-        self.note(
-            start,
-            Event::Backup { key: key.to_string(), failure: failure.map(ToString::to_string), is_expected },
-        );
+        self.note_backup(start, &key, outcome);
 
         let versions = self.list(key.as_str()).await?;
         if let Some(root) = versions.choose(&mut self.dice) {
@@ -71,6 +69,21 @@ impl Caller {
         }
         self.pause(0..500).await;
         Ok(())
+    }
+
+    /// The metadata of a backup of these pieces, from which a restore knows what to expect.
+    pub fn tag(&mut self, pieces: &[Bytes]) -> Bytes {
+        format!("{}{HASH_MARK}{:?}", self.fresh_name(), Id::of(&pieces.concat())).into()
+    }
+
+    pub fn note_backup(&self, start: Time, key: &Key, outcome: gridvault_client::Result<Stored>) -> Option<Root> {
+        let failure = outcome.as_ref().err();
+        let is_expected = failure.is_none_or(|error| self.is_explained(error, Need::Write));
+        self.note(
+            start,
+            Event::Backup { key: key.to_string(), failure: failure.map(ToString::to_string), is_expected },
+        );
+        outcome.ok().map(|stored| stored.root)
     }
 
     /// Does nothing for a tree that is not a stream.

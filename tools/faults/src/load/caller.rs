@@ -45,6 +45,11 @@ impl Caller {
         }
     }
 
+    /// For calls that overlap ours, and make names of their own. Each deputy needs another `number`.
+    pub fn deputy(&self, number: u32) -> Self {
+        Self { account: self.account.clone(), ..Self::new(&self.load, format!("{}-deputy-{number}", self.name)) }
+    }
+
     pub fn note(&self, start: Time, event: Event) {
         self.load.recorder.add(start, &self.name, "", event);
     }

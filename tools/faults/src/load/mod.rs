@@ -4,9 +4,11 @@ mod access;
 mod account;
 mod backups;
 mod caller;
+mod derived;
 mod finale;
 mod guards;
 mod holds;
+mod nights;
 mod revocation;
 mod s3;
 mod scenarios;
@@ -22,6 +24,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
+use futures::future::try_join_all;
 use gridvault_api::{AdminApi, BlockApi, Root};
 use gridvault_block::{Epoch, Salt};
 use gridvault_grpc::ClientConfig;
@@ -33,6 +36,7 @@ use crate::record::{FIRST_CLIENT, Recorder, SECOND, Time, now};
 use access::Lesser;
 use account::Account;
 use caller::Caller;
+use nights::Series;
 pub(crate) use tap::limited;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -44,7 +48,7 @@ pub struct Options {
     /// Decides what the clients and the faults do, though not how they interleave
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// How many teams of about 70 clients there are
+    /// How many teams of about 90 clients there are
     #[arg(long, default_value_t = 1)]
     pub teams: u32,
     /// How long the grid may take to start, to heal, or to carry out an order
@@ -80,6 +84,11 @@ enum Scenario {
     Annotator,
     Visitor,
     ObjectForger,
+    Heir,
+    Twin,
+    DerivingForger,
+    Series,
+    Snooper,
 }
 
 impl Scenario {
@@ -89,8 +98,8 @@ impl Scenario {
     }
 }
 
-/// Revenants and the tardy are many because they mostly sleep.
-const TEAM: [(Scenario, u32); 26] = [
+/// Revenants, heirs and the tardy are many because they mostly sleep.
+const TEAM: [(Scenario, u32); 31] = [
     (Scenario::Loose, 2),
     (Scenario::Writer, 6),
     (Scenario::Reader, 4),
@@ -117,6 +126,11 @@ const TEAM: [(Scenario, u32); 26] = [
     (Scenario::Annotator, 1),
     (Scenario::Visitor, 1),
     (Scenario::ObjectForger, 1),
+    (Scenario::Heir, 10),
+    (Scenario::Twin, 2),
+    (Scenario::DerivingForger, 1),
+    (Scenario::Series, nights::SERIES),
+    (Scenario::Snooper, 1),
 ];
 
 /// What the clients have in common.
@@ -171,6 +185,7 @@ pub async fn run(
             clients.spawn(repeat(
                 Caller::new(&load, format!("{scenario:?}-{number}").to_lowercase()),
                 scenario,
+                number,
                 lesser.clone(),
             ));
         }
@@ -180,6 +195,27 @@ pub async fn run(
         Some(Err(panic)) = clients.join_next() => bail!("a client failed: {panic}"),
     }
     eprintln!("the clients have stopped; waiting for the grid to settle, and then reading everything");
+    Caller::new(&load, "final".into()).finale().await;
+    load.recorder.ensure_complete()
+}
+
+/// Backs up some nights, waits while `loss` destroys data for good, and backs up one more night that contains the
+/// others. The final read must then find every version whole.
+pub async fn run_with_loss(
+    config: ClientConfig,
+    recorder: Arc<Recorder>,
+    options: Options,
+    loss: impl Future<Output = ()>,
+) -> Result<()> {
+    let load = Arc::new(greet(Account::new(&config, Salt::default())?, Vec::new(), recorder, options).await?);
+    let lesser = Caller::new(&load, "token".into()).make_tokens(&config).await?;
+    let new = |number| Series::new(Caller::new(&load, format!("series-{number}")), &lesser, number);
+    let mut all: Vec<_> = (0..nights::SERIES).map(new).collect();
+    for _ in 0..3 {
+        try_join_all(all.iter_mut().map(Series::grow)).await?;
+    }
+    loss.await;
+    try_join_all(all.iter_mut().map(Series::grow)).await?;
     Caller::new(&load, "final".into()).finale().await;
     load.recorder.ensure_complete()
 }
@@ -209,7 +245,7 @@ async fn greet(admin: Account, endpoints: Vec<String>, recorder: Arc<Recorder>, 
     bail!("the grid did not take writes within {} s", options.settle_seconds)
 }
 
-async fn repeat(mut caller: Caller, scenario: Scenario, lesser: Option<Arc<Lesser>>) {
+async fn repeat(mut caller: Caller, scenario: Scenario, number: u32, lesser: Option<Arc<Lesser>>) {
     loop {
         // Whatever went wrong is in the record.
         let _ = match scenario {
@@ -229,17 +265,24 @@ async fn repeat(mut caller: Caller, scenario: Scenario, lesser: Option<Arc<Lesse
             | Scenario::Trespasser
             | Scenario::Revoker
             | Scenario::ObjectTrespasser
+            | Scenario::Series
+            | Scenario::Snooper
             | Scenario::Visitor => {
                 match (&lesser, scenario) {
                     (Some(lesser), Scenario::Tenant) => caller.tenant(lesser).await,
                     (Some(lesser), Scenario::Revoker) => caller.revoker(lesser).await,
                     (Some(lesser), Scenario::ObjectTrespasser) => caller.object_trespasser(lesser).await,
                     (Some(lesser), Scenario::Visitor) => caller.visitor(lesser).await,
+                    (Some(lesser), Scenario::Series) => caller.series(lesser, number).await,
+                    (Some(lesser), Scenario::Snooper) => caller.snooper(lesser).await,
                     (Some(lesser), _) => caller.trespasser(lesser).await,
                     // The grid asks for no tokens.
                     (None, _) => std::future::pending().await,
                 }
             }
+            Scenario::Heir => caller.heir().await,
+            Scenario::Twin => caller.twin().await,
+            Scenario::DerivingForger => caller.deriving_forger().await,
             Scenario::Holder => caller.holder().await,
             Scenario::Annotator => caller.annotator().await,
             Scenario::ObjectForger => caller.object_forger().await,

@@ -95,7 +95,7 @@ impl Caller {
     }
 
     /// Passes a receipt from epoch to epoch as late as can be: by renewal, or by putting a new parent over it.
-    async fn linger(&mut self, mut receipt: Receipt) -> Result<Receipt> {
+    pub async fn linger(&mut self, mut receipt: Receipt) -> Result<Receipt> {
         loop {
             let epochs = [1, 1, 1, 1, 1, 2, 2, 3][self.dice.random_range(0..8)];
             self.wait_for_epoch(receipt.epoch.0 + epochs).await;

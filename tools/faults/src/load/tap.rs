@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, GridInfo, Key, ListRequest, Listing, NewBlock, Pace,
-    Result, Root, RootRequest, Status, StoredBlock, Version,
+    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Grant, GridInfo, Key, ListRequest,
+    Listing, NewBlock, Pace, Result, Root, RootRequest, Status, StoredBlock, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Epoch, Home, Receipt, Salt};
 use gridvault_grpc::Remote;
@@ -21,6 +21,7 @@ pub struct Tap {
     pub client: String,
     pub endpoint: String,
     pub salt: Salt,
+    pub grant: Arc<Grant>,
 }
 
 /// Records a call even if its caller walks away, since it may still take effect.
@@ -93,24 +94,19 @@ impl BlockApi for Tap {
         .await
     }
 
-    /// `Stalled` says nothing of a block, so such answers are left out of the record.
+    /// `Expected` and `Stalled` claim nothing, and so are recorded like a miss.
     async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        let mut ids = ids(&addresses);
-        self.record(self.remote.announce(addresses), |answer| {
-            let answer = answer.map(|answers| {
-                let mut in_order = answers.iter();
-                ids.retain(|_| in_order.next() != Some(&Answer::Stalled));
-                let given = answers.iter().filter(|answer| **answer != Answer::Stalled);
-                given.map(|answer| answer.receipt().map(Held::from)).collect()
-            });
-            Event::Query { ids, answer }
+        let ids = ids(&addresses);
+        self.record(self.remote.announce(addresses), |answer| Event::Query {
+            ids,
+            answer: answer.map(|answers| answers.iter().map(|answer| answer.receipt().map(Held::from)).collect()),
         })
         .await
     }
 
-    /// Not recorded, since no promise is about it.
-    async fn admit(&self, intent: gridvault_api::WriteIntent) -> Result<gridvault_api::AdmitOutcome> {
-        self.remote.admit(intent).await
+    async fn admit(&self, intent: WriteIntent) -> Result<AdmitOutcome> {
+        let first = intent.addresses.first().map(|&address| address.into());
+        self.record(self.remote.admit(intent), |answer| Event::Admit { first, answer: answer.copied() }).await
     }
 
     async fn write(&self, new: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {
@@ -131,7 +127,13 @@ impl BlockApi for Tap {
     }
 
     async fn derive(&self, receipt: Receipt, blocks: Vec<Block>) -> Result<Option<Vec<Receipt>>> {
-        limited(self.remote.derive(receipt, blocks)).await
+        let children = blocks.iter().flat_map(|block| &block.children).map(|child| child.address.into()).collect();
+        self.record(self.remote.derive(receipt, blocks), |answer| Event::Derive {
+            receipt: (&receipt).into(),
+            children,
+            answer: answer.map(|derived| derived.as_deref().map(held)),
+        })
+        .await
     }
 
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
@@ -179,11 +181,18 @@ impl BlockApi for Tap {
         .await
     }
 
-    /// Recorded by the caller, which has all the pages.
-    async fn bases(&self, key: Key) -> Result<Vec<Root>> {
-        self.remote.bases(key).await
+    async fn bases(&self, asked: Key) -> Result<Vec<Root>> {
+        let key = asked.to_string();
+        self.record(self.remote.bases(asked), |answer| Event::Bases {
+            key,
+            prefix: self.grant.prefix.clone(),
+            domain: self.grant.domain,
+            answer: answer.map(|roots| roots.iter().map(|root| (root.into(), root.domain)).collect()),
+        })
+        .await
     }
 
+    /// Recorded by the caller, which has all the pages.
     async fn list(&self, request: ListRequest) -> Result<Listing> {
         limited(self.remote.list(request)).await
     }

@@ -41,6 +41,16 @@ impl Tree {
         Self { address, subtree, data: Bytes::new(), children: Vec::new() }
     }
 
+    pub fn block(&self) -> Block {
+        let children = self.children.iter().map(|&Tree { address, subtree, .. }| Child { address, subtree });
+        Block { children: children.collect(), data: self.data.clone() }
+    }
+
+    /// The same content and children, at another home.
+    pub fn at(&self, home: Home) -> Self {
+        Self { address: self.address.at(home), ..self.clone() }
+    }
+
     /// Each pointer block has three children, of which the first may be there twice, at one home or at two.
     pub fn named(salt: Salt, name: &str, height: u32) -> Self {
         if height == 0 {
@@ -50,7 +60,7 @@ impl Tree {
         let (first, [dice, high, low, ..]) = (&children[0], children[0].address.hash().0);
         match dice % 4 {
             0 => children.push(first.clone()),
-            1 => children.push(Self { address: first.address.at(Home([high, low])), ..first.clone() }),
+            1 => children.push(first.at(Home([high, low]))),
             _ => {}
         }
         Self::new(salt, noise(name, 32), children)

@@ -13,8 +13,8 @@ use std::{
 };
 
 use anyhow::Context;
-use gridvault_api::{AdminCommand, Condition, Deletion, Error, Health, Result, Root, Status, Version};
-use gridvault_block::{Address, Receipt};
+use gridvault_api::{AdminCommand, AdmitOutcome, Condition, Deletion, Error, Health, Result, Root, Status, Version};
+use gridvault_block::{Address, Domain, Receipt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -203,6 +203,24 @@ pub enum Event {
     Renew {
         receipts: Vec<Held>,
         answer: Result<Vec<Held>>,
+    },
+    /// `children` are those of all the blocks that were sent, in order. The answer is `None` if the gateway declined.
+    Derive {
+        receipt: Held,
+        children: Vec<Id>,
+        answer: Result<Option<Vec<Held>>>,
+    },
+    /// A request for a turn to write. `first` is the write's first block.
+    Admit {
+        first: Option<Id>,
+        answer: Result<AdmitOutcome>,
+    },
+    /// `prefix` and `domain` are those of the caller's token.
+    Bases {
+        key: String,
+        prefix: String,
+        domain: Domain,
+        answer: Result<Vec<(SeenRoot, Domain)>>,
     },
     /// The answer is what the returned blocks hash to.
     Read {

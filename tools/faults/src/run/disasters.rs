@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use gridvault_api::{AdminApi, AdminCommand, Status, SupernodeStatus};
 use nix::sys::signal::Signal;
 use rand::prelude::*;
@@ -98,6 +98,29 @@ impl Nemesis<'_> {
         injury.heal(self.grid)?;
         self.note(start, what)?;
         Ok(is_well && self.wait_until_healthy()?)
+    }
+
+    /// R6 and R10: blocks are lost for good, and `back_up` lets the clients send them again. The loss must then clear.
+    pub fn destroy(&mut self, back_up: impl FnOnce()) -> Result<()> {
+        self.wait_until_healthy()?;
+        let status = (0..20).find_map(|_| self.status()).context("no gateway gives the status")?;
+        let largest = status.supernodes.iter().max_by_key(|it| it.blocks).context("there is no supernode")?;
+        let count = self.dice.random_range(4..=5);
+        let lost: Vec<_> = largest.peers.sample(&mut self.dice, count).cloned().collect();
+        let mut victims = self.grid.all(Role::Node);
+        victims.retain(|&node| lost.contains(&self.grid.processes[node].name));
+        let what = format!("destroy {} {OUTAGE}", names(self.grid, &victims));
+        let (injury, start) = (Injury { kind: Kind::Empty, victims }, self.announce(&what));
+        injury.inflict(self.grid, &mut self.dice)?;
+        self.wait_until("without them", |status| status.nodes.iter().all(|it| !(it.up && lost.contains(&it.name))))?;
+        for node in lost {
+            self.execute(AdminCommand::Forget { node, accept_data_loss: true })?;
+        }
+        injury.heal(self.grid)?;
+        self.wait_until("writable, with lost blocks", |status| status.writable && status.lost_blocks > 0)?;
+        back_up();
+        self.wait_until_healthy()?;
+        self.note(start, what)
     }
 
     /// R8 and R12: a disk keeps its slots in whichever node it is.

@@ -36,6 +36,10 @@ pub struct Options {
     /// The faults to inject [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Kind>,
+    /// In place of the usual load and faults: back up three nights, destroy four or five nodes' disks for good, and
+    /// check that one more night heals all the older versions
+    #[arg(long, conflicts_with = "faults")]
+    destroy: bool,
     /// How many nodes the grid starts with
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u8).range(16..=200))]
     nodes: u8,
@@ -67,14 +71,16 @@ pub fn run(options: &Options) -> Result<bool> {
     let runtime = load::runtime()?;
     let mut grid = Grid::start(&program, &folder, abilities, options.nodes.into())?;
     let (stop, stopped) = tokio::sync::oneshot::channel::<()>();
-    let until = async { drop(stopped.await) };
-    let clients = runtime.spawn(load::run(
-        grid.client_config(),
-        grid.endpoints(),
-        Recorder::create(&record)?,
-        options.load,
-        until,
-    ));
+    let (config, recorder) = (grid.client_config(), Recorder::create(&record)?);
+    let (ready, is_ready) = tokio::sync::oneshot::channel::<()>();
+    let until = async {
+        drop(ready);
+        drop(stopped.await);
+    };
+    let clients = match options.destroy {
+        true => runtime.spawn(load::run_with_loss(config, recorder, options.load, until)),
+        false => runtime.spawn(load::run(config, grid.endpoints(), recorder, options.load, until)),
+    };
     let mut nemesis = Nemesis {
         grid: &mut grid,
         kinds,
@@ -85,8 +91,13 @@ pub fn run(options: &Options) -> Result<bool> {
         start: now(),
         bouts: 0,
     };
-    nemesis.run()?;
-    drop(stop);
+    if options.destroy {
+        drop(is_ready.blocking_recv());
+        nemesis.destroy(|| drop(stop))?;
+    } else {
+        nemesis.run()?;
+        drop(stop);
+    }
     runtime.block_on(clients)??;
     nemesis.note_crashes()?;
     // A task that panics need not take its process with it.

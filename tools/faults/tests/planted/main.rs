@@ -1,5 +1,6 @@
 //! The checker is shown small records in which one thing is wrong, and others that only look wrong.
 
+mod bases;
 mod guards;
 mod s3;
 
