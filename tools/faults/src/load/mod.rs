@@ -214,8 +214,14 @@ pub async fn run_with_loss(
     for _ in 0..3 {
         try_join_all(all.iter_mut().map(Series::grow)).await?;
     }
-    loss.await;
-    try_join_all(all.iter_mut().map(Series::grow)).await?;
+    // Half of the machines begin at once. The others' blocks are still lost while the grid is tempted.
+    let (early, late) = all.split_at_mut(nights::SERIES as usize / 2);
+    let meanwhile = async {
+        loss.await;
+        try_join_all(early.iter_mut().map(Series::grow)).await
+    };
+    late[0].tempt_after(meanwhile).await?;
+    try_join_all(late.iter_mut().map(Series::grow)).await?;
     Caller::new(&load, "final".into()).finale().await;
     load.recorder.ensure_complete()
 }

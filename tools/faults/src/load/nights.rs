@@ -1,18 +1,28 @@
 //! Night after night of one large stream, through the client library, so that each backup builds on a base.
 
+use std::time::Duration;
+
+use anyhow::Context;
 use bytes::Bytes;
 use futures::StreamExt;
-use gridvault_api::{Deletion, Key, Result, Root};
+use gridvault_api::{BlockApi, Deletion, Key, Result, Root};
+use gridvault_block::Block;
 use gridvault_client::{Chunking, Options, Piece, PutOptions};
 use rand::prelude::*;
 
-use super::{access::Lesser, caller::Caller};
-use crate::record::now;
+use super::{
+    access::{Lesser, found},
+    caller::Caller,
+    tap::limited,
+};
+use crate::record::{Event, Need, now};
 
 /// One for each combination of two placements, one key or dated keys, and small or standard leaves.
 pub const SERIES: u32 = 8;
 const FIRST_PIECES: usize = 40;
 const KEPT_NIGHTS: usize = 3;
+/// How long a gateway may take to learn of a loss that the status shows: ten heartbeats.
+const NEWS_SPREADS_IN: Duration = Duration::from_secs(2);
 
 /// The last part of a night's key.
 pub fn night_name(is_dated: bool, night: u32) -> String {
@@ -118,6 +128,41 @@ impl Series {
         }
         let pieces = self.pieces.clone().into_iter().flat_map(|piece| [Piece::Data(piece), Piece::Cut]);
         self.back_up(futures::stream::iter(pieces)).await
+    }
+
+    /// R10: holds a receipt for last night's top while `loss` happens. No gateway may then vouch for that tree, by a
+    /// hit or by derived receipts.
+    pub async fn tempt_after<T>(&mut self, loss: impl Future<Output = Result<T>>) -> anyhow::Result<()> {
+        let (caller, top) = (&mut self.caller, self.live.last().context("no night was backed up")?.address);
+        let hits = caller.retry(Need::Write, |tap| async move { tap.query(vec![top]).await }).await?;
+        let mut receipt = hits.into_iter().flatten().next().context("last night's top is no hit")?;
+        let blocks = caller.retry(Need::Read, |tap| async move { tap.read(vec![top]).await }).await?;
+        let children = blocks.into_iter().flat_map(|block| block.children).collect();
+        let block = Block { children, data: Bytes::new() };
+
+        let keep_renewed = async {
+            loop {
+                receipt = caller.renew(&[receipt]).await.ok().and_then(|mut new| new.pop()).unwrap_or(receipt);
+                caller.pause(200..400).await;
+            }
+        };
+        let loss_is_known = async {
+            loss.await?;
+            tokio::time::sleep(NEWS_SPREADS_IN).await;
+            Result::<()>::Ok(())
+        };
+        tokio::select! { outcome = loss_is_known => outcome?, () = keep_renewed => {} }
+
+        for (_, gateway) in caller.account.gateways.iter() {
+            let start = now();
+            let hit = limited(gateway.query(vec![top])).await.map(|hits| hits.iter().any(Option::is_some));
+            let derived = limited(gateway.derive(receipt, vec![block.clone()])).await.map(|derived| derived.is_some());
+            for (what, answer) in [("a query for a pointer block", hit), ("a derivation", derived)] {
+                let what = format!("{what} while blocks were lost");
+                caller.note(start, Event::Forgery { what, answer: answer.and_then(found) });
+            }
+        }
+        Ok(())
     }
 
     /// Backs up `source`, which has tonight's pieces, and restores it.
