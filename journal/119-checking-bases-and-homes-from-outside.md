@@ -52,3 +52,14 @@ their names, in two groups.
 The last was a wrong guess. We expected a derivation during a loss to show as a broken night. But a backup that begins
 after the loss gets no receipt for its base's top, and so has nothing to derive from. One client now keeps a receipt
 renewed from before the loss, and offers it to every gateway.
+
+## A false alarm
+
+Of four local runs of 100 to 280 s, one reported `Kept` nine times. Four nodes had been given up, and reads found 8
+fragments under a prefix that the fault did not name. That supernode had split 0.4 s before the kill. Its children's
+terms could not end until the nodes were forgotten, so it had indeed lost four peers, and all was whole at the end.
+
+The list of prefixes came from two statuses. The first had been filtered to supernodes with blocks, and the children of
+a split report none for a moment. The second was asked of one gateway, and counted as empty if that was dead. That run
+did not save them, so this cause is inferred. The rule is unchanged, but both statuses are now whole, and are saved. The
+other three runs, and eleven with `--destroy`, kept every promise.

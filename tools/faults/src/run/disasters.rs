@@ -1,6 +1,6 @@
 //! Faults that take an operator to mend, or that an operator causes. Each follows `docs/operations.md`, under load.
 
-use std::collections::BTreeSet;
+use std::{cell::RefCell, collections::BTreeSet, fs};
 
 use anyhow::{Context, Result};
 use gridvault_api::{AdminApi, AdminCommand, Status, SupernodeStatus};
@@ -67,9 +67,9 @@ impl Nemesis<'_> {
     /// R20: forgetting refuses a loss unless it is accepted, and even then destroys nothing.
     pub fn give_up(&mut self) -> Result<bool> {
         let (choice, count): (u16, _) = (self.dice.random(), self.dice.random_range(4..=5));
-        let mut supernodes = self.status().unwrap_or_default().supernodes;
-        supernodes.retain(|supernode| supernode.blocks > 0);
-        let Some(supernode) = supernodes.get(usize::from(choice) % supernodes.len().max(1)) else { return Ok(true) };
+        let before = self.status().unwrap_or_default();
+        let filled: Vec<_> = before.supernodes.iter().filter(|supernode| supernode.blocks > 0).collect();
+        let Some(supernode) = filled.get(usize::from(choice) % filled.len().max(1)) else { return Ok(true) };
         let lost: Vec<_> = supernode.peers.iter().cycle().skip(usize::from(choice)).take(count).cloned().collect();
         let mut victims = self.grid.all(Role::Node);
         victims.retain(|&node| lost.contains(&self.grid.processes[node].name));
@@ -77,15 +77,22 @@ impl Nemesis<'_> {
         let (injury, start) = (Injury { kind: Kind::GiveUp, victims }, self.announce(&what));
         injury.inflict(self.grid, &mut self.dice)?;
 
-        let are_down = |status: &Status| status.nodes.iter().all(|node| !(node.up && lost.contains(&node.name)));
+        // The status that ends the wait is kept, since another call might go to a dead gateway.
+        let last = RefCell::new(Status::default());
+        let are_down = |status: &Status| {
+            last.replace(status.clone());
+            status.nodes.iter().all(|node| !(node.up && lost.contains(&node.name)))
+        };
         let mut is_well = self.wait_until("without them", are_down)?;
+        let statuses = [before, last.into_inner()];
+        fs::write(self.grid.folder.join(format!("give-up-{start}.json")), serde_json::to_vec(&statuses)?)?;
         // A supernode that has lost more than three peers cannot end its term, so it still names them. Any slot that is
         // being moved may have its only copy on a lost node too.
         let is_hit = |it: &SupernodeStatus| {
             it.peers.iter().filter(|peer| lost.contains(peer)).count() + it.moving_slots as usize > 3
         };
-        let now = self.status().unwrap_or_default().supernodes;
-        let hit: BTreeSet<_> = supernodes.iter().chain(&now).filter(|it| is_hit(it)).map(|it| &it.prefix).collect();
+        let supernodes = statuses.iter().flat_map(|status| &status.supernodes);
+        let hit: BTreeSet<_> = supernodes.filter(|it| is_hit(it)).map(|it| &it.prefix).collect();
         let what = hit.into_iter().fold(what, |what, prefix| format!("{what} {prefix}*"));
         let careful = AdminCommand::Forget { node: lost[0].clone(), accept_data_loss: false };
         if is_well && let Some(admin_reply) = self.ask(|gateway| async move { gateway.execute(careful).await }) {
