@@ -12,7 +12,10 @@ const READING_TIME: Duration = Duration::from_secs(10);
 /// So many clients read as fast, together, as the grid can write.
 const CLIENTS_AT_CAPACITY: f64 = 48.0;
 const LOADS: [f64; 3] = [0.5, 1.0, 4.0];
+/// A client with a slow source has sent nothing by then, since it is still gathering its first wave.
 const FAULT_AFTER: Duration = Duration::from_secs(3);
+/// By then large writes are in flight at every load.
+const LATE_FAULT_AFTER: Duration = Duration::from_secs(11);
 const MOST_ADDED: Duration = Duration::from_secs(3);
 
 /// One kind of hardware, and the runs without a fault, with which several tests compare their own.
@@ -46,16 +49,16 @@ impl Machines {
         Writers { count: (CLIENTS_AT_CAPACITY * load) as usize, bytes_each, reading_time }
     }
 
-    fn run(&self, what: &str, load: f64, fault: impl FnOnce(&SimGrid)) -> Measured {
+    fn run(&self, what: &str, load: f64, after: Duration, fault: impl FnOnce(&SimGrid)) -> Measured {
         let grid = self.grid();
         let running = grid.begin_load(&[self.writers(load, READING_TIME)]);
-        grid.wait(FAULT_AFTER);
+        grid.wait(after);
         fault(&grid);
         self.show(&format!("load {load}, {what}"), grid.finish(running))
     }
 
     fn calm(&self, level: usize) -> &Measured {
-        self.calm[level].get_or_init(|| self.run("no fault", LOADS[level], |_| {}))
+        self.calm[level].get_or_init(|| self.run("no fault", LOADS[level], FAULT_AFTER, |_| {}))
     }
 
     fn show(&self, what: &str, measured: Measured) -> Measured {
@@ -84,8 +87,8 @@ impl Machines {
     }
 
     /// The large backups may also take longer by the share of the grid's capacity that is gone.
-    fn a_failure_adds_little_at_any_load(&self, what: &str, fault: impl Fn(&SimGrid, &[String])) {
-        let runs = LOADS.map(|load| self.run(what, load, |grid| fault(grid, &grid.peers()[..1])));
+    fn a_failure_adds_little_at_any_load(&self, what: &str, after: Duration, fault: impl Fn(&SimGrid, &[String])) {
+        let runs = LOADS.map(|load| self.run(what, load, after, |grid| fault(grid, &grid.peers()[..1])));
         for (level, measured) in runs.iter().enumerate() {
             let (calm, nodes) = (self.calm(level), Shape::default().nodes as u32);
             let compared = format!("at load {}: {measured}\nwithout the fault: {calm}", LOADS[level]);
@@ -134,6 +137,14 @@ fn slots_of(grid: &SimGrid, node: &str) -> BTreeSet<Prefix> {
     map.supernodes.values().filter(is_peer).map(|supernode| supernode.prefix).collect()
 }
 
+fn kill(grid: &SimGrid, nodes: &[String]) {
+    grid.strike(nodes, ProcessFault::Kill);
+}
+
+fn freeze(grid: &SimGrid, nodes: &[String]) {
+    grid.strike(nodes, ProcessFault::Freeze);
+}
+
 fn is_served(measured: &Measured) -> bool {
     measured.failures.is_empty() && measured.unavailable == 0
 }
@@ -155,23 +166,48 @@ macro_rules! tests_on {
 
         #[test]
         fn a_killed_node_adds_little_at_any_load() {
-            MACHINES.a_failure_adds_little_at_any_load("killed", |grid, node| grid.strike(node, ProcessFault::Kill));
+            MACHINES.a_failure_adds_little_at_any_load("killed", FAULT_AFTER, kill);
         }
 
         #[test]
         fn a_frozen_node_adds_little_at_any_load() {
-            MACHINES.a_failure_adds_little_at_any_load("frozen", |grid, node| grid.strike(node, ProcessFault::Freeze));
+            MACHINES.a_failure_adds_little_at_any_load("frozen", FAULT_AFTER, freeze);
         }
 
         #[test]
         fn a_node_that_is_cut_off_adds_little_at_any_load() {
-            MACHINES.a_failure_adds_little_at_any_load("cut off", SimGrid::isolate);
+            MACHINES.a_failure_adds_little_at_any_load("cut off", FAULT_AFTER, SimGrid::isolate);
         }
 
         #[test]
         #[ignore = "does not pass yet"]
         fn a_large_token_does_not_starve_a_small_one() {
             MACHINES.a_large_token_does_not_starve_a_small_one();
+        }
+
+        #[test]
+        #[ignore = "does not pass yet"]
+        fn a_node_that_is_killed_among_large_writes_adds_little() {
+            MACHINES.a_failure_adds_little_at_any_load("killed late", LATE_FAULT_AFTER, kill);
+        }
+
+        #[test]
+        #[ignore = "does not pass yet"]
+        fn a_node_that_freezes_among_large_writes_adds_little() {
+            MACHINES.a_failure_adds_little_at_any_load("frozen late", LATE_FAULT_AFTER, freeze);
+        }
+
+        #[test]
+        #[ignore = "does not pass yet"]
+        fn a_node_that_is_cut_off_among_large_writes_adds_little() {
+            MACHINES.a_failure_adds_little_at_any_load("cut off late", LATE_FAULT_AFTER, SimGrid::isolate);
+        }
+
+        #[test]
+        #[ignore = "does not pass yet"]
+        fn four_times_the_load_keeps_the_rate_with_slow_sources() {
+            let (best, measured) = (MACHINES.capacity().max(MACHINES.calm(1).bytes_per_second()), MACHINES.calm(2));
+            assert!(measured.bytes_per_second() >= 0.9 * best, "{measured}");
         }
     };
 }

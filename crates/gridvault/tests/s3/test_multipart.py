@@ -5,7 +5,7 @@ import json
 import os
 import zlib
 
-from common import MIB, Case, gridvault, roots
+from common import MIB, Case, connect, gridvault, new_token, roots
 
 
 class Multipart(Case):
@@ -61,6 +61,15 @@ class Multipart(Case):
         self.assertEqual(self.get("a"), b"chosen")
         with self.refused("NoSuchUpload"):
             self.call("list_parts", "a", UploadId=upload)
+
+    def test_with_exact_placement_the_parts_are_found_without_a_base(self):
+        _, config, environment = new_token("--role", "write", "--domain", self.bucket)
+        gridvault("domain", "set", self.bucket, "--placement", "exact")
+        tenant, data = connect(environment), os.urandom(40 * MIB)
+        self.call("create_bucket", by=tenant)
+        tenant.upload_fileobj(io.BytesIO(data), self.bucket, "a")
+        shifted = json.loads(gridvault("put", "unrelated", "--config", config, "--json", data=b"shift" + data))
+        self.assertLess(shifted["new_bytes"], 2 * MIB)
 
     def test_checksums_of_parts_and_of_the_whole(self):
         pieces = [os.urandom(5 * MIB), b"end"]
