@@ -57,7 +57,7 @@ fn a_batch_that_is_long_on_its_way_is_sent_once() {
     let (grid, block) = grid_and_wide_block();
     // A coordinator would try another leader.
     grid.strike(&grid.coordinators(), ProcessFault::Kill);
-    let appends = count(&grid, |_: Append| true);
+    let appends = count(&grid, |append: Append| append.manifest.len() > 10_000);
     let (leader, address) = (grid.peers().remove(0), block.address);
     drop(grid.begin_write_at(&leader, vec![block]));
     grid.wait(Duration::from_secs(60));
