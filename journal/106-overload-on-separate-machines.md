@@ -31,6 +31,7 @@ some backups made no progress for 90 s. We suspect the pacing of commits behind 
 Random runs with scarce hardware found a term that could not be ended (seed 314 at 6babba0). Ten peers copied the log
 from one, each gave up on its piece after 2 s, and all asked again, for ever. A longer timeout would have delayed every
 failover whose source has a stalled disk. So the timeout doubles with each late piece, and that seed then passed.
+A ping has since replaced the doubling ([120](120-slow-transfers-and-hoarded-tickets.md)).
 
 ## A slow disk that seemed to recover
 

@@ -11,6 +11,7 @@ use std::{
 };
 
 use futures::{FutureExt, future::join};
+use gridvault_api::TRANSFER_TIMEOUT;
 use gridvault_platform::{Host, Lane, Network, Platform};
 use gridvault_protocol::{
     detector::{
@@ -51,8 +52,8 @@ impl Rpc {
         self.ask_at(node, endpoint_of(&map, node)?, request, timeout).await
     }
 
-    /// Asks for a reply that may be large. If the `timeout` has passed, this still waits for a reply that may be on its
-    /// way: many nodes may share the sender's link, and asking again would only lengthen its queue.
+    /// Asks for a reply that may be large. If the `timeout` has passed, this waits on, up to [`TRANSFER_TIMEOUT`], for
+    /// a reply that may be on its way: many nodes may share the sender's link, and a repeat would lengthen its queue.
     pub async fn download<R: Request>(
         self: &Arc<Self>,
         node: NodeId,
@@ -72,7 +73,7 @@ impl Rpc {
     ) -> Result<R::Reply, Fault> {
         tokio::select! {
             biased;
-            reply = self.ask_at(node, endpoint, request, Duration::MAX) => reply,
+            reply = self.ask_at(node, endpoint, request, timeout.max(TRANSFER_TIMEOUT)) => reply,
             ((), fault) = join(sleep(timeout), self.until_silent(node)) => Err(fault),
             () = sleep(timeout).then(|()| self.until_drained(endpoint, R::LANE)) => {
                 Err(Fault::Unreachable(format!("{endpoint} did not answer within {timeout:?}")))

@@ -10,6 +10,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use gridvault_platform::{Lane, MAX_MESSAGE_BYTES, Network, Service, Unreachable};
 use parking_lot::Mutex;
 use tokio::{
@@ -241,10 +242,22 @@ impl Process {
     }
 
     /// Takes the time to send or receive a message of `bytes` on a connection with the process named `other`.
-    async fn transfer_on(&self, other: &str, lane: Lane, leg: Leg, direction: Direction, bytes: usize) {
-        if let Some(queues) = self.queues.as_ref().filter(|_| other != self.name) {
-            queues.transfer_on((other.to_owned(), lane, leg, direction), bytes).await;
+    ///
+    /// A real connection has a task of its own. A call that its caller is not polling must not hold up the others.
+    async fn transfer_on(self: &Arc<Self>, other: &str, lane: Lane, leg: Leg, direction: Direction, bytes: usize) {
+        if self.queues.is_none() || other == self.name {
+            return;
         }
+        let (process, connection) = (self.clone(), (other.to_owned(), lane, leg, direction));
+        let (transfer, done) = async move {
+            if let Some(queues) = &process.queues {
+                queues.transfer_on(connection, bytes).await;
+            }
+        }
+        .remote_handle();
+        #[expect(clippy::disallowed_methods, reason = "it ends when the call is dropped")]
+        tokio::spawn(transfer);
+        done.await;
     }
 
     async fn lose(&self) -> Miss {
