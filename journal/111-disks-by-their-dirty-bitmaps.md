@@ -31,7 +31,8 @@ guide's first rule is never to use a name twice.
 
 A review found "differs at most in a time" too loose. It took `vms/jan/vda` and `vms/may/vda` for one disk, and
 preferred the newer, so a backup of one clone got a sector of the other. Now a key that has a version builds only on
-itself, and a new key only on one that differs in a whole date.
+itself, and a new key only on one that differs in a whole date. And the last leaf was the wrong one to compare: on most
+disks it is zeros, and what a shrinking cuts off is the last *data*. So the last leaves with data are compared instead.
 
 ## Measured
 

@@ -42,18 +42,23 @@ pub(super) struct Cutter<'a> {
     new_leaves: VecDeque<Bytes>,
     /// The first unmarked leaf that ends after this offset is compared with the disk.
     next_sample: u64,
-    /// The hash of the longest leaf of zeros, once it has been needed.
+    /// The last unmarked leaves that may hold data, which are compared at the end. A disk that has shrunk and grown
+    /// again has lost the last of its data, and its bitmap does not show that. The later of the two may be only zeros.
+    last_data: [Option<Part>; 2],
+    /// The hash of the longest leaf of zeros, if there is a previous version.
     hash_of_zeros: Option<ContentHash>,
 }
 
 impl<'a> Cutter<'a> {
     pub fn new(session: Session, disk: &'a dyn Disk, previous: Option<Root>) -> Self {
         let options = session.client.options;
+        let reader = Reader::new(disk, options);
+        let hash_of_zeros = previous.as_ref().map(|it| Leaf::new(it.salt, reader.zeros.clone()).child.address.hash());
         Self {
             session,
             chunking: options.chunking,
             disk,
-            reader: Reader::new(disk, options),
+            reader,
             previous,
             position: 0,
             loaded_to: 0,
@@ -63,7 +68,8 @@ impl<'a> Cutter<'a> {
             chunked_to: 0,
             new_leaves: VecDeque::new(),
             next_sample: 0,
-            hash_of_zeros: None,
+            last_data: [None; 2],
+            hash_of_zeros,
         }
     }
 
@@ -85,6 +91,10 @@ impl<'a> Cutter<'a> {
                 return Ok(Some(Piece::Leaf(self.reader.zeros.clone())));
             }
             self.chunk_more().await?;
+        }
+        for leaf in std::mem::take(&mut self.last_data).into_iter().flatten() {
+            let actual = self.disk.read(leaf.range()).await?;
+            self.compare(leaf, actual)?;
         }
         Ok(None)
     }
@@ -132,25 +142,31 @@ impl<'a> Cutter<'a> {
         ((old.offset == self.position || is_in_a_run) && !self.dirty.overlap(&self.lookahead(&leaf))).then_some(leaf)
     }
 
-    /// Compares an unmarked leaf with the disk, if it is in the sample or in a hole. The last leaf is always in the
-    /// sample, because a disk that has shrunk and grown again has lost its end, and its bitmap does not show that.
+    /// Compares an unmarked leaf with the disk if it is in a hole or in the sample, and keeps `last_data` up to date.
     async fn check(&mut self, leaf: Part) -> io::Result<()> {
-        let salt = self.previous.as_ref().map_or(Salt::default(), |root| root.salt);
-        let hash = move |data| Leaf::new(salt, data).child.address.hash();
-        let (range, zeros) = (leaf.range(), &self.reader.zeros);
-        let actual = if self.reader.holes.cover(&range) {
-            match leaf.child.subtree.bytes as usize {
-                bytes if bytes < zeros.len() => hash(zeros.slice(..bytes)),
-                _ => *self.hash_of_zeros.get_or_insert_with(|| hash(zeros.clone())),
-            }
-        } else if range.end > self.next_sample || range.end == self.disk.bytes() {
+        let (range, longest) = (leaf.range(), self.reader.zeros.len());
+        let is_longest_zeros = self.hash_of_zeros == Some(leaf.child.address.hash());
+        if self.reader.holes.cover(&range) {
+            return match is_longest_zeros {
+                true => Ok(()),
+                false => self.compare(leaf, self.reader.zeros.slice(..longest.min(leaf.child.subtree.bytes as usize))),
+            };
+        }
+        if !is_longest_zeros {
+            self.last_data = [self.last_data[1], Some(leaf)];
+        }
+        if range.end > self.next_sample {
             let mean_gap = (LEAVES_PER_SAMPLE * self.mean_leaf_bytes()).max(self.disk.bytes() / MAX_SAMPLES);
             self.next_sample = range.end.saturating_add(self.session.client.host.random() % (2 * mean_gap));
-            hash(self.disk.read(range).await?)
-        } else {
-            return Ok(());
-        };
-        match actual == leaf.child.address.hash() {
+            let actual = self.disk.read(range).await?;
+            self.compare(leaf, actual)?;
+        }
+        Ok(())
+    }
+
+    fn compare(&self, leaf: Part, actual: Bytes) -> io::Result<()> {
+        let salt = self.previous.as_ref().map_or(Salt::default(), |root| root.salt);
+        match Leaf::new(salt, actual).child.address.hash() == leaf.child.address.hash() {
             true => Ok(()),
             false => Err(io::Error::other(FullRead::Unmarked(leaf.offset))),
         }

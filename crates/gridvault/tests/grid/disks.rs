@@ -167,6 +167,20 @@ fn a_bitmap_that_cannot_be_trusted_means_a_full_read_and_a_warning() {
     assert!(is_full_read("c"), "its version is deleted");
 }
 
+/// The leaf across the cut is neither the last nor all in a hole, and the leaves after it have always been zeros.
+#[test]
+fn a_disk_that_has_shrunk_into_its_data_and_grown_again_is_backed_up_as_it_is() {
+    let grid = Grid::up("");
+    for lost in [4 << 10, 512] {
+        create_disk(&grid, 32 * MIB + lost, 64 * MIB);
+        let name = format!("c{lost}");
+        add_bitmap(&grid, &name);
+        back_up(&grid, "", "vm", &format!("--checkpoint {name}"));
+        grid.shell("qemu-img resize --shrink disk.qcow2 32M && qemu-img resize disk.qcow2 64M").succeeds();
+        back_up(&grid, &format!("-B {name}"), "vm", &format!("--bitmap {name}"));
+    }
+}
+
 /// Clones of one template are backed up in the same second, so their checkpoints have the same name. They differ in too
 /// little for a sample to notice.
 #[test]
