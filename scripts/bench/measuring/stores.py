@@ -41,6 +41,9 @@ class Store:
     def disk_bytes(self):
         return int(subprocess.run(["du", "-sB1", self.folder / "data"], capture_output=True).stdout.split()[0])
 
+    def prepare(self, backups, night):
+        """Called before a night's backups, and not timed."""
+
     def transfer(self, client, backup, night, restore=False):
         stream = [OPTIONS.gridvault, "bench", "stream", *backup.stream, "--night", str(night)]
         size = int(run(*stream, "--length"))
@@ -180,3 +183,22 @@ class Gridvault(Store):
             for version in sorted(root["version"] for root in versions if root["key"] == backup.key)[:-keep]:
                 self.grid.run("rm", backup.key, "--version", version)
         self.grid.run("gc")
+
+
+class GridvaultFromFiles(Gridvault):
+    """`put` reads each night's streams from files that have just been written. Other streams still come by pipe."""
+
+    def __init__(self, folder, clients):
+        super().__init__(folder, clients)
+        self.files = {}
+
+    def prepare(self, backups, night):
+        self.files = {backup.key: self.folder / f"source-{client}" for client, backup in enumerate(backups)}
+        for backup in backups:
+            with open(self.files[backup.key], "wb") as file:
+                stream = [OPTIONS.gridvault, "bench", "stream", *backup.stream, "--night", str(night)]
+                subprocess.run(stream, stdout=file, check=True)
+                os.fsync(file.fileno())
+
+    def put(self, client, key, night):
+        return super().put(client, key, night) + ([self.files[key]] if key in self.files else [])

@@ -113,7 +113,7 @@ impl<'a> Homes<'a> {
     async fn look_for(&mut self, leaves: &[Address]) -> Result<(BTreeMap<Address, Answer>, Vec<Receipt>)> {
         let bundles = cut_into_bundles(self.chunking(), leaves);
         // Only a bundle's least hash is sure to be written at its own home, so no other client may wait for the rest.
-        // Nor can two clients then wait for each other: each waits only for a hash that is no less than its own least.
+        // Two clients that have each announced one bundle of a wave still wait for each other, until they give up.
         let firsts: Vec<_> = bundles.iter().map(|bundle| least(bundle)[0]).collect();
         let rest: Vec<_> = bundles.iter().flat_map(|bundle| least(bundle).split_off(1)).collect();
         let (mut answers, more) = try_join(self.upload.announce(&firsts), self.upload.probe(&rest)).await?;
