@@ -36,7 +36,7 @@ The last two are tests again, which fail and are ignored.
 | Repair decodes on the compute threads | 59.6 s for 60.7 | Still 37 terms |
 | And writes are coded there too, as they are at their real size | No needless term short of CPU; small backups take 1 to 4 s | A failure adds 13 s to the load, and 883 terms end among 512 supernodes |
 
-The last shows that **the simulator's scale flatters and harms at once.** A leader codes a write of up to 1 MiB in place,
+The last shows that **the simulator is not to scale throughout.** A leader codes a write of up to 1 MiB in place,
 and a repair decodes 4.5 MiB at a time. Neither size is scaled, so simulated nodes do both on the thread that answers
 heartbeats, for 64 times as long as they should.
 
