@@ -59,6 +59,7 @@ async fn heartbeat(shared: &Shared, node: NodeId, outdated: &Notify) -> Duration
             if version(&report) < map.version {
                 outdated.notify_one();
             }
+            shared.coordinator.registrations.note_map_of(&report);
             watch.heard(node, sent, report, &newest);
             !is_introduced
         }

@@ -1,6 +1,9 @@
 //! Registrations: nodes that ask to join, because they are new or no coordinator has probed them recently.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use gridvault_api::RegistryFault;
 use gridvault_protocol::{map::Map, report::NodeReport};
@@ -11,13 +14,19 @@ use tokio::time::Instant;
 const LASTS: Duration = Duration::from_secs(3);
 const MAX: usize = 4096;
 
-/// The latest registration of each node, by name.
 #[derive(Default)]
-pub struct Registrations(Mutex<BTreeMap<String, (Instant, NodeReport)>>);
+pub struct Registrations {
+    /// The latest registration of each node, by name.
+    latest: Mutex<BTreeMap<String, (Instant, NodeReport)>>,
+    /// The nodes that had a map when they last registered or answered a heartbeat. A node that gets heartbeats does not
+    /// register, so `latest` alone may show only new nodes at the moment when the registry is lost.
+    with_a_map: Mutex<BTreeSet<String>>,
+}
 
 impl Registrations {
     pub fn note(&self, report: NodeReport) {
-        let mut all = self.0.lock();
+        self.note_map_of(&report);
+        let mut all = self.latest.lock();
         if all.len() >= MAX {
             all.retain(|_, (at, _)| at.elapsed() < LASTS);
         }
@@ -26,27 +35,36 @@ impl Registrations {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.lock().is_empty()
+    pub fn note_map_of(&self, report: &NodeReport) {
+        let (mut with_a_map, name) = (self.with_a_map.lock(), &report.info.name);
+        if report.map.is_none() {
+            with_a_map.remove(name);
+        } else if with_a_map.len() < MAX && !with_a_map.contains(name) {
+            with_a_map.insert(name.clone());
+        }
     }
 
-    /// The recently registered nodes, from which a new grid can be formed. `None` if any registered node already
-    /// belongs to a grid.
+    pub fn is_empty(&self) -> bool {
+        self.latest.lock().is_empty()
+    }
+
+    /// The recently registered nodes, from which a new grid can be formed. `None` if any node is known to belong
+    /// to a grid already.
     pub fn founders(&self) -> Option<Vec<NodeReport>> {
-        let all = self.0.lock();
-        all.values().all(|(_, report)| report.map.is_none()).then(|| recent(all.clone()))
+        let is_new = self.with_a_map.lock().is_empty();
+        is_new.then(|| recent(self.latest.lock().clone()))
     }
 
     /// The objections of the recently registered nodes that would reject `map`.
     pub fn objections(&self, map: &Map) -> Vec<RegistryFault> {
-        let mut all = self.0.lock();
+        let mut all = self.latest.lock();
         all.retain(|_, (at, _)| at.elapsed() < LASTS);
         all.values().filter_map(|(_, report)| report.objection(map)).collect()
     }
 
     /// Removes and returns the recently registered nodes that would accept `map`.
     pub fn take(&self, map: &Map) -> Vec<NodeReport> {
-        recent(self.0.lock().extract_if(.., |_, (_, report)| report.objection(map).is_none()).collect())
+        recent(self.latest.lock().extract_if(.., |_, (_, report)| report.objection(map).is_none()).collect())
     }
 }
 

@@ -7,7 +7,7 @@ use gridvault_api::{Pace, RegistryFault};
 use gridvault_block::Compressed;
 use gridvault_protocol::map::{GridId, Holder, Map, Supernode};
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
-use gridvault_wire::control::{Adopt, Fence};
+use gridvault_wire::control::{Adopt, Fence, Register};
 
 use crate::{grid, leaf, read, rebuilding::assert_failover_works, write};
 
@@ -353,4 +353,24 @@ fn r8_a_grid_whose_nodes_have_promised_themselves_to_a_stray_rebuild_is_not_sett
     grid.strike(&grid.coordinators(), ProcessFault::Freeze);
     grid.finish(grid.begin_rebuild_elsewhere()).unwrap();
     assert!(!grid.status().settled);
+}
+
+#[test]
+fn r8_a_coordinator_that_has_lost_its_registry_forms_no_second_grid_from_new_nodes() {
+    let grid = grid();
+    let (ledger, members) = (grid.data(5000), grid.nodes());
+    grid.back_up("ledger", &ledger);
+
+    // The members answer heartbeats, but only the new nodes get to register.
+    let old = members.clone();
+    grid.hold(Leg::Request, move |_, Register(report)| old.contains(&report.info.name));
+    grid.wait(Duration::from_secs(5));
+    grid.lose_registry();
+    grid.wait(Duration::from_secs(5));
+    members.iter().for_each(|_| grid.add_node());
+    grid.wait(A_WHILE);
+
+    grid.let_go();
+    assert_governs_nothing(&grid, RegistryFault::Empty);
+    assert_one_rebuild_mends(&grid, ledger);
 }
