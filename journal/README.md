@@ -147,6 +147,7 @@ code as it is.
 - 066 [A check for performance regressions after bug fixes](066-performance-regression-check.md)
 - 083 [Renaming to the field's standard terms](083-renaming-to-standard-terms.md)
 - 114 [A review of the client that builds on a base](114-reviewing-the-client.md)
+- 122 [Measuring bases and bundles on an idle machine](122-measuring-bases-and-bundles.md)
 - 123 [Checking the tests that were changed](123-checking-the-changed-tests.md)
 - 111 [Disks by their dirty bitmaps](111-disks-by-their-dirty-bitmaps.md)
 - 112 [libnbd, loaded at run time](112-libnbd-loaded-at-run-time.md)
