@@ -17,6 +17,8 @@ Each is `gridvault-sim --seeds`, spread over many machines.
 | With those mended | 100,000 | 10,000,000 | 2 | A full disk that was never measured again. A disk that had joined a dropped term, and could not be fenced. |
 | 8ffa820 | 50,000 | 20,000,000 | 3 | The log of a dropped split, and a corrupt promise, were never swept. The oracle did not find a round under another registry's splits. |
 | a2fc028 | 50,400 | 30,000,000 | 7 | Two were a bug in the history checker. Five are below. |
+| 15d4f7e6 | 41,436 | 40,000,000 | 625 or more | Nearly all from the simulator's new model of connections, in which a call that nobody polled blocked the others. Three still fail at b778fe5a. One was a second grid, formed from new nodes when the registry was lost (mended in bda90493). |
+| b778fe5a | 20,628 | 50,000,000 | 2 | See "Still open". |
 
 The checker left out every unanswered write that nobody had seen, unless the history had a refusal. But such a write can
 also explain an ambiguous key. Seeds 30004718 and 30048441 now pass, with the trace hashes that they failed with.
@@ -24,7 +26,7 @@ also explain an ambiguous key. Seeds 30004718 and 30048441 now pass, with the tr
 ## The last five
 
 In each of these the grid stopped making progress. None reported a lost block or a wrong answer. The seeds are for
-a2fc028. Each cause now has a scenario, which failed before its cure. No run of 50,000 has been made since.
+a2fc028. Each cause now has a scenario, which failed before its cure.
 
 | Seed | What happened | The cure |
 |---|---|---|
@@ -40,6 +42,18 @@ We also wanted to be rid of the 6 s that a coordinator waits before it finishes 
 operator's rebuild into another registry looks the same as an abandoned one until its map arrives. A coordinator that
 did not wait could win that race, and take the nodes back to the registry that the operator meant to leave. No promise
 rests on the wait.
+
+## Still open
+
+The last two runs were cut off by their time, so they leave out the slowest seeds. These fail at b778fe5a. None reported
+a lost block or a wrong answer.
+
+| Seed | What happens |
+|---|---|
+| 40000686, and perhaps 50007022 | Garbage is left after the last collection. A gateway waited 30 s for a write that had vanished in a partition, not noticing a new term on the same mount, and then sent it again for a client that had gone. |
+| 50003868 | A backup ends in doubt, because its receipts expire while its root waits. Seed 1497 at 9b32affd did so behind a checkpoint. |
+| 40039704 | A drain does not finish. Not yet diagnosed. |
+| 40039755 | No coordinator becomes active. Not yet diagnosed. |
 
 ## Wrong guesses
 

@@ -47,5 +47,5 @@ With the standard fan-out, one wave in two has a second level.
 
 ## Left
 
-If a base has one leaf at two homes, a backup heals only the copy that it finds. That takes a repeat further apart than
-the client remembers, or in two parts of an upload. [A review](114-reviewing-the-client.md) mended that.
+At first, a base that had one leaf at two homes was healed at only one. [A review](114-reviewing-the-client.md) mended
+that, except within one segment. A stream of under 4 MiB has no base, and so heals only copies at their own homes.

@@ -77,6 +77,10 @@ pointer blocks to their old neighbours' home saved 2% of the calls, and was not 
   The third client finds the rest, at its own hashes.
 - **That the leaves at the edges of a change make poor probes.** A bundle is lost to others if its least hash is such a
   leaf, and an S3 test met that in two runs of nine. But passing over those leaves cost 0.4% more space in the model.
+- **That every probe could be an announcement.** Only a bundle's least hash is written where it was probed. Clients with
+  the same update waited 0.8 s for each other's other probes, which never came, and a later night of eight clients fell
+  from about 6,000 MB/s to 4,300. The model has no time, so only the benchmark showed it. Since d0ba6a88 the other probes
+  announce nothing.
 
 ## A stalled home
 
