@@ -52,13 +52,13 @@ pub struct Options {
 
 /// True if every promise was kept. If not, the nodes' disks are left in `disks` for a post-mortem.
 pub fn run(options: &Options) -> Result<bool> {
-    let abilities = sandbox::enter()?;
     sandbox::shell("etcd --version").context("etcd is needed; Debian has it in etcd-server")?;
     let program = options.gridvault.clone().unwrap_or(env::current_exe()?.with_file_name("gridvault"));
     let program = program.canonicalize().with_context(|| format!("{} is not built", program.display()))?;
     fs::create_dir_all(&options.dir)?;
     let folder = options.dir.canonicalize()?;
     ensure!(fs::read_dir(&folder)?.next().is_none(), "{} is not empty", folder.display());
+    let abilities = sandbox::enter(&[&folder, &program, &env::current_exe()?])?;
 
     let mut kinds = if options.faults.is_empty() { Kind::value_variants() } else { &options.faults }.to_vec();
     kinds.retain(|kind| {

@@ -5,7 +5,7 @@ use std::{
     env,
     ffi::OsStr,
     os::unix::process::CommandExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Command, Stdio},
 };
 
@@ -23,7 +23,9 @@ pub struct Abilities {
 }
 
 /// Starts this program again inside the namespaces, and so returns only in there, or if they are not to be had.
-pub fn enter() -> Result<Abilities> {
+///
+/// `paths` are those that the run uses, and that must stay in sight.
+pub fn enter(paths: &[&Path]) -> Result<Abilities> {
     if env::var_os(INSIDE).is_none() {
         if command("unshare", NAMESPACES.iter().chain(&["true"])).is_ok() {
             let mut unshare = Command::new("unshare");
@@ -34,8 +36,7 @@ pub fn enter() -> Result<Abilities> {
     }
     // `ip netns` keeps its names in /run, and libfaketime leaves files in /dev/shm when it is killed.
     shell("mount -t tmpfs none /run")?;
-    // Covering /dev/shm would hide the programs, if they were built there.
-    if !env::current_exe()?.starts_with("/dev/shm") {
+    if !paths.iter().any(|path| path.starts_with("/dev/shm")) {
         shell("mount -t tmpfs none /dev/shm")?;
     }
     shell("ip link set lo up").context("iproute2 is needed")?;
