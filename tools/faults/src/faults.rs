@@ -21,9 +21,9 @@ pub const NO_WRITES: &str = "[no writes]";
 pub const UNDER_TWELVE: &str = "[under twelve]";
 /// More than four nodes' clocks were wrong, so a lock may end at any time.
 pub const WRONG_CLOCKS: &str = "[wrong clocks]";
-/// An operator gave up more than three nodes, which were started again at its end. It is followed by the
-/// prefixes, such as `01*`, of the supernodes that lost more than three holders. Only their blocks may be called
-/// "lost".
+/// An operator gave up more than three nodes, which were all down by its start, and were started again at its end. It
+/// is followed by the prefixes, such as `01*`, of the supernodes that lost more than three holders. Only their blocks
+/// may be called "lost", and only those that were sent before its start.
 pub const GIVEN_UP: &str = "[given up]";
 /// Not a fault, but something wrong that only whoever injects them can see, such as a crash.
 pub const VIOLATION: &str = "[violation]";

@@ -28,8 +28,9 @@ enum Command {
         ///
         /// Add `[no writes]` to one during which writes and lookups may stop, and `[outage]` if reads may stop too.
         /// Add `[under twelve]` if fewer than 12 nodes were running all that time: nothing may then be acknowledged.
-        /// Add `[wrong clocks]` if those of more than 4 nodes were. Add `[given up]` if more than 3 were forgotten, and
-        /// started again at its end, and then prefixes such as `01*`: reads under those may say "lost" meanwhile.
+        /// Add `[wrong clocks]` if those of more than 4 nodes were. Add `[given up]` if more than 3 were forgotten from
+        /// its start, and started again at its end, and then prefixes such as `01*`: reads of older blocks under those
+        /// may say "lost" meanwhile.
         #[arg(long)]
         faults: Option<PathBuf>,
         /// The SVG file to draw [default: beside the record]

@@ -2,11 +2,11 @@
 
 use std::collections::{HashMap, HashSet};
 
-use gridvault_api::Error;
+use gridvault_api::{Error, Health};
 
 use super::{Report, Rule, epochs::Epochs, roots::Life, service::READ_TIMEOUT};
 use crate::{
-    faults::Fault,
+    faults::{Fault, GIVEN_UP},
     record::{Entry, Event, FIRST_CLIENT, Held, Id, Time},
 };
 
@@ -31,7 +31,8 @@ pub fn receipts_in(event: &Event) -> Vec<Held> {
 
 pub fn check(entries: &[Entry], lives: &[Life], epochs: &Epochs, faults: &[Fault], report: &mut Report) {
     let graph = Graph::new(entries, lives);
-    let true_losses: Vec<_> = entries.iter().filter(|entry| is_true_loss(entry, epochs, faults)).collect();
+    let losses = losses(entries, faults);
+    let true_losses: Vec<_> = entries.iter().filter(|entry| is_true_loss(entry, epochs, &losses)).collect();
     for (index, entry) in entries.iter().enumerate() {
         for receipt in receipts_in(&entry.event) {
             if epochs.first_sent(receipt.id).is_none_or(|sent| sent > entry.end) {
@@ -44,7 +45,7 @@ pub fn check(entries: &[Entry], lives: &[Life], epochs: &Epochs, faults: &[Fault
                     report.add(Rule::Bytes, index, format!("block {asked:?} came back as {got:?}"));
                 }
             }
-            Event::Read { .. } if is_true_loss(entry, epochs, faults) => {
+            Event::Read { .. } if is_true_loss(entry, epochs, &losses) => {
                 report.count("reads of blocks that were given up", 1)
             }
             // The error does not say which block it means, so it is wrong only if all of them had to be there.
@@ -67,14 +68,26 @@ pub fn check(entries: &[Entry], lives: &[Life], epochs: &Epochs, faults: &[Fault
     check_final_read(entries, &graph, report);
 }
 
+/// The faults that gave holders up, each extended to when the holders count as back. That is when a gateway first says
+/// `healthy`, and at the latest as long after their start as a read may wait.
+fn losses(entries: &[Entry], faults: &[Fault]) -> Vec<Fault> {
+    let is_healthy =
+        |entry: &&Entry| matches!(&entry.event, Event::Status { answer: Ok(it) } if it.health == Health::Healthy);
+    let extend = |fault: &Fault| {
+        let healthy = entries.iter().filter(is_healthy).filter(|status| status.start > fault.end);
+        Fault { end: healthy.map(|status| status.end).fold(fault.end + READ_TIMEOUT, Time::min), ..fault.clone() }
+    };
+    faults.iter().filter(|fault| fault.what.contains(GIVEN_UP)).map(extend).collect()
+}
+
 /// A read that said "lost", and asked for a block whose holders were given up: one of a supernode that the fault names,
-/// and that was sent before the fault ended. The holders get as long to start again as a read may wait.
-fn is_true_loss(entry: &Entry, epochs: &Epochs, faults: &[Fault]) -> bool {
+/// and that was sent before the fault began. Later blocks cannot be on nodes that were down by then.
+fn is_true_loss(entry: &Entry, epochs: &Epochs, losses: &[Fault]) -> bool {
     let Event::Read { ids, answer: Err(Error::Lost(_)), .. } = &entry.event else { return false };
-    let covers = |fault: &&Fault| fault.start < entry.end && entry.start < fault.end + READ_TIMEOUT;
+    let covers = |loss: &&Fault| loss.start < entry.end && entry.start < loss.end;
     let is_given_up =
-        |fault: &Fault, id| fault.gives_up(id) && epochs.first_sent(id).is_some_and(|sent| sent < fault.end);
-    faults.iter().filter(covers).any(|fault| ids.iter().any(|&id| is_given_up(fault, id)))
+        |loss: &Fault, id| loss.gives_up(id) && epochs.first_sent(id).is_some_and(|sent| sent < loss.start);
+    losses.iter().filter(covers).any(|loss| ids.iter().any(|&id| is_given_up(loss, id)))
 }
 
 fn is_part_of(read: &Entry, restore: &Entry) -> bool {

@@ -73,7 +73,7 @@ impl Nemesis<'_> {
         let lost: Vec<_> = supernode.peers.iter().cycle().skip(usize::from(choice)).take(count).cloned().collect();
         let mut victims = self.grid.all(Role::Node);
         victims.retain(|&node| lost.contains(&self.grid.processes[node].name));
-        let what = format!("give-up {} {OUTAGE} {GIVEN_UP}", names(self.grid, &victims));
+        let what = format!("give-up {} {OUTAGE}", names(self.grid, &victims));
         let (injury, start) = (Injury { kind: Kind::GiveUp, victims }, self.announce(&what));
         injury.inflict(self.grid, &mut self.dice)?;
 
@@ -93,17 +93,20 @@ impl Nemesis<'_> {
         };
         let supernodes = statuses.iter().flat_map(|status| &status.supernodes);
         let hit: BTreeSet<_> = supernodes.filter(|it| is_hit(it)).map(|it| &it.prefix).collect();
-        let what = hit.into_iter().fold(what, |what, prefix| format!("{what} {prefix}*"));
+        let loss = hit.into_iter().fold(format!("forget {GIVEN_UP}"), |loss, prefix| format!("{loss} {prefix}*"));
         let careful = AdminCommand::Forget { node: lost[0].clone(), accept_data_loss: false };
         if is_well && let Some(admin_reply) = self.ask(|gateway| async move { gateway.execute(careful).await }) {
             self.note(start, format!("{VIOLATION} a loss that nobody had accepted was not refused: {admin_reply:?}"))?;
         }
+        // Until now the nodes were only down, which makes no block lost.
+        let forgotten = now();
         for node in lost {
             is_well = is_well && self.execute(AdminCommand::Forget { node, accept_data_loss: true })?.is_some();
         }
         self.pause(2000..20_000);
         injury.heal(self.grid)?;
         self.note(start, what)?;
+        self.note(forgotten, loss)?;
         Ok(is_well && self.wait_until_healthy()?)
     }
 

@@ -160,6 +160,29 @@ fn a_block_may_be_called_lost_only_while_its_holders_are_given_up() {
 }
 
 #[test]
+fn a_block_that_was_sent_after_a_loss_is_not_lost() {
+    let mut record = Record::new();
+    record.read(LEAF, Err(Error::Lost("too few fragments".into()))).final_read(&[1], &[TOP, LEAF]);
+    record.0.iter_mut().for_each(|entry| (entry.start, entry.end) = (entry.start + SECOND, entry.end + SECOND));
+    assert_eq!(record.broken_under("2 20 four [given up] 0*"), []);
+    assert_eq!(record.broken_under("0 20 four [given up] 0*"), [Rule::Kept]);
+}
+
+#[test]
+fn nothing_is_lost_once_the_grid_is_healthy_again() {
+    let broken = |health, faults| {
+        let mut record = Record::new();
+        record.add(Event::Status { answer: Ok(SeenStatus { health, ..SeenStatus::default() }) });
+        record.read(LEAF, Err(Error::Lost("too few fragments".into())));
+        record.final_read(&[1], &[TOP, LEAF]).broken_under(faults)
+    };
+    assert_eq!(broken(Health::Degraded, "4 5 four [given up] 0*"), []);
+    assert_eq!(broken(Health::Healthy, "4 5 four [given up] 0*"), [Rule::Kept]);
+    // A status that was asked for before the nodes were started says nothing of their return.
+    assert_eq!(broken(Health::Healthy, "4 6.5 four [given up] 0*"), []);
+}
+
+#[test]
 fn a_stale_root_is_rejected() {
     assert_eq!(Record::new().retain(2, Ok(2)).look_up(Ok(1)).broken(), [Rule::Roots]);
     assert_eq!(Record::new().retain(2, Ok(2)).look_up(Ok(1)).begun_earlier(2).broken(), []);
