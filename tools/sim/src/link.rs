@@ -16,6 +16,7 @@ use gridvault_api::{
 };
 use gridvault_block::{Address, Block, Compressed, Domain, Epoch, Receipt};
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     Check,
@@ -93,7 +94,8 @@ impl Link {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send,
     {
-        let link = self.clone();
+        let (link, given_up) = (self.clone(), CancellationToken::new());
+        let _waiting = given_up.clone().drop_guard();
         let answer = move || {
             let (process, gate) = link.grid.gate(&link.node)?;
             Some((process.clone(), async move {
@@ -103,7 +105,11 @@ impl Link {
                     None => gate.authenticate(Some(link.token.text().expose()))?,
                 };
                 link.authenticated.get_or_init(|| grant.clone());
-                let outcome = work(link, gate.gateway(grant)).await;
+                let outcome = tokio::select! {
+                    biased;
+                    outcome = work(link.clone(), gate.gateway(grant)) => outcome,
+                    () = link.hang_up(given_up) => return Err(Error::Unavailable("the client has hung up".into())),
+                };
                 process.transfer(Direction::Out, 0).await;
                 outcome
             }))
@@ -118,6 +124,17 @@ impl Link {
             sleep(PING_EVERY * PINGS).await;
         }
         outcome.unwrap_or_else(|_| Err(Error::Unavailable(format!("the connection to {} was lost", self.node))))
+    }
+
+    /// Returns when the node learns that the client has `given_up` on a call. A gRPC server then drops the call.
+    async fn hang_up(&self, given_up: CancellationToken) {
+        let world = &self.grid.world;
+        given_up.cancelled().await;
+        sleep(world.dice.millis(1..=4_000)).await;
+        while world.wires.is_cut(&self.client.name, &self.node) {
+            sleep(PING_EVERY).await;
+        }
+        world.mark("a call that is dropped because its client has hung up");
     }
 
     async fn pings_fail(&self) {

@@ -58,6 +58,22 @@ fn a_node_that_dies_or_freezes_stalls_no_call_for_three_seconds() {
 }
 
 #[test]
+fn a_write_is_not_sent_again_for_a_client_that_has_hung_up() {
+    let grid = SimGrid::new(7, Shape { nodes: 13, ..Shape::default() });
+    let (peers, (_, doomed)) = (grid.peers(), grid.supernode().leader().unwrap());
+    grid.hold(Leg::Request, move |_, write: Write| write.leader == doomed);
+    let write = grid.begin_write_at(&peers[1], new_blocks(&grid));
+    grid.wait(Duration::from_secs(1));
+    grid.assert_reached("a held request");
+    write.abort();
+    grid.strike(&peers[..1], ProcessFault::Kill);
+    grid.wait(Duration::from_secs(20));
+    let status = grid.status();
+    assert!(status.writable);
+    assert_eq!(status.blocks, 0);
+}
+
+#[test]
 fn a_slow_write_that_loses_one_leader_is_finished_by_its_gateway() {
     let mut shape = Shape::default();
     shape.settings.slots_per_node = 6;

@@ -36,6 +36,7 @@ use gridvault_protocol::{
     map::{Map, Membership, Supernode},
 };
 use gridvault_wire::leader::{Admit, Announce, BlockWrite, LookUp, Query, Renew, Write, WriteRoot};
+use tokio_util::sync::CancellationToken;
 
 use self::{
     admin_commands::AdminCommands,
@@ -257,11 +258,13 @@ impl BlockApi for Gateway {
         let ticket = (permit.stage == Stage::Forwarding).then_some(cost);
         let (router, token) = (self.router.clone(), self.grant.serial);
         // Leaders cannot cancel a write, so it keeps its permit even if the client hangs up. Otherwise a client could
-        // start unlimited work.
+        // start unlimited work. But nothing is sent again for such a client, since its blocks would only be garbage.
+        let hung_up = CancellationToken::new();
+        let _waiting = hung_up.clone().drop_guard();
         let write = async move {
             let write = |leader, uploads| Write { leader, uploads, token, ticket, pace };
             let note = |supernode, is_stored| permit.note_reply(supernode, is_stored);
-            let receipts = scatter_noting(&router, &uploads, |upload| upload.address, write, note).await;
+            let receipts = scatter_noting(&router, &uploads, |upload| upload.address, write, note, &hung_up).await;
             permit.finish(receipts.as_ref().err());
             receipts
         };

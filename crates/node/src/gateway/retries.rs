@@ -12,8 +12,8 @@ use crate::{coordinator_link::CoordinatorLink, local_map::LocalMap};
 const RETRY_FOR: Duration = Duration::from_millis(1700);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
-/// The longest that a request is kept going for a busy leader, or from one leader to the next. Later than this its
-/// client may have gone, and blocks written for it would only be garbage.
+/// The longest that a request is kept going for a busy leader, or from one leader to the next. By then its client
+/// may have died without hanging up.
 const KEEP_GOING_FOR: Duration = Duration::from_secs(15);
 /// The first pause for a busy leader. Each later pause is as long as all before it, since each attempt carries blocks.
 const PAUSE_WHEN_BUSY: Duration = Duration::from_millis(250);

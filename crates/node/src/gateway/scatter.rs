@@ -11,6 +11,7 @@ use gridvault_protocol::{
     prefix::Prefix,
 };
 use gridvault_wire::{Fault, Request};
+use tokio_util::sync::CancellationToken;
 
 use super::{
     retries::Retries,
@@ -30,10 +31,11 @@ pub async fn scatter<T: Clone, A, R: Request<Reply = Vec<A>>>(
     address: impl Fn(&T) -> Address,
     request: impl Fn(Leader, Vec<T>) -> R,
 ) -> Result<Vec<A>> {
-    scatter_noting(router, items, address, request, |_, _| {}).await
+    scatter_noting(router, items, address, request, |_, _| {}, &CancellationToken::new()).await
 }
 
-/// Like [`scatter`], and tells `note` of each attempt at a supernode whether it succeeded.
+/// Like [`scatter`], and tells `note` of each attempt at a supernode whether it succeeded. It begins no further
+/// attempt once the client has `hung_up`.
 ///
 /// Returns only when every share has ended, even after an error, so that no leader is left with work that the caller
 /// no longer accounts for.
@@ -43,6 +45,7 @@ pub async fn scatter_noting<'a, T: Clone, A, R: Request<Reply = Vec<A>>>(
     address: impl Fn(&T) -> Address,
     request: impl Fn(Leader, Vec<T>) -> R,
     note: impl Fn(Prefix, bool),
+    hung_up: &CancellationToken,
 ) -> Result<Vec<A>> {
     let (address, request, note) = (&address, &request, &note);
     let attempt = |map: Arc<Map>, indexes: Vec<usize>, mut retries: Retries<'a>| async move {
@@ -82,6 +85,7 @@ pub async fn scatter_noting<'a, T: Clone, A, R: Request<Reply = Vec<A>>>(
             Ok((indexes, Attempt::Answered(share))) => {
                 indexes.into_iter().zip(share).for_each(|(index, answer)| answers[index] = Some(answer));
             }
+            Ok(_) if hung_up.is_cancelled() => errors.push(Error::Unavailable("the client has hung up".into())),
             Ok((indexes, Attempt::Again(retries))) if errors.is_empty() => {
                 errors.extend(divide(indexes, retries).map(|shares| attempts.extend(shares)).err());
             }
