@@ -34,6 +34,10 @@ pub enum Error {
     /// Try again once space has been freed or added.
     #[error("the grid is full; remove old backups and run `gridvault gc`, or add nodes")]
     Full,
+    /// Like `Expired`, for a root request of which the grid knows that no attempt has taken effect, or ever will. A new
+    /// request may take its place.
+    #[error("the request has expired before it could take effect; send it again")]
+    NeverApplied,
 }
 
 impl Error {
@@ -42,7 +46,7 @@ impl Error {
         match self {
             Self::Unavailable(_) | Self::Overloaded | Self::Full => true,
             Self::Invalid(_) | Self::NotFound(_) | Self::Denied(_) | Self::Expired | Self::Lost(_) => false,
-            Self::Conflict => false,
+            Self::Conflict | Self::NeverApplied => false,
         }
     }
 }

@@ -156,7 +156,7 @@ pub(crate) async fn ask_for(session: &Session, address: Address) -> Result<Optio
 }
 
 /// Sends one root request until it is answered. `change` is called for each attempt, so that it can pick up a renewed
-/// receipt.
+/// receipt. It must never go back to an older one.
 pub(crate) async fn write(session: &Session, key: &Key, mut change: impl FnMut() -> Change) -> Result<Option<Root>> {
     let client = &session.client;
     let id = RequestId((u128::from(client.host.random()) << 64 | u128::from(client.host.random())).to_le_bytes());
@@ -168,8 +168,7 @@ pub(crate) async fn write(session: &Session, key: &Key, mut change: impl FnMut()
         let request = RootRequest { id, epoch, key: key.clone(), retain, delete, only_if, lock, held_until_ms, amend };
         async move { gateway.write_root(request).await }
     });
-    // Unlike a receipt, the request's epoch cannot be renewed, and the grid forgets the request's id when that epoch
-    // expires. So the expiry is postponed while the request is in flight.
+    // Unlike a receipt, the request's epoch cannot be renewed. So its expiry is postponed while it is in flight.
     let postponing = async {
         let session = Session::new(client);
         loop {
@@ -184,8 +183,9 @@ pub(crate) async fn write(session: &Session, key: &Key, mut change: impl FnMut()
     };
     outcome.map_err(|error| match error {
         Error::TimedOut(cause) if attempts > 0 => Error::InDoubt(cause),
-        // A conflict is definite even after retries, because the grid remembers it as it does a success.
+        // These two are definite even after retries, because the grid would remember an attempt that took effect.
         Error::Refused(api::Error::Conflict) => error,
+        Error::Refused(api::Error::NeverApplied) => Error::EXPIRED,
         // Any other refusal applies only to the last attempt. An earlier attempt may have taken effect.
         Error::Refused(cause) if attempts > 1 => Error::InDoubt(cause),
         definite => definite,

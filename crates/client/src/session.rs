@@ -139,7 +139,7 @@ impl Session {
                 Ok((_, AdmitOutcome::Stalled)) => continue,
                 Err(failure) => failure,
             };
-            if failure == api::Error::Expired {
+            if matches!(failure, api::Error::Expired | api::Error::NeverApplied) {
                 gateways.expired(turn, attempted);
             }
             if !failure.is_retryable() {

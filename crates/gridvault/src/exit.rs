@@ -39,7 +39,7 @@ fn code(cause: &(dyn std::error::Error + 'static)) -> Option<u8> {
     };
     Some(match refusal {
         Error::NotFound(_) => 3,
-        Error::Unavailable(_) | Error::Overloaded | Error::Full | Error::Expired => 75,
+        Error::Unavailable(_) | Error::Overloaded | Error::Full | Error::Expired | Error::NeverApplied => 75,
         Error::Denied(_) => 77,
         Error::Invalid(_) | Error::Conflict | Error::Lost(_) => 1,
     })

@@ -8,6 +8,8 @@ use tonic::{Code, Status, metadata::MetadataValue};
 
 /// gRPC's standard trailer for requesting a backoff, which its libraries obey when they retry.
 const PUSHBACK: &str = "grpc-retry-pushback-ms";
+/// The trailer that tells [`Error::NeverApplied`] from [`Error::Expired`].
+const NEVER_APPLIED: &str = "gridvault-never-applied";
 
 pub fn to_status(error: Error) -> Status {
     match error {
@@ -15,16 +17,18 @@ pub fn to_status(error: Error) -> Status {
         Error::NotFound(what) => Status::not_found(what),
         Error::Denied(why) => Status::permission_denied(why),
         Error::Expired => Status::failed_precondition(error.to_string()),
+        Error::NeverApplied => with_trailer(Status::failed_precondition(error.to_string()), NEVER_APPLIED, "true"),
         Error::Conflict => Status::aborted(error.to_string()),
         Error::Lost(what) => Status::data_loss(what),
         Error::Unavailable(why) => Status::unavailable(why),
-        Error::Overloaded => {
-            let mut status = Status::unavailable(error.to_string());
-            status.metadata_mut().insert(PUSHBACK, MetadataValue::from_static("500"));
-            status
-        }
+        Error::Overloaded => with_trailer(Status::unavailable(error.to_string()), PUSHBACK, "500"),
         Error::Full => Status::resource_exhausted(error.to_string()),
     }
+}
+
+fn with_trailer(mut status: Status, name: &'static str, value: &'static str) -> Status {
+    status.metadata_mut().insert(name, MetadataValue::from_static(value));
+    status
 }
 
 pub fn from_status(status: Status, gateway: &str) -> Error {
@@ -40,6 +44,7 @@ pub fn from_status(status: Status, gateway: &str) -> Error {
         ),
         Code::NotFound => Error::NotFound(message),
         Code::PermissionDenied | Code::Unauthenticated => Error::Denied(message),
+        Code::FailedPrecondition if status.metadata().contains_key(NEVER_APPLIED) => Error::NeverApplied,
         Code::FailedPrecondition => Error::Expired,
         Code::Aborted => Error::Conflict,
         Code::DataLoss => Error::Lost(message),

@@ -280,7 +280,7 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
 async fn errors_come_through_unchanged() {
     let text = || "100% größe\n".repeat(500);
     let with_text = [Error::Invalid, Error::NotFound, Error::Denied, Error::Lost, Error::Unavailable];
-    let without = [Error::Expired, Error::Conflict, Error::Overloaded, Error::Full];
+    let without = [Error::Expired, Error::NeverApplied, Error::Conflict, Error::Overloaded, Error::Full];
     for error in with_text.map(|kind| kind(text())).into_iter().chain(without) {
         let (endpoint, _) = serve(&Arc::new(Mirror { failure: Some(error.clone()), ..Mirror::default() })).await;
         assert_eq!(remote(&endpoint).hello().await, Err(error));

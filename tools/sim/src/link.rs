@@ -166,7 +166,7 @@ impl Link {
         tracing::debug!("{call} for {}: {error}", self.client.name);
         let fair = match error {
             Error::Unavailable(_) | Error::Overloaded | Error::Full => true,
-            Error::Expired => oldest.is_some_and(|oldest| !self.grid.epoch().honours(oldest)),
+            Error::Expired | Error::NeverApplied => oldest.is_some_and(|oldest| !self.grid.epoch().honours(oldest)),
             Error::Lost(_) | Error::NotFound(_) => self.grid.transcript.is_beyond_the_promise(),
             // Whether the token has the right to the call is checked for every call alike.
             Error::Denied(_) => true,

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use gridvault_api::{AdminCommand, Amendment, RequestId, Root, RootRequest};
+use gridvault_api::{AdminCommand, Amendment, RequestId, Root, RootRequest, Version};
 use gridvault_coordinator::{decode_map, encode_map};
 use gridvault_protocol::{
     limits::{Limits, MAX_MAP_BYTES},
@@ -75,6 +75,24 @@ fn r19_backups_wait_while_checkpoints_are_stuck_and_deletions_and_rounds_do_not(
     let ledger = grid.data(40_000);
     grid.back_up("monday", &ledger);
     assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+#[test]
+fn r2_a_root_that_is_held_back_for_longer_than_its_epoch_lasts_is_written_once() {
+    let mut shape = Shape { limits: Limits { log_backlog_bytes: 8 << 10, ..Limits::default() }, ..Shape::default() };
+    (shape.settings.checkpoint_after_bytes, shape.settings.postpone_at_most) = (1 << 10, Duration::from_secs(3));
+    let grid = SimGrid::new(7, shape);
+    let ledger = grid.data(1_000);
+    grid.back_up("sunday", &ledger);
+    grid.hold(Leg::Request, |_, _: Checkpointing| true);
+    assert!((0..40).any(|day| grid.try_back_up(&day.to_string(), &grid.data(4_000)).is_err()));
+
+    let (epoch, backup) = (grid.epoch(), grid.begin_back_up("monday", &ledger, Duration::ZERO));
+    grid.wait(Duration::from_secs(3));
+    grid.execute(AdminCommand::Collect { audit: false });
+    grid.wait_for_map(|map| map.collection.epoch > epoch.next().next());
+    grid.let_go();
+    assert_eq!(grid.finish(backup).unwrap().version, Version(1));
 }
 
 #[test]

@@ -263,15 +263,18 @@ impl Put<'_> {
         let (metadata, delete) = (self.metadata()?, self.older_versions(receipt.subtree.bytes).await?);
         for _ in 0..MAX_TRIES {
             self.session.client.gateways.saw_epoch(receipt.epoch);
+            let asked_in = self.session.client.gateways.epoch();
             let change = || {
-                receipt = top.block_ref.state().receipt().unwrap_or(receipt);
+                receipt = top.block_ref.state().receipt().filter(|new| new.epoch > receipt.epoch).unwrap_or(receipt);
                 let retain = Some(Retention { receipt, metadata: metadata.clone() });
                 Change { retain, delete, lock, ..Change::default() }
             };
             match roots::write(self.session, self.key, change).await {
                 Ok(Some(root)) => return Ok(root),
                 Ok(None) => return Err(Error::InDoubt(api::Error::Unavailable("the grid named no version".into()))),
-                // No attempt can have taken effect, so a new request cannot create a second version.
+                // No attempt can have taken effect, so a new request cannot create a second version. If the receipt
+                // has been renewed meanwhile, only the request has expired.
+                Err(error) if error.is_expired() && receipt.epoch > asked_in => {}
                 Err(error) if error.is_expired() => upload.receipt_table.discard(&[receipt]),
                 Err(error) => return Err(error),
             }

@@ -132,7 +132,7 @@ impl<'a> BatchBuilder<'a> {
         let roots = self.roots.as_ref().unwrap_or(&self.state.roots);
         let screened = roots.screen(request, stamp, self.state.epoch(), self.chain.peers.any_full());
         self.roots = Some(screened.map_err(|outcome| match *outcome {
-            Outcome::Refused(error) if error.is_retryable() => error.into(),
+            Outcome::Refused(error) if error.is_retryable() || error == Error::NeverApplied => error.into(),
             Outcome::Expired => Error::Expired.into(),
             // The answer may depend on this very batch, which is not durable yet (R2).
             _ => Fault::NotNow("another copy of the request is being written".into()),

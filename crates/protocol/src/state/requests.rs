@@ -1,7 +1,7 @@
 //! Idempotency of root requests: the answers that a supernode remembers, and the quotas that keep a client from filling
 //! its memory with them.
 //!
-//! Each answer is kept for as long as its request's epoch is honoured. So a retry makes no second version, and a
+//! Each answer is kept for longer than its request's epoch is honoured. So a retry makes no second version, and a
 //! delayed duplicate cannot do what its sender was told had not been done (R2). It follows that no final answer may be
 //! given unless it can be remembered. Each token has two quotas:
 //!
@@ -15,7 +15,7 @@ use gridvault_block::Epoch;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-/// The limit on remembered changes for a token that has no `room_bytes`: about a million in two epochs.
+/// The limit on remembered changes for a token that has no `room_bytes`: about a million in three epochs.
 const MAX_CHANGE_BYTES: u64 = 256 << 20;
 /// Each quota while a disk is full, so that the disk's reserve is left for freeing space (R13).
 const MAX_BYTES_WHEN_FULL: u64 = 64 << 10;
@@ -50,6 +50,12 @@ pub(super) struct Answered {
 }
 
 impl Requests {
+    /// Whether answers to requests of the epoch `asked_in` are still kept. They outlast the requests by one epoch, so a
+    /// client that is still retrying when its request expires learns for certain whether it took effect.
+    pub(super) fn remembers(asked_in: Epoch, now: Epoch) -> bool {
+        now.honours(asked_in.next())
+    }
+
     /// The remembered answer, if the request has been applied.
     pub fn answer(&self, request: &RootRequest, by: &Grant) -> Option<&Result<Option<Root>>> {
         self.answers.get(&name_of(request, by)).map(|answered| &answered.answer)
@@ -77,7 +83,7 @@ impl Requests {
                 "the token {name} has used up its quota for roots; delete some, or use a token with a larger --room"
             ))),
             None if change_bytes > MAX_CHANGE_BYTES => Err(Error::Denied(format!(
-                "the token {name} has made too many changes in two epochs; `gridvault gc` begins new ones"
+                "the token {name} has made too many changes in three epochs; `gridvault gc` begins new ones"
             ))),
             _ => Ok(()),
         }
@@ -92,7 +98,7 @@ impl Requests {
         if !changed && bytes > by.room_bytes.unwrap_or(NewToken::USUAL_ROOM_BYTES) {
             crate::mark("a refusal that there is no room to remember");
             return Err(Error::Unavailable(format!(
-                "too many requests of the token {} have been refused in two epochs, and this would be one more",
+                "too many requests of the token {} have been refused in three epochs, and this would be one more",
                 by.name
             )));
         }

@@ -217,7 +217,10 @@ impl Roots {
         }
         let receipt_honoured = request.retain.as_ref().is_none_or(|retention| epoch.honours(retention.receipt.epoch));
         // A request from the far future would have to be remembered for ever.
-        (!receipt_honoured || !epoch.honours(request.epoch) || request.epoch > epoch.next()).then_some(Outcome::Expired)
+        if !Requests::remembers(request.epoch, epoch) || request.epoch > epoch.next() {
+            return Some(Outcome::Expired);
+        }
+        (!receipt_honoured || !epoch.honours(request.epoch)).then_some(Outcome::Refused(Error::NeverApplied))
     }
 
     /// Whether the request, if it succeeds, only deletes versions, or lifts a hold so that one can be deleted.
@@ -382,7 +385,7 @@ impl Roots {
     pub(super) fn advance(&mut self, epoch: Epoch) {
         self.frozen_changes = std::mem::take(&mut self.changes);
         self.root_bytes = filtered(&self.root_bytes, |_, bytes| *bytes > 0);
-        self.requests.retain(|_, asked_in| epoch.honours(asked_in));
+        self.requests.retain(|_, asked_in| Requests::remembers(asked_in, epoch));
         self.hints.retain(|_| true);
         if self.frozen_changes.values().any(|change| *change <= 0) {
             self.forget_empty_keys();

@@ -177,7 +177,11 @@ fn a_retried_root_never_makes_a_second_version() {
     chain.advance(Vec::new());
     assert_eq!(chain.request(&request), first);
     chain.advance(Vec::new());
-    assert_eq!(chain.request(&request), Outcome::Expired);
+    assert_eq!(chain.request(&request), first, "it has expired, and is remembered");
+    let unseen = RootRequest { id: RequestId([0xff; 16]), ..request.clone() };
+    assert_eq!(chain.request(&unseen), Outcome::Refused(Error::NeverApplied));
+    chain.advance(Vec::new());
+    assert_eq!([request, unseen].map(|it| chain.request(&it)), [Outcome::Expired, Outcome::Expired]);
     assert_eq!(chain.newest("ledger"), None);
 }
 
@@ -359,7 +363,10 @@ fn a_root_needs_a_receipt_and_an_epoch_that_are_honoured() {
     let old = chain.retention("ledger", 1);
     (0..2).for_each(|_| chain.advance(Vec::new()));
     let fresh = chain.retention("ledger", 2);
-    assert_eq!(chain.request(&RootRequest { retain: old.retain, ..fresh.clone() }), Outcome::Expired);
+    assert_eq!(
+        chain.request(&RootRequest { retain: old.retain, ..fresh.clone() }),
+        Outcome::Refused(Error::NeverApplied)
+    );
     assert_eq!(chain.request(&RootRequest { epoch: Epoch(u64::MAX), ..fresh }), Outcome::Expired);
     assert_eq!(chain.newest("ledger"), None);
 }

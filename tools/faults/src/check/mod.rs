@@ -126,7 +126,7 @@ fn tally(entries: &[Entry], report: &mut Report) {
     let mut statuses = Vec::new();
     for entry in entries {
         let what = match (&entry.event, service::error_of(&entry.event)) {
-            (_, Some(Error::Expired)) => "calls refused as expired",
+            (_, Some(Error::Expired | Error::NeverApplied)) => "calls refused as expired",
             (Event::WriteRoot { .. }, Some(Error::Conflict)) => "root writes refused for their condition",
             (Event::WriteRoot { .. }, Some(Error::Denied(_))) => "root writes refused for a lock",
             (Event::S3Failure { .. }, _) => "S3 requests that failed",

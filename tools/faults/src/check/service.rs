@@ -39,7 +39,7 @@ pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, report: &mut 
             | (Some(Error::NotFound(_)), Event::LookUp { .. }, _)
             | (None, ..) => {}
             (Some(error), Event::WriteRoot { request, .. }, _) if roots::refusal(request, error).is_some() => {}
-            (Some(Error::Expired), _, Some(oldest)) => {
+            (Some(Error::Expired | Error::NeverApplied), _, Some(oldest)) => {
                 if epochs.is_honoured_everywhere(oldest, entry.end) {
                     add(Rule::Receipts, format!("epoch {oldest} was refused as expired while it was honoured"));
                 }
