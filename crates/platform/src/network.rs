@@ -31,7 +31,7 @@ pub enum Lane {
     Write,
     /// Writes that wait for their turn at a leader, without their payload.
     Admit,
-    /// Requests for repair, compaction and garbage collection.
+    /// Requests for repair, compaction, checkpoints and garbage collection.
     Background,
 }
 

@@ -27,7 +27,6 @@ requests! {
     21: Append => FreeSpace, on Append;
     22: Confirm => (), on Control;
     36: ConfirmAll => Vec<bool>, on Ask;
-    23: Checkpointing => (), on Append;
     38: IsAppending => bool, on Append;
 
     24: Compare => Comparison, on Read;
@@ -39,6 +38,7 @@ requests! {
 
     30: TakeInventory => Inventory, on Read;
     31: Fill => Filled, on Background;
+    23: Checkpointing => (), on Background;
     32: CheckLog => (), on Background;
     33: Sweep => (), on Control;
     34: Ping => (), on Control;

@@ -14,7 +14,7 @@ use gridvault_block::{Address, Compressed, Salt};
 use gridvault_sim::{Hardware, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
     Request,
-    peer::{Append, ReadLog},
+    peer::{Append, Checkpointing, ReadLog},
 };
 
 use crate::{interrupt_write, is_offered, leaf, receipt, write};
@@ -63,6 +63,25 @@ fn a_batch_that_is_long_on_its_way_is_sent_once() {
     grid.wait(Duration::from_secs(60));
     assert!(is_offered(&grid, &leader, address));
     assert_eq!(appends(), 12);
+}
+
+#[test]
+fn batches_pass_a_checkpoint_that_is_long_on_its_way() {
+    let hardware = Some(Hardware { link_bytes_per_second: 40_000, ..Hardware::HARD_DISK });
+    let mut shape = Shape { hardware, ..Shape::default() };
+    shape.settings.checkpoint_after_bytes = 48 << 10;
+    let grid = SimGrid::new(7, shape);
+    let pieces = count(&grid, |_: Checkpointing| true);
+    let term = grid.supernode().term;
+    for day in 0..1_000 {
+        grid.back_up(&day.to_string(), &grid.data(1_000));
+        if grid.has_reached("a checkpoint") {
+            break;
+        }
+    }
+    assert!(pieces() > 0);
+    grid.assert_reached("a checkpoint");
+    assert_eq!(grid.supernode().term, term);
 }
 
 #[test]
