@@ -9,7 +9,8 @@ use tokio::time::Instant;
 
 use super::{Store, Volume};
 
-const TEST_WRITE: [u8; 4096] = [0; _];
+/// About as large as a small commit, since that is what its time is compared with.
+const TEST_WRITE: [u8; 1024] = [0; _];
 
 pub(super) struct Timer {
     meter: Mutex<DiskMeter>,

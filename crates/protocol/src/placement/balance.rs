@@ -102,8 +102,7 @@ impl Plan {
     /// The part of the plan that can begin now.
     pub fn planned_changes(&self, map: &Map, health_view: &HealthView) -> BTreeMap<Prefix, PlannedChange> {
         let whole = |prefix: &Prefix| map.supernodes.get(prefix).filter(|supernode| is_whole(supernode, health_view));
-        let trusted = |holder: Holder| !health_view.on_probation.contains(&holder);
-        let may_lead = |holder: Holder| trusted(holder) && !health_view.has_broken_link(holder.node);
+        let may_lead = |holder: Holder| health_view.is_trusted(holder) && !health_view.has_broken_link(holder.node);
         let mut planned_changes = BTreeMap::new();
         planned_changes
             .extend(self.splits.iter().filter_map(whole).map(|supernode| (supernode.prefix, PlannedChange::Split)));
@@ -118,7 +117,7 @@ impl Plan {
         }
         let mut moves = BTreeMap::<Prefix, Vec<(u8, Holder)>>::new();
         let sure_moves = self.moves.iter().take(self.moves.len().saturating_sub(self.unsure_moves));
-        for step in sure_moves.filter(|step| !planned_changes.contains_key(&step.prefix) && trusted(step.to)) {
+        for step in sure_moves.filter(|step| !planned_changes.contains_key(&step.prefix)) {
             let Some(supernode) = whole(&step.prefix) else { continue };
             // A slot that moved with inherited containers would take its sibling's fragments along.
             let is_rewritten = health_view.contents(supernode).is_some_and(|contents| contents.inherited_bytes == 0);
@@ -177,6 +176,7 @@ struct Planner<'a> {
 impl Planner<'_> {
     fn can_take(&self, holder: Holder, disk: &Disk, prefix: Prefix) -> bool {
         disk.counts
+            && self.health_view.is_trusted(holder)
             && self.health_view.disk(holder).is_some_and(|report| !report.full)
             && disk.fullness_with(self.health_view.slot_bytes(prefix)) <= FULL_ENOUGH
     }
@@ -316,9 +316,9 @@ impl Planner<'_> {
 
     /// A last resort: splits supernodes whose slots are too wide for any move to relieve an overloaded disk.
     fn split_the_coarse(&mut self, map: &Map) {
-        let all_up = self.layout.counted().all(|(holder, _)| self.health_view.disk(*holder).is_some());
+        let all_trusted = self.layout.counted().all(|(holder, _)| self.health_view.is_trusted(*holder));
         let too_many = 2 * map.settings.supernodes_for(self.layout.counted().count());
-        if self.plan.splits.is_empty() && all_up && map.supernodes.len() < too_many {
+        if self.plan.splits.is_empty() && all_trusted && map.supernodes.len() < too_many {
             let mean = self.layout.mean_load();
             for (holder, disk) in self.layout.counted().filter(|(_, disk)| disk.load_with(0.0) > TOO_HEAVY * mean) {
                 let movable = self.movable.get(holder).into_iter().flatten();

@@ -55,6 +55,11 @@ impl HealthView {
         health_view
     }
 
+    /// Whether the disk is up, and has not failed or been slow lately.
+    pub fn is_trusted(&self, holder: Holder) -> bool {
+        self.disk(holder).is_some() && !self.on_probation.contains(&holder)
+    }
+
     pub fn is_up(&self, node: NodeId) -> bool {
         self.up.contains_key(&node)
     }

@@ -101,6 +101,18 @@ fn a_drained_node_is_left_with_nothing() {
 }
 
 #[test]
+fn a_drain_does_not_wait_for_a_disk_that_stays_slow() {
+    let mut grid = Grid::new(alike(0..16));
+    grid.add(alike(16..17));
+    grid.on_probation.insert(Holder { node: NodeId(16), disk: DiskId(16) });
+    drain(&mut grid.map, "n3").unwrap();
+    let plan = plan(&grid.map, &grid.health_view());
+    let leaving = plan.moves.iter().filter(|step| step.from.node == NodeId(3));
+    assert_eq!(leaving.count() as u32, grid.status().nodes[3].slots);
+    assert!(plan.moves.iter().all(|step| step.to.node != NodeId(16)));
+}
+
+#[test]
 fn a_degraded_supernode_is_neither_split_nor_moved() {
     let mut grid = Grid::new(alike(0..12));
     grid.add(alike(12..20));
