@@ -75,7 +75,8 @@ impl AdminCommands<'_> {
     }
 
     async fn submit(&self, request: Submit) -> Result<AdminReply> {
-        self.router.coordinators.ask_active(&request, COMMAND_TIMEOUT).await
+        let coordinators = &self.router.coordinators;
+        coordinators.ask_active(&request, COMMAND_TIMEOUT).await.map_err(|error| coordinators.explain(error))
     }
 
     async fn create_token(&self, token: NewToken) -> Result<AdminReply> {

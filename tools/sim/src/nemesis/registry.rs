@@ -14,6 +14,8 @@ use crate::{
 };
 
 const STATUS_EVERY: Duration = Duration::from_secs(3);
+/// A gateway listens for silent nodes for up to 10 s before it says that data is unavailable.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(super) struct Mishaps {
@@ -88,7 +90,7 @@ impl Nemesis {
         if std::mem::replace(&mut self.mishaps.lock().is_watched, true) {
             return;
         }
-        let operator = User::new(&self.grid, "watcher", STATUS_EVERY);
+        let operator = User::new(&self.grid, "watcher", STATUS_TIMEOUT);
         operator.process.clone().spawn(async move {
             let grid = &operator.grid;
             loop {

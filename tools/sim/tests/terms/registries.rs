@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use gridvault_api::{Pace, RegistryFault};
+use gridvault_api::{AdminCommand, Pace, RegistryFault};
 use gridvault_block::Compressed;
 use gridvault_protocol::map::{GridId, Holder, Map, Supernode};
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
@@ -42,6 +42,20 @@ fn back_up_in_a_new_term(grid: &SimGrid) -> Bytes {
     let ledger = grid.data(5000);
     grid.back_up("ledger", &ledger);
     ledger
+}
+
+#[test]
+fn r8_the_status_and_a_refused_command_advise_a_rebuild_though_too_many_nodes_are_silent() {
+    let grid = grid();
+    let old = grid.map();
+    back_up_in_a_new_term(&grid);
+    grid.restore_registry(&old);
+    let peers = grid.peers();
+    grid.strike(&peers[8..], ProcessFault::PowerOff);
+    assert_governs_nothing(&grid, RegistryFault::Outdated);
+    let forget = AdminCommand::Forget { node: peers[11].clone(), accept_data_loss: true };
+    let refusal = grid.call(&peers[0], async |gateway| gateway.execute(forget).await).unwrap_err();
+    assert!(refusal.to_string().contains("gridvault coordinator rebuild"), "{refusal}");
 }
 
 #[test]
