@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use gridvault_block::{Domain, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::{AuditEvent, AuditEventId, Issued, NewToken, Placement, Planned, Result, Serial, Status, Token};
+use crate::{AuditEvent, AuditEventId, Health, Issued, NewToken, Placement, Planned, Result, Serial, Status, Token};
 
 /// The calls that an operator makes.
 #[async_trait]
@@ -139,7 +139,10 @@ impl AdminReply {
             Self::Domains(_) => true,
             Self::Collected { epoch } => status.collection.compacted >= *epoch,
             Self::Scrubbed { pass } => status.scrubbed >= *pass,
-            Self::Drained { node } => status.nodes.iter().all(|other| other.name != *node || other.drained),
+            // A gateway that finds no quorum for some supernode may have an old map, in which the node holds nothing.
+            Self::Drained { node } => {
+                status.health != Health::Unavailable && status.nodes.iter().all(|it| it.name != *node || it.drained)
+            }
         }
     }
 }

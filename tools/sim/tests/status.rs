@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::{AdminCommand, Error, Health, Obstacle, Status};
+use gridvault_api::{AdminCommand, AdminReply, Error, Health, Obstacle, Status};
 use gridvault_protocol::map::Settings;
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
@@ -129,6 +129,21 @@ fn a_gateway_that_is_cut_off_refuses_to_judge_the_grid() {
     grid.cut(gateway, &[grid.nodes(), grid.coordinators()].concat());
     let health = grid.call(&gateway[0], async |gateway| Ok(gateway.status().await?.health));
     assert!(matches!(health, Err(Error::Unavailable(_))), "{health:?}");
+}
+
+#[test]
+fn a_gateway_whose_map_is_older_than_a_node_does_not_say_that_it_is_drained() {
+    let grid = grid_with_a_backup(7, 12);
+    let (old_nodes, stale) = (grid.nodes(), grid.peers().remove(11));
+    grid.isolate(std::slice::from_ref(&stale));
+    grid.add_node();
+    let node = all_but(&grid, &old_nodes).into_iter().find(|name| grid.nodes().contains(name)).unwrap();
+    grid.cut(std::slice::from_ref(&stale), std::slice::from_ref(&node));
+    grid.wait_for_map(|_| grid.peers().contains(&node));
+
+    let view = grid.call(&stale, async |gateway| gateway.view().await).unwrap();
+    assert!(view.nodes.iter().all(|it| it.name != node));
+    assert!(!AdminReply::Drained { node }.is_done(&view));
 }
 
 #[test]
