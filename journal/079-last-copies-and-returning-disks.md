@@ -87,3 +87,14 @@ copy that was seen beside its original, but a disk that is moved quickly looks t
 
 In 64 runs, 4 to 12 peers were given up and came back, amid splits, rounds, drains, swapped disks and rebuilds of the
 registry. None lost anything.
+
+## Blocks that were rewritten after the disk left
+
+A disk that had missed a compaction or a split was still told to delete its containers, since the state no longer named
+them, and with them what might be the ninth fragment of a lost block. Now such files are treated like those in use,
+unless the disk is the slot's owner, and its log stays with them.
+
+We looked at mending the blocks from there as well, and did not build it. The old disk can say where they lay, as any
+peer can. But a container with under nine files is never filled, and its blocks are not recorded as lost one by one, so
+repair would need a second path, for a case that is beyond the promises twice over. The recovery tool needed three lines:
+it takes a payload's fragments from every place that any log names.

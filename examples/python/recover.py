@@ -10,6 +10,7 @@ that the document is complete, and is neither fast nor sparing of memory. It may
 import collections
 import functools
 import io
+import itertools
 import pathlib
 import re
 import struct
@@ -239,10 +240,11 @@ class Grid:
         if location not in self.locations[address]:
             self.locations[address].append(location)
 
-    def data_at(self, location):
-        payload, columns = location["payload"], {}
-        width = column_bytes(payload)
-        for slot in range(SLOTS):
+    def data_of(self, address, payload):
+        """Takes fragments from every place where a payload has lain, since an old disk may have missed a rewrite."""
+        columns, width = {}, column_bytes(payload)
+        places = [location for location in self.locations[address] if location["payload"] == payload]
+        for location, slot in itertools.product(places, range(SLOTS)):
             # Other supernodes have containers of the same name, but their fragments will fail the checksum.
             for disk, path in self.containers[container_name(location["container"], slot)]:
                 fragment = bytes(disk.read(path)[location["offset"] : location["offset"] + width + 4])
@@ -260,8 +262,9 @@ class Grid:
         describe = lambda address, subtree: address + struct.pack("<BQ", subtree["height"], subtree["bytes"])
         described = b"".join(describe(**child) for child in children)
         is_right = lambda data: data is not None and blake3.blake3(data + described, key=key).digest()[2:] == address[2:]
+        copies = (self.data_of(address, location["payload"]) for location in self.locations[address])
         # A block without data needs no fragments.
-        data = b"" if is_right(b"") else next(filter(is_right, map(self.data_at, self.locations[address])), None)
+        data = b"" if is_right(b"") else next(filter(is_right, copies), None)
         if data is None:
             sys.exit(f"too little is left of block {address.hex()}")
         if not children:

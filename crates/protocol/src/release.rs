@@ -41,11 +41,12 @@ impl Releaser<'_> {
         if container.term > self.supernode.term || self.pinned.contains(&container) {
             return ReleaseDecision::Keep;
         }
-        if !self.state.index.containers().contains_key(&container) {
-            return ReleaseDecision::Delete;
-        }
+        // A container that is no longer in use has been rewritten, and so may still have fragments of a lost block.
+        // Only the owner is sure to have taken part in the rewrite.
         if holders.names(holder.disk) {
-            return ReleaseDecision::Keep;
+            let may_have_last_copies = self.has_lost_blocks && holder.disk != holders.owner.disk;
+            let is_in_use = self.state.index.containers().contains_key(&container);
+            return if is_in_use || may_have_last_copies { ReleaseDecision::Keep } else { ReleaseDecision::Delete };
         }
         if self.has_lost_blocks || self.damaged.contains(&container) {
             return ReleaseDecision::LastCopy;
@@ -85,6 +86,11 @@ mod tests {
         assert_eq!([0, 12].map(|slot| releaser.decide(dropped, live, slot)), [AskAgain, Keep]);
         assert_eq!(releaser.decide(Holder { node: NodeId(9), ..owner }, live, 1), Keep, "the owner's disk has moved");
         assert_eq!(Releaser { damaged: &[live].into(), ..releaser }.decide(dropped, live, 1), LastCopy);
-        assert_eq!(Releaser { has_lost_blocks: true, ..releaser }.decide(dropped, live, 1), LastCopy);
+        let after_a_loss = Releaser { has_lost_blocks: true, ..releaser };
+        assert_eq!(after_a_loss.decide(dropped, live, 1), LastCopy);
+
+        let holders = [owner, previous_owner, dropped];
+        assert_eq!(holders.map(|holder| releaser.decide(holder, emptied, 0)), [Delete, Delete, AskAgain]);
+        assert_eq!(holders.map(|holder| after_a_loss.decide(holder, emptied, 1)), [Delete, Keep, LastCopy]);
     }
 }

@@ -6,7 +6,10 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use gridvault_api::{self as api, Gateway, Root};
 use gridvault_block::{Address, Receipt};
 use gridvault_node::inspect::Inspector;
-use gridvault_protocol::map::{Map, Supernode};
+use gridvault_protocol::{
+    map::{Map, Supernode},
+    prefix::Prefix,
+};
 use gridvault_wire::{
     Fault, Request, ask,
     control::{Deltas, Fence, Probe},
@@ -82,6 +85,13 @@ impl SimGrid {
     pub fn durable_copy(&self, node: &str) -> Inspector {
         self.act(|grid| Inspector::recover_with(grid.disks(node)[0].durable_copy(), &grid.shape.limits))
             .expect("a copy can be recovered")
+    }
+
+    /// The names of the files that a node's first disk has for a chain.
+    pub fn chain_files(&self, node: &str, chain: Prefix) -> BTreeSet<String> {
+        let files = self.act(|grid| grid.disks(node)[0].durable_copy().list()).expect("a copy can be listed");
+        let folder = format!("chains/p{chain}/");
+        files.iter().filter_map(|(name, _)| Some(name.strip_prefix(&folder)?.to_owned())).collect()
     }
 
     /// The nodes that durably hold a good fragment of a block.

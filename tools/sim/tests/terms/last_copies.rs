@@ -121,6 +121,39 @@ fn r20_a_disk_that_was_replaced_long_ago_mends_a_later_loss() {
 }
 
 #[test]
+fn r20_a_disk_that_returns_to_a_loss_keeps_its_log_and_containers_that_were_rewritten_since_it_left() {
+    for is_noticed in [true, false] {
+        let mut shape = Shape { nodes: 18, ..Shape::default() };
+        shape.settings.rebuild_after = Duration::from_secs(2);
+        let grid = SimGrid::new(7, shape);
+        grid.back_up("sunday", &grid.data(60_000));
+        grid.back_up("monday", &grid.data(20_000));
+        // A long pause flushes the journal, so that the files are in their places.
+        grid.wait(A_MINUTE);
+        let first = grid.peers()[1..2].to_vec();
+        grid.strike(&first, ProcessFault::PowerOff);
+        let files = || grid.chain_files(&first[0], grid.supernode().prefix);
+        let before = files();
+        assert!(before.contains("log") && before.iter().any(|file| file.starts_with("container-")));
+        grid.settle();
+        grid.delete("sunday");
+        grid.carry_out(AdminCommand::Collect { audit: false });
+        grid.settle();
+
+        let dead = grid.peers()[1..5].to_vec();
+        grid.destroy(&dead);
+        if is_noticed {
+            grid.forget_accepting_loss(&dead);
+            grid.wait(A_MINUTE);
+        }
+        grid.revive(&first);
+        grid.wait(A_MINUTE);
+        assert!(grid.restore("monday").is_err(), "the backup still lies where the old disk has it");
+        assert!(files().is_superset(&before), "only {:?} are left of {before:?}", files());
+    }
+}
+
+#[test]
 fn r20_a_disk_that_was_replaced_long_ago_keeps_its_files_if_it_returns_before_a_loss_has_been_noticed() {
     for only_disks_fail in [false, true] {
         let mut shape = Shape { nodes: 18, ..Shape::default() };

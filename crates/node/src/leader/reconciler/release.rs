@@ -77,11 +77,15 @@ impl Reconciler {
         // Once the term is open all 12 owners have its log, but perhaps not yet the checkpoint before the log (R3).
         let safe = open && self.logs_whole.load(Relaxed);
         let spare_log = chain != supernode.prefix || supernode.slots.iter().all(|slot| slot.owner.disk != holder.disk);
+        // Only its own log says where blocks lie in containers that have been rewritten since the disk left (R20).
+        let must_wait = decisions.contains(&ReleaseDecision::AskAgain);
+        let keeps_last_copies = decisions.contains(&ReleaseDecision::LastCopy)
+            || (spare_log && releaser.has_lost_blocks && decisions.contains(&ReleaseDecision::Keep));
         Ok(Release {
             files: decisions.iter().map(|decision| *decision == ReleaseDecision::Delete).collect(),
-            log: spare_log && safe,
-            ask_again: decisions.contains(&ReleaseDecision::AskAgain) || is_wanted || (spare_log && !safe),
-            keeps_last_copies: decisions.contains(&ReleaseDecision::LastCopy),
+            log: spare_log && safe && !must_wait && !keeps_last_copies,
+            ask_again: must_wait || is_wanted || (spare_log && !safe),
+            keeps_last_copies,
         })
     }
 
