@@ -54,8 +54,10 @@ impl Nights {
             let (supernodes_before, epoch, mut mishaps) = (supernodes(), grid.epoch(), Vec::new());
             if dice.chance(0.5) && user.client.remove(&last.root.key, Some(last.root.version)).await.is_ok() {
                 mishaps.push("deleted");
-                await_epoch(user, Epoch(epoch.0 + dice.within(0..=5))).await;
-                // A tree that nothing holds is killed within five epochs.
+                // A tree that nothing holds is killed within five epochs, which one wait is seldom long enough for.
+                for ahead in 1..=dice.within(0..=6) {
+                    await_epoch(user, Epoch(epoch.0 + ahead)).await;
+                }
                 mishaps.extend((grid.epoch().0 >= epoch.0 + 5).then_some("held through garbage collection"));
             } else {
                 sleep(dice.millis(16..=6_000)).await;
