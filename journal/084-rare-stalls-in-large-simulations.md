@@ -18,7 +18,8 @@ Each is `gridvault-sim --seeds`, spread over many machines.
 | 8ffa820 | 50,000 | 20,000,000 | 3 | The log of a dropped split, and a corrupt promise, were never swept. The oracle did not find a round under another registry's splits. |
 | a2fc028 | 50,400 | 30,000,000 | 7 | Two were a bug in the history checker. Five are below. |
 | 15d4f7e6 | 41,436 | 40,000,000 | 625 or more | Nearly all from the simulator's new model of connections, in which a call that nobody polled blocked the others. Three still fail at b778fe5a. One was a second grid, formed from new nodes when the registry was lost (mended in bda90493). |
-| b778fe5a | 20,628 | 50,000,000 | 2 | See "Still open". |
+| b778fe5a | 20,628 | 50,000,000 | 2 | See "The seeds that were left". |
+| e43f0f63 | 56,000 | 60,000,000 | 2 | A drain that was called done too early, and batches behind a checkpoint. |
 
 The checker left out every unanswered write that nobody had seen, unless the history had a refusal. But such a write can
 also explain an ambiguous key. Seeds 30004718 and 30048441 now pass, with the trace hashes that they failed with.
@@ -43,17 +44,11 @@ operator's rebuild into another registry looks the same as an abandoned one unti
 did not wait could win that race, and take the nodes back to the registry that the operator meant to leave. No promise
 rests on the wait.
 
-## Still open
+## The seeds that were left
 
-The last two runs were cut off by their time, so they leave out the slowest seeds. These fail at b778fe5a. None reported
-a lost block or a wrong answer.
-
-| Seed | What happens |
-|---|---|
-| 40000686, and perhaps 50007022 | Garbage is left after the last collection. A gateway waited 30 s for a write that had vanished in a partition, not noticing a new term on the same mount, and then sent it again for a client that had gone. |
-| 50003868 | A backup ends in doubt, because its receipts expire while its root waits. Seed 1497 at 9b32affd did so behind a checkpoint. |
-| 40039704 | A drain does not finish. Not yet diagnosed. |
-| 40039755 | No coordinator becomes active. Not yet diagnosed. |
+The runs at 15d4f7e6 and b778fe5a were cut off by their time, so they leave out the slowest seeds. Seeds 40000686,
+40039704, 40039755, 50003868 and 50007022 still failed at b778fe5a.
+[125](125-what-the-last-rare-seeds-showed.md) has their causes and cures, and those of the later runs.
 
 ## Wrong guesses
 

@@ -132,6 +132,7 @@ code as it is.
 - 078 [Simulating access control, retention locks and hostile clients](078-simulating-access-control.md)
 - 082 [Fault injection with operator errors](082-fault-injection-with-operator-errors.md)
 - 084 [Rare stalls, found by simulating 50,000 seeds at a time](084-rare-stalls-in-large-simulations.md)
+- 125 [What the last rare seeds showed](125-what-the-last-rare-seeds-showed.md)
 - 089 [Bases that are deleted, split and lost in the middle of a backup](089-bases-under-faults.md)
 - 119 [Checking bases, homes and hints from outside](119-checking-bases-and-homes-from-outside.md)
 - 085 [Evidence about unconfirmed blocks](085-evidence-about-unconfirmed-blocks.md)
