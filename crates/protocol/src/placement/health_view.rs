@@ -145,7 +145,24 @@ impl HealthView {
         live.map(|(holder, _)| holder.node)
     }
 
-    /// The fewest fragments that any surveyed container has left, or the copies of the log if those are fewer.
+    /// Each set of nodes on which some of the supernode's blocks depend.
+    pub fn holdings(&self, supernode: &Supernode) -> Vec<Vec<NodeId>> {
+        let survey = self.survey(supernode);
+        let has_joined = |index: usize| survey.is_some_and(|survey| !survey.unjoined.contains(&(index as u8)));
+        // Roots are in the log. An owner that has not been seen to join has it too, unless the map shows it as behind.
+        let has_log =
+            |(index, slot): &(usize, &Slot)| self.serves(slot) && (has_joined(*index) || !self.is_behind(slot));
+        let log = supernode.slots.iter().enumerate().filter(has_log).map(|(_, slot)| slot.owner.node).collect();
+        let containers = survey.iter().flat_map(|survey| &survey.spreads).map(|spread| self.holding(spread).collect());
+        containers.chain([log]).collect()
+    }
+
+    /// The fewest fragments that any of the supernode's blocks is known to have. This is what operators are told.
+    pub fn known_fragments(&self, supernode: &Supernode) -> usize {
+        self.holdings(supernode).iter().map(Vec::len).min().unwrap_or(0)
+    }
+
+    /// Like [`Self::known_fragments`], but counts only the logs of owners that have joined the present term.
     pub fn fragments(&self, supernode: &Supernode, survey: &Survey) -> usize {
         let slots = (0..).zip(&supernode.slots);
         let logs = slots.filter(|(index, slot)| self.serves(slot) && !survey.unjoined.contains(index)).count();

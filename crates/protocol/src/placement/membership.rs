@@ -204,7 +204,7 @@ fn cost_of_forgetting(map: &Map, health_view: &HealthView, disks: &[Holder]) -> 
         let survey = health_view.survey(supernode);
         // Until a leader has looked, any holder of a slot may be the one that has a fragment.
         let all_up = || supernode.slots.iter().filter(|slot| slot.holders().all(|it| health_view.disk(it).is_some()));
-        let left = survey.map_or_else(|| all_up().count(), |survey| health_view.fragments(supernode, survey));
+        let left = if survey.is_some() { health_view.known_fragments(supernode) } else { all_up().count() };
         let may_have_lost_blocks = survey.map_or(map.loss_suspected, |survey| survey.lost_blocks > 0);
         if may_have_lost_blocks { left.min(QUORUM - 1) } else { left }
     };

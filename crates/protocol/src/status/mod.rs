@@ -14,7 +14,7 @@ use gridvault_api::{CollectionStatus, Health, NodeStatus, Planned, Status, Super
 pub use self::bulletin::{Bulletin, Outage};
 use self::{
     forecast::forecast,
-    safety::{doubtful_blocks, fragments, health, lost_blocks, margin},
+    safety::{doubtful_blocks, health, lost_blocks, margin},
 };
 use crate::{
     SLOTS,
@@ -139,7 +139,7 @@ fn supernode_status(map: &Map, health_view: &HealthView, supernode: &Supernode) 
         writable: serving
             && health_view.chain(supernode).is_some_and(|chain| chain.condition == Condition::Open)
             && slots.iter().all(|slot| health_view.disk(slot.owner).is_some_and(|disk| !disk.full)),
-        fragments: fragments(supernode, health_view) as u32,
+        fragments: health_view.known_fragments(supernode) as u32,
         blocks: contents.blocks,
         compressed_bytes: contents.compressed_bytes,
         splitting: contents.inherited_bytes > 0 || survey.is_some_and(|survey| survey.inherits),

@@ -8,7 +8,7 @@ use super::total;
 use crate::{
     QUORUM, SLOTS,
     id_map::IdMap,
-    map::{Holder, Map, NodeId, NodeInfo, Slot, Supernode},
+    map::{Holder, Map, NodeInfo, Supernode},
     placement::HealthView,
     report::{PossibleLoss, Survey},
 };
@@ -22,14 +22,11 @@ pub fn health(supernode: &Supernode, health_view: &HealthView) -> Health {
     match health_view.survey(supernode) {
         _ if up < QUORUM => Health::Unavailable,
         Some(survey) if lost_blocks(survey, health_view) > 0 || has_shrunk(survey, health_view) => Health::Unavailable,
-        Some(survey) if serving && is_whole(survey) && fragments(supernode, health_view) == SLOTS => Health::Healthy,
+        Some(survey) if serving && is_whole(survey) && health_view.known_fragments(supernode) == SLOTS => {
+            Health::Healthy
+        }
         _ => Health::Degraded,
     }
-}
-
-/// The fewest fragments that any of the supernode's blocks is known to have.
-pub fn fragments(supernode: &Supernode, health_view: &HealthView) -> usize {
-    holdings(supernode, health_view).iter().map(Vec::len).min().unwrap_or(0)
 }
 
 /// The blocks that a leader counts as lost, but whose holders are up. They are probably only partitioned from the
@@ -62,20 +59,6 @@ fn has_shrunk(survey: &Survey, health_view: &HealthView) -> bool {
     })
 }
 
-/// Each set of nodes on which some of the supernode's blocks depend.
-fn holdings(supernode: &Supernode, health_view: &HealthView) -> Vec<Vec<NodeId>> {
-    let survey = health_view.survey(supernode);
-    let has_joined = |index: usize| survey.is_some_and(|survey| !survey.unjoined.contains(&(index as u8)));
-    // Roots are in the log. An owner that has not been seen to join has it too, unless the map shows it as behind.
-    let has_log = |(index, slot): &(usize, &Slot)| {
-        health_view.serves(slot) && (has_joined(*index) || !health_view.is_behind(slot))
-    };
-    let log = supernode.slots.iter().enumerate().filter(has_log).map(|(_, slot)| slot.owner.node).collect();
-    let containers =
-        survey.iter().flat_map(|survey| &survey.spreads).map(|spread| health_view.holding(spread).collect());
-    containers.chain([log]).collect()
-}
-
 /// How many nodes, hosts or racks could fail, in the worst case, with every block still readable.
 pub fn margin(map: &Map, health_view: &HealthView) -> Margin {
     if map
@@ -86,7 +69,7 @@ pub fn margin(map: &Map, health_view: &HealthView) -> Margin {
     {
         return Margin::default();
     }
-    let holdings: Vec<_> = map.supernodes.values().flat_map(|supernode| holdings(supernode, health_view)).collect();
+    let holdings: Vec<_> = map.supernodes.values().flat_map(|supernode| health_view.holdings(supernode)).collect();
     // The worst case is to lose first the failure domains that hold the most fragments.
     let losable = |domain: fn(&NodeInfo) -> &String| {
         // Each domain goes by the id of its first node, since names are slow to compare.

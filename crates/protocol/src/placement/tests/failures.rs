@@ -260,6 +260,18 @@ fn a_grid_is_not_healthy_until_adopted_blocks_have_been_looked_at() {
 }
 
 #[test]
+fn giving_a_node_up_is_said_to_cost_only_its_own_fragments_in_a_term_that_nobody_has_joined_yet() {
+    let mut grid = Grid::new(alike(0..12));
+    for survey in grid.up.values_mut().flat_map(|node| &mut node.leading).flat_map(|chain| &mut chain.survey) {
+        survey.unjoined = (0..12).collect();
+    }
+    let (_, node) = followers(&grid)[0];
+    let name = grid.kill(node).info.name;
+    let health_view = grid.health_view();
+    assert_eq!(forget(&mut grid.map, &health_view, &name, false).map(|cost| cost.fewest_fragments), Ok(11));
+}
+
+#[test]
 fn a_term_that_few_peers_have_joined_yet_is_not_reported_as_a_loss() {
     let mut grid = Grid::new(alike(0..12));
     for survey in grid.up.values_mut().flat_map(|node| &mut node.leading).flat_map(|chain| &mut chain.survey) {
