@@ -180,7 +180,7 @@ impl Node {
         loop {
             let map = self.map.newer_than(version).await;
             self.leaders.follow(&self, &map, &self.peers());
-            self.admission.note_leading(self.leaders.share() * map.nodes.len() as f64);
+            self.admission.note_leading(self.leaders.shares(&map));
             version = map.version;
         }
     }

@@ -103,9 +103,24 @@ impl Payload {
 }
 
 /// The twelve fragments of a payload.
+#[derive(Clone, Debug, Serialize)]
 pub struct Encoded {
     pub payload: Payload,
-    fragments: Vec<u8>,
+    fragments: Bytes,
+}
+
+/// Checks the length, on which [`Encoded::fragment`] relies.
+impl<'de> Deserialize<'de> for Encoded {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        struct Fields(Payload, #[serde(deserialize_with = "gridvault_block::zero_copy::bytes")] Bytes);
+
+        let Fields(payload, fragments) = Fields::deserialize(from)?;
+        match fragments.len() == SLOTS * payload.fragment_bytes() as usize {
+            true => Ok(Self { payload, fragments }),
+            false => Err(de::Error::custom("the fragments do not fit their payload")),
+        }
+    }
 }
 
 impl Encoded {
@@ -135,7 +150,7 @@ impl Encoded {
             let (column, checksum) = fragment.split_at_mut(width);
             checksum.copy_from_slice(&payload.checksum(slot, column));
         }
-        Self { payload, fragments }
+        Self { payload, fragments: fragments.into() }
     }
 
     pub fn fragment(&self, slot: usize) -> &[u8] {

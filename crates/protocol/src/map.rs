@@ -140,6 +140,13 @@ impl Map {
         self.supernodes.values().flat_map(|supernode| &supernode.slots)
     }
 
+    /// How many times the mean share of the address space `node` leads.
+    pub fn shares_led_by(&self, node: NodeId) -> f64 {
+        let led = self.supernodes.values().filter(|supernode| supernode.leading_slot().owner.node == node);
+        let members = self.nodes.values().filter(|member| member.membership == Membership::Active).count();
+        led.map(|supernode| supernode.prefix.share()).sum::<f64>() * members as f64
+    }
+
     /// The supernodes under `prefix`: the one with exactly that prefix, or those that it has since split into.
     pub fn descendants(&self, prefix: Prefix) -> impl Iterator<Item = &Supernode> {
         self.supernodes

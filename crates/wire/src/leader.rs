@@ -1,13 +1,14 @@
 //! Requests to a supernode's leader, mostly from gateways. A reply lists its results in the order of the request.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use gridvault_api::{AdmitOutcome, Answer, Grant, Key, ListRequest, Listing, Pace, Root, RootRequest, Serial, Version};
-use gridvault_block::{Address, Compressed, Domain, Epoch, Receipt};
+use gridvault_block::{Address, BadBlock, Compressed, Domain, Epoch, Receipt};
 use gridvault_protocol::{
+    erasure::Encoded,
     locate::BlockLocation,
     manifest::{ContainerId, Shape},
-    map::{Holder, Leader, Mount, Term},
+    map::{Holder, Leader, Map, Mount, Term},
     prefix::Prefix,
 };
 use serde::{Deserialize, Serialize};
@@ -67,6 +68,8 @@ pub struct Write {
     pub token: Serial,
     /// The cost for which a leader has admitted the write, unless its gateway alone has.
     pub ticket: Option<u32>,
+    /// How long the gateway has taken over the leader's work, which counts towards the write's delay.
+    pub at_gateway: Duration,
     pub pace: Pace,
 }
 
@@ -77,7 +80,40 @@ pub struct BlockWrite {
     pub address: Address,
     pub shape: Shape,
     pub oldest_receipt: Option<Epoch>,
-    pub compressed: Compressed,
+    pub data: BlockData,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum BlockData {
+    /// As the client sent it.
+    Unverified(Compressed),
+    /// The gateway has checked the block against its address (R2), and erasure coded it.
+    Verified(Encoded),
+}
+
+impl BlockWrite {
+    /// Checks the block against its address, unless that has been done.
+    pub fn verify(&self, map: &Map) -> Result<(), BadBlock> {
+        let Self { address, shape, data: BlockData::Unverified(compressed), .. } = self else { return Ok(()) };
+        address.check(Address::of(map.salt_of(shape.domain), shape.children(), &compressed.decompress()?))
+    }
+}
+
+impl BlockData {
+    pub fn encode(self) -> Encoded {
+        match self {
+            Self::Unverified(compressed) => Encoded::new(&compressed),
+            Self::Verified(encoded) => encoded,
+        }
+    }
+
+    /// How much data has yet to be hashed.
+    pub fn unverified_bytes(&self) -> usize {
+        match self {
+            Self::Unverified(compressed) => compressed.data_bytes as usize,
+            Self::Verified(_) => 0,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -29,7 +29,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::window::Window;
+use self::window::{UsualDelay, Window};
 use crate::fair_queue::{FairQueue, Flow};
 
 /// A waiting client is answered this often. It keeps its place if it asks again within as long.
@@ -88,6 +88,7 @@ pub struct Admission {
 struct State {
     limits: Limits,
     window: Window,
+    usual_delays: [UsualDelay; CLASSES],
     /// See [`Admission::note_leading`].
     weight: f64,
     waiting: [FairQueue<Waiter>; CLASSES],
@@ -119,6 +120,8 @@ pub struct Permit {
     admission: Arc<Admission>,
     number: u64,
     pub stage: Stage,
+    /// The time that the write had taken before it began here.
+    earlier_delay: Duration,
 }
 
 impl Admission {
@@ -126,6 +129,7 @@ impl Admission {
         let state = State {
             limits,
             window: Window::new(limits.write_window_bytes),
+            usual_delays: Default::default(),
             weight: 1.0,
             waiting: Default::default(),
             waiting_entries: BTreeMap::new(),
@@ -184,12 +188,14 @@ impl Admission {
     }
 
     /// Begins a write at its leader. If an earlier leader gave it its ticket, it does not wait a second time.
-    pub fn begin_at_once(self: &Arc<Self>, claim: Claim) -> Permit {
-        self.use_ticket(&claim).unwrap_or_else(|| {
+    pub fn begin_at_once(self: &Arc<Self>, claim: Claim, at_gateway: Duration) -> Permit {
+        let mut permit = self.use_ticket(&claim).unwrap_or_else(|| {
             let state = &mut *self.state.lock();
             state.next_number += 1;
             self.start(state, state.next_number - 1, claim)
-        })
+        });
+        permit.earlier_delay = at_gateway;
+        permit
     }
 
     fn use_ticket(self: &Arc<Self>, write: &Claim) -> Option<Permit> {
@@ -207,7 +213,7 @@ impl Admission {
     fn start(self: &Arc<Self>, state: &mut State, number: u64, claim: Claim) -> Permit {
         let stage = claim.stage;
         state.admitted.insert(number, Admitted::new(claim, true));
-        Permit { admission: self.clone(), number, stage }
+        Permit { admission: self.clone(), number, stage, earlier_delay: Duration::ZERO }
     }
 
     /// Returns the number of a ticket, or `None` after `wait`. The write's place is kept for `keep`.
@@ -248,7 +254,7 @@ impl Permit {
     }
 
     pub fn finish(self, failure: Option<&Error>) {
-        self.admission.state.lock().finish(self.number, failure);
+        self.admission.state.lock().finish(self.number, self.earlier_delay, failure);
     }
 }
 
@@ -304,10 +310,10 @@ impl State {
     }
 
     fn occupancy(&self) -> Occupancy {
-        let (mut occupancy, now, overdue_after) = (Occupancy::default(), Instant::now(), self.window.overdue_after());
+        let (mut occupancy, now) = (Occupancy::default(), Instant::now());
         for Admitted { claim, since, is_running, refused } in self.admitted.values() {
-            if now - *since < overdue_after {
-                let class = self.class(claim);
+            let class = self.class(claim);
+            if now - *since < self.usual_delays[class].overdue_after() {
                 occupancy.add(class, self.limit(class), claim);
             } else if *is_running {
                 *occupancy.overdue_bytes.entry(claim.flow.token).or_default() += claim.cost;
@@ -337,7 +343,7 @@ impl State {
     }
 
     fn forget_old_tickets(&mut self) {
-        let (now, overdue_after) = (Instant::now(), self.window.overdue_after());
+        let (now, overdue_after) = (Instant::now(), self.usual_delays[LARGE].overdue_after());
         let is_overdue = |it: &Admitted| !it.is_running && now - it.since >= overdue_after;
         let mut overdue = self.admitted.values().filter(|it| is_overdue(it)).count();
         self.admitted.retain(|_, it| {
@@ -373,7 +379,7 @@ impl State {
         }
     }
 
-    fn finish(&mut self, number: u64, failure: Option<&Error>) {
+    fn finish(&mut self, number: u64, earlier_delay: Duration, failure: Option<&Error>) {
         let in_window = self.occupancy().in_window;
         let Some(Admitted { claim, since, .. }) = self.admitted.remove(&number) else { return };
         match failure {
@@ -381,11 +387,11 @@ impl State {
                 if claim.stage != Stage::Forwarding {
                     self.window.adjust(
                         claim.cost,
-                        since.elapsed(),
+                        earlier_delay + since.elapsed(),
                         claim.cost.max(in_window[LARGE] + in_window[SMALL]),
                     );
                 }
-                self.window.note_delay(since.elapsed());
+                self.usual_delays[self.class(&claim)].note(earlier_delay + since.elapsed());
                 self.last_success = Some(Instant::now());
             }
             // The writes that would fail likewise are told now, or their clients would find out one turn at a time. If

@@ -19,13 +19,11 @@ const SOONEST_OVERDUE: Duration = Duration::from_secs(1);
 pub struct Window {
     pub bytes: usize,
     largest: usize,
-    /// A moving average of the writes' delays.
-    usual_delay: Duration,
 }
 
 impl Window {
     pub fn new(largest: usize) -> Self {
-        Self { bytes: largest.div_ceil(SMALLEST_PART), largest, usual_delay: Duration::ZERO }
+        Self { bytes: largest.div_ceil(SMALLEST_PART), largest }
     }
 
     /// Notes that a write of `cost` took `delay`, and ended with `in_flight` bytes in flight, its own included.
@@ -37,12 +35,19 @@ impl Window {
         let moved = if is_quick { self.bytes + cost } else { self.bytes.saturating_sub(cost) };
         self.bytes = moved.min(2 * in_flight).clamp(self.largest.div_ceil(SMALLEST_PART), self.largest);
     }
+}
 
-    pub fn note_delay(&mut self, delay: Duration) {
-        self.usual_delay = (self.usual_delay * 7 + delay.min(self.overdue_after())) / 8;
+/// A moving average of the delays of one class of writes. Small writes are many and quick, so beside them every large
+/// write would seem overdue.
+#[derive(Clone, Copy, Default)]
+pub struct UsualDelay(Duration);
+
+impl UsualDelay {
+    pub fn note(&mut self, delay: Duration) {
+        self.0 = (self.0 * 7 + delay.min(self.overdue_after())) / 8;
     }
 
     pub fn overdue_after(&self) -> Duration {
-        SOONEST_OVERDUE.max(OVERDUE_FACTOR * self.usual_delay)
+        SOONEST_OVERDUE.max(OVERDUE_FACTOR * self.0)
     }
 }

@@ -35,7 +35,8 @@ use gridvault_protocol::{
     manifest::Shape,
     map::{Map, Membership, Supernode},
 };
-use gridvault_wire::leader::{Admit, Announce, BlockWrite, LookUp, Query, Renew, Write, WriteRoot};
+use gridvault_wire::leader::{Admit, Announce, BlockData, BlockWrite, LookUp, Query, Renew, Write, WriteRoot};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use self::{
@@ -55,6 +56,8 @@ use crate::{
 
 /// A client is told of at most this many gateways.
 const GATEWAYS_NAMED: usize = 32;
+/// Gateways relieve a node that leads more than this many times the mean share of the addresses.
+const CROWDED_LEADER: f64 = 1.5;
 
 /// Serves one caller. Everything but the grant and the token key is shared with the node's other callers.
 pub struct Gateway {
@@ -111,7 +114,7 @@ impl Gateway {
     }
 
     /// Checks a new block's size and its children's receipts, and returns the block in the form that its leader takes.
-    /// The leader checks the block's hash.
+    /// Its hash is checked later.
     fn check_block(&self, map: &Map, NewBlock { address, children, compressed }: NewBlock) -> Result<BlockWrite> {
         let largest = compressed.bytes.len().max(compressed.data_bytes as usize);
         if largest > MAX_DATA_BYTES {
@@ -126,7 +129,7 @@ impl Gateway {
             address,
             shape: Shape { domain: self.grant.domain, subtree, children },
             oldest_receipt,
-            compressed,
+            data: BlockData::Unverified(compressed),
         })
     }
 
@@ -245,7 +248,7 @@ impl BlockApi for Gateway {
         }
         let claim = self.claim(&map, &WriteIntent::of(&blocks))?;
         let uploads = blocks.into_iter().map(|block| self.check_block(&map, block)).collect::<Result<Vec<_>>>()?;
-        let decompressed: usize = uploads.iter().map(|upload| upload.compressed.data_bytes as usize).sum();
+        let decompressed: usize = uploads.iter().map(|upload| upload.data.unverified_bytes()).sum();
         if decompressed > MAX_DECOMPRESSED_BYTES {
             let why = format!(
                 "a write that decompresses to {decompressed} bytes is over the limit of {MAX_DECOMPRESSED_BYTES}"
@@ -256,13 +259,16 @@ impl BlockApi for Gateway {
         let cost = claim.cost as u32;
         let permit = self.admission.begin(claim).await?;
         let ticket = (permit.stage == Stage::Forwarding).then_some(cost);
-        let (router, token) = (self.router.clone(), self.grant.serial);
+        let (host, router, token) = (self.host.clone(), self.router.clone(), self.grant.serial);
         // Leaders cannot cancel a write, so it keeps its permit even if the client hangs up. Otherwise a client could
         // start unlimited work. But nothing is sent again for such a client, since its blocks would only be garbage.
         let hung_up = CancellationToken::new();
         let _waiting = hung_up.clone().drop_guard();
         let write = async move {
-            let write = |leader, uploads| Write { leader, uploads, token, ticket, pace };
+            let began = Instant::now();
+            let uploads = if ticket.is_some() { relieve_leader(&*host, map, uploads).await? } else { uploads };
+            let at_gateway = began.elapsed();
+            let write = |leader, uploads| Write { leader, uploads, token, ticket, at_gateway, pace };
             let note = |supernode, is_stored| permit.note_reply(supernode, is_stored);
             let receipts = scatter_noting(&router, &uploads, |upload| upload.address, write, note, &hung_up).await;
             permit.finish(receipts.as_ref().err());
@@ -382,6 +388,23 @@ impl AdminApi for Gateway {
         let token_key = self.token_key.as_ref();
         AdminCommands { host: &*self.host, router: &self.router, grant: &self.grant, token_key }.execute(command).await
     }
+}
+
+/// Verifies and erasure codes a bundle here if its leader's node leads much more than the others, as one does after a
+/// failover. The whole grid would otherwise wait for that node's cores. Other leaders do this work themselves, since
+/// fragments are a third more to send.
+async fn relieve_leader(host: &dyn Host, map: Arc<Map>, bundle: Vec<BlockWrite>) -> Result<Vec<BlockWrite>> {
+    let supernode = bundle.first().and_then(|first| map.supernode_of(&first.address));
+    if supernode.is_none_or(|it| map.shares_led_by(it.leading_slot().owner.node) <= CROWDED_LEADER) {
+        return Ok(bundle);
+    }
+    gridvault_protocol::mark("a bundle that its gateway codes");
+    let prepare = move |upload: BlockWrite| {
+        upload.verify(&map)?;
+        Ok(BlockWrite { data: BlockData::Verified(upload.data.encode()), ..upload })
+    };
+    // Not a bulk job: the write has had its turn at its leader, whose window it holds meanwhile.
+    host.compute(move || bundle.into_iter().map(prepare).collect()).await
 }
 
 fn check_count(items: usize) -> Result<()> {

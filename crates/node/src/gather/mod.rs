@@ -190,7 +190,8 @@ impl BlockReader {
         match purpose {
             // A restore decodes megabytes at a time, and is limited by the gateway's thread, so decode on another.
             Purpose::Client(Reach::Around) => self.host.compute(|| blocks.collect()).await,
-            _ => blocks.collect(),
+            Purpose::Background(_) => self.host.compute_bulk(|| blocks.collect()).await,
+            Purpose::Client(_) => blocks.collect(),
         }
     }
 

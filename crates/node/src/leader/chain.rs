@@ -16,7 +16,10 @@ use gridvault_protocol::{
     map::{Position, Supernode},
     state::{Recount, State},
 };
-use gridvault_wire::{Fault, peer::Shard};
+use gridvault_wire::{
+    Fault,
+    peer::{Fragments, Shard},
+};
 use tokio::sync::watch;
 
 use super::{peers::Peers, pins::Pins};
@@ -77,9 +80,21 @@ impl Chain {
         let (joined, loaded) = tokio::join!(biased; self.peers.join_all(), self.load(before));
         let (state, first) = loaded?;
         joined?;
-        self.peers.append_to_all(&first, None, Pace::Prompt).await?;
+        self.append(&first, None, Pace::Prompt).await?;
         self.publish(state.clone());
         Ok(state)
+    }
+
+    /// Returns once the batch is acknowledged: it is durable on all 12 peers (R4), and no fence has reached this
+    /// leader's own disk (R5).
+    pub async fn append(
+        &self,
+        manifest: &Manifest,
+        fragments: Option<[Fragments; SLOTS]>,
+        pace: Pace,
+    ) -> Result<(), Fault> {
+        self.peers.append_to_all(manifest, fragments, pace).await?;
+        self.disk.terms.acknowledge(self.supernode.prefix, manifest.link.position)
     }
 
     /// Makes `state` visible to readers. Every batch in it must be acknowledged (R2).

@@ -75,9 +75,10 @@ impl Leaders {
         Collector::answer_pull(request, |leader| Ok(self.get(leader)?.collector.clone())).await
     }
 
-    /// The part of the address space that this node leads.
-    pub fn share(&self) -> f64 {
-        self.active.lock().keys().map(|prefix| prefix.share()).sum()
+    /// How many times the mean share of the address space this node leads.
+    pub fn shares(&self, map: &Map) -> f64 {
+        let own = self.active.lock().values().next().map(|leader| leader.chain.own_shard().holder.node);
+        own.map_or(0.0, |node| map.shares_led_by(node))
     }
 
     pub fn reports(&self) -> Vec<ChainReport> {

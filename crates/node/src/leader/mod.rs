@@ -36,6 +36,7 @@ use std::sync::Arc;
 use gridvault_platform::Host;
 use gridvault_protocol::{
     detector::timeouts::SILENT,
+    limits::Limits,
     map::Supernode,
     region::Region,
     report::{ChainReport, Condition},
@@ -79,6 +80,7 @@ pub struct Leader {
     // Shared with the rest of the node.
     host: Arc<dyn Host>,
     map: Arc<LocalMap>,
+    limits: Limits,
     admission: Arc<Admission>,
     budget: Arc<Budget>,
     expected: Arc<Expected>,
@@ -103,6 +105,7 @@ impl Leader {
             tasks,
             host: node.host.clone(),
             map: node.map.clone(),
+            limits: node.config.limits,
             admission: node.admission.clone(),
             budget: node.budget.clone(),
             expected: node.expected.clone(),

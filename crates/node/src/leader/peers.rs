@@ -249,12 +249,13 @@ impl Peers {
             || (1..=SLOTS - QUORUM).contains(&self.awaited(self.coordinators.stretched(STUCK)).len())
     }
 
-    /// Returns once this leader reaches neither nine peers nor a coordinator, and so would never learn of its
+    /// Returns once this leader waits in vain for peers and hears no coordinator, and so would never learn of its
     /// successor.
     pub async fn until_cut_off(&self) {
         loop {
             tokio::time::sleep(PING_EVERY).await;
-            if self.awaited(DISPUTED).len() > SLOTS - QUORUM && self.coordinators.active().is_none() {
+            let is_waiting = self.is_blocked() || self.awaited(DISPUTED).len() > SLOTS - QUORUM;
+            if is_waiting && self.coordinators.active().is_none() {
                 return;
             }
         }

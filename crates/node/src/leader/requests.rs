@@ -11,7 +11,6 @@ use gridvault_api::{
 };
 use gridvault_block::{Address, BadBlock, Domain, Epoch, Receipt};
 use gridvault_protocol::{
-    erasure::Encoded,
     locate::{BlockLocation, pointers_among},
     manifest::{Location, Record, Stamp},
     map::Map,
@@ -33,9 +32,6 @@ use crate::{
     wait::within,
 };
 
-/// A write of up to this size is verified in place. That takes under a millisecond, and waking a compute thread would
-/// add a tenth or more.
-const WORTH_A_THREAD_BYTES: usize = 1 << 20;
 /// If the leader's disk takes longer than this to locate blocks, the reader does better to ask the other peers.
 const DISK_TIMEOUT: Duration = Duration::from_millis(700);
 /// Writing or deleting the root of a backup this large counts as a bulk write, and may wait for group commit.
@@ -100,7 +96,7 @@ impl Leader {
     /// Stores blocks, within the node's window if that is where they were admitted.
     pub async fn write(&self, write: Write) -> Result<Vec<Receipt>, Fault> {
         let claim = |cost| self.claim(write.token, 0, write.uploads.first().map(|upload| upload.address), cost);
-        let permit = write.ticket.map(|cost| self.admission.begin_at_once(claim(cost)));
+        let permit = write.ticket.map(|cost| self.admission.begin_at_once(claim(cost), write.at_gateway));
         let receipts = self.store(write).await?;
         permit.into_iter().for_each(|permit| permit.finish(None));
         Ok(receipts)
@@ -128,8 +124,9 @@ impl Leader {
             matches!(self.reach.offer(&state, shape.domain, address), Offer::Hit(_))
         };
         let hits = uploads.iter().map(is_hit).collect();
-        let data_bytes: usize = uploads.iter().map(|upload| upload.compressed.data_bytes as usize).sum();
-        let verified = match data_bytes <= WORTH_A_THREAD_BYTES {
+        let data_bytes: usize = uploads.iter().map(|upload| upload.data.unverified_bytes()).sum();
+        // A small write is verified in under a millisecond, and waking a compute thread would add a tenth or more.
+        let verified = match self.limits.is_small_write(data_bytes) {
             true => verify_and_encode(&map, uploads, hits),
             false => {
                 let map = map.clone();
@@ -376,11 +373,12 @@ fn verify_and_encode(
     hits: Vec<bool>,
 ) -> Result<(Vec<Verified>, Vec<Item>), BadBlock> {
     let (mut blocks, mut items) = (Vec::with_capacity(uploads.len()), Vec::new());
-    for (BlockWrite { address, shape, oldest_receipt, compressed }, is_hit) in uploads.into_iter().zip(hits) {
-        address.check(Address::of(map.salt_of(shape.domain), shape.children(), &compressed.decompress()?))?;
+    for (upload, is_hit) in uploads.into_iter().zip(hits) {
+        upload.verify(map)?;
+        let BlockWrite { address, shape, oldest_receipt, data } = upload;
         blocks.push(Verified { address, shape: (&shape).into(), is_hit });
         if !is_hit {
-            items.push(Item::Block { address, shape, oldest_receipt, encoded: Encoded::new(&compressed) });
+            items.push(Item::Block { address, shape, oldest_receipt, encoded: data.encode() });
         }
     }
     Ok((blocks, items))

@@ -220,7 +220,7 @@ impl Sequencer {
         let Batch { records, fragments } = batch;
         let container = fragments.as_ref().map(|[first, ..]| first.container);
         let manifest = Manifest { link, records };
-        self.chain.peers.append_to_all(&manifest, fragments, pace).await?;
+        self.chain.append(&manifest, fragments, pace).await?;
 
         let slow = |record: &Record| {
             matches!(record, Record::Advance { .. } | Record::RoundResult { .. } | Record::Rewrite { .. })

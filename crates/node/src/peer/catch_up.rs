@@ -21,15 +21,10 @@ use gridvault_wire::{
 
 use super::{
     PEER_TIMEOUT,
-    log::{log_file, run_file},
+    log::{Log, run_file},
     replica::Replica,
 };
-use crate::{
-    Node,
-    local_map::LocalMap,
-    rpc::Rpc,
-    store::{Edit, Store},
-};
+use crate::{Node, local_map::LocalMap, rpc::Rpc, store::Store};
 
 /// How many of the newest positions are compared to find where two logs agree. If none matches, the log is copied
 /// whole. A few are enough, since a log can end in at most one void batch (R5).
@@ -67,7 +62,7 @@ impl CatchUp {
             return Ok(());
         }
         if end == Position::default() {
-            return replica.restart_log(&self.store, &self.map, None).await;
+            return replica.empty_log(&self.store, &self.map).await;
         }
         let mut fault = Fault::NotNow("no peer in reach has the log".into());
         // Try this disk first, since after a split it has the parent's log. Try it twice, since the parent's last trim
@@ -103,27 +98,47 @@ impl CatchUp {
         Comparison { base, shared, .. }: Comparison,
         end: Position,
     ) -> Result<(), Fault> {
-        let mut log = match shared.and_then(|shared| replica.log().through(shared)) {
-            Some(log) => log,
+        let (mut log, mut unwritten) = match shared.and_then(|shared| replica.log().through(shared)) {
+            Some(log) => (log, Vec::new()),
             None => {
                 if let Some(base) = base.as_ref().filter(|_| source.local && !replica.status.lock().has_rotted) {
                     self.share_runs(source.prefix, replica.chain, base).await?;
                 }
-                replica.restart_log(&self.store, &self.map, base).await?;
-                replica.log()
+                Log::after(base)
             }
         };
-        while log.last() != end {
+        while log.last() != end || !unwritten.is_empty() {
+            let downloaded = self.download(replica, source, &mut log, &mut unwritten, end).await;
+            if !unwritten.is_empty() {
+                let growth = log.bytes().saturating_sub(replica.log().bytes());
+                let _reservation = self.store.reserve_for_log(growth as usize)?;
+                replica.write_log(&self.store, &self.map, log.clone(), std::mem::take(&mut unwritten)).await?;
+            }
+            downloaded?;
+        }
+        Ok(())
+    }
+
+    /// Extends `log` towards `end` by as much as one commit should take, and adds the new frames to `unwritten`. On a
+    /// busy disk each commit waits for the batches of other slots, so a commit for each piece would take seconds.
+    async fn download(
+        &self,
+        replica: &Replica,
+        source: &Source<'_>,
+        log: &mut Log,
+        unwritten: &mut Vec<u8>,
+        end: Position,
+    ) -> Result<(), Fault> {
+        while log.last() != end && unwritten.len() < self.store.limits.batch_bytes {
             let request = ReadLog { holder: source.holder, prefix: source.prefix, after: log.last(), end };
-            let offset = log.bytes();
             let frames = self.rpc.download_from(source.holder.node, source.endpoint, &request, PEER_TIMEOUT).await?;
-            if frames.is_empty() || log.extend(&frames).is_err() {
+            let mut longer = log.clone();
+            if frames.is_empty() || longer.extend(&frames).is_err() {
                 return Err(Fault::NotNow(Corrupt.to_string()));
             }
-            let _reservation = self.store.reserve_for_log(frames.len())?;
+            *log = longer;
+            unwritten.extend_from_slice(&frames);
             replica.status.lock().copied_bytes += frames.len() as u64;
-            self.store.commit(Edit::replace_from(log_file(replica.chain), offset, frames)).await?;
-            replica.status.lock().log = log.clone();
         }
         Ok(())
     }

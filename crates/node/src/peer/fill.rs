@@ -44,8 +44,6 @@ use crate::{
 /// The limit is for each urgency, so that the most endangered containers never queue behind the rest.
 const FILLS_AT_ONCE: usize = 3;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Missing fragments are fetched about this many bytes at a time. Decoding them reads nine times as much.
-const STEP_BYTES: u32 = 512 << 10;
 
 /// A lock for each key that is in use.
 struct Locks<K>(Mutex<BTreeMap<K, Weak<tokio::sync::Mutex<()>>>>);
@@ -125,12 +123,12 @@ impl Image {
         indexes.iter().copied().filter(|&index| take(index).is_none()).collect()
     }
 
-    /// Takes the next [`STEP_BYTES`] or so of the missing fragments.
-    fn step(&mut self) -> Vec<usize> {
+    /// Takes the next `step_bytes` or so of the missing fragments.
+    fn step(&mut self, step_bytes: usize) -> Vec<usize> {
         let mut bytes = 0;
         let fits = |index: &&usize| {
-            let fits = bytes < STEP_BYTES;
-            bytes += self.wanted[**index].from.payload.fragment_bytes();
+            let fits = bytes < step_bytes;
+            bytes += self.wanted[**index].from.payload.fragment_bytes() as usize;
             fits
         };
         let count = self.missing.iter().take_while(fits).count();
@@ -148,6 +146,8 @@ pub struct Filler {
     claims: Arc<Claims>,
     checks: Arc<Checks>,
     sweeper: Arc<Sweeper>,
+    /// Missing fragments are fetched about this many bytes at a time. Decoding them reads nine times as much.
+    step_bytes: usize,
     /// One queue for each urgency.
     turns: [Semaphore; 4],
     /// Fills of the same file run one after another, so that none can undo what another has mended.
@@ -174,6 +174,7 @@ impl Filler {
             claims: claims.clone(),
             checks: checks.clone(),
             sweeper: sweeper.clone(),
+            step_bytes: node.config.limits.piece_bytes.div_ceil(2),
             turns: std::array::from_fn(|_| Semaphore::new(FILLS_AT_ONCE)),
             file_locks: Locks::new(),
             requests: Locks::new(),
@@ -209,7 +210,7 @@ impl Filler {
             Shard::all_of(&supernode).filter(|other| other.slot == shard.slot && *other != shard).collect();
         let mut consulted = previous_owners.iter().map(|previous_owner| previous_owner.holder).collect();
         while !image.missing.is_empty() {
-            let step = image.step();
+            let step = image.step(self.step_bytes);
             let step =
                 self.copy_from_previous_owners(&mut image, step, &mut previous_owners, &mut consulted, urgency).await;
             unreadable.extend(self.decode(&mut image, &step, &shard, urgency).await?);
@@ -303,7 +304,7 @@ impl Filler {
         let slot = image.slot;
         let recode = move |compressed| Bytes::copy_from_slice(Encoded::new(&compressed).fragment(slot));
         let recode_all = move || blocks.into_iter().map(|block| block.ok().map(recode)).collect::<Vec<_>>();
-        Ok(image.take(missing, self.host.compute(recode_all).await))
+        Ok(image.take(missing, self.host.compute_bulk(recode_all).await))
     }
 
     async fn install(&self, shard: &Shard, container: ContainerId, bytes: Vec<u8>) -> Result<(), Fault> {

@@ -73,6 +73,8 @@ pub struct ReplicaStatus {
     pub joined: Option<Term>,
     /// The last batch that this mount has reported to a leader as durable, whatever has become of the log since.
     pub taken: Position,
+    /// The last batch that a leader on this very mount has acknowledged.
+    pub acknowledged: Position,
     /// The scrub pass in which the log was last written afresh or verified, under this mount.
     pub checked: Option<u64>,
     /// A checkpoint that is durable and verified here, and not yet the log's base.
@@ -134,19 +136,23 @@ impl Replica {
         }
     }
 
-    /// Empties the log, and makes it follow `base`, whose runs need not be on this disk yet.
-    pub(super) async fn restart_log(
-        &self,
-        store: &Store,
-        map: &LocalMap,
-        base: Option<Checkpoint>,
-    ) -> Result<(), Fault> {
-        let checked = base.is_none().then(|| scrub_pass(map));
-        let (log, bytes) = Log::after(base);
-        store.commit(Edit::replace(log_file(self.chain), bytes)).await?;
+    pub(super) async fn empty_log(&self, store: &Store, map: &LocalMap) -> Result<(), Fault> {
+        let (log, bytes) = Log::after(None);
+        self.write_log(store, map, log, bytes).await
+    }
+
+    /// Turns the log into `log`, by writing the `tail` of its file. If that is the whole file, the log starts afresh
+    /// from its base, whose runs need not be on this disk yet.
+    pub(super) async fn write_log(&self, store: &Store, map: &LocalMap, log: Log, tail: Vec<u8>) -> Result<(), Fault> {
+        let (offset, checked) = (log.bytes() - tail.len() as u64, log.base.is_none().then(|| scrub_pass(map)));
+        store.commit(Edit::replace_from(log_file(self.chain), offset, tail)).await?;
         {
             let mut status = self.status.lock();
-            (status.log, status.joined, status.sealed, status.checked) = (log, None, None, checked);
+            status.log = log;
+            if offset > 0 {
+                return Ok(());
+            }
+            (status.joined, status.sealed, status.checked) = (None, None, checked);
         }
         self.clear_lookup_cache();
         self.remove_other_runs(store, None).await
@@ -173,7 +179,7 @@ impl Replica {
         tracing::warn!(chain = ?self.chain, disk = store.disk.label(), "dropping a log that has rotted");
         gridvault_protocol::mark("a rotten log");
         self.status.lock().has_rotted = true;
-        self.restart_log(store, map, None).await.err().unwrap_or_else(|| Fault::Disk(Corrupt.to_string()))
+        self.empty_log(store, map).await.err().unwrap_or_else(|| Fault::Disk(Corrupt.to_string()))
     }
 
     /// Cuts off the log's last batch if it is at `end` and is corrupt. If no other disk had that batch, the term could

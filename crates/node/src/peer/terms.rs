@@ -11,7 +11,8 @@ use gridvault_protocol::{
     frame,
     limits::MAX_MANIFEST_BYTES,
     manifest::Link,
-    map::{Map, Supernode, Term},
+    map::{Map, Position, Supernode, Term},
+    prefix::Prefix,
 };
 use gridvault_wire::{
     Fault,
@@ -24,7 +25,7 @@ use super::{
     catch_up::CatchUp,
     containers::{Checks, check_place, own_file},
     log::log_file,
-    replica::{Promise, Replica},
+    replica::{Promise, Replica, ReplicaStatus},
     replicas::Replicas,
     saved_map::SavedMap,
     scrub_pass, supernode_of,
@@ -193,6 +194,18 @@ impl Terms {
         Ok(self.free_space())
     }
 
+    /// Lets the leader that runs on this disk acknowledge a batch, unless the disk has been fenced. So the disk's answer
+    /// to a fence can say exactly which batch was the term's last to be acknowledged (R5).
+    pub fn acknowledge(&self, prefix: Prefix, batch: Position) -> Result<(), Fault> {
+        let replica = self.replicas.get(prefix)?;
+        let mut status = replica.status.lock();
+        if status.promise != Promise::joined(batch.term) {
+            return Err(Fault::Fenced);
+        }
+        status.acknowledged = batch;
+        Ok(())
+    }
+
     pub fn is_appending(&self, IsAppending(shard): IsAppending) -> Result<bool, Fault> {
         Ok(self.replicas.get(shard.prefix)?.write_lock.try_lock().is_err())
     }
@@ -240,7 +253,8 @@ impl Terms {
         }
         // A failed disk may show batches that are not durable.
         let last = if closing.is_some() { self.replicas.last_of_descendants(prefix) } else { replica.last() };
-        let taken = replica.status.lock().taken;
+        let ReplicaStatus { taken, acknowledged, .. } = *replica.status.lock();
+        let taken = if acknowledged.term == term { acknowledged } else { taken };
         self.store.volume.failure().map_or(Ok(LogEnd { last, taken }), |failure| Err(Fault::Disk(failure.to_string())))
     }
 

@@ -19,7 +19,8 @@ pub struct Fenced {
     /// corrupt batch, and is then one of the few disks that the quorum outnumbers.
     pub same_mount: bool,
     /// The last batch that the disk's mount has told a leader is durable. The mount keeps this in memory, so no fault
-    /// of the disk can lower it. If it is a batch of the term, no later batch of the term has been acknowledged.
+    /// of the disk can lower it. The leader's own mount gives the last batch that the leader has acknowledged instead.
+    /// Either way, if it is a batch of the term, no later batch of the term has been or will be acknowledged.
     pub taken: Position,
 }
 

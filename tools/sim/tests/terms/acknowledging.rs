@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_api::{AdminCommand, Error, RequestId, Retention, RootRequest};
+use gridvault_api::{AdminCommand, Error, NewBlock, Pace, RequestId, Retention, RootRequest, WriteIntent};
 use gridvault_block::{Address, Compressed, Receipt};
 use gridvault_protocol::{
     frame,
@@ -18,7 +18,7 @@ use gridvault_wire::{
     peer::{Append, CheckpointStep, Checkpointing},
 };
 
-use crate::{grid, is_offered, key, leaf, parent_of, receipt, write};
+use crate::{grid, is_offered, key, leaf, parent_of, read, receipt, write};
 
 #[test]
 fn r1_nothing_is_taken_on_a_forged_receipt() {
@@ -39,6 +39,27 @@ fn r2_a_block_that_does_not_match_its_address_is_not_stored() {
     let (gateway, forged) = (&grid.peers()[1], leaf(&grid.data(500), Compressed::raw(grid.data(500))));
     assert!(matches!(write(&grid, gateway, &forged), Err(Error::Invalid(_))));
     assert!(!is_offered(&grid, gateway, forged.address));
+}
+
+#[test]
+fn r2_a_block_that_does_not_match_its_address_is_not_coded_by_a_gateway() {
+    let grid = grid();
+    let (gateway, data) = (&grid.peers()[1], [(); 2].map(|()| grid.data(600_000)));
+    let bundle = data.clone().map(|data| leaf(&data, Compressed::raw(data.clone())));
+    let write = |bundle: [NewBlock; 2]| {
+        grid.call(gateway, async |gateway| {
+            gateway.admit(WriteIntent::of(&bundle)).await?;
+            gateway.write(bundle.into(), Pace::Bulk).await
+        })
+    };
+    let forged = NewBlock { compressed: Compressed::raw(grid.data(600_000)), ..bundle[1].clone() };
+    assert!(matches!(write([bundle[0].clone(), forged]), Err(Error::Invalid(_))));
+    grid.assert_reached("a bundle that its gateway codes");
+    assert!(!is_offered(&grid, gateway, bundle[1].address));
+
+    assert!(write(bundle.clone()).is_ok());
+    grid.strike(&grid.peers()[2..5], ProcessFault::Kill);
+    assert_eq!(read(&grid, gateway, bundle[1].address), Ok(data[1].clone()));
 }
 
 #[test]

@@ -189,3 +189,29 @@ fn r5_a_batch_that_its_dead_leader_got_to_only_some_peers_leaves_no_block_in_dou
         assert!(is_offered(&grid, &peers[1], top), "R10: with the batch on {lucky} peers");
     }
 }
+
+#[test]
+fn r5_a_batch_that_only_a_dead_peer_lacks_leaves_no_block_in_doubt() {
+    let grid = grid();
+    let (peers, data, term) = (grid.peers(), grid.data(500), grid.supernode().term);
+    grid.strike(&peers[11..], ProcessFault::Freeze);
+    let write = grid.begin_write_at(&peers[0], vec![leaf(&data, Compressed::raw(data.clone()))]);
+    grid.wait_for_map(|_| grid.supernode().term > term);
+    assert_eq!(grid.supernode().start.number, 1, "the term ends at its first batch, which only opened it");
+    assert!(grid.finish(write).is_ok());
+}
+
+#[test]
+fn r5_a_leader_whose_disk_is_fenced_acknowledges_nothing_though_all_peers_have_the_batch() {
+    let grid = grid();
+    let (peers, data, term) = (grid.peers(), grid.data(500), grid.supernode().term);
+    let (block, last) = (leaf(&data, Compressed::raw(data.clone())), peers[11].clone());
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    grid.hold(Leg::Reply, move |to, append: Append| append.shard.term == term && to == last);
+    let write = grid.begin_write_at(&peers[0], vec![block]);
+    grid.wait(Duration::from_millis(100));
+    grid.assert_reached("a held reply");
+    grid.fence(grid.supernode().leader.into());
+    grid.let_go();
+    assert!(grid.finish(write).is_err(), "the fence's answer has said that the batch will never be acknowledged");
+}
