@@ -1,6 +1,7 @@
 //! Tests that both registries, the folder and etcd, keep the same contract. They need `etcd` on the path.
 
 use std::{
+    cell::Cell,
     net::TcpListener,
     process::{Child, Command, Stdio},
     time::{Duration, Instant},
@@ -118,6 +119,34 @@ async fn etcd_keeps_the_contract_with_any_one_member_frozen_or_dead() {
 
     etcd.signal(1, Signal::SIGKILL);
     assert!(registry.get("all up").await.is_err(), "a minority must not answer");
+}
+
+#[tokio::test]
+async fn etcd_holds_values_that_are_too_large_for_one_request_and_never_shows_a_mixture() {
+    let etcd = Etcd::start();
+    let registry = &EtcdRegistry::new(&etcd.endpoints, "/test/", Default::default()).unwrap();
+    let large = |first: u8| Bytes::from_iter((0..2_500_000).map(|at| first + (at / 100_000) as u8));
+    let mut now = (swap(registry, "map", None, &large(0)).await.unwrap(), large(0));
+    // A value is followed by itself, by rivals, and by a small one.
+    for rivals in [vec![large(0)], vec![large(1), large(2), large(3)], vec!["small".into()]] {
+        let is_over = Cell::new(false);
+        let swapping = async {
+            let outcomes = join_all(rivals.iter().map(|value| swap(registry, "map", Some(now.0), value))).await;
+            is_over.set(true);
+            outcomes
+        };
+        let reading = async {
+            while !is_over.get() {
+                let (_, value) = get(registry, "map").await.unwrap();
+                assert!(value == now.1 || rivals.contains(&value));
+            }
+        };
+        let (outcomes, ()) = tokio::join!(swapping, reading);
+        let winners: Vec<_> = outcomes.into_iter().zip(rivals).filter_map(|(won, it)| Some((won?, it))).collect();
+        assert_eq!(swap(registry, "map", Some(now.0), &large(9)).await, None);
+        now = get(registry, "map").await.unwrap();
+        assert!(winners == [now.clone()]);
+    }
 }
 
 struct Etcd {

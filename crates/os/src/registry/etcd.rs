@@ -1,4 +1,10 @@
 //! The registry in etcd. Each registry key is an etcd key, and its revision is etcd's `mod_revision`.
+//!
+//! The map of a very large grid is more than etcd takes in one request. So the key holds only the first MiB of a value,
+//! and the rest lies in *parts*, under the key's name and a zero byte. A swap writes its parts first, and then in one
+//! transaction changes the key and deletes all other parts. Each of those steps takes effect only if the key still has
+//! the expected revision. So the parts that are older than the key are exactly its own, and a reader ignores any newer
+//! ones, which belong to a swap that is unfinished or has failed.
 
 use std::time::Duration;
 
@@ -14,8 +20,12 @@ use tonic::{
     metadata::MetadataValue,
     transport::{Channel, Endpoint, Uri},
 };
+use xxhash_rust::xxh3::xxh3_128;
 
-use self::proto::{Compare, PutRequest, RangeRequest, RequestOp, TxnRequest, compare::Target, kv_client::KvClient};
+use self::proto::{
+    Compare, DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest, compare::Target, kv_client::KvClient,
+    request_op::Request as Operation,
+};
 
 mod proto {
     tonic::include_proto!("etcdserverpb");
@@ -23,6 +33,8 @@ mod proto {
 
 /// The timeout for one member, after which the next is asked.
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// By default, etcd refuses a request of over 1.5 MiB.
+const PART_BYTES: usize = 1 << 20;
 
 /// Talks to one member of an etcd cluster at a time, and moves to the next when that one fails.
 pub struct EtcdRegistry {
@@ -49,8 +61,33 @@ impl EtcdRegistry {
         Ok(Self { members, prefix: prefix.into(), tls, current: Mutex::new(Current { turn: 0, channel }) })
     }
 
-    fn key(&self, key: &str) -> Bytes {
-        format!("{}{key}", self.prefix).into()
+    fn key(&self, key: &str) -> String {
+        format!("{}{key}", self.prefix)
+    }
+
+    /// Carries out the operations in one transaction, and returns its revision. `None` if `key` has another revision
+    /// than `expected`.
+    async fn commit_if_unchanged(
+        &self,
+        key: &str,
+        expected: i64,
+        operations: Vec<Operation>,
+    ) -> Result<Option<Revision>, RegistryError> {
+        let key = key.to_owned().into();
+        let txn = TxnRequest {
+            compare: vec![Compare { target: Target::Mod.into(), key, mod_revision: Some(expected) }],
+            success: operations.into_iter().map(|operation| RequestOp { request: Some(operation) }).collect(),
+        };
+        // A retry is safe: once one copy of a transaction has changed the key, no other finds the expected revision.
+        match self.ask(txn, |mut client, request| async move { client.txn(request).await }).await? {
+            (reply, _) if reply.succeeded => match reply.header {
+                Some(header) => Ok(Some(Revision(header.revision as u64))),
+                None => Err(RegistryError("etcd's reply has no revision".into())),
+            },
+            // The comparison may have failed because an earlier attempt succeeded, so the outcome is unknown.
+            (_, Some(earlier_failure)) => Err(earlier_failure),
+            (_, None) => Ok(None),
+        }
     }
 
     /// Asks each member at most once. Returns the first reply, with the last failure before it, if any.
@@ -108,32 +145,36 @@ fn endpoint(member: &str) -> Result<Endpoint, RegistryError> {
 #[async_trait]
 impl Registry for EtcdRegistry {
     async fn get(&self, key: &str) -> Result<Option<(Revision, Bytes)>, RegistryError> {
-        let range = RangeRequest { key: self.key(key) };
-        let (mut reply, _) = self.ask(range, |mut client, request| async move { client.range(request).await }).await?;
-        Ok(reply.kvs.pop().map(|entry| (Revision(entry.mod_revision as u64), entry.value)))
+        let key = self.key(key);
+        let range = RangeRequest { key: key.clone().into(), range_end: format!("{key}\x01").into() };
+        let (reply, _) = self.ask(range, |mut client, request| async move { client.range(request).await }).await?;
+        let Some((head, parts)) = reply.kvs.split_first().filter(|(head, _)| head.key == key) else { return Ok(None) };
+        let parts = parts.iter().filter(|part| part.mod_revision < head.mod_revision);
+        let value = Vec::from_iter([head].into_iter().chain(parts).map(|part| &part.value[..])).concat();
+        Ok(Some((Revision(head.mod_revision as u64), value.into())))
     }
 
     async fn swap(
         &self,
         key: &str,
         expected: Option<Revision>,
-        value: Bytes,
+        mut value: Bytes,
     ) -> Result<Option<Revision>, RegistryError> {
-        let key = self.key(key);
-        let mod_revision = Some(expected.map_or(0, |Revision(revision)| revision as i64));
-        let txn = TxnRequest {
-            compare: vec![Compare { target: Target::Mod.into(), key: key.clone(), mod_revision }],
-            success: vec![RequestOp { request_put: Some(PutRequest { key, value }) }],
+        let (key, expected) = (self.key(key), expected.map_or(0, |Revision(revision)| revision as i64));
+        // No two swaps share the names of their parts, unless one is a repeat of the other.
+        let own = format!("{key}\0{expected:x}-{:032x}-", xxh3_128(&value));
+        let put = |key: String, value| Operation::Put(PutRequest { key: key.into(), value });
+        let delete = |from: String, to: String| {
+            Operation::DeleteRange(DeleteRangeRequest { key: from.into(), range_end: to.into() })
         };
-        // A retry is safe, since only one copy of the transaction can find the expected revision.
-        match self.ask(txn, |mut client, request| async move { client.txn(request).await }).await? {
-            (reply, _) if reply.succeeded => match reply.header {
-                Some(header) => Ok(Some(Revision(header.revision as u64))),
-                None => Err(RegistryError("etcd's reply has no revision".into())),
-            },
-            // The comparison may have failed because an earlier attempt succeeded, so the outcome is unknown.
-            (_, Some(earlier_failure)) => Err(earlier_failure),
-            (_, None) => Ok(None),
+        let head = value.split_to(value.len().min(PART_BYTES));
+        for (number, part) in value.chunks(PART_BYTES).enumerate() {
+            let part = put(format!("{own}{number:06}"), value.slice_ref(part));
+            if self.commit_if_unchanged(&key, expected, vec![part]).await?.is_none() {
+                return Ok(None);
+            }
         }
+        let (before, after) = (delete(format!("{key}\0"), own.clone()), delete(own + "~", format!("{key}\x01")));
+        self.commit_if_unchanged(&key, expected, vec![put(key.clone(), head), before, after]).await
     }
 }
