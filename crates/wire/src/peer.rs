@@ -183,6 +183,7 @@ pub struct ReadRun {
     pub prefix: Prefix,
     pub run: u64,
     pub offset: u64,
+    pub length: u32,
     /// `None` if a term cannot open without this run. The read is then exempt from the background budget.
     pub urgency: Option<Urgency>,
 }

@@ -158,7 +158,8 @@ mod tests {
     #[test]
     fn r19_a_reply_that_is_too_long_to_be_received_becomes_an_error() {
         let holder = Holder { node: NodeId(0), disk: DiskId(0) };
-        let request = encode_request(&ReadRun { holder, prefix: Prefix::ALL, run: 0, offset: 0, urgency: None });
+        let request =
+            encode_request(&ReadRun { holder, prefix: Prefix::ALL, run: 0, offset: 0, length: 0, urgency: None });
         let incoming = Incoming::parse(request.unwrap()).unwrap();
         let serve = std::pin::pin!(incoming.serve(async |_: ReadRun| Ok(vec![0; MAX_MESSAGE_BYTES].into())));
         let Poll::Ready(reply) = serve.poll(&mut Context::from_waker(Waker::noop())) else { panic!("nothing waits") };

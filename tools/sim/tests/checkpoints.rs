@@ -1,11 +1,12 @@
-//! R3: scenarios in which a disk has joined a term with the log alone, and has yet to get the checkpoint behind it.
+//! R3: scenarios in which a disk has joined a term with the log alone, and has yet to get the checkpoint behind it; and
+//! in which a new leader loads its checkpoint with the help of its peers.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use gridvault_api::Health;
 use gridvault_protocol::prefix::Prefix;
-use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
     Fault,
     peer::{AskBases, CheckLog, CheckpointStep, Checkpointing, Compare, ReadRun, Shard},
@@ -111,4 +112,26 @@ fn a_check_that_outlasts_its_request_is_not_begun_a_second_time() {
     grid.let_go();
     grid.settle();
     assert!(has_state(&grid, &stand_in));
+}
+
+#[test]
+fn r3_a_new_leader_loads_a_large_checkpoint_from_those_peers_that_can_send_it() {
+    let mut shape = Shape::default();
+    shape.limits.piece_bytes = 8 << 10;
+    let grid = SimGrid::new(7, shape);
+    let ledger = grid.data(3_000_000);
+    grid.back_up("monday", &ledger);
+    grid.wait(2 * A_WHILE);
+    grid.assert_reached("a checkpoint");
+
+    // Of the peers that are asked for parts, two never answer, and two cannot read theirs.
+    let peers = grid.peers();
+    let (silent, unreadable) = (peers[8..10].to_vec(), &peers[10..]);
+    grid.hold(Leg::Request, move |to, _: ReadRun| silent.iter().any(|peer| peer == to));
+    grid.inject_disk_fault(&peers[..8], DiskFault::Sluggish(20));
+    grid.inject_disk_fault(unreadable, DiskFault::RunsUnreadable(1.0));
+    replace(&grid, 0);
+    grid.back_up("tuesday", &grid.data(500));
+    grid.assert_reached("a part of a checkpoint loaded from a peer");
+    assert_eq!(grid.restore("monday"), Ok(ledger));
 }

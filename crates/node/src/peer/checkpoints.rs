@@ -189,7 +189,7 @@ impl Checkpoints {
     async fn fetch(&self, run: Run, source: Source, into: FileName, urgency: Option<Urgency>) -> Result<(), Fault> {
         let ((holder, prefix), piece_bytes) = (source, self.store.limits.piece_bytes);
         for offset in (0..run.bytes).step_by(piece_bytes) {
-            let request = ReadRun { holder, prefix, run: run.id, offset, urgency };
+            let request = ReadRun { holder, prefix, run: run.id, offset, length: piece_bytes as u32, urgency };
             let piece = self.rpc.download(holder.node, &request, 10 * PEER_TIMEOUT).await?;
             if piece.len() as u64 != (run.bytes - offset).min(piece_bytes as u64) {
                 return Err(Fault::NotNow(Corrupt.to_string()));

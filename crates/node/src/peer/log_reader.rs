@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use gridvault_platform::MAX_MESSAGE_BYTES;
 use gridvault_protocol::{checkpoint::Checkpoint, locate::BlockLocation, map::Position, prefix::Prefix};
 use gridvault_wire::{
     Fault,
@@ -61,9 +62,9 @@ impl LogReader {
     }
 
     pub async fn read_run(&self, request: ReadRun) -> Result<Bytes, Fault> {
-        let ReadRun { prefix, run, offset, urgency, .. } = request;
-        let piece_bytes = self.store.limits.piece_bytes;
-        let piece = self.reads.run(move |volume| volume.read(run_file(prefix, run), offset, piece_bytes)).await?;
+        let ReadRun { prefix, run, offset, length, urgency, .. } = request;
+        let length = MAX_MESSAGE_BYTES.min(length as usize);
+        let piece = self.reads.run(move |volume| volume.read(run_file(prefix, run), offset, length)).await?;
         if let Some(urgency) = urgency {
             self.budget.spend(piece.len(), urgency).await;
         }

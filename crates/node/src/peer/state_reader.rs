@@ -1,30 +1,38 @@
 //! What a leader reads from its own disk: the chain's state when a term starts (the checkpoint, then a replay of the
 //! log), the children of pointer blocks, and the contents of the next checkpoint.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, future::pending, io, sync::Arc};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
 use gridvault_block::Address;
 use gridvault_platform::Host;
 use gridvault_protocol::{
-    checkpoint::{Checkpoint, Children, Delta, Reader, Weight, Writer},
+    checkpoint::{Checkpoint, Children, Delta, Part, Reader, Run, Weight, Writer},
     map::Position,
     prefix::Prefix,
     spill::{Memory, Workspace},
-    state::State,
+    state::{EpochState, Segments, State},
 };
-use gridvault_wire::{Fault, peer::Shard};
+use gridvault_wire::{
+    Fault,
+    peer::{ReadRun, Shard},
+};
+use parking_lot::Mutex;
 
 use super::{
+    PEER_TIMEOUT,
     checkpoints::Checkpoints,
     log::{Log, run_reader},
     log_scrubber::LogScrubber,
     read_queue::ReadQueue,
     replica::Replica,
     replicas::Replicas,
+    supernode_of,
 };
 use crate::{
     Node,
+    local_map::LocalMap,
+    rpc::Rpc,
     store::{Store, Volume},
 };
 
@@ -42,6 +50,8 @@ pub struct NewRun {
 
 pub struct StateReader {
     host: Arc<dyn Host>,
+    map: Arc<LocalMap>,
+    rpc: Arc<Rpc>,
     spill_memory: Arc<Memory>,
     store: Arc<Store>,
     replicas: Arc<Replicas>,
@@ -61,6 +71,8 @@ impl StateReader {
     ) -> Self {
         Self {
             host: node.host.clone(),
+            map: node.map.clone(),
+            rpc: node.rpc.clone(),
             spill_memory: node.spill_memory.clone(),
             store: store.clone(),
             replicas: replicas.clone(),
@@ -95,6 +107,9 @@ impl StateReader {
             .await
     }
 
+    /// Writers wait for this, and a hard disk takes seconds to read a large checkpoint. But every peer has a copy. So
+    /// this disk reads the parts from the front, the other owners send them from the back, each at its own pace, and
+    /// they meet wherever their speeds put them. Nothing waits for a peer: this disk reads any part that has not come.
     async fn load_checkpoint(
         &self,
         replica: &Replica,
@@ -107,16 +122,68 @@ impl StateReader {
             base.open(&read).and_then(|reader| Ok((base.rest(&reader, &read)?, Arc::new(reader))))
         };
         let (mut state, reader) = self.scrubber.read_or_drop(replica, shard, log, open).await?;
-        let epoch_state = state.index.epoch_state();
-        let load = |part| {
-            let reader = reader.clone();
-            self.store.run(move |volume| Ok(reader.load(&run_reader(volume, shard.prefix), part, epoch_state)))
+        let (parts, epoch_state) = (reader.parts(state.prefix, &self.store.limits), state.index.epoch_state());
+        let (not_begun, fetched) = (Mutex::new(0..parts.len()), Mutex::new(BTreeMap::new()));
+        let (reader, parts, not_begun, fetched) = (&reader, &parts, &not_begun, &fetched);
+
+        let load = |index: usize| async move {
+            not_begun.lock().start = index + 1;
+            if let Some(segments) = fetched.lock().remove(&index) {
+                gridvault_protocol::mark("a part of a checkpoint loaded from a peer");
+                return Ok(Ok(segments));
+            }
+            let (reader, part) = (reader.clone(), parts[index]);
+            self.store.run(move |volume| Ok(reader.load(&run_reader(volume, shard.prefix), part, epoch_state))).await
         };
-        let mut parts = stream::iter(reader.parts(state.prefix).collect::<Vec<_>>()).map(load).buffered(PARTS_AT_ONCE);
-        while let Some(shards) = parts.try_next().await? {
-            state.index.restore(self.scrubber.unless_rotten(replica, shard, log, shards).await?);
+        let loading = async {
+            let mut loaded = stream::iter(0..parts.len()).map(load).buffered(PARTS_AT_ONCE);
+            while let Some(segments) = loaded.try_next().await? {
+                state.index.restore(self.scrubber.unless_rotten(replica, shard, log, segments).await?);
+            }
+            Ok(state)
+        };
+
+        let take_last = || not_begun.lock().next_back();
+        let help = |peer: Shard| async move {
+            while let Some(index) = take_last()
+                && let Ok(segments) = self.fetch_part(peer, reader, parts[index], epoch_state).await
+            {
+                fetched.lock().insert(index, segments);
+            }
+        };
+        let helping = join_all(self.other_owners(shard).into_iter().map(help));
+        tokio::select! {
+            biased;
+            loaded = loading => loaded,
+            never = helping.then(|_| pending()) => never,
         }
-        Ok(state)
+    }
+
+    fn other_owners(&self, shard: Shard) -> Vec<Shard> {
+        let Ok(map) = self.map.current() else { return Vec::new() };
+        let Ok(supernode) = supernode_of(&map, &shard) else { return Vec::new() };
+        Shard::all_of(supernode).filter(|other| other.is_owners(supernode) && other.holder != shard.holder).collect()
+    }
+
+    /// Loads one part from a peer's copy of the runs. A run's id names the same bytes on every disk, and the pages are
+    /// checked just as this disk's are.
+    async fn fetch_part(
+        &self,
+        Shard { holder, prefix, .. }: Shard,
+        reader: &Arc<Reader>,
+        part: Part,
+        epoch_state: EpochState,
+    ) -> Result<Segments, Fault> {
+        let mut pages = BTreeMap::new();
+        for (run, span) in Vec::from_iter(reader.spans(part)) {
+            let length = (span.end - span.start) as u32;
+            let request = ReadRun { holder, prefix, run: run.id, offset: span.start, length, urgency: None };
+            pages.insert(run.id, self.rpc.ask(holder.node, &request, PEER_TIMEOUT).await?);
+        }
+        let read = move |run: &Run, _, _| Ok(pages.get(&run.id).map(|pages| pages.to_vec()).unwrap_or_default());
+        let reader = reader.clone();
+        let loaded = self.host.compute(move || reader.load(&read, part, epoch_state)).await;
+        loaded.map_err(|error| Fault::NotNow(error.to_string()))
     }
 
     /// Looks up the children of pointer blocks. The answer may be `None` for a block that garbage collection has

@@ -11,6 +11,7 @@ use super::{
 };
 use crate::{
     frame::{self, Corrupt},
+    limits::{Limits, PIECE_BYTES},
     locate::{BlockLocation, pointers_among},
     prefix::Prefix,
     rows::{Row, leading, overlay},
@@ -19,7 +20,8 @@ use crate::{
 
 /// The size of a part: large enough that a hard disk mostly reads rather than seeks, and small enough that several fit
 /// in memory.
-const PART_BYTES: u64 = 4 << 20;
+const PIECES_IN_PART: u64 = 4;
+const PART_BYTES: u64 = PIECES_IN_PART * PIECE_BYTES as u64;
 
 pub type Children = Arc<[Child]>;
 
@@ -37,12 +39,16 @@ impl Part {
     ///
     /// Equal ranges of addresses would not do: a client can aim all its blocks at one of them.
     pub(super) fn cut(prefix: Prefix, pages: impl Iterator<Item = (u64, u64)>) -> Vec<Self> {
+        Self::cut_to(PART_BYTES, prefix, pages)
+    }
+
+    fn cut_to(least_bytes: u64, prefix: Prefix, pages: impl Iterator<Item = (u64, u64)>) -> Vec<Self> {
         let mut rest = Self { first: leading(prefix.addresses().start()), last: leading(prefix.addresses().end()) };
         let mut pages: Vec<_> = pages.filter(|(place, _)| (rest.first..=rest.last).contains(place)).collect();
         pages.sort_unstable();
         let (mut parts, mut part_bytes) = (Vec::new(), 0u64);
         for (place, bytes) in pages {
-            if part_bytes >= PART_BYTES && place > rest.first {
+            if part_bytes >= least_bytes && place > rest.first {
                 parts.push(Self { last: place - 1, ..rest });
                 (rest.first, part_bytes) = (place, 0);
             }
@@ -101,7 +107,7 @@ impl Checkpoint {
     pub fn load(&self, read: &impl ReadAt) -> io::Result<State> {
         let reader = self.open(read)?;
         let mut state = self.rest(&reader, read)?;
-        for part in reader.parts(state.prefix) {
+        for part in reader.parts(state.prefix, &Limits::default()) {
             state.index.restore(reader.load(read, part, state.index.epoch_state())?);
         }
         Ok(state)
@@ -109,8 +115,14 @@ impl Checkpoint {
 }
 
 impl Reader {
-    pub fn parts(&self, prefix: Prefix) -> impl Iterator<Item = Part> + use<> {
-        Part::cut(prefix, self.page_sizes(0, ENTRIES)).into_iter()
+    pub fn parts(&self, prefix: Prefix, limits: &Limits) -> Vec<Part> {
+        Part::cut_to(PIECES_IN_PART * limits.piece_bytes as u64, prefix, self.page_sizes(0, ENTRIES))
+    }
+
+    /// What [`Self::load`] reads for a part: at most one stretch of each run.
+    pub fn spans(&self, part: Part) -> impl Iterator<Item = (Run, Range<u64>)> {
+        let spans = self.runs.iter().map(move |(run, directory)| (*run, directory.entries.span_of(part)));
+        spans.filter(|(_, span)| !span.is_empty())
     }
 
     /// Loads the entries of one part. They have the same encoding on disk as in memory, so this is little more than a
