@@ -3,7 +3,8 @@
 *2027-01-04*
 
 > **Partly overturned.** A node no longer takes any map that is newer, but only one that descends from its own
-> ([072](072-registry-rollback-and-split-brain.md)).
+> ([072](072-registry-rollback-and-split-brain.md)). A map of over 1 MiB takes several keys
+> ([148](148-a-map-of-any-size-in-etcd.md)).
 
 The grid had never had more than 64 nodes. `gridvault-sim --seed 1 --nodes N` (a126d9d) takes one grid through a night,
 a death, growth by a sixth and collection, and counts the calls and bytes of each kind. It showed what follows. "Before"

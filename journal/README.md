@@ -93,6 +93,8 @@ code as it is.
 - 099 [One failure detector, which does not go by how long batches take](099-one-failure-detector.md)
 - 116 [A listing asks nodes, not supernodes](116-listing-by-node.md)
 - 117 [The coordinator's scans in a large grid](117-the-coordinators-scans.md)
+- 147 [A new leader loads its checkpoint from all its peers](147-a-new-leader-loads-from-all-peers.md)
+- 148 [A map of any size in etcd](148-a-map-of-any-size-in-etcd.md)
 - 120 [Slow transfers and hoarded tickets](120-slow-transfers-and-hoarded-tickets.md)
 
 ## Access, operation and clients
