@@ -137,6 +137,7 @@ code as it is.
 - 125 [What the last rare seeds showed](125-what-the-last-rare-seeds-showed.md)
 - 089 [Bases that are deleted, split and lost in the middle of a backup](089-bases-under-faults.md)
 - 119 [Checking bases, homes and hints from outside](119-checking-bases-and-homes-from-outside.md)
+- 124 [Homes, bases and disks under faults, on separate machines](124-homes-and-bases-on-separate-machines.md)
 - 085 [Evidence about unconfirmed blocks](085-evidence-about-unconfirmed-blocks.md)
 - 105 [Queues in the simulator](105-queues-in-the-simulator.md)
 - 106 [Overload on separate machines, and a cheaper flush](106-overload-on-separate-machines.md)
