@@ -72,4 +72,6 @@ that had lost its holders. In each run, a night of that time read the whole disk
 - A gateway that is cut off from the other nodes takes 6 s to refuse a listing. The wait of 17.6 s was that of a client
   which tried all three in turn.
 - Twice in the second run, three nodes were cut off and the status showed a supernode with 8 fragments, for up to 7 s.
-  Both times a slot had been behind shortly before, which P1 counts as a fourth loss. No read waited longer for it.
+  Once a slot had been behind just before, which P1 counts as a fourth loss. The other time two more nodes had slow
+  disks, which we take to be the cause. No read waited longer for it.
+- The status was often `degraded` for a few seconds between faults, and once before the first with only 11 fragments.
