@@ -105,7 +105,7 @@ pub struct DiskReport {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timing {
     /// The recent service time for one sync or one MiB, which a few outliers do not raise. A disk is judged by this,
-    /// and by its peers' plain `mean`, which rises first when all disks slow down.
+    /// and by other disks' plain `mean`, which rises first when all disks slow down.
     pub typical: Duration,
     pub mean: Duration,
     /// The typical time of a whole commit, whatever its size, without its time in the queue.

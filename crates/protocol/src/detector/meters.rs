@@ -10,14 +10,14 @@ use crate::{
 
 const SAMPLES: usize = 16;
 
-/// The latest samples of some duration. Those not yet taken count as zero.
+/// The latest samples of some duration. Those not yet taken count as zero, but not towards the mean.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Samples([Duration; SAMPLES]);
+pub(super) struct Samples([Duration; SAMPLES], usize);
 
 impl Samples {
     pub fn push(&mut self, sample: Duration) {
         self.0.rotate_right(1);
-        self.0[0] = sample;
+        (self.0[0], self.1) = (sample, SAMPLES.min(self.1 + 1));
     }
 
     pub fn max(&self) -> Duration {
@@ -25,7 +25,7 @@ impl Samples {
     }
 
     pub fn mean(&self) -> Duration {
-        self.0.iter().sum::<Duration>() / SAMPLES as u32
+        self.0.iter().sum::<Duration>() / self.1.max(1) as u32
     }
 
     /// The mean, but at most twice the median, so that it takes more than a few outliers to raise it.

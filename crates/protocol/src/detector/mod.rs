@@ -8,7 +8,7 @@
 //! |---|---|---|
 //! | A process | The coordinator's heartbeats, which wait for no disk and no other request | *down* |
 //! | The network | Pings. A node pings those that it waits for, and the suspects | *cut off*, or a *broken link* |
-//! | A disk | Whether it completes any work, and its service time beside that of its peers | *slow* (`slow.rs`) |
+//! | A disk | Whether it completes any work, and its service time beside that of other disks | *slow* (`slow.rs`) |
 //!
 //! A node that is late with a heartbeat or a ping becomes a *suspect*, and heartbeats then ask up to 24 *witnesses* to
 //! ping it, as in SWIM. Each witness *hears* it or *misses* it:
@@ -42,7 +42,7 @@ use std::{
 
 use self::{
     meters::Samples,
-    slow::SlowDisks,
+    slow::Disk,
     timeouts::{CUT_OFF, DISPUTED, HEARTBEAT_AT_LEAST_EVERY, LATE, SILENT},
 };
 pub use self::{
@@ -53,8 +53,8 @@ pub use self::{
 use crate::{
     QUORUM, SLOTS,
     map::{Holder, NodeId},
-    placement::HealthView,
-    report::{NodeReport, Pinged},
+    prefix::Prefix,
+    report::{DiskReport, NodeReport, Pinged},
 };
 
 const MAX_WITNESSES: usize = 24;
@@ -72,7 +72,11 @@ pub struct Detector {
     cut_off: BTreeSet<NodeId>,
     /// Each link is here in both directions.
     broken_links: BTreeSet<(NodeId, NodeId)>,
-    slow: SlowDisks,
+    disks: BTreeMap<Holder, Disk>,
+    /// The supernodes that wait for a disk which has been found stuck.
+    stuck: BTreeSet<Prefix>,
+    /// During a general stall, when the next disk may be found slow.
+    next_turn: Option<Duration>,
 }
 
 #[derive(Clone, Default)]
@@ -123,8 +127,10 @@ impl Detector {
         let has_returned = node.down_since.take().is_some();
         (node.awaited_since, node.answered, node.refusals) = (None, Some(now), 0);
         (node.cpu_ms, node.pinged) = (report.usage.cpu_ms, report.pinged.clone());
-        let disks = report.disks.iter().map(|disk| (Holder { node: id, disk: disk.id }, disk.mount));
-        disks.filter(|&(holder, mount)| self.slow.note_mount(holder, mount, has_returned, now)).count() > 0
+        let is_remounted = |disk: &&DiskReport| {
+            self.disks.entry(Holder { node: id, disk: disk.id }).or_default().note_mount(disk.mount, has_returned, now)
+        };
+        report.disks.iter().filter(is_remounted).count() > 0
     }
 
     /// Notes that the heartbeat that was `sent` has failed. Returns whether to try again at once, since one broken
@@ -236,12 +242,5 @@ impl Detector {
     /// before the first is found down.
     pub fn is_prompt(&self, node: NodeId, now: Duration) -> bool {
         self.nodes.get(&node).is_some_and(|node| !self.is_late(node.silence(now)))
-    }
-
-    /// Adds the verdicts to a view of the nodes that are up.
-    pub fn annotate(&self, health_view: &mut HealthView, now: Duration) {
-        health_view.cut_off.clone_from(&self.cut_off);
-        health_view.broken_links.clone_from(&self.broken_links);
-        self.slow.annotate(health_view, now);
     }
 }

@@ -7,7 +7,7 @@ use gridvault_block::ReceiptKey;
 use super::{timeouts::*, *};
 use crate::{
     map::{GridId, Map, Settings},
-    placement::{self, tests::alike},
+    placement::{self, HealthView, tests::alike},
     report::{ChainReport, Condition, Timing},
 };
 
