@@ -161,19 +161,19 @@ impl Admission {
         if self.state.lock().admitted.values().any(|it| it.is_ticket_for(&claim) && it.claim.flow == claim.flow) {
             return Ok(AdmitOutcome::Granted);
         }
-        let (began, flow, supernodes) = (Instant::now(), claim.flow, claim.supernodes.clone());
-        if self.wait(claim, ANSWER_EVERY, 2 * ANSWER_EVERY).await?.is_some() {
+        let began = Instant::now();
+        if self.wait(claim.clone(), ANSWER_EVERY, 2 * ANSWER_EVERY).await?.is_some() {
             return Ok(AdmitOutcome::Granted);
         }
         let state = self.state.lock();
-        let is_moving = state.last_success >= Some(began) && !state.occupancy().holds_back(flow, &supernodes);
+        let is_moving = state.last_success >= Some(began) && !state.occupancy().holds_back(state.class(&claim), &claim);
         Ok(if is_moving { AdmitOutcome::Queued } else { AdmitOutcome::Stalled })
     }
 
     /// The supernodes that overdue writes are waiting for, and to which no write of this token would be admitted.
     pub fn stalled_for(&self, token: Option<Serial>) -> BTreeSet<Prefix> {
         let stalled = self.state.lock().occupancy().stalled.into_iter();
-        stalled.filter(|(_, refused)| refused.is_none() || *refused == token).map(|(prefix, _)| prefix).collect()
+        stalled.filter(|(_, refused, _)| refused.is_none() || *refused == token).map(|(prefix, ..)| prefix).collect()
     }
 
     /// Begins a write at its gateway: at once if it has a ticket, and otherwise when its turn comes.
@@ -273,8 +273,8 @@ struct Occupancy {
     overdue_bytes: BTreeMap<Option<Serial>, usize>,
     /// Each token's part of `in_window`.
     by_token: [BTreeMap<Option<Serial>, usize>; CLASSES],
-    /// The supernodes that overdue writes wait for, with the token if only that token is being refused.
-    stalled: BTreeSet<(Prefix, Option<Serial>)>,
+    /// The supernodes that overdue writes wait for, with the token if only that token is being refused, and the class.
+    stalled: BTreeSet<(Prefix, Option<Serial>, usize)>,
 }
 
 impl Occupancy {
@@ -284,10 +284,10 @@ impl Occupancy {
         *self.by_token[class].entry(claim.flow.token).or_default() += claim.cost.min(limit);
     }
 
-    fn holds_back(&self, flow: Flow, supernodes: &BTreeSet<Prefix>) -> bool {
-        self.stalled
-            .iter()
-            .any(|(prefix, token)| (token.is_none() || *token == flow.token) && supernodes.contains(prefix))
+    /// A large write may be overdue only for the cores that it needs, so it holds back no small one.
+    fn holds_back(&self, class: usize, Claim { flow, supernodes, .. }: &Claim) -> bool {
+        let mut stalled = self.stalled.iter().filter(|(.., of)| class != SMALL || *of == SMALL);
+        stalled.any(|(prefix, token, _)| (token.is_none() || *token == flow.token) && supernodes.contains(prefix))
     }
 }
 
@@ -317,7 +317,7 @@ impl State {
                 occupancy.add(class, self.limit(class), claim);
             } else if *is_running {
                 *occupancy.overdue_bytes.entry(claim.flow.token).or_default() += claim.cost;
-                let stall = |prefix: &Prefix| (*prefix, claim.flow.token.filter(|_| refused.contains(prefix)));
+                let stall = |prefix: &Prefix| (*prefix, claim.flow.token.filter(|_| refused.contains(prefix)), class);
                 occupancy.stalled.extend(claim.supernodes.iter().map(stall));
             }
         }
@@ -368,8 +368,7 @@ impl State {
                     let part = |of: &BTreeMap<_, usize>| of.get(&token).copied().unwrap_or(0);
                     part(&occupancy.by_token[class]) < free && 3 * part(&occupancy.overdue_bytes) < free_for_overdue
                 };
-                let may_go =
-                    |it: &Waiter| it.is_listening() && !occupancy.holds_back(it.claim.flow, &it.claim.supernodes);
+                let may_go = |it: &Waiter| it.is_listening() && !occupancy.holds_back(class, &it.claim);
                 let Some(mut waiter) = queue.pop_where(has_room, may_go) else { break };
                 waiter.leave(&mut self.waiting_entries, Ok(self.next_number));
                 occupancy.add(class, limit, &waiter.claim);
