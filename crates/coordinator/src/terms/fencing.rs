@@ -20,8 +20,8 @@ use crate::shared::Shared;
 const FENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Adopting may mean copying a checkpoint.
 const ADOPT_TIMEOUT: Duration = Duration::from_secs(20);
-/// Once 9 disks are fenced, the others get this long to answer, beyond the queue of the leader's disk. That disk knows
-/// whether the last batch was acknowledged, and without its answer the batch's blocks may have to be reexamined (R6).
+/// Once 9 disks are fenced, the others get this long to answer. A leader's disk that is up and not slow gets the whole
+/// timeout: it knows whether the last batch was acknowledged, whose blocks may otherwise have to be reexamined (R6).
 const GRACE: Duration = Duration::from_millis(100);
 
 /// Ends a term, and returns its end once that is durable on a quorum. `None` if the attempt fails. The `slow` slots are
@@ -80,13 +80,12 @@ impl Attempt<'_> {
         }
         awaited.retain(|index| !slow.contains(&(*index as u8)));
 
-        let leader = self.health_view.disk(self.supernode.leading_slot().owner);
-        let (grace, mut grace_ends) = (GRACE + leader.map_or(Duration::ZERO, |disk| disk.timing.delay), None);
+        let (leader, mut grace_ends) = (usize::from(self.supernode.leader), None);
         while self.fenced.len() < self.ending.quorum || !awaited.is_empty() {
-            let answer = if self.fenced.len() < self.ending.quorum {
+            let answer = if self.fenced.len() < self.ending.quorum || awaited.contains(&leader) {
                 self.calls.next().await
             } else {
-                timeout_at(*grace_ends.get_or_insert(Instant::now() + grace), self.calls.next()).await.ok().flatten()
+                timeout_at(*grace_ends.get_or_insert(Instant::now() + GRACE), self.calls.next()).await.ok().flatten()
             };
             let Some(Answer::Fenced(index, last)) = answer else { break };
             awaited.retain(|other| *other != index);
