@@ -186,19 +186,16 @@ macro_rules! tests_on {
         }
 
         #[test]
-        #[ignore = "does not pass yet"]
         fn a_node_that_is_killed_among_large_writes_adds_little() {
             MACHINES.a_failure_adds_little_at_any_load("killed late", LATE_FAULT_AFTER, kill);
         }
 
         #[test]
-        #[ignore = "does not pass yet"]
         fn a_node_that_freezes_among_large_writes_adds_little() {
             MACHINES.a_failure_adds_little_at_any_load("frozen late", LATE_FAULT_AFTER, freeze);
         }
 
         #[test]
-        #[ignore = "does not pass yet"]
         fn a_node_that_is_cut_off_among_large_writes_adds_little() {
             MACHINES.a_failure_adds_little_at_any_load("cut off late", LATE_FAULT_AFTER, SimGrid::isolate);
         }
