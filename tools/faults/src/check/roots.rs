@@ -23,7 +23,7 @@ struct Request<'a> {
     entry: usize,
     start: Time,
     acknowledged: Time,
-    /// Every attempt had a final refusal, so it must have had no effect.
+    /// Every attempt had a final refusal, or the last was told that none was applied. So it must have had no effect.
     is_refused: bool,
     /// It was refused for the state of its key, after which no attempt may take effect.
     refusal: Option<Step>,
@@ -163,6 +163,7 @@ impl<'a> History<'a> {
         let request = self.requests.entry(sent.id).or_insert(new);
         request.start = request.start.min(entry.start);
         request.is_refused &= answer.as_ref().is_err_and(|error| !error.is_retryable());
+        request.is_refused |= matches!(answer, Err(Error::NeverApplied));
         match answer {
             Ok(root) => {
                 request.acknowledged = request.acknowledged.min(end);

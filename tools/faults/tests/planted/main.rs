@@ -254,6 +254,15 @@ fn a_conflict_needs_a_reason_and_is_final() {
 }
 
 #[test]
+fn a_request_that_was_never_applied_makes_no_version_even_by_an_earlier_attempt() {
+    let is_caught = |last| {
+        let broken = Record::new().retain(2, Err(timed_out())).retain(2, Err(last)).look_up(Ok(2)).broken();
+        broken.contains(&Rule::Roots)
+    };
+    assert_eq!([Error::NeverApplied, Error::Expired].map(is_caught), [true, false]);
+}
+
+#[test]
 fn a_locked_version_is_never_deleted() {
     assert_eq!(Record::new().lock(1, Ok(())).delete(1, Ok(())).broken(), [Rule::Roots]);
     assert_eq!(Record::new().lock(1, Ok(())).delete(1, Ok(())).begun_earlier(2).broken(), [Rule::Roots]);
