@@ -10,7 +10,7 @@ place, and left 2,074. **That target is missed, by far.**
 Neither count came with its list of files, so here is one: `protocol/detector` without its tests;
 `coordinator/{heartbeat,watch,terms/failover}.rs`; `node/{contact,coordinator_link,rpc,shunned}.rs`, `node/store/timing.rs`,
 `node/leader/peers.rs` and `node/gateway/{fail_fast,retries,router}.rs`. Whole files, with comments, have 2,178 lines at
-e43f0f63 and 2,140 at 882ef1f8. Of those, 678 are the detector itself.
+e43f0f63 and 2,141 at 882ef1f8. Of those, 678 are the detector itself.
 
 ## What was removed
 

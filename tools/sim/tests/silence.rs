@@ -306,3 +306,13 @@ fn nodes_that_no_other_reaches_are_replaced_though_three_slots_are_behind() {
         grid.wait(Duration::from_secs(1));
     }
 }
+
+#[test]
+fn a_gateway_that_is_cut_off_sends_a_listing_on_after_one_wait() {
+    let grid = grid_of_four_supernodes(15);
+    let gateway = &grid.nodes()[..1];
+    grid.cut(gateway, &grid.nodes());
+    let time = time_to_fail(&grid, &gateway[0], async |gateway| gateway.list(Default::default()).await);
+    // The confirmation of the terms comes first, and takes a second.
+    assert!(time < LIMIT + Duration::from_secs(1), "{time:?}");
+}

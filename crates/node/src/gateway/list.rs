@@ -93,7 +93,8 @@ async fn ask_remaining(
     at_once: usize,
     limits: impl Fn(&Supernode) -> (usize, usize),
 ) -> Result<()> {
-    let mut retries = None;
+    // The first round may be long in a large grid, and counts as waiting only if this gateway may be cut off.
+    let mut retries = parts.by_prefix.is_empty().then(|| router.retries());
     loop {
         let map = router.map.current()?;
         let unheard = map.supernodes.values().filter(|it| !parts.covers(it.prefix));
