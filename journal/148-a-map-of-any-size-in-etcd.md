@@ -29,10 +29,17 @@ machine, the median and the worst of 21:
 
 ## Why R5 still has its compare-and-swap
 
-The parts are written first, under names that no other swap uses. One transaction then changes the key and deletes all
-other parts. Every step is conditional on the key's revision, so once the key has changed, no late or repeated request
-can touch its parts. A reader gets the key and the parts in one request, and ignores parts that are newer than the key.
-What a failed swap leaves is deleted by the next that succeeds.
+The parts are written first, under the value's hash. One transaction then changes the key, records that hash beside it,
+and deletes all other parts. Every step is conditional on the key's revision, so once the key has changed, no late or
+repeated request can touch its parts. A reader gets the key and the hash, and then those parts at the same revision. What
+a failed swap leaves is deleted by the next that succeeds.
+
+## What failed
+
+The first version (14ef8161, which the table is of) recorded no hash. A reader fetched all parts in one request, and
+ignored those that were newer than the key. A review showed that failed swaps then made every read longer: after 80 of
+8 MiB, reads timed out, and with no read there is no swap to clean up. A copy of the keys into another etcd would also
+have cut the map short, since it does not keep revisions.
 
 ## Left open
 

@@ -1,10 +1,9 @@
 //! The registry in etcd. Each registry key is an etcd key, and its revision is etcd's `mod_revision`.
 //!
 //! The map of a very large grid is more than etcd takes in one request. So the key holds only the first MiB of a value,
-//! and the rest lies in *parts*, under the key's name and a zero byte. A swap writes its parts first, and then in one
-//! transaction changes the key and deletes all other parts. Each of those steps takes effect only if the key still has
-//! the expected revision. So the parts that are older than the key are exactly its own, and a reader ignores any newer
-//! ones, which belong to a swap that is unfinished or has failed.
+//! and the rest lies in *parts*, which are named for the value's hash. A swap writes its parts first. Then one
+//! transaction changes the key, records the parts' name beside it, and deletes all other parts. Each of those steps
+//! takes effect only if the key still has the expected revision, so no rival can have deleted a part in between.
 
 use std::time::Duration;
 
@@ -23,8 +22,8 @@ use tonic::{
 use xxhash_rust::xxh3::xxh3_128;
 
 use self::proto::{
-    Compare, DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest, compare::Target, kv_client::KvClient,
-    request_op::Request as Operation,
+    Compare, DeleteRangeRequest, PutRequest, RangeRequest, RangeResponse, RequestOp, ResponseHeader, TxnRequest,
+    compare::Target, kv_client::KvClient, request_op::Request as Operation,
 };
 
 mod proto {
@@ -65,6 +64,11 @@ impl EtcdRegistry {
         format!("{}{key}", self.prefix)
     }
 
+    async fn range(&self, from: String, to: String, revision: i64) -> Result<RangeResponse, RegistryError> {
+        let range = RangeRequest { key: from.into(), range_end: to.into(), revision };
+        Ok(self.ask(range, |mut client, request| async move { client.range(request).await }).await?.0)
+    }
+
     /// Carries out the operations in one transaction, and returns its revision. `None` if `key` has another revision
     /// than `expected`.
     async fn commit_if_unchanged(
@@ -80,10 +84,7 @@ impl EtcdRegistry {
         };
         // A retry is safe: once one copy of a transaction has changed the key, no other finds the expected revision.
         match self.ask(txn, |mut client, request| async move { client.txn(request).await }).await? {
-            (reply, _) if reply.succeeded => match reply.header {
-                Some(header) => Ok(Some(Revision(header.revision as u64))),
-                None => Err(RegistryError("etcd's reply has no revision".into())),
-            },
+            (reply, _) if reply.succeeded => Ok(Some(Revision(revision_in(reply.header)? as u64))),
             // The comparison may have failed because an earlier attempt succeeded, so the outcome is unknown.
             (_, Some(earlier_failure)) => Err(earlier_failure),
             (_, None) => Ok(None),
@@ -146,11 +147,15 @@ fn endpoint(member: &str) -> Result<Endpoint, RegistryError> {
 impl Registry for EtcdRegistry {
     async fn get(&self, key: &str) -> Result<Option<(Revision, Bytes)>, RegistryError> {
         let key = self.key(key);
-        let range = RangeRequest { key: key.clone().into(), range_end: format!("{key}\x01").into() };
-        let (reply, _) = self.ask(range, |mut client, request| async move { client.range(request).await }).await?;
-        let Some((head, parts)) = reply.kvs.split_first().filter(|(head, _)| head.key == key) else { return Ok(None) };
-        let parts = parts.iter().filter(|part| part.mod_revision < head.mod_revision);
-        let value = Vec::from_iter([head].into_iter().chain(parts).map(|part| &part.value[..])).concat();
+        let RangeResponse { header, kvs } = self.range(key.clone(), format!("{key}\0\0"), 0).await?;
+        let Some(head) = kvs.first().filter(|head| head.key == key) else { return Ok(None) };
+        let mut value = head.value.to_vec();
+        if let Some(name) = kvs.get(1) {
+            let parts = format!("{key}\0{}", String::from_utf8_lossy(&name.value));
+            // At the same revision, since a swap may have deleted these parts by now.
+            let parts = self.range(parts.clone(), parts + "~", revision_in(header)?).await?;
+            parts.kvs.iter().for_each(|part| value.extend(&part.value));
+        }
         Ok(Some((Revision(head.mod_revision as u64), value.into())))
     }
 
@@ -161,20 +166,29 @@ impl Registry for EtcdRegistry {
         mut value: Bytes,
     ) -> Result<Option<Revision>, RegistryError> {
         let (key, expected) = (self.key(key), expected.map_or(0, |Revision(revision)| revision as i64));
-        // No two swaps share the names of their parts, unless one is a repeat of the other.
-        let own = format!("{key}\0{expected:x}-{:032x}-", xxh3_128(&value));
         let put = |key: String, value| Operation::Put(PutRequest { key: key.into(), value });
         let delete = |from: String, to: String| {
             Operation::DeleteRange(DeleteRangeRequest { key: from.into(), range_end: to.into() })
         };
-        let head = value.split_to(value.len().min(PART_BYTES));
+        let name = format!("{:032x}-", xxh3_128(&value));
+        let mut operations = vec![put(key.clone(), value.split_to(value.len().min(PART_BYTES)))];
         for (number, part) in value.chunks(PART_BYTES).enumerate() {
-            let part = put(format!("{own}{number:06}"), value.slice_ref(part));
+            let part = put(format!("{key}\0{name}{number:06}"), value.slice_ref(part));
             if self.commit_if_unchanged(&key, expected, vec![part]).await?.is_none() {
                 return Ok(None);
             }
         }
-        let (before, after) = (delete(format!("{key}\0"), own.clone()), delete(own + "~", format!("{key}\x01")));
-        self.commit_if_unchanged(&key, expected, vec![put(key.clone(), head), before, after]).await
+        if value.is_empty() {
+            operations.push(delete(format!("{key}\0"), format!("{key}\x01")));
+        } else {
+            operations.push(delete(format!("{key}\0\0"), format!("{key}\0{name}")));
+            operations.push(delete(format!("{key}\0{name}~"), format!("{key}\x01")));
+            operations.push(put(format!("{key}\0"), name.into()));
+        }
+        self.commit_if_unchanged(&key, expected, operations).await
     }
+}
+
+fn revision_in(header: Option<ResponseHeader>) -> Result<i64, RegistryError> {
+    header.map(|header| header.revision).ok_or_else(|| RegistryError("etcd's reply has no revision".into()))
 }
