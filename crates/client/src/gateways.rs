@@ -90,11 +90,7 @@ impl Gateways {
 
     fn knowing(host: Arc<dyn Host>, known: Arc<Known>, connect: Connect) -> Self {
         let mut endpoints = known.given.clone();
-        static N: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
-        match std::env::var("GV_GW") {
-            Ok(n) => { let l = endpoints.len(); endpoints.rotate_left((n.parse::<usize>().unwrap() * 4 + N.fetch_add(1, std::sync::atomic::Ordering::Relaxed) % 4) % l) }
-            _ => shuffle(&*host, &mut endpoints),
-        }
+        shuffle(&*host, &mut endpoints);
         Self { host, connect, known, state: Mutex::new(State { queue: endpoints.into(), ..State::default() }) }
     }
 

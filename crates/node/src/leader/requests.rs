@@ -37,8 +37,6 @@ const DISK_TIMEOUT: Duration = Duration::from_millis(700);
 /// Writing or deleting the root of a backup this large counts as a bulk write, and may wait for group commit.
 const LARGE_BYTES: u64 = 8 << 20;
 
-static FLYING: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
-static BUSY: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("GV_BUSY").map_or(0, |it| it.parse().unwrap()));
 impl Leader {
     // Blocks.
 
@@ -76,11 +74,9 @@ impl Leader {
     pub async fn announce(&self, Announce { query, will_write }: Announce) -> Result<Vec<Answer>, Fault> {
         let (domain, addresses) = (query.domain, query.addresses.clone());
         let receipts = self.query(query).await?;
-        let is_busy = addresses.len() <= 2 && *BUSY > 0 && FLYING.load(std::sync::atomic::Ordering::Relaxed) >= *BUSY;
         let answer = |(address, receipt)| match receipt {
             Some(receipt) => Answer::Stored(receipt),
             None if self.expected.look_up(domain, address, will_write) => Answer::Expected,
-            None if is_busy => Answer::Stalled,
             None => Answer::Missing,
         };
         Ok(addresses.iter().zip(receipts).map(answer).collect())
@@ -101,11 +97,7 @@ impl Leader {
     pub async fn write(&self, write: Write) -> Result<Vec<Receipt>, Fault> {
         let claim = |cost| self.claim(write.token, 0, write.uploads.first().map(|upload| upload.address), cost);
         let permit = write.ticket.map(|cost| self.admission.begin_at_once(claim(cost), write.at_gateway));
-        let bytes: usize = write.uploads.iter().map(|it| it.compressed.bytes.len()).sum();
-        FLYING.fetch_add(bytes, std::sync::atomic::Ordering::Relaxed);
-        let receipts = self.store(write).await;
-        FLYING.fetch_sub(bytes, std::sync::atomic::Ordering::Relaxed);
-        let receipts = receipts?;
+        let receipts = self.store(write).await?;
         permit.into_iter().for_each(|permit| permit.finish(None));
         Ok(receipts)
     }

@@ -114,7 +114,7 @@ impl Link {
     async fn close_when_idle(&self) {
         loop {
             let started = self.calls.lock().started;
-            tokio::time::sleep(if std::env::var("GV_IDLE").is_ok() { LONGEST_IDLE * 20 } else { LONGEST_IDLE }).await;
+            tokio::time::sleep(LONGEST_IDLE).await;
             let mut calls = self.calls.lock();
             if calls.started == started && calls.waiting.is_empty() {
                 calls.closed = true;

@@ -73,7 +73,6 @@ impl TcpNetwork {
 #[async_trait]
 impl Network for TcpNetwork {
     async fn call(&self, to: &str, lane: Lane, request: Bytes) -> Result<Bytes, Unreachable> {
-        let _count = Count(usize::from(request.get(1).copied().unwrap_or(0)), request.len(), std::time::Instant::now());
         let outcome = if request.len() > MAX_MESSAGE_BYTES {
             Err(format!("a request of {} bytes is too long to send", request.len()))
         } else if let Some(lanes) = self.served_here(to) {
@@ -84,22 +83,5 @@ impl Network for TcpNetwork {
             self.start_call(to, lane, request).reply().await
         };
         outcome.map_err(|why| Unreachable { to: to.into(), why })
-    }
-}
-
-// TEMPORARY
-struct Count(usize, usize, std::time::Instant);
-static COUNTS: Mutex<[[u64; 3]; 256]> = Mutex::new([[0; 3]; 256]);
-impl Drop for Count {
-    fn drop(&mut self) {
-        static ONCE: std::sync::Once = std::sync::Once::new();
-        ONCE.call_once(|| drop(std::thread::spawn(|| loop {
-            std::thread::sleep(std::time::Duration::from_secs(1));
-            let c = std::mem::replace(&mut *COUNTS.lock(), [[0; 3]; 256]);
-            let v: Vec<_> = c.iter().enumerate().filter(|it| it.1[0] > 0).map(|(k, c)| [k as u64, c[0], c[1], c[2]]).collect();
-            if !v.is_empty() { eprintln!("{}", format!("COUNTS {} {v:?}", std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64())); }
-        })));
-        let c = &mut COUNTS.lock()[self.0];
-        c[0] += 1; c[1] += self.1 as u64; c[2] += self.2.elapsed().as_micros() as u64;
     }
 }

@@ -41,9 +41,6 @@ pub async fn accept(
 
 fn tuned(socket: TcpStream) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
-    if let Ok(name) = std::env::var("GV_CC") {
-        SockRef::from(&socket).set_tcp_congestion(name.as_bytes())?;
-    }
     SockRef::from(&socket).set_tcp_keepalive(&PROBES)?;
     SockRef::from(&socket).set_tcp_user_timeout(Some(LONGEST_SILENCE))?;
     Ok(socket)
