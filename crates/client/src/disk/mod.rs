@@ -109,7 +109,8 @@ impl Client {
         let pieces = stream::try_unfold(Cutter::new(Session::new(self), disk, previous), |mut cutter| async move {
             Ok(cutter.next().await?.map(|piece| (piece, cutter)))
         });
-        self.put_pieces(key, pieces.boxed(), put).await.map_err(|error| match error {
+        let reread = |range| disk.read(range);
+        self.put_rereadable(key, pieces.boxed(), Some(&reread), put).await.map_err(|error| match error {
             Error::Input(cause) => cause.downcast().unwrap_or_else(Error::Input),
             error => error,
         })

@@ -32,16 +32,22 @@ pub(crate) struct Leaf {
     pub data: Option<Bytes>,
     /// The address is where an earlier backup has the block. Otherwise the block may move to another home.
     pub is_placed: bool,
+    /// The data was freed because the base seems to have the leaf, and can be read again if it has not.
+    pub is_freed: bool,
 }
 
 impl Leaf {
     pub fn new(salt: Salt, data: Bytes) -> Self {
         let subtree = Subtree { height: 0, bytes: data.len() as u64 };
-        Self { child: Child { address: Address::of(salt, &[], &data), subtree }, data: Some(data), is_placed: false }
+        Self::hashed(Child { address: Address::of(salt, &[], &data), subtree }, data)
+    }
+
+    fn hashed(child: Child, data: Bytes) -> Self {
+        Self { child, data: Some(data), is_placed: false, is_freed: false }
     }
 
     pub fn stored(child: Child) -> Self {
-        Self { child, data: None, is_placed: true }
+        Self { child, data: None, is_placed: true, is_freed: false }
     }
 }
 
@@ -187,7 +193,7 @@ fn hash(salt: Salt, cut: Vec<Piece>) -> Vec<Leaf> {
             (Piece::Leaf(data), Some(last))
                 if last.data.as_deref().is_some_and(|it| ptr::eq(it, &*data) || it == data) =>
             {
-                Leaf { child: last.child, data: Some(data), is_placed: false }
+                Leaf::hashed(last.child, data)
             }
             (Piece::Leaf(data), _) => Leaf::new(salt, data),
             (Piece::Stored(child), _) => Leaf::stored(child),

@@ -16,6 +16,7 @@
 //! 5. `upload` asks the grid which of a wave's blocks it already has, and `writer` compresses and sends the rest.
 //!
 //! `receipt_table` holds each block's receipt until its parent is stored, and `renewal` keeps the receipt valid.
+//! `reread` lets a backup of a file free the data of unchanged leaves early.
 //!
 //! This file runs the stages together, and then writes the root, which commits the backup. The window
 //! (`Options::window_bytes`) provides backpressure: reading stops while that much data is in flight.
@@ -25,6 +26,7 @@ mod homes;
 mod leaves;
 mod receipt_table;
 mod renewal;
+mod reread;
 mod segments;
 mod source;
 mod tree_builder;
@@ -41,7 +43,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{
-    Stream, StreamExt, TryStreamExt,
+    FutureExt, Stream, StreamExt, TryStreamExt,
     future::{BoxFuture, try_join, try_join4},
     stream,
 };
@@ -66,6 +68,7 @@ use crate::{
 };
 pub(crate) use base::BaseHint;
 pub(crate) use leaves::Leaf;
+use reread::Reread;
 pub use source::Piece;
 
 #[derive(Clone, Debug, Default)]
@@ -122,8 +125,19 @@ impl Client {
         source: impl Stream<Item = io::Result<Piece>> + Send,
         options: PutOptions,
     ) -> Result<Stored> {
+        self.put_rereadable(key, source, None, options).await
+    }
+
+    /// Like [`Self::put_pieces`], for a source whose ranges `reread` may be able to give again.
+    pub(crate) async fn put_rereadable(
+        &self,
+        key: &Key,
+        source: impl Stream<Item = io::Result<Piece>> + Send,
+        reread: Option<Reread<'_>>,
+        options: PutOptions,
+    ) -> Result<Stored> {
         let input = Input::new(source, self.options.job_bytes(), options.progress.clone());
-        self.put_from(key, Source::Stream(input), options).await
+        self.put_from(key, Source::Stream(input), reread, options).await
     }
 
     /// Like [`Self::put`], for a source that blocks or computes, such as a pipe. The source is read inside the host's
@@ -136,11 +150,11 @@ impl Client {
     ) -> Result<Stored> {
         let source = source.map(|piece| piece.map(Piece::Data));
         let input = Input::new(stream::iter(source), self.options.job_bytes(), options.progress.clone());
-        self.put_from(key, Source::blocking(input), options).await
+        self.put_from(key, Source::blocking(input), None, options).await
     }
 
     /// Like [`Self::put`], for a file that several cores can read at once. `read` takes an offset and a length, and may
-    /// return fewer bytes only at the end of the file.
+    /// return fewer bytes only at the end of the file. It may be asked for a range a second time.
     pub async fn put_seekable(
         &self,
         key: &Key,
@@ -149,10 +163,21 @@ impl Client {
     ) -> Result<Stored> {
         let progress = options.progress.clone();
         let file = Seekable { read: Box::new(read), options: self.options, progress, has_ended: false.into() };
-        self.put_from(key, Source::Seekable { file: Arc::new(file), offset: 0 }, options).await
+        let file = Arc::new(file);
+        let reread = |Range { start, end }| {
+            let (host, file) = (self.host.clone(), file.clone());
+            async move { host.compute(move || (file.read)(start, (end - start) as usize)).await }.boxed()
+        };
+        self.put_from(key, Source::Seekable { file: file.clone(), offset: 0 }, Some(&reread), options).await
     }
 
-    async fn put_from(&self, key: &Key, mut input: Source<'_>, options: PutOptions) -> Result<Stored> {
+    async fn put_from(
+        &self,
+        key: &Key,
+        mut input: Source<'_>,
+        reread: Option<Reread<'_>>,
+        options: PutOptions,
+    ) -> Result<Stored> {
         if options.metadata.len() > MAX_METADATA_BYTES {
             return Err(invalid(format!("the metadata is over the limit of {MAX_METADATA_BYTES} bytes")));
         }
@@ -160,7 +185,7 @@ impl Client {
         let salt = session.salt().await?;
         let progress = &options.progress;
         let first = input.first(self).await?;
-        let put = Put { session: &session, salt, key, options: &options };
+        let put = Put { session: &session, salt, key, reread, options: &options };
         let root = if first.is_last { put.small(first, &mut input).await } else { put.run(first, &mut input).await }?;
         progress.done.raise_to(root.bytes);
         Ok(Stored {
@@ -216,6 +241,7 @@ struct Put<'a> {
     session: &'a Session,
     salt: Salt,
     key: &'a Key,
+    reread: Option<Reread<'a>>,
     options: &'a PutOptions,
 }
 
@@ -234,7 +260,7 @@ impl Put<'_> {
 
     async fn run(&self, first: Portion, input: &mut Source<'_>) -> Result<Root> {
         let (session, is_small) = (self.session, first.is_small_stream());
-        let upload = Upload::new(session, self.salt, &self.options.progress, is_small);
+        let upload = Upload::new(session, self.salt, &self.options.progress, is_small, self.reread);
         let (named, version) = (self.options.base.as_ref(), self.options.base_version);
         let hint = BaseHint { named, version, ..BaseHint::of(self.key) };
         let mut keeping = pin!(keep_alive(&upload));
@@ -321,7 +347,7 @@ pub(crate) async fn store_leaves(
     leaves: impl Stream<Item = Result<Vec<Leaf>>> + Send,
 ) -> Result<Receipt> {
     let (salt, progress) = (session.salt().await?, Progress::default());
-    let upload = Upload::new(session, salt, &progress, is_small);
+    let upload = Upload::new(session, salt, &progress, is_small, None);
     let storing = async { upload.top_receipt(&store_tree(&upload, hint, leaves).await?).await };
     tokio::select! {
         biased;
@@ -358,7 +384,10 @@ async fn store_tree<'u>(
     let reading = async move {
         let mut batcher = Batcher::new(session.client.options, leaves);
         let mut base = Base::new(upload, &candidates, hint);
-        while let Some(mut batch) = batcher.next().await? {
+        if upload.reread.is_some() {
+            base.read_start().await?;
+        }
+        while let Some(mut batch) = batcher.next(|leaf| upload.frees_early() && base.has(leaf)).await? {
             let proofs = base.look_up(&mut batch.segments).await?;
             drop(batches.send(take_over(upload, batch, proofs)));
         }

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream::BoxStream};
-use gridvault_block::Child;
+use gridvault_block::{Address, Child};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, timeout_at},
@@ -23,6 +23,9 @@ pub(super) const PERMIT_BYTES: usize = 256;
 /// A batch spans at most about this many segments. Blocks without data take little of the window, and a batch of them
 /// could otherwise span more of the base than its cache holds.
 const MAX_SEGMENTS_IN_BATCH: u64 = 64;
+/// A freed leaf takes this many times less of the window than its data did. It needs no memory, but a batch of such
+/// leaves must stay much shorter than a wave.
+const FREED_DISCOUNT: usize = 2;
 /// The longest that a batch or a wave waits for a slow source to fill it.
 pub(super) const LINGER: Duration = Duration::from_millis(250);
 
@@ -47,12 +50,18 @@ impl Segment {
     }
 
     fn permits(&self) -> usize {
-        self.children.iter().map(|leaf| 1 + leaf.data.as_ref().map_or(0, |data| data.len() / PERMIT_BYTES)).sum()
+        let counted_bytes = |leaf: &Leaf| match leaf.is_freed {
+            true => leaf.child.subtree.bytes as usize / FREED_DISCOUNT,
+            false => leaf.data.as_ref().map_or(0, Bytes::len),
+        };
+        self.children.iter().map(|leaf| 1 + counted_bytes(leaf) / PERMIT_BYTES).sum()
     }
 }
 
 /// Consecutive segments, which are looked up in the base together.
 pub(super) struct Batch {
+    /// Where in the stream the batch begins.
+    pub offset: u64,
     pub segments: Vec<Segment>,
     pub share: OwnedSemaphorePermit,
 }
@@ -65,6 +74,8 @@ pub(super) struct Batcher<'a> {
     open: Vec<Leaf>,
     /// How many of those no longer share their memory with the source's buffers.
     copied: usize,
+    /// The bytes of the stream in earlier batches.
+    offset: u64,
     chunking: Chunking,
     window: Arc<Semaphore>,
     wave_permits: usize,
@@ -77,27 +88,29 @@ impl<'a> Batcher<'a> {
             hashed: Vec::new().into_iter(),
             open: Vec::new(),
             copied: 0,
+            offset: 0,
             chunking: options.chunking,
             window: Arc::new(Semaphore::new(3 * options.wave_permits())),
             wave_permits: options.wave_permits(),
         }
     }
 
-    /// Returns the next batch, or `None` at the end of the stream.
-    pub async fn next(&mut self) -> Result<Option<Batch>> {
-        let Some(first) = self.next_segment().await? else { return Ok(None) };
-        let mut batch = Batch { share: self.take_share(&first).await, segments: vec![first] };
+    /// Returns the next batch, or `None` at the end of the stream. Frees the data of each leaf that `may_free`.
+    pub async fn next(&mut self, may_free: impl Fn(Address) -> bool + Sync) -> Result<Option<Batch>> {
+        let Some(first) = self.next_segment(&may_free).await? else { return Ok(None) };
+        let mut batch = Batch { offset: self.offset, share: self.take_share(&first).await, segments: vec![first] };
         let due = Instant::now() + LINGER;
         let mut bytes = batch.segments[0].bytes();
         while batch.share.num_permits() < self.wave_permits
             && bytes < MAX_SEGMENTS_IN_BATCH * self.chunking.mean_segment_bytes()
-            && let Ok(next) = timeout_at(due, self.next_segment()).await
+            && let Ok(next) = timeout_at(due, self.next_segment(&may_free)).await
             && let Some(segment) = next?
         {
             batch.share.merge(self.take_share(&segment).await);
             bytes = bytes.saturating_add(segment.bytes());
             batch.segments.push(segment);
         }
+        self.offset = self.offset.saturating_add(bytes);
         Ok(Some(batch))
     }
 
@@ -108,7 +121,7 @@ impl<'a> Batcher<'a> {
     }
 
     /// Cancelling this loses no leaf.
-    async fn next_segment(&mut self) -> Result<Option<Segment>> {
+    async fn next_segment(&mut self, may_free: &(impl Fn(Address) -> bool + Sync)) -> Result<Option<Segment>> {
         loop {
             while let Some(next) = self.hashed.as_slice().first() {
                 let Child { address, subtree } = next.child;
@@ -116,9 +129,11 @@ impl<'a> Batcher<'a> {
                     return Ok(self.close());
                 }
                 // Of a segment's identical leaves, only the first keeps its data.
-                let is_repeat = self.open.iter().any(|leaf| leaf.child.address == address && leaf.data.is_some());
-                let leaf = self.hashed.next().map(|leaf| Leaf { data: leaf.data.filter(|_| !is_repeat), ..leaf });
-                self.open.extend(leaf);
+                let is_first = |leaf: &Leaf| leaf.child.address == address && (leaf.data.is_some() || leaf.is_freed);
+                let is_repeat = self.open.iter().any(is_first);
+                let is_freed = !is_repeat && next.data.is_some() && may_free(address);
+                let trim = |leaf: Leaf| Leaf { data: leaf.data.filter(|_| !is_repeat && !is_freed), is_freed, ..leaf };
+                self.open.extend(self.hashed.next().map(trim));
                 self.copy_if_sparse();
                 if subtree.height > 0 || self.chunking.ends_pointer(self.open.len(), address) {
                     return Ok(self.close());
@@ -132,7 +147,7 @@ impl<'a> Batcher<'a> {
     }
 
     /// A leaf's data is a slice that keeps its whole buffer alive, while the window counts only the slice. So if much
-    /// of the segment has been dropped as repeats, as in a disk image that is mostly zeros, the rest is copied.
+    /// of the segment has been freed, or dropped as repeats as in a disk image that is mostly zeros, the rest is copied.
     fn copy_if_sparse(&mut self) {
         let kept: usize = self.open.iter().flat_map(|leaf| &leaf.data).map(Bytes::len).sum();
         let all: u64 = self.open.iter().map(|leaf| leaf.child.subtree.bytes).sum();

@@ -23,6 +23,7 @@ use tokio::{
 
 use super::{
     receipt_table::{BlockRef, ReceiptTable, State},
+    reread::Reread,
     segments::PERMIT_BYTES,
     writer::NewLeaf,
 };
@@ -137,10 +138,20 @@ pub(super) struct Upload<'a> {
     /// Nearly all of the last wave was missing, as in a first backup. Pointer blocks and leaves then go in a single
     /// query.
     is_all_new: AtomicBool,
+    /// Set if the source can be read again.
+    pub reread: Option<Reread<'a>>,
+    /// The gateway did not derive the receipts that it was last asked for.
+    pub is_derive_refused: AtomicBool,
 }
 
 impl<'a> Upload<'a> {
-    pub fn new(session: &'a Session, salt: Salt, progress: &'a Progress, is_small: bool) -> Self {
+    pub fn new(
+        session: &'a Session,
+        salt: Salt,
+        progress: &'a Progress,
+        is_small: bool,
+        reread: Option<Reread<'a>>,
+    ) -> Self {
         Self {
             session,
             salt,
@@ -149,7 +160,14 @@ impl<'a> Upload<'a> {
             progress,
             is_small,
             is_all_new: AtomicBool::new(false),
+            reread,
+            is_derive_refused: AtomicBool::new(false),
         }
+    }
+
+    /// Whether the data of a leaf is freed as soon as the base is seen to have it. See [`super::reread`].
+    pub fn frees_early(&self) -> bool {
+        self.reread.is_some() && !self.is_derive_refused.load(Relaxed)
     }
 
     pub fn pending(&self, child: Child, data: Option<Bytes>, lookup: Lookup) -> Pending {
@@ -330,7 +348,7 @@ fn claim_missing(parents: &mut [Parent], share: &mut Option<OwnedSemaphorePermit
 }
 
 /// The distinct addresses of those `blocks` that have no valid receipt, and for which no task is getting one.
-fn unknown<'a>(blocks: impl IntoIterator<Item = &'a Pending>) -> Vec<Address> {
+pub(super) fn unknown<'a>(blocks: impl IntoIterator<Item = &'a Pending>) -> Vec<Address> {
     let unknown = blocks.into_iter().filter(|block| block.block_ref.state() == State::Unknown);
     let mut addresses: Vec<_> = unknown.map(|block| block.block_ref.address).collect();
     addresses.sort_unstable();

@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use bytes::Bytes;
 use futures::{future::join_all, stream};
 use gridvault_api::{self as api, Key, Placement, Retention, Root};
 use gridvault_block::{Block, Child, Epoch, Home, MAX_DATA_BYTES, Subtree};
-use gridvault_client::{Change, Chunking, Client, Options, PutOptions, Stored};
+use gridvault_client::{Change, Chunking, Client, Error, Options, PutOptions, Stored};
 
 use crate::{
     grid::{Fault, Grid},
@@ -134,6 +135,48 @@ async fn r10_a_loss_does_not_spread_through_a_base_and_the_next_backup_heals_it(
         assert!(tuesday.new_bytes > 30_000);
         assert!(client.get_bytes(&old).await.unwrap() == monday);
     }
+}
+
+/// Stores `base`, and then `data` as a file, whose unchanged leaves are freed as they are hashed. Every third leaf is
+/// lost just before the first receipts would be derived. From then on the file reads as `later`.
+async fn put_file_during_a_loss(
+    grid: &Grid,
+    base: &[u8],
+    data: &[u8],
+    later: &[u8],
+) -> gridvault_client::Result<Stored> {
+    let client = grid.client();
+    back_up(&client, "ledger", None, base).await;
+    grid.fail(|state, _, call| {
+        if call == "derive" && !std::mem::replace(&mut state.suspects_a_loss, true) {
+            Vec::from_iter(state.leaves().step_by(3)).iter().for_each(|leaf| drop(state.blocks.remove(leaf)));
+        }
+        Fault::None
+    });
+    let (watched, files) = (grid.clone(), [data, later].map(Bytes::copy_from_slice));
+    let read = move |offset: u64, bytes: usize| {
+        let file = &files[usize::from(watched.state().suspects_a_loss)];
+        Ok(file.slice(file.len().min(offset as usize)..file.len().min(offset as usize + bytes)))
+    };
+    client.put_seekable(&ledger(), read, PutOptions::default()).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn r10_a_file_is_read_again_for_freed_leaves_that_turn_out_to_be_lost() {
+    for placement in PLACEMENTS {
+        let monday = [noise("freed", 100_000), vec![0; 9000], noise("freed", 200_000)].concat();
+        let (grid, tuesday) = (grid_with(placement), [b"new", &changed_every(7000, &monday)[..]].concat());
+        let stored = put_file_during_a_loss(&grid, &monday, &tuesday, &tuesday).await.unwrap();
+        assert!(grid.client().get_bytes(&stored.root).await.unwrap() == tuesday);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_freed_leaf_that_is_lost_and_has_changed_in_the_file_fails_the_backup() {
+    let (grid, data) = (grid_with(Placement::Grouped), noise("freed", 300_000));
+    let outcome = put_file_during_a_loss(&grid, &data, &data, &changed_every(100, &data)).await;
+    assert!(matches!(outcome, Err(Error::Input(_))), "{outcome:?}");
+    assert_eq!(grid.state().roots.len(), 1);
 }
 
 #[tokio::test(start_paused = true)]

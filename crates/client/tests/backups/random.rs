@@ -161,6 +161,14 @@ async fn put(client: &Client, dice: Dice, data: &[u8]) -> Result<Root> {
     Ok(client.put(&ledger(), source(dice, data), PutOptions::default()).await?.root)
 }
 
+async fn put_file(client: &Client, data: &[u8]) -> Result<Root> {
+    let file = Bytes::copy_from_slice(data);
+    let read = move |offset: u64, bytes: usize| {
+        Ok(file.slice(file.len().min(offset as usize)..file.len().min(offset as usize + bytes)))
+    };
+    Ok(client.put_seekable(&ledger(), read, PutOptions::default()).await?.root)
+}
+
 /// Stores parts at the same time and then splices them, as an S3 upload does.
 async fn put_in_parts(client: &Client, mut dice: Dice, data: &[u8]) -> Result<Root> {
     let retain = async |key: Key, receipt| {
@@ -222,6 +230,7 @@ async fn run(seed: u64) {
                     }
                     outcome => outcome,
                 },
+                3 => put_file(&client, &data).await,
                 _ => put(&client, first, &data).await,
             }
         };

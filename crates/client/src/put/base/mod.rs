@@ -19,7 +19,7 @@ mod cache;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use bytes::Bytes;
@@ -34,7 +34,7 @@ use super::{
     leaves::Leaf,
     receipt_table::BlockRef,
     segments::{Batch, PERMIT_BYTES, Segment},
-    upload::{Lookup, Run, Upload},
+    upload::{Lookup, Pending, Run, Upload},
 };
 use crate::{
     Error, Result,
@@ -164,6 +164,17 @@ impl<'a> Base<'a> {
         }
     }
 
+    /// Reads the part of the base in which the first batch is expected, so that [`Self::has`] knows its leaves.
+    pub async fn read_start(&mut self) -> Result<()> {
+        let bytes = self.upload.session.client.options.window_bytes as u64;
+        if self.candidates.is_empty() { Ok(()) } else { self.read_around_position(bytes, bytes).await }
+    }
+
+    /// Whether a leaf is in the part of the base that is in memory.
+    pub fn has(&self, leaf: Address) -> bool {
+        self.cache.find(leaf, self.position).is_some()
+    }
+
     /// Gives the batch's blocks the addresses that they have in the base, and returns what proves that they are there.
     pub async fn look_up(&mut self, segments: &mut [Segment]) -> Result<Vec<Proof>> {
         if self.candidates.is_empty() {
@@ -259,16 +270,21 @@ impl<'a> Base<'a> {
 
 /// Gets receipts for the blocks that a batch takes over from the base, and frees their data.
 ///
-/// The data is kept until now because the gateway derives nothing while a block may be lost (R10). The leaves are then
-/// queried at their addresses in the base, and the missing ones are written there, which also heals older versions.
+/// A stream's data is kept until now because the gateway derives nothing while a block may be lost (R10). The leaves are
+/// then queried at their addresses in the base, and the missing ones are written there, which also heals older versions.
 pub(super) async fn take_over(upload: &Upload<'_>, batch: Batch, proofs: Vec<Proof>) -> Result<Run> {
     let mut derived = BTreeMap::new();
     for proof in proofs {
-        derived.extend(proof.derive(upload).await?.into_iter().map(|receipt| (receipt.address, receipt)));
+        let receipts = proof.derive(upload).await?;
+        upload.is_derive_refused.store(receipts.is_empty(), Relaxed);
+        derived.extend(receipts.into_iter().map(|receipt| (receipt.address, receipt)));
     }
-    let (mut blocks, mut receipts) = (Vec::new(), Vec::new());
+    let data_bytes = |segment: &Segment| segment.children.iter().flat_map(|leaf| &leaf.data).map(Bytes::len).sum();
+    let held_bytes: usize = batch.segments.iter().map::<usize, _>(data_bytes).sum();
+    let (mut blocks, mut receipts, mut freed, mut offset) = (Vec::new(), Vec::new(), Vec::new(), batch.offset);
     for segment in batch.segments {
         if let Some(pointer) = segment.in_base.filter(|pointer| derived.contains_key(&pointer.address)) {
+            offset = offset.saturating_add(segment.bytes());
             blocks.push(upload.pending(pointer, None, Lookup::InBase));
             continue;
         }
@@ -278,23 +294,29 @@ pub(super) async fn take_over(upload: &Upload<'_>, batch: Batch, proofs: Vec<Pro
         for leaf in segment.children {
             blocks.push(match (derived.contains_key(&leaf.child.address), movable.contains(&leaf.child.address)) {
                 (true, _) => upload.pending(leaf.child, None, Lookup::InBase),
-                (false, false) => upload.pending(leaf.child, leaf.data, Lookup::Due),
+                (false, false) => {
+                    freed.extend(leaf.is_freed.then_some((blocks.len(), offset)));
+                    upload.pending(leaf.child, leaf.data, Lookup::Due)
+                }
                 (false, true) => upload.pending(leaf.child, leaf.data, Lookup::Unplaced),
             });
+            offset = offset.saturating_add(leaf.child.subtree.bytes);
         }
         if let Some(last) = blocks.last_mut() {
             last.parent_home = segment.in_base.map(|pointer| pointer.address.home());
         }
     }
+    let has_freed_data = blocks.iter().map(Pending::data_bytes).sum::<usize>() < held_bytes;
     for block in &mut blocks {
         receipts.extend(derived.get(&block.child.address));
         // A few new leaves must not keep the source's large buffers alive while they wait for more.
-        if let Some(data) = block.data.as_mut().filter(|_| !derived.is_empty()) {
+        if let Some(data) = block.data.as_mut().filter(|_| has_freed_data) {
             *data = Bytes::copy_from_slice(data);
         }
     }
     upload.progress.done.add(receipts.iter().map(|receipt: &Receipt| receipt.subtree.bytes).sum());
     upload.receipt_table.record(receipts);
+    upload.store_freed(&Vec::from_iter(freed.into_iter().map(|(index, offset)| (&blocks[index], offset)))).await?;
     let needed: usize = blocks.iter().map(|block| 1 + block.data_bytes() / PERMIT_BYTES).sum();
     let mut share = batch.share;
     drop(share.split(share.num_permits().saturating_sub(needed)));
