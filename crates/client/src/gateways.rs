@@ -94,7 +94,7 @@ impl Gateways {
         Self { host, connect, known, state: Mutex::new(State { queue: endpoints.into(), ..State::default() }) }
     }
 
-    /// A copy that starts at the gateway `steps` places further down the queue, so that a transfer can use several
+    /// A copy that starts at the gateway `steps` places further down the queue, so that a restore can use several
     /// gateways. `None` if there are not that many.
     pub fn rotated(&self, steps: usize) -> Option<Self> {
         let state = self.state.lock();

@@ -34,36 +34,28 @@ const BUSY_AFTER: Duration = Duration::from_millis(250);
 const FIRST_PAUSE_WHEN_OVERLOADED: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE_WHEN_OVERLOADED: Duration = Duration::from_secs(16);
 
-/// How many gateways a fast transfer is spread over.
-const GATEWAYS: usize = 3;
-
-#[derive(Clone)]
 pub(crate) struct Session {
     pub client: Client,
     /// Names this session's writes, which take turns with those of the token's other sessions.
-    stream: Arc<OnceLock<u64>>,
-    successes: Arc<Counter>,
-    longest_wait_us: Arc<Counter>,
+    stream: OnceLock<u64>,
+    successes: Counter,
+    longest_wait_us: Counter,
 }
 
 impl Session {
     pub fn new(client: &Client) -> Self {
         Self {
             client: client.clone(),
-            stream: Arc::default(),
-            successes: Arc::default(),
-            longest_wait_us: Arc::default(),
+            stream: OnceLock::new(),
+            successes: Counter::default(),
+            longest_wait_us: Counter::default(),
         }
     }
 
-    /// Sessions of the same operation that start at other gateways, for a transfer that is too fast for one.
-    pub fn at_other_gateways(&self) -> Vec<Self> {
-        let others = (1..GATEWAYS).filter_map(|steps| self.client.gateways.rotated(steps)).map(Arc::new);
-        others.map(|gateways| Self { client: Client { gateways, ..self.client.clone() }, ..self.clone() }).collect()
-    }
-
-    pub fn is_grid_busy(&self) -> bool {
-        self.longest_wait() >= BUSY_AFTER
+    /// A session that starts at another gateway. See [`Gateways::rotated`](crate::gateways::Gateways::rotated).
+    pub fn rotated(&self, steps: usize) -> Option<Self> {
+        let gateways = Arc::new(self.client.gateways.rotated(steps)?);
+        Some(Self::new(&Client { gateways, ..self.client.clone() }))
     }
 
     /// Repeats `attempt` until it succeeds, fails for good, or the timeout passes without progress.
@@ -112,7 +104,7 @@ impl Session {
         let mut causes = Causes::default();
         let mut failure_counts = FailureCounts::default();
         let queued = Causes([api::Error::Unavailable("a write is waiting for its turn".into())].into());
-        let mut must_ask = self.is_grid_busy();
+        let mut must_ask = self.longest_wait() >= BUSY_AFTER;
         loop {
             gateways.find_live_gateway().await;
             let (turn, gateway) = gateways.current();

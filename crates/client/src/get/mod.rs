@@ -28,9 +28,10 @@ const BATCHES: usize = 3;
 const MAX_LEAVES_IN_BATCH: usize = 2048;
 /// How many decompression jobs a batch is divided into, and how many jobs may run ahead of the reader.
 const JOBS: usize = 8;
-/// A restore of at least this many windows spreads its batches over several gateways, because one gateway passes
+/// A restore of at least this many windows spreads its batches over [`GATEWAYS`] gateways, because one gateway passes
 /// on only about 1 GB/s for each of its threads. For a shorter restore the extra connections are not worth their cost.
 const LONG_WINDOWS: u64 = 12;
+const GATEWAYS: usize = 3;
 /// How many neighbouring pointer blocks are read in one request.
 const POINTERS_AHEAD: usize = 64;
 
@@ -168,8 +169,8 @@ impl Restore {
     fn sessions(&self) -> Vec<Arc<Session>> {
         let is_long =
             self.range.end - self.range.start >= LONG_WINDOWS * self.session.client.options.window_bytes as u64;
-        let others = if is_long { self.session.at_other_gateways() } else { Vec::new() };
-        [self.session.clone()].into_iter().chain(others.into_iter().map(Arc::new)).collect()
+        let others = (1..GATEWAYS).filter(|_| is_long).filter_map(|steps| self.session.rotated(steps));
+        [self.session.clone()].into_iter().chain(others.map(Arc::new)).collect()
     }
 
     /// Walks the tree depth first, and starts a fetch for each batch of leaves.

@@ -48,15 +48,14 @@ impl Segment {
     pub fn bytes(&self) -> u64 {
         self.children.iter().map(|leaf| leaf.child.subtree.bytes).sum()
     }
-}
 
-/// How much of the window these leaves take.
-fn permits(leaves: &[Leaf]) -> usize {
-    let counted_bytes = |leaf: &Leaf| match leaf.is_freed {
-        true => leaf.child.subtree.bytes as usize / FREED_DISCOUNT,
-        false => leaf.data.as_ref().map_or(0, Bytes::len),
-    };
-    leaves.iter().map(|leaf| 1 + counted_bytes(leaf) / PERMIT_BYTES).sum()
+    fn permits(&self) -> usize {
+        let counted_bytes = |leaf: &Leaf| match leaf.is_freed {
+            true => leaf.child.subtree.bytes as usize / FREED_DISCOUNT,
+            false => leaf.data.as_ref().map_or(0, Bytes::len),
+        };
+        self.children.iter().map(|leaf| 1 + counted_bytes(leaf) / PERMIT_BYTES).sum()
+    }
 }
 
 /// Consecutive segments, which are looked up in the base together.
@@ -71,10 +70,8 @@ pub(super) struct Batcher<'a> {
     leaves: BoxStream<'a, Result<Vec<Leaf>>>,
     /// Leaves that have been hashed, and are in no segment yet.
     hashed: std::vec::IntoIter<Leaf>,
-    /// The leaves of the unfinished segment.
+    /// The leaves of the unfinished segment. They are outside the window.
     open: Vec<Leaf>,
-    /// The room in the window that they have been given so far.
-    open_share: Option<OwnedSemaphorePermit>,
     /// How many of those no longer share their memory with the source's buffers.
     copied: usize,
     /// The bytes of the stream in earlier batches.
@@ -90,7 +87,6 @@ impl<'a> Batcher<'a> {
             leaves: leaves.fuse().boxed(),
             hashed: Vec::new().into_iter(),
             open: Vec::new(),
-            open_share: None,
             copied: 0,
             offset: 0,
             chunking: options.chunking,
@@ -118,20 +114,10 @@ impl<'a> Batcher<'a> {
         Ok(Some(batch))
     }
 
-    /// Returns the room in the window for the segment that has just been closed.
+    /// Takes room in the window, and waits if it is full. This is the backpressure on reading.
     async fn take_share(&mut self, segment: &Segment) -> OwnedSemaphorePermit {
-        self.grow_share(permits(&segment.children)).await;
-        self.open_share.take().expect("it has just grown")
-    }
-
-    /// Raises the open segment's share to `permits`, and waits if the window is full. This is the backpressure on
-    /// reading.
-    async fn grow_share(&mut self, permits: usize) {
-        let held = self.open_share.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
-        let more = permits.min(self.wave_permits).saturating_sub(held) as u32;
-        let mut share = self.window.clone().acquire_many_owned(more).await.expect("the window is never closed");
-        self.open_share.take().into_iter().for_each(|held| share.merge(held));
-        self.open_share = Some(share);
+        let permits = segment.permits().min(self.wave_permits) as u32;
+        self.window.clone().acquire_many_owned(permits).await.expect("the window is never closed")
     }
 
     /// Cancelling this loses no leaf.
@@ -153,7 +139,6 @@ impl<'a> Batcher<'a> {
                     return Ok(self.close());
                 }
             }
-            self.grow_share(permits(&self.open)).await;
             match self.leaves.next().await {
                 Some(hashed) => self.hashed = hashed?.into_iter(),
                 None => return Ok(self.close()),

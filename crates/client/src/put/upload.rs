@@ -6,8 +6,8 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -25,13 +25,16 @@ use super::{
     receipt_table::{BlockRef, ReceiptTable, State},
     reread::Reread,
     segments::PERMIT_BYTES,
-    writer::{MAX_SENDING_BYTES, NewLeaf},
+    writer::NewLeaf,
 };
 use crate::{
     Error, Progress, Result,
     session::{MAX_TRIES, Session, check_answer_count},
 };
 
+/// The limit on memory for compressed blocks. They, and the messages that they are copied into, are in addition to the
+/// window.
+const MAX_COMPRESSED_BYTES: usize = 18 << 20;
 /// The pauses between queries for blocks that another client has announced. If that client has died, they are all that
 /// it costs.
 const PAUSES_FOR_OTHERS_MS: [u64; 5] = [25, 50, 100, 200, 400];
@@ -128,11 +131,7 @@ pub(super) struct Upload<'a> {
     pub session: &'a Session,
     pub salt: Salt,
     pub receipt_table: Arc<ReceiptTable>,
-    /// Bounds the compressed leaves that are being sent.
-    pub sending: Semaphore,
-    /// The sessions at other gateways, once they are needed, and how many writes have been spread over them.
-    pub other_sessions: OnceLock<Vec<Session>>,
-    pub spread_writes: AtomicUsize,
+    pub compressed_memory: Semaphore,
     pub progress: &'a Progress,
     /// The whole stream fits in one portion. Saving a round trip then matters more than saving a few addresses.
     pub is_small: bool,
@@ -157,9 +156,7 @@ impl<'a> Upload<'a> {
             session,
             salt,
             receipt_table: Arc::default(),
-            sending: Semaphore::new(MAX_SENDING_BYTES / PERMIT_BYTES),
-            other_sessions: OnceLock::new(),
-            spread_writes: AtomicUsize::new(0),
+            compressed_memory: Semaphore::new(MAX_COMPRESSED_BYTES / PERMIT_BYTES),
             progress,
             is_small,
             is_all_new: AtomicBool::new(false),
@@ -185,8 +182,8 @@ impl<'a> Upload<'a> {
         let is_all_new = missing.iter().map(|leaf| leaf.data.len() as u64).sum::<u64>() > wave_bytes / 8 * 7;
         self.is_all_new.store(is_all_new, Relaxed);
         let is_expected = |leaf: &NewLeaf| !self.is_small && answers.get(&leaf.address) == Some(&Answer::Expected);
-        for leaf in missing.iter_mut().filter(|leaf| is_expected(leaf)) {
-            // A few leaves must not keep the source's large buffers alive while they wait.
+        for leaf in missing.iter_mut().filter(|leaf| !self.is_small && (!is_all_new || is_expected(leaf))) {
+            // A few leaves must not keep the source's large buffers alive.
             leaf.data = Bytes::copy_from_slice(&leaf.data);
         }
         let (expected, missing) = missing.into_iter().partition(is_expected);
@@ -255,7 +252,7 @@ impl<'a> Upload<'a> {
                     compressed: Compressed::new(&Bytes::new()),
                 });
             }
-            match self.write_blocks(self.session, blocks).await {
+            match self.write_blocks(blocks).await {
                 Err(error) if error.is_expired() => {}
                 outcome => return outcome,
             }

@@ -1,6 +1,6 @@
 //! The last stage of a backup: compresses the missing leaves, and writes blocks to the grid.
 
-use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -9,11 +9,8 @@ use gridvault_block::{Address, Compressed, Home};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{segments::PERMIT_BYTES, upload::Upload};
-use crate::{Result, session::Session};
+use crate::Result;
 
-/// The most compressed bytes that are being sent at once. The messages that they are copied into are in addition to the
-/// window.
-pub(super) const MAX_SENDING_BYTES: usize = 18 << 20;
 /// The data in one job of compression.
 const JOB_BYTES: usize = 2 << 20;
 
@@ -41,37 +38,27 @@ impl Upload<'_> {
     }
 
     async fn compress_and_write(&self, leaves: Vec<NewLeaf>) -> Result<()> {
+        let memory = self.compressed_memory.acquire_many((data_bytes(&leaves) / PERMIT_BYTES) as u32).await;
         let host = &self.session.client.host;
         let jobs = split_evenly(leaves, JOB_BYTES, |leaf| leaf.data.len()).into_iter();
         let compressed =
             join_all(jobs.map(|leaves| host.compute(|| Vec::from_iter(leaves.into_iter().map(compress_leaf))))).await;
         let (blocks, _shares): (Vec<_>, Vec<_>) = compressed.into_iter().flatten().unzip();
         let compressed_bytes: usize = blocks.iter().map(|block| block.compressed.bytes.len()).sum();
-        let _sending = self.sending.acquire_many((compressed_bytes / PERMIT_BYTES) as u32).await;
-        self.write_blocks(self.session_for_leaves(), blocks).await
-    }
-
-    /// One connection carries about 300 MB/s, since a single thread at the gateway decrypts it. So a backup that has
-    /// many writes in flight takes turns among gateways, unless it is the grid as a whole that is slow.
-    fn session_for_leaves(&self) -> &Session {
-        let has_backlog = self.sending.available_permits() < MAX_SENDING_BYTES / PERMIT_BYTES * 2 / 3;
-        if !has_backlog || self.session.is_grid_busy() {
-            return self.session;
-        }
-        let others = self.other_sessions.get_or_init(|| self.session.at_other_gateways());
-        others.get(self.spread_writes.fetch_add(1, Relaxed) % (others.len() + 1)).unwrap_or(self.session)
+        let _memory = memory.ok().and_then(|mut memory| memory.split(compressed_bytes / PERMIT_BYTES));
+        self.write_blocks(blocks).await
     }
 
     /// Writes blocks and records their receipts. If a child's receipt has expired, it is discarded and this fails.
-    pub async fn write_blocks(&self, session: &Session, blocks: Vec<NewBlock>) -> Result<()> {
+    pub async fn write_blocks(&self, blocks: Vec<NewBlock>) -> Result<()> {
         let writes =
             split_evenly(blocks, self.session.client.options.write_bytes.clamp(1, MAX_WRITE_BYTES), NewBlock::weight);
-        try_join_all(writes.into_iter().map(|blocks| self.write(session, blocks))).await.map(drop)
+        try_join_all(writes.into_iter().map(|blocks| self.write(blocks))).await.map(drop)
     }
 
-    async fn write(&self, session: &Session, mut blocks: Vec<NewBlock>) -> Result<()> {
+    async fn write(&self, mut blocks: Vec<NewBlock>) -> Result<()> {
         let pace = if self.is_small { Pace::Prompt } else { Pace::Bulk };
-        let writing = session.write(WriteIntent::of(&blocks), |gateway| {
+        let writing = self.session.write(WriteIntent::of(&blocks), |gateway| {
             // Each attempt picks up renewed receipts, because retries may go on for longer than a receipt is valid.
             blocks.iter_mut().for_each(|block| self.receipt_table.refresh(&mut block.children));
             let blocks = blocks.clone();

@@ -41,8 +41,6 @@ use crate::{connect::GridArgs, stdio};
 /// These paths are written in place. Even if stdout is a file, other programs may write to it before and after us, so
 /// it must not be replaced.
 const NAMES_OF_STDOUT: [&str; 3] = ["-", "/dev/stdout", "/dev/fd/1"];
-/// This many leaves mostly fit in the empty half of a pipe.
-const PIECES_FOR_PIPE: usize = 6;
 const FLUSH_EVERY_BYTES: u64 = 16 << 20;
 
 #[derive(clap::Args)]
@@ -181,18 +179,13 @@ fn ignores_hangup() -> bool {
 }
 
 async fn copy(mut download: Download, bytes: u64, file: File, destination: Destination) -> anyhow::Result<File> {
-    let is_pipe = console::widen_pipe(&file);
+    console::widen_pipe(&file);
     let runtime = Handle::current();
     let bar = console::bar(Some(bytes));
     let copying = spawn_blocking(move || {
         let (mut writer, mut flushed) = (SparseWriter::new(file, destination), 0);
         while let Some(pieces) = runtime.block_on(download.next_pieces())? {
-            for pieces in pieces.chunks(if is_pipe { PIECES_FOR_PIPE } else { usize::MAX }) {
-                if is_pipe {
-                    super::pipe::wait_for_room(&writer.file);
-                }
-                writer.write(pieces).context("cannot write it out")?;
-            }
+            writer.write(&pieces).context("cannot write it out")?;
             let written = writer.position;
             bar.set_position(written);
             if destination != Destination::Stream && written - flushed >= FLUSH_EVERY_BYTES {

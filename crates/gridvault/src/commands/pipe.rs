@@ -1,4 +1,7 @@
-//! Reads and writes pipes with few wake-ups, and without holding up the program at the other end.
+//! Reads a pipe on a dedicated thread, so that the pipe's writer is not held up.
+//!
+//! A fast writer fills even an enlarged pipe in half a millisecond. That is less than one job of a `put` takes to chunk
+//! its portion and wake the next job.
 
 use std::{
     fs::File,
@@ -18,20 +21,8 @@ const PIECES_AHEAD: usize = 1;
 /// The most that one read takes: half of the pipe, so that the writer can fill the other half meanwhile.
 const MAX_TEE_BYTES: usize = 512 << 10;
 const PAUSE: Duration = Duration::from_micros(100);
-/// The pause for a full pipe is doubled this often. A reader that is slower still causes few wake-ups anyway.
-const DOUBLINGS: u32 = 7;
-
-/// Sleeps until an enlarged pipe is half empty, or for some milliseconds at most. A writer that simply blocked would be
-/// woken for each few KiB that the reader takes.
-pub fn wait_for_room(pipe: &File) {
-    let is_crowded = || rustix::io::ioctl_fionread(pipe).is_ok_and(|unread| unread > MAX_TEE_BYTES as u64);
-    (0..DOUBLINGS).take_while(|_| is_crowded()).for_each(|doublings| thread::sleep(PAUSE * (1 << doublings)));
-}
 
 /// Reads `pipe` in pieces of up to `most_bytes`. The caller must have enlarged it with `console::widen_pipe`.
-///
-/// That takes a thread of its own. A fast writer fills even an enlarged pipe in half a millisecond, which is less than
-/// one job of a `put` takes to chunk its portion and wake the next job.
 pub fn pieces(pipe: File, most_bytes: usize) -> io::Result<impl Iterator<Item = io::Result<Bytes>> + Send> {
     let (sender, receiver) = sync_channel(PIECES_AHEAD);
     let pieces = gridvault_os::pieces(TeeReader::new(pipe)?, most_bytes);
