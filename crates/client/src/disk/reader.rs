@@ -76,7 +76,7 @@ impl<'a> Reader<'a> {
         self.expected.push(range);
     }
 
-    /// Frees what lies before `position`, and starts as many reads as a third of the window allows.
+    /// Frees what lies before `position`, and starts as many reads as a sixth of the window allows.
     pub fn advance_to(&mut self, position: u64) {
         self.holes.forget_before(position);
         self.expected.forget_before(position);
@@ -84,7 +84,7 @@ impl<'a> Reader<'a> {
             self.started_bytes -= passed.end - passed.start;
         }
         self.started_to = self.started_to.max(position);
-        while self.started.len() < MAX_READS_AHEAD && self.started_bytes < self.options.window_bytes as u64 / 3 {
+        while self.started.len() < MAX_READS_AHEAD && self.started_bytes < self.options.window_bytes as u64 / 6 {
             let expected = self.expected.first_ending_after(self.started_to);
             if expected.is_empty() {
                 break;

@@ -24,7 +24,7 @@ use super::source::{Fetch, Piece, Portion, Source};
 use crate::{Client, Options, Result, chunking::Chunker, tree::Child};
 
 /// Enough concurrent jobs to hash as fast as one core can read.
-const MAX_JOBS: usize = 3;
+const MAX_JOBS: usize = 4;
 
 /// A leaf with its data, or a subtree that is already stored, which has no data here.
 pub(crate) struct Leaf {
@@ -79,10 +79,16 @@ pub(super) fn leaves<'a>(
 }
 
 impl Options {
-    /// How much to give one core at a time. Waking a thread costs as much as hashing some hundred KiB.
-    pub(super) fn job_bytes(&self) -> usize {
+    /// A stream is small if it ends within about this many bytes.
+    pub(super) fn small_stream_bytes(&self) -> usize {
         let leaf_bytes = self.chunking.mean_leaf_bytes();
-        (self.window_bytes / 3 / MAX_JOBS).clamp(16 * leaf_bytes, 64 * leaf_bytes)
+        (self.window_bytes / 9).clamp(16 * leaf_bytes, 64 * leaf_bytes)
+    }
+
+    /// How much to give one core at a time. Waking a thread costs as much as hashing some hundred KiB, and the data of
+    /// all jobs is in addition to the window.
+    pub(super) fn job_bytes(&self) -> usize {
+        self.small_stream_bytes().min(32 * self.chunking.mean_leaf_bytes())
     }
 
     /// A good size for the pieces of a source.

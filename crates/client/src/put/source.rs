@@ -58,7 +58,18 @@ impl Source<'_> {
         Self::Blocking { input: Arc::new(Mutex::new(input)), has_ended: Arc::default() }
     }
 
+    /// The first portion, which is long enough to hold all of a small stream.
     pub async fn first(&mut self, client: &Client) -> Result<Portion> {
+        let mut first = self.read_portion(client).await?;
+        if !first.is_last && client.options.job_bytes() < client.options.small_stream_bytes() {
+            let second = self.read_portion(client).await?;
+            first.pieces.extend(second.pieces);
+            first.is_last = second.is_last;
+        }
+        Ok(first)
+    }
+
+    async fn read_portion(&mut self, client: &Client) -> Result<Portion> {
         match self {
             Self::Stream(input) => input.next().await,
             Self::Blocking { input, has_ended } => client.host.compute(fetch_in_job(input, has_ended)).await,
