@@ -88,3 +88,45 @@ mod glibc {
 
     pub fn give_back() {}
 }
+
+#[allow(unsafe_code)]
+pub use either::experiment;
+#[allow(unsafe_code)]
+mod either {
+    use std::{alloc::*, sync::atomic::{AtomicU8, Ordering::Relaxed}};
+    struct Either;
+    #[global_allocator]
+    static EITHER: Either = Either;
+    static MODE: AtomicU8 = AtomicU8::new(0);
+    fn mi(size: usize) -> bool {
+        let mut mode = MODE.load(Relaxed);
+        if mode == 0 {
+            let value = unsafe { nix::libc::getenv(c"XMI".as_ptr()) };
+            mode = if value.is_null() { b'0' } else { unsafe { *value as u8 } };
+            MODE.store(mode, Relaxed);
+        }
+        mode == b'1' || (mode == b'2' && size <= 8192)
+    }
+    unsafe impl GlobalAlloc for Either {
+        unsafe fn alloc(&self, l: Layout) -> *mut u8 { unsafe { if mi(l.size()) { mimalloc::MiMalloc.alloc(l) } else { System.alloc(l) } } }
+        unsafe fn alloc_zeroed(&self, l: Layout) -> *mut u8 { unsafe { if mi(l.size()) { mimalloc::MiMalloc.alloc_zeroed(l) } else { System.alloc_zeroed(l) } } }
+        unsafe fn dealloc(&self, p: *mut u8, l: Layout) { unsafe { if mi(l.size()) { mimalloc::MiMalloc.dealloc(p, l) } else { System.dealloc(p, l) } } }
+        unsafe fn realloc(&self, p: *mut u8, l: Layout, n: usize) -> *mut u8 { unsafe {
+            match (mi(l.size()), mi(n)) {
+                (true, true) => mimalloc::MiMalloc.realloc(p, l, n),
+                (false, false) => System.realloc(p, l, n),
+                _ => {
+                    let new = self.alloc(Layout::from_size_align_unchecked(n, l.align()));
+                    std::ptr::copy_nonoverlapping(p, new, n.min(l.size()));
+                    self.dealloc(p, l);
+                    new
+                }
+            }
+        } }
+    }
+    pub fn experiment() {
+        if gridvault_platform::switch!("XBATCH", 0) > 0 {
+            unsafe { nix::libc::sched_setscheduler(0, nix::libc::SCHED_BATCH, &std::mem::zeroed()) };
+        }
+    }
+}

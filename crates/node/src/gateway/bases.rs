@@ -56,8 +56,9 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
+    /// A stale base does no harm, so this spares the twelve calls that would confirm the leader's term.
     async fn newest(&self, key: &Key) -> Result<Option<Root>> {
-        let request = |leader| LookUp { leader, by: self.by.clone(), key: key.clone(), version: None };
+        let request = |leader| LookUp { leader, by: self.by.clone(), key: key.clone(), version: None, confirm: false };
         self.router.retries().run(|| self.router.ask_leader_of(key.address(), request)).await
     }
 
