@@ -39,7 +39,6 @@ impl Service for Node {
             Ok(incoming) => incoming,
             Err(fault) => return reject(fault),
         };
-        count(incoming.kind);
         // Each arm is boxed, or every request would pay for a future as large as the largest handler's.
         macro_rules! route {
             ($($kind:ty => |$request:ident| $answer:expr,)*) => {
@@ -149,11 +148,5 @@ impl Node {
         let save = async |peer: Arc<Peer>| timeout(PROMISE_TIMEOUT, peer.store.promise_generation(generation)).await;
         let saved = join_all(self.peers().into_iter().map(save)).await.into_iter().flatten().flatten().next();
         saved.map(|()| before).ok_or_else(|| Fault::Disk("none could save the promise".into()))
-    }
-}
-
-pub fn count(kind: u8) {
-    if gridvault_platform::switch!("XCOUNT", 0) > 0 {
-        eprintln!("XK {kind}");
     }
 }

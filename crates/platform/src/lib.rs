@@ -29,13 +29,3 @@ pub struct Platform {
 
 /// Blocking work, to be done away from the threads that run tasks.
 pub type Job = Box<dyn FnOnce() + Send>;
-
-/// EXPERIMENT
-#[macro_export]
-macro_rules! switch {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default));
-        *VALUE
-    }};
-}

@@ -152,8 +152,6 @@ pub struct LookUp {
     pub by: Arc<Grant>,
     pub key: Key,
     pub version: Option<Version>,
-    /// Whether a quorum must confirm the leader's term (R7). Without that, a deposed leader may give a stale answer.
-    pub confirm: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -29,17 +29,10 @@ fn run(threads: usize, daemon: impl Future<Output = anyhow::Result<()>> + Send +
     // answers probes.
     crate::end_on_panic(std::process::abort);
     allocator::tune_for_serving(threads);
-    allocator::experiment();
     if let Err(error) = gridvault_os::allow_many_open_files() {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    if gridvault_platform::switch!("XHUGE", 0) > 0 {
-        allocator::use_huge_pages();
-    }
-    let runtime = match threads <= 1 && gridvault_platform::switch!("XCT", 0) > 0 {
-        true => tokio::runtime::Builder::new_current_thread().enable_all().build()?,
-        false => tokio::runtime::Builder::new_multi_thread().worker_threads(threads.max(1)).enable_all().build()?,
-    };
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads.max(1)).enable_all().build()?;
     let outcome = runtime.block_on(async {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         tokio::spawn(allocator::give_back_when_idle(OsHost::current()));

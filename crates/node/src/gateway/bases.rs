@@ -56,9 +56,8 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
-    /// A stale base does no harm, so this spares the twelve calls that would confirm the leader's term.
     async fn newest(&self, key: &Key) -> Result<Option<Root>> {
-        let request = |leader| LookUp { leader, by: self.by.clone(), key: key.clone(), version: None, confirm: false };
+        let request = |leader| LookUp { leader, by: self.by.clone(), key: key.clone(), version: None };
         self.router.retries().run(|| self.router.ask_leader_of(key.address(), request)).await
     }
 

@@ -345,7 +345,7 @@ impl BlockApi for Gateway {
     }
 
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
-        let look_up = |leader| LookUp { leader, by: self.grant.clone(), key: key.clone(), version, confirm: true };
+        let look_up = |leader| LookUp { leader, by: self.grant.clone(), key: key.clone(), version };
         let root = self.router.retries().run(|| self.router.ask_leader_of(key.address(), look_up)).await?;
         root.ok_or_else(|| match version {
             Some(version) => Error::NotFound(format!("there is no version {version} of {key}")),

@@ -12,7 +12,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+    stream::FuturesUnordered,
+};
 use gridvault_api::Pace;
 use gridvault_protocol::{
     QUORUM, SLOTS,
@@ -120,7 +124,7 @@ impl Peers {
         self.begin_waiting();
         let requests =
             self.shards.map(|shard| Append { shard, manifest: manifest.clone(), fragments: fragments.next(), pace });
-        FuturesUnordered::from_iter(requests.map(append)).try_collect().await
+        try_join_all(requests.map(append)).await.map(drop)
     }
 
     /// Sends the empty batch that closes a term that is handed over (R5). Errors are ignored: a peer that has the batch

@@ -68,7 +68,6 @@ struct Class {
     proposals: FairQueue<Proposal>,
     shares: Shares,
     bytes: u64,
-    prompt: usize,
 }
 
 /// Dropping this fails the waiting proposals, and all later ones.
@@ -96,7 +95,6 @@ impl Queue {
             return Err(Error::Overloaded.into());
         }
         class.bytes += *weight as u64;
-        class.prompt += usize::from(proposal.pace == Pace::Prompt);
         class.shares.add(*token, *weight as u64);
         class.proposals.flow(Flow { token: *token, stream: 0 }).push_back(proposal);
         self.filled.notify_one();
@@ -116,22 +114,6 @@ impl Receiver {
         })
     }
 
-    pub async fn until_urgent(&self) {
-        let is_urgent = |classes: &[Class; 2]| {
-            classes.iter().any(|class| class.prompt > 0)
-                || classes.iter().map(|class| class.bytes).sum::<u64>() >= gridvault_platform::switch!("XTHICK", 2048) << 10
-        };
-        while self.left_over.is_none() && !self.queue.classes.lock().as_ref().is_none_or(is_urgent) {
-            self.queue.filled.notified().await;
-        }
-    }
-
-    pub async fn until_any(&self) {
-        while self.left_over.is_none() && self.queue.classes.lock().iter().flatten().all(|class| class.bytes == 0) {
-            self.queue.filled.notified().await;
-        }
-    }
-
     pub async fn next(&mut self) -> Proposal {
         loop {
             match self.try_next(0) {
@@ -146,7 +128,6 @@ impl Class {
     fn pop(&mut self) -> Option<Proposal> {
         let proposal = self.proposals.pop()?;
         self.bytes -= proposal.weight as u64;
-        self.prompt -= usize::from(proposal.pace == Pace::Prompt);
         self.shares.remove(proposal.token, proposal.weight as u64);
         Some(proposal)
     }

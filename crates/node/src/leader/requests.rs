@@ -243,9 +243,9 @@ impl Leader {
     }
 
     /// Returns the given version of a key, or else its newest.
-    pub async fn look_up(&self, LookUp { by, key, version, confirm, .. }: LookUp) -> Result<Option<Root>, Fault> {
+    pub async fn look_up(&self, LookUp { by, key, version, .. }: LookUp) -> Result<Option<Root>, Fault> {
         self.map.current()?.access.admits(&by)?;
-        let state = if confirm { self.chain.confirmed_state().await? } else { self.chain.state().await? };
+        let state = self.chain.confirmed_state().await?;
         if version.is_none() {
             state.roots.check_unambiguous(&by, &key)?;
         }
@@ -277,7 +277,7 @@ impl Leader {
         }
         let (hint, quota_bytes) = (Hint { stem, token: by.serial, time_ms, key }, Hints::quota_bytes(&by));
         if state.roots.hints.is_news(&hint, quota_bytes) {
-            self.sequencer.record_at(if gridvault_platform::switch!("XBEAT", 0) > 0 { Pace::Bulk } else { Pace::Prompt }, Record::Hint { hint: hint.into(), quota_bytes }).await?;
+            self.sequencer.record(Record::Hint { hint: hint.into(), quota_bytes }).await?;
         }
         Ok(())
     }

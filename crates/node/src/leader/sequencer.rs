@@ -141,7 +141,6 @@ impl Sequencer {
     ) -> Result<Infallible, Fault> {
         let (mut closing, mut was_overdue) = (self.closing.subscribe(), false);
         let mut backlog = Backlog::default();
-        let mut last_sent = 0;
         loop {
             let is_overdue = self.is_checkpoint_overdue();
             if !std::mem::replace(&mut was_overdue, is_overdue) && is_overdue {
@@ -155,22 +154,6 @@ impl Sequencer {
                 gridvault_protocol::mark("a term that is handed over");
                 return Err(Fault::Fenced);
             }
-            let beat = gridvault_platform::switch!("XBEAT", 0);
-            if beat > 0 {
-                let always = gridvault_platform::switch!("XALWAYS", 0);
-                let _ = tokio::time::timeout(Duration::from_millis(100), queue.until_any()).await;
-                let now = self.host.wall_clock_ms();
-                if now / beat <= last_sent / beat + always {
-                    let _ = tokio::time::timeout(Duration::from_millis(beat - now % beat), queue.until_urgent()).await;
-                }
-            }
-            let prompt_beat = gridvault_platform::switch!("XPROMPT", 0);
-            if prompt_beat > 0 {
-                let now = self.host.wall_clock_ms();
-                if now / prompt_beat <= last_sent / prompt_beat + 1 {
-                    tokio::time::sleep(Duration::from_millis(prompt_beat - now % prompt_beat - 1)).await;
-                }
-            }
             let first = tokio::select! {
                 biased;
                 _ = closing.changed() => continue,
@@ -183,8 +166,6 @@ impl Sequencer {
             if taken.is_empty() && !state.index.has_tail() {
                 continue;
             }
-            last_sent = self.host.wall_clock_ms();
-            crate::serve::count(if pace == Pace::Bulk { 250 } else { 251 });
             let mut outcomes = self.commit(&mut state, batch, pace).await?.into_iter();
             for Taken { locations, reply } in taken {
                 let applied = locations.into_iter().zip(&mut outcomes).map(|(location, outcome)| (outcome, location));

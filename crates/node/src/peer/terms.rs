@@ -182,7 +182,7 @@ impl Terms {
                 self.checks.note(&shard, container, scrub_pass(&self.map));
             }
             let name = own_file(&shard, container);
-            match bytes.len() as u64 >= map.settings.container_bytes / gridvault_platform::switch!("XSHARE", DIRECT_WRITE_SHARE) {
+            match bytes.len() as u64 >= map.settings.container_bytes / DIRECT_WRITE_SHARE {
                 true => direct_write = Some(DirectWrite { name, offset: offset.into(), bytes }),
                 false => edits.push(Edit::Write { name, offset: offset.into(), bytes }),
             }

@@ -115,7 +115,7 @@ impl Journal {
     /// Forms a group from the waiting requests. While the group has only bulk commits, it waits a moment for more.
     async fn gather(&mut self, first: Request, requests: &mut mpsc::Receiver<Request>) -> Commits {
         let (mut commits, mut weight) = (Commits::default(), 0);
-        let (mut next, mut gather_until) = (Some(first), Some(Instant::now() + Duration::from_micros(gridvault_platform::switch!("XDELAY", GROUP_COMMIT_DELAY.as_micros() as u64))));
+        let (mut next, mut gather_until) = (Some(first), Some(Instant::now() + GROUP_COMMIT_DELAY));
         while let Some(request) = next {
             gather_until = gather_until.filter(|_| matches!(request, Request::Commit(_, _, Pace::Bulk, _)));
             match request {
@@ -167,7 +167,6 @@ impl Journal {
         let too_short =
             direct_writes.extract_if(.., |direct_write| !self.sync_times.is_worth_a_sync(direct_write.bytes.len()));
         edits.extend(too_short.map(|DirectWrite { name, offset, bytes }| Edit::Write { name, offset, bytes }));
-        crate::serve::count(252);
         let syncs = 1 + direct_writes.len() as u32;
         self.touched
             .extend(edits.iter().map(Edit::name).chain(direct_writes.iter().map(|direct_write| direct_write.name)));
