@@ -1,13 +1,14 @@
 //! Byte streams with TLS, or without it where the operator has turned it off.
 
 use std::{
+    cell::Cell,
     io::{self, IoSlice},
+    mem,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
 };
 
-use bytes::{Buf, BytesMut};
 use rustls::{ClientConfig, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -59,33 +60,44 @@ fn explain(error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{advice} ({error})"))
 }
 
-/// A read buffer under TLS. Rustls reads 4 KiB at a time, which would otherwise be a system call each. An idle
-/// connection frees its buffer, since a node has thousands of connections.
+/// A read buffer under TLS. Rustls reads 4 KiB at a time, which would otherwise be a system call each.
+///
+/// A node has thousands of connections, so each has a buffer only while it has unread bytes. The buffer then passes to
+/// the next connection that this thread reads, while it is still in the processor's cache.
 pub struct ReadAhead<S> {
     socket: S,
-    unread: BytesMut,
+    buffer: Vec<u8>,
+    /// How many of the buffer's bytes have been read.
+    taken: usize,
+}
+
+thread_local! {
+    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
 impl<S> ReadAhead<S> {
     fn new(socket: S) -> Self {
-        Self { socket, unread: BytesMut::new() }
+        Self { socket, buffer: Vec::new(), taken: 0 }
     }
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for ReadAhead<S> {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context<'_>, into: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let Self { socket, unread } = &mut *self;
-        if unread.is_empty() {
-            unread.reserve(READ_AHEAD_BYTES);
-            if poll_read_buf(Pin::new(socket), context, unread)?.is_pending() {
-                *unread = BytesMut::new();
-                return Poll::Pending;
-            }
+        let Self { socket, buffer, taken } = &mut *self;
+        let mut outcome = Poll::Ready(Ok(()));
+        if buffer.is_empty() {
+            (*buffer, *taken) = (SPARE_BUFFER.take(), 0);
+            buffer.reserve(READ_AHEAD_BYTES);
+            outcome = poll_read_buf(Pin::new(socket), context, buffer).map_ok(drop);
         }
-        let bytes = unread.len().min(into.remaining());
-        into.put_slice(&unread[..bytes]);
-        unread.advance(bytes);
-        Poll::Ready(Ok(()))
+        let bytes = into.remaining().min(buffer.len() - *taken);
+        into.put_slice(&buffer[*taken..][..bytes]);
+        *taken += bytes;
+        if *taken == buffer.len() {
+            buffer.clear();
+            SPARE_BUFFER.set(mem::take(buffer));
+        }
+        outcome
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::io;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use gridvault_platform::{Lane, MAX_MESSAGE_BYTES, OtherVersion};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -36,10 +36,11 @@ impl Frame {
     }
 
     pub async fn read(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
-        let length = from.read_u32_le().await? as usize;
-        let call = from.read_u64_le().await?;
+        let mut header = [0; 12];
+        from.read_exact(&mut header).await?;
+        let mut fields = &header[..];
+        let (length, call) = (fields.get_u32_le() as usize, fields.get_u64_le());
         if length > MAX_MESSAGE_BYTES {
-            let header = [&(length as u32).to_le_bytes()[..], &call.to_le_bytes()].concat();
             if let Some([version, ..]) = header.strip_prefix(&MAGIC) {
                 OtherVersion::check("its peer protocol", *version, VERSION)?;
             }
