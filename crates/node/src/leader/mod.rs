@@ -21,6 +21,7 @@
 mod batch;
 mod chain;
 mod clock;
+mod group_commit;
 mod leaders;
 mod peers;
 mod pins;
