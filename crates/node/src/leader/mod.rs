@@ -21,7 +21,6 @@
 mod batch;
 mod chain;
 mod clock;
-mod group_commit;
 mod leaders;
 mod peers;
 mod pins;

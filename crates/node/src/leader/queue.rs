@@ -6,10 +6,7 @@ use gridvault_api::{Error, Pace, Serial};
 use gridvault_protocol::limits::Limits;
 use gridvault_wire::Fault;
 use parking_lot::Mutex;
-use tokio::{
-    sync::{Notify, oneshot},
-    time::{Instant, timeout_at},
-};
+use tokio::sync::{Notify, oneshot};
 
 use super::{batch::Item, sequencer::Applied};
 use crate::fair_queue::{FairQueue, Flow};
@@ -21,8 +18,6 @@ pub struct Proposal {
     /// `None` for the grid's own records, and for touches.
     pub token: Option<Serial>,
     pub pace: Pace,
-    /// Until then it waits for others, unless a batch leaves sooner.
-    pub due: Instant,
     pub reply: oneshot::Sender<Result<Vec<Applied>, Fault>>,
 }
 
@@ -73,8 +68,6 @@ struct Class {
     proposals: FairQueue<Proposal>,
     shares: Shares,
     bytes: u64,
-    /// The earliest that any proposal was due, since the class was last empty.
-    due: Option<Instant>,
 }
 
 /// Dropping this fails the waiting proposals, and all later ones.
@@ -102,7 +95,6 @@ impl Queue {
             return Err(Error::Overloaded.into());
         }
         class.bytes += *weight as u64;
-        class.due = Some(class.due.map_or(proposal.due, |due| due.min(proposal.due)));
         class.shares.add(*token, *weight as u64);
         class.proposals.flow(Flow { token: *token, stream: 0 }).push_back(proposal);
         self.filled.notify_one();
@@ -122,18 +114,11 @@ impl Receiver {
         })
     }
 
-    /// Waits until a batch is due, and returns its first proposal.
     pub async fn next(&mut self) -> Proposal {
         loop {
-            let due = self.queue.classes.lock().iter().flatten().filter_map(|class| class.due).min();
-            match due {
-                Some(due) if self.left_over.is_none() && Instant::now() < due => {
-                    drop(timeout_at(due, self.queue.filled.notified()).await);
-                }
-                _ => match self.try_next(0) {
-                    Some(proposal) => return proposal,
-                    None => self.queue.filled.notified().await,
-                },
+            match self.try_next(0) {
+                Some(proposal) => return proposal,
+                None => self.queue.filled.notified().await,
             }
         }
     }
@@ -143,7 +128,6 @@ impl Class {
     fn pop(&mut self) -> Option<Proposal> {
         let proposal = self.proposals.pop()?;
         self.bytes -= proposal.weight as u64;
-        self.due = self.due.filter(|_| self.bytes > 0);
         self.shares.remove(proposal.token, proposal.weight as u64);
         Some(proposal)
     }

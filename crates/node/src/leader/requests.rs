@@ -277,7 +277,7 @@ impl Leader {
         }
         let (hint, quota_bytes) = (Hint { stem, token: by.serial, time_ms, key }, Hints::quota_bytes(&by));
         if state.roots.hints.is_news(&hint, quota_bytes) {
-            self.sequencer.record_at(Pace::Bulk, Record::Hint { hint: hint.into(), quota_bytes }).await?;
+            self.sequencer.record(Record::Hint { hint: hint.into(), quota_bytes }).await?;
         }
         Ok(())
     }

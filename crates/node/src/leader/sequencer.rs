@@ -18,16 +18,11 @@ use gridvault_protocol::{
     state::{Outcome, State},
 };
 use gridvault_wire::Fault;
-use parking_lot::Mutex;
-use tokio::{
-    sync::{oneshot, watch},
-    time::Instant,
-};
+use tokio::sync::{oneshot, watch};
 
 use super::{
     batch::{Batch, BatchBuilder, Item},
     chain::Chain,
-    group_commit::GroupCommit,
     queue::{Proposal, Queue, Receiver, Shares},
     reach::Reach,
 };
@@ -66,7 +61,6 @@ pub struct Sequencer {
     chain: Arc<Chain>,
     reach: Arc<Reach>,
     queue: Arc<Queue>,
-    group_commit: Mutex<GroupCommit>,
     /// The position of the closing batch, once the term is being handed over.
     closing: watch::Sender<Option<Position>>,
 }
@@ -83,7 +77,6 @@ impl Sequencer {
             chain,
             reach,
             queue,
-            group_commit: Mutex::default(),
             closing: watch::Sender::new(None),
         };
         (sequencer, receiver)
@@ -100,12 +93,8 @@ impl Sequencer {
         if weight > MAX_PROPOSAL_BYTES {
             return Err(Fault::Malformed(format!("{weight} bytes are too much for one batch")));
         }
-        let due = match pace {
-            Pace::Prompt => Instant::now(),
-            Pace::Bulk => self.group_commit.lock().schedule(Instant::now(), self.host.wall_clock_ms()),
-        };
         let (reply, applied) = oneshot::channel();
-        self.queue.push(Proposal { items, weight, token, pace, due, reply })?;
+        self.queue.push(Proposal { items, weight, token, pace, reply })?;
         let applied = tokio::select! {
             biased;
             applied = within(TIMEOUT, "a supernode's peers", self.tasks.unless_ended(applied)) => applied?,
@@ -202,7 +191,7 @@ impl Sequencer {
                 queue.left_over = Some(proposal);
                 break;
             }
-            let Proposal { items, weight, token, pace, reply, .. } = proposal;
+            let Proposal { items, weight, token, pace, reply } = proposal;
             if !fits {
                 gridvault_protocol::mark("blocks that were waiting when a disk filled");
                 drop(reply.send(Err(Error::Full.into())));
