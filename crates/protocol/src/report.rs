@@ -185,6 +185,8 @@ pub struct Survey {
     /// The supernode still used containers from before a split. Once this is false, their holders have been told to
     /// sweep.
     pub inherits: bool,
+    /// A checkpoint is due, and this term has not yet written one.
+    pub awaits_checkpoint: bool,
     /// The size of the fragments that the owners still lack.
     pub pending_bytes: u64,
     /// Blocks that a backup may need, and of which this leader can reach fewer than 9 fragments. Any such block sets

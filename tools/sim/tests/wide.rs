@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use gridvault_api::AdminCommand;
-use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid, WideTree};
+use gridvault_protocol::limits::Limits;
+use gridvault_sim::{DiskFault, Hardware, Leg, ProcessFault, Shape, SimGrid, WideTree};
 use gridvault_wire::round::Pull;
 
 /// 384 KB of children, and 3 KB of data.
@@ -124,4 +125,15 @@ fn roots_split_a_supernode_unless_they_are_all_under_one_key() {
     (0..60).for_each(|copy| drop(grid.back_up(&format!("ledger {copy}"), &ledger)));
     grid.wait_for_map(|map| map.supernodes.len() > 1);
     assert!(grid.settle().supernodes.len() < 8);
+}
+
+#[test]
+fn backups_go_on_while_a_crowded_home_splits_again_and_again_on_slow_disks() {
+    let grid = grid_with(|shape| {
+        shape.hardware = Some(Hardware { disk_bytes_per_second: 100 << 10, ..Hardware::HARD_DISK });
+        (shape.settings.split_at_bytes, shape.limits) = (128 << 10, Limits::default());
+    });
+    grid.write_tree(WideTree { aimed_parents: true, ..SAME_CHILDREN }).unwrap();
+    grid.back_up("monday", &grid.data(4 << 10));
+    assert!(grid.settle().supernodes.len() > 16);
 }

@@ -192,7 +192,7 @@ impl TaskPlanner<'_> {
         logs.into_iter().map(MaintenanceTask::CheckLog).chain(containers).collect()
     }
 
-    fn wants_checkpoint(&self) -> bool {
+    pub fn wants_checkpoint(&self) -> bool {
         self.owners().any(|owner| {
             let least_bytes = if self.thorough { 1024 } else { self.settings.checkpoint_after_bytes };
             owner.checkpoint.is_due(owner.log_bytes, self.state, least_bytes, self.thorough)

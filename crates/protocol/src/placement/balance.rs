@@ -104,8 +104,10 @@ impl Plan {
         let whole = |prefix: &Prefix| map.supernodes.get(prefix).filter(|supernode| is_whole(supernode, health_view));
         let may_lead = |holder: Holder| health_view.is_trusted(holder) && !health_view.has_broken_link(holder.node);
         let mut planned_changes = BTreeMap::new();
-        planned_changes
-            .extend(self.splits.iter().filter_map(whole).map(|supernode| (supernode.prefix, PlannedChange::Split)));
+        // Writes wait while both children copy the log, and a split cuts short the checkpoint that would trim it.
+        let is_trimmed = |it: &&Supernode| health_view.survey(it).is_some_and(|survey| !survey.awaits_checkpoint);
+        let splits = self.splits.iter().filter_map(whole).filter(is_trimmed);
+        planned_changes.extend(splits.map(|supernode| (supernode.prefix, PlannedChange::Split)));
         for (prefix, &slot) in &self.leaders {
             if whole(prefix).is_some_and(|supernode| may_lead(supernode.slots[usize::from(slot)].owner)) {
                 planned_changes.entry(*prefix).or_insert(PlannedChange::Lead(slot));

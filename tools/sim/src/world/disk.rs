@@ -239,6 +239,14 @@ impl Mounted {
         Ok(())
     }
 
+    fn put(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.change("write", name, |state, fails| {
+            let written = if fails { self.disk.world.dice.within(0..=bytes.len()) } else { bytes.len() };
+            self.grow(state, name, offset.saturating_add(bytes.len() as u64))?.write(offset, &bytes[..written]);
+            Ok(())
+        })
+    }
+
     fn grow<'a>(&self, state: &'a mut State, name: &str, length: u64) -> io::Result<&'a mut File> {
         let growth = length.saturating_sub(state.files.get(name).map_or(0, File::length));
         if growth > 0 && growth > self.free_bytes(state) {
@@ -283,11 +291,7 @@ impl Files for Mounted {
 
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.charge(0, bytes.len());
-        self.change("write", name, |state, fails| {
-            let written = if fails { self.disk.world.dice.within(0..=bytes.len()) } else { bytes.len() };
-            self.grow(state, name, offset.saturating_add(bytes.len() as u64))?.write(offset, &bytes[..written]);
-            Ok(())
-        })?;
+        self.put(name, offset, bytes)?;
         if self.disk.fault() == Some(DiskFault::Quick) && name.contains("container") {
             self.disk.world.step(&self.process, Step::Disk("direct_write"));
         }
@@ -319,6 +323,12 @@ impl Files for Mounted {
             state.files.insert(to.to_owned(), file);
             Ok(())
         })
+    }
+
+    /// A copy, which takes the time of a hard link.
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        self.charge(1, 0);
+        self.put(to, 0, &self.read(from, 0, u32::MAX as usize)?)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

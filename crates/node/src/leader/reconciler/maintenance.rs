@@ -4,7 +4,11 @@
 //! from its own disk, from a previous owner, or by Reed-Solomon decoding from nine other slots (`peer/fill.rs`). The
 //! order is always copy, verify, and only then commit a record (R11).
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -262,6 +266,7 @@ impl Reconciler {
         };
         tell_all(CheckpointStep::Seal(checkpoint.clone())).await?;
         tell_all(CheckpointStep::Trim(checkpoint)).await?;
+        self.has_checkpointed.store(true, Relaxed);
         gridvault_protocol::mark("a checkpoint");
         Ok(())
     }

@@ -74,6 +74,7 @@ pub struct Reconciler {
     strays: Mutex<Strays>,
     /// Whether the last survey saw all 12 owners with this term's log, and with all of the checkpoint before the log.
     logs_whole: AtomicBool,
+    has_checkpointed: AtomicBool,
     woken: Notify,
 }
 
@@ -93,6 +94,7 @@ impl Reconciler {
             missed: Mutex::default(),
             strays: Mutex::default(),
             logs_whole: AtomicBool::new(false),
+            has_checkpointed: AtomicBool::new(false),
             woken: Notify::new(),
         }
     }
@@ -195,6 +197,7 @@ impl Reconciler {
         let damage_in_reach = state.index.damaged().any(|(_, _, entry)| !out_of_reach(entry.location.container));
         survey.check_pending = history.reexamined.is_none() && damage_in_reach;
         survey.undecided |= survey.check_pending && state.index.damaged().any(|(_, it, _)| it == Damage::Unconfirmed);
+        survey.awaits_checkpoint = planner.wants_checkpoint() && !self.has_checkpointed.load(Relaxed);
         survey.rewriting = tasks.rewriting || unswept;
         survey.scrubbed = if tasks.scrubbed { scrub.pass } else { before.scrubbed };
         let compacted = thorough && tasks.compacted && !unswept;
