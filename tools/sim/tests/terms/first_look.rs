@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use gridvault_sim::{Leg, ProcessFault};
+use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::{Fill, TakeInventory};
 
 use crate::grid;
@@ -27,4 +27,24 @@ fn a_repair_that_began_before_all_peers_had_answered_holds_up_no_writer() {
     grid.wait(Duration::from_secs(3));
     is_late.store(false, SeqCst);
     assert!(grid.finish(grid.begin_timed_back_up("tuesday")) < Duration::from_secs(3));
+}
+
+#[test]
+fn an_owner_that_dies_before_its_first_inventory_holds_up_no_repair() {
+    let mut shape = Shape { nodes: 13, ..Shape::default() };
+    shape.settings.rebuild_after = Duration::from_secs(1);
+    let grid = SimGrid::new(7, shape);
+    let leaf = grid.first_leaf(&grid.back_up("ledger", &grid.data(2_000)));
+    grid.settle();
+    let (peers, term) = (grid.peers(), grid.supernode().term);
+    grid.hold(Leg::Request, |_, _: TakeInventory| true);
+    grid.destroy(&peers[3..4]);
+    grid.wait_for_map(|_| grid.supernode().term > term);
+    grid.wait(Duration::from_secs(1));
+    // No node is left to take this one's place, so the term goes on.
+    grid.destroy(&peers[7..8]);
+    grid.wait(Duration::from_secs(10));
+    grid.let_go();
+    grid.wait(Duration::from_secs(30));
+    assert_eq!(grid.slots_with_a_fragment_of(leaf), 11);
 }

@@ -29,7 +29,6 @@ impl Reconciler {
         &self,
         holdings: &mut [Holdings; SLOTS],
         state: &State,
-        open: bool,
         supernode: &Supernode,
     ) -> Option<Vec<Finding>> {
         let mounted = |shard: &&Shard| self.chain.peers.mounted[usize::from(shard.slot)];
@@ -45,7 +44,7 @@ impl Reconciler {
             (holdings[slot].owner, holdings[slot].silent) = (Some(inventory), false);
         }
         let heard = holdings.iter().filter(|slot| slot.owner.is_some()).count();
-        if heard < if open { SLOTS } else { QUORUM } {
+        if heard < QUORUM {
             return None;
         }
 
@@ -107,7 +106,7 @@ impl Reconciler {
         while !self.reach.is_known() {
             let snapshot = self.chain.snapshot_where(|snapshot| snapshot.open).await;
             let Ok(supernode) = self.chain.in_map() else { break };
-            self.take_inventory(&mut holdings, &snapshot.state, true, &supernode).await;
+            self.take_inventory(&mut holdings, &snapshot.state, &supernode).await;
             tokio::time::sleep(INVENTORY_PAUSE).await;
         }
         std::future::pending().await

@@ -159,7 +159,7 @@ impl Reconciler {
         map: &Map,
         supernode: &Supernode,
     ) -> Next {
-        let Some(findings) = self.take_inventory(&mut history.holdings, &state, open, supernode).await else {
+        let Some(findings) = self.take_inventory(&mut history.holdings, &state, supernode).await else {
             return Next::Pause(INVENTORY_PAUSE);
         };
         history.note_previous_owners();
