@@ -230,13 +230,15 @@ impl FragmentSpan {
 pub struct FragmentsRead {
     /// Where each requested fragment is in `bytes`, or `None` if the disk does not have it.
     pub places: Vec<Option<Range<u32>>>,
+    /// The disk takes no writes. So what it lacks may still be in a journal that it could not replay.
+    pub has_failed: bool,
     #[serde(deserialize_with = "gridvault_block::zero_copy::bytes")]
     pub bytes: Bytes,
 }
 
 impl FragmentsRead {
     pub fn into_fragments(self) -> impl Iterator<Item = Option<Bytes>> {
-        let Self { places, bytes } = self;
+        let Self { places, bytes, .. } = self;
         places.into_iter().map(move |place| {
             let place = place.map(|place| place.start as usize..place.end as usize)?;
             bytes.get(place).map(|fragment| bytes.slice_ref(fragment))

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use gridvault_api::AdminCommand;
+use gridvault_api::{AdminCommand, Error};
 use gridvault_protocol::state::State;
-use gridvault_sim::{DiskFault, ProcessFault, Shape, SimGrid};
-use gridvault_wire::control::Fence;
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
+use gridvault_wire::{control::Fence, peer::Fill};
 
 const A_WHILE: Duration = Duration::from_secs(30);
 
@@ -122,4 +122,27 @@ fn a_disk_that_ran_out_of_space_is_mounted_again_though_requests_keep_failing_on
         grid.ask(&node[0], &fence).is_ok()
     };
     assert!((0..30).any(is_fenced));
+}
+
+#[test]
+fn a_block_is_not_called_lost_while_its_fragments_are_in_journals_that_cannot_be_replayed() {
+    let grid = SimGrid::new(7, Shape::default());
+    let ledger = grid.data(2_000);
+    let leaf = grid.first_leaf(&grid.back_up("monday", &ledger));
+    let (peers, term) = (grid.peers(), grid.supernode().term);
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    grid.lose_all_unsynced(&peers[1..4]);
+    grid.inject_disk_fault(&peers[1..4], DiskFault::Crowded(0));
+    grid.revive(&peers[1..4]);
+    grid.wait_for_map(|_| grid.supernode().term > term);
+    grid.wait(Duration::from_secs(3));
+    grid.destroy(&peers[4..5]);
+    grid.wait(Duration::from_secs(3));
+    grid.forget_accepting_loss(&peers[4..5]);
+    grid.wait(Duration::from_secs(3));
+
+    let read = grid.call(&peers[0], async |gateway| gateway.read(vec![leaf]).await.map(drop));
+    assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
+    grid.calm();
+    assert_eq!(grid.restore("monday"), Ok(ledger));
 }

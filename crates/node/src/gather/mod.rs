@@ -163,8 +163,12 @@ impl BlockReader {
             match timeout_at(timer.since + purpose.hedge_after(timer.usual), calls.next()).await {
                 Ok(Some((holder, asked, Ok(spans)))) if spans.places.len() == asked.len() => {
                     timer.heard(holder);
-                    let fragments = asked.iter().zip(spans.into_fragments());
+                    let (has_failed, fragments) = (spans.has_failed, asked.iter().zip(spans.into_fragments()));
                     fragments.for_each(|(it, fragment)| gatherings[it.share].take(it.source, it.block, fragment));
+                    // A failed disk's good fragments are of use, but its lack of one proves no loss.
+                    if has_failed {
+                        asked.iter().for_each(|it| gatherings[it.share].fail(it.source, it.block));
+                    }
                 }
                 Ok(Some((holder, asked, failure))) => {
                     timer.forget(holder);

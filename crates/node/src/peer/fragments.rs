@@ -84,7 +84,7 @@ fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> Fragment
         }
         filled += stretch.end - stretch.start;
     }
-    FragmentsRead { places, bytes: bytes.into() }
+    FragmentsRead { places, has_failed: volume.failure().is_some(), bytes: bytes.into() }
 }
 
 /// Reads `range` of a file into its place in `buffer`, which holds the file from `start` on. Returns whether the read

@@ -26,6 +26,12 @@ impl SimGrid {
         self.act(|grid| machines.iter().for_each(|name| grid.strike(name, fault)));
     }
 
+    /// Stops these nodes, whose disks then keep nothing that they had not synced.
+    pub fn lose_all_unsynced(&self, nodes: &[String]) {
+        self.strike(nodes, ProcessFault::Kill);
+        self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|disk| disk.lose_all_unsynced()));
+    }
+
     /// Every machine loses power at once, and starts again.
     pub fn blackout(&self) {
         self.strike(&self.grid().machines(), ProcessFault::PowerOff);

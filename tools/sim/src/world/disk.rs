@@ -93,6 +93,11 @@ impl SimDisk {
         self.state.lock().files.retain(|_, file| file.lose_power(dice, luck));
     }
 
+    /// The worst that a power cut can do.
+    pub fn lose_all_unsynced(&self) {
+        self.state.lock().files.retain(|_, file| file.lose_power(&self.world.dice, 0.0));
+    }
+
     /// Flips `count` bits. A small file is as likely to be hit as a large one.
     pub fn rot(&self, count: usize) {
         let (dice, files) = (&self.world.dice, &mut self.state.lock().files);
