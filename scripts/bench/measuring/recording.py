@@ -170,6 +170,9 @@ def clones(traces, work):
     run("apt-get", "download", *" ".join(ROLES).split(), *ROLLOUT, cwd=work / "packages")
     rollout = random.Random(OPTIONS.seed).sample(ROLLOUT, len(ROLLOUT))
     roots, images = Recorder(traces / "roots18"), Recorder(traces / "images18")
+    # What all machines share is then kept once, rather than by each process.
+    roots.learn("tar", "-c", "--sort=name", "-C", system, ".")
+    images.learn("cat", work / "system.img")
     # The processes are forked, and so have the options.
     with ProcessPoolExecutor(MACHINES // 2, get_context("fork")) as pool:
         list(pool.map(partial(record_machine, work, rollout, roots, images), range(MACHINES)))

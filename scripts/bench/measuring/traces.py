@@ -29,6 +29,12 @@ class Recorder:
 
     def record(self, night, client, *command, **how):
         """Records what the command prints."""
+        extents = self.learn(*command, **how)
+        (self.folder / str(night)).mkdir(exist_ok=True)
+        (self.folder / str(night) / client).write_bytes(extents)
+
+    def learn(self, *command, **how):
+        """Keeps the pieces of what the command prints, and returns where they are."""
         extents = array("Q")
         source = subprocess.Popen([*map(str, command)], stdout=subprocess.PIPE, **how)
         with source, open(self.folder / "pieces", "ab", buffering=0) as pieces:
@@ -39,8 +45,7 @@ class Recorder:
                 else:
                     extents.extend((offset, len(piece)))
         ensure(source.returncode == 0, f"{command[0]} ended with {source.returncode}")
-        (self.folder / str(night)).mkdir(exist_ok=True)
-        (self.folder / str(night) / client).write_bytes(extents)
+        return extents
 
     def cut(self, stream):
         rest = b""
