@@ -23,7 +23,7 @@ use gridvault_block::{Address, Home, Receipt};
 use super::upload::{Lookup, Pending, Upload};
 use crate::{Chunking, Result, chunking::is_run_of_one_byte};
 
-pub fn knob(n: &str, d: usize) -> usize { std::env::var(n).map_or(d, |v| v.parse().unwrap()) }
+const PROBES_PER_BUNDLE: usize = 4;
 /// A leaf spills if one that was found is within this many segments of it in the stream, which is 12 MiB.
 const SPILL_DISTANCE: u64 = 3;
 /// How many of the stream's own leaves are remembered, at least. That is 2 GiB of new data, in 1.5 MiB.
@@ -38,13 +38,11 @@ pub(super) struct Homes<'a> {
     followed: BTreeSet<Home>,
     /// The home for new pointer blocks over bundles, and how many more it takes.
     for_pointers: Option<(Home, usize)>,
- private: bool,
- missed: usize, met: bool,
 }
 
 impl<'a> Homes<'a> {
     pub fn new(upload: &'a Upload<'a>) -> Self {
-        Self { upload, recent: Default::default(), followed: BTreeSet::new(), for_pointers: None, private: false, missed: if upload.solitary.load(std::sync::atomic::Ordering::Relaxed) && knob("SOL",0)==1 { 1<<30 } else { 0 }, met: false }
+        Self { upload, recent: Default::default(), followed: BTreeSet::new(), for_pointers: None }
     }
 
     /// Chooses a home for each of a wave's leaves that has none.
@@ -63,19 +61,14 @@ impl<'a> Homes<'a> {
         }
         let mut hits = Vec::new();
         // Too few leaves for a bundle are most likely a small change that other machines have too.
-        if knob("TRACE",0)==1 { eprintln!("wave {} MiB, {} new at {:?}", offset>>20, new.len(), {let mut o: Vec<_> = offsets.iter().map(|o| o>>20).collect(); o.dedup(); o}); }
-        let whole = self.missed >= knob("BACK",1<<29); let k = if whole { knob("PROBES2",4) } else { knob("PROBES",4) };
- let min = if knob("TAIL",0) == 1 && whole { knob("MIN2",1) } else { knob("MIN",64) };
-        self.private = false;
-        if new.len() >= knob("LOOK",64).min(min) {
+        if new.len() >= self.chunking().mean_children() {
             let answers;
-            (answers, hits) = self.look_for(&new, whole, k).await?;
+            (answers, hits) = self.look_for(&new).await?;
             for (leaf, _) in answers.iter().filter(|(_, answer)| **answer == Answer::Missing) {
                 chosen.insert(leaf.hash(), (leaf.home(), Lookup::Missing));
             }
-            for bundle in cut_into_bundles(self.chunking(), whole, &unshared(self.chunking(), &new, &offsets, &hits, min)) {
- self.private = hits.is_empty() && (new.len() >= 64 || knob("STICKY",0)==1);
-                let candidates = least(bundle, k);
+            for bundle in cut_into_bundles(self.chunking(), &unshared(self.chunking(), &new, &offsets, &hits)) {
+                let candidates = least(bundle);
                 let usable = candidates.iter().find(|it| answers.get(*it) != Some(&Answer::Stalled));
                 let home = usable.unwrap_or(&candidates[0]).home();
                 chosen.extend(bundle.iter().map(|leaf| (leaf.hash(), (home, Lookup::Bundled))));
@@ -83,8 +76,6 @@ impl<'a> Homes<'a> {
             chosen.extend(hits.iter().map(|hit| (hit.address.hash(), (hit.address.home(), Lookup::Due))));
         }
 
-        self.missed = if hits.is_empty() { self.missed + new.len() } else { 0 };
-        if !hits.is_empty() { self.upload.solitary.store(false, std::sync::atomic::Ordering::Relaxed); }
         for leaf in blocks.iter_mut().filter(|leaf| leaf.lookup == Lookup::Unplaced) {
             let own = leaf.child.address;
             let repeated = || (self.recent_home(own).unwrap_or(own.home()), Lookup::Due);
@@ -101,10 +92,9 @@ impl<'a> Homes<'a> {
 
     /// The home of a new pointer block, if it is not to go by its own hash. One over a bundle is this client's own,
     /// and joins its neighbours, so that the next backup reads them in one call.
-    pub fn for_pointer(&mut self, children: &[Pending], own: Home) -> Option<Home> {
-        let ptr = if self.missed >= knob("BACK",1<<29) { knob("PTR2",0) } else { knob("PTR",0) };
-        children.iter().find(|child| child.lookup == Lookup::Bundled || (ptr>=1 && child.lookup == Lookup::InBase && (ptr>=2 || child.child.subtree.height==0)) || (ptr>=2 && child.child.subtree.height>0))?;
-        let fresh = (own, self.chunking().mean_children());
+    pub fn for_pointer(&mut self, children: &[Pending]) -> Option<Home> {
+        let bundled = children.iter().find(|child| child.lookup == Lookup::Bundled)?;
+        let fresh = (bundled.child.address.home(), self.chunking().mean_children());
         let (home, room) = self.for_pointers.filter(|(_, room)| *room > 0).unwrap_or(fresh);
         self.for_pointers = Some((home, room - 1));
         Some(home)
@@ -120,21 +110,18 @@ impl<'a> Homes<'a> {
 
     /// Steps 1 to 3, for distinct leaves that are given by their own addresses. Returns the answers to the probes, and
     /// the receipts of all the leaves that were found.
-    async fn look_for(&mut self, leaves: &[Address], whole: bool, k: usize) -> Result<(BTreeMap<Address, Answer>, Vec<Receipt>)> {
-        let bundles = cut_into_bundles(self.chunking(), whole, leaves);
+    async fn look_for(&mut self, leaves: &[Address]) -> Result<(BTreeMap<Address, Answer>, Vec<Receipt>)> {
+        let bundles = cut_into_bundles(self.chunking(), leaves);
         // Only a bundle's least hash is sure to be written at its own home, so no other client may wait for the rest.
         // Two clients that have each announced one bundle of a wave still wait for each other, until they give up.
-        let firsts: Vec<_> = bundles.iter().map(|bundle| least(bundle, k)[0]).collect();
-        let extra = if whole { knob("EXTRA2",0) } else { knob("EXTRA",0) };
-        let mut rest: Vec<_> = bundles.iter().flat_map(|bundle| least(bundle, k).split_off(1)).collect();
-        let more: Vec<_> = least(leaves, 999).into_iter().filter(|it| !firsts.contains(it) && !rest.contains(it)).take(extra).collect();
-        rest.extend(more);
+        let firsts: Vec<_> = bundles.iter().map(|bundle| least(bundle)[0]).collect();
+        let rest: Vec<_> = bundles.iter().flat_map(|bundle| least(bundle).split_off(1)).collect();
         let (mut answers, more) = try_join(self.upload.announce(&firsts), self.upload.probe(&rest)).await?;
         answers.extend(more);
         let mut hits: Vec<_> = answers.values().filter_map(Answer::receipt).copied().collect();
         // Another client is about to write the same data. Once it has, a probe of each bundle will find where.
         let waits = bundles.iter().map(|bundle| {
-            let probes: Vec<_> = bundle.iter().copied().filter(|it| answers.contains_key(it)).collect();
+            let probes = least(bundle);
             let is_found = probes.iter().any(|probe| answers[probe].receipt().is_some());
             let expected = Vec::from_iter(probes.into_iter().filter(|it| !is_found && answers[it] == Answer::Expected));
             let upload = self.upload;
@@ -154,20 +141,20 @@ impl<'a> Homes<'a> {
 }
 
 /// Step 4: the leaves that lie far from every hit, or none if they are too few for a bundle.
-fn unshared(chunking: Chunking, leaves: &[Address], offsets: &[u64], hits: &[Receipt], min: usize) -> Vec<Address> {
+fn unshared(chunking: Chunking, leaves: &[Address], offsets: &[u64], hits: &[Receipt]) -> Vec<Address> {
     let found: BTreeSet<_> = hits.iter().map(|hit| hit.address.hash()).collect();
     let placed = || leaves.iter().zip(offsets.iter().copied());
     let found_at: BTreeSet<_> = placed().filter(|(leaf, _)| found.contains(&leaf.hash())).map(|it| it.1).collect();
-    let distance = knob("SPILL",3) as u64 * chunking.mean_segment_bytes();
+    let distance = SPILL_DISTANCE * chunking.mean_segment_bytes();
     let is_far = |at: u64| found_at.range(at.saturating_sub(distance)..=at.saturating_add(distance)).next().is_none();
     let far: Vec<_> = placed().filter(|(_, offset)| is_far(*offset)).map(|(leaf, _)| *leaf).collect();
-    if far.len() >= min { far } else { Vec::new() }
+    if far.len() >= chunking.mean_children() { far } else { Vec::new() }
 }
 
-fn cut_into_bundles(chunking: Chunking, whole: bool, leaves: &[Address]) -> Vec<&[Address]> {
+fn cut_into_bundles(chunking: Chunking, leaves: &[Address]) -> Vec<&[Address]> {
     let (mut bundles, mut start) = (Vec::new(), 0);
     for (end, leaf) in (1..).zip(leaves) {
-        if end == leaves.len() || ((!whole || knob("WHOLE",0)==0) && Chunking::new(65536, if whole { knob("BUNDLE2",64) } else { knob("BUNDLE",64) }).ends_pointer(end - start, *leaf)) {
+        if end == leaves.len() || chunking.ends_pointer(end - start, *leaf) {
             bundles.push(&leaves[start..end]);
             start = end;
         }
@@ -177,9 +164,9 @@ fn cut_into_bundles(chunking: Chunking, whole: bool, leaves: &[Address]) -> Vec<
 
 /// The leaves of a bundle that have the least hashes, the least first. A hash leaves out the bytes that give the home,
 /// so these homes are as uniform as any.
-fn least(bundle: &[Address], k: usize) -> Vec<Address> {
+fn least(bundle: &[Address]) -> Vec<Address> {
     let mut sorted = bundle.to_vec();
     sorted.sort_unstable_by_key(Address::hash);
-    sorted.truncate(k);
+    sorted.truncate(PROBES_PER_BUNDLE);
     sorted
 }

@@ -376,10 +376,6 @@ async fn store_tree<'u>(
         true => (Placement::Exact, Vec::new()),
         false => try_join(session.placement(), find_candidates(session, upload.salt, hint)).await?,
     };
-    thread_local! { static SOL: std::cell::RefCell<std::collections::BTreeSet<Key>> = Default::default(); }
-    let sol = candidates.first().is_none_or(|r| r.key == *hint.key && SOL.with_borrow(|s| s.contains(hint.key)));
-    upload.solitary.store(sol && !candidates.is_empty(), Relaxed);
-    let key = hint.key.clone();
     // The window limits how much these channels can hold. A receiver is dropped only when the whole backup ends.
     let (batches, to_take_over) = mpsc::unbounded_channel();
     let (runs, to_build_on) = mpsc::unbounded_channel();
@@ -405,12 +401,10 @@ async fn store_tree<'u>(
         Ok(())
     };
     let building = TreeBuilder::new(upload, placement).run(to_build_on, waves);
-    upload.solitary.store(sol, Relaxed);
     let storing = received(to_store).map(Ok).try_for_each_concurrent(None, |wave| upload.store(wave));
     // The future is boxed because rustc cannot otherwise prove that a put is `Send`.
     let all: BoxFuture<'_, _> = Box::pin(try_join4(reading, taking_over, building, storing));
-    let r = all.await.map(|((), (), top, ())| top);
-    SOL.with_borrow_mut(|s| if upload.solitary.load(Relaxed) { s.insert(key) } else { s.remove(&key) }); r
+    all.await.map(|((), (), top, ())| top)
 }
 
 fn received<T>(mut channel: mpsc::UnboundedReceiver<T>) -> impl Stream<Item = T> {

@@ -73,7 +73,7 @@ impl<'a> TreeBuilder<'a> {
         let Some(mut wave) = runs.recv().await else { return (None, true) };
         let options = self.upload.session.client.options;
         let (due, mut new_leaves, mut bytes) = (Instant::now() + LINGER, wave.new_leaves(), wave.bytes());
-        let longest = super::homes::knob("SPAN",32) as u64 * options.chunking.mean_segment_bytes();
+        let longest = SEGMENTS_IN_WAVE * options.chunking.mean_segment_bytes();
         while wave.share.num_permits() < options.wave_permits() && bytes < longest {
             let next = match self.homes {
                 None => timeout_at(due, runs.recv()).await,
@@ -120,7 +120,7 @@ impl<'a> TreeBuilder<'a> {
     fn add_parents(&mut self, mut completed: Option<Pointer<Pending>>) {
         while let Some(Pointer { mut itself, children }) = completed {
             let in_base = children.last().and_then(|last| last.parent_home);
-            if let Some(home) = in_base.or_else(|| self.homes.as_mut()?.for_pointer(&children, itself.address.home())) {
+            if let Some(home) = in_base.or_else(|| self.homes.as_mut()?.for_pointer(&children)) {
                 itself.address = itself.address.at(home);
             }
             let parent = Parent { block_ref: self.upload.receipt_table.block_ref(itself.address), children };

@@ -138,7 +138,6 @@ pub(super) struct Upload<'a> {
     /// Nearly all of the last wave was missing, as in a first backup. Pointer blocks and leaves then go in a single
     /// query.
     is_all_new: AtomicBool,
- pub solitary: AtomicBool,
     /// Set if the source can be read again.
     pub reread: Option<Reread<'a>>,
     /// The gateway did not derive the receipts that it was last asked for.
@@ -160,7 +159,7 @@ impl<'a> Upload<'a> {
             compressed_memory: Semaphore::new(MAX_COMPRESSED_BYTES / PERMIT_BYTES),
             progress,
             is_small,
-            is_all_new: AtomicBool::new(false), solitary: AtomicBool::new(false),
+            is_all_new: AtomicBool::new(false),
             reread,
             is_derive_refused: AtomicBool::new(false),
         }
