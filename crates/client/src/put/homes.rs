@@ -5,27 +5,31 @@
 //! client's own is grouped, and shared data goes by its own hash, where everyone looks:
 //!
 //! 1. A wave's new leaves are cut into *bundles*, by the rule that ends a segment.
-//! 2. The least hashes of each bundle are *probed*: the grid is asked for them at their own homes.
+//! 2. Each bundle's least hash, its *head*, is announced at its own home. The wave's next least hashes are *probed*:
+//!    the grid is asked for them at their own homes too, since they may be the heads of other clients' bundles.
 //! 3. The homes of the hits are asked for all the wave's leaves, and so are the homes that had some of the last wave.
-//! 4. Data that lies near a leaf that was found is probably shared too. Its leaves *spill*: they go by their own hash.
-//! 5. The other leaves are cut into bundles again, and each goes to the home of its least hash. That leaf is then at its
-//!    own home, where it will be the hit of another client's probe. If that home is stalled, the next least hash takes
-//!    its place.
+//! 4. If nothing is found, each bundle goes to the home of its head. Otherwise the data is probably shared, and the
+//!    leaves that were not found *spill*: they go by their own hash.
 //!
-//! So a leaf is seldom stored more than twice: once in a bundle, and once at its own home.
+//! So a leaf is seldom stored more than twice: once in a bundle, and once at its own home. Once many leaves in a row
+//! have been bundled, the stream counts as *private* until the next hit. Only its heads are then asked for.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join;
 use gridvault_api::Answer;
 use gridvault_block::{Address, Home, Receipt};
 
-use super::upload::{Lookup, Pending, Upload};
+use super::{
+    upload::{Lookup, Pending, Upload},
+    writer::NewLeaf,
+};
 use crate::{Chunking, Result, chunking::is_run_of_one_byte};
 
-const PROBES_PER_BUNDLE: usize = 4;
-/// A leaf spills if one that was found is within this many segments of it in the stream, which is 12 MiB.
-const SPILL_DISTANCE: u64 = 3;
+thread_local! { static NOTES: std::cell::RefCell<BTreeMap<Address, Home>> = Default::default(); }
+fn knob(n: &str, d: usize) -> usize { std::env::var(n).map_or(d, |v| v.parse().unwrap()) }
+/// A bundle tries this many heads, if their supernodes are stalled.
+const MAX_HEADS: usize = 4;
 /// How many of the stream's own leaves are remembered, at least. That is 2 GiB of new data, in 1.5 MiB.
 const RECENT_LEAVES: usize = 1 << 15;
 
@@ -36,18 +40,20 @@ pub(super) struct Homes<'a> {
     recent: [BTreeMap<u64, Home>; 2],
     /// The homes in which leaves of the last wave were found. A stored bundle often runs on into the next wave.
     followed: BTreeSet<Home>,
+    /// How many leaves have been bundled since the last sign of shared data.
+    bundled: usize,
     /// The home for new pointer blocks over bundles, and how many more it takes.
     for_pointers: Option<(Home, usize)>,
 }
 
 impl<'a> Homes<'a> {
     pub fn new(upload: &'a Upload<'a>) -> Self {
-        Self { upload, recent: Default::default(), followed: BTreeSet::new(), for_pointers: None }
+        Self { upload, recent: Default::default(), followed: BTreeSet::new(), bundled: 0, for_pointers: None }
     }
 
     /// Chooses a home for each of a wave's leaves that has none.
     pub async fn place(&mut self, blocks: &mut [Pending]) -> Result<()> {
-        let (mut chosen, mut new, mut offsets, mut offset) = (BTreeMap::new(), Vec::new(), Vec::new(), 0u64);
+        let (mut chosen, mut new) = (BTreeMap::new(), Vec::new());
         for Pending { child, data, lookup, .. } in blocks.iter() {
             if *lookup == Lookup::Unplaced
                 && data.as_ref().is_some_and(|data| !is_run_of_one_byte(data))
@@ -55,24 +61,41 @@ impl<'a> Homes<'a> {
                 && chosen.insert(child.address.hash(), (child.address.home(), Lookup::Due)).is_none()
             {
                 new.push(child.address);
-                offsets.push(offset);
             }
-            offset = offset.saturating_add(child.subtree.bytes);
         }
         let mut hits = Vec::new();
         // Too few leaves for a bundle are most likely a small change that other machines have too.
-        if new.len() >= self.chunking().mean_children() {
-            let answers;
-            (answers, hits) = self.look_for(&new).await?;
-            for (leaf, _) in answers.iter().filter(|(_, answer)| **answer == Answer::Missing) {
-                chosen.insert(leaf.hash(), (leaf.home(), Lookup::Missing));
+        if new.len() >= knob("MIN", 64) || self.bundled >= knob("TAIL", 192) && !new.is_empty() {
+            let bundles = cut_into_bundles(self.chunking(), &new, self.bundled >= knob("WHOLE", 1<<30), knob("MERGE", 0) == 1 || (knob("MERGE",0) == 2 && self.is_private()));
+            let ((heads, announced), mut answers) = try_join(self.choose_heads(&bundles), self.probe(&bundles)).await?;
+            answers.extend(announced);
+            NOTES.with_borrow(|n| self.followed.extend(answers.keys().filter_map(|it| n.get(it))));
+            hits = self.follow(&new, answers.values().filter_map(Answer::receipt).copied().collect()).await?;
+            let expected = unfound(&answers, Answer::Expected, &hits);
+            if !expected.is_empty() {
+                // The other client may in turn be waiting for these heads, so they must not wait for it.
+                let missing = unfound(&answers, Answer::Missing, &hits);
+                self.write_now(blocks, |leaf| heads.contains(leaf) && missing.contains(leaf)).await?;
+                let arrived = self.upload.wait_for_others(&expected).await?;
+                hits.extend(self.follow(&new, arrived).await?);
             }
-            for bundle in cut_into_bundles(self.chunking(), &unshared(self.chunking(), &new, &offsets, &hits)) {
-                let candidates = least(bundle);
-                let usable = candidates.iter().find(|it| answers.get(*it) != Some(&Answer::Stalled));
-                let home = usable.unwrap_or(&candidates[0]).home();
-                chosen.extend(bundle.iter().map(|leaf| (leaf.hash(), (home, Lookup::Bundled))));
+            self.followed = hits.iter().map(|hit| hit.address).filter(|it| !new.contains(it)).map(|it| it.home()).collect();
+
+            if hits.is_empty() && expected.is_empty() {
+                self.bundled += new.len();
+                for (bundle, head) in bundles.iter().zip(heads) {
+                    if knob("NOTES",0)>0 { NOTES.with_borrow_mut(|n| n.extend(bundle.iter().filter(|it| answers.contains_key(it)).map(|it| (*it, head.home())))); }
+                    chosen.extend(bundle.iter().map(|leaf| (leaf.hash(), (head.home(), Lookup::Bundled))));
+                }
+            } else {
+                self.bundled = 0;
+                let missing = unfound(&answers, Answer::Missing, &hits).into_iter().filter(|it| heads.contains(it) || knob("TRUST",1)==1);
+                chosen.extend(missing.map(|leaf| (leaf.hash(), (leaf.home(), Lookup::Missing))));
+                chosen.extend(hits.iter().map(|hit| (hit.address.hash(), (hit.address.home(), Lookup::Due))));
             }
+        } else if knob("NOTES",0) == 2 {
+            NOTES.with_borrow(|n| self.followed.extend(new.iter().filter_map(|it| n.get(it))));
+            hits = self.follow(&new, Vec::new()).await?;
             chosen.extend(hits.iter().map(|hit| (hit.address.hash(), (hit.address.home(), Lookup::Due))));
         }
 
@@ -108,65 +131,79 @@ impl<'a> Homes<'a> {
         self.upload.session.client.options.chunking
     }
 
-    /// Steps 1 to 3, for distinct leaves that are given by their own addresses. Returns the answers to the probes, and
-    /// the receipts of all the leaves that were found.
-    async fn look_for(&mut self, leaves: &[Address]) -> Result<(BTreeMap<Address, Answer>, Vec<Receipt>)> {
-        let bundles = cut_into_bundles(self.chunking(), leaves);
-        // Only a bundle's least hash is sure to be written at its own home, so no other client may wait for the rest.
-        // Two clients that have each announced one bundle of a wave still wait for each other, until they give up.
-        let firsts: Vec<_> = bundles.iter().map(|bundle| least(bundle)[0]).collect();
-        let rest: Vec<_> = bundles.iter().flat_map(|bundle| least(bundle).split_off(1)).collect();
-        let (mut answers, more) = try_join(self.upload.announce(&firsts), self.upload.probe(&rest)).await?;
-        answers.extend(more);
-        let mut hits: Vec<_> = answers.values().filter_map(Answer::receipt).copied().collect();
-        // Another client is about to write the same data. Once it has, a probe of each bundle will find where.
-        let waits = bundles.iter().map(|bundle| {
-            let probes = least(bundle);
-            let is_found = probes.iter().any(|probe| answers[probe].receipt().is_some());
-            let expected = Vec::from_iter(probes.into_iter().filter(|it| !is_found && answers[it] == Answer::Expected));
-            let upload = self.upload;
-            async move { upload.wait_for_others(&expected, |hits| hits > 0).await }
-        });
-        hits.extend(try_join_all(waits).await?.concat());
+    fn is_private(&self) -> bool {
+        self.bundled >= knob("BACK", 128)
+    }
 
-        let probed: BTreeSet<_> = hits.iter().map(|hit| hit.address).collect();
-        let homes: BTreeSet<_> = probed.iter().map(Address::home).chain(std::mem::take(&mut self.followed)).collect();
-        let others = || leaves.iter().filter(|leaf| !probed.contains(leaf));
+    /// Announces a head for each bundle: its least hash whose home is not stalled. Returns the heads, and all answers.
+    async fn choose_heads(&self, bundles: &[&[Address]]) -> Result<(Vec<Address>, Answers)> {
+        let candidates: Vec<_> = bundles.iter().map(|bundle| by_hash(bundle.iter().copied())).collect();
+        let mut answers = Answers::new();
+        let usable = |answers: &Answers, candidates: &[Address]| {
+            candidates.iter().take(MAX_HEADS).find(|it| answers.get(*it) != Some(&Answer::Stalled)).copied()
+        };
+        loop {
+            let heads = Vec::from_iter(candidates.iter().map(|it| usable(&answers, it).unwrap_or(it[0])));
+            let unasked = Vec::from_iter(heads.iter().filter(|head| !answers.contains_key(head)).copied());
+            if unasked.is_empty() {
+                return Ok((heads, answers));
+            }
+            answers.extend(self.upload.announce(&unasked).await?);
+        }
+    }
+
+    /// Asks for the least hashes besides each bundle's own. They are not announced, since they may go to other homes.
+    async fn probe(&self, bundles: &[&[Address]]) -> Result<Answers> {
+        let mut probes = by_hash(bundles.iter().flat_map(|bundle| by_hash(bundle.iter().copied()).split_off(1)));
+        probes.truncate(if self.is_private() { 0 } else { knob("EXTRA", 16) });
+        self.upload.probe(&probes).await
+    }
+
+    /// Asks the homes of `hits`, and those followed from the last wave, for the other `leaves`. Returns all the hits.
+    async fn follow(&mut self, leaves: &[Address], mut hits: Vec<Receipt>) -> Result<Vec<Receipt>> {
+        let found: BTreeSet<_> = hits.iter().map(|hit| hit.address).collect();
+        let homes: BTreeSet<_> = found.iter().map(Address::home).chain(std::mem::take(&mut self.followed)).collect();
+        let others = || leaves.iter().filter(|leaf| !found.contains(leaf));
         let guesses: Vec<_> = homes.iter().flat_map(|home| others().map(|leaf| leaf.at(*home))).collect();
-        let neighbours = self.upload.query(&guesses).await?;
-        self.followed.extend(neighbours.iter().map(|hit| hit.address.home()));
-        hits.extend(neighbours);
-        Ok((answers, hits))
+        hits.extend(self.upload.query(&guesses).await?);
+        Ok(hits)
+    }
+
+    /// Writes some of the wave's leaves at their own homes, ahead of the rest.
+    async fn write_now(&self, blocks: &[Pending], is_chosen: impl Fn(&Address) -> bool) -> Result<()> {
+        let claim = |leaf: &Pending| {
+            let data = leaf.data.clone().filter(|_| is_chosen(&leaf.child.address) && leaf.block_ref.claim())?;
+            Some(NewLeaf { address: leaf.child.address, data, share: None })
+        };
+        self.upload.write_leaves(blocks.iter().filter_map(claim).collect()).await
     }
 }
 
-/// Step 4: the leaves that lie far from every hit, or none if they are too few for a bundle.
-fn unshared(chunking: Chunking, leaves: &[Address], offsets: &[u64], hits: &[Receipt]) -> Vec<Address> {
+type Answers = BTreeMap<Address, Answer>;
+
+/// The leaves that got this `answer` at their own homes, and are among the `hits` at no other.
+fn unfound(answers: &Answers, answer: Answer, hits: &[Receipt]) -> Vec<Address> {
     let found: BTreeSet<_> = hits.iter().map(|hit| hit.address.hash()).collect();
-    let placed = || leaves.iter().zip(offsets.iter().copied());
-    let found_at: BTreeSet<_> = placed().filter(|(leaf, _)| found.contains(&leaf.hash())).map(|it| it.1).collect();
-    let distance = SPILL_DISTANCE * chunking.mean_segment_bytes();
-    let is_far = |at: u64| found_at.range(at.saturating_sub(distance)..=at.saturating_add(distance)).next().is_none();
-    let far: Vec<_> = placed().filter(|(_, offset)| is_far(*offset)).map(|(leaf, _)| *leaf).collect();
-    if far.len() >= chunking.mean_children() { far } else { Vec::new() }
+    answers.iter().filter(|(leaf, it)| **it == answer && !found.contains(&leaf.hash())).map(|it| *it.0).collect()
 }
 
-fn cut_into_bundles(chunking: Chunking, leaves: &[Address]) -> Vec<&[Address]> {
-    let (mut bundles, mut start) = (Vec::new(), 0);
+fn cut_into_bundles(chunking: Chunking, leaves: &[Address], whole: bool, merge: bool) -> Vec<&[Address]> {
+    let (mut ends, mut start) = (Vec::new(), 0);
     for (end, leaf) in (1..).zip(leaves) {
-        if end == leaves.len() || chunking.ends_pointer(end - start, *leaf) {
-            bundles.push(&leaves[start..end]);
+        if !whole && chunking.ends_pointer(end - start, *leaf) {
+            ends.push(end);
             start = end;
         }
     }
-    bundles
+    if start < leaves.len() { if merge { ends.pop(); } ends.push(leaves.len()); }
+    let mut start = 0;
+    ends.into_iter().map(|end| &leaves[std::mem::replace(&mut start, end)..end]).collect()
 }
 
-/// The leaves of a bundle that have the least hashes, the least first. A hash leaves out the bytes that give the home,
-/// so these homes are as uniform as any.
-fn least(bundle: &[Address]) -> Vec<Address> {
-    let mut sorted = bundle.to_vec();
+/// Sorts leaves, the least hash first. A hash leaves out the bytes that give the home, so the first leaves' homes are as
+/// uniform as any.
+fn by_hash(leaves: impl Iterator<Item = Address>) -> Vec<Address> {
+    let mut sorted = Vec::from_iter(leaves);
     sorted.sort_unstable_by_key(Address::hash);
-    sorted.truncate(PROBES_PER_BUNDLE);
     sorted
 }

@@ -218,17 +218,17 @@ impl<'a> Upload<'a> {
 
     async fn write_unless_others_do(&self, mut leaves: Vec<NewLeaf>) -> Result<()> {
         let addresses: Vec<_> = leaves.iter().map(|leaf| leaf.address).collect();
-        self.wait_for_others(&addresses, |hits| hits == addresses.len()).await?;
+        self.wait_for_others(&addresses).await?;
         leaves.retain(|leaf| self.receipt_table.is_claimed(&leaf.address));
         self.write_leaves(leaves).await
     }
 
-    /// Polls for blocks that another client has announced, until the number of hits `is_enough` or it is time to give
-    /// up. Returns the hits.
-    pub async fn wait_for_others(&self, blocks: &[Address], is_enough: impl Fn(usize) -> bool) -> Result<Vec<Receipt>> {
+    /// Polls for blocks that another client has announced, until all are stored or it is time to give up. Returns the
+    /// hits.
+    pub async fn wait_for_others(&self, blocks: &[Address]) -> Result<Vec<Receipt>> {
         let (mut awaited, mut hits) = (BTreeSet::from_iter(blocks.iter().copied()), Vec::new());
         for pause in PAUSES_FOR_OTHERS_MS.map(Duration::from_millis) {
-            if awaited.is_empty() || is_enough(hits.len()) {
+            if awaited.is_empty() {
                 break;
             }
             sleep(pause).await;
@@ -237,6 +237,7 @@ impl<'a> Upload<'a> {
                 hits.push(hit);
             }
         }
+        if !awaited.is_empty() && std::env::var("TO").is_ok() { eprintln!("gaveup {} of {}", awaited.len(), blocks.len()); }
         Ok(hits)
     }
 
