@@ -26,7 +26,6 @@ use super::{
 };
 use crate::{Chunking, Result, chunking::is_run_of_one_byte};
 
-thread_local! { static NOTES: std::cell::RefCell<BTreeMap<Address, Home>> = Default::default(); }
 fn knob(n: &str, d: usize) -> usize { std::env::var(n).map_or(d, |v| v.parse().unwrap()) }
 /// A bundle tries this many heads, if their supernodes are stalled.
 const MAX_HEADS: usize = 4;
@@ -53,7 +52,7 @@ impl<'a> Homes<'a> {
 
     /// Chooses a home for each of a wave's leaves that has none.
     pub async fn place(&mut self, blocks: &mut [Pending]) -> Result<()> {
-        let (mut chosen, mut new) = (BTreeMap::new(), Vec::new());
+        let (mut chosen, mut new, mut offsets, mut offset) = (BTreeMap::new(), Vec::new(), BTreeMap::new(), 0u64);
         for Pending { child, data, lookup, .. } in blocks.iter() {
             if *lookup == Lookup::Unplaced
                 && data.as_ref().is_some_and(|data| !is_run_of_one_byte(data))
@@ -61,15 +60,17 @@ impl<'a> Homes<'a> {
                 && chosen.insert(child.address.hash(), (child.address.home(), Lookup::Due)).is_none()
             {
                 new.push(child.address);
+                offsets.insert(child.address.hash(), offset);
             }
+            offset = offset.saturating_add(child.subtree.bytes);
         }
         let mut hits = Vec::new();
         // Too few leaves for a bundle are most likely a small change that other machines have too.
-        if new.len() >= knob("MIN", 64) || self.bundled >= knob("TAIL", 192) && !new.is_empty() {
+        let min = if self.bundled >= knob("TAIL", 192) { 1 } else { ((offset * knob("MIN",64) as u64 >> 27) as usize).clamp(knob("FLOOR",16), knob("MIN",64)) };
+        if new.len() >= min {
             let bundles = cut_into_bundles(self.chunking(), &new, self.bundled >= knob("WHOLE", 1<<30), knob("MERGE", 0) == 1 || (knob("MERGE",0) == 2 && self.is_private()));
             let ((heads, announced), mut answers) = try_join(self.choose_heads(&bundles), self.probe(&bundles)).await?;
             answers.extend(announced);
-            NOTES.with_borrow(|n| self.followed.extend(answers.keys().filter_map(|it| n.get(it))));
             hits = self.follow(&new, answers.values().filter_map(Answer::receipt).copied().collect()).await?;
             let expected = unfound(&answers, Answer::Expected, &hits);
             if !expected.is_empty() {
@@ -81,21 +82,18 @@ impl<'a> Homes<'a> {
             }
             self.followed = hits.iter().map(|hit| hit.address).filter(|it| !new.contains(it)).map(|it| it.home()).collect();
 
-            if hits.is_empty() && expected.is_empty() {
-                self.bundled += new.len();
+            let shared = hits.iter().map(|hit| hit.address).chain(expected);
+            let shared: BTreeSet<_> = shared.filter_map(|leaf| offsets.get(&leaf.hash()).copied()).collect();
+            let distance = knob("SPILL",3) as u64 * self.chunking().mean_segment_bytes();
+            let is_far = |leaf: &&Address| { let at = offsets[&leaf.hash()]; shared.range(at.saturating_sub(distance)..=at.saturating_add(distance)).next().is_none() };
+            let missing = unfound(&answers, Answer::Missing, &hits);
+            chosen.extend(missing.iter().map(|leaf| (leaf.hash(), (leaf.home(), Lookup::Missing))));
+            if shared.is_empty() || new.iter().filter(is_far).count() >= if knob("FAR",0)==1 { min.max(16) } else { 64 } {
                 for (bundle, head) in bundles.iter().zip(heads) {
-                    if knob("NOTES",0)>0 { NOTES.with_borrow_mut(|n| n.extend(bundle.iter().filter(|it| answers.contains_key(it)).map(|it| (*it, head.home())))); }
-                    chosen.extend(bundle.iter().map(|leaf| (leaf.hash(), (head.home(), Lookup::Bundled))));
+                    chosen.extend(bundle.iter().filter(is_far).map(|leaf| (leaf.hash(), (head.home(), Lookup::Bundled))));
                 }
-            } else {
-                self.bundled = 0;
-                let missing = unfound(&answers, Answer::Missing, &hits).into_iter().filter(|it| heads.contains(it) || knob("TRUST",1)==1);
-                chosen.extend(missing.map(|leaf| (leaf.hash(), (leaf.home(), Lookup::Missing))));
-                chosen.extend(hits.iter().map(|hit| (hit.address.hash(), (hit.address.home(), Lookup::Due))));
             }
-        } else if knob("NOTES",0) == 2 {
-            NOTES.with_borrow(|n| self.followed.extend(new.iter().filter_map(|it| n.get(it))));
-            hits = self.follow(&new, Vec::new()).await?;
+            self.bundled = if shared.is_empty() { self.bundled + new.len() } else { 0 };
             chosen.extend(hits.iter().map(|hit| (hit.address.hash(), (hit.address.home(), Lookup::Due))));
         }
 
@@ -155,7 +153,7 @@ impl<'a> Homes<'a> {
     /// Asks for the least hashes besides each bundle's own. They are not announced, since they may go to other homes.
     async fn probe(&self, bundles: &[&[Address]]) -> Result<Answers> {
         let mut probes = by_hash(bundles.iter().flat_map(|bundle| by_hash(bundle.iter().copied()).split_off(1)));
-        probes.truncate(if self.is_private() { 0 } else { knob("EXTRA", 16) });
+        probes.truncate(if self.is_private() { 0 } else { knob("EXTRA", 16).min(probes.len() / knob("DIV",1)) });
         self.upload.probe(&probes).await
     }
 
