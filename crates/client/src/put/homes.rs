@@ -8,17 +8,17 @@
 //! 2. Each bundle's least hash, its *head*, is announced at its own home. The wave's next least hashes are *probed*:
 //!    the grid is asked for them at their own homes too, since they may be the heads of other clients' bundles.
 //! 3. The homes of the hits are asked for all the wave's leaves, and so are the homes that had some of the last wave.
-//! 4. If nothing is found, each bundle goes to the home of its head. Otherwise the data is probably shared, and the
-//!    leaves that were not found *spill*: they go by their own hash.
+//! 4. Data that lies near a leaf that was found is probably shared too. Its leaves *spill*: they go by their own hash.
+//! 5. The rest of each bundle goes to the home of its head.
 //!
-//! So a leaf is seldom stored more than twice: once in a bundle, and once at its own home. Once many leaves in a row
-//! have been bundled, the stream counts as *private* until the next hit. Only its heads are then asked for.
+//! So a leaf is seldom stored more than twice: once in a bundle, and once at its own home. While wave after wave finds
+//! nothing, as a database's do, the stream counts as *private*, and only its heads are asked for.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join;
 use gridvault_api::Answer;
-use gridvault_block::{Address, Home, Receipt};
+use gridvault_block::{Address, ContentHash, Home, Receipt};
 
 use super::{
     upload::{Lookup, Pending, Upload},
@@ -26,8 +26,16 @@ use super::{
 };
 use crate::{Chunking, Result, chunking::is_run_of_one_byte};
 
-fn knob(n: &str, d: usize) -> usize { std::env::var(n).map_or(d, |v| v.parse().unwrap()) }
-/// A bundle tries this many heads, if their supernodes are stalled.
+/// A wave probes one leaf in this many, up to [`MAX_PROBES`].
+const LEAVES_PER_PROBE: usize = 4;
+const MAX_PROBES: usize = 16;
+/// A stream is private once this many bundles' worth of leaves in a row have found nothing, which is 8 MiB.
+const PRIVATE_AFTER: usize = 2;
+/// Changes are sparse if fewer than one leaf in this many is new.
+const SPARSE: u64 = 32;
+/// A leaf spills if one that was found is within this many segments of it in the stream, which is 12 MiB.
+const SPILL_DISTANCE: u64 = 3;
+/// A bundle tries this many leaves as its head, if their homes are stalled.
 const MAX_HEADS: usize = 4;
 /// How many of the stream's own leaves are remembered, at least. That is 2 GiB of new data, in 1.5 MiB.
 const RECENT_LEAVES: usize = 1 << 15;
@@ -40,61 +48,43 @@ pub(super) struct Homes<'a> {
     /// The homes in which leaves of the last wave were found. A stored bundle often runs on into the next wave.
     followed: BTreeSet<Home>,
     /// How many leaves have been bundled since the last sign of shared data.
-    bundled: usize,
+    unshared_leaves: usize,
     /// The home for new pointer blocks over bundles, and how many more it takes.
     for_pointers: Option<(Home, usize)>,
 }
 
+/// A leaf that needs a home.
+struct Homeless {
+    /// Its address at the home of its own hash.
+    own: Address,
+    /// Where it begins in the wave.
+    offset: u64,
+}
+
+type Answers = BTreeMap<Address, Answer>;
+type Choices = BTreeMap<ContentHash, (Home, Lookup)>;
+
 impl<'a> Homes<'a> {
     pub fn new(upload: &'a Upload<'a>) -> Self {
-        Self { upload, recent: Default::default(), followed: BTreeSet::new(), bundled: 0, for_pointers: None }
+        Self { upload, recent: Default::default(), followed: BTreeSet::new(), unshared_leaves: 0, for_pointers: None }
     }
 
     /// Chooses a home for each of a wave's leaves that has none.
     pub async fn place(&mut self, blocks: &mut [Pending]) -> Result<()> {
-        let (mut chosen, mut new, mut offsets, mut offset) = (BTreeMap::new(), Vec::new(), BTreeMap::new(), 0u64);
+        let (mut chosen, mut leaves, mut offset) = (Choices::new(), Vec::new(), 0u64);
         for Pending { child, data, lookup, .. } in blocks.iter() {
             if *lookup == Lookup::Unplaced
                 && data.as_ref().is_some_and(|data| !is_run_of_one_byte(data))
                 && self.recent_home(child.address).is_none()
                 && chosen.insert(child.address.hash(), (child.address.home(), Lookup::Due)).is_none()
             {
-                new.push(child.address);
-                offsets.insert(child.address.hash(), offset);
+                leaves.push(Homeless { own: child.address, offset });
             }
             offset = offset.saturating_add(child.subtree.bytes);
         }
-        let mut hits = Vec::new();
-        // Too few leaves for a bundle are most likely a small change that other machines have too.
-        let min = if self.bundled >= knob("TAIL", 192) { 1 } else { ((offset * knob("MIN",64) as u64 >> 27) as usize).clamp(knob("FLOOR",16), knob("MIN",64)) };
-        if new.len() >= min {
-            let bundles = cut_into_bundles(self.chunking(), &new, self.bundled >= knob("WHOLE", 1<<30), knob("MERGE", 0) == 1 || (knob("MERGE",0) == 2 && self.is_private()));
-            let ((heads, announced), mut answers) = try_join(self.choose_heads(&bundles), self.probe(&bundles)).await?;
-            answers.extend(announced);
-            hits = self.follow(&new, answers.values().filter_map(Answer::receipt).copied().collect()).await?;
-            let expected = unfound(&answers, Answer::Expected, &hits);
-            if !expected.is_empty() {
-                // The other client may in turn be waiting for these heads, so they must not wait for it.
-                let missing = unfound(&answers, Answer::Missing, &hits);
-                self.write_now(blocks, |leaf| heads.contains(leaf) && missing.contains(leaf)).await?;
-                let arrived = self.upload.wait_for_others(&expected).await?;
-                hits.extend(self.follow(&new, arrived).await?);
-            }
-            self.followed = hits.iter().map(|hit| hit.address).filter(|it| !new.contains(it)).map(|it| it.home()).collect();
-
-            let shared = hits.iter().map(|hit| hit.address).chain(expected);
-            let shared: BTreeSet<_> = shared.filter_map(|leaf| offsets.get(&leaf.hash()).copied()).collect();
-            let distance = knob("SPILL",3) as u64 * self.chunking().mean_segment_bytes();
-            let is_far = |leaf: &&Address| { let at = offsets[&leaf.hash()]; shared.range(at.saturating_sub(distance)..=at.saturating_add(distance)).next().is_none() };
-            let missing = unfound(&answers, Answer::Missing, &hits);
-            chosen.extend(missing.iter().map(|leaf| (leaf.hash(), (leaf.home(), Lookup::Missing))));
-            if shared.is_empty() || new.iter().filter(is_far).count() >= if knob("FAR",0)==1 { min.max(16) } else { 64 } {
-                for (bundle, head) in bundles.iter().zip(heads) {
-                    chosen.extend(bundle.iter().filter(is_far).map(|leaf| (leaf.hash(), (head.home(), Lookup::Bundled))));
-                }
-            }
-            self.bundled = if shared.is_empty() { self.bundled + new.len() } else { 0 };
-            chosen.extend(hits.iter().map(|hit| (hit.address.hash(), (hit.address.home(), Lookup::Due))));
+        let (fewest, mut hits) = (fewest_to_bundle(self.chunking(), offset), Vec::new());
+        if leaves.len() >= fewest {
+            hits = self.bundle(blocks, &leaves, fewest, &mut chosen).await?;
         }
 
         for leaf in blocks.iter_mut().filter(|leaf| leaf.lookup == Lookup::Unplaced) {
@@ -130,18 +120,69 @@ impl<'a> Homes<'a> {
     }
 
     fn is_private(&self) -> bool {
-        self.bundled >= knob("BACK", 128)
+        self.unshared_leaves >= PRIVATE_AFTER * self.chunking().mean_children()
+    }
+
+    /// Takes the five steps, and notes in `chosen` where each leaf goes. Returns the receipts of those that were found.
+    async fn bundle(
+        &mut self,
+        blocks: &[Pending],
+        leaves: &[Homeless],
+        fewest: usize,
+        chosen: &mut Choices,
+    ) -> Result<Vec<Receipt>> {
+        let bundles = self.cut_into_bundles(leaves);
+        let ((heads, announced), mut answers) = try_join(self.announce_heads(&bundles), self.probe(&bundles)).await?;
+        answers.extend(announced);
+        let mut hits = self.follow(leaves, answers.values().filter_map(Answer::receipt).copied().collect()).await?;
+        let (expected, missing) =
+            (unfound(&answers, Answer::Expected, &hits), unfound(&answers, Answer::Missing, &hits));
+        if !expected.is_empty() {
+            // Another client is about to write the same data. It may in turn be waiting for this one's heads.
+            self.write_now(blocks, |leaf| heads.contains(leaf) && missing.contains(leaf)).await?;
+            let arrived = self.upload.wait_for_others(&expected).await?;
+            hits.extend(self.follow(leaves, arrived).await?);
+        }
+        let is_bundled = |hit: &Address| chosen.get(&hit.hash()).is_some_and(|(own, _)| *own != hit.home());
+        self.followed = hits.iter().map(|hit| hit.address).filter(is_bundled).map(|hit| hit.home()).collect();
+
+        let shared = BTreeSet::from_iter(hits.iter().map(|hit| &hit.address).chain(&expected).map(Address::hash));
+        self.unshared_leaves = if shared.is_empty() { self.unshared_leaves + leaves.len() } else { 0 };
+        chosen.extend(missing.iter().map(|leaf| (leaf.hash(), (leaf.home(), Lookup::Missing))));
+        let is_far = far_from(self.chunking(), leaves.iter().filter(|leaf| shared.contains(&leaf.own.hash())));
+        if leaves.iter().filter(&is_far).count() >= fewest {
+            for (bundle, head) in bundles.iter().zip(heads) {
+                let far = bundle.iter().filter(&is_far);
+                chosen.extend(far.map(|leaf| (leaf.own.hash(), (head.home(), Lookup::Bundled))));
+            }
+        }
+        chosen.extend(hits.iter().map(|hit| (hit.address.hash(), (hit.address.home(), Lookup::Due))));
+        Ok(hits)
+    }
+
+    fn cut_into_bundles<'l>(&self, leaves: &'l [Homeless]) -> Vec<&'l [Homeless]> {
+        let (mut bundles, mut start) = (Vec::new(), 0);
+        for (end, leaf) in (1..).zip(leaves) {
+            if self.chunking().ends_pointer(end - start, leaf.own) {
+                bundles.push(&leaves[start..end]);
+                start = end;
+            }
+        }
+        if start < leaves.len() {
+            // The rest of a private stream's wave joins the last bundle, which saves three calls.
+            start -= bundles.pop_if(|_| self.is_private()).map_or(0, <[_]>::len);
+            bundles.push(&leaves[start..]);
+        }
+        bundles
     }
 
     /// Announces a head for each bundle: its least hash whose home is not stalled. Returns the heads, and all answers.
-    async fn choose_heads(&self, bundles: &[&[Address]]) -> Result<(Vec<Address>, Answers)> {
-        let candidates: Vec<_> = bundles.iter().map(|bundle| by_hash(bundle.iter().copied())).collect();
-        let mut answers = Answers::new();
-        let usable = |answers: &Answers, candidates: &[Address]| {
-            candidates.iter().take(MAX_HEADS).find(|it| answers.get(*it) != Some(&Answer::Stalled)).copied()
-        };
+    async fn announce_heads(&self, bundles: &[&[Homeless]]) -> Result<(Vec<Address>, Answers)> {
+        let (bundles, mut answers) = (Vec::from_iter(bundles.iter().copied().map(by_hash)), Answers::new());
         loop {
-            let heads = Vec::from_iter(candidates.iter().map(|it| usable(&answers, it).unwrap_or(it[0])));
+            let is_usable = |leaf: &&Address| answers.get(*leaf) != Some(&Answer::Stalled);
+            let head = |leaves: &Vec<Address>| *leaves.iter().take(MAX_HEADS).find(is_usable).unwrap_or(&leaves[0]);
+            let heads = Vec::from_iter(bundles.iter().map(head));
             let unasked = Vec::from_iter(heads.iter().filter(|head| !answers.contains_key(head)).copied());
             if unasked.is_empty() {
                 return Ok((heads, answers));
@@ -150,19 +191,23 @@ impl<'a> Homes<'a> {
         }
     }
 
-    /// Asks for the least hashes besides each bundle's own. They are not announced, since they may go to other homes.
-    async fn probe(&self, bundles: &[&[Address]]) -> Result<Answers> {
-        let mut probes = by_hash(bundles.iter().flat_map(|bundle| by_hash(bundle.iter().copied()).split_off(1)));
-        probes.truncate(if self.is_private() { 0 } else { knob("EXTRA", 16).min(probes.len() / knob("DIV",1)) });
+    /// Asks for the least hashes after the bundles' own. They may go to other homes, so no client is to wait for them.
+    async fn probe(&self, bundles: &[&[Homeless]]) -> Result<Answers> {
+        if self.is_private() {
+            return Ok(Answers::new());
+        }
+        let mut probes = Vec::from_iter(bundles.iter().flat_map(|bundle| by_hash(bundle).split_off(1)));
+        probes.sort_unstable_by_key(Address::hash);
+        probes.truncate(MAX_PROBES.min(probes.len() / LEAVES_PER_PROBE));
         self.upload.probe(&probes).await
     }
 
     /// Asks the homes of `hits`, and those followed from the last wave, for the other `leaves`. Returns all the hits.
-    async fn follow(&mut self, leaves: &[Address], mut hits: Vec<Receipt>) -> Result<Vec<Receipt>> {
+    async fn follow(&mut self, leaves: &[Homeless], mut hits: Vec<Receipt>) -> Result<Vec<Receipt>> {
         let found: BTreeSet<_> = hits.iter().map(|hit| hit.address).collect();
         let homes: BTreeSet<_> = found.iter().map(Address::home).chain(std::mem::take(&mut self.followed)).collect();
-        let others = || leaves.iter().filter(|leaf| !found.contains(leaf));
-        let guesses: Vec<_> = homes.iter().flat_map(|home| others().map(|leaf| leaf.at(*home))).collect();
+        let others = || leaves.iter().filter(|leaf| !found.contains(&leaf.own));
+        let guesses: Vec<_> = homes.iter().flat_map(|home| others().map(|leaf| leaf.own.at(*home))).collect();
         hits.extend(self.upload.query(&guesses).await?);
         Ok(hits)
     }
@@ -177,31 +222,32 @@ impl<'a> Homes<'a> {
     }
 }
 
-type Answers = BTreeMap<Address, Answer>;
+/// The fewest new leaves that are bundled in a wave which spans this many bytes: 16 to 64. A few sparse changes are most
+/// likely an update that other machines have too.
+fn fewest_to_bundle(chunking: Chunking, wave_bytes: u64) -> usize {
+    let mean = chunking.mean_children() as u64;
+    (wave_bytes / chunking.mean_leaf_bytes() as u64 / SPARSE).clamp((mean / 4).max(2), mean) as usize
+}
 
-/// The leaves that got this `answer` at their own homes, and are among the `hits` at no other.
+/// The leaves that got this `answer` at their own homes, and were found at no other.
 fn unfound(answers: &Answers, answer: Answer, hits: &[Receipt]) -> Vec<Address> {
     let found: BTreeSet<_> = hits.iter().map(|hit| hit.address.hash()).collect();
     answers.iter().filter(|(leaf, it)| **it == answer && !found.contains(&leaf.hash())).map(|it| *it.0).collect()
 }
 
-fn cut_into_bundles(chunking: Chunking, leaves: &[Address], whole: bool, merge: bool) -> Vec<&[Address]> {
-    let (mut ends, mut start) = (Vec::new(), 0);
-    for (end, leaf) in (1..).zip(leaves) {
-        if !whole && chunking.ends_pointer(end - start, *leaf) {
-            ends.push(end);
-            start = end;
-        }
+/// Returns a test of whether a leaf lies too far from all the `shared` ones to spill.
+fn far_from<'l>(chunking: Chunking, shared: impl Iterator<Item = &'l Homeless>) -> impl Fn(&&Homeless) -> bool {
+    let offsets = BTreeSet::from_iter(shared.map(|leaf| leaf.offset));
+    let distance = SPILL_DISTANCE * chunking.mean_segment_bytes();
+    move |leaf| {
+        offsets.range(leaf.offset.saturating_sub(distance)..=leaf.offset.saturating_add(distance)).next().is_none()
     }
-    if start < leaves.len() { if merge { ends.pop(); } ends.push(leaves.len()); }
-    let mut start = 0;
-    ends.into_iter().map(|end| &leaves[std::mem::replace(&mut start, end)..end]).collect()
 }
 
-/// Sorts leaves, the least hash first. A hash leaves out the bytes that give the home, so the first leaves' homes are as
-/// uniform as any.
-fn by_hash(leaves: impl Iterator<Item = Address>) -> Vec<Address> {
-    let mut sorted = Vec::from_iter(leaves);
+/// A bundle's addresses, the least hash first. A hash leaves out the bytes that give the home, so the first homes are
+/// as uniform as any.
+fn by_hash(bundle: &[Homeless]) -> Vec<Address> {
+    let mut sorted = Vec::from_iter(bundle.iter().map(|leaf| leaf.own));
     sorted.sort_unstable_by_key(Address::hash);
     sorted
 }

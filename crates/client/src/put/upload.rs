@@ -237,7 +237,6 @@ impl<'a> Upload<'a> {
                 hits.push(hit);
             }
         }
-        if !awaited.is_empty() && std::env::var("TO").is_ok() { eprintln!("gaveup {} of {}", awaited.len(), blocks.len()); }
         Ok(hits)
     }
 

@@ -371,3 +371,42 @@ async fn nobody_is_told_to_expect_a_block_that_will_not_come() {
     let state = grid.state();
     assert!(state.announced.iter().all(|address| state.blocks.contains_key(address)));
 }
+
+/// Otherwise two clients that have each announced a part of the same data would wait for each other.
+#[tokio::test(start_paused = true)]
+async fn a_client_writes_the_leaves_that_it_has_announced_before_it_waits_for_another() {
+    let (rehearsal, data) = (grid_with(Placement::Grouped), noise("contested", 8000));
+    back_up(&rehearsal.client(), "ledger", None, &data).await;
+    let leaves = BTreeSet::from_iter(rehearsal.state().leaves());
+    let mut heads = &rehearsal.state().announced & &leaves;
+
+    let grid = grid_with(Placement::Grouped);
+    grid.state().announced.extend(heads.pop_first());
+    let client = grid.client();
+    tokio::select! {
+        _ = back_up(&client, "ledger", None, &data) => panic!("the client did not wait"),
+        () = tokio::time::sleep(Duration::from_millis(300)) => {}
+    }
+    assert!(!heads.is_empty() && heads.iter().all(|head| grid.state().blocks.contains_key(head)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_finds_nothing_of_others_soon_asks_for_one_leaf_of_each_bundle() {
+    let grid = grid_with(Placement::Grouped);
+    let options = Options { chunking: Chunking::new(256, 64), window_bytes: 300_000, ..Options::default() };
+    back_up(&grid.client().with_options(options), "ledger", None, &noise("private", 2_000_000)).await;
+    let state = grid.state();
+    assert!(state.asked.len() < state.leaves().count() / 40, "{}", state.asked.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_backup_serves_as_a_base_unless_it_may_be_one_leaf() {
+    let (grid, data) = (grid_with(Placement::Exact), noise("grown", 6 << 20));
+    let client = grid.client().with_options(Options::default());
+    back_up(&client, "ledger", None, &data[..2 << 20]).await;
+    let leaves = BTreeSet::from_iter(grid.state().leaves());
+    grid.state().asked.clear();
+    back_up(&client, "ledger", None, &data).await;
+    // The last leaves may have changed.
+    assert!(grid.state().asked.iter().filter(|address| leaves.contains(address)).count() <= 2);
+}

@@ -24,7 +24,7 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_api::{Key, MAX_ADDRESSES, MAX_BASES, MAX_DERIVED, Root, Version};
-use gridvault_block::{Address, Block, Receipt, Salt};
+use gridvault_block::{Address, Block, MAX_DATA_BYTES, Receipt, Salt};
 
 use self::{
     anchors::Anchors,
@@ -128,7 +128,7 @@ pub(super) async fn find_candidates(session: &Session, salt: Salt, hint: BaseHin
     let mut tops = BTreeSet::new();
     // The top of a small backup may be a leaf. Reading that takes nine fragments, which may be out of reach for days,
     // while a pointer block takes none.
-    let min_bytes = session.client.options.chunking.mean_segment_bytes();
+    let min_bytes = session.client.options.chunking.mean_segment_bytes().min(MAX_DATA_BYTES as u64);
     let is_usable = |root: &Root| root.salt == salt && root.bytes > min_bytes;
     Ok(roots.into_iter().filter(|root| is_usable(root) && tops.insert(root.address)).take(MAX_BASES).collect())
 }
