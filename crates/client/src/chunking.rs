@@ -16,7 +16,7 @@ const GRAM_BYTES: usize = 4;
 const CONTEXT_BYTES: usize = 64;
 const HASH: MinCdcHash4 = MinCdcHash4::with_params(0x915f_77f5, 0x3463_6463);
 
-/// The parameters of chunking: the mean size of a leaf, and the mean fan-out of a pointer block.
+/// The parameters of chunking: the mean size of a leaf, and the rough fan-out of a pointer block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Chunking {
     mean_leaf_bytes: usize,
@@ -81,11 +81,14 @@ impl Chunking {
 
     /// Whether a pointer block that has this many children, ending with `last`, is complete. It always has at least
     /// two, so each level of a tree is smaller than the level below, even if all its blocks are the same.
+    ///
+    /// A change is likeliest to fall under a large pointer block, and all 12 peers then store that block anew. So the
+    /// sizes vary little: a fan-out of 64 gives 40 children at least, and 56 on average.
     pub(crate) fn ends_pointer(self, children: usize, last: Address) -> bool {
-        let fewest = (self.mean_children / 4).max(2);
+        let (fewest, mean) = ((self.mean_children * 5 / 8).max(2), (self.mean_children * 7).div_ceil(8));
         // Only the hash counts, so the same leaves give the same tree wherever their homes are.
         let [.., low, high] = last.hash().0;
-        let chosen = usize::from(u16::from_le_bytes([low, high])).is_multiple_of(self.mean_children - fewest + 1);
+        let chosen = usize::from(u16::from_le_bytes([low, high])).is_multiple_of(mean - fewest + 1);
         children >= fewest && (chosen || children >= 3 * self.mean_children)
     }
 }

@@ -186,11 +186,11 @@ mod tests {
         let pointers = pointers(Chunking::STANDARD, 0..400);
         assert_eq!(
             pointers.iter().map(|(_, children)| *children).collect::<Vec<_>>(),
-            [41, 24, 29, 37, 53, 34, 44, 22, 94, 22, 10]
+            [52, 46, 86, 54, 50, 56, 47, 9, 8]
         );
         assert_eq!(
             pointers.last().unwrap().0.address.to_string(),
-            "2c37fa3e59dda6db57ecc26125d400d1c7bf7e0d1cba4e64450e2c84f3e8516b"
+            "266db500674b69eb531252fe827f0622a9fdf5c121604a1343dbe5791a9e411c"
         );
     }
 
@@ -206,7 +206,7 @@ mod tests {
     fn an_insertion_changes_about_one_path() {
         let old = pointers(Chunking::STANDARD, 0..20_000);
         let new = pointers(Chunking::STANDARD, (0..9_000).chain([u32::MAX]).chain(9_000..20_000));
-        assert!((280..360).contains(&old.len()));
+        assert!((330..400).contains(&old.len()));
         assert!(new.iter().filter(|pointer| !old.contains(pointer)).count() <= 5);
     }
 
