@@ -18,7 +18,7 @@ pub const MAX_DECOMPRESSED_BYTES: usize = 16 << 20;
 /// The most children, of all its blocks together, in one call of [`BlockApi::derive`]. The call may have
 /// [`MAX_ADDRESSES`] blocks, with [`MAX_WRITE_BYTES`] of data.
 pub const MAX_DERIVED: usize = 16 << 10;
-/// A write of up to this cost need not be announced while the grid has room. See [`BlockApi::admit`].
+/// A write of up to this cost need not ask for a turn while the grid has room. See [`BlockApi::admit`].
 pub const SMALL_WRITE_BYTES: usize = 512 << 10;
 /// No valid write has a higher [`WriteIntent::cost`].
 pub const MAX_WRITE_COST: usize = MAX_WRITE_BYTES + MAX_DECOMPRESSED_BYTES / 4;
@@ -60,8 +60,7 @@ pub trait BlockApi: Send + Sync + 'static {
     /// Waits, for a few seconds at most, until the grid has room for a write. Once the turn is granted, send the write
     /// to the same gateway, with its blocks in the same order. Until then, call again at once to keep the place.
     ///
-    /// A write that was not announced in this way waits for the same turn, but fails as `Overloaded` if that takes
-    /// long.
+    /// A write that has not asked first waits for the same turn, but fails as `Overloaded` if that takes long.
     async fn admit(&self, _intent: WriteIntent) -> Result<AdmitOutcome> {
         Ok(AdmitOutcome::Granted)
     }

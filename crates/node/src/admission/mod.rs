@@ -1,7 +1,7 @@
 //! Admission control for writes: a node lets in only what can be finished soon, and the rest waits at the clients.
 //!
-//! - A client announces a write, without its payload, and waits for a *ticket*. A large write for one supernode waits
-//!   at that supernode's leader, and any other write at its gateway (see [`Stage`]). A write that comes unannounced
+//! - A client describes a write, without its payload, and waits for a *ticket*. A large write for one supernode waits
+//!   at that supernode's leader, and any other write at its gateway (see [`Stage`]). A write that has no ticket
 //!   waits at its gateway too, but for a bounded time, since its payload takes memory.
 //! - Tickets and running writes together fill the node's [`Window`], whose size follows the measured delay.
 //! - Tokens take turns, and so do the streams of a token. A token gets one window at most, and all together two,
@@ -35,14 +35,14 @@ use crate::fair_queue::{FairQueue, Flow};
 /// A waiting client is answered this often. It keeps its place if it asks again within as long.
 const ANSWER_EVERY: Duration = Duration::from_secs(5);
 /// The longest that a write waits with its payload. It is less than any client's timeout.
-const UNANNOUNCED_TIMEOUT: Duration = Duration::from_secs(10);
+const TICKETLESS_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often writes are checked for being overdue, while others wait.
 const TICK: Duration = Duration::from_millis(100);
 /// The most that one token may have waiting: writes, and the supernodes that they name.
 const MAX_WAITING_ENTRIES: usize = 1 << 18;
 /// What a waiting write counts towards that, besides its supernodes.
 const ENTRIES_PER_WRITE: usize = 16;
-/// Beyond this many, the oldest overdue tickets are forgotten. Their writes then count as unannounced.
+/// Beyond this many, the oldest overdue tickets are forgotten. Their writes then count as ticketless.
 const MAX_OVERDUE_TICKETS: usize = 1024;
 /// Overdue writes still take memory. Nothing is admitted while there are this many of the largest windows of them. A
 /// token is held back once its own are a third of what is left, which for one token alone is at a quarter.
@@ -53,7 +53,7 @@ const MAX_RUNNING_WINDOWS: usize = MAX_OVERDUE_WINDOWS / 2;
 /// Which part a node has in admitting a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
-    /// The gateway alone admits a write that is small, unannounced or for several supernodes. Holding tickets of some
+    /// The gateway alone admits a write that is small, ticketless or for several supernodes. Holding tickets of some
     /// leaders while waiting for others would leave them idle.
     Gateway,
     /// The leader admits the rest. It sees all that is meant for it, so no number of gateways can crowd it, and a
@@ -157,7 +157,7 @@ impl Admission {
     }
 
     /// Waits a while for a ticket, unless the write already has one.
-    pub async fn announce(&self, claim: Claim) -> Result<AdmitOutcome> {
+    pub async fn ask(&self, claim: Claim) -> Result<AdmitOutcome> {
         if self.state.lock().admitted.values().any(|it| it.is_ticket_for(&claim) && it.claim.flow == claim.flow) {
             return Ok(AdmitOutcome::Granted);
         }
@@ -183,7 +183,7 @@ impl Admission {
         }
         // Without its address, the ticket that this write gets cannot be taken by another.
         let nameless = Claim { first: None, ..claim.clone() };
-        let number = self.wait(nameless, UNANNOUNCED_TIMEOUT, UNANNOUNCED_TIMEOUT).await?.ok_or(Error::Overloaded)?;
+        let number = self.wait(nameless, TICKETLESS_TIMEOUT, TICKETLESS_TIMEOUT).await?.ok_or(Error::Overloaded)?;
         Ok(self.start(&mut self.state.lock(), number, claim))
     }
 

@@ -31,8 +31,8 @@ fn claim(token: u32, stream: u64, cost: usize, to: usize) -> Claim {
 }
 
 /// What a client does.
-async fn announce_and_begin(admission: &Arc<Admission>, claim: impl Fn() -> Claim) -> Result<Permit> {
-    while admission.announce(claim()).await? != AdmitOutcome::Granted {}
+async fn ask_and_begin(admission: &Arc<Admission>, claim: impl Fn() -> Claim) -> Result<Permit> {
+    while admission.ask(claim()).await? != AdmitOutcome::Granted {}
     admission.begin(claim()).now_or_never().expect("a write that has a ticket does not wait")
 }
 
@@ -54,7 +54,7 @@ impl Grid {
         let mut writes = 0;
         let write_on = async {
             loop {
-                let permit = announce_and_begin(admission, || claim(token, stream, MIB + 1, to)).await.unwrap();
+                let permit = ask_and_begin(admission, || claim(token, stream, MIB + 1, to)).await.unwrap();
                 let (began, work) = (Instant::now(), Duration::from_secs(1) * MIB as u32 / self.rate as u32);
                 let done = began.max(*self.free_at.lock()) + work;
                 *self.free_at.lock() = done;
@@ -95,7 +95,7 @@ async fn a_token_that_never_uses_its_tickets_does_not_starve_another() {
     let (admission, grid) = (admission(), Grid::new(100 * MIB, MOMENT));
     let hoard = async |stream: u64| {
         for again in 0.. {
-            drop(admission.announce(claim(1, stream + 100 * again, FULL, 0)).await);
+            drop(admission.ask(claim(1, stream + 100 * again, FULL, 0)).await);
         }
     };
     let victim = join_all((0..8).map(|stream| grid.write_on(&admission, 2, stream, 0)));
@@ -112,7 +112,7 @@ async fn unused_tickets_for_the_costliest_writes_do_not_shut_another_token_out_o
     let (admission, grid) = (admission(), Grid::new(100 * MIB, Duration::from_millis(900)));
     let hoard = async {
         for stream in 0.. {
-            drop(admission.announce(claim(1, stream, 3 * FULL, 0)).await);
+            drop(admission.ask(claim(1, stream, 3 * FULL, 0)).await);
         }
     };
     let victim = join_all((0..8).map(|stream| grid.write_on(&admission, 2, stream, 0)));
@@ -129,13 +129,13 @@ async fn a_token_whose_hoarded_writes_all_get_stuck_holds_back_only_itself() {
     let admission = admission();
     running(&admission, async {
         for stream in 0..40 {
-            admission.announce(claim(1, stream, 2 * FULL, 0)).await.unwrap();
+            admission.ask(claim(1, stream, 2 * FULL, 0)).await.unwrap();
         }
         let begin = |stream| admission.begin(claim(1, stream, 2 * FULL, 0)).now_or_never();
         let _stuck = Vec::from_iter((0..40).filter_map(begin));
         sleep(Duration::from_secs(2)).await;
-        assert_eq!(admission.announce(claim(2, 1, FULL, 1)).await, Ok(AdmitOutcome::Granted));
-        assert_eq!(admission.announce(claim(1, 1, FULL, 1)).await, Ok(AdmitOutcome::Stalled));
+        assert_eq!(admission.ask(claim(2, 1, FULL, 1)).await, Ok(AdmitOutcome::Granted));
+        assert_eq!(admission.ask(claim(1, 1, FULL, 1)).await, Ok(AdmitOutcome::Stalled));
     })
     .await;
 }
@@ -144,7 +144,7 @@ async fn a_token_whose_hoarded_writes_all_get_stuck_holds_back_only_itself() {
 async fn hoarded_tickets_cannot_all_be_used_at_once() {
     let admission = admission();
     for stream in 0..40 {
-        running(&admission, admission.announce(claim(1, stream, 2 * FULL, 0))).await.unwrap();
+        running(&admission, admission.ask(claim(1, stream, 2 * FULL, 0))).await.unwrap();
     }
     let begin = |stream| admission.begin(claim(1, stream, 2 * FULL, 0)).now_or_never();
     assert_eq!(Vec::from_iter((0..40).filter_map(begin)).len(), 32);
@@ -155,14 +155,14 @@ async fn a_stalled_supernode_holds_up_only_its_own_writes() {
     let admission = admission();
     running(&admission, async {
         let stuck = admission.begin(claim(1, 1, FULL, 0)).await.unwrap();
-        let (same, other) = (admission.announce(claim(1, 3, FULL, 0)), admission.announce(claim(1, 1, FULL, 1)));
+        let (same, other) = (admission.ask(claim(1, 3, FULL, 0)), admission.ask(claim(1, 1, FULL, 1)));
         assert_eq!(futures::future::join(same, other).await, (Ok(AdmitOutcome::Stalled), Ok(AdmitOutcome::Granted)));
-        assert_eq!(admission.announce(claim(2, 1, FULL, 0)).await, Ok(AdmitOutcome::Stalled));
+        assert_eq!(admission.ask(claim(2, 1, FULL, 0)).await, Ok(AdmitOutcome::Stalled));
 
         // A supernode that refuses one token's write may have room for another's.
         stuck.note_reply(supernode(0), false);
-        assert_eq!(admission.announce(claim(2, 1, FULL, 0)).await, Ok(AdmitOutcome::Granted));
-        assert_eq!(admission.announce(claim(1, 2, FULL, 0)).await, Ok(AdmitOutcome::Stalled));
+        assert_eq!(admission.ask(claim(2, 1, FULL, 0)).await, Ok(AdmitOutcome::Granted));
+        assert_eq!(admission.ask(claim(1, 2, FULL, 0)).await, Ok(AdmitOutcome::Stalled));
     })
     .await;
 }
@@ -176,9 +176,9 @@ async fn a_small_write_does_not_wait_for_large_ones() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_write_that_was_not_announced_or_is_larger_than_its_ticket_takes_its_turn_or_is_refused() {
+async fn a_write_that_has_no_ticket_or_is_larger_than_its_ticket_takes_its_turn_or_is_refused() {
     let admission = admission();
-    assert_eq!(admission.announce(claim(1, 1, 1024, 0)).await, Ok(AdmitOutcome::Granted));
+    assert_eq!(admission.ask(claim(1, 1, 1024, 0)).await, Ok(AdmitOutcome::Granted));
     let _stuck = admission.begin(claim(1, 2, FULL, 0)).await.unwrap();
     let refused = running(&admission, admission.begin(claim(1, 1, FULL, 0))).await;
     assert_eq!(refused.err(), Some(Error::Overloaded));
@@ -196,9 +196,9 @@ async fn a_client_that_asks_again_keeps_its_place_and_one_that_has_gone_takes_no
     let admission = admission();
     let first = admission.begin(claim(1, 1, FULL, 0)).await.unwrap();
     for stream in [2, 3, 4] {
-        assert!(admission.announce(claim(1, stream, FULL, 0)).now_or_never().is_none());
+        assert!(admission.ask(claim(1, stream, FULL, 0)).now_or_never().is_none());
     }
-    let mut asking = [4, 3].map(|stream| Box::pin(admission.announce(claim(1, stream, FULL, 0))));
+    let mut asking = [4, 3].map(|stream| Box::pin(admission.ask(claim(1, stream, FULL, 0))));
     assert!(asking.iter_mut().all(|asking| asking.now_or_never().is_none()));
     first.finish(Some(&Error::Full));
     assert_eq!(asking.map(FutureExt::now_or_never), [None, Some(Ok(AdmitOutcome::Granted))]);
@@ -214,7 +214,7 @@ async fn at_a_gateway_that_is_cut_off_all_clients_find_out_at_once() {
     let (admission, cut_off) = (admission(), Error::Unavailable("cut off".into()));
     let first = admission.begin(claim(1, 1, FULL, 0)).await.unwrap();
     let _second = admission.begin(claim(2, 1, FULL, 1)).await.unwrap();
-    let waiting = join_all((1..9).map(|token| admission.announce(claim(token, 2, FULL, token as usize))));
+    let waiting = join_all((1..9).map(|token| admission.ask(claim(token, 2, FULL, token as usize))));
     let (outcomes, ()) = futures::future::join(waiting, async { first.finish(Some(&cut_off)) }).await;
     assert!(outcomes.iter().all(|outcome| *outcome == Err(cut_off.clone())));
 }

@@ -237,7 +237,7 @@ impl BlockApi for Gateway {
                 _ => claim.stage = Stage::Forwarding,
             }
         }
-        self.admission.announce(claim).await
+        self.admission.ask(claim).await
     }
 
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {

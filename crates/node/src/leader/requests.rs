@@ -85,7 +85,7 @@ impl Leader {
     pub async fn admit(&self, Admit { token, stream, first, cost, .. }: Admit) -> Result<Vec<AdmitOutcome>, Fault> {
         self.ready_for_writers().await?;
         self.sequencer.check_writable()?;
-        Ok(vec![self.admission.announce(self.claim(token, stream, Some(first), cost)).await?])
+        Ok(vec![self.admission.ask(self.claim(token, stream, Some(first), cost)).await?])
     }
 
     fn claim(&self, token: Serial, stream: u64, first: Option<Address>, cost: u32) -> Claim {
