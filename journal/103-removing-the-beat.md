@@ -2,6 +2,9 @@
 
 *2027-01-05*
 
+> On an idle machine the beat does save the grid an eighth with many streams, and costs some of the rate. It stays
+> removed ([143](143-the-grids-cost-in-a-later-night.md)).
+
 ## The problem
 
 Leaders held bulk writes back until a common tick of 10 or 20 ms, so that a disk could sync once for many thin batches

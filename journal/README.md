@@ -79,6 +79,7 @@ code as it is.
 - 108 [Which leaves are bundled](108-which-leaves-are-bundled.md)
 - 102 [Admission control by measured delay](102-admission-by-measured-delay.md)
 - 103 [Removing the beat](103-removing-the-beat.md)
+- 143 [The grid's cost in a later night](143-the-grids-cost-in-a-later-night.md)
 
 ## Scale
 
