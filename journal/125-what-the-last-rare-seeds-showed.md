@@ -16,7 +16,7 @@ there found two more. The seven had six causes. Each has a test that fails with 
 
 ## A drain that was not done
 
-This was the only wrong answer. A node that had been down since before `node14` joined came back in a power cut of
+This was the only wrong answer of the seven. A node that had been down since before `node14` joined came back in a power cut of
 nearly all the others. Its map had no `node14`, and a drain counted as done if no node of that name held anything. So
 the operator scrapped a node that had slots, which cost one fragment of each of their blocks.
 
@@ -81,6 +81,31 @@ The registry was old, and four nodes had been lost. `status` would have advised 
 nodes for 3 s before it calls data unavailable, and the simulated operator gave up after just that long. The test was
 wrong, and its operator now waits 15 s. The system had a fault too: `node forget` said only that no coordinator was
 active. A command that no coordinator takes now gives the same advice as `status`.
+
+## Three more, from the runs after those cures
+
+**A block called lost that was not** (62021856, cured in 7a78dfdd). After a power cut, three disks were too full to
+replay their journals. Such a disk is mounted for reading, and said that it lacked fragments which were still in its
+journal. A fourth node had been given up, so the read answered "lost", which is final, though the block would have come
+back with some free space. A failed disk now says that it has failed, and its lack of a fragment counts as silence.
+Refusing its reads altogether would have thrown away the fragments that it does have.
+
+**A leader that never surveyed** (177, cured in 39a814cf). An open term wanted inventories from all 12 owners, and any
+other from nine. One owner died between the term's first batch and its first inventory, and the only spare nodes were
+previous owners, which may take a slot once repair has caught up (R12). Repair needs a survey. Now nine will always do.
+
+**Sixteen splits that each copied a long log** (61037368, cured in ff0fc402). Wide pointer blocks at one home split
+their supernode again and again. Each split came before the checkpoint that was due, and cut it short, so the same log
+was copied for both children every time, while writes waited 15 s. A split now lets one checkpoint go first; only one,
+or steady writes could put it off for ever. The simulator also charged a hard link as a copy, which it no longer does.
+In the scenario, the grid took over 300 s to settle at first, 224 s with the cure, and 67 s with the links too. With the
+links alone, a backup timed out. Splitting several bits at once would be better still, and was not tried.
+
+## Left open
+
+- A block of an unacknowledged batch is called lost if more than three slots have a holder that was given up, even if
+  some of those left before the block was written. That is a false alarm, and loses nothing.
+- A failed disk's inventory can still understate what its journal holds.
 
 ## What a seed costs
 
