@@ -5,7 +5,7 @@ use std::time::Duration;
 use gridvault_api::{AdminCommand, Pace, Root};
 use gridvault_protocol::{
     frame,
-    manifest::{Link, Manifest},
+    manifest::{ContainerId, Link, Manifest},
     map::Position,
     prefix::Prefix,
 };
@@ -192,4 +192,25 @@ fn a_block_that_is_killed_while_it_is_being_rewritten_stays_dead() {
     grid.assert_reached("a kill during a rewrite");
     assert_eq!(grid.settle().blocks, 1);
     assert_eq!(grid.read(&root), Ok(()));
+}
+
+#[test]
+fn a_previous_owner_that_is_told_to_keep_its_files_by_a_later_map_than_its_own_asks_again() {
+    let grid = SimGrid::new(7, Shape::default());
+    grid.back_up("monday", &grid.data(2_000));
+    let (peers, before) = (grid.peers(), grid.supernode());
+    let slot = (before.leader + 1) % 12;
+    grid.strike(&peers[1..2], ProcessFault::Kill);
+    grid.wait(Duration::from_secs(10));
+
+    let (now, version, left) = (grid.supernode(), grid.map().version, &before.slots[usize::from(slot)]);
+    let asks_again = |map_version| {
+        let (leader, holder, mount) = (now.leader().unwrap().1, left.owner, left.mount.unwrap());
+        let files = vec![(ContainerId { term: before.term, number: 0 }, slot)];
+        let request = AskRelease { leader, term: now.term, map_version, holder, mount, chain: now.prefix, files };
+        let release = grid.ask(&grid.peers()[0], &request).unwrap();
+        assert_eq!(release.files, [false]);
+        release.ask_again
+    };
+    assert_eq!([version, version - 1].map(asks_again), [false, true]);
 }

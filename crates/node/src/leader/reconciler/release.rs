@@ -81,10 +81,13 @@ impl Reconciler {
         let must_wait = decisions.contains(&ReleaseDecision::AskAgain);
         let keeps_last_copies = decisions.contains(&ReleaseDecision::LastCopy)
             || (spare_log && releaser.has_lost_blocks && decisions.contains(&ReleaseDecision::Keep));
+        // The disk remembers the answer for its own map. A later map may name the disk again, and the next drop it again.
+        let is_provisional =
+            spare_log && decisions.contains(&ReleaseDecision::Keep) && self.map.current()?.version != map_version;
         Ok(Release {
             files: decisions.iter().map(|decision| *decision == ReleaseDecision::Delete).collect(),
             log: spare_log && safe && !must_wait && !keeps_last_copies,
-            ask_again: must_wait || is_wanted || (spare_log && !safe),
+            ask_again: must_wait || is_provisional || is_wanted || (spare_log && !safe),
             keeps_last_copies,
         })
     }
