@@ -21,7 +21,8 @@ Each is `gridvault-sim --seeds`, spread over many machines.
 | b778fe5a | 20,628 | 50,000,000 | 2 | See "The seeds that were left". |
 | e43f0f63 | 56,000 | 60,000,000 | 2 | A drain that was called done too early, and batches behind a checkpoint. |
 | 82fa37ba | 56,000 | 61,000,000 | 1 | Splits that each copied a long log. |
-| dfd5f718, with that mended | 50,400 | 62,000,000 | 1 | A block called lost while its fragments were in journals that could not be replayed. |
+| dfd5f718, with ff0fc402 | 50,400 | 62,000,000 | 1 | A block called lost while its fragments were in journals that could not be replayed. |
+| c2223ac5, with ff0fc402 and 39a814cf | 50,400 | 63,000,000 | 1 | Files that a disk never asked about again. |
 
 The checker left out every unanswered write that nobody had seen, unless the history had a refusal. But such a write can
 also explain an ambiguous key. Seeds 30004718 and 30048441 now pass, with the trace hashes that they failed with.

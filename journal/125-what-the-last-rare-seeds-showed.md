@@ -82,7 +82,7 @@ nodes for 3 s before it calls data unavailable, and the simulated operator gave 
 wrong, and its operator now waits 15 s. The system had a fault too: `node forget` said only that no coordinator was
 active. A command that no coordinator takes now gives the same advice as `status`.
 
-## Three more, from the runs after those cures
+## Four more, from the runs after those cures
 
 **A block called lost that was not** (62021856, cured in 7a78dfdd). After a power cut, three disks were too full to
 replay their journals. Such a disk is mounted for reading, and said that it lacked fragments which were still in its
@@ -100,6 +100,11 @@ was copied for both children every time, while writes waited 15 s. A split now l
 or steady writes could put it off for ever. The simulator also charged a hard link as a copy, which it no longer does.
 In the scenario, the grid took over 300 s to settle at first, 224 s with the cure, and 67 s with the links too. With the
 links alone, a backup timed out. Splitting several bits at once would be better still, and was not tried.
+
+**Files that were never swept** (63020953, cured in a9e8b10c). A disk asked for a release under a map that had dropped
+it, and the leader answered "keep" under a later, rebuilt map that named it again. The next map that the disk saw had
+dropped it once more, so it saw no change, and never asked again. A leader that answers by a later map than the disk's
+now has it ask again.
 
 ## Left open
 
