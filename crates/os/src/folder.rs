@@ -107,8 +107,7 @@ impl Folder {
             return Ok(file);
         }
         let path = self.path(name)?;
-        // If syncing an evicted file fails, the failure is remembered, and the next sync reports it.
-        self.open.evict_until_one_fits(|file| drop(self.sync_bytes(file)));
+        self.open.evict();
         let _names = self.names.read();
         let open = || File::options().read(true).write(true).create(create).open(&path);
         let file = match open() {

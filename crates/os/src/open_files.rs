@@ -11,7 +11,8 @@ use std::{
 
 use parking_lot::Mutex;
 
-const MAX_OPEN: usize = 512;
+/// Dirty files do not count, since closing one would take a sync. The journal's flushes bound their number.
+const MAX_CLEAN: usize = 512;
 
 pub(crate) struct OpenFile {
     pub file: File,
@@ -56,26 +57,16 @@ impl OpenFiles {
         self.0.lock().files.remove(name).map(|(file, _)| file)
     }
 
-    /// Evicts files until another fits, clean ones first. A dirty file is passed to `sync` before it is closed.
-    pub fn evict_until_one_fits(&self, sync: impl Fn(&OpenFile)) {
-        loop {
-            let mut table = self.0.lock();
-            if table.files.len() < MAX_OPEN {
-                return;
-            }
-            let unused = table.files.iter().filter(|(_, (file, _))| Arc::strong_count(file) == 1);
-            let Some((name, (file, _))) = unused.min_by_key(|(_, (file, used))| (file.dirty.load(SeqCst), *used))
-            else {
-                return;
-            };
-            let (name, file) = (name.clone(), file.clone());
-            if file.dirty.load(SeqCst) {
-                drop(table);
-                sync(&file);
-            } else {
-                table.files.remove(&name);
-                drop(table);
-            }
+    /// Closes the least recently used clean files, until another fits.
+    pub fn evict(&self) {
+        let files = &mut self.0.lock().files;
+        while files.len() >= MAX_CLEAN {
+            // A file that nobody holds cannot become dirty meanwhile.
+            let clean =
+                || files.iter().filter(|(_, (file, _))| Arc::strong_count(file) == 1 && !file.dirty.load(SeqCst));
+            let oldest = clean().min_by_key(|(_, (_, used))| *used).filter(|_| clean().count() >= MAX_CLEAN);
+            let Some(name) = oldest.map(|(name, _)| name.clone()) else { return };
+            files.remove(&name);
         }
     }
 }

@@ -22,7 +22,7 @@ use gridvault_wire::{
 
 use super::{
     PEER_TIMEOUT,
-    log::{log_file, run_file},
+    log::run_file,
     replica::Replica,
     replicas::Replicas,
     supernode_of,
@@ -92,8 +92,9 @@ impl Checkpoints {
                     }
                     self.trimmer.rebase(&replica, shard, Some(checkpoint), None).await?;
                 }
-                // The space is not free while the journal has a copy of what was trimmed.
-                self.store.flush_journal_of(log_file(shard.prefix)).await
+                // The space is not free while the journal has a copy of what was trimmed. Backups soon bring a flush of
+                // their own, and one for each checkpoint would slow them down.
+                if self.budget.is_busy() { Ok(()) } else { self.store.flush_journal().await }
             }
         }
     }

@@ -167,9 +167,6 @@ impl Sweeper {
         for (index, &(id, slot)) in files.iter().enumerate() {
             if releases.iter().all(|release| release.files.get(index) == Some(&true)) {
                 let file = FileName::Chain(chain, ChainFile::Container(id, slot));
-                // Flush before taking the lock: this may take two flushes, and every new term on this disk waits for
-                // the lock.
-                self.store.flush_journal_of(file).await?;
                 let _claims = self.claims.lock_for_deletion().await;
                 self.claims.check_unclaimed(map, chain)?;
                 self.store.remove(file).await?;

@@ -112,7 +112,7 @@ impl Trimmer {
         if !is_sound {
             return Err(replica.drop_rotten_log(&self.store, &self.map).await);
         }
-        self.store.install_promptly(draft.file, log_file(shard.prefix)).await?;
+        self.store.install(draft.file, log_file(shard.prefix)).await?;
         if draft.log.bytes() > self.store.limits.piece_bytes as u64 {
             gridvault_protocol::mark("a trim that leaves a long log");
         }

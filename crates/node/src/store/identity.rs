@@ -25,7 +25,7 @@ impl Store {
     pub async fn refresh(&self) -> Result<(), Fault> {
         let identity = frame::encode_twice(&Identity { format: FORMAT, disk: self.id });
         self.commit(Edit::replace(FileName::Identity, identity)).await?;
-        self.flush_journal_of(FileName::Identity).await
+        self.flush_journal().await
     }
 }
 

@@ -36,7 +36,7 @@ pub use self::{
     volume::{Counters, MAX_WHOLE_BYTES, Reservation, Volume},
 };
 use self::{
-    journal::{Journal, Pacing, Request},
+    journal::{Journal, Request},
     timing::Timer,
 };
 use crate::tasks::Tasks;
@@ -56,7 +56,6 @@ pub struct Store {
     host: Arc<dyn Host>,
     capacity_bytes: u64,
     journal: mpsc::Sender<Request>,
-    pacing: Arc<Pacing>,
     /// Every running job holds a read lock, so that [`Self::quiesce`] can wait for them all before a remount.
     jobs: Arc<RwLock<()>>,
     /// See [`Self::run_long`].
@@ -107,7 +106,6 @@ impl Store {
             host,
             capacity_bytes,
             journal,
-            pacing: Arc::default(),
             jobs,
             long_jobs,
             generation,
@@ -153,10 +151,6 @@ impl Store {
         pace: Pace,
     ) -> Result<(), Fault> {
         let _waiting = self.begin_wait();
-        // One prompt record makes its whole batch prompt, however large that is.
-        if pace == Pace::Bulk || direct_write.is_some() {
-            self.pacing.until_room().await;
-        }
         self.ask_journal(|reply| Request::Commit(edits, direct_write, pace, reply)).await?
     }
 
@@ -183,29 +177,31 @@ impl Store {
         self.run(write).await
     }
 
-    /// Durably and atomically replaces the file `name` by `draft`.
+    /// Durably and atomically replaces the file `name` by `draft`. No commit to the file may be under way.
     pub async fn install(&self, draft: FileName, name: FileName) -> Result<(), Fault> {
-        self.flush_journal_of(name).await?;
+        self.revoke_edits_of(name).await?;
         self.run(move |volume| volume.install(draft, name)).await
     }
 
-    /// Like [`Self::install`], for an existing file that writers are waiting for. It syncs only that file, whereas a
-    /// flush of the journal would sync every recently written file. No commit to the file may be under way.
-    pub async fn install_promptly(&self, draft: FileName, name: FileName) -> Result<(), Fault> {
-        self.run(move |volume| volume.sync(name)).await?;
-        self.commit(vec![Edit::Synced { name }]).await?;
-        self.run(move |volume| volume.install(draft, name)).await
-    }
-
+    /// No commit to the file may be under way.
     pub async fn remove(&self, name: FileName) -> Result<(), Fault> {
-        self.flush_journal_of(name).await?;
+        self.revoke_edits_of(name).await?;
         self.run(move |volume| volume.remove(name)).await
     }
 
-    /// Returns once the journal holds no edit of this file. Without this step, a replay after a crash could bring back
-    /// pieces of a file that has been replaced or deleted.
-    pub async fn flush_journal_of(&self, name: FileName) -> Result<(), Fault> {
-        match self.ask_journal(|reply| Request::Purge(name, reply)).await? {
+    /// Returns once a replay would skip the journal's edits of this file. Without this step, a replay after a crash
+    /// could bring back pieces of a file that has been replaced or deleted.
+    async fn revoke_edits_of(&self, name: FileName) -> Result<(), Fault> {
+        if self.ask_journal(|reply| Request::HasEditsOf(name, reply)).await? {
+            self.run(move |volume| volume.sync_if_there(name)).await?;
+            self.commit(vec![Edit::Synced { name }]).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns once the journal has given up the space of all earlier commits. That syncs every file that they touched.
+    pub async fn flush_journal(&self) -> Result<(), Fault> {
+        match self.ask_journal(Request::Flush).await? {
             Some(flush) => flush.await,
             None => Ok(()),
         }

@@ -37,6 +37,12 @@ impl Store {
             || space.free_bytes < GIB.min(space.total_bytes / 8) + headroom
     }
 
+    /// The most that one segment of the journal may take. Two such always fit into the reserve or the space before it.
+    pub(super) fn room_for_segment(&self) -> u64 {
+        let free = self.capacity_bytes.saturating_sub(self.volume.used_bytes()).min(self.volume.space().free_bytes);
+        (self.capacity_bytes / 64).max(free / 8)
+    }
+
     /// How many bytes batches may take and still leave the headroom for a checkpoint. It is 0 only if the disk is full.
     pub fn spare_bytes(&self) -> u64 {
         let spare = self.volume.free_bytes_beyond(LEFT_BY_BATCHES).saturating_sub(2 * self.volume.state_bytes());

@@ -5,10 +5,13 @@
 //! segment touched, and deletes the segment. After a crash, the remaining segments are replayed in order. A commit may
 //! be of any size, because it is written and replayed in frames of a bounded size.
 //!
+//! A flush costs a seek and a sync for each file, however little was written to it, and a disk writes to two files for
+//! each of its slots. So a segment grows with the number of files that it touches, and the flushes' cost for a byte is
+//! the same on a disk with hundreds of slots as on one with a few.
+//!
 //! Journaling writes every byte twice. So on a disk that syncs quickly, a large append of fragments bypasses the
 //! journal as a *direct write*: the journal records only its checksum, and its file is synced as part of the commit.
 
-mod pacing;
 mod segment;
 mod sync_times;
 #[cfg(test)]
@@ -27,7 +30,7 @@ use tokio::{
     time::Instant,
 };
 
-pub use self::{pacing::Pacing, segment::replay};
+pub use self::segment::replay;
 use self::{
     segment::{encode_group, flush},
     sync_times::SyncTimes,
@@ -36,8 +39,10 @@ use super::{DirectWrite, Edit, FileName, Store, Volume};
 
 /// A group takes no more commits once it has this many bytes.
 const MAX_GROUP_BYTES: usize = 16 << 20;
-/// While the previous segment is being flushed, a segment may grow to this many times its usual size. A flush costs a
-/// sync for each file however little was written to it, so a disk that falls behind does better with fewer flushes.
+/// A segment of the least size pays for flushing this many files, and one that touches more is longer in proportion. By
+/// default that is 2 MiB for each file, which a hard disk writes in the time of one seek.
+const FILES_PER_SEGMENT: u64 = 32;
+/// While the previous segment is being flushed, a segment may grow to this many times its usual size.
 const MAX_STRETCH: u64 = 4;
 /// An idle disk flushes its journal, and measures its free space, this often.
 const IDLE_FLUSH_INTERVAL: Duration = Duration::from_secs(1);
@@ -48,8 +53,10 @@ type Flush = Shared<BoxFuture<'static, Result<(), Fault>>>;
 
 pub(super) enum Request {
     Commit(Vec<Edit>, Option<DirectWrite>, Pace, oneshot::Sender<Result<(), Fault>>),
-    /// Asks that the journal drop its edits of a file. The reply is the flush to wait for, if one is needed.
-    Purge(FileName, oneshot::Sender<Option<Flush>>),
+    /// Asks whether a replay might change this file.
+    HasEditsOf(FileName, oneshot::Sender<bool>),
+    /// Asks for a flush of all that has been committed. The reply is the flush to wait for.
+    Flush(oneshot::Sender<Option<Flush>>),
 }
 
 /// The commits that will share a sync.
@@ -68,22 +75,23 @@ pub(super) struct Journal {
     touched: BTreeSet<FileName>,
     /// The flush of the previous segment, and the files that this previous segment touched.
     last_flush: Option<(Flush, BTreeSet<FileName>)>,
-    purges: Vec<(FileName, oneshot::Sender<Option<Flush>>)>,
+    /// Those who have asked for a flush, which begins once the last one is over.
+    awaiting_flush: Vec<oneshot::Sender<Option<Flush>>>,
     sync_times: SyncTimes,
 }
 
 impl Journal {
     pub fn new(store: Arc<Store>) -> Self {
-        let (touched, last_flush, purges) = Default::default();
-        Self { store, segment: 0, length: 0, touched, last_flush, purges, sync_times: SyncTimes::new() }
+        let (touched, last_flush, awaiting_flush) = Default::default();
+        Self { store, segment: 0, length: 0, touched, last_flush, awaiting_flush, sync_times: SyncTimes::new() }
     }
 
     pub async fn run(mut self, mut requests: mpsc::Receiver<Request>) {
         loop {
             let first = tokio::select! {
                 biased;
-                () = self.flushed(), if !self.purges.is_empty() => {
-                    self.answer_purges().await;
+                () = self.flushed(), if !self.awaiting_flush.is_empty() => {
+                    self.rotate().await;
                     continue;
                 }
                 first = tokio::time::timeout(IDLE_FLUSH_INTERVAL, requests.recv()) => first,
@@ -99,17 +107,21 @@ impl Journal {
                 let outcome = self.commit(edits, direct_writes).await;
                 replies.into_iter().for_each(|reply| drop(reply.send(outcome.clone())));
             }
-            if self.length >= self.longest_segment() {
+            let (usual, longest) = self.segment_bytes();
+            if self.length >= longest {
                 self.rotate().await;
-            } else if self.length >= self.store.limits.segment_bytes {
+            } else if self.length >= usual {
                 self.rotate_unless_flushing().await;
             }
-            self.answer_purges().await;
         }
     }
 
-    fn longest_segment(&self) -> u64 {
-        (MAX_STRETCH * self.store.limits.segment_bytes).min(self.store.capacity_bytes / 64)
+    /// The length at which the current segment is flushed, and the length at which commits wait for that.
+    fn segment_bytes(&self) -> (u64, u64) {
+        let least = self.store.limits.segment_bytes;
+        let usual = least.max(least / FILES_PER_SEGMENT * self.touched.len() as u64);
+        let room = self.store.room_for_segment();
+        (usual.min(room / 2), (MAX_STRETCH * usual).min(room))
     }
 
     /// Forms a group from the waiting requests. While the group has only bulk commits, it waits a moment for more.
@@ -119,7 +131,8 @@ impl Journal {
         while let Some(request) = next {
             gather_until = gather_until.filter(|_| matches!(request, Request::Commit(_, _, Pace::Bulk, _)));
             match request {
-                Request::Purge(name, reply) => self.purges.push((name, reply)),
+                Request::HasEditsOf(name, reply) => _ = reply.send(self.has_edits_of(name)),
+                Request::Flush(reply) => self.awaiting_flush.push(reply),
                 Request::Commit(edits, direct_write, _, reply) => {
                     weight += edits.iter().map(Edit::weight).sum::<usize>();
                     weight += direct_write.as_ref().map_or(0, |direct_write| direct_write.bytes.len());
@@ -137,16 +150,10 @@ impl Journal {
         commits
     }
 
-    /// Answers the purges of files that the current segment has not touched. The others wait until the flush in
-    /// progress is over, and the segment can be rotated.
-    async fn answer_purges(&mut self) {
-        if self.purges.iter().any(|(name, _)| self.touched.contains(name)) {
-            self.rotate_unless_flushing().await;
-        }
-        for (name, reply) in self.purges.extract_if(.., |(name, _)| !self.touched.contains(name)) {
-            let flush = self.last_flush.as_ref().filter(|(_, touched)| touched.contains(&name));
-            drop(reply.send(flush.map(|(flush, _)| flush.clone())));
-        }
+    fn has_edits_of(&self, name: FileName) -> bool {
+        let is_being_flushed =
+            |(flush, touched): &(Flush, BTreeSet<_>)| touched.contains(&name) && flush.clone().now_or_never().is_none();
+        self.touched.contains(&name) || self.last_flush.as_ref().is_some_and(is_being_flushed)
     }
 
     async fn flushed(&self) {
@@ -168,8 +175,13 @@ impl Journal {
             direct_writes.extract_if(.., |direct_write| !self.sync_times.is_worth_a_sync(direct_write.bytes.len()));
         edits.extend(too_short.map(|DirectWrite { name, offset, bytes }| Edit::Write { name, offset, bytes }));
         let syncs = 1 + direct_writes.len() as u32;
-        self.touched
-            .extend(edits.iter().map(Edit::name).chain(direct_writes.iter().map(|direct_write| direct_write.name)));
+        for edit in &edits {
+            match edit {
+                Edit::Synced { name } => self.touched.remove(name),
+                edit => self.touched.insert(edit.name()),
+            };
+        }
+        self.touched.extend(direct_writes.iter().map(|direct_write| direct_write.name));
         let (segment, offset, began) = (FileName::Journal(self.segment), self.length, Instant::now());
         let limits = self.store.limits;
         let write = move |volume: &Volume| {
@@ -184,34 +196,25 @@ impl Journal {
             volume.measure_space();
             Ok(group.len() as u64)
         };
-        let written = self.store.run_timed(write).await?;
-        self.length += written;
-        self.store.pacing.add(-(written as i64));
+        self.length += self.store.run_timed(write).await?;
         self.sync_times.note(began.elapsed() / syncs);
         Ok(())
     }
 
     /// Begins a new segment, and starts to flush the current segment in the background.
     async fn rotate(&mut self) {
-        if self.touched.is_empty() {
-            return;
+        if self.length > 0 {
+            // At most two segments exist, and they are deleted in order. A failure is remembered by the volume.
+            self.flushed().await;
+            let (store, segment) = (self.store.clone(), FileName::Journal(self.segment));
+            let touched = self.touched.clone();
+            let flush = async move { store.run(move |volume| flush(volume, &touched, &[segment])).await };
+            let flush = self.store.host.detach(flush).boxed().shared();
+            self.last_flush = Some((flush, std::mem::take(&mut self.touched)));
+            (self.segment, self.length) = (self.segment + 1, 0);
         }
-        // At most two segments exist, and they are deleted in order. A failure is remembered by the volume.
-        if let Some((flush, _)) = self.last_flush.take() {
-            drop(flush.await);
+        for reply in self.awaiting_flush.drain(..) {
+            drop(reply.send(self.last_flush.as_ref().map(|(flush, _)| flush.clone())));
         }
-        let (store, segment) = (self.store.clone(), FileName::Journal(self.segment));
-        let touched = self.touched.clone();
-        let (longest, pacing) = (self.longest_segment(), store.pacing.clone());
-        pacing.reset(longest / MAX_STRETCH);
-        let room_per_file = (longest - longest / MAX_STRETCH) as i64 / touched.len() as i64;
-        let job = move |volume: &Volume| flush(volume, &touched, &[segment], || pacing.add(room_per_file));
-        let flush = async move {
-            let flushed = store.run(job).await;
-            store.pacing.reset(u64::MAX);
-            flushed
-        };
-        self.last_flush = Some((self.store.host.detach(flush).boxed().shared(), std::mem::take(&mut self.touched)));
-        (self.segment, self.length) = (self.segment + 1, 0);
     }
 }

@@ -156,19 +156,14 @@ pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
     touched.extend(
         last_bypassed.iter().map(|direct_write| direct_write.name).filter(|name| volume.length(*name).is_some()),
     );
-    flush(volume, &touched, &segments, || {})
+    flush(volume, &touched, &segments)
 }
 
 /// Syncs the files that some segments have touched, and then deletes those segments.
-pub fn flush(
-    volume: &Volume,
-    touched: &BTreeSet<FileName>,
-    segments: &[FileName],
-    on_synced: impl Fn(),
-) -> io::Result<()> {
+pub fn flush(volume: &Volume, touched: &BTreeSet<FileName>, segments: &[FileName]) -> io::Result<()> {
     for names in Vec::from_iter(touched).chunks(FILES_FLUSHED_TOGETHER) {
         names.iter().for_each(|name| volume.start_write_back(**name));
-        names.iter().try_for_each(|name| volume.sync(**name).map(|()| on_synced()))?;
+        names.iter().try_for_each(|name| volume.sync_if_there(**name))?;
     }
     segments.iter().try_for_each(|segment| volume.remove(*segment))
 }

@@ -181,7 +181,7 @@ async fn a_replay_brings_back_nothing_of_a_file_that_a_draft_has_replaced() {
     store.commit(Edit::replace(CONTAINER, "a long old file")).await.unwrap();
     let draft = store.draft();
     store.volume.write(draft, 0, b"new").unwrap();
-    store.install_promptly(draft, CONTAINER).await.unwrap();
+    store.install(draft, CONTAINER).await.unwrap();
     store.commit(Edit::replace_from(CONTAINER, 3, "er")).await.unwrap();
     tasks.end();
     store.quiesce().await;
