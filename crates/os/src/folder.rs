@@ -8,8 +8,10 @@ use std::{
         fd::AsRawFd,
         unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     },
+    panic::resume_unwind,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock, atomic::Ordering::SeqCst},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -102,7 +104,7 @@ impl Folder {
         }
     }
 
-    fn file(&self, name: &str, create: bool) -> io::Result<Arc<OpenFile>> {
+    fn file0(&self, name: &str, create: bool) -> io::Result<Arc<OpenFile>> {
         if let Some(file) = self.open.get(name) {
             return Ok(file);
         }
@@ -192,6 +194,29 @@ impl Folder {
     }
 }
 
+fn knob(name: &str, default: usize) -> usize {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+}
+static DEFER: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("XB", 0));
+#[expect(unsafe_code)]
+fn write_back(open: &OpenFile, flags: u32) {
+    unsafe { sync_file_range(open.file.as_raw_fd(), 0, 0, flags) };
+}
+impl Folder {
+    fn drain(&self, open: &OpenFile) -> io::Result<()> {
+        let (offset, bytes) = &mut *open.pending.lock();
+        if !bytes.is_empty() {
+            open.file.write_all_at(&std::mem::take(bytes), *offset)?;
+        }
+        Ok(())
+    }
+    fn file(&self, name: &str, create: bool) -> io::Result<Arc<OpenFile>> {
+        let open = self.file0(name, create)?;
+        self.drain(&open)?;
+        Ok(open)
+    }
+}
+
 fn vanished() -> io::Error {
     io::Error::other("the disk's files have been deleted while in use")
 }
@@ -255,6 +280,23 @@ impl Files for Folder {
     }
 
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if *DEFER > 0 && (name.ends_with("/log") || (*DEFER > 1 && name.contains("container"))) {
+            let open = self.file0(name, true)?;
+            let mut pending = open.pending.lock();
+            if pending.1.is_empty() {
+                pending.0 = offset;
+            }
+            if pending.0 + pending.1.len() as u64 == offset {
+                pending.1.extend_from_slice(bytes);
+                open.dirty.store(true, SeqCst);
+                if pending.1.len() >= 1 << 20 {
+                    drop(pending);
+                    self.drain(&open)?;
+                    write_back(&open, SYNC_FILE_RANGE_WRITE);
+                }
+                return Ok(());
+            }
+        }
         self.change(name, |file| file.write_all_at(bytes, offset))
     }
 
@@ -278,15 +320,36 @@ impl Files for Folder {
         Ok(())
     }
 
-    #[expect(
-        unsafe_code,
-        reason = "no library wraps this call, and it makes a flush of many files three times as fast"
-    )]
-    fn start_write_back(&self, name: &str) {
-        let Some(open) = self.open.get(name) else { return };
-        // SAFETY: the call takes only numbers, and `open` keeps the descriptor valid. Without a flag that waits, it
-        // leaves any failure for the next sync to report.
-        unsafe { sync_file_range(open.file.as_raw_fd(), 0, 0, SYNC_FILE_RANGE_WRITE) };
+    /// Syncs that run at the same time share one commit of the file system's own journal, and one flush of the drive's
+    /// cache. One after another, each would pay for its own.
+    fn sync_together(&self, names: &[String]) -> io::Result<()> {
+        if names.len() > 1 {
+            let opened = Vec::from_iter(names.iter().filter_map(|name| self.open.get(name)));
+            for open in &opened {
+                self.drain(open)?;
+            }
+            if knob("XC", 32) > 1000 {
+                opened.iter().for_each(|open| open.dirty.store(false, SeqCst));
+                return Ok(nix::unistd::syncfs(&self.locked)?);
+            }
+            opened.iter().for_each(|open| write_back(open, SYNC_FILE_RANGE_WRITE));
+            if knob("XP", 1) == 0 {
+                return names.iter().try_for_each(|name| self.sync_if_there(name));
+            }
+            if knob("XW", 1) == 1 {
+                opened.iter().for_each(|open| write_back(open, 1));
+            }
+        }
+        let Some((first, others)) = names.split_first() else { return Ok(()) };
+        thread::scope(|scope| {
+            let start = |name| thread::Builder::new().spawn_scoped(scope, move || self.sync_if_there(name));
+            let started = Vec::from_iter(others.iter().map(|name| (name, start(name))));
+            self.sync_if_there(first)?;
+            started.into_iter().try_for_each(|(name, thread)| match thread {
+                Ok(thread) => thread.join().unwrap_or_else(|panic| resume_unwind(panic)),
+                Err(_) => self.sync_if_there(name),
+            })
+        })
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

@@ -65,9 +65,18 @@ pub trait Files: Send + Sync {
     /// durability.
     fn sync(&self, name: &str) -> io::Result<()>;
 
-    /// Starts to write the file's changes to the device, without waiting. It promises nothing, but files that are
-    /// started together and then synced share one commit of the file system's own journal.
-    fn start_write_back(&self, _name: &str) {}
+    /// Like [`Self::sync`] for each of a few files, at about the cost of one. Files that do not exist are passed over.
+    fn sync_together(&self, names: &[String]) -> io::Result<()> {
+        names.iter().try_for_each(|name| self.sync_if_there(name))
+    }
+
+    /// Like [`Self::sync`], for a file that may have been removed.
+    fn sync_if_there(&self, name: &str) -> io::Result<()> {
+        match self.sync(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            synced => synced,
+        }
+    }
 
     /// Renames atomically, replacing `to`. The rename is durable on return.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;

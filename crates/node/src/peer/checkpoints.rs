@@ -20,14 +20,7 @@ use gridvault_wire::{
     peer::{AskBases, CheckpointStep, Checkpointing, ReadLog, ReadRun, Shard, Urgency},
 };
 
-use super::{
-    PEER_TIMEOUT,
-    log::run_file,
-    replica::Replica,
-    replicas::Replicas,
-    supernode_of,
-    trim::Trimmer,
-};
+use super::{PEER_TIMEOUT, log::run_file, replica::Replica, replicas::Replicas, supernode_of, trim::Trimmer};
 use crate::{
     Node,
     budget::Budget,

@@ -207,18 +207,17 @@ impl Volume {
         self.change_durably(|files| files.sync(&name.to_string()))
     }
 
-    /// See [`Files::start_write_back`].
-    pub fn start_write_back(&self, name: FileName) {
-        self.files.start_write_back(&name.to_string());
-    }
-
     /// Syncs a file that another task may delete at any time. A missing file does not mark the disk as failed.
     pub fn sync_if_there(&self, name: FileName) -> io::Result<()> {
-        self.counters.syncs.fetch_add(1, Relaxed);
-        self.change_durably(|files| match files.sync(&name.to_string()) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            synced => synced,
-        })
+        self.sync_together(&[name])
+    }
+
+    /// The same for several files. See [`Files::sync_together`].
+    pub fn sync_together(&self, names: &[FileName]) -> io::Result<()> {
+        self.counters.syncs.fetch_add(names.len() as u64, Relaxed);
+        self.change(|files| files.sync_together(&Vec::from_iter(names.iter().map(FileName::to_string))))?;
+        self.work_bytes.fetch_add(SYNC_BYTES * names.len() as u64, Relaxed);
+        Ok(())
     }
 
     /// Durably puts a draft in the place of `name`.

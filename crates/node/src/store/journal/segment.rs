@@ -161,9 +161,9 @@ pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
 
 /// Syncs the files that some segments have touched, and then deletes those segments.
 pub fn flush(volume: &Volume, touched: &BTreeSet<FileName>, segments: &[FileName]) -> io::Result<()> {
-    for names in Vec::from_iter(touched).chunks(FILES_FLUSHED_TOGETHER) {
-        names.iter().for_each(|name| volume.start_write_back(**name));
-        names.iter().try_for_each(|name| volume.sync_if_there(**name))?;
-    }
+    let touched = Vec::from_iter(touched.iter().copied());
+    touched
+        .chunks(std::env::var("XC").map_or(FILES_FLUSHED_TOGETHER, |it| it.parse().unwrap()))
+        .try_for_each(|names| volume.sync_together(names))?;
     segments.iter().try_for_each(|segment| volume.remove(*segment))
 }
