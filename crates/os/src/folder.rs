@@ -17,7 +17,7 @@ use std::{
 
 use gridvault_platform::{Files, Reach, Space, Stretch};
 use memmap2::MmapMut;
-use nix::libc::{O_DIRECT, SYNC_FILE_RANGE_WRITE, sync_file_range};
+use nix::libc::{O_DIRECT, SYNC_FILE_RANGE_WAIT_BEFORE, SYNC_FILE_RANGE_WRITE, sync_file_range};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
@@ -104,7 +104,7 @@ impl Folder {
         }
     }
 
-    fn file0(&self, name: &str, create: bool) -> io::Result<Arc<OpenFile>> {
+    fn file(&self, name: &str, create: bool) -> io::Result<Arc<OpenFile>> {
         if let Some(file) = self.open.get(name) {
             return Ok(file);
         }
@@ -148,6 +148,16 @@ impl Folder {
         let _alone = open.name_synced.lock();
         open.dirty.store(false, SeqCst);
         self.record_sync_outcome(open.file.sync_data())
+    }
+
+    /// The kernel reports a failed write-back only once, so one that this sees counts as a failed sync.
+    fn wait_for_write_back(&self, open: &OpenFile) -> io::Result<()> {
+        let _alone = open.name_synced.lock();
+        match write_back(&open.file, SYNC_FILE_RANGE_WAIT_BEFORE) {
+            // A sandbox may lack the call. The sync then does all the work.
+            Err(error) if error.kind() == ErrorKind::Unsupported => Ok(()),
+            outcome => self.record_sync_outcome(outcome),
+        }
     }
 
     fn sync_parent(&self, path: &Path) -> io::Result<()> {
@@ -194,26 +204,13 @@ impl Folder {
     }
 }
 
-fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
-static DEFER: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("XB", 0));
-#[expect(unsafe_code)]
-fn write_back(open: &OpenFile, flags: u32) {
-    unsafe { sync_file_range(open.file.as_raw_fd(), 0, 0, flags) };
-}
-impl Folder {
-    fn drain(&self, open: &OpenFile) -> io::Result<()> {
-        let (offset, bytes) = &mut *open.pending.lock();
-        if !bytes.is_empty() {
-            open.file.write_all_at(&std::mem::take(bytes), *offset)?;
-        }
-        Ok(())
-    }
-    fn file(&self, name: &str, create: bool) -> io::Result<Arc<OpenFile>> {
-        let open = self.file0(name, create)?;
-        self.drain(&open)?;
-        Ok(open)
+/// Starts to write a file's changed bytes to the device, or waits for that. It makes nothing durable.
+#[expect(unsafe_code, reason = "no library wraps this call, and it makes a flush of many files three times as fast")]
+fn write_back(file: &File, flags: u32) -> io::Result<()> {
+    // SAFETY: the call takes only numbers, and the borrow keeps the descriptor valid.
+    match unsafe { sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 
@@ -280,23 +277,6 @@ impl Files for Folder {
     }
 
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        if *DEFER > 0 && (name.ends_with("/log") || (*DEFER > 1 && name.contains("container"))) {
-            let open = self.file0(name, true)?;
-            let mut pending = open.pending.lock();
-            if pending.1.is_empty() {
-                pending.0 = offset;
-            }
-            if pending.0 + pending.1.len() as u64 == offset {
-                pending.1.extend_from_slice(bytes);
-                open.dirty.store(true, SeqCst);
-                if pending.1.len() >= 1 << 20 {
-                    drop(pending);
-                    self.drain(&open)?;
-                    write_back(&open, SYNC_FILE_RANGE_WRITE);
-                }
-                return Ok(());
-            }
-        }
         self.change(name, |file| file.write_all_at(bytes, offset))
     }
 
@@ -323,24 +303,13 @@ impl Files for Folder {
     /// Syncs that run at the same time share one commit of the file system's own journal, and one flush of the drive's
     /// cache. One after another, each would pay for its own.
     fn sync_together(&self, names: &[String]) -> io::Result<()> {
-        if names.len() > 1 {
-            let opened = Vec::from_iter(names.iter().filter_map(|name| self.open.get(name)));
-            for open in &opened {
-                self.drain(open)?;
-            }
-            if knob("XC", 32) > 1000 {
-                opened.iter().for_each(|open| open.dirty.store(false, SeqCst));
-                return Ok(nix::unistd::syncfs(&self.locked)?);
-            }
-            opened.iter().for_each(|open| write_back(open, SYNC_FILE_RANGE_WRITE));
-            if knob("XP", 1) == 0 {
-                return names.iter().try_for_each(|name| self.sync_if_there(name));
-            }
-            if knob("XW", 1) == 1 {
-                opened.iter().for_each(|open| write_back(open, 1));
-            }
-        }
         let Some((first, others)) = names.split_first() else { return Ok(()) };
+        if !others.is_empty() {
+            // With their bytes written beforehand, the syncs all reach the file system's journal at the same moment.
+            let opened = Vec::from_iter(names.iter().filter_map(|name| self.open.get(name)));
+            opened.iter().for_each(|open| drop(write_back(&open.file, SYNC_FILE_RANGE_WRITE)));
+            opened.iter().try_for_each(|open| self.wait_for_write_back(open))?;
+        }
         thread::scope(|scope| {
             let start = |name| thread::Builder::new().spawn_scoped(scope, move || self.sync_if_there(name));
             let started = Vec::from_iter(others.iter().map(|name| (name, start(name))));

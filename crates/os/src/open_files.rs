@@ -16,7 +16,6 @@ const MAX_CLEAN: usize = 512;
 
 pub(crate) struct OpenFile {
     pub file: File,
-    pub pending: Mutex<(u64, Vec<u8>)>,
     /// The file has been written since it was last synced. The kernel may forget a failed write-back once the file is
     /// closed.
     pub dirty: AtomicBool,
@@ -47,12 +46,7 @@ impl OpenFiles {
 
     /// Adds a file. If another thread has added that name first, its file is returned instead.
     pub fn insert(&self, name: &str, file: File) -> Arc<OpenFile> {
-        let file = Arc::new(OpenFile {
-            file,
-            pending: Mutex::default(),
-            dirty: AtomicBool::default(),
-            name_synced: Mutex::default(),
-        });
+        let file = Arc::new(OpenFile { file, dirty: AtomicBool::default(), name_synced: Mutex::default() });
         let Table { files, now } = &mut *self.0.lock();
         files.entry(name.into()).or_insert((file, *now)).0.clone()
     }

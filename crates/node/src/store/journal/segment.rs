@@ -16,7 +16,7 @@ use crate::store::{DirectWrite, Edit, FileName, Volume};
 
 /// The most bytes that a frame takes besides the file data in it.
 const FRAME_OVERHEAD_BYTES: usize = frame::HEADER_BYTES + 64;
-/// A flush starts to write so many files back at once. More would keep commits waiting for longer on a hard disk.
+/// A flush syncs so many files at once. More would keep commits waiting for longer on a hard disk.
 const FILES_FLUSHED_TOGETHER: usize = 32;
 
 /// One frame of the journal.
@@ -162,8 +162,6 @@ pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
 /// Syncs the files that some segments have touched, and then deletes those segments.
 pub fn flush(volume: &Volume, touched: &BTreeSet<FileName>, segments: &[FileName]) -> io::Result<()> {
     let touched = Vec::from_iter(touched.iter().copied());
-    touched
-        .chunks(std::env::var("XC").map_or(FILES_FLUSHED_TOGETHER, |it| it.parse().unwrap()))
-        .try_for_each(|names| volume.sync_together(names))?;
+    touched.chunks(FILES_FLUSHED_TOGETHER).try_for_each(|names| volume.sync_together(names))?;
     segments.iter().try_for_each(|segment| volume.remove(*segment))
 }
