@@ -65,6 +65,9 @@ pub trait Files: Send + Sync {
     /// durability.
     fn sync(&self, name: &str) -> io::Result<()>;
 
+    /// Starts to write the file's changes to the device, without waiting. It promises nothing.
+    fn start_write_back(&self, _name: &str) {}
+
     /// Like [`Self::sync`] for each of a few files, at about the cost of one. Files that do not exist are passed over.
     fn sync_together(&self, names: &[String]) -> io::Result<()> {
         names.iter().try_for_each(|name| self.sync_if_there(name))

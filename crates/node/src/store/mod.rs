@@ -12,6 +12,7 @@ mod journal;
 mod name;
 mod space;
 mod spill;
+mod tails;
 mod timing;
 mod volume;
 

@@ -37,7 +37,8 @@ impl Store {
             || space.free_bytes < GIB.min(space.total_bytes / 8) + headroom
     }
 
-    /// The most that one segment of the journal may take. Two such always fit into the reserve or the space before it.
+    /// The most that one segment of the journal may take. Two such take a quarter of the free space, or fit into the
+    /// reserve.
     pub(super) fn room_for_segment(&self) -> u64 {
         let free = self.capacity_bytes.saturating_sub(self.volume.used_bytes()).min(self.volume.space().free_bytes);
         (self.capacity_bytes / 64).max(free / 8)

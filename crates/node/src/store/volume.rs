@@ -12,11 +12,15 @@ use std::{
     },
 };
 
+use bytes::Bytes;
 use gridvault_platform::{Files, Reach, Space, Stretch};
 use gridvault_protocol::{manifest::ContainerId, prefix::Prefix};
 use parking_lot::Mutex;
 
-use super::{ChainFile, FileName};
+use super::{
+    ChainFile, FileName,
+    tails::{Tail, Tails},
+};
 
 /// The longest file that is read into memory whole. Only logs, checkpoints and the journal can be longer, and they are
 /// read in pieces. The limit is needed because a damaged file can have any length.
@@ -40,6 +44,8 @@ pub struct Volume {
     files: Arc<dyn Files>,
     counters: Arc<Counters>,
     sizes: Mutex<Sizes>,
+    /// Held while a tail is written to its file, so that no other change of that file overtakes it.
+    writing_tail: Mutex<()>,
     /// The space reserved by the writes that are under way.
     reserved_bytes: AtomicU64,
     /// The bytes that have been written, with each sync counted as [`SYNC_BYTES`] more.
@@ -67,6 +73,8 @@ struct Sizes {
     /// The part of `used_bytes` that is in logs and checkpoints.
     state_bytes: u64,
     space: Space,
+    /// They count in the lengths above.
+    tails: Tails,
 }
 
 impl Volume {
@@ -74,9 +82,15 @@ impl Volume {
         let ours = |(path, length): (String, u64)| Some((FileName::parse(&path)?, length));
         let lengths: BTreeMap<_, _> = files.list()?.into_iter().filter_map(ours).collect();
         let state_bytes = lengths.iter().filter(|(name, _)| is_state(**name)).map(|(_, length)| length).sum();
-        let sizes = Sizes { used_bytes: lengths.values().sum(), state_bytes, lengths, space: files.space()? };
-        let (reserved_bytes, work_bytes, failure) = Default::default();
-        Ok(Self { files, counters, sizes: Mutex::new(sizes), reserved_bytes, work_bytes, failure })
+        let sizes = Sizes {
+            used_bytes: lengths.values().sum(),
+            state_bytes,
+            lengths,
+            space: files.space()?,
+            tails: Tails::default(),
+        };
+        let (writing_tail, reserved_bytes, work_bytes, failure) = Default::default();
+        Ok(Self { files, counters, sizes: Mutex::new(sizes), writing_tail, reserved_bytes, work_bytes, failure })
     }
 
     pub fn length(&self, name: FileName) -> Option<u64> {
@@ -130,9 +144,10 @@ impl Volume {
         self.sizes.lock().state_bytes
     }
 
-    /// The file system's size and free space when they were last measured.
+    /// The file system's size and free space when they were last measured, less what the tails will take.
     pub fn space(&self) -> Space {
-        self.sizes.lock().space
+        let sizes = self.sizes.lock();
+        Space { free_bytes: sizes.space.free_bytes.saturating_sub(sizes.tails.bytes), ..sizes.space }
     }
 
     pub fn measure_space(&self) {
@@ -148,7 +163,20 @@ impl Volume {
 
     pub fn read(&self, name: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         self.counters.reads.fetch_add(1, Relaxed);
-        self.files.read(&name.to_string(), offset, length)
+        // The tail is taken first, since it may be written and dropped during the read.
+        let tail = self.tail(name);
+        let mut bytes = self.files.read(&name.to_string(), offset, length)?;
+        if let Some(tail) = tail {
+            let filled = bytes.len();
+            bytes.resize(length.min(filled + tail.length), 0);
+            let filled = tail.complete(offset, &mut bytes, filled);
+            bytes.truncate(filled);
+        }
+        Ok(bytes)
+    }
+
+    fn tail(&self, name: FileName) -> Option<Tail> {
+        self.sizes.lock().tails.get(name).cloned()
     }
 
     /// Whether the start of a file can be read from the device, and not just from a cache.
@@ -159,7 +187,17 @@ impl Volume {
 
     /// See [`Files::read_scattered`].
     pub fn read_scattered(&self, files: &mut [(String, Vec<Stretch>)], reach: Reach) {
+        let tail = |(path, _): &(String, _)| self.tail(FileName::parse(path)?);
+        let has_tails = self.sizes.lock().tails.bytes > 0;
+        let tails = if has_tails { Vec::from_iter(files.iter().map(tail)) } else { Vec::new() };
         self.counters.reads.fetch_add(self.files.read_scattered(files, reach) as u64, Relaxed);
+        for ((_, stretches), tail) in files.iter_mut().zip(tails) {
+            for Stretch { offset, buffer, outcome } in stretches {
+                if let (Some(tail), Some(Ok(filled))) = (&tail, outcome) {
+                    *filled = tail.complete(*offset, buffer, *filled);
+                }
+            }
+        }
     }
 
     /// Reads a whole file. A file that does not exist reads as empty.
@@ -175,10 +213,51 @@ impl Volume {
 
     pub fn write(&self, name: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
         check_length(name, offset)?;
+        self.write_tail(name)?;
+        self.write_through(name, offset, bytes)?;
+        self.sizes.lock().resize(name, |length| Some(length.unwrap_or(0).max(offset + bytes.len() as u64)));
+        Ok(())
+    }
+
+    /// Like [`Self::write`], for bytes that the journal has. An append waits in the file's [`Tail`], until that has
+    /// `full_bytes` or the file is synced or changed otherwise. Reads see it at once.
+    pub(super) fn write_behind(&self, name: FileName, offset: u64, bytes: &[u8], full_bytes: usize) -> io::Result<()> {
+        // The copy frees the message that the bytes came in.
+        let copy = Bytes::copy_from_slice(bytes);
+        let mut sizes = self.sizes.lock();
+        if sizes.lengths.get(&name) != Some(&offset) {
+            drop(sizes);
+            return self.write(name, offset, bytes);
+        }
+        gridvault_protocol::mark("an append that waits in memory");
+        sizes.resize(name, |_| Some(offset + bytes.len() as u64));
+        let is_full = sizes.tails.append(name, offset, copy) >= full_bytes;
+        drop(sizes);
+        if is_full {
+            self.write_tail(name)?;
+            self.files.start_write_back(&name.to_string());
+        }
+        Ok(())
+    }
+
+    /// Passes the file's tail on to the file system. After a failure the tail stays, and can still be read.
+    fn write_tail(&self, name: FileName) -> io::Result<()> {
+        if self.sizes.lock().tails.get(name).is_none() {
+            return Ok(());
+        }
+        let _alone = self.writing_tail.lock();
+        let Some(tail) = self.tail(name) else { return Ok(()) };
+        self.write_through(name, tail.offset, &tail.to_vec())?;
+        let mut sizes = self.sizes.lock();
+        sizes.tails.drop_written(name, &tail);
+        sizes.space.free_bytes = sizes.space.free_bytes.saturating_sub(tail.length as u64);
+        Ok(())
+    }
+
+    fn write_through(&self, name: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.change(|files| files.write(&name.to_string(), offset, bytes))?;
         self.counters.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
         self.work_bytes.fetch_add(bytes.len() as u64, Relaxed);
-        self.sizes.lock().resize(name, |length| Some(length.unwrap_or(0).max(offset + bytes.len() as u64)));
         Ok(())
     }
 
@@ -197,12 +276,14 @@ impl Volume {
 
     pub fn set_length(&self, name: FileName, length: u64) -> io::Result<()> {
         check_length(name, length)?;
+        self.write_tail(name)?;
         self.change(|files| files.set_length(&name.to_string(), length))?;
         self.sizes.lock().resize(name, |_| Some(length));
         Ok(())
     }
 
     pub fn sync(&self, name: FileName) -> io::Result<()> {
+        self.write_tail(name)?;
         self.counters.syncs.fetch_add(1, Relaxed);
         self.change_durably(|files| files.sync(&name.to_string()))
     }
@@ -214,6 +295,7 @@ impl Volume {
 
     /// The same for several files. See [`Files::sync_together`].
     pub fn sync_together(&self, names: &[FileName]) -> io::Result<()> {
+        names.iter().try_for_each(|name| self.write_tail(*name))?;
         self.counters.syncs.fetch_add(names.len() as u64, Relaxed);
         self.change(|files| files.sync_together(&Vec::from_iter(names.iter().map(FileName::to_string))))?;
         self.work_bytes.fetch_add(SYNC_BYTES * names.len() as u64, Relaxed);
@@ -223,6 +305,7 @@ impl Volume {
     /// Durably puts a draft in the place of `name`.
     pub fn install(&self, draft: FileName, name: FileName) -> io::Result<()> {
         self.sync(draft)?;
+        self.write_tail(name)?;
         self.change_durably(|files| files.rename(&draft.to_string(), &name.to_string()))?;
         let mut sizes = self.sizes.lock();
         let length = sizes.resize(draft, |_| None);
@@ -241,6 +324,7 @@ impl Volume {
     }
 
     pub fn remove(&self, name: FileName) -> io::Result<()> {
+        self.write_tail(name)?;
         self.change_durably(|files| files.remove(&name.to_string()))?;
         self.sizes.lock().resize(name, |_| None);
         Ok(())

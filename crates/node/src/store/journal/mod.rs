@@ -7,7 +7,8 @@
 //!
 //! A flush costs a seek and a sync for each file, however little was written to it, and a disk writes to two files for
 //! each of its slots. So a segment grows with the number of files that it touches, and the flushes' cost for a byte is
-//! the same on a disk with hundreds of slots as on one with a few.
+//! the same on a disk with hundreds of slots as on one with a few. Appends to so many files also wait in memory, as
+//! [tails](super::tails).
 //!
 //! Journaling writes every byte twice. So on a disk that syncs quickly, a large append of fragments bypasses the
 //! journal as a *direct write*: the journal records only its checksum, and its file is synced as part of the commit.
@@ -39,9 +40,11 @@ use super::{DirectWrite, Edit, FileName, Store, Volume};
 
 /// A group takes no more commits once it has this many bytes.
 const MAX_GROUP_BYTES: usize = 16 << 20;
-/// A segment of the least size pays for flushing this many files, and one that touches more is longer in proportion. By
-/// default that is 2 MiB for each file, which a hard disk writes in the time of one seek.
-const FILES_PER_SEGMENT: u64 = 32;
+/// A segment grows by this many pieces for each file that it touches. By default that is 2 MiB, which a hard disk writes
+/// in the time of one seek.
+const PIECES_PER_FILE: u64 = 2;
+/// A segment is flushed at this many times its least size however many files it touches, which bounds a replay.
+const MAX_GROWTH: u64 = 32;
 /// While the previous segment is being flushed, a segment may grow to this many times its usual size.
 const MAX_STRETCH: u64 = 4;
 /// An idle disk flushes its journal, and measures its free space, this often.
@@ -73,6 +76,8 @@ pub(super) struct Journal {
     length: u64,
     /// The files that the current segment has edits of.
     touched: BTreeSet<FileName>,
+    /// The files of the last group's direct writes. A replay checks no others.
+    last_bypassed: Vec<FileName>,
     /// The flush of the previous segment, and the files that this previous segment touched.
     last_flush: Option<(Flush, BTreeSet<FileName>)>,
     /// Those who have asked for a flush, which begins once the last one is over.
@@ -82,8 +87,17 @@ pub(super) struct Journal {
 
 impl Journal {
     pub fn new(store: Arc<Store>) -> Self {
-        let (touched, last_flush, awaiting_flush) = Default::default();
-        Self { store, segment: 0, length: 0, touched, last_flush, awaiting_flush, sync_times: SyncTimes::new() }
+        let (touched, last_bypassed, last_flush, awaiting_flush) = Default::default();
+        Self {
+            store,
+            segment: 0,
+            length: 0,
+            touched,
+            last_bypassed,
+            last_flush,
+            awaiting_flush,
+            sync_times: SyncTimes::new(),
+        }
     }
 
     pub async fn run(mut self, mut requests: mpsc::Receiver<Request>) {
@@ -119,9 +133,13 @@ impl Journal {
     /// The length at which the current segment is flushed, and the length at which commits wait for that.
     fn segment_bytes(&self) -> (u64, u64) {
         let least = self.store.limits.segment_bytes;
-        let usual = least.max(least / FILES_PER_SEGMENT * self.touched.len() as u64);
+        let usual = self.bytes_for_files().clamp(least, MAX_GROWTH * least);
         let room = self.store.room_for_segment();
         (usual.min(room / 2), (MAX_STRETCH * usual).min(room))
+    }
+
+    fn bytes_for_files(&self) -> u64 {
+        self.touched.len() as u64 * PIECES_PER_FILE * self.store.limits.piece_bytes as u64
     }
 
     /// Forms a group from the waiting requests. While the group has only bulk commits, it waits a moment for more.
@@ -153,7 +171,9 @@ impl Journal {
     fn has_edits_of(&self, name: FileName) -> bool {
         let is_being_flushed =
             |(flush, touched): &(Flush, BTreeSet<_>)| touched.contains(&name) && flush.clone().now_or_never().is_none();
-        self.touched.contains(&name) || self.last_flush.as_ref().is_some_and(is_being_flushed)
+        self.touched.contains(&name)
+            || self.last_bypassed.contains(&name)
+            || self.last_flush.as_ref().is_some_and(is_being_flushed)
     }
 
     async fn flushed(&self) {
@@ -181,14 +201,20 @@ impl Journal {
                 edit => self.touched.insert(edit.name()),
             };
         }
-        self.touched.extend(direct_writes.iter().map(|direct_write| direct_write.name));
+        self.last_bypassed = direct_writes.iter().map(|direct_write| direct_write.name).collect();
         let (segment, offset, began) = (FileName::Journal(self.segment), self.length, Instant::now());
         let limits = self.store.limits;
+        let has_many_files = self.bytes_for_files() > limits.segment_bytes;
         let write = move |volume: &Volume| {
             let group = encode_group(&edits, &direct_writes, &limits);
             volume.write(segment, offset, &group)?;
             volume.sync(segment)?;
-            edits.iter().try_for_each(|edit| edit.apply(volume))?;
+            edits.iter().try_for_each(|edit| match edit {
+                Edit::Write { name, offset, bytes } if has_many_files => {
+                    volume.write_behind(*name, *offset, bytes, limits.piece_bytes)
+                }
+                edit => edit.apply(volume),
+            })?;
             for direct_write in &direct_writes {
                 volume.write(direct_write.name, direct_write.offset, &direct_write.bytes)?;
                 volume.sync(direct_write.name)?;

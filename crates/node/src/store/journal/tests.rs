@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, pin::pin};
 
 use gridvault_os::{OsDisk, OsHost};
-use gridvault_platform::{Disk, Files, Job, Space};
+use gridvault_platform::{Disk, Files, Job, Reach, Space, Stretch};
 use gridvault_protocol::{limits::Limits, manifest::ContainerId, map::Term, prefix::Prefix};
 use parking_lot::Mutex;
 
@@ -116,7 +116,7 @@ impl Disk for Gated {
 }
 
 #[tokio::test]
-async fn commits_do_not_wait_for_a_flush_because_files_are_being_deleted() {
+async fn neither_commits_nor_removals_wait_for_a_flush_and_a_replay_brings_no_removed_file_back() {
     let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
     let disk = Arc::new(Gated(OsDisk::open(folder.path()).unwrap(), Mutex::default()));
     let (store, _) = Store::open(&tasks, disk.clone(), None, Limits::default(), Arc::default()).await.unwrap();
@@ -124,20 +124,26 @@ async fn commits_do_not_wait_for_a_flush_because_files_are_being_deleted() {
     commit(CONTAINER).await.unwrap();
     let (place, flush) = oneshot::channel();
     *disk.1.lock() = Some(place);
-    let mut first = pin!(store.remove(CONTAINER));
-    assert!(first.as_mut().now_or_never().is_none());
+    let mut flushed = pin!(store.flush_journal());
+    assert!(flushed.as_mut().now_or_never().is_none());
     let flush = flush.await.unwrap();
 
-    commit(FileName::Map).await.unwrap();
-    let mut second = pin!(store.remove(FileName::Map));
-    assert!(second.as_mut().now_or_never().is_none());
-    for _ in 0..2 {
-        let commit = commit(FileName::Chain(Prefix::ALL, ChainFile::Log));
-        tokio::time::timeout(Duration::from_secs(60), commit).await.unwrap().unwrap();
+    let meanwhile = async {
+        commit(FileName::Map).await?;
+        store.remove(CONTAINER).await?;
+        store.remove(FileName::Map).await?;
+        commit(FileName::Chain(Prefix::ALL, ChainFile::Log)).await
+    };
+    tokio::time::timeout(Duration::from_secs(60), meanwhile).await.unwrap().unwrap();
+    let crashed = tempfile::tempdir().unwrap();
+    let copy = volume_in(&crashed);
+    for name in store.volume.names() {
+        copy.write(name, 0, &store.volume.read_all(name).unwrap()).unwrap();
     }
-    assert!(second.as_mut().now_or_never().is_none());
+    replay(&copy, &store.limits).unwrap();
+    assert_eq!([CONTAINER, FileName::Map].map(|name| copy.length(name)), [None; 2]);
     disk.submit(flush);
-    assert_eq!((first.await, second.await), (Ok(()), Ok(())));
+    assert_eq!(flushed.await, Ok(()));
 }
 
 #[test]
@@ -187,4 +193,46 @@ async fn a_replay_brings_back_nothing_of_a_file_that_a_draft_has_replaced() {
     store.quiesce().await;
     replay(&store.volume, &store.limits).unwrap();
     assert_eq!(store.volume.read_all(CONTAINER).unwrap(), b"newer");
+}
+
+/// A store on which every append to an existing file waits in memory.
+async fn store_with_tails(folder: &tempfile::TempDir, tasks: &Tasks) -> Arc<Store> {
+    let limits = Limits { segment_bytes: 1 << 20, ..Limits::default() };
+    let store = Store::open(tasks, OsDisk::open(folder.path()).unwrap(), None, limits, Arc::default()).await.unwrap().0;
+    for (offset, bytes) in [(0, "abc"), (3, "def"), (6, "ghi")] {
+        store.commit(vec![Edit::Write { name: CONTAINER, offset, bytes: bytes.into() }]).await.unwrap();
+    }
+    store
+}
+
+#[tokio::test]
+async fn appends_that_wait_in_memory_can_be_read_even_once_the_disk_has_failed() {
+    let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
+    let volume = store_with_tails(&folder, &tasks).await.volume.clone();
+    assert!(volume.sync(FileName::Draft(1)).is_err() && volume.sync(CONTAINER).is_err());
+    for (start, end) in (0..11).flat_map(|start| (start..11).map(move |end| (start, end))) {
+        let (expected, mut buffer) = (&b"abcdefghi"[start.min(9)..end.min(9)], vec![0; end - start]);
+        assert_eq!(volume.read(CONTAINER, start as u64, end - start).unwrap(), expected);
+        let stretch = Stretch { offset: start as u64, buffer: &mut buffer, outcome: None };
+        let mut reads = [(CONTAINER.to_string(), vec![stretch])];
+        volume.read_scattered(&mut reads, Reach::Exact);
+        let filled = reads[0].1[0].outcome.take().unwrap().unwrap();
+        assert_eq!(&buffer[..filled], expected);
+    }
+}
+
+#[tokio::test]
+async fn appends_that_wait_in_memory_outlast_the_process_whether_or_not_the_journal_was_flushed() {
+    for is_flushed in [false, true] {
+        let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
+        let store = store_with_tails(&folder, &tasks).await;
+        if is_flushed {
+            store.flush_journal().await.unwrap();
+        }
+        tasks.end();
+        store.quiesce().await;
+        let volume = Volume::open(store.disk.files(), Arc::default()).unwrap();
+        replay(&volume, &store.limits).unwrap();
+        assert_eq!(volume.read_all(CONTAINER).unwrap(), b"abcdefghi");
+    }
 }
