@@ -4,14 +4,15 @@
 //!   at that supernode's leader, and any other write at its gateway (see [`Stage`]). A write that has no ticket
 //!   waits at its gateway too, but for a bounded time, since its payload takes memory.
 //! - Tickets and running writes together fill the node's [`Window`], whose size follows the measured delay.
-//! - Tokens take turns, and so do the streams of a token. A token gets one window at most, and all together two,
-//!   so a greedy token leaves room for the others.
+//! - Tokens take turns, and so do the streams of a token. Once the window is full, a second is open only to the tokens
+//!   whose recent [`Usage`] is light, so they do not wait for the greedy ones.
 //! - Small writes have a queue and a window's worth of their own, so a small backup does not wait for a crowd.
 //! - An overdue write leaves the window, and instead holds back further writes to the supernodes that it waits for. So
 //!   a stalled supernode, or a client that never uses its ticket, holds up the others for a moment at most.
 
 #[cfg(test)]
 mod tests;
+mod usage;
 mod window;
 
 use std::{
@@ -29,7 +30,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::window::{UsualDelay, Window};
+use self::{
+    usage::Usage,
+    window::{UsualDelay, Window},
+};
 use crate::fair_queue::{FairQueue, Flow};
 
 /// A waiting client is answered this often. It keeps its place if it asks again within as long.
@@ -49,6 +53,8 @@ const MAX_OVERDUE_TICKETS: usize = 1024;
 const MAX_OVERDUE_WINDOWS: usize = 16;
 /// A token's tickets are not honoured while it has this many of the largest windows of running writes.
 const MAX_RUNNING_WINDOWS: usize = MAX_OVERDUE_WINDOWS / 2;
+/// A token's usage is that among about this many of the largest windows of writes.
+const USAGE_WINDOWS: usize = 2;
 
 /// Which part a node has in admitting a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,6 +98,7 @@ struct State {
     /// See [`Admission::note_leading`].
     weight: f64,
     waiting: [FairQueue<Waiter>; CLASSES],
+    usage: [Usage; CLASSES],
     /// See [`MAX_WAITING_ENTRIES`].
     waiting_entries: BTreeMap<Option<Serial>, usize>,
     admitted: BTreeMap<u64, Admitted>,
@@ -132,6 +139,7 @@ impl Admission {
             usual_delays: Default::default(),
             weight: 1.0,
             waiting: Default::default(),
+            usage: Default::default(),
             waiting_entries: BTreeMap::new(),
             admitted: BTreeMap::new(),
             next_number: 0,
@@ -271,8 +279,6 @@ impl Drop for Permit {
 struct Occupancy {
     in_window: [usize; CLASSES],
     overdue_bytes: BTreeMap<Option<Serial>, usize>,
-    /// Each token's part of `in_window`.
-    by_token: [BTreeMap<Option<Serial>, usize>; CLASSES],
     /// The supernodes that overdue writes wait for, with the token if only that token is being refused, and the class.
     stalled: BTreeSet<(Prefix, Option<Serial>, usize)>,
 }
@@ -281,7 +287,6 @@ impl Occupancy {
     /// A write counts for its class's `limit` at most, or one ticket could take the room that is left for other tokens.
     fn add(&mut self, class: usize, limit: usize, claim: &Claim) {
         self.in_window[class] += claim.cost.min(limit);
-        *self.by_token[class].entry(claim.flow.token).or_default() += claim.cost.min(limit);
     }
 
     /// A large write may be overdue only for the cores that it needs, so it holds back no small one.
@@ -300,7 +305,7 @@ impl State {
         }
     }
 
-    /// How much of the class one token may hold.
+    /// The size of the class's window.
     fn limit(&self, class: usize) -> usize {
         match class {
             FORWARDED => self.limits.write_window_bytes,
@@ -363,15 +368,17 @@ impl State {
             .saturating_sub(occupancy.overdue_bytes.values().sum());
         for class in 0..CLASSES {
             let (limit, queue) = (self.limit(class), &mut self.waiting[class]);
-            while let Some(free) = (2 * limit).checked_sub(occupancy.in_window[class]).filter(|free| *free > 0) {
+            let usage = &mut self.usage[class];
+            while occupancy.in_window[class] < 2 * limit {
                 let has_room = |token| {
-                    let part = |of: &BTreeMap<_, usize>| of.get(&token).copied().unwrap_or(0);
-                    part(&occupancy.by_token[class]) < free && 3 * part(&occupancy.overdue_bytes) < free_for_overdue
+                    let overdue = occupancy.overdue_bytes.get(&token).copied().unwrap_or(0);
+                    (occupancy.in_window[class] < limit || usage.is_light(token)) && 3 * overdue < free_for_overdue
                 };
                 let may_go = |it: &Waiter| it.is_listening() && !occupancy.holds_back(class, &it.claim);
                 let Some(mut waiter) = queue.pop_where(has_room, may_go) else { break };
                 waiter.leave(&mut self.waiting_entries, Ok(self.next_number));
                 occupancy.add(class, limit, &waiter.claim);
+                usage.add(waiter.claim.flow.token, waiter.claim.cost, USAGE_WINDOWS * self.limits.write_window_bytes);
                 self.admitted.insert(self.next_number, Admitted::new(waiter.claim, false));
                 self.next_number += 1;
             }
