@@ -30,6 +30,9 @@ const SEGMENTS_IN_WAVE: u64 = 32;
 /// Under grouped placement, a wave that is not full is sent only once its source has been idle for this long. Small waves
 /// find less of what other clients have stored, so a source that is merely slow must not make them.
 const IDLE: Duration = Duration::from_secs(5);
+/// The same for the first wave, if all of it is new. A crowd of slow sources would otherwise leave the grid idle for
+/// their first ten seconds, and then all send at once.
+const FIRST_IDLE: Duration = Duration::from_secs(1);
 
 pub(super) struct TreeBuilder<'a> {
     upload: &'a Upload<'a>,
@@ -52,8 +55,9 @@ impl<'a> TreeBuilder<'a> {
 
     /// Returns the top block, once every block under it has been passed on in a wave.
     pub async fn run(mut self, mut runs: UnboundedReceiver<Run>, waves: UnboundedSender<Wave>) -> Result<Pending> {
+        let mut is_first = true;
         loop {
-            let (run, is_last) = self.gather(&mut runs).await;
+            let (run, is_last) = self.gather(&mut runs, std::mem::take(&mut is_first)).await;
             let (mut blocks, share) = run.map_or((Vec::new(), None), |run| (run.blocks, Some(run.share)));
             if let Some(homes) = &mut self.homes {
                 homes.place(&mut blocks).await?;
@@ -69,7 +73,7 @@ impl<'a> TreeBuilder<'a> {
     }
 
     /// Returns the blocks of the next wave, and whether the stream ends with them.
-    async fn gather(&self, runs: &mut UnboundedReceiver<Run>) -> (Option<Run>, bool) {
+    async fn gather(&self, runs: &mut UnboundedReceiver<Run>, is_first: bool) -> (Option<Run>, bool) {
         let Some(mut wave) = runs.recv().await else { return (None, true) };
         let options = self.upload.session.client.options;
         let (due, mut new_leaves, mut bytes) = (Instant::now() + LINGER, wave.new_leaves(), wave.bytes());
@@ -77,6 +81,7 @@ impl<'a> TreeBuilder<'a> {
         while wave.share.num_permits() < options.wave_permits() && bytes < longest {
             let next = match self.homes {
                 None => timeout_at(due, runs.recv()).await,
+                Some(_) if is_first && new_leaves == wave.blocks.len() => timeout(FIRST_IDLE, runs.recv()).await,
                 Some(_) if new_leaves >= options.chunking.mean_children() => timeout(IDLE, runs.recv()).await,
                 // However long the source is idle, leaves wait until there are enough for a bundle.
                 Some(_) => Ok(runs.recv().await),
