@@ -235,12 +235,17 @@ fn unconfirmed(state: &State, supernode: &Supernode, unheard: &[(u8, Holder)]) -
         slot.previous_owners.contains(holder) && !slot.is_stray(*holder)
     };
     let unheard: Vec<_> = unheard.iter().copied().filter(casts_doubt).collect();
-    let slots: BTreeSet<_> = unheard.iter().map(|(slot, _)| slot).collect();
-    // A node that has left two slots still had only one fragment of any block (R12).
-    let nodes: BTreeSet<_> = unheard.iter().map(|(_, holder)| holder.node).collect();
-    let slots_needed = slots.len().min(nodes.len()).saturating_sub(SLOTS - QUORUM);
+    let slots_needed = slots_too_many(&unheard);
     let blocks = state.index.damaged().filter(|(_, damage, _)| *damage != Damage::Lost).count() as u64;
     (slots_needed > 0 && blocks > 0).then_some(PossibleLoss { blocks, slots_needed, unheard })
+}
+
+/// By how many slots the loss of these holders exceeds what a block can bear.
+pub fn slots_too_many(holders: &[(u8, Holder)]) -> usize {
+    let slots: BTreeSet<_> = holders.iter().map(|(slot, _)| slot).collect();
+    // A node that has left two slots still had only one fragment of any block (R12).
+    let nodes: BTreeSet<_> = holders.iter().map(|(_, holder)| holder.node).collect();
+    slots.len().min(nodes.len()).saturating_sub(SLOTS - QUORUM)
 }
 
 #[cfg(test)]
@@ -300,5 +305,12 @@ mod tests {
             });
             assert_eq!(caught_up, log.and(files).is_some());
         }
+    }
+
+    #[test]
+    fn a_node_that_has_lost_two_disks_in_two_slots_has_cost_a_block_one_fragment() {
+        let holder = |(slot, node): (u8, _)| (slot, Holder { node: NodeId(node), disk: DiskId(slot.into()) });
+        let too_many = |nodes: [_; 4]| slots_too_many(&Vec::from_iter((0..).zip(nodes).map(holder)));
+        assert_eq!([[1, 2, 3, 4], [1, 2, 3, 3]].map(too_many), [1, 0]);
     }
 }

@@ -14,11 +14,12 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use gridvault_block::Address;
 use gridvault_protocol::{
-    QUORUM, SLOTS,
+    SLOTS,
     maintenance::{MaintenanceTask, Urgency},
     manifest::{ContainerId, Location, Record, rewritten},
-    map::{Holder, Slot},
+    map::Holder,
     state::{Damage, State},
+    survey::slots_too_many,
 };
 use gridvault_wire::{
     Fault, Request,
@@ -150,12 +151,15 @@ impl Reconciler {
         Ok(result.rotten_slots)
     }
 
-    /// Whether more than three of the slots that this term began with had a holder that has been given up. Strays do
-    /// not count (R20).
+    /// Whether more than three of the slots that this term began with, on as many nodes, had a holder that has been given
+    /// up. Strays do not count (R20).
     fn follows_a_loss(&self) -> Result<bool, Fault> {
-        let map = self.map.current()?;
-        let lost_a_holder = |slot: &&Slot| slot.holders().any(|it| map.is_forgotten(it) && !slot.is_stray(it));
-        Ok(self.chain.supernode.slots.iter().filter(lost_a_holder).count() > SLOTS - QUORUM)
+        let (map, mut given_up) = (self.map.current()?, Vec::new());
+        for (index, slot) in (0..).zip(&self.chain.supernode.slots) {
+            let holders = slot.holders().filter(|it| map.is_forgotten(*it) && !slot.is_stray(*it));
+            given_up.extend(holders.map(|holder| (index, holder)));
+        }
+        Ok(slots_too_many(&given_up) > 0)
     }
 
     /// Copies blocks into a new container, and commits the move: the core of compaction. Blocks keep their order, so
