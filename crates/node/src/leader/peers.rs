@@ -169,14 +169,21 @@ impl Peers {
 
     /// Returns once a request that is still unanswered has most likely been lost.
     async fn until_lost(&self, shard: Shard) -> Fault {
+        let mut was_idle = false;
         loop {
-            tokio::time::sleep(TIMEOUT / 2).await;
-            match self.rpc.ask(shard.holder.node, &IsAppending(shard), TIMEOUT / 2).await {
-                Ok(true) => self.note_progress(shard),
+            tokio::time::sleep(if was_idle { PING_EVERY } else { TIMEOUT / 2 }).await;
+            let answer = self.rpc.ask(shard.holder.node, &IsAppending(shard), TIMEOUT / 2).await;
+            was_idle = match answer {
+                Ok(true) => {
+                    self.note_progress(shard);
+                    false
+                }
                 // The question travels behind the request, which may itself still be on its way.
-                Err(Fault::Unreachable(_)) => {}
+                Err(Fault::Unreachable(_)) => false,
+                // If they arrive together, the question may just overtake the request, or its answer the reply.
+                Ok(false) if !was_idle => true,
                 _ => return Fault::Unreachable("a request or its reply was lost".into()),
-            }
+            };
         }
     }
 
