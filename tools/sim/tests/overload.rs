@@ -180,7 +180,6 @@ macro_rules! tests_on {
         }
 
         #[test]
-        #[ignore = "does not pass yet"]
         fn a_large_token_does_not_starve_a_small_one() {
             MACHINES.a_large_token_does_not_starve_a_small_one();
         }
@@ -201,7 +200,6 @@ macro_rules! tests_on {
         }
 
         #[test]
-        #[ignore = "does not pass yet"]
         fn four_times_the_load_keeps_the_rate_with_slow_sources() {
             let (best, measured) = (MACHINES.capacity().max(MACHINES.calm(1).bytes_per_second()), MACHINES.calm(2));
             assert!(measured.bytes_per_second() >= 0.9 * best, "{measured}");
