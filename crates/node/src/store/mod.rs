@@ -140,7 +140,8 @@ impl Store {
 
     /// Makes `edits` durable, atomically: a crash leaves all of them or none.
     pub async fn commit(&self, edits: Vec<Edit>) -> Result<(), Fault> {
-        self.commit_batch(edits, None, Pace::Prompt).await
+        let _waiting = self.begin_wait();
+        self.ask_journal(|reply| Request::Commit(edits, None, None, reply)).await?
     }
 
     /// Like [`Self::commit`], with a direct write of fragments. A crash may keep the edits and lose the direct write,
@@ -152,7 +153,7 @@ impl Store {
         pace: Pace,
     ) -> Result<(), Fault> {
         let _waiting = self.begin_wait();
-        self.ask_journal(|reply| Request::Commit(edits, direct_write, pace, reply)).await?
+        self.ask_journal(|reply| Request::Commit(edits, direct_write, Some(pace), reply)).await?
     }
 
     /// Returns a fresh temporary name, under which a large file is written until it is complete.

@@ -55,7 +55,8 @@ const GROUP_COMMIT_DELAY: Duration = Duration::from_millis(2);
 type Flush = Shared<BoxFuture<'static, Result<(), Fault>>>;
 
 pub(super) enum Request {
-    Commit(Vec<Edit>, Option<DirectWrite>, Pace, oneshot::Sender<Result<(), Fault>>),
+    /// Only a batch has a pace. Other commits, such as a fence or a new map, go ahead of the waiting batches.
+    Commit(Vec<Edit>, Option<DirectWrite>, Option<Pace>, oneshot::Sender<Result<(), Fault>>),
     /// Asks whether a replay might change this file.
     HasEditsOf(FileName, oneshot::Sender<bool>),
     /// Asks for a flush of all that has been committed. The reply is the flush to wait for.
@@ -68,6 +69,12 @@ struct Commits {
     edits: Vec<Edit>,
     direct_writes: Vec<DirectWrite>,
     replies: Vec<oneshot::Sender<Result<(), Fault>>>,
+}
+
+impl Commits {
+    fn changes(&self, name: FileName) -> bool {
+        self.edits.iter().any(|edit| edit.name() == name) || self.direct_writes.iter().any(|write| write.name == name)
+    }
 }
 
 pub(super) struct Journal {
@@ -116,10 +123,11 @@ impl Journal {
                 continue;
             };
             let Some(first) = first else { return };
-            let Commits { edits, direct_writes, replies } = self.gather(first, &mut requests).await;
-            if !replies.is_empty() {
-                let outcome = self.commit(edits, direct_writes).await;
-                replies.into_iter().for_each(|reply| drop(reply.send(outcome.clone())));
+            for Commits { edits, direct_writes, replies } in self.gather(first, &mut requests).await {
+                if !replies.is_empty() {
+                    let outcome = self.commit(edits, direct_writes).await;
+                    replies.into_iter().for_each(|reply| drop(reply.send(outcome.clone())));
+                }
             }
             let (usual, longest) = self.segment_bytes();
             if self.length >= longest {
@@ -142,16 +150,19 @@ impl Journal {
         self.touched.len() as u64 * PIECES_PER_FILE * self.store.limits.piece_bytes as u64
     }
 
-    /// Forms a group from the waiting requests. While the group has only bulk commits, it waits a moment for more.
-    async fn gather(&mut self, first: Request, requests: &mut mpsc::Receiver<Request>) -> Commits {
-        let (mut commits, mut weight) = (Commits::default(), 0);
+    /// Forms two groups from the waiting requests: of those that go ahead, and of the batches. While there are only bulk
+    /// commits, it waits a moment for more.
+    async fn gather(&mut self, first: Request, requests: &mut mpsc::Receiver<Request>) -> [Commits; 2] {
+        let (mut ahead, mut batches, mut weight) = (Commits::default(), Commits::default(), 0);
         let (mut next, mut gather_until) = (Some(first), Some(Instant::now() + GROUP_COMMIT_DELAY));
         while let Some(request) = next {
-            gather_until = gather_until.filter(|_| matches!(request, Request::Commit(_, _, Pace::Bulk, _)));
+            gather_until = gather_until.filter(|_| matches!(request, Request::Commit(_, _, Some(Pace::Bulk), _)));
             match request {
                 Request::HasEditsOf(name, reply) => _ = reply.send(self.has_edits_of(name)),
                 Request::Flush(reply) => self.awaiting_flush.push(reply),
-                Request::Commit(edits, direct_write, _, reply) => {
+                Request::Commit(edits, direct_write, pace, reply) => {
+                    let goes_ahead = pace.is_none() && !edits.iter().any(|edit| batches.changes(edit.name()));
+                    let commits = if goes_ahead { &mut ahead } else { &mut batches };
                     weight += edits.iter().map(Edit::weight).sum::<usize>();
                     weight += direct_write.as_ref().map_or(0, |direct_write| direct_write.bytes.len());
                     commits.edits.extend(edits);
@@ -165,7 +176,7 @@ impl Journal {
                 None => requests.try_recv().ok(),
             };
         }
-        commits
+        [ahead, batches]
     }
 
     fn has_edits_of(&self, name: FileName) -> bool {
