@@ -2,6 +2,9 @@
 
 *2027-01-05*
 
+> **Partly overturned.** The journal is no longer paced ([135](135-flushing-hundreds-of-files.md)), and tokens share a
+> window by their recent usage ([136](136-fair-shares-for-a-lone-client.md)).
+
 ## The problem
 
 Nothing limited how much work the grid took on. A gateway held large writes back for half a second at most

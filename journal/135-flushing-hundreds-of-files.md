@@ -30,7 +30,7 @@ at a random moment.
 With one sync after another, as before, a flush took over a minute: between commits, each sync paid for a commit of
 ext4's own journal. With no flush at all, the kernel's write-back still held commits up for 3 s.
 
-Then whole grids, with the longer segments (@VARIANTS@): 192 writers for 120 s, one run each. The rate is twice what the
+Then whole grids, with the longer segments ("store: ways to flush, chosen by variables"): 192 writers for 120 s, one run each. The rate is twice what the
 clients sent, which is about that of the backups.
 
 | Appends | The flush | MB/s | In the worst 10 s |

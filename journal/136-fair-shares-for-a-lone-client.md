@@ -31,6 +31,10 @@ Sending the first wave once it has a bundle still left 5 s, and 88% of the best 
 is all new goes once its source has been idle for a second, whatever its size: 91 to 93%. A backup from a source of under
 4 MB/s may so scatter its first few MiB, where it would have made one bundle.
 
+With that, a late freeze at a load of 1 added 3.9 s to a small backup on hard disks, where 3 s are allowed. A failover is
+four small commits in a row, so those now go ahead of the waiting batches, and it added 2.6 s. The other cases moved by
+less than a second either way, so some of that may be chance.
+
 ## A larger window
 
 The smallest window stays 4 MiB. On 20 machines at 100 IOPS, one of 16 MiB raised the rate at four times the load from

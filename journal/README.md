@@ -77,7 +77,10 @@ code as it is.
 - 097 [The grid's cost for a new byte, with bundles](097-the-grids-cost-for-a-new-byte.md)
 - 107 [Following a base of any size in a few MiB](107-following-a-base.md)
 - 108 [Which leaves are bundled](108-which-leaves-are-bundled.md)
-- 102 [Admission control by measured delay](102-admission-by-measured-delay.md)
+- 102 [Admission control by measured delay](102-admission-by-measured-delay.md) *(partly overturned by 135 and 136)*
+- 135 [Flushing hundreds of files](135-flushing-hundreds-of-files.md)
+- 136 [Fair shares for a lone client, and slow sources](136-fair-shares-for-a-lone-client.md)
+- 137 [What lookups wait behind](137-what-lookups-wait-behind.md)
 - 103 [Removing the beat](103-removing-the-beat.md)
 - 143 [The grid's cost in a later night](143-the-grids-cost-in-a-later-night.md)
 
