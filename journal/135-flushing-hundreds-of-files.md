@@ -65,6 +65,9 @@ that file, and the file is removed only once the `Synced` edit is durable.
 All of this is above `platform`, so the simulator runs it. Its random runs with small limits have tails, and cut the
 power.
 
+`gridvault inspect` had relied on a stopped node's files being complete, which a test of growth showed. It now takes the
+missing appends from the journal, in memory.
+
 ## What it costs
 
 - Memory: up to 1 MiB for each file in use, so about 100 MiB for a disk with 200 slots.

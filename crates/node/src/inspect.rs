@@ -19,16 +19,21 @@ use crate::{
         log::{Log, run_reader},
         replica::{Promise, Replica},
     },
-    store::{ChainFile, FileName, Volume, read_identity, replay},
+    store::{ChainFile, FileName, Volume, read_identity, recall_tails, replay},
 };
 
 /// A read-only view of one disk.
 pub struct Inspector(Volume);
 
 impl Inspector {
-    /// Does not replay the journal (the write-ahead log), so after a power cut the disk may hold more than is shown.
+    /// Takes from the journal (the write-ahead log) only the appends that files lack, and writes nothing. After a power
+    /// cut the disk may hold more than is shown.
     pub fn open(files: Arc<dyn Files>) -> io::Result<Self> {
-        Volume::open(files, Arc::default()).map(Self)
+        let volume = Volume::open(files, Arc::default())?;
+        if let Err(error) = recall_tails(&volume, &Limits::default()) {
+            tracing::warn!(%error, "cannot read a disk's journal");
+        }
+        Ok(Self(volume))
     }
 
     /// Replays the journal first, as a node would. Replay writes to the disk, so use this on a copy.
@@ -38,7 +43,8 @@ impl Inspector {
 
     /// Like [`Self::recover`], for a node with these limits.
     pub fn recover_with(files: Arc<dyn Files>, limits: &Limits) -> io::Result<Self> {
-        Self::open(files).and_then(|inspector| replay(&inspector.0, limits).map(|()| inspector))
+        let volume = Volume::open(files, Arc::default())?;
+        replay(&volume, limits).map(|()| Self(volume))
     }
 
     pub fn id(&self) -> Option<DiskId> {

@@ -32,7 +32,7 @@ pub use self::{
     bad_sectors::{Salvaged, is_resource_exhaustion},
     edit::{DirectWrite, Edit},
     identity::{Promises, read_identity},
-    journal::replay,
+    journal::{recall_tails, replay},
     name::{ChainFile, FileName},
     volume::{Counters, MAX_WHOLE_BYTES, Reservation, Volume},
 };

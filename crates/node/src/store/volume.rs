@@ -18,7 +18,7 @@ use gridvault_protocol::{manifest::ContainerId, prefix::Prefix};
 use parking_lot::Mutex;
 
 use super::{
-    ChainFile, FileName,
+    ChainFile, Edit, FileName,
     tails::{Tail, Tails},
 };
 
@@ -238,6 +238,22 @@ impl Volume {
             self.files.start_write_back(&name.to_string());
         }
         Ok(())
+    }
+
+    /// Takes one edit of the journal, and keeps as a tail what it has beyond the file's end.
+    pub(super) fn recall_tail(&self, edit: Edit) {
+        let (name, sizes) = (edit.name(), &mut *self.sizes.lock());
+        let Some(&length) = sizes.lengths.get(&name) else { return };
+        if let Edit::Write { offset, bytes, .. } = edit {
+            if let Some(skip) = length.checked_sub(offset).filter(|skip| *skip < bytes.len() as u64) {
+                sizes.resize(name, |_| Some(offset + bytes.len() as u64));
+                sizes.tails.append(name, length, bytes.slice(skip as usize..));
+            }
+        } else if let Some(tail) = sizes.tails.get(name).cloned() {
+            // The file lacks these bytes because they were cut off.
+            sizes.tails.drop_written(name, &tail);
+            sizes.resize(name, |_| Some(tail.offset));
+        }
     }
 
     /// Passes the file's tail on to the file system. After a failure the tail stays, and can still be read.

@@ -31,7 +31,7 @@ use tokio::{
     time::Instant,
 };
 
-pub use self::segment::replay;
+pub use self::segment::{recall_tails, replay};
 use self::{
     segment::{encode_group, flush},
     sync_times::SyncTimes,

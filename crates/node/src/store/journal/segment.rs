@@ -123,12 +123,46 @@ impl Committed {
         self.ends.push((segment, end));
         Ok(())
     }
+
+    /// Visits the edits that a replay applies, in order.
+    fn for_each_edit(
+        &self,
+        volume: &Volume,
+        limits: &Limits,
+        mut visit: impl FnMut(Edit) -> io::Result<()>,
+    ) -> io::Result<()> {
+        for &(segment, end) in &self.ends {
+            let mut frames = read_frames(volume, segment, end, limits);
+            while frames.offset() < end {
+                let Entry::Edit(edit) = frames.take()?.ok_or(Corrupt)? else { continue };
+                if self.synced.get(&edit.name()).is_none_or(|synced| *synced < (segment, frames.offset())) {
+                    visit(edit)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn segments_of(volume: &Volume) -> Vec<FileName> {
+    volume.names().into_iter().filter(|name| matches!(name, FileName::Journal(_))).collect()
+}
+
+/// Brings back the tails that a process had in memory when it ended, without writing to the disk. The volume must then
+/// only be read.
+pub fn recall_tails(volume: &Volume, limits: &Limits) -> io::Result<()> {
+    let mut committed = Committed::default();
+    segments_of(volume).into_iter().try_for_each(|segment| committed.scan(volume, segment, limits))?;
+    committed.for_each_edit(volume, limits, |edit| {
+        volume.recall_tail(edit);
+        Ok(())
+    })
 }
 
 /// Applies what a crash left in the journal, and empties the journal. Only one frame is held in memory at a time, so
 /// the journal is read twice: the first pass finds out which groups are complete.
 pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
-    let segments: Vec<_> = volume.names().into_iter().filter(|name| matches!(name, FileName::Journal(_))).collect();
+    let segments = segments_of(volume);
     let mut committed = Committed::default();
     for &segment in &segments {
         // A killed process may have left frames unsynced. Without this sync, a power cut during the replay could leave
@@ -136,22 +170,17 @@ pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
         volume.sync(segment)?;
         committed.scan(volume, segment, limits)?;
     }
-    let (Committed { ends, synced, last_bypassed }, mut touched) = (committed, BTreeSet::new());
-    for (segment, end) in ends {
-        let mut frames = read_frames(volume, segment, end, limits);
-        while frames.offset() < end {
-            let Entry::Edit(edit) = frames.take()?.ok_or(Corrupt)? else { continue };
-            if synced.get(&edit.name()).is_none_or(|synced| *synced < (segment, frames.offset())) {
-                touched.insert(edit.name());
-                edit.apply(volume)?;
-            }
-        }
-        // Edits that lay past a corrupt frame may have been applied, and be only in the page cache, where they would
-        // pass for durable. So every file is synced.
-        if volume.length(segment) != Some(end) {
-            touched.extend(volume.names());
-        }
+    let mut touched = BTreeSet::new();
+    committed.for_each_edit(volume, limits, |edit| {
+        touched.insert(edit.name());
+        edit.apply(volume)
+    })?;
+    // Edits that lay past a corrupt frame may have been applied, and be only in the page cache, where they would pass
+    // for durable. So every file is synced.
+    if committed.ends.iter().any(|&(segment, end)| volume.length(segment) != Some(end)) {
+        touched.extend(volume.names());
     }
+    let last_bypassed = committed.last_bypassed;
     last_bypassed.iter().try_for_each(|direct_write| direct_write.cut_off_if_torn(volume))?;
     touched.extend(
         last_bypassed.iter().map(|direct_write| direct_write.name).filter(|name| volume.length(*name).is_some()),

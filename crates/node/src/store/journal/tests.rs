@@ -236,3 +236,19 @@ async fn appends_that_wait_in_memory_outlast_the_process_whether_or_not_the_jour
         assert_eq!(volume.read_all(CONTAINER).unwrap(), b"abcdefghi");
     }
 }
+
+#[test]
+fn tails_are_recalled_from_the_journal_but_for_what_was_cut_off() {
+    let write = |offset, bytes: &'static str| Edit::Write { name: CONTAINER, offset, bytes: bytes.into() };
+    let cut = Edit::SetLength { name: CONTAINER, length: 3 };
+    let edits = [write(0, "abc"), write(3, "void"), cut, write(3, "de"), write(5, "f")];
+    for found in ["abc", "abcd", "abcdef"] {
+        let folder = tempfile::tempdir().unwrap();
+        let volume = volume_in(&folder);
+        volume.write(FileName::Journal(0), 0, &encode_group(&edits, &[], &Limits::default())).unwrap();
+        volume.write(CONTAINER, 0, found.as_bytes()).unwrap();
+        recall_tails(&volume, &Limits::default()).unwrap();
+        assert_eq!(volume.read_all(CONTAINER).unwrap(), b"abcdef");
+        assert_eq!(std::fs::read(folder.path().join(CONTAINER.to_string())).unwrap(), found.as_bytes());
+    }
+}
