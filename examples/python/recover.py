@@ -123,7 +123,7 @@ class Disk:
                     for change, edit in group:
                         path = path_of(edit["name"])
                         if change == "Synced":
-                            self.edits[path].clear()
+                            self.edits.pop(path, None)
                         else:
                             self.edits[path].append(edit)
                     group.clear()
