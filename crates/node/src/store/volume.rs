@@ -244,15 +244,24 @@ impl Volume {
     pub(super) fn recall_tail(&self, edit: Edit) {
         let (name, sizes) = (edit.name(), &mut *self.sizes.lock());
         let Some(&length) = sizes.lengths.get(&name) else { return };
-        if let Edit::Write { offset, bytes, .. } = edit {
-            if let Some(skip) = length.checked_sub(offset).filter(|skip| *skip < bytes.len() as u64) {
-                sizes.resize(name, |_| Some(offset + bytes.len() as u64));
-                sizes.tails.append(name, length, bytes.slice(skip as usize..));
+        match edit {
+            Edit::Write { offset, bytes, .. } => {
+                if let Some(skip) = length.checked_sub(offset).filter(|skip| *skip < bytes.len() as u64) {
+                    sizes.resize(name, |_| Some(offset + bytes.len() as u64));
+                    sizes.tails.append(name, length, bytes.slice(skip as usize..));
+                }
             }
-        } else if let Some(tail) = sizes.tails.get(name).cloned() {
-            // The file lacks these bytes because they were cut off.
-            sizes.tails.drop_written(name, &tail);
-            sizes.resize(name, |_| Some(tail.offset));
+            Edit::SetLength { length, .. } => {
+                let Some(tail) = sizes.tails.get(name).cloned() else { return };
+                let mut kept = tail.to_vec();
+                kept.truncate(length.saturating_sub(tail.offset) as usize);
+                sizes.tails.drop_written(name, &tail);
+                sizes.resize(name, |_| Some(tail.offset + kept.len() as u64));
+                if !kept.is_empty() {
+                    sizes.tails.append(name, tail.offset, kept.into());
+                }
+            }
+            Edit::Synced { .. } => {}
         }
     }
 

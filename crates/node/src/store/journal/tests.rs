@@ -242,7 +242,7 @@ fn tails_are_recalled_from_the_journal_but_for_what_was_cut_off() {
     let write = |offset, bytes: &'static str| Edit::Write { name: CONTAINER, offset, bytes: bytes.into() };
     let cut = Edit::SetLength { name: CONTAINER, length: 3 };
     let edits = [write(0, "abc"), write(3, "void"), cut, write(3, "de"), write(5, "f")];
-    for found in ["abc", "abcd", "abcdef"] {
+    for found in ["a", "abc", "abcd", "abcdef"] {
         let folder = tempfile::tempdir().unwrap();
         let volume = volume_in(&folder);
         volume.write(FileName::Journal(0), 0, &encode_group(&edits, &[], &Limits::default())).unwrap();
