@@ -53,6 +53,8 @@ const MAX_OVERDUE_TICKETS: usize = 1024;
 const MAX_OVERDUE_WINDOWS: usize = 16;
 /// A token's tickets are not honoured while it has this many of the largest windows of running writes.
 const MAX_RUNNING_WINDOWS: usize = MAX_OVERDUE_WINDOWS / 2;
+/// A crowded leader's writes are both more and slower, so its window grows faster than its share: up to three times.
+const CROWDING_POWER: f64 = 1.6;
 /// A token's usage is that among about this many of the largest windows of writes.
 const USAGE_WINDOWS: usize = 2;
 
@@ -161,7 +163,7 @@ impl Admission {
     /// Notes how many times the mean share of the address space this node leads. After a failover some node may lead
     /// twice as much as the others, and with the same window its writes would be finished long after all the rest.
     pub fn note_leading(&self, shares: f64) {
-        self.state.lock().weight = shares.clamp(1.0, 2.0);
+        self.state.lock().weight = shares.clamp(1.0, 2.0).powf(CROWDING_POWER);
     }
 
     /// Waits a while for a ticket, unless the write already has one.

@@ -55,7 +55,8 @@ const GROUP_COMMIT_DELAY: Duration = Duration::from_millis(2);
 type Flush = Shared<BoxFuture<'static, Result<(), Fault>>>;
 
 pub(super) enum Request {
-    /// Only a batch has a pace. Other commits, such as a fence or a new map, go ahead of the waiting batches.
+    /// Only a batch has a pace. Other commits, such as a fence or a new map, go ahead of the waiting batches, and so does
+    /// a prompt batch without fragments, such as a term's first.
     Commit(Vec<Edit>, Option<DirectWrite>, Option<Pace>, oneshot::Sender<Result<(), Fault>>),
     /// Asks whether a replay might change this file.
     HasEditsOf(FileName, oneshot::Sender<bool>),
@@ -161,7 +162,9 @@ impl Journal {
                 Request::HasEditsOf(name, reply) => _ = reply.send(self.has_edits_of(name)),
                 Request::Flush(reply) => self.awaiting_flush.push(reply),
                 Request::Commit(edits, direct_write, pace, reply) => {
-                    let goes_ahead = pace.is_none() && !edits.iter().any(|edit| batches.changes(edit.name()));
+                    let has_no_fragments = direct_write.is_none() && edits.len() == 1;
+                    let is_urgent = pace.is_none_or(|pace| pace == Pace::Prompt && has_no_fragments);
+                    let goes_ahead = is_urgent && !edits.iter().any(|edit| batches.changes(edit.name()));
                     let commits = if goes_ahead { &mut ahead } else { &mut batches };
                     weight += edits.iter().map(Edit::weight).sum::<usize>();
                     weight += direct_write.as_ref().map_or(0, |direct_write| direct_write.bytes.len());
