@@ -103,6 +103,7 @@ code as it is.
 - 120 [Slow transfers and hoarded tickets](120-slow-transfers-and-hoarded-tickets.md)
 - 131 [Where a failover's seconds went](131-where-a-failovers-seconds-went.md)
 - 132 [A slightly smaller detector](132-a-smaller-detector.md)
+- 133 [Failures under load, on separate machines](133-failures-on-separate-machines.md)
 
 ## Access, operation and clients
 
