@@ -156,12 +156,14 @@ impl Journal {
     async fn gather(&mut self, first: Request, requests: &mut mpsc::Receiver<Request>) -> [Commits; 2] {
         let (mut ahead, mut batches, mut weight) = (Commits::default(), Commits::default(), 0);
         let (mut next, mut gather_until) = (Some(first), Some(Instant::now() + GROUP_COMMIT_DELAY));
+        let mut has_bulk = false;
         while let Some(request) = next {
             gather_until = gather_until.filter(|_| matches!(request, Request::Commit(_, _, Some(Pace::Bulk), _)));
             match request {
                 Request::HasEditsOf(name, reply) => _ = reply.send(self.has_edits_of(name)),
                 Request::Flush(reply) => self.awaiting_flush.push(reply),
                 Request::Commit(edits, direct_write, pace, reply) => {
+                    has_bulk |= pace == Some(Pace::Bulk) && (direct_write.is_some() || edits.len() > 1);
                     let has_no_fragments = direct_write.is_none() && edits.len() == 1;
                     let is_urgent = pace.is_none_or(|pace| pace == Pace::Prompt && has_no_fragments);
                     let goes_ahead = is_urgent && !edits.iter().any(|edit| batches.changes(edit.name()));
@@ -178,6 +180,12 @@ impl Journal {
                 Some(until) => tokio::time::timeout_at(until, requests.recv()).await.ok().flatten(),
                 None => requests.try_recv().ok(),
             };
+        }
+        // Going ahead costs a sync. That is worth it only where there are bulk writes to pass.
+        if !has_bulk {
+            ahead.edits.append(&mut batches.edits);
+            ahead.direct_writes.append(&mut batches.direct_writes);
+            ahead.replies.append(&mut batches.replies);
         }
         [ahead, batches]
     }
