@@ -75,6 +75,9 @@ code as it is.
 - 095 [Removing regrouping, the relay and the BLAKE3 driver](095-removing-regrouping-and-the-relay.md)
 - 096 [One way to read a disk: no read cache for SSDs, and one size of read-ahead](096-one-way-to-read-a-disk.md)
 - 097 [The grid's cost for a new byte, with bundles](097-the-grids-cost-for-a-new-byte.md)
+- 139 [A later night in the client: freeing unchanged leaves early](139-freeing-unchanged-leaves-early.md)
+- 140 [What limits one stream of new data](140-one-stream-of-new-data.md)
+- 141 [The bound on a restore's CPU](141-the-bound-on-a-restore.md)
 - 107 [Following a base of any size in a few MiB](107-following-a-base.md)
 - 108 [Which leaves are bundled](108-which-leaves-are-bundled.md)
 - 102 [Admission control by measured delay](102-admission-by-measured-delay.md) *(partly overturned by 135 and 136)*
