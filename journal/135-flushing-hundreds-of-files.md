@@ -30,7 +30,7 @@ at a random moment.
 With one sync after another, as before, a flush took over a minute: between commits, each sync paid for a commit of
 ext4's own journal. With no flush at all, the kernel's write-back still held commits up for 3 s.
 
-Then whole grids, with the longer segments ("store: ways to flush, chosen by variables"): 192 writers for 120 s, one run each. The rate is twice what the
+Then whole grids, with the longer segments (c613cc44): 192 writers for 120 s, one run each. The rate is twice what the
 clients sent, which is about that of the backups.
 
 | Appends | The flush | MB/s | In the worst 10 s |
@@ -40,6 +40,8 @@ clients sent, which is about that of the backups.
 | At once, and the smallest window is 16 MiB | `syncfs` | 340 | 70 |
 | Wait in memory | 32 syncs at a time (**kept**) | 339 | 123 |
 | Wait in memory | `syncfs` | 399 | 101 |
+
+The small program and these runs were on virtual machines whose disks are throttled in one queue, not on hard disks.
 
 `syncfs` is 18% faster. But it waits for whatever else is on the file system, reports no errors before Linux 5.8, and
 does nothing at all on FUSE. A sync of each file promises what it always did.

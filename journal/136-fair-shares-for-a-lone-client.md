@@ -22,7 +22,8 @@ frees its own part of the client's window.
 | The second window is only for tokens that have lately written less than the mean (**kept**) | 0.42, 0.41, 0.36 | 0.48, 0.46, 0.47 | 71; 57 |
 
 That replaces the dynamic threshold in admission ([102](102-admission-by-measured-delay.md)). The test also passes
-without the change to the client's window, which was therefore left out. The margin short of CPU is thin.
+without the change to the client's window, which was therefore left out. The margins are thin. The variants were
+not committed.
 
 ## Slow sources
 
@@ -31,9 +32,18 @@ Sending the first wave once it has a bundle still left 5 s, and 88% of the best 
 is all new goes once its source has been idle for a second, whatever its size: 91 to 93%. A backup from a source of under
 4 MB/s may so scatter its first few MiB, where it would have made one bundle.
 
-With that, a late freeze at a load of 1 added 3.9 s to a small backup on hard disks, where 3 s are allowed. A failover is
-four small commits in a row, so those now go ahead of the waiting batches, and it added 2.6 s. The other cases moved by
-less than a second either way, so some of that may be chance.
+## What that did to the tests with failures
+
+A shorter run without a fault leaves the runs with one less to spare. And those tests are chaotic: each change to the
+client moved their figures by a second or two. At 308277dc, without any of this work, two of them failed. With it, between
+none and six did, as other changes came in. Three changes followed, after which all pass:
+
+- Fences, promises and maps go ahead of waiting bulk writes, since a failover is four such commits in a row.
+- So does a prompt batch without fragments. That costs a sync, and was not measured on real disks.
+- A crowded leader's window grows with its share to the power of 1.6. No other power was tried.
+
+They were not measured apart, nor over several seeds, so **some of the gain may be chance.** A variant that let nothing go
+ahead of less than 1 MiB failed one test by a second.
 
 ## A larger window
 
