@@ -11,6 +11,8 @@ use super::{Store, Volume};
 
 /// About as large as a small commit, since that is what its time is compared with.
 const TEST_WRITE: [u8; 1024] = [0; _];
+/// A volume whose operations are rationed is quick for as long as little is asked of it.
+const SYNCS_PER_TEST: usize = 32;
 
 pub(super) struct Timer {
     meter: Mutex<DiskMeter>,
@@ -57,9 +59,13 @@ impl Store {
         let Ok(_reservation) = self.reserve_for_checkpoint(TEST_WRITE.len()) else { return };
         let draft = self.draft();
         let write = move |volume: &Volume| volume.write(draft, 0, &TEST_WRITE).and_then(|()| volume.sync(draft));
-        if self.run_timed(write).await.is_ok() {
-            drop(self.run(move |volume| volume.remove(draft)).await);
+        for _ in 0..SYNCS_PER_TEST {
+            // A disk that still has slots is measured by their commits, and must not be made slower.
+            if self.run_timed(write).await.is_err() || self.timer.meter.lock().is_awaited() {
+                break;
+            }
         }
+        drop(self.run(move |volume| volume.remove(draft)).await);
     }
 
     pub(super) fn timing(&self) -> Timing {

@@ -109,6 +109,10 @@ impl DiskMeter {
         self.waiting += 1;
     }
 
+    pub fn is_awaited(&self) -> bool {
+        self.waiting > 0
+    }
+
     pub fn end_wait(&mut self, waited: Duration) {
         self.waiting -= 1;
         self.delays.0[0] = self.delays.0[0].max(waited);
