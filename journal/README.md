@@ -102,7 +102,7 @@ code as it is.
 - 117 [The coordinator's scans in a large grid](117-the-coordinators-scans.md)
 - 147 [A new leader loads its checkpoint from all its peers](147-a-new-leader-loads-from-all-peers.md)
 - 148 [A map of any size in etcd](148-a-map-of-any-size-in-etcd.md)
-- 149 [Why a large grid seemed slow](149-why-a-large-grid-seemed-slow.md)
+- 149 [What a large grid costs, on 120 machines](149-a-large-grid-on-120-machines.md)
 - 152 [An attack on the changes since ae097b90](152-an-attack-on-the-changes-since-ae097b90.md)
 - 120 [Slow transfers and hoarded tickets](120-slow-transfers-and-hoarded-tickets.md)
 - 131 [Where a failover's seconds went](131-where-a-failovers-seconds-went.md)

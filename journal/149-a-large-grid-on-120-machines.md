@@ -1,4 +1,4 @@
-# Why a large grid seemed slow
+# What a large grid costs, on 120 machines
 
 *2027-01-05*
 
@@ -12,6 +12,7 @@ scripts of that run were not kept, so `scripts/bench/curve` now does the same by
 
 One-core machines, as one grid and as five of 24, in turn. The code is ae097b90 with the counters and switches of
 e73bd874. (That commit was rebased, and needs one field renamed before it compiles.) Each figure is a run of 13 s.
+The grids with remedies were new, and were measured after the others.
 
 | `night` | MB/s a node | The machines' CPU s a GB | Their load: mean, busiest |
 |---|---|---|---|
@@ -51,3 +52,14 @@ That is the same in grids of 24, so it does not bend the curve. With 50 clients 
 - That the first nights of one set of machines can be compared in any order. The first two took 6.1 and 6.9 s of the
   nodes' CPU a GB, and two later ones of 120 nodes 5.4 and 5.6. A virtual machine's memory is slow when it is first touched,
   which is the likely reason. So the first nights with remedies, 23.3 to 27.2 MB/s a node against 21.9, prove nothing.
+
+## Left open
+
+**The 61% at 240 is not explained.** From 24 to 120 nodes a GB's cost rises by a fifth, and the causes above cannot make
+that 70% at 240. Two things differed in that run, and neither is the grid's doing. The large grid ran first, on
+untouched memory. And it had 270 machines: beyond 256, their network delays the first packet between two machines that
+have been quiet for half a minute. A gateway of 240 begins a run of 15 s with 239 such pairs, and one of 24 with 23.
+
+The test is 240 nodes on at most 256 machines in all, with the sizes taking turns. We asked for those machines and did
+not get them. One cause of our own may also show there: 256 supernodes on 240 nodes leave 16 nodes leading two, which is
+1.9 times the mean. That was as true at 120, where four times the supernodes gained 4%.
