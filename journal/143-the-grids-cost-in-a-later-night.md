@@ -98,3 +98,12 @@ New data costs 5.7 to 5.9 s/GB on the idle machine, and [no less than 3.5](097-t
 without TLS and without the gateway's hop. At that price the 6% of a later night that are new would take 0.22 s/GB, and
 at the price of whole bundles with TLS, 0.34. The other 0.5 go with its 6,400 messages, at about 80 µs each. So 0.3 is
 out of reach with TLS on, and only fewer messages come nearer: half of them are appends, which only waiting can merge.
+
+## Collection and memory
+
+Nothing was changed for these. At 86f9171, `scripts/bench/disturb --scale 0.25 --scenarios collection` freed 82% and 87%
+of what expired, in two runs, at 109% and 96% of the undisturbed rate. So keeping up is still **missed**, and we have
+shown no bound. One guess, which was not tested: while backups run, a container is compacted only once half of it is
+garbage, so garbage must first pile up, and the 30 s that are measured may fall in that time. A longer run would tell.
+
+An idle node had 30.6 MiB at most. The memory for each block while scrubbing was not measured again.
