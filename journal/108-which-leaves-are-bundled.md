@@ -2,6 +2,8 @@
 
 *2027-01-05*
 
+> **Partly overturned.** [128](128-fewer-probes-and-even-segments.md) probes less, and bundles short streams too.
+
 ## The problem
 
 A bundle of 64 new leaves costs one write in place of 64. But a leaf that is not at the home of its own hash can be

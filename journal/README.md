@@ -79,7 +79,8 @@ code as it is.
 - 140 [What limits one stream of new data](140-one-stream-of-new-data.md)
 - 141 [The bound on a restore's CPU](141-the-bound-on-a-restore.md)
 - 107 [Following a base of any size in a few MiB](107-following-a-base.md)
-- 108 [Which leaves are bundled](108-which-leaves-are-bundled.md)
+- 108 [Which leaves are bundled](108-which-leaves-are-bundled.md) *(partly overturned by 128)*
+- 128 [Fewer probes, and segments of an even size](128-fewer-probes-and-even-segments.md)
 - 102 [Admission control by measured delay](102-admission-by-measured-delay.md) *(partly overturned by 135 and 136)*
 - 135 [Flushing hundreds of files](135-flushing-hundreds-of-files.md)
 - 136 [Fair shares for a lone client, and slow sources](136-fair-shares-for-a-lone-client.md)
