@@ -203,7 +203,8 @@ async fn unchanged_beginning(client: &Client, data: &[u8]) -> Vec<Part> {
     parts
 }
 
-async fn run(seed: u64) {
+/// With `has_files`, some of the nights that would read a stream read a file instead.
+async fn run(seed: u64, has_files: bool) {
     let (mut dice, grid) = (Dice(seed), Grid::default());
     let (reader, leaf_bytes) = (grid.client(), dice.pick(&[16, 64, 256]));
     let chunking = Chunking::new(leaf_bytes, dice.pick(&[2, 3, 8, 64]));
@@ -215,7 +216,9 @@ async fn run(seed: u64) {
         (0..dice.below(5)).for_each(|_| dice.edit(&mut data, most));
         let unchanged = unchanged_beginning(&reader, &data).await;
         let (way, troubles) = (dice.below(5), Troubles::draw(&mut dice));
-        let story = format!("seed {seed}, night {night}, way {way}, window {window_bytes}, {chunking:?}, {troubles:?}");
+        let story = format!(
+            "seed {seed}, files {has_files}, night {night}, way {way}, window {window_bytes}, {chunking:?}, {troubles:?}"
+        );
         grid.state().is_grouped = !dice.one_in(4);
         grid.state().stalled_below = Home([dice.pick(&[0, 0, 40, 255]), 0]);
         troubles.begin(&grid, dice.fork());
@@ -230,7 +233,7 @@ async fn run(seed: u64) {
                     }
                     outcome => outcome,
                 },
-                3 => put_file(&client, &data).await,
+                3 if has_files => put_file(&client, &data).await,
                 _ => put(&client, first, &data).await,
             }
         };
@@ -251,6 +254,7 @@ async fn random_nights_are_stored_whole_and_fail_only_for_a_good_reason() {
     let number = |name, default| std::env::var(name).map_or(default, |number| number.parse().unwrap());
     let first = number("FIRST_SEED", 0);
     for seed in first..first + number("SEEDS", 30) {
-        run(seed).await;
+        run(seed, false).await;
+        run(seed, true).await;
     }
 }
