@@ -212,6 +212,9 @@ impl<'a> History<'a> {
                     report.add(Rule::Roots, refusal.entry, format!("{:?} was both done and refused", request.sent));
                 }
             }
+            if request.is_refused && request.acknowledged != NEVER {
+                report.add(Rule::Roots, request.entry, format!("{:?} was both done and never applied", request.sent));
+            }
             if !request.may_have_acted() {
                 continue;
             }

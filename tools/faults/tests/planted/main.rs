@@ -263,6 +263,13 @@ fn a_request_that_was_never_applied_makes_no_version_even_by_an_earlier_attempt(
 }
 
 #[test]
+fn a_deletion_that_was_acknowledged_is_not_called_never_applied() {
+    let mut record = Record::new();
+    record.delete(1, Ok(())).delete(1, Err(Error::NeverApplied));
+    assert!(record.look_up(Ok(1)).broken().contains(&Rule::Roots));
+}
+
+#[test]
 fn a_locked_version_is_never_deleted() {
     assert_eq!(Record::new().lock(1, Ok(())).delete(1, Ok(())).broken(), [Rule::Roots]);
     assert_eq!(Record::new().lock(1, Ok(())).delete(1, Ok(())).begun_earlier(2).broken(), [Rule::Roots]);
