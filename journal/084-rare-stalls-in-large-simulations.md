@@ -53,6 +53,20 @@ The runs at 15d4f7e6 and b778fe5a were cut off by their time, so they leave out 
 40039704, 40039755, 50003868 and 50007022 still failed at b778fe5a.
 [125](125-what-the-last-rare-seeds-showed.md) has their causes and cures, and those of the later runs.
 
+## Still open
+
+None of these loses data, and each needs more than three failures, or another program on the disks.
+
+- **`lost_blocks` counts too many.** For a container that is out of reach it takes all the blocks, though pointer blocks
+  need no fragments. One run said 156 for 115 leaves. `blocks_that_only_their_leader_cannot_reach_are_not_lost_until_their_holders_die`
+  expects the exact number, and passes only because its pointer blocks lie apart. The cure is for a container's totals
+  to count its blocks without data, which changes the checkpoint.
+- **A block that was never acknowledged can be called lost,** if more than three holders have been given up and one of
+  them left before the block was written ([136](136-fair-shares-for-a-lone-client.md)).
+- **A replay needs free space** ([152](152-an-attack-on-the-changes-since-ae097b90.md)). It always did after a power
+  cut, and since appends wait in memory it does after any restart. A file system that another program has filled thus
+  keeps its disk from being read.
+
 ## Wrong guesses
 
 - **That a clean run of a few thousand seeds meant much.** After the first large run, the failures were rarer than one

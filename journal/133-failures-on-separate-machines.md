@@ -13,7 +13,7 @@ A disk of 100 IOPS among fast ones still got its slots back, so the cure of
 A rationed volume is as quick as any until it is asked for more than its ration, and five test writes a second are less.
 
 A test of 32 syncs in a row, which stops if a commit is waiting, kept the same disk away for the 77 s that were watched.
-That was one run, and the change came too late for the random runs, so it is **not in this version.**
+That was one run. The change is 182b6408.
 
 ## Terms that ended with no fault
 
