@@ -38,7 +38,8 @@ nights, so it was not kept.
 
 ## What is still worse
 
-[performance.md](../docs/performance.md#before-and-after-bases-and-bundles) has the second series, at 2018640.
+These are from the second series, at 2018640. [performance.md](../docs/performance.md#before-and-after-bases-and-bundles)
+has a later one, at 182b6408.
 
 - Later nights cost the clients a tenth more CPU.
 - With 64 small streams they cost the grid a fifth more, by the medians. The removal of the beat is a suspect, which we
