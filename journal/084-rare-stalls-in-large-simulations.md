@@ -23,6 +23,8 @@ Each is `gridvault-sim --seeds`, spread over many machines.
 | 82fa37ba | 56,000 | 61,000,000 | 1 | Splits that each copied a long log. |
 | dfd5f718, with ff0fc402 | 50,400 | 62,000,000 | 1 | A block called lost while its fragments were in journals that could not be replayed. |
 | c2223ac5, with ff0fc402 and 39a814cf | 50,400 | 63,000,000 | 1 | Files that a disk never asked about again. |
+| 182b6408 | 50,404 | 70,000,000 | 2 | See "Still open". |
+| 182b6408 | 8,000 | 71,000,000 | 1 | The same. |
 
 The checker left out every unanswered write that nobody had seen, unless the history had a refusal. But such a write can
 also explain an ambiguous key. Seeds 30004718 and 30048441 now pass, with the trace hashes that they failed with.
@@ -55,7 +57,15 @@ The runs at 15d4f7e6 and b778fe5a were cut off by their time, so they leave out 
 
 ## Still open
 
-None of these loses data, and each needs more than three failures, or another program on the disks.
+These seeds fail at 182b6408. None lost data within the promises, or gave wrong bytes.
+
+| Seed | What happens |
+|---|---|
+| 70011728 | **Restores time out with 3 of 12 nodes down,** which the checker counts against P1. About 400 run at once on nodes that are short of CPU. Calls fail after 5 s and are repeated, nearly all with a hedge, and the last restores give up after 60 s. Reads have no admission control, which we take for the cause. Their error also speaks of writing. |
+| 70014378 | A drain does not finish. The grid stays degraded, with two unconfirmed blocks, a suspected loss and one planned move. Not yet diagnosed. |
+| 71002006 | After a disaster, a backup of an older version's data does not heal that version. It passes if the backup names that version as its base, which the guide requires under grouped placement. The checker does so only in runs with nights, and we suspect that shorter streams are now bundled too. It is unchanged. |
+
+The following lose no data either. Each needs more than three failures, or another program on the disks.
 
 - **`lost_blocks` counts too many.** For a container that is out of reach it takes all the blocks, though pointer blocks
   need no fragments. One run said 156 for 115 leaves. `blocks_that_only_their_leader_cannot_reach_are_not_lost_until_their_holders_die`
