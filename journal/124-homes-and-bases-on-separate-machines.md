@@ -75,3 +75,34 @@ that had lost its holders. In each run, a night of that time read the whole disk
   Once a slot had been behind just before, which P1 counts as a fourth loss. The other time two more nodes had slow
   disks, which we take to be the cause. No read waited longer for it.
 - The status was often `degraded` for a few seconds between faults, and once before the first with only 11 fragments.
+
+## Again, after the last changes
+
+The disks' journal then came to keep appends in memory for longer, and a term's end to be chosen differently. So we
+repeated the second run on 182b6408, with the same faults, times and seed, once. We also ran all 28 faults of `run` on
+one machine, for 480 s, with seed 124.
+
+| | Separate machines | One machine |
+|---|---|---|
+| Entries | 519,720 | 389,825 |
+| Backups; derivations | 3,038; 4,826 | 2,236; 3,042 |
+| Backups that failed | 3 | 0 |
+| Nights of a disk | 234 | |
+| Splits; epochs | 196; 191 | 103; 104 |
+| Longest wait outside the excuses: a read; a write or lookup | 4.7 s; 13.1 s | 3.1 s; 3.4 s |
+| Blocks read at the end | 75,250 | 66,228 |
+| Offences | **None** | **None** |
+
+**The three backups that failed** did so at one moment, with "the receipts have expired". Three nodes were cut off and two
+more had slow disks, so some writes and renewals waited for 13 s, while two of the run's short epochs passed. The client
+then sought its blocks again, and some were no longer hits. That breaks no promise, but the second run had no such
+failure in a wait of 12.1 s there. One run of each cannot tell whether that is chance.
+
+**Two changed tests were a little less strict than before,** and both are mended.
+
+| Change | What it let through | Mended by |
+|---|---|---|
+| 663f517c: a request that is called never applied must have no effect | Such a request left the history even if it had been acknowledged. So a deletion that was acknowledged and then forgotten passed. | 94f1d1fb |
+| 22dfb471: the client's random nights also read files | They took the place of half of the plain nights that read a stream. | c5cc9be4 |
+
+Both records also pass the mended checker.
