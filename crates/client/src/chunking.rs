@@ -82,8 +82,8 @@ impl Chunking {
     /// Whether a pointer block that has this many children, ending with `last`, is complete. It always has at least
     /// two, so each level of a tree is smaller than the level below, even if all its blocks are the same.
     ///
-    /// A change is likeliest to fall under a large pointer block, and all 12 peers then store that block anew. So the
-    /// sizes vary little: a fan-out of 64 gives 40 children at least, and 56 on average.
+    /// The rule keeps pointer blocks close in size. A large one is both likelier to change and costlier to store again,
+    /// since each of the 12 peers stores it whole. A fan-out of 64 gives 40 children at least, and 56 on average.
     pub(crate) fn ends_pointer(self, children: usize, last: Address) -> bool {
         let (fewest, mean) = ((self.mean_children * 5 / 8).max(2), (self.mean_children * 7).div_ceil(8));
         // Only the hash counts, so the same leaves give the same tree wherever their homes are.

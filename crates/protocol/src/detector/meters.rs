@@ -10,7 +10,7 @@ use crate::{
 
 const SAMPLES: usize = 16;
 
-/// The latest samples of some duration. Those not yet taken count as zero, but not towards the mean.
+/// The latest samples of some duration, and how many there are. Missing samples count as zero, except in the mean.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Samples([Duration; SAMPLES], usize);
 

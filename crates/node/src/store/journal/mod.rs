@@ -163,6 +163,7 @@ impl Journal {
                 Request::HasEditsOf(name, reply) => _ = reply.send(self.has_edits_of(name)),
                 Request::Flush(reply) => self.awaiting_flush.push(reply),
                 Request::Commit(edits, direct_write, pace, reply) => {
+                    // A batch's first edit appends its manifest. Its fragments are a second edit, or the direct write.
                     has_bulk |= pace == Some(Pace::Bulk) && (direct_write.is_some() || edits.len() > 1);
                     let has_no_fragments = direct_write.is_none() && edits.len() == 1;
                     let is_urgent = pace.is_none_or(|pace| pace == Pace::Prompt && has_no_fragments);
