@@ -170,6 +170,12 @@ code as it is.
 - 112 [libnbd, loaded at run time](112-libnbd-loaded-at-run-time.md)
 - 113 [Leaving the page cache alone](113-leaving-the-page-cache-alone.md)
 
+## Bugs found at d86f5c5
+
+One entry for each bug: how it showed, its cause, the fix, its test and its cost.
+
+- 153 [Open bugs as expected failures](153-open-bugs-as-expected-failures.md)
+
 ## Old words
 
 Entries before [083](083-renaming-to-standard-terms.md) use these words. The code still has slack.
