@@ -16,10 +16,12 @@ use gridvault_protocol::{
     map::{Map, NodeInfo, Settings},
     spill::{Memory, Workspace},
 };
+use gridvault_wire::{Request, decode_reply, peer::Append};
 use parking_lot::Mutex;
 
 use crate::{
     oracle::Oracle,
+    starts::Starts,
     transcript::Transcript,
     world::{Hardware, Process, ProcessFault, Registers, SimDisk, SimRegistry, World},
 };
@@ -80,6 +82,7 @@ pub struct Grid {
     machines: Mutex<BTreeMap<String, Machine>>,
     known: Mutex<Known>,
     oracle: Mutex<Oracle>,
+    starts: Mutex<Starts>,
     /// The spill memory of every node process that has ever run.
     spill_memories: Mutex<Vec<(String, Arc<Memory>)>>,
 }
@@ -103,11 +106,13 @@ struct Machine {
 
 impl Grid {
     pub fn start(world: &Arc<World>, shape: Shape) -> Arc<Self> {
-        let (machines, known, oracle, spill_memories) = Default::default();
+        let (machines, known, oracle, starts, spill_memories) = Default::default();
         let transcript = Transcript::new(world);
         let grid = Arc::new_cyclic(|grid: &Weak<Self>| {
             let registry = observed_registry(world, grid.clone());
-            Self { world: world.clone(), shape, registry, transcript, machines, known, oracle, spill_memories }
+            let grid = grid.clone();
+            world.wires.observe(move |request, reply| grid.upgrade().iter().for_each(|it| it.overhear(request, reply)));
+            Self { world: world.clone(), shape, registry, transcript, machines, known, oracle, starts, spill_memories }
         });
         for name in grid.coordinators() {
             grid.install(&name, Vec::new());
@@ -275,8 +280,17 @@ impl Grid {
             let mut known = self.known.lock();
             known.epoch = known.epoch.max(map.collection.epoch);
             drop(known);
+            self.starts.lock().note_map(&map).unwrap_or_else(|reason| self.world.fail(reason));
             let review = self.oracle.lock().review(&self.world, &|node| self.disks(node), map);
             review.and_then(|()| self.check_memory()).unwrap_or_else(|reason| self.world.fail(reason));
+        }
+    }
+
+    fn overhear(&self, request: &Bytes, reply: &Bytes) {
+        if let Some(append) = request_of::<Append>(request)
+            && decode_reply::<Append>(reply).is_ok()
+        {
+            self.starts.lock().note_batch(&append).unwrap_or_else(|reason| self.world.fail(reason));
         }
     }
 
@@ -352,6 +366,14 @@ impl Grid {
 
 fn observed_registry(world: &Arc<World>, grid: Weak<Grid>) -> Arc<SimRegistry> {
     SimRegistry::new(world, move |key, value| grid.upgrade().iter().for_each(|grid| grid.observe(key, value)))
+}
+
+/// Decodes a request on the wire, if it is of this kind.
+pub fn request_of<R: Request>(bytes: &[u8]) -> Option<R> {
+    match bytes {
+        [_version, kind, body @ ..] if *kind == R::KIND => postcard::from_bytes(body).ok(),
+        _ => None,
+    }
 }
 
 /// Gives `work` a bounded virtual time.

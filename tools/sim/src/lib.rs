@@ -23,6 +23,7 @@ mod rig;
 mod rights;
 mod run;
 mod scenario;
+mod starts;
 mod transcript;
 mod user;
 mod wide;

@@ -1,7 +1,10 @@
 //! Scenarios of handovers that are interrupted: before the closing batch, halfway through it, and after it.
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
@@ -13,7 +16,10 @@ use gridvault_protocol::{
     map::{Map, Position},
 };
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
-use gridvault_wire::peer::{Append, Join};
+use gridvault_wire::{
+    control::{Adopt, Fence},
+    peer::{Append, Join},
+};
 
 #[derive(Clone, Copy, Debug)]
 enum Change {
@@ -80,7 +86,8 @@ fn is_handing_over(map: &Map) -> bool {
 }
 
 fn is_closing(append: &Append) -> bool {
-    frame::decode::<Link>(&append.manifest).is_ok_and(|link| link.position.number - link.previous.number > 1)
+    let skips = |Link { position, previous }| position.term == previous.term && position.number - previous.number > 1;
+    frame::decode::<Link>(&append.manifest).is_ok_and(skips)
 }
 
 #[test]
@@ -269,4 +276,52 @@ fn a_handover_is_rescued_though_its_disks_have_been_fenced_for_the_next_term() {
     (1..7).for_each(|peer| grid.fence((leader + peer) % 12));
     grid.revive(&grid.coordinators());
     scene.assert_whole();
+}
+
+/// Each child of a split ends the parent's term by itself. Here one attempt leaves the closing batch out, and while the
+/// registry is slow to record that, the other has all 12 peers adopt the batch.
+fn split_whose_children_disagree_on_the_closing_batch(seed: u64) -> SimGrid {
+    let mut shape = Shape { nodes: 12, ..Shape::default() };
+    shape.settings.split_at_bytes = 128 << 10;
+    let grid = SimGrid::new(seed, shape);
+    let (peers, fences) = (grid.peers(), Arc::new(AtomicUsize::new(0)));
+    let (late, slow, counted) = (peers[3..].to_vec(), peers[11].clone(), fences.clone());
+    grid.hold(Leg::Request, move |to, append| is_closing(&append) && late.iter().any(|node| node == to));
+    // One attempt hears of only 8 disks that lack the batch, and so keeps it.
+    grid.hold(Leg::Reply, move |to, _: Fence| to == slow && counted.fetch_add(1, Ordering::Relaxed) == 0);
+    let hold_adoption = || grid.hold(Leg::Request, |_, adopt: Adopt| adopt.end.number >= 1 << 40);
+    hold_adoption();
+    drop(grid.begin_back_up("large", &grid.data(100_000), Duration::ZERO));
+    grid.wait_for_map(is_handing_over);
+    while fences.load(Ordering::Relaxed) == 0 {
+        assert!(is_handing_over(&grid.map()));
+        grid.wait(Duration::from_millis(1));
+    }
+    grid.freeze_registry();
+    grid.wait(Duration::from_millis(300));
+    grid.let_go();
+    hold_adoption();
+    grid.wait(Duration::from_millis(10));
+    grid.let_go();
+    grid.wait(Duration::from_millis(290));
+    grid.resume_registry();
+    grid.settle();
+    grid.assert_reached("a rescued handover");
+    grid
+}
+
+#[test]
+fn r5_a_move_after_a_rescued_split_keeps_every_acknowledged_batch() {
+    for seed in 0..4 {
+        let grid = split_whose_children_disagree_on_the_closing_batch(seed);
+        let nights: Vec<_> = (0..60).map(|number| (format!("night{number}"), grid.data(100))).collect();
+        nights.iter().for_each(|(name, content)| drop(grid.back_up(name, content)));
+        grid.add_node();
+        grid.wait(Duration::from_secs(2));
+        grid.execute(AdminCommand::Drain { node: grid.peers().remove(5) });
+        grid.wait(Duration::from_secs(20));
+        for (name, content) in nights {
+            assert_eq!(grid.restore(&name), Ok(content), "{name}, with seed {seed}");
+        }
+    }
 }

@@ -17,7 +17,7 @@ use gridvault_wire::{
 use tokio::{task::JoinHandle, time::sleep};
 
 use super::{SimGrid, TIMEOUT};
-use crate::{inspector, world::Leg};
+use crate::{grid::request_of, inspector, world::Leg};
 
 impl SimGrid {
     /// One call at one node's gateway, with no retry, and past the transcript.
@@ -64,10 +64,7 @@ impl SimGrid {
 
     /// Keeps back the requests that `picks` picks, given their receiver, or their replies, until [`Self::let_go`].
     pub fn hold<R: Request>(&self, leg: Leg, picks: impl Fn(&str, R) -> bool + Send + 'static) {
-        self.grid().world.wires.hold(leg, move |to, bytes| match bytes {
-            [_version, kind, body @ ..] if *kind == R::KIND => postcard::from_bytes(body).is_ok_and(|it| picks(to, it)),
-            _ => false,
-        });
+        self.grid().world.wires.hold(leg, move |to, bytes| request_of(bytes).is_some_and(|it| picks(to, it)));
     }
 
     /// Keeps back the coordinator's maps, whole or as deltas. Of a delta, `picks` sees only what changes.

@@ -4,7 +4,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     future::pending,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -48,6 +48,9 @@ pub enum Leg {
 /// Picks calls by their receiver and their request.
 type Picker = Box<dyn Fn(&str, &[u8]) -> bool + Send>;
 
+/// Is shown a request and its reply.
+type Observer = Box<dyn Fn(&Bytes, &Bytes) + Send + Sync>;
+
 /// For each kind of request, the calls that were answered, and the bytes that went both ways.
 pub type Traffic = BTreeMap<u8, (u64, u64)>;
 
@@ -64,6 +67,7 @@ pub struct SimNetwork {
     cuts: Mutex<BTreeMap<u64, [BTreeSet<String>; 2]>>,
     holds: Mutex<Vec<(Leg, Picker)>>,
     traffic: Mutex<Traffic>,
+    observer: OnceLock<Observer>,
     mended: Notify,
     flushed: Notify,
 }
@@ -72,6 +76,11 @@ impl SimNetwork {
     pub fn listen(&self, process: &Arc<Process>, service: Arc<dyn Service>) {
         let before = self.listeners.lock().insert(process.name.clone(), (process.clone(), service));
         drop(before);
+    }
+
+    /// Shows `observer` every request that is handled, with its reply. A network has only one observer.
+    pub fn observe(&self, observer: impl Fn(&Bytes, &Bytes) + Send + Sync + 'static) {
+        assert!(self.observer.set(Box::new(observer)).is_ok());
     }
 
     pub(super) fn is_listening(&self, name: &str) -> bool {
@@ -288,6 +297,7 @@ impl Network for Inside {
                 world.trace((&endpoint, &request));
                 let reply = service.handle(request.clone()).await;
                 world.trace(&reply);
+                world.wires.observer.get().inspect(|observer| observer(&request, &reply));
                 world.wires.count(kind, request.len() + reply.len());
                 world.step(&process, Step::Handled(kind));
                 process.transfer_on(&caller.name, lane, Leg::Reply, Direction::Out, reply.len()).await;
