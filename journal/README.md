@@ -175,6 +175,7 @@ code as it is.
 One entry for each bug: how it showed, its cause, the fix, its test and its cost.
 
 - 153 [Open bugs as expected failures](153-open-bugs-as-expected-failures.md)
+- 160 [A handover after a rescued split cut the log](160-handover-after-rescued-split-cuts-the-log.md)
 
 ## Old words
 

@@ -58,14 +58,24 @@ impl fmt::Display for Term {
     }
 }
 
-/// A batch's place in its chain (the supernode's replicated log). Numbers keep rising across terms and splits. The
-/// default is the position of an empty chain.
+/// A batch's place in its chain (the supernode's replicated log). Positions are ordered by term first, and each term
+/// numbers its batches from 1. The default is the position of an empty chain.
 ///
 /// Only one leader writes in a term, so two logs that share a position also share everything before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Position {
     pub term: Term,
     pub number: u64,
+}
+
+impl Position {
+    pub fn first_of(term: Term) -> Self {
+        Self { term, number: 1 }
+    }
+
+    pub fn next(self) -> Self {
+        Self { number: self.number.saturating_add(1), ..self }
+    }
 }
 
 /// One version of the cluster map.

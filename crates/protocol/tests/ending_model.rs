@@ -76,12 +76,12 @@ enum Action {
 }
 
 fn position(length: u8) -> Position {
-    if length == NOT_JOINED { VOID_TAIL } else { Position { term: TERM, number: START.number + u64::from(length) } }
+    if length == NOT_JOINED { VOID_TAIL } else { Position { term: TERM, number: length.into() } }
 }
 
 /// How many of the term's batches an end keeps.
 fn kept(end: Position) -> u8 {
-    if end.term == TERM { (end.number - START.number) as u8 } else { 0 }
+    if end.term == TERM { end.number as u8 } else { 0 }
 }
 
 impl TermEnd {

@@ -83,8 +83,8 @@ enum Action {
 
 impl Log {
     fn last(self) -> Position {
-        let number = START.number + 1 + u64::from(self.batches);
-        if self.closed { closing_position(TERM, START) } else { Position { term: TERM, number } }
+        let number = 1 + u64::from(self.batches);
+        if self.closed { closing_position(TERM) } else { Position { term: TERM, number } }
     }
 
     fn through(self, start: Start) -> Option<Self> {
@@ -206,8 +206,8 @@ impl Model for Handover {
                     logs.map(|log| Fenced { last: log.last(), same_mount: true, ..Fenced::default() }).collect();
                 let quorum = if makes(Mistake::RescueBeforeFencingAQuorum) { 1 } else { ENDING.quorum };
                 next.chosen[rescuer] = Some(match (Ending { quorum, ..ENDING }).end(&answers)? {
-                    end if end == closing_position(TERM, START) => Start::Closing,
-                    end => Start::After((end.number - START.number).checked_sub(1)? as u8),
+                    end if end == closing_position(TERM) => Start::Closing,
+                    end => Start::After(Some(end).filter(|end| end.term == TERM)?.number as u8 - 1),
                 });
             }
             Action::Adopt { rescuer, peer } => {
@@ -292,7 +292,7 @@ fn each_shortcut_in_a_handover_breaks_a_promise() {
 #[test]
 fn a_first_batch_that_follows_a_closing_batch_which_the_rescue_left_out_can_be_left_out_too() {
     let (term, start) = (TERM.next(), Log::default().last());
-    let first = Position { term, number: closing_position(TERM, START).number + 1 };
+    let first = Position::first_of(term);
     let answers = [start, start, start, first].map(|last| Fenced { last, same_mount: true, ..Fenced::default() });
     assert_eq!(Ending { term, start, ..ENDING }.end(&answers), Some(start));
 }

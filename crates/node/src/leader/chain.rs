@@ -113,7 +113,7 @@ impl Chain {
         let mut state = loaded.inspect_err(|fault| self.peers.mark_broken(fault))?;
 
         let peers = Box::new(slots.each_ref().map(|slot| slot.owner));
-        let link = Link { position: Position { term, number: start.number + 1 }, previous: start };
+        let link = Link { position: Position::first_of(term), previous: start };
         let first = Manifest { link, records: vec![Record::BeginTerm { prefix, peers, previous_acknowledged }] };
         let recount = |part| {
             let index = state.index.clone();

@@ -216,7 +216,7 @@ impl Sequencer {
     async fn commit(&self, state: &mut Arc<State>, batch: Batch, pace: Pace) -> Result<Vec<Outcome>, Fault> {
         self.check_invariants(state, &batch);
         let previous = state.position;
-        let link = Link { position: Position { number: previous.number.saturating_add(1), ..previous }, previous };
+        let link = Link { position: previous.next(), previous };
         let Batch { records, fragments } = batch;
         let container = fragments.as_ref().map(|[first, ..]| first.container);
         let manifest = Manifest { link, records };

@@ -103,12 +103,15 @@ impl Terms {
         }
     }
 
-    /// Whether the previous term is being handed over, and its closing batch is still on its way to this disk.
+    /// Whether the previous term is being handed over, and this disk has yet to take the closing batch from its leader.
+    ///
+    /// A copy that the disk has adopted after a fence does not count. Another rescue may have left the batch out on this
+    /// disk's word, so the disk waits until the map says where the term starts (R5).
     fn awaits_closing(&self, shard: &Shard) -> bool {
         let Some(map) = self.saved_map.latest() else { return false };
         let Ok(Supernode { start, predecessor: Some(before), .. }) = supernode_of(&map, shard) else { return false };
         before.slots.iter().any(|slot| slot.owner == shard.holder)
-            && self.replicas.last_of_descendants(before.prefix) < *start
+            && !self.replicas.get(before.prefix).is_ok_and(|replica| replica.status.lock().taken >= *start)
     }
 
     async fn enter_term(&self, replica: &Replica, map: &Map, shard: Shard) -> Result<(), Fault> {

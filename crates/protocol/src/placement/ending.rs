@@ -62,7 +62,7 @@ impl Ending {
     /// A closing batch has no blocks, and the next term may already be opening on it.
     fn without_unacknowledged(&self, end: Position, answers: &[Fenced]) -> Position {
         let taken = answers.iter().map(|answer| answer.taken).filter(|taken| taken.term == self.term).min();
-        taken.filter(|taken| *taken < end && end != closing_position(self.term, self.start)).unwrap_or(end)
+        taken.filter(|taken| *taken < end && end != closing_position(self.term)).unwrap_or(end)
     }
 
     /// Whether the term may end without the batch at `last`, because a quorum of disks lacks it. The few disks that
@@ -71,12 +71,19 @@ impl Ending {
         let without = || answers.iter().filter(|answer| answer.last < last);
         // An intact disk that stops just before the batch proves that it was never acknowledged. The promises do not
         // need this check, but it keeps an acknowledged batch even if a whole quorum has been rolled back.
-        let never_acknowledged = without().filter(|answer| answer.same_mount).any(|answer| {
-            // After a failed handover, the leader may have begun at a closing batch, and its peers at the batch before.
-            let at_start = answer.last == self.start && self.start != Position::default();
-            at_start || answer.last.number.checked_add(1) == Some(last.number)
-        });
-        without().count() >= self.quorum && (never_acknowledged || last == closing_position(self.term, self.start))
+        let never_acknowledged = without().any(|answer| answer.same_mount && self.stops_before(answer.last, last));
+        without().count() >= self.quorum && (never_acknowledged || last == closing_position(self.term))
+    }
+
+    /// Whether a log that ends at `end` was waiting for the batch at `batch`, or for the term's first.
+    fn stops_before(&self, end: Position, batch: Position) -> bool {
+        if end.term == self.term {
+            return end.next() == batch;
+        }
+        // After a rescue, some peers may have joined at the closing batch, and others at the batch before.
+        let at_start = end == self.start || end == closing_position(self.start.term);
+        // A corrupt log is emptied, so an empty log says little.
+        at_start && (end != Position::default() || batch == Position::first_of(self.term))
     }
 
     /// Whether the end may be recorded, once `adopted` disks hold it durably and `awaited` others still might.

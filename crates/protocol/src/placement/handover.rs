@@ -2,12 +2,17 @@
 //!
 //! A failover (R5) fences first and records the next term afterwards, so a registry that fails in between leaves the
 //! supernode fenced. That risk is not acceptable for an optional change such as a split or a move, so a handover
-//! records the next term first. That term starts at a closing batch, whose number is far beyond any real batch's. The
-//! old leader keeps serving until it sees the new map, and then writes the closing batch. The new term opens with no
+//! records the next term first. That term starts at a closing batch, whose number no other batch can have. The old
+//! leader keeps serving until it sees the new map, and then writes the closing batch. The new term opens with no
 //! further help from the coordinator.
 //!
 //! The closing batch is empty, and follows an acknowledged batch. If it never arrives, the handover is *rescued*: the
 //! old term is fenced and ended by R5 after all, and that end becomes the new term's start.
+//!
+//! Several rescues can be under way at once, such as one for each child of a split, and they may choose different ends.
+//! So until the map has one of them, a peer of the old term joins the new one only if it took the closing batch from
+//! the old leader, before it was fenced. A rescue leaves that batch out only if 9 fenced peers lack it, and the new
+//! term needs some of those to open. So it never opens on a start that the map may yet take back.
 
 use super::{Cause, HealthView, Layout, end_term};
 use crate::{
@@ -15,12 +20,10 @@ use crate::{
     prefix::Prefix,
 };
 
-/// More batches than a term writes in thirty years.
-const CLOSING_AFTER: u64 = 1 << 40;
-
-/// The position that a term's closing batch has, if it gets one.
-pub fn closing_position(term: Term, start: Position) -> Position {
-    Position { term, number: start.number.saturating_add(CLOSING_AFTER) }
+/// The position that a term's closing batch has, if it gets one. It is the last position of the term, so a log that is
+/// cut there loses no batch of the term.
+pub fn closing_position(term: Term) -> Position {
+    Position { term, number: u64::MAX }
 }
 
 /// Whether the term is healthy enough that its leader can be expected to write a closing batch.
@@ -28,8 +31,7 @@ pub fn may_hand_over(health_view: &HealthView, supernode: &Supernode) -> bool {
     let works = health_view.is_open(supernode)
         && !health_view.stuck.contains(&supernode.prefix)
         && may_close(health_view, supernode);
-    let room = closing_position(supernode.term, supernode.start).number < u64::MAX / 2;
-    works && room && supernode.predecessor.is_none()
+    works && supernode.predecessor.is_none()
 }
 
 /// Whether all the term's peers would take a batch from its leader without delay.
@@ -41,7 +43,7 @@ pub fn may_close(health_view: &HealthView, supernode: &Supernode) -> bool {
 /// Records the successor of a term that is still running, and keeps that term as the successor's predecessor.
 pub fn hand_over(map: &mut Map, health_view: &HealthView, layout: &mut Layout, ending: &Supernode, cause: &Cause) {
     let Supernode { prefix, term, start, leader, slots, .. } = ending.clone();
-    end_term(map, health_view, layout, (prefix, term), closing_position(term, start), cause);
+    end_term(map, health_view, layout, (prefix, term), closing_position(term), cause);
     let predecessor = Predecessor { prefix, term, start, leader, slots };
     let descendants = map.descendants(prefix).map(|descendant| descendant.prefix).collect();
     change(map, descendants, |descendant| descendant.predecessor = Some(Box::new(predecessor.clone())));

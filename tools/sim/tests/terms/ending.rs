@@ -89,7 +89,7 @@ fn r5_a_handover_whose_closing_batch_reaches_no_peer_starts_at_the_batch_before(
     let grid = grid();
     let (peers, ledger, old) = (grid.peers(), grid.data(3000), grid.supernode());
     grid.back_up("monday", &ledger);
-    let (closing, leader) = (closing_position(old.term, old.start), peers[0].clone());
+    let (closing, leader) = (closing_position(old.term), peers[0].clone());
     grid.hold(Leg::Request, move |to, append: Append| {
         to != leader && frame::decode::<Manifest>(&append.manifest).unwrap().link.position == closing
     });

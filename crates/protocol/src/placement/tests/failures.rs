@@ -220,7 +220,7 @@ fn one_mount_that_has_not_taken_a_batch_is_enough_to_leave_it_out() {
 #[test]
 fn a_closing_batch_is_left_out_only_if_a_quorum_lacks_it() {
     let ending = Ending { term: Term(4), start: Position { term: Term(3), number: 40 }, quorum: 9, forgotten: 0 };
-    let (before, closing) = (Position { term: Term(4), number: 50 }, closing_position(ending.term, ending.start));
+    let (before, closing) = (Position { term: Term(4), number: 50 }, closing_position(ending.term));
     let end = |lacking: usize| {
         let answer = |slot| {
             let last = if slot < lacking { before } else { closing };
@@ -229,6 +229,19 @@ fn a_closing_batch_is_left_out_only_if_a_quorum_lacks_it() {
         ending.end(&(0..12).map(answer).collect::<Vec<_>>())
     };
     assert_eq!([8, 9].map(end), [Some(closing), Some(before)]);
+}
+
+#[test]
+fn a_log_of_an_earlier_term_does_not_testify_against_a_batch_because_their_numbers_match() {
+    let at = |term, number| Position { term: Term(term), number };
+    let ending = Ending { term: Term(4), start: at(3, 40), quorum: 9, forgotten: 0 };
+    let is_kept = |others, last| {
+        let answers = [vec![others; 9], vec![last]].concat();
+        let answers = answers.into_iter().map(|last| Fenced { last, same_mount: true, ..Fenced::default() });
+        ending.end(&answers.collect::<Vec<_>>()) == Some(last)
+    };
+    assert!(is_kept(at(3, 6), at(4, 7)) && is_kept(Position::default(), at(4, 1)));
+    assert!(!is_kept(ending.start, at(4, 1)) && !is_kept(closing_position(Term(3)), at(4, 1)));
 }
 
 #[test]
