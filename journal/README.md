@@ -176,6 +176,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 
 - 153 [Open bugs as expected failures](153-open-bugs-as-expected-failures.md)
 - 160 [A handover after a rescued split cut the log](160-handover-after-rescued-split-cuts-the-log.md)
+- 195 [A brief lack of descriptors failed disks for good](195-brief-lack-of-descriptors-fails-disks-for-good.md)
+- 196 [After ENOSPC from a sync, a disk was remounted for ever](196-enospc-from-fsync-remounts-for-ever.md)
 
 ## Old words
 

@@ -109,12 +109,12 @@ impl Node {
     /// Recovers the disks and joins the grid. Leaves out disks that cannot be opened, and fails if none can be.
     pub async fn start(config: NodeConfig, platform: Platform, disks: Vec<Arc<dyn Disk>>) -> io::Result<Arc<Self>> {
         let node = Arc::new(Self::new(config, platform));
-        let too_full = node.mount_all(&disks).await?;
+        let left_out = node.mount_all(&disks).await?;
         node.host.spawn(node.clone().follow_map());
         node.host.spawn(node.admission.clone().run());
         node.host.spawn(node.clone().stay_registered());
         node.host.spawn(node.clone().gossip());
-        node.host.spawn(node.clone().keep_remounting(too_full));
+        node.host.spawn(node.clone().keep_remounting(left_out));
         Ok(node)
     }
 

@@ -1,19 +1,23 @@
-//! Mounting a node's disks: at startup, and again when a disk that was full has free space.
+//! Mounting a node's disks: at startup, and again after a shortage of space, descriptors or memory.
 
 use std::{io, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use gridvault_platform::Disk;
+use tokio::time::Instant;
 
-use crate::{Node, peer::Peer};
+use crate::{Node, peer::Peer, store::may_pass};
 
 const REMOUNT_EVERY: Duration = Duration::from_secs(2);
+/// A mount reads all the disk's logs. So the pause after one is at least this many times as long as it took.
+const PAUSE_PER_MOUNT: u32 = 4;
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 impl Node {
-    /// Fails if no disk can be used, or if two are copies of the same disk. Returns the disks too full to mount.
+    /// Fails if no disk can be used, or if two are copies of the same disk. Returns the disks to try again.
     pub(crate) async fn mount_all(&self, disks: &[Arc<dyn Disk>]) -> io::Result<Vec<Arc<dyn Disk>>> {
         let mut failure = io::Error::other("a node needs at least one disk");
-        let mut too_full = Vec::new();
+        let mut left_out = Vec::new();
         for (disk, mounted) in disks.iter().zip(join_all(disks.iter().map(|disk| self.mount(disk.clone()))).await) {
             match mounted {
                 Ok(peer) if self.has_mounted(&peer) => {
@@ -21,29 +25,31 @@ impl Node {
                 }
                 Ok(peer) => self.peers.write().push(peer),
                 Err(error) => {
-                    too_full.extend((error.kind() == io::ErrorKind::StorageFull).then(|| disk.clone()));
-                    failure = error;
+                    left_out.extend(may_pass(&error).then(|| disk.clone()));
+                    failure = io::Error::new(error.kind(), cannot_use(&**disk, &error));
                 }
             }
         }
         if self.peers().is_empty() {
             return Err(failure);
         }
-        Ok(too_full)
+        Ok(left_out)
     }
 
-    /// Keeps retrying the disks that were too full to mount, and remounts the disks that have run out of space since. A
-    /// remounted disk recovers as it would after a crash.
+    /// Keeps retrying the disks that a shortage kept from being mounted, and remounts those that one has failed since.
+    /// A remounted disk recovers as it would after a crash.
     pub(crate) async fn keep_remounting(self: Arc<Self>, mut left_out: Vec<Arc<dyn Disk>>) {
+        let mut pause = REMOUNT_EVERY;
         loop {
-            tokio::time::sleep(REMOUNT_EVERY).await;
+            tokio::time::sleep(pause).await;
+            let began = Instant::now();
             for disk in std::mem::take(&mut left_out) {
                 match self.mount(disk.clone()).await {
                     Ok(peer) if !self.has_mounted(&peer) => {
                         self.peers.write().push(peer);
                     }
                     Ok(copy) => copy.unmount().await,
-                    Err(error) if error.kind() == io::ErrorKind::StorageFull => left_out.push(disk),
+                    Err(error) if may_pass(&error) => left_out.push(disk),
                     Err(_) => {}
                 }
             }
@@ -56,18 +62,19 @@ impl Node {
                     self.peers.write()[index] = peer;
                 }
             }
+            pause = (PAUSE_PER_MOUNT * began.elapsed()).clamp(REMOUNT_EVERY, LONGEST_PAUSE);
         }
     }
 
     async fn mount(&self, disk: Arc<dyn Disk>) -> io::Result<Arc<Peer>> {
-        let label = disk.label();
-        let mounted = Peer::mount(self, disk).await;
-        let named =
-            mounted.map_err(|error| io::Error::new(error.kind(), format!("cannot use the disk at {label}: {error}")));
-        named.inspect_err(|error| tracing::error!("{error}"))
+        Peer::mount(self, disk.clone()).await.inspect_err(|error| tracing::error!("{}", cannot_use(&*disk, error)))
     }
 
     fn has_mounted(&self, disk: &Peer) -> bool {
         self.peers.read().iter().any(|other| other.store.id == disk.store.id)
     }
+}
+
+fn cannot_use(disk: &dyn Disk, error: &io::Error) -> String {
+    format!("cannot use the disk at {}: {error}", disk.label())
 }

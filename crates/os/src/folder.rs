@@ -10,7 +10,7 @@ use std::{
     },
     panic::resume_unwind,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock, atomic::Ordering::SeqCst},
+    sync::{Arc, atomic::Ordering::SeqCst},
     thread,
     time::{Duration, Instant},
 };
@@ -46,9 +46,9 @@ pub(crate) struct Folder {
     prefetching: Mutex<()>,
     /// Subfolders whose own names are known to be durable.
     synced_folders: Mutex<HashSet<PathBuf>>,
-    /// The first failure of a sync. Every later sync fails too, since the kernel has dropped the data that it could not
-    /// write.
-    sync_failure: OnceLock<(ErrorKind, String)>,
+    /// The first failure of a sync. Every later sync fails too, until the folder is reopened, since the kernel has
+    /// dropped the data that it could not write.
+    sync_failure: Mutex<Option<(ErrorKind, String)>>,
 }
 
 impl Folder {
@@ -138,10 +138,11 @@ impl Folder {
     }
 
     fn record_sync_outcome(&self, outcome: io::Result<()>) -> io::Result<()> {
+        let mut failure = self.sync_failure.lock();
         if let Err(error) = outcome {
-            self.sync_failure.get_or_init(|| (error.kind(), format!("a sync has failed: {error}")));
+            failure.get_or_insert_with(|| (error.kind(), format!("a sync has failed: {error}")));
         }
-        self.sync_failure.get().map_or(Ok(()), |(kind, message)| Err(io::Error::new(*kind, message.clone())))
+        failure.as_ref().map_or(Ok(()), |(kind, message)| Err(io::Error::new(*kind, message.clone())))
     }
 
     fn sync_bytes(&self, open: &OpenFile) -> io::Result<()> {
@@ -219,6 +220,12 @@ fn vanished() -> io::Error {
 }
 
 impl Files for Folder {
+    fn reopen(&self) {
+        self.open.clear();
+        self.synced_folders.lock().clear();
+        *self.sync_failure.lock() = None;
+    }
+
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
         let _names = self.names.read();
         let mut files = Vec::new();
@@ -371,5 +378,21 @@ impl Files for Folder {
         let counts = nix::sys::statvfs::fstatvfs(&self.locked)?;
         let unit = counts.fragment_size();
         Ok(Space { total_bytes: counts.blocks() * unit, free_bytes: counts.blocks_available() * unit })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failed_sync_fails_all_later_ones_until_the_folder_is_reopened() {
+        let place = tempfile::tempdir().unwrap();
+        let folder = Folder::open(place.path()).unwrap();
+        folder.write("file", 0, b"abc").unwrap();
+        assert!(folder.record_sync_outcome(Err(ErrorKind::StorageFull.into())).is_err());
+        assert_eq!(folder.sync("file").unwrap_err().kind(), ErrorKind::StorageFull);
+        folder.reopen();
+        folder.sync("file").unwrap();
     }
 }

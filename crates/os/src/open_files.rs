@@ -57,6 +57,11 @@ impl OpenFiles {
         self.0.lock().files.remove(name).map(|(file, _)| file)
     }
 
+    /// Forgets all files. Each is closed once it is no longer in use.
+    pub fn clear(&self) {
+        let _closed_without_the_lock = std::mem::take(&mut self.0.lock().files);
+    }
+
     /// Closes the least recently used clean files, until another fits.
     pub fn evict(&self) {
         let files = &mut self.0.lock().files;

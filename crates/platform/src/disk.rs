@@ -31,6 +31,10 @@ impl dyn Disk {
 ///
 /// A power cut may lose data that has not been synced: all of it, any of its sectors, or the whole file if it is new.
 pub trait Files: Send + Sync {
+    /// Forgets all that is known of the files, and any sync that has failed, as a new process would. The caller must
+    /// then recover as after a crash, and nobody may be changing a file meanwhile.
+    fn reopen(&self) {}
+
     /// Lists every file with its length, sorted by name.
     fn list(&self) -> io::Result<Vec<(String, u64)>>;
 

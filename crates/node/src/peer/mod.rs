@@ -30,7 +30,7 @@ mod trim;
 
 use std::{io, sync::Arc, time::Duration};
 
-use gridvault_platform::Disk;
+use gridvault_platform::{Disk, Files};
 use gridvault_protocol::map::{Map, Supernode};
 use gridvault_wire::{Fault, peer::Shard};
 
@@ -39,12 +39,7 @@ use self::{
     log_reader::LogReader, log_scrubber::LogScrubber, read_queue::ReadQueue, replica::Promise, replicas::Replicas,
     saved_map::SavedMap, state_reader::StateReader, sweep::Sweeper, terms::Terms,
 };
-use crate::{
-    Node,
-    local_map::LocalMap,
-    store::{Store, Volume},
-    tasks::Tasks,
-};
+use crate::{Node, local_map::LocalMap, store::Store, tasks::Tasks};
 
 /// How long a request waits for this node to get the map that its sender already has.
 const MAP_TIMEOUT: Duration = Duration::from_millis(400);
@@ -86,10 +81,11 @@ impl Peer {
         let (store, promises) =
             Store::open(&tasks, disk, node.config.disk_capacity_bytes, node.config.limits, node.counters.clone())
                 .await?;
-        let load = move |volume: &Volume| {
-            Ok((Arc::new(SavedMap::load(volume)?), Arc::new(Replicas::load(volume, &promises)?)))
+        let volume = store.volume.clone();
+        let load = move |_: &dyn Files| {
+            io::Result::Ok((Arc::new(SavedMap::load(&volume)?), Arc::new(Replicas::load(&volume, &promises)?)))
         };
-        let (saved_map, replicas) = store.run(load).await.inspect_err(|_| tasks.end()).map_err(io::Error::other)?;
+        let (saved_map, replicas) = store.disk.run(load).await.inspect_err(|_| tasks.end())?;
         let map = saved_map.latest();
         if node.map.current().is_ok_and(|known| map.as_ref().is_some_and(|map| known.grid != map.grid)) {
             tasks.end();

@@ -34,6 +34,7 @@ pub use self::{
     identity::{Promises, read_identity},
     journal::{recall_tails, replay},
     name::{ChainFile, FileName},
+    space::may_pass,
     volume::{Counters, MAX_WHOLE_BYTES, Reservation, Volume},
 };
 use self::{
@@ -79,6 +80,7 @@ impl Store {
         let host = tasks.host.clone();
         let (files, fresh) = (disk.files(), DiskId(host.random()));
         let recover = move |_: &dyn Files| {
+            files.reopen();
             let volume = Volume::open(files.clone(), counters)?;
             let known = read_identity(&volume)?;
             if known.is_none() {

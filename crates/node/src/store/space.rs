@@ -8,13 +8,18 @@ use std::io;
 
 use gridvault_wire::Fault;
 
-use super::{Store, Volume, volume::Reservation};
+use super::{Store, Volume, is_resource_exhaustion, volume::Reservation};
 
 /// Each kind of write must leave `1 / N` of the file system free. See [`Volume::free_bytes_beyond`].
 const LEFT_BY_BATCHES: u64 = 16;
 pub(super) const LEFT_BY_CONTAINERS: u64 = 32;
 const LEFT_BY_CHECKPOINTS: u64 = 64;
 const LEFT_BY_LOGS: u64 = 1024;
+
+/// Whether an error tells of a shortage of space, descriptors or memory, and so says nothing against the device.
+pub fn may_pass(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) || is_resource_exhaustion(error)
+}
 
 impl Store {
     pub(super) async fn measure_space(&self) {
@@ -92,11 +97,12 @@ impl Store {
         })
     }
 
-    /// Whether the disk failed because it was full, and has free space again, so that it can be remounted. Any other
-    /// failure lasts until the node restarts.
+    /// Whether the disk has failed for a reason that may have passed, so that a remount is worth trying. A failure of
+    /// the device lasts until the node restarts.
     pub async fn may_recover(&self) -> bool {
-        if self.volume.failure().is_none_or(|error| error.kind() != io::ErrorKind::StorageFull) {
-            return false;
+        let Some(failure) = self.volume.failure().filter(|error| may_pass(error)) else { return false };
+        if failure.kind() != io::ErrorKind::StorageFull {
+            return true;
         }
         // The journal measures only after a commit that succeeds or while it is idle, and it may now be neither.
         self.measure_space().await;

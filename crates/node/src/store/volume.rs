@@ -1,7 +1,7 @@
 //! File I/O on one disk, by typed file names. A volume caches the files' lengths and accounts for free space.
 //!
 //! A volume is fail-stop: after the first write or sync that fails, it refuses all further changes, and only serves
-//! reads.
+//! reads. If the error was one that passes, the disk is mounted again, with a new volume.
 
 use std::{
     collections::BTreeMap,
@@ -373,8 +373,13 @@ impl Volume {
             tracing::error!(%error, "a disk has failed, and takes no more writes");
             self.failure.get_or_init(|| error);
         }
-        self.failure().map_or(Ok(()), |error| Err(io::Error::new(error.kind(), error.to_string())))
+        self.failure().map_or(Ok(()), |error| Err(copy_of(error)))
     }
+}
+
+/// Keeps the system's error number, since a lack of descriptors has no kind of its own.
+fn copy_of(error: &io::Error) -> io::Error {
+    error.raw_os_error().map_or_else(|| io::Error::new(error.kind(), error.to_string()), io::Error::from_raw_os_error)
 }
 
 fn is_state(name: FileName) -> bool {

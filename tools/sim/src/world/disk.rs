@@ -8,6 +8,8 @@ use tokio::time::sleep;
 
 use super::{Process, Step, World, file::File, hardware::Pool};
 
+const EMFILE: i32 = 24;
+
 pub struct SimDisk {
     label: String,
     capacity_bytes: u64,
@@ -40,6 +42,10 @@ pub enum DiskFault {
     OnlyCached,
     /// Each read of a file that has this in its name fails, because the machine has no memory for it.
     OutOfMemory(&'static str),
+    /// The process can open no file, and has none open.
+    NoDescriptors,
+    /// Each sync fails for lack of space, though the file system says that it has some, as on a thin volume.
+    Overcommitted,
     /// Everything fails.
     Dead,
 }
@@ -68,7 +74,7 @@ impl SimDisk {
 
     pub fn mount(self: &Arc<Self>, process: &Arc<Process>) -> Arc<dyn Disk> {
         let pool = process.queues.as_ref().map(|queues| Arc::new(Pool::of_disk(&queues.hardware)));
-        Arc::new(Mounted { disk: self.clone(), process: process.clone(), pool })
+        Arc::new(Mounted { disk: self.clone(), process: process.clone(), pool, has_failed_to_sync: Arc::default() })
     }
 
     pub fn fault(&self) -> Option<DiskFault> {
@@ -171,6 +177,8 @@ struct Mounted {
     process: Arc<Process>,
     /// The disk's queue, if its machine has queues.
     pool: Option<Arc<Pool>>,
+    /// A real folder fails every sync after the first that has failed, until it is reopened.
+    has_failed_to_sync: Arc<Mutex<bool>>,
 }
 
 impl Disk for Mounted {
@@ -222,6 +230,9 @@ impl Mounted {
         if self.process.is_dead() || state.fault == Some(DiskFault::Dead) {
             return Err(broken());
         }
+        if state.fault == Some(DiskFault::NoDescriptors) {
+            return Err(io::Error::from_raw_os_error(EMFILE));
+        }
         look(&mut state)
     }
 
@@ -266,6 +277,10 @@ impl Mounted {
 }
 
 impl Files for Mounted {
+    fn reopen(&self) {
+        *self.has_failed_to_sync.lock() = false;
+    }
+
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
         self.inspect(|state| Ok(state.files.iter().map(|(name, file)| (name.clone(), file.length())).collect()))
     }
@@ -311,12 +326,14 @@ impl Files for Mounted {
         self.charge(1, 0);
         self.change("sync", name, |state, fails| {
             let file = state.files.get_mut(name).ok_or(io::ErrorKind::NotFound)?;
-            if fails {
+            let mut is_out_of_space = self.has_failed_to_sync.lock();
+            *is_out_of_space |= state.fault == Some(DiskFault::Overcommitted);
+            if fails || *is_out_of_space {
                 file.fail_sync(&self.disk.world.dice);
             } else {
                 file.sync();
             }
-            Ok(())
+            if *is_out_of_space { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
         })
     }
 
