@@ -26,7 +26,7 @@ pub const MAX_WRITE_COST: usize = MAX_WRITE_BYTES + MAX_DECOMPRESSED_BYTES / 4;
 pub const MAX_READ_BYTES: usize = 8 << 20;
 /// The most roots that [`BlockApi::bases`] returns.
 pub const MAX_BASES: usize = 4;
-/// The timeout for a write or a read while its gateway is alive. A slow link or a saturated grid may need this long.
+/// How long a write or a read may be silent while its gateway is alive. A saturated grid may need this long.
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A callback that reserves memory for a reply of the given total size in bytes, or fails if there is too little.
@@ -129,6 +129,21 @@ pub trait BlockApi: Send + Sync + 'static {
     fn take_leader_calls(&self) -> u64 {
         0
     }
+
+    /// For a client to tell a slow link from a gateway that is stuck or busy. `None` if no link is watched.
+    fn link_counts(&self) -> Option<LinkCounts> {
+        None
+    }
+}
+
+/// What has happened so far on the link to a gateway.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkCounts {
+    /// The bytes that it has carried, in either direction, while more were queued behind them. While this grows, any
+    /// call may be waiting only for the link. Heartbeats do not count.
+    pub congested_bytes: u64,
+    /// The calls that were under way when a connection broke.
+    pub broken_calls: u64,
 }
 
 /// The result of [`BlockApi::announce`] for one block.

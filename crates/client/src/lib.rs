@@ -5,8 +5,8 @@
 //! threads of its own, so the same code runs against a real grid and in the simulator.
 //!
 //! Start reading at `put/` (backup) and `get/` (restore). `chunking` and `tree` define the format that both use. Every
-//! call to the grid goes through a `session`, which retries it, and `gateways` chooses where it is sent.
-//! Rule numbers such as R1 refer to docs/design.md.
+//! call to the grid goes through a `session`, which retries it. `gateways` chooses where it is sent, and
+//! `pacing` how large it is. Rule numbers such as R1 refer to docs/design.md.
 
 // A simulated run must depend only on its seed, so the bans in clippy.toml apply here.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -18,6 +18,7 @@ mod error;
 mod expiry;
 mod gateways;
 mod get;
+mod pacing;
 mod progress;
 mod put;
 mod roots;
@@ -37,6 +38,7 @@ pub use error::{Error, Result};
 pub use expiry::Policy;
 use gateways::Gateways;
 pub use get::Download;
+use pacing::Pacing;
 pub use progress::Progress;
 pub use put::{Piece, PutOptions, Stored};
 pub use roots::Change;
@@ -48,6 +50,8 @@ pub struct Client {
     host: Arc<dyn Host>,
     gateways: Arc<Gateways>,
     options: Options,
+    writes: Arc<Pacing>,
+    reads: Arc<Pacing>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -93,7 +97,7 @@ impl Client {
         options: Options,
     ) -> Self {
         let gateways = Arc::new(Gateways::new(host.clone(), endpoints, Arc::new(connect)));
-        Self { host, gateways, options }
+        Self { host, gateways, options, writes: Arc::default(), reads: Arc::default() }
     }
 
     /// A client of the same grid with connections of its own, for example for another token. The two clients share the

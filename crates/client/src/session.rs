@@ -1,5 +1,6 @@
 //! Retries, backoff and timeouts. The calls of one operation share a session, and time out only when none of them makes
-//! progress. Waiting for a turn at a busy grid does not count against any timeout.
+//! progress. A call is timed by its silence, not by its length: neither waiting for a turn at a busy grid nor waiting for
+//! a slow link that is moving counts against any timeout.
 
 use std::{
     collections::VecDeque,
@@ -20,7 +21,7 @@ pub(crate) const POSTPONE_EVERY: Duration = Duration::from_secs(1);
 /// How often a waiting call checks its timeouts.
 const TICK: Duration = Duration::from_millis(500);
 /// The timeout of a call's first attempt. It catches a gateway that is alive but stuck: the transport detects a dead or
-/// frozen gateway far sooner. It doubles each time it passes, in case the link is merely slow.
+/// frozen gateway far sooner. It doubles each time it passes, in case the grid is merely slow.
 const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
 /// How many retries happen without a pause. Most failures concern only one gateway, and the next gateway will work.
 const RETRIES_AT_ONCE: u32 = 2;
@@ -116,13 +117,15 @@ impl Session {
             {
                 let stream = *self.stream.get_or_init(|| self.client.host.random());
                 let asking = gateway.admit(WriteIntent { stream, ..intent.clone() });
-                let answer = self.wait_for(asking, turn, &mut limit, &mut deadline, causes.or(&queued)).await?;
+                let answer =
+                    self.wait_for(asking, (turn, &*gateway), &mut limit, &mut deadline, causes.or(&queued)).await?;
                 outcome = answer.map(|answer| (gateway, answer));
             }
             must_ask = true;
             let failure = match outcome {
                 Ok((gateway, AdmitOutcome::Granted)) => {
-                    match self.wait_for(attempt(gateway), turn, &mut limit, &mut deadline, &causes).await? {
+                    let reply = attempt(gateway.clone());
+                    match self.wait_for(reply, (turn, &*gateway), &mut limit, &mut deadline, &causes).await? {
                         Ok(value) => {
                             self.successes.add(1);
                             gateways.answered();
@@ -136,7 +139,10 @@ impl Session {
                     deadline.waited = deadline.waited.min(waited);
                     continue;
                 }
-                Ok((_, AdmitOutcome::Stalled)) => continue,
+                Ok((_, AdmitOutcome::Stalled)) => {
+                    deadline.charge_excused();
+                    continue;
+                }
                 Err(failure) => failure,
             };
             if matches!(failure, api::Error::Expired | api::Error::NeverApplied) {
@@ -151,6 +157,12 @@ impl Session {
                 api::Error::Overloaded => gateways.overloaded(turn),
                 _ => gateways.failed(turn),
             }
+            // Bytes that are sent again and again are no progress. But the first attempt may have been far too large for
+            // its link, and the next will be smaller.
+            if !causes.0.is_empty() {
+                deadline.charge_excused();
+            }
+            deadline.excused = Duration::ZERO;
             causes.add(&failure);
             if deadline.has_expired(self.successes.get()) || self.is_grid_unreachable(deadline.waited) {
                 return Err(Error::TimedOut(self.cause(&causes)));
@@ -166,24 +178,30 @@ impl Session {
         }
     }
 
-    /// Waits for one reply, for at most `limit`, which is doubled if it passes. Fails if the `deadline` expires.
+    /// Waits for one reply, through a silence of at most `limit`, which is doubled if it passes. Fails if the `deadline`
+    /// expires.
     async fn wait_for<T>(
         &self,
         reply: impl Future<Output = api::Result<T>>,
-        turn: gateways::Turn,
+        (turn, gateway): (gateways::Turn, &dyn Gateway),
         limit: &mut Duration,
         deadline: &mut ProgressDeadline<u64>,
         causes: &Causes,
     ) -> Result<api::Result<T>> {
-        let (mut reply, began) = (pin!(reply), Instant::now());
+        let congested_bytes = || gateway.link_counts().map(|counts| counts.congested_bytes);
+        let (mut reply, mut carried, mut silent_since) = (pin!(reply), congested_bytes(), Instant::now());
         loop {
             match timeout(TICK, &mut reply).await {
                 Ok(reply) => return Ok(reply),
+                Err(_) if congested_bytes() != carried => {
+                    (carried, silent_since) = (congested_bytes(), Instant::now());
+                    deadline.excuse(self.successes.get());
+                }
                 Err(_) if deadline.has_expired(self.successes.get()) => {
                     self.client.gateways.failed(turn);
                     return Err(Error::TimedOut(self.cause(causes)));
                 }
-                Err(_) if began.elapsed() >= *limit => {
+                Err(_) if silent_since.elapsed() >= *limit => {
                     *limit = limit.saturating_mul(2);
                     return Ok(Err(no_answer()));
                 }
@@ -322,6 +340,8 @@ pub(crate) struct ProgressDeadline<Mark> {
     timeout: Duration,
     mark: Mark,
     pub waited: Duration,
+    /// Time that is not in `waited`, because bytes have moved since. Whether they were of any use is not known yet.
+    excused: Duration,
     looked: Instant,
 }
 
@@ -330,7 +350,16 @@ impl<Mark: PartialEq> ProgressDeadline<Mark> {
     const LONGEST_GAP: Duration = Duration::from_secs(5);
 
     pub fn new(timeout: Duration, mark: Mark) -> Self {
-        Self { timeout, mark, waited: Duration::ZERO, looked: Instant::now() }
+        Self { timeout, mark, waited: Duration::ZERO, excused: Duration::ZERO, looked: Instant::now() }
+    }
+
+    fn excuse(&mut self, mark: Mark) {
+        self.has_expired(mark);
+        self.excused += std::mem::take(&mut self.waited);
+    }
+
+    fn charge_excused(&mut self) {
+        self.waited += std::mem::take(&mut self.excused);
     }
 
     pub fn has_expired(&mut self, mark: Mark) -> bool {

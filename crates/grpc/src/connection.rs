@@ -2,7 +2,7 @@
 
 use std::{
     net::SocketAddr,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU64},
     task::{Context, Poll},
     time::Duration,
 };
@@ -23,6 +23,7 @@ use tonic::body::Body;
 
 use crate::{
     CALLS_HEADER, ClientCredentials, DOMAIN_HEADER, FRAME_BYTES, Traffic,
+    congestion::Congestion,
     errors::{from_status, unreachable},
     proto::{PulseRequest, blocks_client::BlocksClient},
     socket::Socket,
@@ -51,9 +52,11 @@ impl Connection {
         origin: Uri,
         credentials: &ClientCredentials,
         traffic: Arc<Traffic>,
+        congested_bytes: &Arc<AtomicU64>,
     ) -> Result<Self> {
         let addresses = Socket::resolve(endpoint, &traffic).await.map_err(|error| unreachable(endpoint, error))?;
-        let open = |address| Self::open_at(address, endpoint, origin.clone(), credentials, traffic.clone());
+        let congestion = || Arc::new(Congestion::new(traffic.clone(), congested_bytes.clone()));
+        let open = |address| Self::open_at(address, endpoint, origin.clone(), credentials, congestion());
         first_to_answer(addresses.into_iter().map(open).collect())
             .await
             .unwrap_or_else(|| Err(unreachable(endpoint, "the name has no address")))
@@ -64,9 +67,9 @@ impl Connection {
         endpoint: &str,
         origin: Uri,
         credentials: &ClientCredentials,
-        traffic: Arc<Traffic>,
+        congestion: Arc<Congestion>,
     ) -> Result<Self> {
-        let connect = async { credentials.tls.connect(Socket::connect(address, traffic.clone()).await?).await };
+        let connect = async { credentials.tls.connect(Socket::connect(address, congestion.clone()).await?).await };
         let socket = connect.await.map_err(|error| unreachable(endpoint, error))?;
         let (sender, driver) = Builder::new(TokioExecutor::new())
             .max_frame_size(FRAME_BYTES)
@@ -84,7 +87,7 @@ impl Connection {
             sender,
             authorization: credentials.authorization.clone(),
             domain: credentials.domain,
-            traffic,
+            traffic: congestion.traffic.clone(),
             pulse: None,
         };
         let mut client = BlocksClient::with_origin(bare.clone(), origin);
@@ -96,7 +99,12 @@ impl Connection {
                 other => unreachable(endpoint, other),
             })?
             .into_inner();
-        let pulse = tokio::spawn(async move { while let Ok(Some(_)) = beats.message().await {} });
+        congestion.note_beat(0);
+        let pulse = tokio::spawn(async move {
+            while let Ok(Some(beat)) = beats.message().await {
+                congestion.note_beat(beat.received_bytes);
+            }
+        });
         Ok(Self { pulse: Some(Arc::new(AbortOnDropHandle::new(pulse))), ..bare })
     }
 

@@ -6,9 +6,11 @@
 mod admission;
 mod codec;
 mod config;
+mod congestion;
 mod connection;
 mod convert;
 mod errors;
+mod intake;
 mod remote;
 mod server;
 mod services;
@@ -37,4 +39,6 @@ const MAX_REQUEST_BYTES: usize = gridvault_api::MAX_WRITE_BYTES + (64 << 10);
 const MAX_REPLY_BYTES: usize = 64 << 20;
 /// HTTP/2's default of 16 KiB would cost a system call for every quarter of a block.
 const FRAME_BYTES: u32 = 512 << 10;
+/// Less than any link's full packet, and more than a second's heartbeats. Fewer bytes are no sign of a transfer.
+const PACKET_BYTES: u64 = 512;
 const PULSE_EVERY: Duration = Duration::from_millis(400);

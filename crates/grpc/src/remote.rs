@@ -1,11 +1,17 @@
 //! The gRPC client: implements the API's traits by calling a remote gateway.
 
-use std::sync::Arc;
+use std::{
+    error::Error as _,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, GridInfo, Key, ListRequest, Listing,
-    NewBlock, Pace, Result, Root, RootRequest, Status, StoredBlock, Version, WriteIntent,
+    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, GridInfo, Key, LinkCounts, ListRequest,
+    Listing, NewBlock, Pace, Result, Root, RootRequest, Status, StoredBlock, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Child, Epoch, Receipt};
 use hyper::{Uri, http::uri::Authority};
@@ -22,12 +28,15 @@ use crate::{
 
 /// A gateway in another process, reached over one connection that is made when it is needed.
 ///
-/// If the gateway dies, freezes or is cut off, calls fail with [`Error::Unavailable`] within about 1.5 s.
+/// If the gateway dies, freezes or is cut off, calls fail with [`Error::Unavailable`] within about 1.5 s. That takes
+/// longer on a slow link that has lately had gaps of its own.
 pub struct Remote {
     endpoint: String,
     origin: Uri,
     credentials: ClientCredentials,
     traffic: Arc<Traffic>,
+    congested_bytes: Arc<AtomicU64>,
+    broken_calls: AtomicU64,
     /// The latest attempt to connect. Calls that are made while it is in progress share its outcome.
     attempt: Mutex<Arc<OnceCell<Result<Connection>>>>,
 }
@@ -43,6 +52,8 @@ impl Remote {
             origin,
             credentials: credentials.clone(),
             traffic,
+            congested_bytes: Arc::default(),
+            broken_calls: AtomicU64::new(0),
             attempt: Mutex::default(),
         })
     }
@@ -55,7 +66,15 @@ impl Remote {
             }
             attempt.clone()
         };
-        let connect = || Connection::open(&self.endpoint, self.origin.clone(), &self.credentials, self.traffic.clone());
+        let connect = || {
+            Connection::open(
+                &self.endpoint,
+                self.origin.clone(),
+                &self.credentials,
+                self.traffic.clone(),
+                &self.congested_bytes,
+            )
+        };
         attempt.get_or_init(connect).await.clone()
     }
 
@@ -70,6 +89,9 @@ impl Remote {
     }
 
     fn reply<T>(&self, outcome: Result<tonic::Response<T>, tonic::Status>) -> Result<T> {
+        if outcome.as_ref().is_err_and(|status| status.source().is_some()) {
+            self.broken_calls.fetch_add(1, Relaxed);
+        }
         outcome.map(tonic::Response::into_inner).map_err(|status| from_status(status, &self.endpoint))
     }
 
@@ -165,6 +187,11 @@ impl BlockApi for Remote {
 
     async fn list(&self, request: ListRequest) -> Result<Listing> {
         Wire::decode(self.reply(self.blocks().await?.list(request.encode()).await)?)
+    }
+
+    fn link_counts(&self) -> Option<LinkCounts> {
+        let (congested_bytes, broken_calls) = (self.congested_bytes.load(Relaxed), self.broken_calls.load(Relaxed));
+        Some(LinkCounts { congested_bytes, broken_calls })
     }
 }
 

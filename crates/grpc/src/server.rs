@@ -21,11 +21,12 @@ use hyper::{
 };
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
+use socket2::SockRef;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{Notify, OwnedSemaphorePermit},
     task::JoinSet,
-    time::{sleep, timeout},
+    time::sleep,
 };
 use tonic::{Status, body::Body};
 use tower::ServiceExt;
@@ -34,6 +35,7 @@ use crate::{
     CALLS_HEADER, DOMAIN_HEADER, FRAME_BYTES, MAX_REQUEST_BYTES,
     admission::{Admission, ConnectionShare, Kind, MAX_CONNECTIONS, TokenAllowance, declared_bytes},
     errors::to_status,
+    intake::{Arrival, Intake, LONGEST_SILENCE},
     proto::{blocks_server::BlocksServer, operator_server::OperatorServer},
     services::Services,
 };
@@ -44,8 +46,9 @@ const OPERATOR: &str = "/gridvault.v1.Operator/";
 const MAX_COMMAND_BYTES: usize = 128 << 10;
 const MAX_STREAMS: u32 = 256;
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
-/// After this time a call fails and frees its memory, even if its request is still trickling in.
-const LONGEST_CALL: Duration = Duration::from_secs(300);
+/// The timeout of a ping, which only cleans up after clients that are idle and frozen. It is long because a ping waits
+/// behind the replies. The memory of a client that is frozen in the middle of a call is freed after [`LONGEST_SILENCE`].
+const PING_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Serves clients until the future is dropped, which also closes their connections.
 pub async fn serve(listener: TcpListener, gate: Arc<dyn Gate>, tls: Acceptor) -> io::Result<()> {
@@ -82,11 +85,17 @@ pub async fn serve(listener: TcpListener, gate: Arc<dyn Gate>, tls: Acceptor) ->
 
 async fn handle_connection(socket: TcpStream, tls: Acceptor, caller: Arc<Caller>) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_user_timeout(Some(LONGEST_SILENCE))?;
+    let socket = caller.intake.counting(socket);
     let service = service_fn(move |request| {
         let caller = caller.clone();
         async move {
-            let answer = timeout(LONGEST_CALL, caller.answer(request)).await;
-            let answer = answer.unwrap_or_else(|_| Err(Status::unavailable("the call took too long")));
+            let arrival = Arrival::default();
+            let answer = tokio::select! {
+                biased;
+                answer = caller.answer(request, arrival.clone()) => answer,
+                why = caller.intake.until_overdue(&arrival) => Err(Status::unavailable(why)),
+            };
             Ok::<_, Infallible>(answer.unwrap_or_else(Status::into_http))
         }
     });
@@ -101,7 +110,7 @@ async fn handle_connection(socket: TcpStream, tls: Acceptor, caller: Arc<Caller>
         // With less, requests that wait for admission could use up the window that the admitted ones need.
         .initial_connection_window_size(2 * MAX_STREAMS * STREAM_WINDOW_BYTES)
         .keep_alive_interval(Duration::from_secs(10))
-        .keep_alive_timeout(Duration::from_secs(20))
+        .keep_alive_timeout(PING_TIMEOUT)
         .serve_connection(TokioIo::new(stream), service)
         .await
         .map_err(io::Error::other)
@@ -112,6 +121,7 @@ struct Caller {
     gate: Arc<dyn Gate>,
     admission: Arc<Admission>,
     share: ConnectionShare,
+    intake: Intake,
     /// The first valid token on the connection. The connection counts towards that token's limit, and is closed when
     /// the token is revoked.
     owner: OnceLock<(Serial, Arc<TokenAllowance>, OwnedSemaphorePermit)>,
@@ -131,8 +141,8 @@ struct Bearer {
 
 impl Caller {
     fn new(gate: Arc<dyn Gate>, admission: Arc<Admission>) -> Self {
-        let (share, owner, has_owner, latest) = Default::default();
-        Self { gate, admission, share, owner, has_owner, latest }
+        let (share, intake, owner, has_owner, latest) = Default::default();
+        Self { gate, admission, share, intake, owner, has_owner, latest }
     }
 
     /// Fails when the connection must be closed: it has not authenticated in time, or its token has been revoked.
@@ -170,7 +180,7 @@ impl Caller {
             .clone())
     }
 
-    async fn answer(&self, request: Request<Incoming>) -> Result<Response<Body>, Status> {
+    async fn answer(&self, mut request: Request<Incoming>, arrival: Arrival) -> Result<Response<Body>, Status> {
         if !request.uri().path().starts_with("/gridvault.v1.") {
             return Err(Status::unimplemented("this gateway serves only version 1 of the API, gridvault.v1"));
         }
@@ -179,6 +189,7 @@ impl Caller {
         let kind = match request.uri().path() {
             // The heartbeat bypasses admission control, so that an overloaded gateway does not look dead.
             "/gridvault.v1.Blocks/Pulse" => {
+                request.extensions_mut().insert(self.intake.clone());
                 let beats = bearer.route(request.map(Body::new), 0).await;
                 return Ok(beats.map(|beats| Body::new(beats.map_frame(move |frame| (frame, &call).0))));
             }
@@ -191,9 +202,11 @@ impl Caller {
         };
         let (mut head, body) = request.into_parts();
         let mut body = body.into_data_stream();
+        arrival.set_awaited(true);
         let start = body.next().await.transpose().map_err(|error| Status::from_error(error.into()))?;
         let start = start.unwrap_or_default();
         let declared = declared_bytes(&start);
+        arrival.set_awaited(false);
         let admitted = Arc::new(bearer.allowance.admit(&self.share, kind, declared).await?);
         head.extensions.insert(admitted.clone());
         // The body may not exceed its declared length: a second message would take memory that was not charged for.
@@ -201,6 +214,7 @@ impl Caller {
         let body = stream::iter([Ok(start)]).chain(body).map(move |data| {
             let data = data.map_err(|error| Status::from_error(error.into()))?;
             unread = unread.checked_sub(data.len()).ok_or_else(|| Status::out_of_range("the request is too long"))?;
+            arrival.set_awaited(unread > 0);
             Ok::<_, Status>(Frame::data(data))
         });
         let request = Request::from_parts(head, Body::new(StreamBody::new(body)));

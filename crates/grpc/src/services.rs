@@ -13,6 +13,7 @@ use crate::{
     admission::Admitted,
     convert::{Wire, from_document, required, to_document},
     errors::to_status,
+    intake::Intake,
     proto::{blocks_server::Blocks, operator_server::Operator, *},
 };
 
@@ -122,8 +123,10 @@ impl Blocks for Services {
 
     type PulseStream = BoxStream<'static, Result<PulseReply, Status>>;
 
-    async fn pulse(&self, _: Request<PulseRequest>) -> Reply<Self::PulseStream> {
-        let pulse = futures::stream::repeat(()).then(|()| tokio::time::sleep(PULSE_EVERY)).map(|()| Ok(PulseReply {}));
+    async fn pulse(&self, request: Request<PulseRequest>) -> Reply<Self::PulseStream> {
+        let intake: Intake = request.extensions().get().cloned().unwrap_or_default();
+        let beat = move |()| Ok(PulseReply { received_bytes: intake.bytes() });
+        let pulse = futures::stream::repeat(()).then(|()| tokio::time::sleep(PULSE_EVERY)).map(beat);
         Ok(Response::new(Box::pin(pulse)))
     }
 }

@@ -20,7 +20,7 @@ use tokio::{
     time::{Instant, Sleep, sleep, timeout},
 };
 
-use crate::PULSE_EVERY;
+use crate::{PULSE_EVERY, congestion::Congestion};
 
 /// A gateway that has sent nothing for this long, not even its heartbeat, is considered dead.
 const LONGEST_SILENCE: Duration = Duration::from_millis(1400);
@@ -30,6 +30,10 @@ const LONGEST_SILENCE: Duration = Duration::from_millis(1400);
 const LATE: Duration = Duration::from_millis(800);
 const LATENESS_LASTS: Duration = Duration::from_secs(10);
 const LONGEST_SILENCE_WHEN_LATE: Duration = Duration::from_secs(8);
+/// On a congested link, TCP backs off for many seconds after it has lost a few packets in a row, and what is in flight
+/// took long to send. So for [`CONGESTION_LASTS`] gaps are remembered for as long, and may raise the timeout further.
+const LONGEST_SILENCE_WHEN_CONGESTED: Duration = Duration::from_secs(30);
+const CONGESTION_LASTS: Duration = Duration::from_secs(60);
 /// A grace period after the timeout. If this process was itself paused, its timer fires before it has seen the data
 /// that arrived meanwhile.
 const GRACE_PERIOD: Duration = Duration::from_millis(100);
@@ -43,6 +47,8 @@ pub struct Traffic {
     leader_calls: AtomicU64,
     /// The longest recent silence on any of the sockets, and when it ended.
     lateness: Mutex<Option<(Duration, Instant)>>,
+    /// When any of the sockets last carried bytes with a queue behind them.
+    congested_at: Mutex<Option<Instant>>,
 }
 
 impl Traffic {
@@ -63,15 +69,28 @@ impl Traffic {
         self.leader_calls.fetch_add(calls, Relaxed);
     }
 
+    pub(crate) fn note_congestion(&self) {
+        *self.congested_at.lock() = Some(Instant::now());
+    }
+
+    fn is_congested(&self) -> bool {
+        self.congested_at.lock().is_some_and(|at| at.elapsed() < CONGESTION_LASTS)
+    }
+
+    fn note_gap(&self, gap: Duration) {
+        if gap > LATE && gap > self.recent_gap() / 2 {
+            *self.lateness.lock() = Some((gap, Instant::now()));
+        }
+    }
+
     fn recent_gap(&self) -> Duration {
-        self.lateness
-            .lock()
-            .filter(|(_, ended)| ended.elapsed() < LATENESS_LASTS)
-            .map_or(Duration::ZERO, |(gap, _)| gap)
+        let lasts = if self.is_congested() { CONGESTION_LASTS } else { LATENESS_LASTS };
+        self.lateness.lock().filter(|(_, ended)| ended.elapsed() < lasts).map_or(Duration::ZERO, |(gap, _)| gap)
     }
 
     fn timeout(&self) -> Duration {
-        (4 * self.recent_gap().saturating_sub(PULSE_EVERY)).clamp(LONGEST_SILENCE, LONGEST_SILENCE_WHEN_LATE)
+        let longest = if self.is_congested() { LONGEST_SILENCE_WHEN_CONGESTED } else { LONGEST_SILENCE_WHEN_LATE };
+        (4 * self.recent_gap().saturating_sub(PULSE_EVERY)).clamp(LONGEST_SILENCE, longest)
     }
 }
 
@@ -79,6 +98,7 @@ impl Traffic {
 pub struct Socket {
     stream: TcpStream,
     traffic: Arc<Traffic>,
+    congestion: Arc<Congestion>,
     alarm: Pin<Box<Sleep>>,
     heard_at: Instant,
     overdue: bool,
@@ -93,12 +113,14 @@ impl Socket {
         Ok(addresses)
     }
 
-    pub async fn connect(address: SocketAddr, traffic: Arc<Traffic>) -> io::Result<Self> {
+    pub async fn connect(address: SocketAddr, congestion: Arc<Congestion>) -> io::Result<Self> {
+        let traffic = congestion.traffic.clone();
         let stream = timeout(traffic.timeout() + GRACE_PERIOD, TcpStream::connect(address)).await??;
         stream.set_nodelay(true)?;
         Ok(Self {
             stream,
             traffic,
+            congestion,
             alarm: Box::pin(sleep(LONGEST_SILENCE)),
             heard_at: Instant::now(),
             overdue: false,
@@ -108,10 +130,7 @@ impl Socket {
 
     fn heard(&mut self) {
         let now = Instant::now();
-        let gap = now - std::mem::replace(&mut self.heard_at, now);
-        if gap > LATE && gap > self.traffic.recent_gap() / 2 {
-            *self.traffic.lateness.lock() = Some((gap, now));
-        }
+        self.traffic.note_gap(now - std::mem::replace(&mut self.heard_at, now));
         self.alarm.as_mut().reset(now + LONGEST_SILENCE);
         self.overdue = false;
     }
@@ -125,6 +144,10 @@ impl Socket {
                 continue;
             }
             if std::mem::replace(&mut self.overdue, true) {
+                // A link whose every gap is longer than the timeout would otherwise never be seen to have any.
+                if self.congestion.is_recent() {
+                    self.traffic.note_gap(self.heard_at.elapsed());
+                }
                 return Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, "it has fallen silent")));
             }
             self.alarm.as_mut().reset(Instant::now() + GRACE_PERIOD);
@@ -138,7 +161,9 @@ impl AsyncRead for Socket {
         if Pin::new(&mut self.stream).poll_read(context, into)?.is_pending() {
             return self.poll_silence(context);
         }
-        self.traffic.received.fetch_add((into.filled().len() - before) as u64, Relaxed);
+        let bytes = (into.filled().len() - before) as u64;
+        self.traffic.received.fetch_add(bytes, Relaxed);
+        self.congestion.note_received(bytes);
         self.heard();
         Poll::Ready(Ok(()))
     }
@@ -164,6 +189,7 @@ impl AsyncWrite for Socket {
             self.heard();
         }
         self.traffic.sent.fetch_add(written as u64, Relaxed);
+        self.congestion.note_sent(written as u64);
         Poll::Ready(Ok(written))
     }
 

@@ -383,6 +383,62 @@ async fn a_slow_link_is_waited_for_and_a_frozen_gateway_is_not() {
     assert!(matches!(gateway.hello().await, Err(Error::Unavailable(_))));
 }
 
+/// A proxy that carries 32 KB/s in each direction, behind the large buffers of its sockets.
+async fn narrow_link(gateway: String) -> String {
+    async fn trickle(mut from: impl AsyncReadExt + Unpin, mut to: impl AsyncWriteExt + Unpin) {
+        let mut piece = [0; 1600];
+        while let Ok(length @ 1..) = from.read(&mut piece).await
+            && to.write_all(&piece[..length]).await.is_ok()
+        {
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+    let (listener, endpoint) = listen().await;
+    tokio::spawn(async move {
+        let (client, gateway) = (listener.accept().await.unwrap().0, TcpStream::connect(gateway).await.unwrap());
+        let ((from_client, to_client), (from_gateway, to_gateway)) = (client.into_split(), gateway.into_split());
+        tokio::select! {
+            () = trickle(from_client, to_gateway) => {}
+            () = trickle(from_gateway, to_client) => {}
+        }
+    });
+    endpoint
+}
+
+#[tokio::test]
+async fn bytes_that_cross_a_slow_link_are_counted_as_they_move_and_the_pulse_is_not() {
+    let mirror = Arc::new(Mirror { writes_held: watch::Sender::new(true), ..Mirror::default() });
+    let (endpoint, _server) = serve(&mirror).await;
+    let congested_bytes = |gateway: &Remote| gateway.link_counts().unwrap().congested_bytes;
+    let stuck = remote(&endpoint);
+    let _ = tokio::time::timeout(Duration::from_secs(3), stuck.write(Vec::new(), Pace::Bulk)).await;
+    assert_eq!(congested_bytes(&stuck), 0);
+
+    mirror.writes_held.send_replace(false);
+    for writes in [false, true] {
+        let gateway = remote(&narrow_link(endpoint.clone()).await);
+        tokio::select! {
+            outcome = gateway.write(heaviest_write(), Pace::Bulk), if writes => panic!("{outcome:?}"),
+            outcome = gateway.read(Vec::new()), if !writes => panic!("{:?}", outcome.err()),
+            () = async { while congested_bytes(&gateway) < 50_000 { sleep(Duration::from_millis(20)).await } } => {}
+        }
+    }
+}
+
+/// The answer to a ping takes minutes here, since it waits behind the request.
+#[tokio::test]
+async fn a_gateway_keeps_a_client_whose_bytes_are_moving() {
+    let gateway = remote(&narrow_link(serve(&Arc::default()).await.0).await);
+    let calls = async {
+        tokio::select! {
+            outcome = gateway.write(heaviest_write(), Pace::Bulk) => outcome.err(),
+            outcome = gateway.read(Vec::new()) => outcome.err(),
+        }
+    };
+    let outcome = tokio::time::timeout(Duration::from_secs(35), calls).await;
+    assert!(outcome.is_err(), "{outcome:?}");
+}
+
 #[tokio::test]
 async fn a_read_is_charged_for_its_reply_before_that_is_fetched() {
     let mirror = Arc::new(Mirror::default());

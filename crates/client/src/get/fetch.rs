@@ -60,7 +60,7 @@ pub(crate) async fn fetch(session: &Session, wanted: &[Wanted]) -> Result<Fetche
         let unread = &distinct[fetched.blocks.len()..];
         let addresses: Vec<_> = unread.iter().map(|(address, _)| *address).collect();
         fetched.turn = session.client.gateways.current().0;
-        let mut stored = read_some(session, &addresses).await?;
+        let mut stored = read_some(session, unread).await?;
         stored.truncate(addresses.len());
         let as_described = unread.iter().zip(&stored).all(|((_, bytes), block)| has_size(block, *bytes));
         if as_described {
@@ -115,9 +115,21 @@ impl Checking {
     }
 }
 
-async fn read_some(session: &Session, addresses: &[Address]) -> Result<Vec<StoredBlock>> {
+/// About how many bytes it takes to send a block.
+fn likely_bytes((_, data_bytes): &Wanted) -> usize {
+    match data_bytes {
+        None => 64 << 10,
+        Some(0) => 4 << 10,
+        Some(bytes) => *bytes as usize,
+    }
+}
+
+async fn read_some(session: &Session, wanted: &[&Wanted]) -> Result<Vec<StoredBlock>> {
+    let pacing = &session.client.reads;
     let reading = session.transfer(|gateway| async move {
-        let blocks = gateway.read(addresses.to_vec()).await?;
+        let (count, bytes) = pacing.next_call(&*gateway, wanted.iter().copied().map(likely_bytes));
+        let addresses = wanted[..count].iter().map(|(address, _)| *address).collect();
+        let blocks = pacing.measure(&*gateway, bytes, gateway.read(addresses)).await?;
         if blocks.is_empty() {
             Err(api::Error::Unavailable("the gateway returned no block".into()))
         } else {

@@ -176,7 +176,7 @@ impl Restore {
     /// Walks the tree depth first, and starts a fetch for each batch of leaves.
     async fn walk(&self, salt: Salt, top: Unvisited, batches: &mpsc::Sender<PendingResult<Batch>>) -> Result<()> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
-        let mut sessions = self.sessions();
+        let (client, mut sessions) = (&self.session.client, self.sessions());
         // The blocks still to be visited. The next is on top.
         let mut stack = vec![top];
         while let Some(next) = stack.pop() {
@@ -189,7 +189,9 @@ impl Restore {
             } else {
                 bytes += next.part.child.subtree.bytes;
                 batch.push(next.part);
-                if bytes >= self.batch_bytes() || batch.len() == MAX_LEAVES_IN_BATCH || stack.is_empty() {
+                // On a slow link, large batches would all end together, and keep the reader waiting for minutes.
+                let is_full = bytes >= self.batch_bytes().min(client.reads.limit(client) as u64);
+                if is_full || batch.len() == MAX_LEAVES_IN_BATCH || stack.is_empty() {
                     let Ok(permit) = batches.reserve().await else { break };
                     let (session, leaves) = (sessions[0].clone(), std::mem::take(&mut batch));
                     sessions.rotate_left(1);

@@ -29,6 +29,7 @@ use super::{
 };
 use crate::{
     Error, Progress, Result,
+    pacing::CALLS_AT_ONCE,
     session::{MAX_TRIES, Session, check_answer_count},
 };
 
@@ -132,6 +133,8 @@ pub(super) struct Upload<'a> {
     pub salt: Salt,
     pub receipt_table: Arc<ReceiptTable>,
     pub compressed_memory: Semaphore,
+    /// The turns that writes of leaves take while their size is limited by the link.
+    pub link_turns: Semaphore,
     pub progress: &'a Progress,
     /// The whole stream fits in one portion. Saving a round trip then matters more than saving a few addresses.
     pub is_small: bool,
@@ -157,6 +160,7 @@ impl<'a> Upload<'a> {
             salt,
             receipt_table: Arc::default(),
             compressed_memory: Semaphore::new(MAX_COMPRESSED_BYTES / PERMIT_BYTES),
+            link_turns: Semaphore::new(CALLS_AT_ONCE),
             progress,
             is_small,
             is_all_new: AtomicBool::new(false),

@@ -9,7 +9,7 @@ use gridvault_block::{Address, Compressed, Home};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{segments::PERMIT_BYTES, upload::Upload};
-use crate::Result;
+use crate::{Result, pacing::Pacing};
 
 /// The data in one job of compression.
 const JOB_BYTES: usize = 2 << 20;
@@ -56,16 +56,37 @@ impl Upload<'_> {
         try_join_all(writes.into_iter().map(|blocks| self.write(blocks))).await.map(drop)
     }
 
+    /// Writes blocks in one call, or in one after another if the link is too slow for that.
     async fn write(&self, mut blocks: Vec<NewBlock>) -> Result<()> {
+        let (client, mut turn) = (&self.session.client, None);
+        // Pointer blocks take no turn: they are small, and their children's receipts must be renewed while they wait.
+        let has_leaves = blocks.iter().any(|block| block.children.is_empty());
+        let must_take_turns = || has_leaves && client.writes.limit(client) < MAX_WRITE_BYTES;
+        while !blocks.is_empty() {
+            if turn.is_none() && must_take_turns() {
+                turn = self.link_turns.acquire().await.ok();
+            }
+            turn = turn.filter(|_| must_take_turns());
+            let (count, _) = Pacing::fitting(client.writes.limit(client), blocks.iter().map(NewBlock::weight));
+            let written = self.write_some(&mut blocks[..count]).await?;
+            blocks.drain(..written);
+        }
+        Ok(())
+    }
+
+    /// Returns how many of the blocks have been written, which is fewer if the link has turned out slower.
+    async fn write_some(&self, blocks: &mut [NewBlock]) -> Result<usize> {
         let pace = if self.is_small { Pace::Prompt } else { Pace::Bulk };
-        let writing = self.session.write(WriteIntent::of(&blocks), |gateway| {
+        let pacing = &self.session.client.writes;
+        let writing = self.session.write(WriteIntent::of(&*blocks), |gateway| {
             // Each attempt picks up renewed receipts, because retries may go on for longer than a receipt is valid.
             blocks.iter_mut().for_each(|block| self.receipt_table.refresh(&mut block.children));
-            let blocks = blocks.clone();
-            self.progress.sent.add(blocks.iter().map(NewBlock::weight).sum::<usize>() as u64);
+            let (count, bytes) = pacing.next_call(&*gateway, blocks.iter().map(NewBlock::weight));
+            let blocks = blocks[..count].to_vec();
+            self.progress.sent.add(bytes as u64);
             let addresses: Vec<_> = blocks.iter().map(|block| block.address).collect();
             async move {
-                let receipts = gateway.write(blocks, pace).await?;
+                let receipts = pacing.measure(&*gateway, bytes, gateway.write(blocks, pace)).await?;
                 // Other tasks wait for the receipts of exactly these blocks, and would hang if they never came.
                 match receipts.iter().map(|receipt| receipt.address).eq(addresses) {
                     true => Ok(receipts),
@@ -73,10 +94,14 @@ impl Upload<'_> {
                 }
             }
         });
-        let written = writing.await.map(|receipts| self.receipt_table.record(receipts));
+        let written = writing.await.map(|receipts| {
+            let count = receipts.len();
+            self.receipt_table.record(receipts);
+            count
+        });
         if written.as_ref().is_err_and(|error| error.is_expired()) {
             // The grid does not say which receipt has expired, but those of the oldest epoch surely have.
-            let mut children: Vec<_> = blocks.into_iter().flat_map(|block| block.children).collect();
+            let mut children: Vec<_> = blocks.iter().flat_map(|block| &block.children).copied().collect();
             let oldest = children.iter().map(|child| child.epoch).min();
             children.retain(|child| Some(child.epoch) == oldest);
             self.receipt_table.discard(&children);

@@ -19,6 +19,8 @@ use gridvault_platform::{Host, Job, ProcessUsage};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
+use crate::slow_links::Link;
+
 const KEY: ReceiptKey = ReceiptKey([1; 32]);
 pub const WINDOW_BYTES: usize = 64 << 10;
 
@@ -54,6 +56,8 @@ pub struct State {
     /// The delay before a write takes effect.
     pub write_time: Duration,
     pub read_time: Duration,
+    /// The link that all writes and reads share, if it is slow.
+    pub link: Option<Arc<Link>>,
     /// No receipts are derived.
     pub suspects_a_loss: bool,
     pub announced: BTreeSet<Address>,
@@ -79,10 +83,15 @@ impl Grid {
 
     /// A client that is configured with gateway `a`, and can discover `b` and `c`.
     pub fn client(&self) -> Client {
+        self.client_number(0)
+    }
+
+    /// Clients with different numbers draw different random numbers.
+    pub fn client_number(&self, number: u64) -> Client {
         let grid = self.clone();
         let options = Options { chunking: Chunking::new(256, 4), window_bytes: WINDOW_BYTES, ..Options::default() };
         let connect = move |name: &str| Ok(Arc::new(Door { grid: grid.clone(), name: name.into() }) as _);
-        Client::new(Arc::new(OneThread::default()), vec!["a".into()], connect, options)
+        Client::new(Arc::new(OneThread { draws: (number << 32).into() }), vec!["a".into()], connect, options)
     }
 
     /// Stores a block as a hostile client might.
@@ -180,6 +189,12 @@ struct Door {
 }
 
 impl Door {
+    async fn carry(&self, bytes: usize) -> Result<()> {
+        let link = self.grid.state().link.clone();
+        let Some(link) = link else { return Ok(()) };
+        link.carry(bytes).await
+    }
+
     async fn serve<T>(&self, call: &'static str, answer: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
         tokio::time::sleep(Duration::from_millis(1)).await;
         let fault = {
@@ -258,6 +273,7 @@ impl BlockApi for Door {
 
     async fn write(&self, blocks: Vec<NewBlock>, _: Pace) -> Result<Vec<Receipt>> {
         assert!(blocks.iter().map(NewBlock::weight).sum::<usize>() <= MAX_WRITE_BYTES);
+        self.carry(blocks.iter().map(NewBlock::weight).sum()).await?;
         let write_time = self.grid.state().write_time;
         tokio::time::sleep(write_time).await;
         let store = |state: &mut State, block| {
@@ -296,7 +312,16 @@ impl BlockApi for Door {
         let read_time = self.grid.state().read_time;
         tokio::time::sleep(read_time).await;
         // The reply is cut short, as a real reply may be.
-        self.serve("read", |state| addresses.iter().take(5).map(|address| read(state, address)).collect()).await
+        let most = if self.grid.state().link.is_some() { 128 } else { 5 };
+        let blocks: Vec<_> = self
+            .serve("read", |state| addresses.iter().take(most).map(|address| read(state, address)).collect())
+            .await?;
+        self.carry(blocks.iter().map(|block| block.compressed.bytes.len()).sum()).await?;
+        Ok(blocks)
+    }
+
+    fn link_counts(&self) -> Option<LinkCounts> {
+        self.grid.state().link.as_ref().map(|link| link.counts())
     }
 
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
@@ -332,7 +357,6 @@ impl AdminApi for Door {
     }
 }
 
-#[derive(Default)]
 struct OneThread {
     draws: AtomicU64,
 }

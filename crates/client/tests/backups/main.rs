@@ -5,6 +5,7 @@ mod disks;
 mod faults;
 mod grid;
 mod random;
+mod slow_links;
 mod splice;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};

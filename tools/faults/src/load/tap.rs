@@ -80,6 +80,10 @@ fn held(receipts: &[Receipt]) -> Vec<Held> {
 
 #[async_trait]
 impl BlockApi for Tap {
+    fn link_counts(&self) -> Option<gridvault_api::LinkCounts> {
+        self.remote.link_counts()
+    }
+
     async fn hello(&self) -> Result<GridInfo> {
         self.record(self.remote.hello(), |answer| Event::Epoch { answer: answer.map(|grid_info| grid_info.epoch.0) })
             .await
