@@ -178,6 +178,14 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 160 [A handover after a rescued split cut the log](160-handover-after-rescued-split-cuts-the-log.md)
 - 195 [A brief lack of descriptors failed disks for good](195-brief-lack-of-descriptors-fails-disks-for-good.md)
 - 196 [After ENOSPC from a sync, a disk was remounted for ever](196-enospc-from-fsync-remounts-for-ever.md)
+- 230 [Wrong dates expired the newest backups](230-wrong-dates-expire-the-newest.md)
+- 231 [`put` stored half of a device that had gone](231-put-stores-half-a-vanished-device.md)
+- 232 [`put` mixed two dumps](232-put-mixes-two-dumps.md)
+- 233 [A backup dropped a folder that was renamed](233-backup-drops-a-renamed-folder.md)
+- 234 [A failed mount expired the good backup](234-failed-mount-expires-the-good-backup.md)
+- 235 [Healing an old version expired the newest](235-healing-an-old-version-expires-the-newest.md)
+- 236 [A backup wrote a catalog that it refused to read](236-backup-writes-a-catalog-that-it-refuses.md)
+- 237 [A backup lost a file whose other name went](237-backup-loses-a-file-whose-other-name-goes.md)
 
 ## Old words
 

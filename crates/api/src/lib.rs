@@ -15,6 +15,7 @@ mod root;
 mod status;
 mod stems;
 mod token;
+mod write_order;
 
 pub use access::{DEFAULT_DOMAIN, Gate, Grant, OpenGate, Role, Serial};
 pub use admin::{AdminApi, AdminCommand, AdminReply, DomainInfo, ForgetCost, Preview};
@@ -36,6 +37,7 @@ pub use status::{
 };
 pub use stems::Stems;
 pub use token::{Issued, NewToken, Secret, Token, TokenKey};
+pub use write_order::WriteOrder;
 
 /// Everything that a gateway serves: the block API and the admin API.
 pub trait Gateway: BlockApi + AdminApi {}

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use gridvault_block::{Address, Domain, Epoch, Receipt, Salt};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Serial};
+use crate::{Error, Serial, WriteOrder};
 
 pub const MAX_KEY_BYTES: usize = 2048;
 /// The limit on a root's metadata, and also on its annotation.
@@ -137,6 +137,15 @@ impl Root {
     /// See [`INCOMPLETE_MARKER`].
     pub fn is_incomplete(&self) -> bool {
         self.metadata.starts_with(INCOMPLETE_MARKER)
+    }
+
+    /// What the writer says of the content: the metadata without its [`WriteOrder`].
+    pub fn description(&self) -> &[u8] {
+        WriteOrder::split(&self.metadata).0
+    }
+
+    pub fn write_order(&self) -> Option<WriteOrder> {
+        WriteOrder::split(&self.metadata).1
     }
 
     /// The total length of the key, the metadata and the annotation. The other fields have a fixed size.

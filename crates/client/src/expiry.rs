@@ -1,6 +1,6 @@
 //! Retention policy: which backups of a series to keep (last, daily, weekly, monthly).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridvault_api::{DELETE_MARKER, Root};
 use time::{Date, UtcDateTime};
@@ -24,10 +24,57 @@ pub struct Policy {
     pub monthly: usize,
 }
 
+/// The reason for keeping a backup that the rules would keep if some date were wrong.
+pub const DOUBTFUL_DATE: &str = "doubtful date";
+/// How far a grid's clocks may be ahead of that of whoever applies a policy, and raise no doubt.
+const MAX_SKEW_MS: u64 = 60_000;
+
 impl Policy {
-    /// For each backup of a series, oldest first, returns the names of the rules that keep it. A backup that no rule
-    /// keeps has expired.
-    pub fn reasons(&self, series: &[Root]) -> Vec<Vec<&'static str>> {
+    /// Sorts a series, oldest first, and returns for each backup why it is kept. One with no reason has expired.
+    ///
+    /// The order is that of writing, as far as it is known. Where dates contradict it, or lie in the future, some clock
+    /// was wrong, and nothing says which. So the rules are also applied in the order of the dates, without the
+    /// backups that may be dated too late, and without those that may be dated too early. What they keep is kept too.
+    pub fn judge(&self, series: &mut [Root], now_ms: u64) -> Vec<Vec<&'static str>> {
+        sort_as_written(series);
+        let mut reasons = self.reasons(series);
+        let has_several_keys = series.iter().any(|root| root.key != series[0].key);
+        // The order of one key's versions is certain, so only their periods can be in doubt.
+        let policy = Self { last: if has_several_keys { self.last } else { 0 }, ..*self };
+
+        let mut by_date = Vec::from_iter(0..series.len());
+        by_date.sort_by_key(|&place| series[place].time_ms);
+        let latest_ms = now_ms.saturating_add(MAX_SKEW_MS);
+        let (mut not_ahead, mut next_ms) = (Vec::new(), latest_ms);
+        for (place, root) in series.iter().enumerate().rev() {
+            not_ahead.extend((root.time_ms <= next_ms).then_some(place));
+            next_ms = next_ms.min(root.time_ms);
+        }
+        not_ahead.reverse();
+        let (mut not_behind, mut last_ms) = (Vec::new(), 0);
+        for (place, root) in series.iter().enumerate().filter(|(_, root)| root.time_ms <= latest_ms) {
+            not_behind.extend((root.time_ms >= last_ms).then_some(place));
+            last_ms = last_ms.max(root.time_ms);
+        }
+
+        let mut doubtful: Vec<_> = series.iter().map(|root| has_several_keys && root.time_ms > latest_ms).collect();
+        for places in [by_date, not_ahead, not_behind] {
+            let roots: Vec<_> = places.iter().map(|&place| series[place].clone()).collect();
+            let kept = policy.reasons_among(&roots, has_several_keys);
+            places.into_iter().zip(kept).for_each(|(place, reasons)| doubtful[place] |= !reasons.is_empty());
+        }
+        for (reasons, is_doubtful) in reasons.iter_mut().zip(doubtful) {
+            reasons.extend((is_doubtful && reasons.is_empty()).then_some(DOUBTFUL_DATE));
+        }
+        reasons
+    }
+
+    /// For each backup of a series, oldest first, returns the names of the rules that keep it.
+    fn reasons(&self, series: &[Root]) -> Vec<Vec<&'static str>> {
+        self.reasons_among(series, series.windows(2).any(|pair| pair[0].key != pair[1].key))
+    }
+
+    fn reasons_among(&self, series: &[Root], has_several_keys: bool) -> Vec<Vec<&'static str>> {
         type Period = fn(usize, Date) -> i64;
         let rules: [(&str, usize, Period); 4] = [
             ("last", self.last, |place, _| place as i64),
@@ -36,7 +83,6 @@ impl Policy {
             ("weekly", self.weekly, |_, date| (date.to_julian_day() / 7).into()),
             ("monthly", self.monthly, |_, date| i64::from(date.year()) * 12 + date.month() as i64),
         ];
-        let has_several_keys = series.windows(2).any(|pair| pair[0].key != pair[1].key);
         let mut reasons = vec![Vec::new(); series.len()];
         for (name, count, period) in rules {
             let (mut with_any, mut with_complete) = (BTreeSet::new(), BTreeSet::new());
@@ -57,14 +103,38 @@ impl Policy {
     }
 }
 
+/// Sorts by ever better evidence: dates, then epochs, then each machine's uptime, and last each key's versions. Backups
+/// that record no order come first, since older clients wrote them.
+fn sort_as_written(series: &mut [Root]) {
+    series.sort_by_key(|root| (root.write_order().map(|order| order.epoch), root.time_ms));
+    sort_within(series, |root| root.write_order().filter(|it| it.boot != 0).map(|it| (it.boot, it.uptime_ms)));
+    sort_within(series, |root| Some((root.key.clone(), root.version.0)));
+}
+
+/// Sorts the members of each group by their ranks, among the places that the group has.
+fn sort_within<G: Ord>(series: &mut [Root], group_and_rank: impl Fn(&Root) -> Option<(G, u64)>) {
+    let mut groups = BTreeMap::<G, (Vec<usize>, Vec<(u64, Root)>)>::new();
+    for (place, root) in series.iter().enumerate() {
+        if let Some((group, rank)) = group_and_rank(root) {
+            let (places, members) = groups.entry(group).or_default();
+            places.push(place);
+            members.push((rank, root.clone()));
+        }
+    }
+    for (places, mut members) in groups.into_values() {
+        members.sort_by_key(|(rank, _)| *rank);
+        places.into_iter().zip(members).for_each(|(place, (_, root))| series[place] = root);
+    }
+}
+
 fn date(root: &Root) -> Date {
     UtcDateTime::from_unix_timestamp((root.time_ms / 1000) as i64).map_or(Date::MAX, UtcDateTime::date)
 }
 
 #[cfg(test)]
 mod tests {
-    use gridvault_api::{INCOMPLETE_MARKER, Version};
-    use gridvault_block::Address;
+    use gridvault_api::{INCOMPLETE_MARKER, Version, WriteOrder};
+    use gridvault_block::{Address, Epoch};
 
     use super::*;
 
@@ -86,7 +156,14 @@ mod tests {
         mark: &'static [u8],
         marked: &[u64],
     ) -> Vec<u64> {
-        let root = |hour| Root {
+        let metadata = |hour| if marked.contains(&hour) { mark.into() } else { Default::default() };
+        let series: Vec<_> = hours.into_iter().map(|hour| Root { metadata: metadata(hour), ..root(hour) }).collect();
+        let judged = series.iter().zip(policy.reasons(&series));
+        judged.filter(|(_, reasons)| !reasons.is_empty()).map(|(root, _)| root.version.0).collect()
+    }
+
+    fn root(hour: u64) -> Root {
+        Root {
             domain: Default::default(),
             salt: Default::default(),
             token: Default::default(),
@@ -98,11 +175,54 @@ mod tests {
             address: Address([0; 32]),
             bytes: 0,
             time_ms: START_MS.saturating_add(hour.saturating_mul(3_600_000)),
-            metadata: if marked.contains(&hour) { mark.into() } else { Default::default() },
+            metadata: Default::default(),
+        }
+    }
+
+    /// Backups are made on nights 0 to 29, and one is dated `error` days late. Returns the nights that are kept.
+    fn kept_nights(policy: Policy, (wrong, error): (u64, i64), today: u64, write: fn(u64, &mut Root)) -> Vec<u64> {
+        let night = |night: u64| {
+            let day = (1000 + night).saturating_add_signed(if night == wrong { error } else { 0 });
+            let mut root = Root { version: Version(night), bytes: 1, ..root(day * 24 + night % 5) };
+            write(night, &mut root);
+            root
         };
-        let series: Vec<_> = hours.into_iter().map(root).collect();
-        let judged = series.iter().zip(policy.reasons(&series));
-        judged.filter(|(_, reasons)| !reasons.is_empty()).map(|(root, _)| root.version.0).collect()
+        let mut series: Vec<_> = (0..30).rev().map(night).collect();
+        let reasons = policy.judge(&mut series, root((1001 + today) * 24).time_ms);
+        series.iter().zip(reasons).filter(|(_, reasons)| !reasons.is_empty()).map(|(root, _)| root.version.0).collect()
+    }
+
+    #[test]
+    fn a_wrong_date_never_pushes_another_backup_out() {
+        fn own_key(night: u64, root: &mut Root, epoch: u64, boot: u64) {
+            root.key = format!("ledger/{}", night * 7 % 30).parse().unwrap();
+            root.metadata = WriteOrder { epoch: Epoch(epoch), boot, uptime_ms: night }.encode().into();
+        }
+        let writers: [fn(u64, &mut Root); 3] =
+            [|_, _| {}, |night, root| own_key(night, root, 1, 1), |night, root| own_key(night, root, night, night)];
+        let none = Policy::default();
+        for (write, policy) in writers
+            .iter()
+            .flat_map(|&it| [Policy { last: 5, ..none }, Policy { daily: 5, ..none }].map(|policy| (it, policy)))
+        {
+            assert_eq!(kept_nights(policy, (0, 0), 29, write), [25, 26, 27, 28, 29]);
+            for (wrong, error) in (0..30).flat_map(|wrong| [-365, -3, -1, 1, 3, 365].map(|error| (wrong, error))) {
+                for today in [29, 500] {
+                    let kept = kept_nights(policy, (wrong, error), today, write);
+                    let is_safe = |night| kept.contains(&night) || (night == wrong && policy.daily > 0 && night < 29);
+                    // A date that is wrong by a day may contradict nothing, and then two backups share a day.
+                    let hides = policy.daily > 0 && error.abs() == 1;
+                    assert!(hides || (25..30).all(is_safe), "{policy:?}, night {wrong} by {error}: {kept:?}");
+                    assert!(kept.contains(&29) && kept.len() <= 10, "{policy:?}, night {wrong} by {error}: {kept:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_backup_from_the_future_takes_no_place_even_if_it_records_no_order() {
+        let write = |night: u64, root: &mut Root| root.key = format!("ledger/{night}").parse().unwrap();
+        assert_eq!(kept_nights(Policy { last: 2, ..Policy::default() }, (3, 365), 29, write), [28, 29, 3]);
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use rustix::fs::{Mode, OFlags, openat};
+use rustix::fs::{AtFlags, Mode, OFlags, Stat, openat, statat};
 
 /// Keeps the last directory open, since the next file is most likely in it too.
 pub(crate) struct Cursor<'a> {
@@ -37,6 +37,11 @@ impl<'a> Cursor<'a> {
             self.last = directory.map(|directory| (path.into(), directory));
         }
         Ok(self.last.as_ref().map_or(self.top, |(_, directory)| directory.as_fd()))
+    }
+
+    pub fn stat(&mut self, path: &Path) -> io::Result<Stat> {
+        let above = self.enter(path.parent().unwrap_or(path))?;
+        Ok(statat(above, path.file_name().unwrap_or_default(), AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH)?)
     }
 
     /// Opens the directory at `path` for reading, to list it or to change its metadata.

@@ -15,7 +15,7 @@ pub struct Entry {
     pub group: u32,
     pub modified: Time,
     pub attributes: Box<[Attribute]>,
-    /// The device and the inode, if the file has several hard links.
+    /// If the file has several hard links: a number made from its device and its ctime, and its inode.
     pub link: Option<Box<(u64, u64)>>,
     pub kind: Kind,
 }
@@ -53,7 +53,7 @@ pub struct Stamp {
 }
 
 /// A time since the Unix epoch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Time {
     pub seconds: i64,
     pub nanoseconds: u32,
@@ -77,6 +77,11 @@ impl Entry {
 
     pub fn file(&self) -> Option<&File> {
         if let Kind::File(file) = &self.kind { Some(file) } else { None }
+    }
+
+    /// What all hard links to one file have in common. The time and the size tell files apart that had one inode.
+    pub(crate) fn link_identity(&self) -> Option<((u64, u64), Time, Option<u64>)> {
+        Some((**self.link.as_ref()?, self.modified, self.file().map(|file| file.bytes)))
     }
 
     pub(crate) fn file_mut(&mut self) -> Option<&mut File> {

@@ -15,10 +15,22 @@ const TAIL_BYTES: u64 = 64 << 10;
 const MAX_CATALOG_BYTES: u64 = 8 << 30;
 
 pub fn is_directory(root: &Root) -> bool {
-    root.metadata.strip_prefix(INCOMPLETE_MARKER).unwrap_or(&root.metadata) == MARK
+    let description = root.description();
+    description.strip_prefix(INCOMPLETE_MARKER).unwrap_or(description) == MARK
 }
 
 impl Encoded {
+    /// Makes the checks that a reader will. A catalog that failed them would cost all files of the backup.
+    pub(crate) fn check(&self) -> Result<()> {
+        if (self.entries.len() + self.places.len()) as u64 > MAX_CATALOG_BYTES {
+            return Err(Error::Unrestorable("it is over 8 GiB; back the directory up in parts"));
+        }
+        match self.entries().find_map(Result::err) {
+            Some(Error::Malformed(why)) => Err(Error::Unrestorable(why)),
+            other => other.map_or(Ok(()), Err),
+        }
+    }
+
     /// The part of the stream that follows the files' data.
     pub fn into_pieces(self) -> Vec<Piece> {
         let Self { entries, mut places, contents_bytes } = self;
@@ -42,5 +54,18 @@ impl Encoded {
         entries.extend(&tail[entries_start.saturating_sub(tail_start) as usize..]);
         let places = entries.split_off((places_start - entries_start) as usize);
         Ok(Self { entries, places, contents_bytes: entries_start })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Entry;
+
+    #[test]
+    fn a_writer_refuses_the_catalogs_that_a_reader_would() {
+        assert!(Encoded::new([&Entry::default()], 0).check().is_ok());
+        let impossible = Entry { mode: u16::MAX, ..Entry::default() };
+        assert!(matches!(Encoded::new([&impossible], 0).check(), Err(Error::Unrestorable(_))));
     }
 }

@@ -8,12 +8,14 @@ mod catalog;
 mod cursor;
 mod entry;
 mod exclusions;
+mod inventory;
 mod layout;
 mod metadata;
 mod read;
 mod restore;
 mod reuse;
 mod scan;
+mod source;
 mod stamps;
 mod target;
 mod write;
@@ -29,6 +31,7 @@ pub use entry::{Attribute, Entry, File, Kind, Stamp, Time};
 pub use exclusions::{Exclusions, OwnStore};
 pub use layout::{MARK, is_directory};
 pub use restore::{Restored, restore};
+pub use stamps::wait_for_changes;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -40,6 +43,8 @@ pub enum Error {
     NotADirectory,
     #[error("its catalog is malformed: {0}")]
     Malformed(&'static str),
+    #[error("nothing is stored or deleted, since its catalog could not be restored: {0}")]
+    Unrestorable(&'static str),
     #[error("it holds no {0:?}; `gridvault files` lists what it does")]
     NoSuchPath(PathBuf),
     #[error("nothing is stored or deleted, since a backup that replaces others must be complete: {0}")]
@@ -57,7 +62,7 @@ pub enum Error {
 }
 
 /// An error or a warning about one file, which did not stop the backup or the restore.
-#[derive(Clone, Debug, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{path:?}: {what}")]
 pub struct Problem {
     /// The path, relative to the top directory.

@@ -20,8 +20,9 @@ const SET_ID: u16 = 0o6000;
 // The types of these fields differ between processors.
 #[allow(clippy::unnecessary_cast)]
 pub(crate) fn describe(stat: &Stat) -> Entry {
-    let time = |seconds, nanoseconds| Time { seconds, nanoseconds };
-    let stamp = Stamp { inode: stat.st_ino as u64, changed: time(stat.st_ctime as i64, stat.st_ctime_nsec as u32) };
+    let stamp = describe_stamp(stat);
+    // Under FUSE, or if an inode is reused, different files can have one device and inode. Their ctimes differ.
+    let link = ((stat.st_dev as u64).rotate_right(16) ^ stamp.changed.as_nanoseconds() as u64, stamp.inode);
     let (major, minor) = (fs::major(stat.st_rdev as _), fs::minor(stat.st_rdev as _));
     let kind = match FileType::from_raw_mode(stat.st_mode) {
         FileType::Directory => Kind::Directory,
@@ -38,11 +39,17 @@ pub(crate) fn describe(stat: &Stat) -> Entry {
         mode: (stat.st_mode & 0o7777) as u16,
         user: stat.st_uid,
         group: stat.st_gid,
-        modified: time(stat.st_mtime as i64, stat.st_mtime_nsec as u32),
-        link: (stat.st_nlink > 1 && kind != Kind::Directory).then(|| Box::new((stat.st_dev as u64, stamp.inode))),
+        modified: Time { seconds: stat.st_mtime as i64, nanoseconds: stat.st_mtime_nsec as u32 },
+        link: (stat.st_nlink > 1 && kind != Kind::Directory).then(|| Box::new(link)),
         kind,
         ..Entry::default()
     }
+}
+
+#[allow(clippy::unnecessary_cast)]
+pub(crate) fn describe_stamp(stat: &Stat) -> Stamp {
+    let changed = Time { seconds: stat.st_ctime as i64, nanoseconds: stat.st_ctime_nsec as u32 };
+    Stamp { inode: stat.st_ino as u64, changed }
 }
 
 /// A descriptor through which a file's attributes and mode are read and set.

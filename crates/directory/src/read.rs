@@ -20,6 +20,7 @@ use rustix::{
 use crate::{
     Entry, File, Problem, THREADS,
     cursor::{Cursor, open},
+    inventory::State,
     metadata::{Handle, describe},
     stamps::Stamps,
 };
@@ -35,19 +36,19 @@ const MAX_FILES_IN_BATCH: usize = 1024;
 pub(crate) struct Unread<'a> {
     pub entry: &'a mut Entry,
     pub directory: &'a Path,
-    pub is_read: bool,
+    pub state: State,
 }
 
 /// Passes the files' data to `yield_up`. The data begins at offset `place` in the stream; returns the offset of its
-/// end.
+/// end. Without `stamps`, no file keeps its stamp.
 pub(crate) fn read_all(
     top: &OwnedFd,
     files: &mut [Unread],
+    stamps: Option<&Stamps>,
     mut place: u64,
     problems: &mut Vec<Problem>,
     mut yield_up: impl FnMut(Vec<Piece>) -> io::Result<()>,
 ) -> io::Result<u64> {
-    let stamps = &Stamps::after_scan(files.iter().filter_map(|file| file.entry.file()?.stamp));
     let mut shares: [Vec<_>; THREADS] = Default::default();
     let batches = batches(files);
     let count = batches.len();
@@ -113,7 +114,7 @@ struct Done<'a, 'b> {
 
 struct Reader<'a, 'b> {
     cursor: Cursor<'a>,
-    stamps: &'a Stamps,
+    stamps: Option<&'a Stamps>,
     sender: SyncSender<Message<'a, 'b>>,
     output: Output,
 }
@@ -137,13 +138,17 @@ impl<'a, 'b> Reader<'a, 'b> {
         for file in files.iter_mut() {
             let outcome = self.read_file(file.directory, file.entry);
             let path = || file.directory.join(file.entry.os_name());
-            match &outcome {
-                Ok(true) => {}
-                Ok(false) => problems.push(Problem::warning(&path(), "it changed while it was read")),
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
-                Err(error) => problems.push(Problem::loss(&path(), error)),
-            }
-            file.is_read = outcome.is_ok();
+            file.state = match outcome {
+                Ok(is_steady) => {
+                    problems.extend((!is_steady).then(|| Problem::warning(&path(), "it changed while it was read")));
+                    State::Kept
+                }
+                Err(error) if error.kind() == ErrorKind::NotFound => State::Gone,
+                Err(error) => {
+                    problems.push(Problem::loss(&path(), error));
+                    State::Failed
+                }
+            };
         }
         self.send(Some(Done { files, bytes: self.output.bytes, problems }))
     }
@@ -164,7 +169,8 @@ impl<'a, 'b> Reader<'a, 'b> {
         let file = fresh.file_mut().ok_or_else(|| io::Error::other("it is no longer a regular file"))?;
         let (before, scanned) = (file.clone(), entry.file().and_then(|file| file.stamp));
         // Keep no stamp if the file has changed since the scan: it may have pages that were dirtied after the sync.
-        file.stamp = file.stamp.filter(|&it| Some(it) == scanned && self.stamps.vouches(it, &source, stat.st_dev));
+        let is_sound = |stamp| self.stamps.is_some_and(|stamps| stamps.vouches(stamp, &source, stat.st_dev));
+        file.stamp = file.stamp.filter(|&stamp| Some(stamp) == scanned && is_sound(stamp));
         let source = UncachedFile::new(source.into(), &stat);
         if (stat.st_blocks as u64) * 512 < file.bytes {
             file.holes = holes(source.file(), 0..file.bytes).unwrap_or_default().into();

@@ -23,7 +23,7 @@ use rustix::{
 };
 
 use crate::{
-    Encoded, Entry, Kind, Problem, Result, Time, blocking,
+    Encoded, Kind, Problem, Result, Time, blocking,
     cursor::{Cursor, open, open_top},
     metadata::Handle,
     target::{Target, replace},
@@ -89,11 +89,7 @@ impl Target {
         }
         let mut firsts = HashMap::new();
         for index in chosen {
-            // Compare the time and the size too, because an inode may have been reused during the backup.
-            let Entry { link, modified, .. } = &entries[index];
-            let identity = link
-                .as_ref()
-                .map(|link| (link, modified.as_nanoseconds(), entries[index].file().map(|file| file.bytes)));
+            let identity = entries[index].link_identity();
             let first = identity.map_or(index, |identity| *firsts.entry(identity).or_insert(index));
             match entries[index].kind {
                 _ if first != index => links.push((index, first)),

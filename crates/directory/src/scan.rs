@@ -15,53 +15,64 @@ use crate::{
     BackupOptions, Catalog, Entry, Kind, Problem,
     catalog::MAX_DEPTH,
     cursor::{Cursor, open},
+    inventory::{Inventory, Seen, State, mount_of},
     metadata::{Handle, describe},
 };
 
 /// A directory with more names than this is shared among threads.
 const NAMES_IN_JOB: usize = 512;
 
-pub(crate) fn scan(top: &OwnedFd, options: &BackupOptions) -> io::Result<(Catalog, Vec<Problem>)> {
+pub(crate) fn scan(top: &OwnedFd, options: &BackupOptions) -> io::Result<Inventory> {
     let directory = Cursor::new(top).open_directory("".as_ref())?;
     let stat = fs::fstat(&directory)?;
-    let first = Entry { attributes: Handle::Open(&directory).attributes()?, ..describe(&stat) };
+    let entry = Entry { attributes: Handle::Open(&directory).attributes()?, ..describe(&stat) };
+    let seen = Seen::new(&entry, &stat, mount_of(&directory, "".as_ref())?);
     let scan = Scan { options, device: stat.st_dev, problems: Mutex::default() };
 
-    // For each depth, a listing of each directory of the depth above.
+    // For each depth, a listing of each directory of the depth above. That of a directory which has gone is `None`.
     let mut levels = Vec::new();
-    let (threads, mut paths) = (crate::threads()?, vec![(PathBuf::new(), true)]);
-    while !paths.is_empty() {
+    let (threads, mut unlisted) = (crate::threads()?, vec![Unlisted { is_entered: true, ..Unlisted::default() }]);
+    while !unlisted.is_empty() {
         let depth = levels.len() as u16 + 1;
-        let list = |cursor: &mut Cursor, (path, is_entered): &(PathBuf, bool)| {
-            is_entered.then(|| scan.unless_gone(path, scan.list(cursor, path, depth))).flatten().unwrap_or_default()
+        let list = |cursor: &mut Cursor, directory: &Unlisted| match scan.list(cursor, directory, depth) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            listed => Some(scan.unless_gone(&directory.path, listed).unwrap_or_default()),
         };
-        let listings: Vec<_> = threads.install(|| paths.par_iter().map_init(|| Cursor::new(top), list).collect());
+        let listings: Vec<_> = threads.install(|| unlisted.par_iter().map_init(|| Cursor::new(top), list).collect());
         let mut deeper = Vec::new();
-        for ((path, _), listing) in paths.iter().zip(&listings) {
-            let directories = listing.iter().filter(|found| found.entry.is_directory());
-            deeper.extend(directories.map(|found| (path.join(found.entry.os_name()), found.is_entered)));
+        for (above, listing) in unlisted.iter().zip(&listings) {
+            deeper.extend(listing.iter().flatten().filter(|found| found.entry.is_directory()).map(|found| Unlisted {
+                path: above.path.join(found.entry.os_name()),
+                is_entered: found.is_entered,
+                covered_mount: found.covered_mount,
+            }));
         }
         levels.push(listings);
-        paths = deeper;
+        unlisted = deeper;
     }
-    Ok((Catalog::new(depth_first(first, levels)), scan.problems.into_inner()))
+    let (entries, seen) = depth_first(Found { entry, seen, is_entered: true, covered_mount: None }, levels);
+    Ok(Inventory { catalog: Catalog::new(entries), seen, problems: scan.problems.into_inner() })
 }
 
-fn depth_first(first: Entry, levels: Vec<Vec<Vec<Found>>>) -> Vec<Entry> {
-    let mut entries = Vec::with_capacity(1 + levels.iter().flatten().map(Vec::len).sum::<usize>());
+fn depth_first(first: Found, levels: Vec<Vec<Option<Vec<Found>>>>) -> (Vec<Entry>, Vec<Seen>) {
+    let count = 1 + levels.iter().flatten().flatten().map(Vec::len).sum::<usize>();
+    let mut all = (Vec::with_capacity(count), Vec::with_capacity(count));
     let mut levels: Vec<_> = levels.into_iter().map(Vec::into_iter).collect();
-    let mut open = vec![vec![Found { entry: first, is_entered: true }].into_iter()];
+    let mut open = vec![vec![first].into_iter()];
     while let Some(listing) = open.last_mut() {
-        let Some(Found { entry, .. }) = listing.next() else {
+        let Some(Found { entry, mut seen, .. }) = listing.next() else {
             open.pop();
             continue;
         };
         if entry.is_directory() {
-            open.extend(levels[usize::from(entry.depth)].next().map(Vec::into_iter));
+            match levels[usize::from(entry.depth)].next().flatten() {
+                Some(listing) => open.push(listing.into_iter()),
+                None => seen.state = State::Gone,
+            }
         }
-        entries.push(entry);
+        all.extend([(entry, seen)]);
     }
-    entries
+    all
 }
 
 struct Scan<'a> {
@@ -73,13 +84,29 @@ struct Scan<'a> {
 
 struct Found {
     entry: Entry,
+    seen: Seen,
     /// If false, a directory is stored as if it were empty.
     is_entered: bool,
+    /// For a mount point, the mount that would show there if its own went away.
+    covered_mount: Option<u64>,
+}
+
+/// A directory that has been [`Found`], and is to be listed.
+#[derive(Default)]
+struct Unlisted {
+    path: PathBuf,
+    is_entered: bool,
+    covered_mount: Option<u64>,
 }
 
 impl Scan<'_> {
-    fn list(&self, cursor: &mut Cursor, path: &Path, depth: u16) -> io::Result<Vec<Found>> {
+    fn list(&self, cursor: &mut Cursor, unlisted: &Unlisted, depth: u16) -> io::Result<Vec<Found>> {
+        let Unlisted { path, is_entered: true, covered_mount } = unlisted else { return Ok(Vec::new()) };
         let directory = cursor.open_directory(path)?;
+        let mount = mount_of(&directory, "".as_ref())?;
+        if Some(mount) == *covered_mount {
+            return Err(ErrorKind::NotFound.into());
+        }
         let mut names: Vec<Box<[u8]>> = Vec::new();
         for listed in Dir::new(directory.try_clone()?)? {
             match listed?.file_name().to_bytes() {
@@ -100,7 +127,7 @@ impl Scan<'_> {
         }
         let found = names.into_par_iter().with_min_len(NAMES_IN_JOB).filter_map(|name| {
             let os_name = OsStr::from_bytes(&name);
-            match self.look_at(&directory, path, os_name) {
+            match self.look_at(&directory, mount, path, os_name) {
                 Ok(found) => found.map(|found| Found { entry: Entry { depth, name, ..found.entry }, ..found }),
                 failure => self.unless_gone(&path.join(os_name), failure)?,
             }
@@ -108,13 +135,13 @@ impl Scan<'_> {
         Ok(found.collect())
     }
 
-    fn look_at(&self, directory: &OwnedFd, path: &Path, name: &OsStr) -> io::Result<Option<Found>> {
+    fn look_at(&self, directory: &OwnedFd, mount: u64, path: &Path, name: &OsStr) -> io::Result<Option<Found>> {
         let stat = fs::statat(directory, name, AtFlags::SYMLINK_NOFOLLOW);
         let entry = stat.as_ref().map(describe).map_err(|&error| error);
         if self.options.exclusions.excludes(path, name.as_ref(), entry.as_ref().is_ok_and(Entry::is_directory)) {
             return Ok(None);
         }
-        let mut entry = entry?;
+        let (mut entry, stat) = (entry?, stat?);
         // A regular file's attributes are read later, with its data.
         if entry.file().is_none() {
             match Handle::Located(&open(directory, name, OFlags::PATH)?).attributes() {
@@ -125,10 +152,16 @@ impl Scan<'_> {
         if let Kind::Symlink(target) = &mut entry.kind {
             *target = fs::readlinkat(directory, name, Vec::new())?.into_bytes().into();
         }
-        Ok(Some(Found { entry, is_entered: !self.options.one_file_system || stat?.st_dev == self.device }))
+        let own_mount = if entry.is_directory() { mount_of(directory, name.as_ref())? } else { mount };
+        Ok(Some(Found {
+            seen: Seen::new(&entry, &stat, own_mount),
+            entry,
+            is_entered: !self.options.one_file_system || stat.st_dev == self.device,
+            covered_mount: Some(mount).filter(|&mount| mount != own_mount),
+        }))
     }
 
-    /// Records an error as a loss, unless the file was deleted during the backup.
+    /// Records an error as a loss, unless the name has gone. That has changed its directory, so another scan follows.
     fn unless_gone<T>(&self, path: &Path, outcome: io::Result<T>) -> Option<T> {
         if let Err(error) = &outcome
             && error.kind() != ErrorKind::NotFound

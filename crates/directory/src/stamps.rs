@@ -3,19 +3,19 @@
 //! Linux updates a file's times when a write begins, not when its bytes land, and only to the clock's tick. Through
 //! `mmap`, a write begins when a clean page is first dirtied. So before a file is read, the tick of its last change
 //! must be over, its pages must be clean, and no `write` may be in progress.
-//! no `write` under way.
 
 use std::{
     collections::HashMap,
-    os::fd::OwnedFd,
+    io,
+    os::fd::{AsFd, OwnedFd},
     thread,
     time::{Duration, SystemTime},
 };
 
 use parking_lot::Mutex;
-use rustix::fs::{SeekFrom, fstatfs, seek, syncfs};
+use rustix::fs::{SeekFrom, fstat, fstatfs, seek, syncfs};
 
-use crate::Stamp;
+use crate::{Stamp, metadata::describe_stamp};
 
 /// The system's clock for files ticks at least this often. A file that changes twice in one tick keeps its stamp.
 const TICK: Duration = Duration::from_millis(20);
@@ -47,6 +47,17 @@ impl Stamps {
     }
 }
 
+/// Waits until a `write` that is under way has ended, and a new one is sure to change the file's times. This moves the
+/// file's offset.
+pub fn wait_for_changes(file: impl AsFd) -> io::Result<()> {
+    let stamp = describe_stamp(&fstat(&file)?);
+    if is_in_tick(stamp, SystemTime::now()) {
+        thread::sleep(tick(stamp));
+    }
+    wait_for_writes(file);
+    Ok(())
+}
+
 /// Syncs the whole file system once. An `fsync` of each file would flush the disk each time, and could consume a write
 /// error that a database needed to see.
 fn clean_pages(file: &OwnedFd) -> Option<SystemTime> {
@@ -56,14 +67,17 @@ fn clean_pages(file: &OwnedFd) -> Option<SystemTime> {
 }
 
 /// Waits for a `write` in progress. On ext4 and btrfs a read can overtake it, but `SEEK_DATA` cannot.
-fn wait_for_writes(file: &OwnedFd) {
+fn wait_for_writes(file: impl AsFd) {
     let _ = seek(file, SeekFrom::Data(0));
 }
 
+fn tick(stamp: Stamp) -> Duration {
+    if stamp.changed.nanoseconds == 0 { COARSE_TICK } else { TICK }
+}
+
 fn is_in_tick(stamp: Stamp, time: SystemTime) -> bool {
-    let tick = if stamp.changed.nanoseconds == 0 { COARSE_TICK } else { TICK };
     let time = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_nanos() as i128;
-    time.abs_diff(stamp.changed.as_nanoseconds()) < tick.as_nanos()
+    time.abs_diff(stamp.changed.as_nanoseconds()) < tick(stamp).as_nanos()
 }
 
 #[cfg(test)]
@@ -79,7 +93,7 @@ mod tests {
         let file = tempfile::tempfile_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
         file.set_len(BYTES as u64).unwrap();
         file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
-        let (reader, mut last) = (file.try_clone().unwrap().into(), [0]);
+        let (reader, mut last) = (file.try_clone().unwrap(), [0]);
         thread::scope(|scope| {
             scope.spawn(|| file.write_all_at(&vec![1; BYTES], 0).unwrap());
             while file.metadata().unwrap().modified().unwrap() == SystemTime::UNIX_EPOCH {}

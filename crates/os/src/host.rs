@@ -74,3 +74,11 @@ pub fn allow_many_open_files() -> io::Result<()> {
     let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
     Ok(setrlimit(Resource::RLIMIT_NOFILE, hard, hard)?)
 }
+
+/// A random number that the kernel drew when it started, and the time since. Setting the clock changes neither. Without
+/// `/proc` the number is 0.
+pub fn uptime() -> (u64, std::time::Duration) {
+    let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default().replace('-', "");
+    let boot = u128::from_str_radix(id.trim(), 16).unwrap_or(0) as u64;
+    (boot, rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().unwrap_or_default())
+}

@@ -15,7 +15,7 @@ mod tcp;
 mod uncached;
 
 pub use disk::OsDisk;
-pub use host::{OsHost, allow_many_open_files, cores, peak_memory_bytes};
+pub use host::{OsHost, allow_many_open_files, cores, peak_memory_bytes, uptime};
 pub use pieces::{holes, piece_at, pieces};
 pub use registry::{EtcdRegistry, FileRegistry};
 pub use tcp::TcpNetwork;

@@ -132,7 +132,7 @@ impl Client {
         let is_new_key = newest.is_none() && options.put.base.is_none();
         let is_this_disk = |root: &Root| root.key == *key || (is_new_key && root.key.differs_only_in_date(key));
         let is_meant = |root: &Root| {
-            root.metadata == metadata
+            root.description() == metadata
                 && root.salt == salt
                 && options.token.is_none_or(|token| token == root.token)
                 && is_this_disk(root)

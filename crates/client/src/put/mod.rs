@@ -22,6 +22,7 @@
 //! (`Options::window_bytes`) provides backpressure: reading stops while that much data is in flight.
 
 mod base;
+mod heal;
 mod homes;
 mod leaves;
 mod receipt_table;
@@ -48,7 +49,8 @@ use futures::{
     stream,
 };
 use gridvault_api::{
-    self as api, Deletion, INCOMPLETE_MARKER, Key, Lock, MAX_METADATA_BYTES, Placement, Retention, Root, Until, Version,
+    self as api, Deletion, INCOMPLETE_MARKER, Key, Lock, MAX_METADATA_BYTES, Placement, Retention, Root, Until,
+    Version, WriteOrder,
 };
 use gridvault_block::{Receipt, Salt};
 use tokio::{sync::mpsc, time::sleep};
@@ -85,8 +87,13 @@ pub struct PutOptions {
     /// Build on this version alone, of `base` or else of the backup's own key. It must exist. Backing a version's data
     /// up again on that version heals all its lost blocks, wherever they were placed.
     pub base_version: Option<Version>,
+    /// Write no root: only send the blocks that the grid lacks, and fail unless this version is then whole
+    /// and holds this data.
+    pub heal: Option<Root>,
     /// Opaque bytes that are stored and returned with the root.
     pub metadata: Bytes,
+    /// Gives the number of this machine's boot, and its uptime. With it, the metadata ends in a [`WriteOrder`].
+    pub uptime: Option<fn() -> (u64, Duration)>,
     /// The counters that the put updates. Do not share them between puts.
     pub progress: Arc<Progress>,
 }
@@ -259,7 +266,8 @@ impl Put<'_> {
     }
 
     async fn run(&self, first: Portion, input: &mut Source<'_>) -> Result<Root> {
-        let (session, is_small) = (self.session, first.is_small_stream());
+        // A small stream has no base, and so would not find the homes of the version that it is to heal.
+        let (session, is_small) = (self.session, first.is_small_stream() && self.options.heal.is_none());
         let upload = Upload::new(session, self.salt, &self.options.progress, is_small, self.reread);
         let (named, version) = (self.options.base.as_ref(), self.options.base_version);
         let hint = BaseHint { named, version, ..BaseHint::of(self.key) };
@@ -285,6 +293,9 @@ impl Put<'_> {
     /// Commits the backup, by writing a root for the tree under `top`. The grid's answer is the acknowledgement.
     async fn commit(&self, upload: &Upload<'_>, top: &Pending) -> Result<Root> {
         let mut receipt = upload.top_receipt(top).await?;
+        if let Some(root) = &self.options.heal {
+            return heal::check(&self.session.client, root, &receipt).await.map(|()| root.clone());
+        }
         let lock = self.options.lock.map(|until| Lock { version: None, until });
         let (metadata, delete) = (self.metadata()?, self.older_versions(receipt.subtree.bytes).await?);
         for _ in 0..MAX_TRIES {
@@ -312,10 +323,14 @@ impl Put<'_> {
     /// The root's metadata. Call this after the stream has ended, since only then is it known whether anything was
     /// omitted.
     fn metadata(&self) -> Result<Bytes> {
-        let PutOptions { metadata, progress, replace, .. } = self.options;
+        let PutOptions { metadata, progress, replace, uptime, .. } = self.options;
+        let epoch = self.session.client.gateways.epoch();
+        let order = uptime.map(|read| read()).map_or(Vec::new(), |(boot, uptime)| {
+            WriteOrder { epoch, boot, uptime_ms: uptime.as_millis() as u64 }.encode()
+        });
         match (progress.has_omissions.load(Relaxed), replace) {
-            (false, _) => Ok(metadata.clone()),
-            (true, false) => Ok([INCOMPLETE_MARKER, metadata].concat().into()),
+            (false, _) => Ok([&metadata[..], &order].concat().into()),
+            (true, false) => Ok([INCOMPLETE_MARKER, metadata, &order].concat().into()),
             (true, true) => Err(invalid("an incomplete backup may not replace others; nothing is stored or deleted")),
         }
     }

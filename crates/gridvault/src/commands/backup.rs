@@ -8,7 +8,7 @@ use gridvault_directory::{BackedUp, BackupOptions, Exclusions, Problem};
 
 use super::{
     console::{self, count, named, note, size},
-    put::{VersionArgs, lock, print_summary, show, summary},
+    put::{VersionArgs, done, lock, print_summary, show, summary},
     target::{DomainArg, Scope},
 };
 use crate::{connect::GridArgs, local::OwnFolder};
@@ -45,8 +45,8 @@ pub struct Args {
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let Scope { config, client, traffic, .. } = args.domain.connect(grid).await?;
-    let put = args.version.options(&config, &args.key)?;
-    let progress = put.progress.clone();
+    let put = args.version.options(&client, &config, &args.key).await?;
+    let (progress, done) = (put.progress.clone(), done(&put));
     let options = BackupOptions {
         put,
         exclusions: exclusions(&args)?,
@@ -65,7 +65,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
 
     let (root, sent_bytes, failed_files) = (&stored.root, traffic.sent_bytes(), report(&problems));
     note(format_args!(
-        "Stored {}: {} with {} in {:.1} s; read {read_files} with {}, {} new, {} sent{}",
+        "{done} {}: {} with {} in {:.1} s; read {read_files} with {}, {} new, {} sent{}",
         named(root),
         count(files, "file"),
         size(stored.bytes),

@@ -3,7 +3,7 @@
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_api::{Deletion, Root, is_under, rfc3339};
-use gridvault_client::Policy;
+use gridvault_client::{DOUBTFUL_DATE, Policy};
 use serde_json::json;
 
 use super::{
@@ -67,15 +67,15 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         note(format_args!("Leaving keys such as {} alone: they are not under {}/", shown(&other.key), args.prefix));
     }
     roots.retain(|root| is_under(root.key.as_str(), &args.prefix));
-    if args.together {
-        roots.sort_by_key(|root| root.time_ms);
-    }
     // Each domain is a separate series. Otherwise one domain's versions could displace those of another.
     roots.sort_by_key(|root| root.domain);
     let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let (mut expired, mut domains) = (Vec::new(), scope.domain_names());
-    for series in roots.chunk_by(|a, b| a.domain == b.domain && (args.together || a.key == b.key)) {
-        for (root, mut reasons) in series.iter().zip(policy.reasons(series)) {
+    let (versions, mut doubtful) = (roots.len(), 0);
+    for series in roots.chunk_by_mut(|a, b| a.domain == b.domain && (args.together || a.key == b.key)) {
+        let judged = policy.judge(series, now_ms);
+        for (root, mut reasons) in series.iter().zip(judged) {
+            doubtful += usize::from(reasons == [DOUBTFUL_DATE]);
             reasons.extend(root.is_locked(now_ms).then_some("locked"));
             print(decision_line(root, &reasons, &mut domains, args.json).await?)?;
             if reasons.is_empty() {
@@ -84,7 +84,14 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         }
     }
 
-    let (deleted, kept) = (count(expired.len(), "version"), roots.len() - expired.len());
+    if doubtful > 0 {
+        note(format_args!(
+            "warning: keeping {} more than the policy does, since some dates lie in the future or contradict the order \
+             of writing. Check the clocks; `gridvault rm` deletes a version with a wrong date.",
+            count(doubtful, "version")
+        ));
+    }
+    let (deleted, kept) = (count(expired.len(), "version"), versions - expired.len());
     if args.dry_run {
         note(format_args!("Would delete {deleted} and keep {kept}; nothing was changed"));
         return Ok(());

@@ -19,6 +19,7 @@ mod restore;
 mod roll;
 mod sparse;
 mod status;
+mod steady;
 mod target;
 mod token;
 mod verify;

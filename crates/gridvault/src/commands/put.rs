@@ -3,7 +3,7 @@
 use std::{
     ffi::OsString,
     fs::File,
-    io::{self, IsTerminal, Seek, SeekFrom},
+    io::{IsTerminal, Seek, SeekFrom},
     os::unix::fs::FileTypeExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -24,6 +24,7 @@ use super::{
     console::{self, named, note, pace, shown, size},
     producer::Producer,
     sparse::SparseFile,
+    steady::Steady,
     target::{DomainArg, Scope},
 };
 use crate::{connect::GridArgs, stdio};
@@ -69,25 +70,36 @@ pub struct VersionArgs {
     /// For this long, nobody can delete this version, not even an administrator
     #[arg(long, value_name = "DURATION", value_parser = crate::units::parse_lock_duration)]
     lock_for: Option<Duration>,
-    /// Store even an empty directory, or empty input on top of a version that is not empty
+    /// Store even a directory without files, or empty input on top of a version that is not empty
     #[arg(long)]
     allow_empty: bool,
     /// Build on this key's newest version [default: that of KEY, or of a key like it, such as last night's]
     #[arg(long, value_name = "KEY")]
     base: Option<Key>,
-    /// Build on this version of the base, and heal its lost blocks if the data is the same [default: the newest]
+    /// Heal the lost blocks of this version of KEY from the same data, and add no version. If --base names another key,
+    /// build on this version of that
     #[arg(long, value_name = "N")]
     base_version: Option<u64>,
 }
 
 impl VersionArgs {
-    pub fn options(&self, config: &ClientConfig, key: &Key) -> anyhow::Result<PutOptions> {
+    pub async fn options(&self, client: &Client, config: &ClientConfig, key: &Key) -> anyhow::Result<PutOptions> {
         // The grid would refuse too, but only after the whole backup had been sent.
         if let Some(grant) = config.grant() {
             let allowed = if self.replace { grant.may_delete(key) } else { grant.may_retain(key) };
             allowed.with_context(|| format!("cannot store {}", shown(key)))?;
         }
+        // Old data must not become the newest version: `get` would return it, and `expire` would keep it for today's.
+        let mut heal = None;
+        if let Some(version) = self.base_version.filter(|_| self.base.as_ref().is_none_or(|base| base == key)) {
+            let adds = self.replace || self.lock_for.is_some();
+            anyhow::ensure!(!adds, "--base-version heals a version and adds none, so it cannot replace or lock");
+            let found = client.look_up(key, Some(Version(version))).await;
+            heal = Some(found.with_context(|| format!("cannot heal {}", shown(key)))?);
+        }
         Ok(PutOptions {
+            heal,
+            uptime: Some(gridvault_os::uptime),
             replace: self.replace,
             refuse_empty: !self.allow_empty,
             lock: self.lock_for.map(Until::After),
@@ -100,7 +112,8 @@ impl VersionArgs {
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let Scope { config, client, traffic, .. } = args.domain.connect(grid).await?;
-    let options = args.version.options(&config, &args.key)?;
+    let options = args.version.options(&client, &config, &args.key).await?;
+    let done = done(&options);
     let started = Instant::now();
     let (stored, read_bytes) = match &args.nbd {
         Some(uri) => {
@@ -114,7 +127,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let (root, sent_bytes) = (&stored.root, traffic.sent_bytes());
     let (pace, new, sent) = (pace(stored.bytes, started.elapsed()), size(stored.new_bytes), size(sent_bytes));
     let read = read_bytes.map_or(String::new(), |bytes| format!("{} read, ", size(bytes)));
-    note(format_args!("Stored {}: {pace}, {read}{new} new, {sent} sent{}", named(root), lock(root)));
+    note(format_args!("{done} {}: {pace}, {read}{new} new, {sent} sent{}", named(root), lock(root)));
     if args.json {
         let mut summary = summary(&stored, &traffic);
         if let Some(read_bytes) = read_bytes {
@@ -179,7 +192,10 @@ async fn put_stream(
         let pieces = super::pipe::pieces(file, piece_bytes).map_err(Error::Input)?;
         return client.put_blocking(key, pieces.chain(ending), options).await;
     }
-    client.put_blocking(key, gridvault_os::pieces(file, piece_bytes).chain(ending), options).await
+    // A file that is empty so far may be a dump that has just begun.
+    let (steady, same_file) = (Steady::new(&file).map_err(Error::Input)?, file.try_clone().map_err(Error::Input)?);
+    let unsteady = std::iter::once_with(move || steady.check(&same_file)).filter_map(Result::err).map(Err);
+    client.put_blocking(key, gridvault_os::pieces(file, piece_bytes).chain(unsteady).chain(ending), options).await
 }
 
 /// Stores a regular file or a block device, from the offset `start` on.
@@ -190,19 +206,17 @@ async fn put_file(
     start: u64,
     options: PutOptions,
 ) -> gridvault_client::Result<Stored> {
+    let steady = Arc::new(Steady::new(&file).map_err(Error::Input)?);
     let stat = rustix::fs::fstat(&file).map_err(|errno| Error::Input(errno.into()))?;
     let (input, bytes) = (Arc::new(UncachedFile::new(file, &stat)), stat.st_size as u64);
     // A file with few holes is read whole, which is quicker. Files such as those in /sys seem to be one small hole.
     let hole_bytes = bytes.saturating_sub(stat.st_blocks as u64 * 512);
     let stored = if start == 0 && hole_bytes > MIN_SKIPPED_BYTES.max(bytes / 8) {
         let options = DiskOptions { put: options, ..DiskOptions::default() };
-        client.put_disk(key, &SparseFile { input: input.clone(), bytes }, options, drop).await?
+        client.put_disk(key, &SparseFile { input: input.clone(), steady }, options, drop).await?
     } else {
         let input = input.clone();
-        let read = move |at, wanted| {
-            let piece = gridvault_os::piece_at(&input, start + at, wanted)?;
-            if piece.len() < wanted { check_size(input.file(), bytes).map(|()| piece) } else { Ok(piece) }
-        };
+        let read = move |at, wanted| steady.read(&input, start + at, wanted);
         client.put_seekable(key, read, options).await?
     };
     // Positioned reads have not moved the offset. Move it, for whichever program reads the same stdin next.
@@ -210,19 +224,16 @@ async fn put_file(
     Ok(stored)
 }
 
-/// Fails if the file no longer has `bytes`, as when the next dump has begun to overwrite it.
-pub fn check_size(file: &File, bytes: u64) -> io::Result<()> {
-    match file.metadata()?.len() < bytes {
-        true => Err(io::Error::other("the file has shrunk while it was read, so nothing is stored or deleted")),
-        false => Ok(()),
-    }
-}
-
 /// The current offset, if the input can be read at several places at once. The files in /proc cannot, and have size 0.
 fn start_if_seekable(mut file: &File) -> Option<u64> {
     let about = file.metadata().ok()?;
     let is_seekable = about.file_type().is_block_device() || (about.is_file() && about.len() > 0);
     file.stream_position().ok().filter(|_| is_seekable)
+}
+
+/// The first word of the line that reports success.
+pub fn done(options: &PutOptions) -> &'static str {
+    if options.heal.is_some() { "Healed" } else { "Stored" }
 }
 
 pub fn show(bar: &ProgressBar, progress: &Progress) {

@@ -14,21 +14,23 @@ use gridvault_os::UncachedFile;
 use rustix::fs::{FallocateFlags, fallocate};
 use tokio::task::spawn_blocking;
 
+use super::steady::Steady;
+
 /// Holes begin and end at multiples of this, which suits every file system and device.
 const BLOCK_BYTES: u64 = 4 << 10;
 /// Fewer zeros than this are written, since small holes fragment a file.
 const MIN_HOLE_BYTES: u64 = 32 << 10;
 static ZEROS: [u8; 256 << 10] = [0; _];
 
-/// A file to be stored, up to the size that it had when it was opened.
+/// A file to be stored.
 pub struct SparseFile {
     pub input: Arc<UncachedFile>,
-    pub bytes: u64,
+    pub steady: Arc<Steady>,
 }
 
 impl Disk for SparseFile {
     fn bytes(&self) -> u64 {
-        self.bytes
+        self.steady.bytes
     }
 
     fn bitmap(&self) -> Option<&str> {
@@ -36,19 +38,19 @@ impl Disk for SparseFile {
     }
 
     fn extents(&self, range: Range<u64>) -> BoxFuture<'_, io::Result<Extents>> {
-        let (input, bytes) = (self.input.clone(), self.bytes);
+        let (input, steady) = (self.input.clone(), self.steady.clone());
         let finding = spawn_blocking(move || {
             // If the file system cannot say where the holes are, they are read.
             let holes = gridvault_os::holes(input.file(), range).unwrap_or_default();
             // Whatever has been cut off the file looks like a hole.
-            super::put::check_size(input.file(), bytes).map(|()| Extents { holes, dirty: Vec::new() })
+            steady.check(input.file()).map(|()| Extents { holes, dirty: Vec::new() })
         });
         Box::pin(async { finding.await? })
     }
 
     fn read(&self, Range { start, end }: Range<u64>) -> BoxFuture<'static, io::Result<Bytes>> {
-        let input = self.input.clone();
-        let reading = spawn_blocking(move || gridvault_os::piece_at(&input, start, (end - start) as usize));
+        let (input, steady) = (self.input.clone(), self.steady.clone());
+        let reading = spawn_blocking(move || steady.read(&input, start, (end - start) as usize));
         Box::pin(async { reading.await? })
     }
 }

@@ -227,7 +227,8 @@ fn a_tree_of_empty_mount_points_does_not_replace_one_with_files() {
     let grid = Grid::up("");
     fs::create_dir_all(grid.path("srv/data")).unwrap();
     for _ in 0..2 {
-        grid.run("backup srv srv --replace").succeeds();
+        grid.run("backup srv srv --replace").exits(1);
+        grid.run("backup srv srv --replace --allow-empty").succeeds();
     }
     fs::write(grid.path("srv/data/ledger"), "good").unwrap();
     grid.run("backup srv srv --replace").succeeds();
@@ -235,6 +236,7 @@ fn a_tree_of_empty_mount_points_does_not_replace_one_with_files() {
     for flags in ["", "--replace", "--replace --read-all"] {
         assert!(grid.run(&format!("backup srv srv {flags}")).exits(1).stderr.contains("--allow-empty"));
     }
+    grid.run("backup srv/2027-01-04 srv").exits(1);
     assert_eq!(grid.versions("srv"), [3]);
     grid.run("backup srv srv --allow-empty").succeeds();
 }
@@ -267,4 +269,63 @@ fn an_empty_night_with_a_key_of_its_own_is_never_the_one_to_keep() {
     grid.run("put db/tuesday").succeeds();
     grid.run("expire db --together --keep-last 1").succeeds();
     assert_eq!(grid.run("get db/monday").succeeds().stdout, b"good");
+}
+
+#[test]
+fn a_time_that_cannot_be_does_not_cost_the_other_files() {
+    let grid = Grid::up("");
+    fs::create_dir_all(grid.path("in")).unwrap();
+    fs::write(grid.path("in/odd"), "odd").unwrap();
+    let script = "mkfs.ext4 -q -I 256 -d in image 8M; debugfs -w -R 'sif odd mtime_extra 0xfffffffc' image
+                  mount -o loop image in; gridvault backup home in";
+    let Some(backup) = grid.shell_with_mounts(script) else { return };
+    assert!(backup.succeeds().stderr.contains("warning"));
+    grid.run("restore home out").succeeds();
+    assert_eq!(fs::read(grid.path("out/odd")).unwrap(), b"odd");
+}
+
+#[test]
+fn healing_an_old_version_adds_no_new_one() {
+    let grid = Grid::up("");
+    fs::create_dir(grid.path("in")).unwrap();
+    for (night, bytes) in [(1, 8 * MIB), (2, 1000), (3, 8 * MIB)] {
+        fs::write(grid.path(&format!("night{night}")), data(recipe(night, bytes))).unwrap();
+        grid.run(&format!("put db night{night}")).succeeds();
+    }
+    for night in 1..=3 {
+        assert_eq!(grid.run(&format!("put db night{night} --base-version {night} --json")).json()["version"], night);
+    }
+    grid.run("put db night2 --base-version 1").exits(1);
+    grid.run("put db night3 --base-version 1").exits(1);
+    grid.run("put db night1 --base db --base-version 1 --replace").exits(1);
+    grid.run("put db night1 --base-version 4").exits(3);
+    grid.run("put copy night1 --base db --base-version 1").succeeds();
+    assert_eq!([grid.versions("db"), grid.versions("copy")], [vec![1, 2, 3], vec![1]]);
+
+    fs::write(grid.path("in/letter"), "old").unwrap();
+    grid.run("backup home in").succeeds();
+    grid.run("backup home in --base-version 1").succeeds();
+    fs::write(grid.path("in/letter"), "new").unwrap();
+    grid.run("backup home in --base-version 1").exits(1);
+    assert_eq!(grid.versions("home"), [1]);
+}
+
+#[test]
+fn wrong_clocks_never_expire_the_newest_backups() {
+    let grid = Grid::up("--nodes 12");
+    let library = format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
+    // The names are in no order, so that they say nothing.
+    let nights = [("+365d", ["q", "c"]), ("+0", ["x", "a"]), ("-365d", ["m", "b"]), ("-300d", ["z", "d"])];
+    for (error, names) in nights {
+        grid.local("down").succeeds();
+        let clocks = format!("LD_PRELOAD={library} FAKETIME={error} FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1");
+        grid.shell(&format!("{clocks} gridvault local up --dir grid")).succeeds();
+        for name in names {
+            grid.command(&format!("put db/{name}")).feed(name.as_bytes()).succeeds();
+        }
+        let said = grid.run("expire db --together --keep-last 2").succeeds().stderr;
+        assert_eq!(said.contains("Check the clocks"), error != "+365d", "{said}");
+        names.iter().for_each(|name| assert_eq!(grid.versions(&format!("db/{name}")), [1], "{name} at {error}"));
+    }
+    assert_eq!(grid.versions("db/m"), [0u64; 0]);
 }

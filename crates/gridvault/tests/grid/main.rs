@@ -3,6 +3,7 @@
 mod access;
 mod bad_input;
 mod benchmarks;
+mod changing_sources;
 mod collection;
 mod database;
 mod directories;

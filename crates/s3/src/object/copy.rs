@@ -43,7 +43,7 @@ pub async fn source(caller: &Caller, source: &CopySource, preconditions: Precond
         })?;
     // Refuse to drop foreign metadata. A directory backup cannot be restored without it, and a client's move would go
     // on to delete the original.
-    if !object.root.metadata.is_empty() && Description::of(&object.root).is_none() {
+    if !object.root.description().is_empty() && Description::of(&object.root).is_none() {
         return Err(s3_error!(
             InvalidObjectState,
             "a copy would lose the metadata that another program gave the source"

@@ -119,6 +119,16 @@ impl Grid {
         Command::shell(line, &self.path("grid/client.toml"), self.folder.path()).run()
     }
 
+    /// Runs a script that stops at the first failure, and whose mounts end with it. `None` if it may not mount.
+    pub fn shell_with_mounts(&self, script: &str) -> Option<Outcome> {
+        if self.shell("unshare --mount test -w /dev/loop-control").code != Some(0) {
+            eprintln!("skipped: this needs root and loop devices");
+            return None;
+        }
+        fs::write(self.path("script"), script).unwrap();
+        Some(self.shell("PATH=$PATH:/usr/sbin:/sbin unshare --mount bash -e script"))
+    }
+
     /// The key's live versions.
     pub fn versions(&self, key: &str) -> Vec<u64> {
         let roots = self.run(&format!("ls {key} --versions --json")).json_lines();

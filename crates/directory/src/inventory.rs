@@ -1,0 +1,183 @@
+//! What a backup knows of a tree that may change under it.
+//!
+//! A name that is gone when its turn comes was not always deleted: it, or a directory above it, may have been renamed
+//! or unmounted. And a directory that is moved during a scan may not be listed at all. So a backup scans again if any
+//! directory has changed, and merges that scan into what it has. What it has read is dropped only for a newer entry of
+//! the same path or of the same file.
+
+use std::{
+    cmp::Ordering,
+    collections::{HashMap, HashSet},
+    io,
+    mem::take,
+    os::fd::{AsFd, OwnedFd},
+    path::Path,
+};
+
+use rayon::prelude::*;
+use rustix::fs::{AtFlags, Stat, StatxFlags, statat, statx};
+
+use crate::{Catalog, Entry, Problem, Time, cursor::Cursor, metadata::describe_stamp};
+
+pub(crate) struct Inventory {
+    pub catalog: Catalog,
+    /// One for each entry of the catalog.
+    pub seen: Vec<Seen>,
+    pub problems: Vec<Problem>,
+}
+
+/// What a scan saw of an entry, beyond what is stored.
+#[derive(Clone, Copy)]
+pub(crate) struct Seen {
+    pub identity: Identity,
+    pub changed: Time,
+    /// The mount of a directory itself, or of the directory that holds anything else.
+    pub mount: u64,
+    pub state: State,
+}
+
+/// What stays the same when a file is renamed. It has a file's time of modification, since inodes are reused.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct Identity {
+    pub device: u64,
+    inode: u64,
+    modified: Option<Time>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum State {
+    /// A regular file whose data is not in the stream yet.
+    Unread,
+    Kept,
+    /// Its path led nowhere when it was to be read or listed.
+    Gone,
+    /// It is left out, and that has been recorded as a loss.
+    Failed,
+}
+
+impl Seen {
+    // The types of these fields differ between processors.
+    #[allow(clippy::unnecessary_cast)]
+    pub fn new(entry: &Entry, stat: &Stat, mount: u64) -> Self {
+        let (stamp, modified) = (describe_stamp(stat), Some(entry.modified).filter(|_| !entry.is_directory()));
+        let identity = Identity { device: stat.st_dev as u64, inode: stamp.inode, modified };
+        let state = if entry.file().is_some() { State::Unread } else { State::Kept };
+        Self { identity, changed: stamp.changed, mount, state }
+    }
+}
+
+/// The number of the mount that holds `name` in `directory`, or `directory` itself if the name is empty. Before Linux
+/// 5.8 it is that of the device.
+#[allow(clippy::unnecessary_cast)]
+pub(crate) fn mount_of(directory: impl AsFd, name: &Path) -> io::Result<u64> {
+    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::EMPTY_PATH;
+    match statx(&directory, name, flags, StatxFlags::MNT_ID) {
+        Ok(about) if about.stx_mask & StatxFlags::MNT_ID.bits() != 0 => Ok(about.stx_mnt_id),
+        _ => Ok(statat(&directory, name, flags)?.st_dev as u64),
+    }
+}
+
+impl Inventory {
+    /// The indexes of the entries that are in this state.
+    pub fn those(&self, state: State) -> impl Iterator<Item = usize> {
+        (0..self.seen.len()).filter(move |&index| self.seen[index].state == state)
+    }
+
+    pub fn fail(&mut self, index: usize, why: &str) {
+        self.seen[index].state = State::Failed;
+        self.problems.push(Problem::loss(&self.catalog.path(index), why));
+    }
+
+    /// Records as lost what is gone because another file system has taken the place of its own.
+    pub fn fail_unmounted(&mut self, top: &OwnedFd) {
+        let (mut cursor, mut mounts) = (Cursor::new(top), HashMap::new());
+        for index in Vec::from_iter(self.those(State::Gone)) {
+            let mut directories = self.catalog.ancestors(index).filter(|&it| self.catalog.entries[it].is_directory());
+            let nearest = directories.find_map(|directory| {
+                let ask = || mount_of(cursor.enter(&self.catalog.path(directory)).ok()?, "".as_ref()).ok();
+                *mounts.entry(directory).or_insert_with(ask)
+            });
+            drop(directories);
+            if nearest != Some(self.seen[index].mount) {
+                self.fail(index, "its file system was unmounted, or hidden by another, during the backup");
+            }
+        }
+    }
+
+    /// Whether any name may have come or gone since the scan.
+    pub fn is_stale(&self, top: &OwnedFd) -> io::Result<bool> {
+        let has_changed = |cursor: &mut Cursor, index: usize| {
+            let Seen { identity, changed, .. } = self.seen[index];
+            let now = cursor.stat(&self.catalog.path(index)).map(|stat| describe_stamp(&stat));
+            now.ok().is_none_or(|now| (now.inode, now.changed) != (identity.inode, changed))
+        };
+        let directories = (0..self.seen.len()).into_par_iter().filter(|&it| self.catalog.entries[it].is_directory());
+        Ok(crate::threads()?.install(|| directories.map_init(|| Cursor::new(top), has_changed).any(|it| it)))
+    }
+
+    /// Adds a later scan. A file that has been read under its path is not read again, however it has changed.
+    pub fn merge(mut self, mut later: Self) -> Self {
+        let found: HashSet<_> = later.seen.iter().map(|seen| seen.identity).collect();
+        // Each entry with whether the later scan has its path, and the depth of a directory that is one no longer.
+        let (mut merged, mut replaced_depth) = (Vec::new(), None);
+        for pair in align(&self.catalog.entries, &later.catalog.entries) {
+            let old = pair.0.map(|index| (take(&mut self.catalog.entries[index]), self.seen[index]));
+            let new = pair.1.map(|index| (take(&mut later.catalog.entries[index]), later.seen[index]));
+            let depth = old.as_ref().or(new.as_ref()).map(|(entry, _)| entry.depth);
+            replaced_depth = replaced_depth.filter(|&replaced| depth > Some(replaced));
+            match (old, new) {
+                _ if replaced_depth.is_some() => {}
+                (Some(old), Some(new)) if stands_for(&old, &new) => merged.push((old, true)),
+                (_, Some(new)) => {
+                    replaced_depth = depth.filter(|_| !new.0.is_directory());
+                    merged.push((new, true));
+                }
+                (Some(old), None) if old.0.is_directory() => merged.push((old, false)),
+                (Some(old), None) if old.1.state == State::Kept && !found.contains(&old.1.identity) => {
+                    merged.push((old, false));
+                }
+                _ => {}
+            }
+        }
+        // A directory that has gone stays only if something in it does.
+        let (mut kept, mut next_depth) = (Vec::with_capacity(merged.len()), 0);
+        for ((entry, seen), is_there) in merged.into_iter().rev() {
+            let holds_any = next_depth > entry.depth;
+            if is_there || holds_any || !entry.is_directory() {
+                next_depth = entry.depth;
+                kept.push((entry, seen));
+            }
+        }
+        let (entries, seen) = kept.into_iter().rev().unzip();
+        self.problems.append(&mut later.problems);
+        Self { catalog: Catalog::new(entries), seen, problems: self.problems }
+    }
+}
+
+/// Whether the earlier of two entries of one path is the one to keep.
+fn stands_for((old, was): &(Entry, Seen), (new, is): &(Entry, Seen)) -> bool {
+    let inode = |seen: &Seen| (seen.identity.device, seen.identity.inode);
+    let is_same_file = old.file().is_some() && new.file().is_some() && inode(was) == inode(is);
+    let is_unmounted = old.is_directory() && new.is_directory() && was.mount != is.mount;
+    was.state != State::Gone && (is_same_file || is_unmounted)
+}
+
+/// For each path that either list has, in the catalog's order, its index in each.
+fn align(old: &[Entry], new: &[Entry]) -> Vec<(Option<usize>, Option<usize>)> {
+    let (mut pairs, mut next, mut paths) = (Vec::new(), [0, 0], [Vec::new(), Vec::new()]);
+    loop {
+        let heads = [old.get(next[0]), new.get(next[1])];
+        for (path, head) in paths.iter_mut().zip(heads) {
+            path.truncate(head.map_or(0, |entry| entry.depth.into()));
+            path.extend(head.map(|entry| &entry.name));
+        }
+        let order = match heads {
+            [None, None] => return pairs,
+            [Some(_), None] => Ordering::Less,
+            [None, Some(_)] => Ordering::Greater,
+            [Some(_), Some(_)] => paths[0].cmp(&paths[1]),
+        };
+        pairs.push((order.is_le().then_some(next[0]), order.is_ge().then_some(next[1])));
+        next = [next[0] + usize::from(order.is_le()), next[1] + usize::from(order.is_ge())];
+    }
+}

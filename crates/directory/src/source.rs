@@ -1,0 +1,176 @@
+//! Produces a backup's stream: reads the files, follows those that are renamed meanwhile, and appends the catalog.
+
+use std::{
+    collections::{HashMap, HashSet, hash_map},
+    io,
+    os::fd::OwnedFd,
+    sync::Arc,
+};
+
+use gridvault_client::Piece;
+use tokio::sync::mpsc;
+
+use crate::{
+    BackupOptions, Encoded, Entry, Error, Problem, Result,
+    inventory::{Inventory, State},
+    read::{Unread, read_all},
+    reuse::Reused,
+    scan::scan,
+    stamps::Stamps,
+};
+
+/// A file that has escaped after this many scans, under another name each time, is recorded as a loss.
+const MAX_SCANS: usize = 5;
+const MAX_NANOSECONDS: u32 = 999_999_999;
+
+/// Runs on a thread of its own.
+pub(crate) struct Source {
+    pub top: Arc<OwnedFd>,
+    pub options: BackupOptions,
+    /// Sending `None` ends the stream.
+    pub sender: mpsc::Sender<Option<Vec<Piece>>>,
+    pub totals: Totals,
+    /// How much of the stream has been sent.
+    pub sent_bytes: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Totals {
+    pub files: usize,
+    pub read_files: usize,
+    pub read_bytes: u64,
+    pub problems: Vec<Problem>,
+}
+
+impl Source {
+    pub fn run(mut self, mut inventory: Inventory, reused: Reused) -> Result<Totals> {
+        self.sent_bytes = reused.subtrees.iter().map(|child| child.subtree.bytes).sum();
+        self.send(Some(reused.subtrees.into_iter().map(Piece::Stored).collect()))?;
+        reused.indexes.into_iter().for_each(|index| inventory.seen[index].state = State::Kept);
+        let unread = inventory.those(State::Unread).filter_map(|index| inventory.catalog.entries[index].file()?.stamp);
+        let stamps = Stamps::after_scan(unread);
+        self.read(&mut inventory, Some(&stamps))?;
+        let inventory = self.follow_changes(inventory)?;
+        self.finish(inventory)
+    }
+
+    fn send(&self, pieces: Option<Vec<Piece>>) -> io::Result<()> {
+        self.sender.blocking_send(pieces).map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+
+    /// Scans again if the tree has changed, and reads what has turned up.
+    ///
+    /// A busy tree never stands still, so only what the first scan saw is followed to the end. One more scan finds what
+    /// a move hid from that one, and it takes two to conclude that something was deleted.
+    fn follow_changes(&mut self, mut inventory: Inventory) -> Result<Inventory> {
+        let has_gone = inventory.those(State::Gone).next().is_some();
+        if !inventory.is_stale(&self.top)? && !has_gone {
+            return Ok(inventory);
+        }
+        let first_seen: HashSet<_> = inventory.seen.iter().map(|seen| seen.identity).collect();
+        let mut escaped = Vec::new();
+        for scans in 2..=MAX_SCANS {
+            let later = scan(&self.top, &self.options)?;
+            if later.seen.len() == 1 && rustix::fs::fstat(&self.top).map_err(io::Error::from)?.st_nlink == 0 {
+                return Err(io::Error::other("the directory itself was deleted during the backup").into());
+            }
+            let is_sure = !later.is_stale(&self.top)? || !has_gone || scans > 2;
+            inventory = inventory.merge(later);
+            // These files may have been written since their file system was synced, so they get no stamps.
+            self.read(&mut inventory, None)?;
+            escaped =
+                inventory.those(State::Gone).filter(|&it| first_seen.contains(&inventory.seen[it].identity)).collect();
+            if is_sure && escaped.is_empty() {
+                break;
+            }
+        }
+        escaped.into_iter().for_each(|index| inventory.fail(index, "it was moved each time that it was to be read"));
+        Ok(inventory)
+    }
+
+    /// Reads all unread files. The hard links to one file share its data, unless the name that is tried lets them down.
+    fn read(&mut self, inventory: &mut Inventory, stamps: Option<&Stamps>) -> Result<()> {
+        for share_links in [true, true, false] {
+            let (to_read, links) = divide(inventory, share_links);
+            self.read_these(inventory, &to_read, stamps)?;
+            let Inventory { catalog, seen, .. } = inventory;
+            let inode = |entry: &Entry| entry.link.as_ref().map(|link| link.1);
+            for (link, first) in links {
+                if seen[first].state == State::Kept && inode(&catalog.entries[first]) == inode(&catalog.entries[link]) {
+                    let Entry { depth, name, .. } = std::mem::take(&mut catalog.entries[link]);
+                    catalog.entries[link] = Entry { depth, name, ..catalog.entries[first].clone() };
+                    seen[link].state = State::Kept;
+                }
+            }
+        }
+        inventory.fail_unmounted(&self.top);
+        Ok(())
+    }
+
+    fn read_these(&mut self, inventory: &mut Inventory, indexes: &[usize], stamps: Option<&Stamps>) -> Result<()> {
+        let Inventory { catalog, seen, problems } = inventory;
+        let parents: Vec<_> = indexes.iter().map(|&index| catalog.parent(index)).collect();
+        let mut directories = HashMap::new();
+        for &parent in &parents {
+            directories.entry(parent).or_insert_with(|| catalog.path(parent));
+        }
+        let entries = catalog.entries.iter_mut().enumerate().filter(|(index, _)| indexes.binary_search(index).is_ok());
+        let unread = |((_, entry), parent)| Unread { entry, directory: &directories[parent], state: State::Unread };
+        let mut files: Vec<_> = entries.zip(&parents).map(unread).collect();
+        let end = read_all(&self.top, &mut files, stamps, self.sent_bytes, problems, |pieces| self.send(Some(pieces)))?;
+        files.iter().zip(indexes).for_each(|(file, &index)| seen[index].state = file.state);
+        self.totals.read_files += files.iter().filter(|file| file.state == State::Kept).count();
+        self.totals.read_bytes += end - std::mem::replace(&mut self.sent_bytes, end);
+        Ok(())
+    }
+
+    /// Decides whether the backup may be stored, and if so ends its stream with the catalog.
+    fn finish(self, Inventory { mut catalog, seen, mut problems }: Inventory) -> Result<Totals> {
+        for index in 0..seen.len() {
+            if catalog.entries[index].modified.nanoseconds > MAX_NANOSECONDS {
+                catalog.entries[index].modified.nanoseconds = MAX_NANOSECONDS;
+                let why = "its time of modification has a billion nanoseconds or more, and is stored with fewer";
+                problems.push(Problem::warning(&catalog.path(index), why));
+            }
+        }
+        problems.sort_by(|a, b| (&a.path, &a.what).cmp(&(&b.path, &b.what)));
+        problems.dedup();
+        let is_kept = |index: usize| {
+            let holds_any =
+                catalog.entries.get(index + 1).is_some_and(|next| next.depth > catalog.entries[index].depth);
+            index == 0 || seen[index].state == State::Kept || holds_any
+        };
+        let kept = (0..seen.len()).filter(|&index| is_kept(index)).map(|index| &catalog.entries[index]);
+        let losses = problems.iter().filter(|problem| problem.is_loss);
+        match losses.clone().next() {
+            Some(loss) if self.options.put.replace => return Err(Error::Incomplete(loss.clone())),
+            Some(_) => self.send(Some(vec![Piece::Omission]))?,
+            // A tree of mount points whose mounts have failed has nothing but directories.
+            None if self.options.put.refuse_empty && kept.clone().all(Entry::is_directory) => {
+                return Err(problems.first().cloned().map_or(Error::Empty, Error::AllLeftOut));
+            }
+            None => {}
+        }
+
+        let mut encoded = Encoded::new(kept.clone(), self.sent_bytes);
+        losses.for_each(|loss| encoded.add_missing(loss));
+        encoded.check()?;
+        self.send(Some(encoded.into_pieces()))?;
+        self.send(None)?;
+        Ok(Totals { files: kept.count() - 1, problems, ..self.totals })
+    }
+}
+
+/// Returns the indexes of the files that are to be read, and each further hard link paired with its first link.
+fn divide(inventory: &Inventory, share_links: bool) -> (Vec<usize>, Vec<(usize, usize)>) {
+    let (mut to_read, mut links, mut firsts) = (Vec::new(), Vec::new(), HashMap::new());
+    for index in inventory.those(State::Unread) {
+        let identity = inventory.catalog.entries[index].link_identity().filter(|_| share_links);
+        match identity.map(|identity| firsts.entry(identity)) {
+            Some(hash_map::Entry::Occupied(first)) => links.push((index, *first.get())),
+            Some(hash_map::Entry::Vacant(first)) => to_read.push(*first.insert(index)),
+            None => to_read.push(index),
+        }
+    }
+    (to_read, links)
+}

@@ -1,0 +1,137 @@
+//! What is being backed up changes meanwhile. A version that exits 0 lacks nothing and mixes nothing.
+
+use std::{
+    fs::{self, File},
+    io::{BufRead, BufReader, Write},
+    os::unix::fs::FileExt,
+    thread,
+};
+
+use crate::harness::{Grid, MIB, data, recipe};
+
+/// Runs a command, and `change` when it has opened or scanned its source and waits for the grid. Returns its exit code
+/// and what it said.
+fn meanwhile(grid: &Grid, line: &str, change: impl FnOnce()) -> (i32, String) {
+    let nodes = grid.names("node");
+    grid.kill(&nodes);
+    let mut command = grid.command(line).spawn();
+    let mut said = BufReader::new(command.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.starts_with("Waiting for the grid")));
+    change();
+    grid.start(&nodes);
+    let said = said.collect::<Vec<_>>().join("\n");
+    (command.wait().unwrap().code().unwrap(), said)
+}
+
+/// Like [`meanwhile`], for a script that has mounts of its own.
+fn meanwhile_in_a_script(grid: &Grid, before: &str, line: &str, change: &str) -> Option<(i32, String)> {
+    let script = format!(
+        "{before}
+         nodes='{}'; kill -STOP $nodes; trap 'kill -CONT $nodes' EXIT
+         gridvault {line} 2>said & client=$!
+         until grep -q '^Waiting for the grid' said; do kill -0 $client; sleep 0.1; done
+         {change}
+         kill -CONT $nodes; wait $client && echo 0 || echo $?",
+        Vec::from_iter(grid.processes().iter().filter_map(|it| Some(it.pid?.to_string()))).join(" "),
+    );
+    let code = String::from_utf8(grid.shell_with_mounts(&script)?.succeeds().stdout).unwrap();
+    Some((code.trim().parse().unwrap(), fs::read_to_string(grid.path("said")).unwrap()))
+}
+
+/// Restores a backup, and returns the path and the content of each file.
+fn contents(grid: &Grid, key: &str) -> String {
+    let line = format!("rm -rf out; gridvault restore {key} out && cd out && grep -r '' | LC_ALL=C sort | xargs");
+    String::from_utf8(grid.shell(&line).succeeds().stdout).unwrap().trim().into()
+}
+
+#[test]
+fn a_dump_that_is_written_while_it_is_read_is_not_stored() {
+    let grid = Grid::up("--nodes 12");
+    grid.command("put dump").feed(&b"good"[..]).succeeds();
+    // A file of each kind that has its own way to be read: full, sparse, and empty so far.
+    for (data_bytes, bytes) in [(8 * MIB, 8 * MIB), (MIB, 64 * MIB), (0, 0)] {
+        let mut file = File::create(grid.path("file")).unwrap();
+        file.write_all(&data(recipe(1, data_bytes))).and_then(|()| file.set_len(bytes)).unwrap();
+        let modified = file.metadata().unwrap().modified().unwrap();
+        let overwrite = || file.write_all_at(b"next", 0).and_then(|()| file.set_modified(modified)).unwrap();
+        let (code, said) = meanwhile(&grid, "put dump file --replace", overwrite);
+        assert!(code == 1 && said.contains("has changed"), "{said}");
+    }
+    assert_eq!(grid.versions("dump"), [1]);
+
+    // A successor that takes only its name does no harm.
+    fs::write(grid.path("successor"), "later").unwrap();
+    let rename = || fs::rename(grid.path("successor"), grid.path("file")).unwrap();
+    assert_eq!(meanwhile(&grid, "put dump file --replace", rename).0, 0);
+    assert_eq!(grid.run("get dump").succeeds().stdout, b"next");
+}
+
+#[test]
+fn a_device_that_shrinks_while_it_is_read_is_not_stored() {
+    let grid = Grid::up("--nodes 12");
+    fs::write(grid.path("image"), data(recipe(1, 8 * MIB))).unwrap();
+    // The device is freed when the script ends.
+    let before =
+        "device=$(losetup --find --show image); exec 9<$device; losetup -d $device; gridvault put disk $device";
+    let shrink = "truncate -s 1M image; losetup --set-capacity $device";
+    let Some((code, said)) = meanwhile_in_a_script(&grid, before, "put disk $device --replace", shrink) else { return };
+    assert!(code == 1 && said.contains("has shrunk"), "{said}");
+    assert!(grid.run("get disk").succeeds().stdout == data(recipe(1, 8 * MIB)));
+}
+
+#[test]
+fn what_is_renamed_during_a_backup_is_stored_under_its_new_name() {
+    let grid = Grid::up("--nodes 12");
+    let sh = |line: &str| drop(grid.shell(line).succeeds());
+    sh("mkdir -p in/project/deep in/site in/z; cd in; echo 1 >project/deep/same; echo 2 >site/page; echo 3 >draft");
+    grid.run("backup home in").succeeds();
+    sh("cd in; echo 4 >project/new; echo 5 >site/page; echo 6 >draft; echo 7 >mail; ln mail z/mail");
+    let (code, said) = meanwhile(&grid, "backup home in --replace", || {
+        sh("cd in; mv project z/2027; mv site old; mkdir site; echo 8 >site/page; mv draft final; rm mail")
+    });
+    assert_eq!(code, 0, "{said}");
+    assert_eq!(contents(&grid, "home"), "final:6 old/page:5 site/page:8 z/2027/deep/same:1 z/2027/new:4 z/mail:7");
+    assert!(!grid.path("out/project").exists());
+}
+
+#[test]
+fn an_ordinary_busy_night_is_complete() {
+    let grid = Grid::up("--nodes 12");
+    let sh = |line: &str| drop(grid.shell(line).succeeds());
+    for flags in ["", "--replace"] {
+        sh("rm -rf in; mkdir -p in/tmp/job; cd in; echo 1 >growing; echo 2 >log; echo 3 >log.1; echo 4 >tmp/job/a");
+        let (code, said) = meanwhile(&grid, &format!("backup var in {flags}"), || {
+            sh("cd in; echo 5 >>growing; mv log.1 log.2; mv log log.1; echo 6 >log; rm -r tmp/job")
+        });
+        assert_eq!(code, 0, "{said}");
+        assert_eq!(contents(&grid, "var"), "growing:1 growing:5 log.1:2 log.2:3 log:6");
+        assert!(!grid.path("out/tmp/job").exists());
+    }
+
+    // The same, without a pause.
+    thread::scope(|scope| {
+        let backups = scope.spawn(|| (0..10).for_each(|_| drop(grid.run("backup var in --replace").succeeds())));
+        let mut growing = File::options().append(true).open(grid.path("in/growing")).unwrap();
+        for job in (0..).take_while(|_| !backups.is_finished()) {
+            let folder = grid.path(&format!("in/tmp/{job}"));
+            fs::create_dir_all(folder.join("deep")).and_then(|()| fs::write(folder.join("deep/a"), "a")).unwrap();
+            writeln!(growing, "more").and_then(|()| fs::remove_dir_all(folder)).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_backup_whose_files_are_unmounted_or_all_deleted_replaces_nothing() {
+    let grid = Grid::up("--nodes 12");
+    grid.shell("mkdir -p in/disk other; echo 1 >in/notes; echo 2 >other/ledger").succeeds();
+    grid.run("backup srv in").succeeds();
+    for mount in ["mount -t tmpfs none in/disk; echo 3 >in/disk/ledger", "mount --bind other in/disk"] {
+        let outcome = meanwhile_in_a_script(&grid, mount, "backup srv in --replace", "umount --lazy in/disk");
+        assert!(outcome.as_ref().is_none_or(|(code, said)| *code == 1 && said.contains("unmounted")), "{outcome:?}");
+    }
+    fs::write(grid.path("in/notes"), "unread").unwrap();
+    let delete = || fs::remove_file(grid.path("in/notes")).unwrap();
+    let (code, said) = meanwhile(&grid, "backup srv in --replace", delete);
+    assert!(code == 1 && said.contains("--allow-empty"), "{said}");
+    assert_eq!(contents(&grid, "srv"), "notes:1");
+}
