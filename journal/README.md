@@ -186,6 +186,13 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 235 [Healing an old version expired the newest](235-healing-an-old-version-expires-the-newest.md)
 - 236 [A backup wrote a catalog that it refused to read](236-backup-writes-a-catalog-that-it-refuses.md)
 - 237 [A backup lost a file whose other name went](237-backup-loses-a-file-whose-other-name-goes.md)
+- 170 [A read-only term never repaired the last batch before it](170-read-only-term-never-repairs-its-last-batch.md)
+- 171 [Backups deduplicated against dead nodes](171-backup-deduplicates-against-dead-nodes.md)
+- 172 [Failed disks hid a loss](172-failed-disks-hide-a-loss.md)
+- 173 [Dead owners made no repair urgent](173-no-urgent-repair-for-dead-owners.md)
+- 174 [Short files stopped all repair of their container](174-short-files-stop-repair.md)
+- 175 [`lost_blocks` counted blocks that could be read](175-lost-blocks-counts-too-many.md)
+- 176 [A new leader released last copies](176-new-leader-releases-last-copies.md)
 
 ## Old words
 

@@ -14,7 +14,7 @@ use crate::{
 pub enum ReleaseDecision {
     Keep,
     Delete,
-    /// Keep it until the slot's owner has caught up.
+    /// Keep it until the slot's owner has caught up, and the leader knows that nothing is lost.
     AskAgain,
     /// Keep it: the map does not count on this disk, but it may have the last copy of a damaged block's fragment.
     LastCopy,
@@ -31,8 +31,11 @@ pub struct Releaser<'a> {
     pub caught_up: [bool; SLOTS],
     /// The containers that have damaged blocks, of which `caught_up` says nothing.
     pub damaged: &'a BTreeSet<ContainerId>,
-    /// Some block has under 9 fragments in the leader's reach.
+    /// Some block has under 9 fragments on the working disks in the leader's reach.
     pub has_lost_blocks: bool,
+    /// This leader has a survey without losses, and has just heard that enough of the disks in it still work. Not
+    /// knowing of a loss is not enough for any disk but an owner to delete a file.
+    pub has_ruled_out_losses: bool,
 }
 
 impl Releaser<'_> {
@@ -44,15 +47,23 @@ impl Releaser<'_> {
         // A container that is no longer in use has been rewritten, and so may still have fragments of a lost block.
         // Only the owner is sure to have taken part in the rewrite.
         if holders.names(holder.disk) {
-            let may_have_last_copies = self.has_lost_blocks && holder.disk != holders.owner.disk;
             let is_in_use = self.state.index.containers().contains_key(&container);
-            return if is_in_use || may_have_last_copies { ReleaseDecision::Keep } else { ReleaseDecision::Delete };
+            return match holder.disk == holders.owner.disk {
+                _ if is_in_use => ReleaseDecision::Keep,
+                true => ReleaseDecision::Delete,
+                false if self.has_lost_blocks => ReleaseDecision::Keep,
+                false => self.unless_in_doubt(),
+            };
         }
         if self.has_lost_blocks || self.damaged.contains(&container) {
             return ReleaseDecision::LastCopy;
         }
         // That the map has dropped this holder is not enough: this leader must have seen the owner's copy.
-        if self.caught_up[usize::from(slot)] { ReleaseDecision::Delete } else { ReleaseDecision::AskAgain }
+        if self.caught_up[usize::from(slot)] { self.unless_in_doubt() } else { ReleaseDecision::AskAgain }
+    }
+
+    fn unless_in_doubt(&self) -> ReleaseDecision {
+        if self.has_ruled_out_losses { ReleaseDecision::Delete } else { ReleaseDecision::AskAgain }
     }
 }
 
@@ -75,8 +86,9 @@ mod tests {
         let slots = std::array::from_fn(|_| Slot { previous_owners: vec![previous_owner], ..Slot::new(owner, None) });
         let supernode = &Supernode { predecessor: None, prefix, term: Term(2), start, leader: 0, slots };
         let (caught_up, damaged) = (std::array::from_fn(|slot| slot == 1), &BTreeSet::new());
+        let (pins, has_lost_blocks, has_ruled_out_losses) = (&[pinned].into(), false, true);
         let releaser =
-            Releaser { supernode, pinned: &[pinned].into(), state, caught_up, damaged, has_lost_blocks: false };
+            Releaser { supernode, pinned: pins, state, caught_up, damaged, has_lost_blocks, has_ruled_out_losses };
 
         assert_eq!([live, emptied, pinned, later].map(|id| releaser.decide(owner, id, 1)), [Keep, Delete, Keep, Keep]);
         assert_eq!(
@@ -92,5 +104,7 @@ mod tests {
         let holders = [owner, previous_owner, dropped];
         assert_eq!(holders.map(|holder| releaser.decide(holder, emptied, 0)), [Delete, Delete, AskAgain]);
         assert_eq!(holders.map(|holder| after_a_loss.decide(holder, emptied, 1)), [Delete, Keep, LastCopy]);
+        let unsure = Releaser { has_ruled_out_losses: false, ..releaser };
+        assert_eq!(holders.map(|holder| unsure.decide(holder, emptied, 1)), [Delete, AskAgain, AskAgain]);
     }
 }

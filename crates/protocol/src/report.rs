@@ -173,8 +173,11 @@ impl Contents {
 /// [`crate::survey`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {
-    /// Each distinct set of disks that holds some container.
+    /// Each distinct set of working disks that holds some container.
     pub spreads: Vec<Spread>,
+    /// Likewise for the blocks of a term's last batch, while they are unconfirmed and can be read. They count in the
+    /// margin, but may never have been acknowledged, and so raise no alarm.
+    pub unconfirmed_spreads: Vec<Spread>,
     /// Slots whose owners had not joined the term when they were asked. They may have joined since, or have the log
     /// from the term before, so this does not show that anything is missing.
     pub unjoined: Vec<u8>,
@@ -192,6 +195,8 @@ pub struct Survey {
     /// Blocks that a backup may need, and of which this leader can reach fewer than 9 fragments. Any such block sets
     /// [`Map::loss_suspected`] (R10).
     pub lost_blocks: u64,
+    /// Blocks that have 9 fragments only with those on failed disks. These set `loss_suspected` too.
+    pub endangered_blocks: u64,
     /// Those of the lost blocks that may only be cut off from this leader. Used only for the status.
     pub possible_losses: Vec<PossibleLoss>,
     /// Blocks of a term's last batch that have been checked, and cannot be read. These set `loss_suspected` too.
@@ -216,7 +221,12 @@ pub struct Survey {
 impl Survey {
     /// R10: whether some block cannot be read that a client may have been told is stored.
     pub fn suspects_a_loss(&self) -> bool {
-        self.lost_blocks > 0 || self.unconfirmed_blocks > 0
+        self.is_short_of_fragments() || self.unconfirmed_blocks > 0
+    }
+
+    /// Whether some block that a backup may need has fewer than 9 fragments on working disks.
+    pub fn is_short_of_fragments(&self) -> bool {
+        self.lost_blocks > 0 || self.endangered_blocks > 0
     }
 }
 

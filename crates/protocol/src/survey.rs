@@ -3,6 +3,15 @@
 //! Repair is planned from the findings, in [`crate::maintenance`]. Nothing is remembered from one term to the next. A
 //! leader asks every holder what it has, so it handles a crash, a rollback, a stand-in and a move in the same way,
 //! without knowing which of them happened.
+//!
+//! This is the one place that decides which fragments count. Only answers to the present survey do, and a file counts
+//! for the blocks that lie before its end. What more it takes depends on who asks ([`DiskState`]):
+//!
+//! | Who | Counts the files of |
+//! |---|---|
+//! | Writers, the margin, the urgency of repair, and releases | Disks that work |
+//! | The count of lost blocks | Those, and failed disks that still answer reads |
+//! | Repair, when it chooses what to try | Any disk |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,9 +21,9 @@ use crate::{
     QUORUM, SLOTS,
     checkpoint::Weight,
     manifest::ContainerId,
-    map::{Holder, Mount, Supernode},
+    map::{Holder, Mount, Slot, Supernode},
     report::{PossibleLoss, Spread, Survey},
-    state::{Container, Damage, State},
+    state::{Container, Damage, Entry, State},
 };
 
 /// A remounted disk counts as caught up once this much of each slot's newest data has been read and verified (R8). If
@@ -23,10 +32,21 @@ const SAMPLE_BYTES: u64 = 128 << 20;
 /// Each fragment counts as at least this many bytes of the sample, since verifying it has a fixed cost.
 const MIN_FRAGMENT_COST: u64 = 512;
 
+/// How far a disk can be relied on, from worst to best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DiskState {
+    /// The disk has failed, and answers no read. Its node lists its files from memory.
+    Dead,
+    /// A write or a sync has failed, but the disk still answers reads.
+    Readable,
+    Working,
+}
+
 /// What one disk has of one slot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inventory {
     pub mount: Mount,
+    pub disk: DiskState,
     /// The disk has joined the term of the leader that asked.
     pub joined: bool,
     pub full: bool,
@@ -45,6 +65,7 @@ impl Inventory {
         let (containers, checkpoint) = Default::default();
         Self {
             mount,
+            disk: DiskState::Working,
             joined: false,
             full: false,
             spare_bytes: 0,
@@ -55,25 +76,28 @@ impl Inventory {
         }
     }
 
-    fn whole(&self, id: ContainerId, container: &Container) -> Option<Held> {
-        self.containers.get(&id).copied().filter(|held| held.length >= container.length)
+    /// The disk's file of a container, if it is at least `length` bytes long.
+    fn file(&self, id: ContainerId, length: u32) -> Option<Held> {
+        self.containers.get(&id).copied().filter(|held| held.length >= length)
     }
 }
 
 /// One disk's file of one container.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Held {
     pub length: u32,
     /// The scrub pass in which the file was last written or verified, if that was under the present mount.
     pub checked: Option<u64>,
     /// The file dates from before a split, and stays until all supernodes that inherited it have released it.
     pub shared: bool,
+    /// The last fill under the present mount left out fragments of damaged blocks.
+    pub has_holes: bool,
 }
 
 /// What a leader has heard from the holders of one slot.
 #[derive(Clone, Debug, Default)]
 pub struct Holdings {
-    /// The owner's latest answer in this term.
+    /// The owner's latest answer in this term. Its files count for nothing while the owner is silent.
     pub owner: Option<Inventory>,
     /// The owner did not answer this time. Whether it is down is for the coordinator to say.
     pub silent: bool,
@@ -86,8 +110,53 @@ pub struct Holdings {
 impl Holdings {
     /// The owner's inventory, if the owner can be given work.
     pub fn answering(&self) -> Option<&Inventory> {
-        self.owner.as_ref().filter(|_| !self.silent)
+        self.owner.as_ref().filter(|owner| !self.silent && owner.disk == DiskState::Working)
     }
+
+    /// The holders of `slot` that have answered this time, and whose disks are in a state of at least `least`. The
+    /// owner comes first.
+    fn heard(&self, slot: &Slot, least: DiskState) -> impl Iterator<Item = (Holder, &Inventory)> {
+        let owner = self.owner.as_ref().filter(|_| !self.silent).map(|inventory| (slot.owner, inventory));
+        let previous_owners = self.previous_owners.iter().map(|(holder, inventory)| (*holder, inventory));
+        owner.into_iter().chain(previous_owners).filter(move |(_, inventory)| inventory.disk >= least)
+    }
+}
+
+/// The files of one container that a survey has been shown.
+struct Files<'a> {
+    id: ContainerId,
+    supernode: &'a Supernode,
+    holdings: &'a [Holdings; SLOTS],
+}
+
+impl Files<'_> {
+    /// For each slot, the first disk of at least that state whose file passes `test`.
+    fn spread(&self, least: DiskState, test: impl Fn(&Held) -> bool) -> Spread {
+        std::array::from_fn(|slot| {
+            let mut heard = self.holdings[slot].heard(&self.supernode.slots[slot], least);
+            let holder = heard.find(|(_, inventory)| inventory.containers.get(&self.id).is_some_and(&test));
+            holder.map(|(holder, inventory)| (holder, inventory.mount))
+        })
+    }
+
+    /// For each slot, the length of the longest file on a disk of at least that state.
+    fn lengths(&self, least: DiskState) -> [u32; SLOTS] {
+        std::array::from_fn(|slot| {
+            let heard = self.holdings[slot].heard(&self.supernode.slots[slot], least);
+            heard.filter_map(|(_, inventory)| Some(inventory.containers.get(&self.id)?.length)).max().unwrap_or(0)
+        })
+    }
+
+    /// The offset up to which nine slots have the container, on disks of at least that state.
+    fn ninth_longest(&self, least: DiskState) -> u32 {
+        let mut lengths = self.lengths(least);
+        lengths.sort_unstable();
+        lengths[SLOTS - QUORUM]
+    }
+}
+
+fn fragments_in(spread: &Spread) -> usize {
+    spread.iter().flatten().count()
 }
 
 /// What an owner has of one container.
@@ -100,30 +169,96 @@ pub enum Possession {
     Holds(Option<u64>),
 }
 
-/// Which disks hold one container. Containers whose blocks are all damaged get no finding.
+/// Which disks hold one container's undamaged blocks. Containers whose blocks are all damaged get no finding.
 #[derive(Clone, Debug)]
 pub struct Finding {
     pub id: ContainerId,
     pub container: Container,
     pub sound_blocks: u32,
+    /// What each owner has of the part of the container that repair can make.
     pub owners: [Possession; SLOTS],
+    /// The working disks that have all of those blocks.
     pub spread: Spread,
+    /// Set if some of those blocks have fewer than nine fragments on working disks.
+    pub shortage: Option<Shortage>,
+    /// The container is among the newest, which a new mount must verify (R8).
+    sampled: bool,
+}
+
+/// The blocks of a container that lie beyond its ninth longest file.
+#[derive(Clone, Debug)]
+pub struct Shortage {
+    /// Nine working disks have the container up to this offset. The blocks with data that end beyond it are *out of
+    /// reach*, and are reported missing to writers, as damaged blocks are.
+    pub reach: u32,
+    /// Nine disks of any kind have the container up to this offset, unless they have all its blocks. Repair stops
+    /// there, and so leaves no hole that a later survey could take for a fragment.
+    pub repairable: Option<u32>,
+    /// How many blocks are out of reach, but can still be read with the help of failed disks.
+    endangered: u64,
+    /// How many blocks cannot be read, by the slots that have a fragment of them.
+    lost: BTreeMap<[bool; SLOTS], u64>,
 }
 
 impl Finding {
     pub fn fragments(&self) -> usize {
-        self.spread.iter().flatten().count()
+        fragments_in(&self.spread)
     }
 
-    /// Whether too few fragments are in reach to read the container. Meanwhile its blocks are reported missing to
-    /// writers, as damaged blocks are.
+    /// Whether any of the container's blocks is out of reach.
     pub fn is_out_of_reach(&self) -> bool {
-        self.fragments() < QUORUM && self.container.has_data()
+        self.shortage.is_some()
+    }
+
+    /// See [`Shortage::repairable`].
+    pub fn repairable(&self) -> Option<u32> {
+        self.shortage.as_ref()?.repairable
+    }
+
+    /// Compares the files with the container's undamaged blocks that have data. `ends` says how many of those end at
+    /// which offset.
+    fn judge(&mut self, files: &Files, ends: impl Iterator<Item = (u32, u32)> + Clone) {
+        let needed = ends.clone().map(|(end, _)| end).max().unwrap_or(0);
+        self.spread = files.spread(DiskState::Working, |held| held.length >= needed);
+        self.shortage = (needed > 0 && self.fragments() < QUORUM).then(|| {
+            let [repairable, readable, reach] =
+                [DiskState::Dead, DiskState::Readable, DiskState::Working].map(|least| files.ninth_longest(least));
+            let repairable = Some(repairable).filter(|repairable| *repairable < needed);
+            let mut shortage = Shortage { reach, repairable, endangered: 0, lost: BTreeMap::new() };
+            let lengths = files.lengths(DiskState::Readable);
+            for (end, blocks) in ends.filter(|(end, _)| *end > reach) {
+                let count = match end > readable {
+                    true => shortage.lost.entry(lengths.map(|length| length >= end)).or_default(),
+                    false => &mut shortage.endangered,
+                };
+                *count += u64::from(blocks);
+            }
+            shortage
+        });
+
+        let (id, sampled) = (self.id, self.sampled);
+        let length = self.repairable().filter(|length| *length > 0).unwrap_or(self.container.length);
+        self.owners = std::array::from_fn(|slot| {
+            let holdings = &files.holdings[slot];
+            let previous_owner_may_have_it = holdings.previous_owners.iter().any(|(_, it)| it.file(id, 0).is_some())
+                || holdings.previous_owners.len() < files.supernode.slots[slot].previous_owners.len();
+            match holdings.answering().and_then(|owner| owner.file(id, length)) {
+                None => Possession::Lacks,
+                // R11: a previous owner is released only for a copy that has been verified.
+                Some(Held { checked: None, .. }) if sampled || holdings.distrusted || previous_owner_may_have_it => {
+                    Possession::Unproven
+                }
+                Some(held) => Possession::Holds(held.checked),
+            }
+        });
     }
 }
 
 /// Returns a finding for each container, newest first. `state` must date from before the holders were asked, or their
 /// files may seem too short.
+///
+/// This reads no index entry, so it takes every block to lie at the end of its container. If a finding then has a
+/// shortage, [`compare_blocks`] says how much of that is true.
 pub fn compare(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<Finding> {
     let mut damaged = BTreeMap::<ContainerId, u32>::new();
     state.index.damaged().for_each(|(_, _, entry)| *damaged.entry(entry.location.container).or_default() += 1);
@@ -137,59 +272,92 @@ pub fn compare(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS
         }
         let sampled = newer_bytes < SAMPLE_BYTES;
         newer_bytes += u64::from(container.length).max(u64::from(container.blocks) * MIN_FRAGMENT_COST);
-        let mut finding =
-            Finding { id, container, sound_blocks, owners: [Possession::Lacks; SLOTS], spread: [None; SLOTS] };
-        for (slot, holdings) in holdings.iter().enumerate() {
-            let previous_owner =
-                holdings.previous_owners.iter().find(|(_, inventory)| inventory.whole(id, &container).is_some());
-            let previous_owner_may_have_it = previous_owner.is_some()
-                || holdings.previous_owners.len() < supernode.slots[slot].previous_owners.len();
-            finding.owners[slot] = match holdings.owner.as_ref().map(|owner| owner.whole(id, &container)) {
-                // The owner has acknowledged all of this term's containers, even if its last inventory is older.
-                Some(None) if holdings.silent && id.term == supernode.term => Possession::Holds(None),
-                None | Some(None) => Possession::Lacks,
-                // R11: a previous owner is released only for a copy that has been verified.
-                Some(Some(Held { checked: None, .. }))
-                    if sampled || holdings.distrusted || previous_owner_may_have_it =>
-                {
-                    Possession::Unproven
-                }
-                Some(Some(held)) => Possession::Holds(held.checked),
-            };
-            let owner = holdings.owner.as_ref().filter(|_| finding.owners[slot] != Possession::Lacks);
-            let owner = owner.map(|inventory| (supernode.slots[slot].owner, inventory.mount));
-            finding.spread[slot] = owner.or(previous_owner.map(|(holder, inventory)| (*holder, inventory.mount)));
-        }
+        let (owners, spread) = ([Possession::Lacks; SLOTS], [None; SLOTS]);
+        let mut finding = Finding { id, container, sound_blocks, owners, spread, shortage: None, sampled };
+        finding.judge(&Files { id, supernode, holdings }, std::iter::once((container.length, sound_blocks)));
         findings.push(finding);
     }
     findings
 }
 
+/// Judges the findings that have a shortage again, block by block. This takes a pass over the whole index.
+pub fn compare_blocks(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS], findings: &mut [Finding]) {
+    let short = findings.iter().filter(|finding| finding.is_out_of_reach());
+    let mut ends: BTreeMap<_, _> = short.map(|finding| (finding.id, Vec::new())).collect();
+    for (address, Entry { location, .. }) in state.index.range(..) {
+        if let Some(ends) = ends.get_mut(&location.container)
+            && location.payload.fragments_needed() > 0
+            && state.index.damage(&address).is_none()
+        {
+            ends.push(location.end());
+        }
+    }
+    for finding in findings {
+        if let Some(ends) = ends.get(&finding.id) {
+            finding.judge(&Files { id: finding.id, supernode, holdings }, ends.iter().map(|end| (*end, 1)));
+        }
+    }
+}
+
+/// The unconfirmed blocks with data, in batches: a term's last batch lies at the end of one container. Gives the size
+/// of each batch, and the working disks that have all of it, or `None` if it cannot be read.
+fn unconfirmed_batches(
+    state: &State,
+    supernode: &Supernode,
+    holdings: &[Holdings; SLOTS],
+) -> Vec<(u64, Option<Spread>)> {
+    let mut batches = BTreeMap::<ContainerId, (u64, u32)>::new();
+    for (_, damage, Entry { location, .. }) in state.index.damaged() {
+        if damage == Damage::Unconfirmed && location.payload.fragments_needed() > 0 {
+            let (blocks, end) = batches.entry(location.container).or_default();
+            (*blocks, *end) = (*blocks + 1, location.end().max(*end));
+        }
+    }
+    let judge = |(id, (blocks, end))| {
+        let (files, has_it) = (Files { id, supernode, holdings }, |held: &Held| held.length >= end && !held.has_holes);
+        let is_readable = fragments_in(&files.spread(DiskState::Readable, has_it)) >= QUORUM;
+        (blocks, is_readable.then(|| files.spread(DiskState::Working, has_it)))
+    };
+    batches.into_iter().map(judge).collect()
+}
+
+/// The working disks that have each batch of unconfirmed blocks. Such a batch may have been acknowledged, so it counts
+/// in the margin like any other. It is left out only if it cannot be read, since it then most likely never was (R6).
+pub fn unconfirmed_spreads(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<Spread> {
+    unconfirmed_batches(state, supernode, holdings).into_iter().filter_map(|(_, spread)| spread).collect()
+}
+
 /// The part of a leader's report that follows from its findings alone.
 pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS], findings: &[Finding]) -> Survey {
-    let joined = |slot: usize| holdings[slot].owner.as_ref().filter(|owner| owner.joined);
+    let joined = |slot: usize| holdings[slot].answering().filter(|owner| owner.joined);
     let spreads: BTreeSet<_> = findings.iter().map(|finding| finding.spread).collect();
 
+    let holds = |finding: &Finding, slot: usize| {
+        matches!(finding.owners[slot], Possession::Holds(_))
+            && finding.spread[slot].is_some_and(|(holder, _)| holder == supernode.slots[slot].owner)
+    };
     let caught_up = std::array::from_fn(|slot| {
         joined(slot).is_some_and(|owner| owner.log_checked.is_some())
-            && findings.iter().all(|finding| matches!(finding.owners[slot], Possession::Holds(_)))
+            && findings.iter().all(|finding| holds(finding, slot))
     });
     let pending = |finding: &Finding| {
         let lacking = finding.owners.iter().filter(|owner| **owner == Possession::Lacks).count();
         lacking as u64 * u64::from(finding.container.live_bytes)
     };
     let unheard = unheard(supernode, holdings);
-    let mut short = BTreeMap::<Spread, u64>::new();
-    for finding in findings.iter().filter(|finding| finding.is_out_of_reach()) {
-        *short.entry(finding.spread).or_default() += u64::from(finding.sound_blocks);
+    let shortages = || findings.iter().filter_map(|finding| finding.shortage.as_ref());
+    let mut short = BTreeMap::<[bool; SLOTS], u64>::new();
+    for (slots, blocks) in shortages().flat_map(|shortage| &shortage.lost) {
+        *short.entry(*slots).or_default() += blocks;
     }
-    let doubt = |(spread, blocks): (Spread, u64)| PossibleLoss {
+    let doubt = |(slots, blocks): ([bool; SLOTS], u64)| PossibleLoss {
         blocks,
-        slots_needed: QUORUM - spread.iter().flatten().count(),
-        unheard: unheard.iter().copied().filter(|(slot, _)| spread[usize::from(*slot)].is_none()).collect(),
+        slots_needed: QUORUM - slots.iter().filter(|has_it| **has_it).count(),
+        unheard: unheard.iter().copied().filter(|(slot, _)| !slots[usize::from(*slot)]).collect(),
     };
     let recorded = state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost).count() as u64;
-    let unconfirmed = unconfirmed(state, supernode, &unheard);
+    let unreadable = unconfirmed_batches(state, supernode, holdings).into_iter().filter(|(_, spread)| spread.is_none());
+    let unconfirmed = unconfirmed(unreadable.map(|(blocks, _)| blocks).sum(), supernode, &unheard);
     let undecided = unconfirmed.is_some();
     let possible_losses: Vec<_> = short.into_iter().map(doubt).chain(unconfirmed).collect();
     let absent_owner_unreached = |slot: &u8| {
@@ -205,6 +373,7 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
         unjoined: (0..SLOTS as u8).filter(|slot| joined(usize::from(*slot)).is_none()).collect(),
         caught_up,
         pending_bytes: findings.iter().map(pending).sum(),
+        endangered_blocks: shortages().map(|shortage| shortage.endangered).sum(),
         lost_blocks: recorded + possible_losses.iter().map(|doubt| doubt.blocks).sum::<u64>(),
         possible_losses,
         undecided,
@@ -213,30 +382,25 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
     }
 }
 
-/// Owners that have never answered in this term, and previous owners that did not answer this time.
+/// The holders that did not answer this time, or whose disks are dead.
 fn unheard(supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<(u8, Holder)> {
     let mut unheard = Vec::new();
-    for ((index, slot), heard) in (0..).zip(&supernode.slots).zip(holdings) {
-        let previous_owners = slot
-            .previous_owners
-            .iter()
-            .filter(|previous_owner| heard.previous_owners.iter().all(|(holder, _)| holder != *previous_owner));
-        let owner = heard.owner.is_none().then_some(&slot.owner);
-        unheard.extend(previous_owners.chain(owner).map(|holder| (index, *holder)));
+    for ((index, slot), holdings) in (0..).zip(&supernode.slots).zip(holdings) {
+        let is_unheard = |holder: &Holder| holdings.heard(slot, DiskState::Readable).all(|(heard, _)| heard != *holder);
+        unheard.extend(slot.holders().filter(is_unheard).map(|holder| (index, holder)));
     }
     unheard
 }
 
-/// Decides whether unconfirmed blocks count as lost (R6). Normally such a block, if unreadable, was never acknowledged.
-/// But with more than three previous owners away, it may have been acknowledged and be out of reach.
-fn unconfirmed(state: &State, supernode: &Supernode, unheard: &[(u8, Holder)]) -> Option<PossibleLoss> {
+/// Decides whether `blocks` unconfirmed blocks that cannot be read count as lost (R6). Normally such a block was never
+/// acknowledged. But with more than three previous owners away, it may have been acknowledged and be out of reach.
+fn unconfirmed(blocks: u64, supernode: &Supernode, unheard: &[(u8, Holder)]) -> Option<PossibleLoss> {
     let casts_doubt = |(slot, holder): &(u8, Holder)| {
         let slot = &supernode.slots[usize::from(*slot)];
         slot.previous_owners.contains(holder) && !slot.is_stray(*holder)
     };
     let unheard: Vec<_> = unheard.iter().copied().filter(casts_doubt).collect();
     let slots_needed = slots_too_many(&unheard);
-    let blocks = state.index.damaged().filter(|(_, damage, _)| *damage != Damage::Lost).count() as u64;
     (slots_needed > 0 && blocks > 0).then_some(PossibleLoss { blocks, slots_needed, unheard })
 }
 
@@ -252,7 +416,7 @@ pub fn slots_too_many(holders: &[(u8, Holder)]) -> usize {
 mod tests {
     use super::*;
     use crate::{
-        map::{DiskId, NodeId, Slot},
+        map::{DiskId, NodeId},
         state::tests::{Chain, FRAGMENT, at, container, leaf},
     };
 
@@ -265,7 +429,7 @@ mod tests {
         chain.append([leaf(0, at(container(1, 0), 0))]);
         chain.append([leaf(1, at(container(1, 1), SAMPLE_BYTES as u32 / FRAGMENT))]);
         let state = chain.state;
-        let held = |(id, it): (&_, &Container)| (*id, Held { length: it.length, checked: None, shared: false });
+        let held = |(id, it): (&_, &Container)| (*id, Held { length: it.length, ..Held::default() });
         let containers = state.index.containers().iter().map(held).collect();
         let mut holdings: [Holdings; SLOTS] = Default::default();
         holdings[0].owner = Some(Inventory { containers, joined: true, ..Inventory::empty(Mount(0)) });

@@ -11,7 +11,7 @@ use gridvault_protocol::{
     checkpoint::Checkpoint,
     locate::BlockLocation,
     manifest::{ContainerId, Location},
-    map::{Holder, Position, Supernode, Term},
+    map::{Holder, Mount, Position, Supernode, Term},
     prefix::Prefix,
 };
 pub use gridvault_protocol::{
@@ -42,7 +42,7 @@ requests! {
     32: CheckLog => (), on Background;
     33: Sweep => (), on Control;
     34: Ping => (), on Control;
-    35: CheckDisk => (), on Read;
+    35: CheckDisk => Mount, on Read;
     39: AskBases => Vec<(Prefix, Option<Checkpoint>)>, on Read;
 }
 
@@ -299,7 +299,7 @@ pub struct Filled {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckLog(pub Shard);
 
-/// Succeeds if an owner is still in the term, and its disk answers a read.
+/// Gives a holder's mount, if its disk works and answers a read. An owner must also still be in the term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckDisk(pub Shard);
 

@@ -1,10 +1,10 @@
 //! Which stored blocks can be read right now, and so may be used for deduplication.
 //!
-//! A container is *out of reach* if fewer than nine of its slots are on disks that answer. Writers are told that its
-//! blocks are missing, so that a new backup never depends on a block that cannot be restored (R6). The reconciler finds
-//! these containers, and the write path looks them up here.
+//! A block is *out of reach* if fewer than nine of its fragments are on disks that work and answer. Writers are told
+//! that it is missing, so that a new backup never depends on a block that cannot be restored (R6). The reconciler finds
+//! the containers that have such blocks, and the write path looks them up here.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use gridvault_block::{Address, Domain};
 use gridvault_protocol::{
@@ -15,12 +15,13 @@ use tokio::sync::watch;
 
 #[derive(Default)]
 pub struct Reach {
-    /// `None` until all 12 owners have answered an inventory.
-    out_of_reach: watch::Sender<Option<BTreeSet<ContainerId>>>,
+    /// The containers that have blocks out of reach, each with the offset up to which it is in reach. `None` until all
+    /// 12 owners have answered an inventory.
+    out_of_reach: watch::Sender<Option<BTreeMap<ContainerId, u32>>>,
 }
 
 impl Reach {
-    pub fn set_out_of_reach(&self, containers: BTreeSet<ContainerId>) {
+    pub fn set_out_of_reach(&self, containers: BTreeMap<ContainerId, u32>) {
         self.out_of_reach.send_replace(Some(containers));
     }
 
@@ -30,10 +31,6 @@ impl Reach {
 
     pub async fn until_known(&self) {
         drop(self.out_of_reach.subscribe().wait_for(Option::is_some).await);
-    }
-
-    pub fn is_out_of_reach(&self, container: ContainerId) -> bool {
-        self.out_of_reach.borrow().as_ref().is_some_and(|containers| containers.contains(&container))
     }
 
     /// Whether a writer may be told that the block is stored.
@@ -49,7 +46,8 @@ impl Reach {
         state.index.get(address).is_some_and(|entry| self.is_in_reach(&entry)) && state.index.damage(address).is_none()
     }
 
-    fn is_in_reach(&self, entry: &Entry) -> bool {
-        !self.is_out_of_reach(entry.location.container)
+    fn is_in_reach(&self, Entry { location, .. }: &Entry) -> bool {
+        let reach = self.out_of_reach.borrow().as_ref().and_then(|it| it.get(&location.container).copied());
+        reach.is_none_or(|reach| location.end() <= reach || location.payload.fragments_needed() == 0)
     }
 }

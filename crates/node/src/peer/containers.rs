@@ -50,6 +50,13 @@ impl Checks {
         checks.filter(|check| check.only_in.is_none_or(|term| term == shard.term)).map(|check| check.pass).max()
     }
 
+    /// Whether the file was last left without fragments of damaged blocks, in whichever term.
+    pub fn has_holes(&self, shard: &Shard, container: ContainerId) -> bool {
+        let checks = self.0.lock();
+        let check = shard.prefix.lineage().find_map(|prefix| checks.get(&(container, shard.slot, prefix)));
+        check.is_some_and(|check| check.only_in.is_some())
+    }
+
     /// Forgets all that was known of a file that is kept under `chain`.
     pub fn forget(&self, chain: Prefix, container: ContainerId, slot: u8) {
         let range = (container, slot, Prefix::ALL)..(container, slot.saturating_add(1), Prefix::ALL);

@@ -1,15 +1,20 @@
 //! Answering a leader's survey: which containers and log this disk has for a slot, when each was last verified, and
 //! whether the disk still works.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
+use gridvault_protocol::{map::Mount, survey::DiskState};
 use gridvault_wire::{
     Fault,
     peer::{CheckDisk, Held, Inventory, TakeInventory},
 };
+use tokio::time::timeout;
 
 use super::{claims::Claims, containers::Checks, read_queue::ReadQueue, replicas::Replicas};
 use crate::store::{ChainFile, Store};
+
+/// How long a failed disk has to show that it still answers reads.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct InventoryReader {
     store: Arc<Store>,
@@ -39,14 +44,16 @@ impl InventoryReader {
     pub async fn take_inventory(&self, TakeInventory(shard): TakeInventory) -> Result<Inventory, Fault> {
         self.claims.claim(&shard).await?;
         let (mount, spare_bytes) = (self.store.mount, self.store.spare_bytes());
-        let mut inventory = Inventory { full: spare_bytes == 0, spare_bytes, ..Inventory::empty(mount) };
+        let disk = self.disk_state().await;
+        let mut inventory = Inventory { disk, full: spare_bytes == 0, spare_bytes, ..Inventory::empty(mount) };
         for chain in shard.prefix.lineage() {
             for (file, length) in self.store.volume.files_of(chain) {
                 if let ChainFile::Container(id, slot) = file
                     && slot == shard.slot
                 {
                     let (length, checked) = (length.try_into().unwrap_or(u32::MAX), self.checks.get(&shard, id));
-                    inventory.containers.entry(id).or_insert(Held { length, checked, shared: chain != shard.prefix });
+                    let (shared, has_holes) = (chain != shard.prefix, self.checks.has_holes(&shard, id));
+                    inventory.containers.entry(id).or_insert(Held { length, checked, shared, has_holes });
                 }
             }
         }
@@ -61,10 +68,23 @@ impl InventoryReader {
         Ok(inventory)
     }
 
-    /// Succeeds if the disk still answers reads. A leader asks this before it releases a previous owner's copies (R11).
-    pub async fn check_disk(&self, CheckDisk(shard): CheckDisk) -> Result<(), Fault> {
-        self.replicas.get(shard.prefix)?.check_joined(shard.term)?;
+    async fn disk_state(&self) -> DiskState {
+        if self.store.volume.failure().is_none() {
+            return DiskState::Working;
+        }
+        // A failed device may hang, and the leader's survey must not wait for it.
+        match timeout(PROBE_TIMEOUT, self.reads.run(|volume| Ok(volume.answers_reads()))).await {
+            Ok(Ok(true)) => DiskState::Readable,
+            _ => DiskState::Dead,
+        }
+    }
+
+    /// Succeeds if the disk still answers reads. A leader asks this before it releases another disk's copies (R11).
+    pub async fn check_disk(&self, CheckDisk(shard): CheckDisk) -> Result<Mount, Fault> {
+        if shard.is_owners(&self.claims.claim(&shard).await?) {
+            self.replicas.get(shard.prefix)?.check_joined(shard.term)?;
+        }
         let works = self.reads.run(|volume| Ok(volume.failure().is_none() && volume.answers_reads())).await?;
-        works.then_some(()).ok_or_else(|| Fault::NotNow("the disk has failed, or answers no read".into()))
+        works.then_some(self.store.mount).ok_or_else(|| Fault::NotNow("the disk has failed, or answers no read".into()))
     }
 }

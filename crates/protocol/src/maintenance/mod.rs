@@ -13,6 +13,7 @@ use crate::{
     QUORUM, SLOTS,
     manifest::ContainerId,
     map::{Scrub, Settings, Supernode},
+    report::Spread,
     state::State,
     survey::{Finding, Holdings, Inventory, Possession},
 };
@@ -36,9 +37,16 @@ pub enum MaintenanceTask {
         container: ContainerId,
         slots: Vec<u8>,
         urgency: Urgency,
+        /// Set if the container's last blocks cannot be repaired: for each slot, the offset at which to stop.
+        up_to: Option<[u32; SLOTS]>,
     },
     /// Fill a container on all 12 owners, and then record which of its damaged blocks are complete after all.
     Reexamine(ContainerId),
+    /// As much of a reexamination as can be done while some owners are away: fill the container on the others.
+    FillDamaged {
+        container: ContainerId,
+        slots: Vec<u8>,
+    },
     /// Copy the undamaged blocks of these containers into a new container.
     Rewrite(Vec<ContainerId>),
     /// Close the open container, since only closed containers are checked or rewritten.
@@ -54,6 +62,8 @@ pub struct TaskPlanner<'a> {
     pub supernode: &'a Supernode,
     pub holdings: &'a [Holdings; SLOTS],
     pub findings: &'a [Finding],
+    /// See [`crate::survey::unconfirmed_spreads`].
+    pub unconfirmed: &'a [Spread],
     pub settings: &'a Settings,
     pub scrub: &'a Scrub,
     /// Files in which a reader has found a bad fragment.
@@ -95,13 +105,18 @@ impl TaskPlanner<'_> {
         let (urgent, repairs): (Vec<_>, Vec<_>) = self
             .repairs(&rewrites)
             .partition(|task| matches!(task, MaintenanceTask::Fill { urgency, .. } if *urgency >= least_urgent));
-        let reexaminations = self.reexaminations().filter(|_| writable && self.reexamine).collect();
+        let reexaminations = self.reexaminations(writable).filter(|_| self.reexamine).collect();
+        let has_none_to_spare = |spread: &Spread| spread.iter().flatten().count() <= QUORUM;
+        let [first, second] = match self.unconfirmed.iter().any(has_none_to_spare) {
+            true => [reexaminations, urgent],
+            false => [urgent, reexaminations],
+        };
         let logs = self.owners_where(|_, owner| owner.joined && owner.log_checked.is_none());
         // An owner that is still fetching the last checkpoint could not seal the next.
         let checkpoint = checkpoint.filter(|_| logs.is_empty());
         let logs = logs.into_iter().map(MaintenanceTask::CheckLog).collect();
         let rewriting = !writable || !rewrites.is_empty();
-        let lists = [urgent, reexaminations, logs, checkpoint.into_iter().collect(), repairs, rewrites, scrubbing];
+        let lists = [first, second, logs, checkpoint.into_iter().collect(), repairs, rewrites, scrubbing];
         MaintenanceTasks {
             list: lists.into_iter().flatten().filter(|task| writable || *task != MaintenanceTask::Close).collect(),
             scrubbed,
@@ -110,6 +125,12 @@ impl TaskPlanner<'_> {
         }
     }
 
+    /// The containers of which some part can be repaired.
+    fn repairable(&self) -> impl DoubleEndedIterator<Item = &Finding> {
+        self.findings.iter().filter(|finding| finding.repairable() != Some(0))
+    }
+
+    /// The containers of which no block is out of reach.
     fn in_reach(&self) -> impl DoubleEndedIterator<Item = &Finding> {
         self.findings.iter().filter(|finding| !finding.is_out_of_reach())
     }
@@ -129,11 +150,15 @@ impl TaskPlanner<'_> {
         self.state.index.open_container().is_some_and(|(open, _)| open == id)
     }
 
-    fn fill(&self, container: ContainerId, slots: Vec<u8>, urgency: Urgency) -> Option<MaintenanceTask> {
+    fn fill(&self, finding: &Finding, slots: Vec<u8>, urgency: Urgency) -> Option<MaintenanceTask> {
+        let container = finding.id;
+        // An owner verifies all of its own file, even if that is among the few that go on further.
+        let own = |slot: &Holdings| Some(slot.answering()?.containers.get(&container)?.length);
+        let up_to = finding.repairable().map(|end| self.holdings.each_ref().map(|it| own(it).unwrap_or(0).max(end)));
         match slots[..] {
             [] => None,
             _ if self.is_open(container) => Some(MaintenanceTask::Close),
-            _ => Some(MaintenanceTask::Fill { container, slots, urgency }),
+            _ => Some(MaintenanceTask::Fill { container, slots, urgency, up_to }),
         }
     }
 
@@ -145,7 +170,7 @@ impl TaskPlanner<'_> {
                 rewritten.extend(sources);
             }
         }
-        let mut findings: Vec<_> = self.in_reach().collect();
+        let mut findings: Vec<_> = self.repairable().collect();
         findings.sort_by_key(|finding| finding.fragments());
         findings.into_iter().filter_map(move |finding| {
             let urgency = match finding.fragments().saturating_sub(QUORUM) {
@@ -162,32 +187,36 @@ impl TaskPlanner<'_> {
                 Possession::Unproven => true,
                 Possession::Holds(_) => self.suspects.contains(&(finding.id, slot as u8)),
             });
-            self.fill(finding.id, slots, urgency)
+            self.fill(finding, slots, urgency)
         })
     }
 
-    fn reexaminations(&self) -> impl Iterator<Item = MaintenanceTask> {
+    fn reexaminations(&self, writable: bool) -> impl Iterator<Item = MaintenanceTask> {
         let mut containers: BTreeSet<_> =
             self.state.index.damaged().map(|(_, _, entry)| entry.location.container).collect();
-        for finding in self.findings.iter().filter(|finding| finding.is_out_of_reach()) {
+        for finding in self.findings.iter().filter(|finding| finding.repairable().is_some()) {
             containers.remove(&finding.id);
         }
-        containers
-            .into_iter()
-            .map(|id| if self.is_open(id) { MaintenanceTask::Close } else { MaintenanceTask::Reexamine(id) })
+        let slots = self.owners_where(|_, _| true);
+        containers.into_iter().filter_map(move |container| match slots.len() {
+            _ if self.is_open(container) => Some(MaintenanceTask::Close),
+            // With all 12 owners there, the term is about to open or to be replaced.
+            SLOTS => writable.then_some(MaintenanceTask::Reexamine(container)),
+            _ => Some(MaintenanceTask::FillDamaged { container, slots: slots.clone() }),
+        })
     }
 
     fn scrubbing(&self) -> Vec<MaintenanceTask> {
         let due = |checked: Option<u64>| checked < Some(self.scrub.pass);
         let urgency = if self.scrub.requested { Urgency::Normal } else { Urgency::Low };
         let logs = self.owners_where(|_, owner| owner.joined && owner.log_checked.is_some() && due(owner.log_checked));
-        let containers = self.in_reach().rev().filter_map(|finding| {
+        let containers = self.repairable().rev().filter_map(|finding| {
             let slots = self.owners_where(|slot, _| match finding.owners[slot] {
                 Possession::Lacks => false,
                 Possession::Unproven => true,
                 Possession::Holds(checked) => due(checked),
             });
-            self.fill(finding.id, slots, urgency)
+            self.fill(finding, slots, urgency)
         });
         logs.into_iter().map(MaintenanceTask::CheckLog).chain(containers).collect()
     }

@@ -22,7 +22,7 @@ fn tasks_with_log(fragments: &[usize], log_bytes: u64, change: impl FnOnce(&mut 
     let state = chain.state;
     let holdings = std::array::from_fn(|slot| {
         let held = state.index.containers().iter().filter(|(id, _)| slot < fragments[id.number as usize]);
-        let containers = held.map(|(id, it)| (*id, Held { length: it.length, checked: Some(0), shared: false }));
+        let containers = held.map(|(id, it)| (*id, Held { length: it.length, checked: Some(0), ..Held::default() }));
         let empty = Inventory { joined: true, log_checked: Some(0), log_bytes, ..Inventory::empty(Mount(0)) };
         Holdings { owner: Some(Inventory { containers: containers.collect(), ..empty }), ..Holdings::default() }
     });
@@ -35,6 +35,7 @@ fn tasks_with_log(fragments: &[usize], log_bytes: u64, change: impl FnOnce(&mut 
         supernode: &supernode,
         holdings: &holdings,
         findings: &compare(&state, &supernode, &holdings),
+        unconfirmed: &[],
         settings: &Settings { container_bytes: 2 * u64::from(FRAGMENT) * QUORUM as u64, ..Settings::default() },
         scrub: &Scrub::default(),
         suspects: &BTreeSet::new(),
@@ -54,6 +55,7 @@ fn r13_containers_with_the_fewest_fragments_are_filled_first() {
         container: container(1, number),
         slots: (lacking_from..12).collect(),
         urgency,
+        up_to: None,
     };
     assert_eq!(
         tasks(&[10, 9, 12, 10, 11], |_| {}).list,

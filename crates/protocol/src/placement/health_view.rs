@@ -153,8 +153,8 @@ impl HealthView {
         let has_log =
             |(index, slot): &(usize, &Slot)| self.serves(slot) && (has_joined(*index) || !self.is_behind(slot));
         let log = supernode.slots.iter().enumerate().filter(has_log).map(|(_, slot)| slot.owner.node).collect();
-        let containers = survey.iter().flat_map(|survey| &survey.spreads).map(|spread| self.holding(spread).collect());
-        containers.chain([log]).collect()
+        let spreads = survey.iter().flat_map(|survey| survey.spreads.iter().chain(&survey.unconfirmed_spreads));
+        spreads.map(|spread| self.holding(spread).collect()).chain([log]).collect()
     }
 
     /// The fewest fragments that any of the supernode's blocks is known to have. This is what operators are told.

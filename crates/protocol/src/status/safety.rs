@@ -10,7 +10,7 @@ use crate::{
     id_map::IdMap,
     map::{Holder, Map, NodeInfo, Supernode},
     placement::HealthView,
-    report::{PossibleLoss, Survey},
+    report::{PossibleLoss, Spread, Survey},
 };
 
 pub fn health(supernode: &Supernode, health_view: &HealthView) -> Health {
@@ -48,11 +48,13 @@ fn slots_alive(holders: &[(u8, Holder)], health_view: &HealthView) -> BTreeSet<u
         .collect()
 }
 
-/// Whether holders have failed since the survey, so many that some container cannot be read.
+/// Whether so many holders have failed that some container has fewer than nine fragments on the rest.
 fn has_shrunk(survey: &Survey, health_view: &HealthView) -> bool {
     let unheard = slots_alive(&survey.unheard, health_view);
-    // A container that was already short of fragments in the survey is counted in its lost blocks.
-    survey.spreads.iter().filter(|spread| spread.iter().flatten().count() >= QUORUM).any(|spread| {
+    // A container that was already short of fragments in the survey is counted in its lost blocks, unless failed disks
+    // make up the difference.
+    let is_uncounted = |spread: &&Spread| spread.iter().flatten().count() >= QUORUM || survey.endangered_blocks > 0;
+    survey.spreads.iter().filter(is_uncounted).any(|spread| {
         let is_held =
             |slot: &usize| spread[*slot].is_some_and(|(holder, mount)| health_view.mount(holder) == Some(mount));
         (0..SLOTS).filter(|slot| is_held(slot) || unheard.contains(slot)).count() < QUORUM

@@ -7,6 +7,7 @@ mod copying;
 mod deriving;
 mod doubt;
 mod ending;
+mod evidence;
 mod first_look;
 mod last_copies;
 mod rebuilding;

@@ -1,48 +1,41 @@
-//! The first step of a survey: asking a supernode's disks what they have, and learning from the answers which
-//! containers are out of reach (R6).
+//! The first step of a survey: asking a supernode's disks what they have, and learning from the answers which blocks
+//! are out of reach (R6).
 
-use std::{collections::BTreeSet, convert::Infallible, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use gridvault_protocol::{
     QUORUM, SLOTS,
     map::Supernode,
     state::State,
-    survey::{Finding, Holdings, Inventory, compare, summarize},
+    survey::{Finding, Holdings, Inventory, compare, compare_blocks, summarize},
 };
 use gridvault_wire::{
     Fault,
     peer::{Shard, TakeInventory},
 };
 
-use super::{INVENTORY_PAUSE, Reconciler};
+use super::{INVENTORY_PAUSE, Reconciler, healthy_pause};
 
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
-/// Before any block is called lost, previous owners that are late but alive are asked again, and given this long.
+/// Before any block is called lost, holders that are late but alive are asked again, and given this long.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Reconciler {
     /// Updates `holdings` from the inventories of the owners and previous owners, and compares them with the state.
-    /// Returns `None` if too few disks answered, or if the state has changed in a way that makes the answers
-    /// misleading.
+    /// Returns `None` if too few disks have ever answered in this term, or if the term or the state has changed in a
+    /// way that makes the answers misleading.
     pub(super) async fn take_inventory(
         &self,
         holdings: &mut [Holdings; SLOTS],
-        state: &State,
+        state: &Arc<State>,
         supernode: &Supernode,
     ) -> Option<Vec<Finding>> {
         let mounted = |shard: &&Shard| self.chain.peers.mounted[usize::from(shard.slot)];
-        let owners = self.chain.peers.shards.iter().filter(mounted).copied();
+        let mut owners: Vec<_> = self.chain.peers.shards.iter().filter(mounted).copied().collect();
         holdings.iter_mut().for_each(|slot| (slot.silent, slot.previous_owners) = (true, Vec::new()));
-        let had_joined = self.chain.peers.who_has_joined();
-        for (shard, inventory) in self.inventories(owners, self.coordinators.stretched(INVENTORY_TIMEOUT)).await {
-            let slot = usize::from(shard.slot);
-            if had_joined[slot] && !inventory.joined {
-                self.chain.peers.mark_broken(&Fault::Misdirected);
-            }
-            self.chain.peers.note_spare_bytes(slot, inventory.spare_bytes);
-            (holdings[slot].owner, holdings[slot].silent) = (Some(inventory), false);
-        }
+        let timeout = self.coordinators.stretched(INVENTORY_TIMEOUT);
+        let mut has_ended = self.ask_holders(&mut owners, holdings, supernode, timeout).await;
         let heard = holdings.iter().filter(|slot| slot.owner.is_some()).count();
         if heard < QUORUM {
             return None;
@@ -51,24 +44,31 @@ impl Reconciler {
         let mut findings = compare(state, supernode, holdings);
         // If the owners alone have enough fragments, writers need not wait for previous owners, which may well be dead.
         if heard == SLOTS && !findings.iter().any(Finding::is_out_of_reach) {
-            self.reach.set_out_of_reach(BTreeSet::new());
+            self.reach.set_out_of_reach(BTreeMap::new());
         }
-        let mut previous_owners: Vec<_> =
-            Shard::all_of(supernode).filter(|shard| !shard.is_owners(supernode)).collect();
-        for timeout in [INVENTORY_TIMEOUT, LOSS_TIMEOUT] {
-            let answers = self.inventories(previous_owners.iter().copied(), timeout).await;
-            if !answers.is_empty() {
-                for (shard, held) in answers {
-                    previous_owners.retain(|previous_owner| *previous_owner != shard);
-                    holdings[usize::from(shard.slot)].previous_owners.push((shard.holder, held));
-                }
-                findings = compare(state, supernode, holdings);
+        let mut unheard: Vec<_> = Shard::all_of(supernode).filter(|shard| !shard.is_owners(supernode)).collect();
+        if !unheard.is_empty() {
+            has_ended |= self.ask_holders(&mut unheard, holdings, supernode, INVENTORY_TIMEOUT).await;
+            findings = compare(state, supernode, holdings);
+        }
+        // An owner that has yet to answer in this term is left to the next survey, which writers are waiting for.
+        unheard.extend(owners.into_iter().filter(|owner| holdings[usize::from(owner.slot)].owner.is_some()));
+        unheard.retain(|shard| self.rpc.has_answered_within(shard.holder.node, INVENTORY_TIMEOUT));
+        if !unheard.is_empty() && summarize(state, supernode, holdings, &findings).is_short_of_fragments() {
+            has_ended |= self.ask_holders(&mut unheard, holdings, supernode, LOSS_TIMEOUT).await;
+            findings = compare(state, supernode, holdings);
+        }
+        if findings.iter().any(Finding::is_out_of_reach) {
+            // Holders that have gone on to the next term show this leader nothing, and have lost nothing by that.
+            if has_ended {
+                return None;
             }
-            previous_owners
-                .retain(|previous_owner| self.rpc.has_answered_within(previous_owner.holder.node, INVENTORY_TIMEOUT));
-            if previous_owners.is_empty() || summarize(state, supernode, holdings, &findings).lost_blocks == 0 {
-                break;
-            }
+            let (state, supernode, holdings) = (state.clone(), supernode.clone(), holdings.clone());
+            let by_block = move || {
+                compare_blocks(&state, &supernode, &holdings, &mut findings);
+                findings
+            };
+            findings = self.host.compute(by_block).await;
         }
 
         // A container that was emptied meanwhile may have been deleted, and would seem lost.
@@ -77,36 +77,65 @@ impl Reconciler {
             return None;
         }
         if heard == SLOTS {
-            let out_of_reach = findings.iter().filter(|finding| finding.is_out_of_reach()).map(|finding| finding.id);
-            self.reach.set_out_of_reach(out_of_reach.collect());
+            let reach = |finding: &Finding| Some((finding.id, finding.shortage.as_ref()?.reach));
+            self.reach.set_out_of_reach(findings.iter().filter_map(reach).collect());
         }
         Some(findings)
     }
 
-    async fn inventories(&self, shards: impl Iterator<Item = Shard>, timeout: Duration) -> Vec<(Shard, Inventory)> {
-        let ask = async |shard: Shard| {
-            let (node, request) = (shard.holder.node, TakeInventory(shard));
-            let inventory = tokio::select! {
-                biased;
-                inventory = self.rpc.download(node, &request, timeout) => inventory,
-                fault = self.rpc.until_silent(node) => Err(fault),
-            };
-            if let Err(Fault::Unreachable(_)) = inventory {
-                self.rpc.shunned.add(shard.holder.node);
+    /// Puts the inventories of `shards` into `holdings`, and leaves in `shards` those that did not answer. Returns
+    /// whether any refused because its map has a later term.
+    async fn ask_holders(
+        &self,
+        shards: &mut Vec<Shard>,
+        holdings: &mut [Holdings; SLOTS],
+        supernode: &Supernode,
+        timeout: Duration,
+    ) -> bool {
+        let (had_joined, asked) = (self.chain.peers.who_has_joined(), std::mem::take(shards));
+        let answers = join_all(asked.iter().map(|shard| self.inventory_of(*shard, timeout))).await;
+        let has_ended = answers.iter().any(|answer| matches!(answer, Err(Fault::Fenced)));
+        for (&shard, answer) in asked.iter().zip(answers) {
+            let slot = usize::from(shard.slot);
+            match answer {
+                Ok(inventory) if shard.is_owners(supernode) => {
+                    if had_joined[slot] && !inventory.joined {
+                        self.chain.peers.mark_broken(&Fault::Misdirected);
+                    }
+                    self.chain.peers.note_spare_bytes(slot, inventory.spare_bytes);
+                    (holdings[slot].owner, holdings[slot].silent) = (Some(inventory), false);
+                }
+                Ok(inventory) => holdings[slot].previous_owners.push((shard.holder, inventory)),
+                Err(_) => shards.push(shard),
             }
-            Some((shard, inventory.ok()?))
-        };
-        join_all(shards.map(ask)).await.into_iter().flatten().collect()
+        }
+        has_ended
     }
 
-    /// Runs beside the maintenance tasks, and repeats the inventory until all 12 owners have answered. Writers wait for
-    /// that inventory, and must not also wait for the tasks, which can begin with nine answers and take minutes.
-    pub(super) async fn finish_first_inventory(&self) -> Infallible {
-        let mut holdings = Default::default();
-        while !self.reach.is_known() {
+    async fn inventory_of(&self, shard: Shard, timeout: Duration) -> Result<Inventory, Fault> {
+        let (node, request) = (shard.holder.node, TakeInventory(shard));
+        let inventory = tokio::select! {
+            biased;
+            inventory = self.rpc.download(node, &request, timeout) => inventory,
+            fault = self.rpc.until_silent(node) => Err(fault),
+        };
+        if let Err(Fault::Unreachable(_)) = inventory {
+            self.rpc.shunned.add(node);
+        }
+        inventory
+    }
+
+    /// Runs beside the maintenance tasks, which can begin with nine answers and take minutes, and keeps what writers
+    /// are told up to date. They wait until all 12 owners have answered, and must hear soon of owners that have died.
+    pub(super) async fn keep_taking_inventory(&self, holdings: &mut [Holdings; SLOTS]) -> Infallible {
+        while let Ok(map) = self.map.current() {
             let snapshot = self.chain.snapshot_where(|snapshot| snapshot.open).await;
-            let Ok(supernode) = self.chain.in_map() else { break };
-            self.take_inventory(&mut holdings, &snapshot.state, &supernode).await;
+            if self.reach.is_known() {
+                let suspected = self.map.wait_until(|newer| newer.loss_suspected && !map.loss_suspected);
+                drop(tokio::time::timeout(healthy_pause(&snapshot.state), suspected).await);
+            }
+            let (Some(now), Ok(supernode)) = (self.chain.snapshot(), self.chain.in_map()) else { break };
+            self.take_inventory(holdings, &now.state, &supernode).await;
             tokio::time::sleep(INVENTORY_PAUSE).await;
         }
         std::future::pending().await

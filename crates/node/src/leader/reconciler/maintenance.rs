@@ -55,8 +55,13 @@ impl Reconciler {
         blocks: Vec<(Address, Location)>,
     ) -> Result<Vec<u8>, Fault> {
         match task {
-            MaintenanceTask::Fill { container, slots, urgency } => {
-                return Ok(self.fill_in_place(state, *container, &blocks, slots, *urgency).await?.rotten_slots);
+            MaintenanceTask::Fill { container, slots, urgency, up_to } => {
+                return Ok(self.fill_in_place(state, *container, &blocks, slots, *urgency, *up_to).await?.rotten_slots);
+            }
+            MaintenanceTask::FillDamaged { container, slots } => {
+                gridvault_protocol::mark("damaged blocks repaired while an owner is away");
+                let filled = self.fill_in_place(state, *container, &blocks, slots, Urgency::High, None).await?;
+                return Ok(filled.rotten_slots);
             }
             MaintenanceTask::Reexamine(container) => return self.reexamine(state, *container, &blocks).await,
             MaintenanceTask::Rewrite(_) => self.rewrite(state, blocks).await?,
@@ -87,7 +92,8 @@ impl Reconciler {
         }
     }
 
-    /// Has the owners of `slots` verify their files of a container, and fetch what is missing or corrupt.
+    /// Has the owners of `slots` verify their files of a container, and fetch what is missing or corrupt. `blocks` must
+    /// be in the order in which they lie.
     async fn fill_in_place(
         &self,
         state: &State,
@@ -95,6 +101,7 @@ impl Reconciler {
         blocks: &[(Address, Location)],
         slots: &[u8],
         urgency: Urgency,
+        up_to: Option<[u32; SLOTS]>,
     ) -> Result<FillResult, Fault> {
         let length = state.index.containers().get(&container).map_or(0, |container| container.length);
         let wanted = |(address, from): &(Address, Location)| Wanted {
@@ -102,7 +109,11 @@ impl Reconciler {
             offset: from.offset,
             damaged: state.index.damage(address).is_some(),
         };
-        let result = self.fill(container, length, blocks.iter().map(wanted).collect(), slots, urgency).await?;
+        let share = |slot: u8| {
+            let end = up_to.map_or(u32::MAX, |up_to| up_to[usize::from(slot)]);
+            (length.min(end), blocks.iter().take_while(|(_, location)| location.end() <= end).map(wanted).collect())
+        };
+        let result = self.fill(container, share, slots, urgency).await?;
         self.record_losses(state, blocks, &result).await?;
         self.suspects.lock().retain(|(id, slot)| *id != container || !slots.contains(slot));
         Ok(result)
@@ -116,7 +127,7 @@ impl Reconciler {
         container: ContainerId,
         blocks: &[(Address, Location)],
     ) -> Result<Vec<u8>, Fault> {
-        let result = self.fill_in_place(state, container, blocks, &ALL_SLOTS, Urgency::High).await?;
+        let result = self.fill_in_place(state, container, blocks, &ALL_SLOTS, Urgency::High, None).await?;
         if result.in_doubt {
             return Err(Fault::NotNow("too few of the owners answered each other".into()));
         }
@@ -171,9 +182,8 @@ impl Reconciler {
         let wanted = |(_, from, to): (_, _, Location)| Wanted { from, offset: to.offset, damaged: false };
         let length = rewritten(into, &copies).last().map_or(0, |(_, _, to)| to.end());
         let copy = async {
-            let result = self
-                .fill(into, length, rewritten(into, &copies).map(wanted).collect(), &ALL_SLOTS, Urgency::Normal)
-                .await?;
+            let share = |_| (length, rewritten(into, &copies).map(wanted).collect());
+            let result = self.fill(into, share, &ALL_SLOTS, Urgency::Normal).await?;
             self.record_losses(state, &copies, &result).await
         };
         copy.await.inspect_err(|_| self.chain.pins.unpin(into))?;
@@ -184,17 +194,17 @@ impl Reconciler {
         Ok(())
     }
 
+    /// `share` gives the length of a slot's file, and the fragments that it is to have.
     async fn fill(
         &self,
         container: ContainerId,
-        length: u32,
-        wanted: Vec<Wanted>,
+        share: impl Fn(u8) -> (u32, Vec<Wanted>),
         slots: &[u8],
         urgency: Urgency,
     ) -> Result<FillResult, Fault> {
         let fill = async |slot: u8| {
-            let shard = self.chain.peers.shards[usize::from(slot)];
-            let request = Fill { shard, container, length, wanted: wanted.clone(), urgency };
+            let (shard, (length, wanted)) = (self.chain.peers.shards[usize::from(slot)], share(slot));
+            let request = Fill { shard, container, length, wanted, urgency };
             self.ask_owner(shard, &request).await
         };
         let mut result = FillResult::default();

@@ -30,7 +30,7 @@ use gridvault_protocol::{
     map::{Holder, Map, Position, Supernode},
     report::{PossibleLoss, Survey},
     state::{Damage, State},
-    survey::{Finding, Holdings, Possession, summarize},
+    survey::{Finding, Holdings, Possession, summarize, unconfirmed_spreads},
 };
 use gridvault_wire::{Fault, leader::Suspect, peer::Shard};
 use parking_lot::Mutex;
@@ -55,6 +55,11 @@ const HEALTHY_PAUSE: Duration = Duration::from_secs(5);
 const IDLE_PAUSE: Duration = Duration::from_secs(25);
 const REEXAMINE_EVERY: Duration = Duration::from_secs(20);
 const MAX_SUSPECTS: usize = 1024;
+
+/// A survey costs in proportion to the number of containers, and when all is well it is only a precaution.
+fn healthy_pause(state: &State) -> Duration {
+    HEALTHY_PAUSE + Duration::from_millis(state.index.containers().len() as u64)
+}
 
 pub struct Reconciler {
     host: Arc<dyn Host>,
@@ -115,13 +120,14 @@ impl Reconciler {
             };
             let concerns_us = |newer: &Map| {
                 newer.supernodes.get(&supernode.prefix) != Some(&supernode)
+                    || (newer.loss_suspected && !map.loss_suspected)
                     || (&newer.scrub, newer.collection.requested) != (&map.scrub, map.collection.requested)
             };
             tokio::select! {
                 biased;
                 () = self.woken.notified() => {}
                 _ = self.map.wait_until(concerns_us) => {}
-                () = self.pause(pause, position) => {}
+                () = self.pause(pause, position, map.loss_suspected) => {}
             }
         }
     }
@@ -132,20 +138,23 @@ impl Reconciler {
         let done = tokio::select! {
             biased;
             done = self.run_time_slice(state, tasks) => done,
-            never = self.finish_first_inventory() => match never {},
+            never = self.keep_taking_inventory(&mut history.holdings) => match never {},
         };
         done.rotten_slots.iter().for_each(|slot| history.holdings[usize::from(*slot)].distrusted = true);
         if reexaminations > 0 && done.reexamined == reexaminations {
             history.reexamined = Some(Instant::now());
         }
+        if done.filled_damaged {
+            history.filled_damaged = Some(Instant::now());
+        }
         done.failure.map_or(Ok(()), Err)
     }
 
     /// Sleeps between surveys. A healthy supernode sleeps on, for up to [`IDLE_PAUSE`], while its chain stays at
-    /// `surveyed`.
-    async fn pause(&self, pause: Duration, surveyed: Position) {
+    /// `surveyed`. It does not while a loss is suspected, since the map could then not tell it of another.
+    async fn pause(&self, pause: Duration, surveyed: Position, loss_suspected: bool) {
         tokio::time::sleep(pause).await;
-        if pause >= HEALTHY_PAUSE {
+        if pause >= HEALTHY_PAUSE && !loss_suspected {
             let written = self.chain.snapshot_where(|now| now.state.position != surveyed);
             drop(tokio::time::timeout(IDLE_PAUSE, written).await);
         }
@@ -164,20 +173,28 @@ impl Reconciler {
         };
         history.note_previous_owners();
         let holdings = &history.holdings;
-        let has_log = |slot: &Holdings| slot.owner.as_ref().is_some_and(|it| it.joined && it.log_checked.is_some());
+        let has_log = |slot: &Holdings| slot.answering().is_some_and(|it| it.joined && it.log_checked.is_some());
         self.logs_whole.store(holdings.iter().all(has_log), Relaxed);
-        let suspects = self.suspects_among(&findings);
+        let suspects = self.suspects_among(&findings, holdings);
         let before = self.survey.lock().clone().unwrap_or_default();
         // Garbage collection that an admin has asked for is followed by one thorough compaction.
         let requested = map.collection.requested;
         let thorough = state.epoch() >= requested && before.compacted.max(map.collection.compacted) < requested;
-        let reexamine = history.reexamined.is_none_or(|when| when.elapsed() >= REEXAMINE_EVERY);
+        let all_answer = holdings.iter().all(|slot| slot.answering().is_some());
+        let looked = if all_answer { history.reexamined } else { history.reexamined.max(history.filled_damaged) };
+        let reexamine = looked.is_none_or(|when| when.elapsed() >= REEXAMINE_EVERY);
+        // The unconfirmed blocks that a reexamination has left so cannot be read.
+        let unconfirmed = match history.reexamined {
+            None => unconfirmed_spreads(&state, supernode, holdings),
+            Some(_) => Vec::new(),
+        };
         let (settings, scrub, open) = (&map.settings, &map.scrub, open && !self.chain.peers.is_broken());
         let planner = TaskPlanner {
             state: &state,
             supernode,
             holdings,
             findings: &findings,
+            unconfirmed: &unconfirmed,
             settings,
             scrub,
             suspects: &suspects,
@@ -193,8 +210,10 @@ impl Reconciler {
         let mut survey = summarize(&state, supernode, holdings, &findings);
         survey.possible_losses.extend(self.possible_losses(&state, supernode));
         survey.unconfirmed_blocks = self.unconfirmed_blocks(&state);
-        let out_of_reach = |id| self.reach.is_out_of_reach(id);
-        let damage_in_reach = state.index.damaged().any(|(_, _, entry)| !out_of_reach(entry.location.container));
+        // A container that lacks blocks even with all 12 owners there is not reexamined, and so is not waited for.
+        let cut_short = findings.iter().filter(|finding| all_answer && finding.repairable().is_some());
+        let cut_short: BTreeSet<_> = cut_short.map(|finding| finding.id).collect();
+        let damage_in_reach = state.index.damaged().any(|(_, _, entry)| !cut_short.contains(&entry.location.container));
         survey.check_pending = history.reexamined.is_none() && damage_in_reach;
         survey.undecided |= survey.check_pending && state.index.damaged().any(|(_, it, _)| it == Damage::Unconfirmed);
         survey.awaits_checkpoint = planner.wants_checkpoint() && !self.has_checkpointed.load(Relaxed);
@@ -202,19 +221,21 @@ impl Reconciler {
         survey.scrubbed = if tasks.scrubbed { scrub.pass } else { before.scrubbed };
         let compacted = thorough && tasks.compacted && !unswept;
         survey.compacted = if compacted { requested } else { before.compacted.max(map.collection.compacted) };
-        let needs_retry =
-            unswept || survey.check_pending || self.chain.peers.any_full() || holdings.iter().any(|slot| slot.silent);
+        survey.unconfirmed_spreads = unconfirmed;
+        let needs_retry = unswept || survey.check_pending || self.chain.peers.any_full() || !all_answer;
         let waiting =
             !survey.unreached_absent_owners.is_empty() || !open || (thorough && !compacted) || survey.inherits;
         *self.survey.lock() = Some(survey);
         self.strays.lock().note_surveyed(supernode, &state);
 
+        // While blocks are out of reach, each survey reads the whole index.
+        let blocks_read = if findings.iter().any(Finding::is_out_of_reach) { state.index.len() } else { 0 };
+        let counting = Duration::from_micros(blocks_read as u64);
         match tasks.list[..] {
             [_, ..] => Next::Work(state, tasks.list),
-            [] if needs_retry => Next::Pause(RETRY_PAUSE),
-            [] if waiting => Next::Pause(WAITING_PAUSE),
-            // A survey costs in proportion to the number of containers, and when all is well it is only a precaution.
-            [] => Next::Pause(HEALTHY_PAUSE + Duration::from_millis(findings.len() as u64)),
+            [] if needs_retry => Next::Pause(RETRY_PAUSE.max(counting)),
+            [] if waiting => Next::Pause(WAITING_PAUSE.max(counting)),
+            [] => Next::Pause(healthy_pause(&state)),
         }
     }
 
@@ -271,11 +292,11 @@ impl Reconciler {
     }
 
     /// Forgets the suspect files that no fill could repair, and returns the rest.
-    fn suspects_among(&self, findings: &[Finding]) -> BTreeSet<(ContainerId, u8)> {
+    fn suspects_among(&self, findings: &[Finding], holdings: &[Holdings; SLOTS]) -> BTreeSet<(ContainerId, u8)> {
         let is_held = |&(id, slot): &(ContainerId, u8)| {
-            let finding = findings.iter().find(|finding| finding.id == id && !finding.is_out_of_reach());
+            let finding = findings.iter().find(|finding| finding.id == id && finding.repairable() != Some(0));
             let owner = finding.and_then(|finding| finding.owners.get(usize::from(slot)));
-            owner.is_some_and(|owner| *owner != Possession::Lacks)
+            owner.is_some_and(|owner| *owner != Possession::Lacks || holdings[usize::from(slot)].silent)
         };
         let mut suspects = self.suspects.lock();
         suspects.retain(is_held);
@@ -289,6 +310,8 @@ struct History {
     holdings: [Holdings; SLOTS],
     /// When all the damaged blocks were last reexamined.
     reexamined: Option<Instant>,
+    /// When repair last tried the damaged blocks on fewer than 12 owners.
+    filled_damaged: Option<Instant>,
     /// The previous owners that answered the last survey.
     previous_owners: BTreeSet<Holder>,
 }
@@ -300,7 +323,7 @@ impl History {
         let previous_owners =
             self.holdings.iter().flat_map(|slot| &slot.previous_owners).map(|(holder, _)| *holder).collect();
         if !self.previous_owners.is_superset(&previous_owners) {
-            self.reexamined = None;
+            (self.reexamined, self.filled_damaged) = (None, None);
         }
         self.previous_owners = previous_owners;
     }

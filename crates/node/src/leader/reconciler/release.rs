@@ -4,15 +4,16 @@
 //! (`peer/sweep.rs`), and the reconciler prompts a sweep when it sees files that are no longer needed. The rules
 //! themselves are in `protocol/release.rs`.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::future::join_all;
 use gridvault_protocol::{
-    SLOTS, invariant,
+    QUORUM, SLOTS, invariant,
     manifest::ContainerId,
-    map::Supernode,
+    map::{Holder, Mount, Supernode},
     release::{ReleaseDecision, Releaser},
-    state::State,
+    report::{Spread, Survey},
+    state::{Damage, State},
     survey::Holdings,
 };
 use gridvault_wire::{
@@ -41,27 +42,41 @@ impl Reconciler {
         if self.chain.supernode.predecessor.is_none() && supernode.start != self.chain.supernode.start {
             return Err(Fault::Fenced);
         }
-        // Check now that the owners' disks still work. The last survey may be from before an owner failed, and then the
-        // asking disk may have the last copies of that slot (R20).
-        let owner_works = join_all(self.chain.peers.shards.map(async |shard| {
-            let is_stray = !supernode.slots[usize::from(shard.slot)].names(holder.disk);
-            is_stray
-                && files.iter().any(|(_, slot)| *slot == shard.slot)
-                && self.rpc.ask(shard.holder.node, &CheckDisk(shard), CHECK_DISK_TIMEOUT).await.is_ok()
-        }))
-        .await;
+        // The last survey may be from before some holders failed, and then the asking disk may have the last copies of
+        // its slot (R20). So check now that they still work, if that is all that keeps it from deleting a file.
+        let hangs_on_it = |survey: &Survey| {
+            let Some(snapshot) = self.chain.snapshot() else { return false };
+            let is_spare = |&(id, slot): &(ContainerId, u8)| match supernode.slots.get(usize::from(slot)) {
+                Some(it) if !it.names(holder.disk) => survey.caught_up[usize::from(slot)] && !survey.check_pending,
+                Some(it) => it.owner.disk != holder.disk && !snapshot.state.index.containers().contains_key(&id),
+                None => false,
+            };
+            !survey.is_short_of_fragments() && files.iter().any(is_spare)
+        };
+        let working = match self.last_survey().filter(hangs_on_it) {
+            Some(survey) => self.check_disks(&supernode, &survey).await,
+            None => BTreeSet::new(),
+        };
+        let owner_works =
+            supernode.slots.each_ref().map(|slot| slot.mount.is_some_and(|it| working.contains(&(slot.owner, it))));
         // Read the pins before the state: a container is unpinned only after the state that names it is published.
         let pinned = self.chain.pins.pinned();
         let Snapshot { state, open } =
             within(OPENING_TIMEOUT, "the leader", self.chain.snapshot_where(|_| true)).await?;
         let survey = self.last_survey().unwrap_or_default();
+        let is_in_reach = |spread: &Spread| spread.iter().flatten().filter(|it| working.contains(it)).count() >= QUORUM;
         let releaser = Releaser {
             supernode: &supernode,
             pinned: &pinned,
             state: &state,
             caught_up: std::array::from_fn(|slot| survey.caught_up[slot] && owner_works[slot] && !survey.check_pending),
             damaged: &state.index.damaged().map(|(_, _, entry)| entry.location.container).collect(),
-            has_lost_blocks: survey.lost_blocks > 0,
+            has_lost_blocks: survey.is_short_of_fragments()
+                || state.index.damaged().any(|(_, it, _)| it == Damage::Lost),
+            // What has been written since the survey is on the owners.
+            has_ruled_out_losses: owner_works.iter().filter(|works| **works).count() >= QUORUM
+                && survey.spreads.iter().all(is_in_reach)
+                && self.suspects.lock().is_empty(),
         };
         let decisions: Vec<_> = files.iter().map(|&(id, slot)| releaser.decide(holder, id, slot)).collect();
         for (&(id, slot), _) in files.iter().zip(&decisions).filter(|(_, it)| **it == ReleaseDecision::Delete) {
@@ -90,6 +105,18 @@ impl Reconciler {
             ask_again: must_wait || is_provisional || is_wanted || (spare_log && !safe),
             keeps_last_copies,
         })
+    }
+
+    /// Returns which of the disks that `survey` counts on, and of the owners, work right now.
+    async fn check_disks(&self, supernode: &Supernode, survey: &Survey) -> BTreeSet<(Holder, Mount)> {
+        let counted: BTreeSet<_> = survey.spreads.iter().flatten().flatten().map(|(holder, _)| *holder).collect();
+        let is_peer = |shard: &Shard| shard.is_owners(supernode) && self.chain.peers.mounted[usize::from(shard.slot)];
+        let check = async |shard: Shard| {
+            let mount = self.rpc.ask(shard.holder.node, &CheckDisk(shard), CHECK_DISK_TIMEOUT).await.ok()?;
+            Some((shard.holder, mount))
+        };
+        let shards = Shard::all_of(supernode).filter(|shard| is_peer(shard) || counted.contains(&shard.holder));
+        join_all(shards.map(check)).await.into_iter().flatten().collect()
     }
 
     /// Prompts a sweep on each disk that has containers which the state no longer names. Returns whether some owner has

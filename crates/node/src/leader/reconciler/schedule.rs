@@ -37,6 +37,9 @@ pub struct SliceResult {
     /// The error of the last task that failed.
     pub failure: Option<Fault>,
     pub reexamined: usize,
+    /// Every [`MaintenanceTask::FillDamaged`] has been tried. One that failed waits for its next turn, since it may
+    /// well be waiting for an owner that is away, and must not hold up other repairs for that long.
+    pub filled_damaged: bool,
     pub rotten_slots: BTreeSet<u8>,
 }
 
@@ -51,6 +54,8 @@ impl Reconciler {
         let unhurried = matches!(tasks.first(), Some(MaintenanceTask::Fill { urgency: Urgency::Low, .. }));
         let at_once = if unhurried { 1 } else { TASKS_AT_ONCE };
         let compulsory = count_compulsory(&tasks);
+        let is_damaged = |task: &MaintenanceTask| matches!(task, MaintenanceTask::FillDamaged { .. });
+        let mut damaged_left = tasks.iter().filter(|task| is_damaged(task)).count();
         tasks.truncate(count_worth_listing(&state, &tasks, at_once).max(compulsory));
 
         let listing_began = Instant::now();
@@ -71,13 +76,17 @@ impl Reconciler {
             {
                 running.push(async move { (task, work(task).await) });
             }
-            match running.next().await {
-                None => return done,
-                Some((task, Ok(rotten_slots))) => {
+            let Some((task, outcome)) = running.next().await else { return done };
+            if is_damaged(task) {
+                damaged_left -= 1;
+                done.filled_damaged = damaged_left == 0;
+            }
+            match outcome {
+                Ok(rotten_slots) => {
                     done.reexamined += usize::from(matches!(task, MaintenanceTask::Reexamine(_)));
                     done.rotten_slots.extend(rotten_slots);
                 }
-                Some((task, Err(fault))) => {
+                Err(fault) => {
                     let prefix = self.chain.supernode.prefix;
                     tracing::debug!(?prefix, ?task, %fault, "a maintenance task is put off");
                     done.failure = Some(fault);
@@ -90,9 +99,10 @@ impl Reconciler {
 /// How many of the first tasks must run, however long they take and however many blocks they list. Reexaminations of
 /// damaged blocks count only if all are done in one time slice, so if they come first, all of them must run.
 fn count_compulsory(tasks: &[MaintenanceTask]) -> usize {
-    let is_reexamination = |task: &MaintenanceTask| matches!(task, MaintenanceTask::Reexamine(_));
+    let is_reexamination =
+        |task: &MaintenanceTask| matches!(task, MaintenanceTask::Reexamine(_) | MaintenanceTask::FillDamaged { .. });
     match tasks.first() {
-        Some(MaintenanceTask::Reexamine(_)) => tasks.iter().rposition(is_reexamination).map_or(0, |last| last + 1),
+        Some(first) if is_reexamination(first) => tasks.iter().rposition(is_reexamination).map_or(0, |last| last + 1),
         _ => 0,
     }
 }
@@ -111,9 +121,9 @@ fn count_worth_listing(state: &State, tasks: &[MaintenanceTask], at_once: usize)
 
 fn containers_of(task: &MaintenanceTask) -> &[ContainerId] {
     match task {
-        MaintenanceTask::Fill { container, .. } | MaintenanceTask::Reexamine(container) => {
-            std::slice::from_ref(container)
-        }
+        MaintenanceTask::Fill { container, .. }
+        | MaintenanceTask::Reexamine(container)
+        | MaintenanceTask::FillDamaged { container, .. } => std::slice::from_ref(container),
         MaintenanceTask::Rewrite(sources) => sources,
         MaintenanceTask::Close | MaintenanceTask::CheckLog(_) | MaintenanceTask::Checkpoint { .. } => &[],
     }
