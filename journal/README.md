@@ -193,6 +193,10 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 174 [Short files stopped all repair of their container](174-short-files-stop-repair.md)
 - 175 [`lost_blocks` counted blocks that could be read](175-lost-blocks-counts-too-many.md)
 - 176 [A new leader released last copies](176-new-leader-releases-last-copies.md)
+- 154 [s3-write-wipes-backup-history](154-s3-write-wipes-backup-history.md)
+- 155 [retried-null-delete-deletes-another](155-retried-null-delete-deletes-another.md)
+- 156 [self-copy-undoes-newer-put](156-self-copy-undoes-newer-put.md)
+- 157 [ended-upload-still-commits](157-ended-upload-still-commits.md)
 
 ## Old words
 

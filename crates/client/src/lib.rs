@@ -41,7 +41,7 @@ pub use get::Download;
 use pacing::Pacing;
 pub use progress::Progress;
 pub use put::{Piece, PutOptions, Stored};
-pub use roots::Change;
+pub use roots::{Change, RequestName};
 pub use tree::{Child, Part};
 
 /// A client of one grid. Clones share a connection, and stay with one gateway until it fails.

@@ -1,13 +1,14 @@
 //! Looking up, listing, writing and deleting roots.
 
-use std::{future::ready, pin::pin};
+use std::{convert::Infallible, future::ready, pin::pin};
 
 use futures::{Stream, TryFutureExt, TryStreamExt, stream};
 use gridvault_api::{
     self as api, Amendment, Condition, Deletion, Key, ListRequest, Listing, Lock, RequestId, Retention, Root,
     RootRequest, Until, Version,
 };
-use gridvault_block::{Address, Receipt};
+use gridvault_block::{Address, Epoch, Receipt};
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::{
@@ -26,25 +27,69 @@ pub struct Change {
     pub amend: Option<Amendment>,
 }
 
+/// What the grid knows a root request by, together with its key and its token. Every retry repeats it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RequestName {
+    id: RequestId,
+    epoch: Epoch,
+}
+
+impl RequestName {
+    fn fresh(client: &Client) -> Self {
+        let id = RequestId((u128::from(client.host.random()) << 64 | u128::from(client.host.random())).to_le_bytes());
+        Self { id, epoch: client.gateways.epoch() }
+    }
+}
+
 impl Client {
     /// Applies the change at most once. If its receipt has expired, the block is queried again, since a tree outlives
     /// its receipt.
-    pub async fn change(&self, key: &Key, mut change: Change) -> Result<Option<Root>> {
+    pub async fn change(&self, key: &Key, change: Change) -> Result<Option<Root>> {
+        let Ok(outcome) = self.change_announced(key, change, |_| ready(Ok::<_, Infallible>(()))).await;
+        outcome
+    }
+
+    /// Like [`Self::change`], but each request is sent only once `announce` has accepted its name, with which others
+    /// can [`Self::cancel`] it. A further request is announced only after the last has failed for certain.
+    pub async fn change_announced<E, Announcing: Future<Output = Result<(), E>>>(
+        &self,
+        key: &Key,
+        mut change: Change,
+        announce: impl Fn(RequestName) -> Announcing,
+    ) -> Result<Result<Option<Root>>, E> {
         let session = Session::new(self);
         match &change.retain {
             Some(retention) => self.gateways.saw_epoch(retention.receipt.epoch),
-            None => drop(session.hello().await?),
-        }
-        for _ in 1..MAX_TRIES {
-            match write(&session, key, || change.clone()).await {
-                Err(error) if error.is_expired() => session.hello().await?,
-                outcome => return outcome,
-            };
-            if let Some(Retention { receipt, .. }) = &mut change.retain {
-                *receipt = ask_for(&session, receipt.address).await?.ok_or(Error::EXPIRED)?;
+            None => {
+                if let Err(error) = session.hello().await {
+                    return Ok(Err(error));
+                }
             }
         }
-        write(&session, key, || change.clone()).await
+        let mut tries = 1;
+        loop {
+            let name = RequestName::fresh(self);
+            announce(name).await?;
+            match write_named(&session, key, name, || change.clone()).await {
+                Err(error) if error.is_expired() && tries < MAX_TRIES => tries += 1,
+                outcome => return Ok(outcome),
+            }
+            if let Err(error) = refresh(&session, &mut change).await {
+                return Ok(Err(error));
+            }
+        }
+    }
+
+    /// Returns the version that a request of this token has written, or else makes sure that it never writes one. The
+    /// grid answers all requests of one name alike (R2), so this sends one that cannot succeed.
+    pub async fn cancel(&self, key: &Key, name: RequestName) -> Result<Option<Root>> {
+        let none = Version(u64::MAX);
+        let (delete, only_if) = (Some(Deletion::Only(none)), Some(Condition::Newest(none)));
+        let request = &RootRequest { delete, only_if, ..RootRequest::blank(name.id, name.epoch, key.clone()) };
+        match Session::new(self).call(|gateway| async move { gateway.write_root(request.clone()).await }).await {
+            Err(Error::Refused(api::Error::Conflict | api::Error::NeverApplied)) => Ok(None),
+            outcome => outcome,
+        }
     }
 
     pub async fn list_page(&self, request: &ListRequest) -> Result<Listing> {
@@ -155,12 +200,28 @@ pub(crate) async fn ask_for(session: &Session, address: Address) -> Result<Optio
     Ok(answers.into_iter().flatten().find(|receipt| receipt.address == address))
 }
 
+/// Learns the present epoch, and gets the change a receipt of that epoch.
+async fn refresh(session: &Session, change: &mut Change) -> Result<()> {
+    session.hello().await?;
+    if let Some(Retention { receipt, .. }) = &mut change.retain {
+        *receipt = ask_for(session, receipt.address).await?.ok_or(Error::EXPIRED)?;
+    }
+    Ok(())
+}
+
 /// Sends one root request until it is answered. `change` is called for each attempt, so that it can pick up a renewed
 /// receipt. It must never go back to an older one.
-pub(crate) async fn write(session: &Session, key: &Key, mut change: impl FnMut() -> Change) -> Result<Option<Root>> {
+pub(crate) async fn write(session: &Session, key: &Key, change: impl FnMut() -> Change) -> Result<Option<Root>> {
+    write_named(session, key, RequestName::fresh(&session.client), change).await
+}
+
+async fn write_named(
+    session: &Session,
+    key: &Key,
+    RequestName { id, epoch }: RequestName,
+    mut change: impl FnMut() -> Change,
+) -> Result<Option<Root>> {
     let client = &session.client;
-    let id = RequestId((u128::from(client.host.random()) << 64 | u128::from(client.host.random())).to_le_bytes());
-    let epoch = client.gateways.epoch();
     let mut attempts = 0u64;
     let writing = session.call(|gateway| {
         attempts += 1;

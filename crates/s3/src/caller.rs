@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use futures::stream;
-use gridvault_api::{Grant, Key, RESERVED_KEYS, Retention, Role, Token, TokenKey};
+use gridvault_api::{Grant, Key, RESERVED_KEYS, Retention, Role, Serial, Token, TokenKey};
 use gridvault_client::{Change, Client};
 use hyper::{
     HeaderMap,
@@ -50,22 +50,32 @@ pub struct Caller {
     /// The client, with an administrator's role, that amends tags and holds. Use it only after [`Caller::may`].
     pub amend_client: Client,
     pub memory: Memory,
+    connect: ConnectAs,
 }
 
+/// Makes a client of the grid with a token for the grant.
+type ConnectAs = Arc<dyn Fn(&Grant) -> Client + Send + Sync>;
+
 impl Caller {
-    fn new(grant: &Grant, key: &TokenKey, connect: &Connect, memory: Memory) -> Self {
-        let client = |role, prefix: &str| connect(key.sign(&Grant { role, prefix: prefix.into(), ..grant.clone() }));
+    fn new(grant: &Grant, connect: &ConnectAs, memory: Memory) -> Self {
+        let client = |role, prefix: &str| connect(&Grant { role, prefix: prefix.into(), ..grant.clone() });
         // Cap the role: an administrator would also see other domains' objects, and apply its own buckets' settings to
         // them.
         let role = grant.role.min(Role::Write);
         Self {
             client: client(role, &grant.prefix),
-            legal_hold_client: connect(key.sign(&Grant { role, longest_lock: None, ..grant.clone() })),
+            legal_hold_client: connect(&Grant { role, longest_lock: None, ..grant.clone() }),
             records_client: client(Role::Write, RESERVED_KEYS),
             amend_client: client(Role::Admin, ""),
             grant: grant.clone(),
             memory,
+            connect: connect.clone(),
         }
+    }
+
+    /// A client whose root requests share their ids with those of another token. Use it only to cancel one.
+    pub fn client_with_the_ids_of(&self, serial: Serial) -> Client {
+        (self.connect)(&Grant { serial, role: Role::Write, ..self.grant.clone() })
     }
 
     /// Checks that the token has `role` for `key`, which may also be a prefix.
@@ -121,15 +131,14 @@ impl S3Auth for Secrets {
 
 /// Gives each signed request its [`Caller`].
 pub struct Callers {
-    key: TokenKey,
-    connect: Connect,
+    connect: ConnectAs,
     memory: Memory,
     by_access_key: Mutex<BTreeMap<String, Vec<Arc<Caller>>>>,
 }
 
 impl Callers {
     pub fn new(key: TokenKey, connect: Connect, memory: Memory) -> Self {
-        Self { key, connect, memory, by_access_key: Mutex::default() }
+        Self { connect: Arc::new(move |grant| connect(key.sign(grant))), memory, by_access_key: Mutex::default() }
     }
 
     /// Returns the token's caller that has the fewest requests in progress.
@@ -144,7 +153,7 @@ impl Callers {
         }
         let grant = Token::stated_grant(access_key).map_err(|_| s3_error!(InvalidAccessKeyId))?;
         let memory = self.memory.for_another_token();
-        let lanes = [(); LANES].map(|()| Arc::new(Caller::new(&grant, &self.key, &self.connect, memory.clone())));
+        let lanes = [(); LANES].map(|()| Arc::new(Caller::new(&grant, &self.connect, memory.clone())));
         Ok(callers.entry(access_key.to_owned()).or_insert(lanes.into())[0].clone())
     }
 }

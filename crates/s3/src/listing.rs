@@ -170,8 +170,8 @@ struct History {
     /// The newest of the versions that are still to be listed, up to about a page of them.
     versions: VecDeque<Object>,
     latest: Version,
-    /// The version whose id is "null": the newest null version. Older ones are left by writers who may not delete.
-    null: Version,
+    /// How many were written with the id "null". If an older release has left several, each goes by its number.
+    nulls: usize,
 }
 
 #[derive(Default)]
@@ -199,7 +199,7 @@ impl VersionPage {
             if !self.make_room(query, root.key.as_str(), Some(root.version)) {
                 return;
             }
-            let version_id = Some(if root.version == history.null { NULL.into() } else { root.version.to_string() });
+            let version_id = Some(if history.nulls > 1 { root.version.to_string() } else { object.version_id() });
             let (key, is_latest) = (query.encoded(query.name(root.key.as_str())), Some(root.version == history.latest));
             let (last_modified, owner) = (Some(modified(root)), Some(owner.clone()));
             if object.description.is_delete_marker {
@@ -251,7 +251,7 @@ pub async fn versions(caller: &Caller, input: ListObjectVersionsInput) -> S3Resu
             Some(Entry::Root(root)) => {
                 let (version, object) = (root.version, Object::from(root));
                 (key, history.latest) = (Some(object.root.key.clone()), version);
-                history.null = if object.description.is_null { version } else { history.null };
+                history.nulls += usize::from(object.description.is_null());
                 if object.root.key.as_str() != marked || Some(version) < below {
                     history.versions.push_back(object);
                 }

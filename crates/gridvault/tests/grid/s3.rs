@@ -7,7 +7,7 @@ use std::{
     path::Path,
     process::{Child, Command},
     sync::{
-        Arc, Barrier, Once,
+        Arc, Barrier,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
     thread,
@@ -15,7 +15,7 @@ use std::{
 };
 
 use futures::future::BoxFuture;
-use gridvault_api::{Amendment, BlockApi, Key, RequestId, Role, RootRequest, Token};
+use gridvault_api::{Amendment, BlockApi, Grant, Key, RequestId, Retention, Role, RootRequest, Token};
 use gridvault_client::{Client, Options};
 use gridvault_grpc::{ClientConfig, Remote, Traffic};
 use gridvault_os::OsHost;
@@ -118,6 +118,31 @@ fn serve_in_process<'a>(grid: &'a Grid, runtime: &Runtime, connect: gridvault_s3
     let shell = Shell::new(grid).with("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
     runtime.spawn(endpoint.serve(listener));
     shell
+}
+
+/// An endpoint that stops just before its first call with a grant that `stops_at` chooses. It waits at the barrier once
+/// to say that it has stopped, and once more before it goes on.
+fn serve_with_a_stop<'a>(grid: &'a Grid, runtime: &Runtime, stops_at: fn(&Grant) -> bool) -> (Shell<'a>, Arc<Barrier>) {
+    let (stop, has_stopped) = (Arc::new(Barrier::new(2)), Arc::new(AtomicBool::new(false)));
+    let (stopping, config) = (stop.clone(), ClientConfig::read(&grid.path("grid/client.toml")).unwrap());
+    let host = runtime.block_on(async { OsHost::current() });
+    let connect = move |token: Token| {
+        let stops = Token::stated_grant(&token.id).is_ok_and(|grant| stops_at(&grant));
+        let pass = ClientConfig { token: Some(token), ..config.clone() }.credentials().unwrap();
+        let (stop, has_stopped) = (stopping.clone(), has_stopped.clone());
+        let remote = move |to: &str| {
+            if stops && !has_stopped.swap(true, SeqCst) {
+                tokio::task::block_in_place(|| _ = (stop.wait(), stop.wait()));
+            }
+            Ok(Arc::new(Remote::new(to, &pass, Arc::default())?) as _)
+        };
+        Client::new(host.clone(), config.gateways.clone(), remote, Options::default())
+    };
+    (serve_in_process(grid, runtime, Box::new(connect)), stop)
+}
+
+fn is_for_objects(grant: &Grant) -> bool {
+    grant.role == Role::Write && grant.prefix.is_empty()
 }
 
 #[test]
@@ -275,24 +300,8 @@ fn a_delete_that_began_before_versioning_deletes_nothing_that_it_keeps() {
     let shell = Shell::new(&grid);
     shell.run("aws s3 mb s3://race");
 
-    // An endpoint that has read the bucket's settings, and stops before it first asks for an object.
-    let (stop, once) = (Arc::new(Barrier::new(2)), Arc::new(Once::new()));
-    let (stopping, config) = (stop.clone(), ClientConfig::read(&grid.path("grid/client.toml")).unwrap());
-    let host = runtime.block_on(async { OsHost::current() });
-    let connect = move |token: Token| {
-        let is_for_objects =
-            Token::stated_grant(&token.id).is_ok_and(|it| it.role == Role::Write && it.prefix.is_empty());
-        let pass = ClientConfig { token: Some(token), ..config.clone() }.credentials().unwrap();
-        let (stop, once) = (stopping.clone(), once.clone());
-        let remote = move |to: &str| {
-            if is_for_objects {
-                tokio::task::block_in_place(|| once.call_once(|| _ = (stop.wait(), stop.wait())));
-            }
-            Ok(Arc::new(Remote::new(to, &pass, Arc::default())?) as _)
-        };
-        Client::new(host.clone(), config.gateways.clone(), remote, Options::default())
-    };
-    let slow = serve_in_process(&grid, &runtime, Box::new(connect));
+    // It has then read the bucket's settings.
+    let (slow, stop) = serve_with_a_stop(&grid, &runtime, is_for_objects);
 
     let kept = thread::scope(|scope| {
         // It may be told to try again.
@@ -306,6 +315,76 @@ fn a_delete_that_began_before_versioning_deletes_nothing_that_it_keeps() {
         kept
     });
     assert_eq!(grid.run(&format!("get race/a --version {kept}")).succeeds().stdout, b"kept");
+}
+
+/// Stops a completion by one token, ends the upload with another token and endpoint, and lets the completion go on.
+/// Returns the sizes of the key's versions. The upload has 4 bytes.
+fn versions_after_a_late_completion(grid: &Grid, key: &str, stops_at: fn(&Grant) -> bool, ending: &str) -> String {
+    let (runtime, other) = (Runtime::new().unwrap(), Shell::new(grid).with("KEY", key));
+    let (slow, stop) = serve_with_a_stop(grid, &runtime, stops_at);
+    let id = other.run(
+        "id=$(aws s3api create-multipart-upload --bucket late --key $KEY --object-lock-legal-hold-status ON \\
+             --query UploadId --output text)
+         aws s3api upload-part --bucket late --key $KEY --upload-id $id --part-number 1 --body part >/dev/null
+         echo -n $id",
+    );
+    let steps = format!(
+        r#"upload="--bucket late --key {key} --upload-id {id}"
+           parts="Parts=[{{PartNumber=1,ETag=$(md5sum <part | cut -c-32)}}]"
+           complete() {{ aws s3api complete-multipart-upload $upload --multipart-upload $parts; }}
+           abort() {{ aws s3api abort-multipart-upload $upload; }}
+        "#
+    );
+    let as_writer = "export $(gridvault s3 env --config writer.toml | grep KEY); grep NoSuchUpload <(complete 2>&1)";
+    thread::scope(|scope| {
+        let late = scope.spawn(|| slow.run(&format!("{steps}{as_writer}")));
+        stop.wait();
+        let ended =
+            scope.spawn(|| other.run(&format!("{steps}{ending}; echo newer | aws s3 cp - s3://late/$KEY"))).join();
+        stop.wait();
+        assert!(ended.is_ok() && late.join().is_ok());
+    });
+    other.run("aws s3api list-object-versions --bucket late --prefix $KEY --query Versions[].Size --output text")
+}
+
+#[test]
+fn a_completion_that_is_under_way_commits_nothing_once_its_upload_has_ended() {
+    let grid = Grid::up("");
+    Shell::new(&grid).run(
+        "aws s3api create-bucket --bucket late --object-lock-enabled-for-bucket
+         umask 077; gridvault token create writer --role write >writer.toml; echo -n part >part",
+    );
+    // Only the root of a version under a legal hold is written without the token's limit on locks.
+    let is_for_the_root: fn(&Grant) -> bool = |grant| is_for_objects(grant) && grant.longest_lock.is_none();
+    for (step, stops_at) in [("parts", is_for_objects as _), ("root", is_for_the_root)] {
+        for (ending, sizes) in [("abort", "6\n"), ("complete", "6\t4\n")] {
+            let key = format!("{step}-{ending}");
+            assert_eq!(versions_after_a_late_completion(&grid, &key, stops_at, ending), sizes, "{key}");
+        }
+    }
+}
+
+#[test]
+fn several_null_versions_of_an_older_release_go_by_their_numbers_and_take_no_backup_along() {
+    let (grid, runtime) = (Grid::up(""), Runtime::new().unwrap());
+    let shell = Shell::new(&grid);
+    shell.run("echo backup | gridvault put old/a");
+    runtime.block_on(async {
+        let (gateway, key) = (grid.gateway(), "old/a".parse::<Key>().unwrap());
+        let root = gateway.look_up(key.clone(), None).await.unwrap();
+        let receipt = gateway.query(vec![root.address]).await.unwrap()[0].unwrap();
+        for id in [1, 2] {
+            let retain = Some(Retention { receipt, metadata: [b"gvo\x01\0\x01", &[0; 32][..]].concat().into() });
+            let blank = RootRequest::blank(RequestId([id; 16]), receipt.epoch, key.clone());
+            gateway.write_root(RootRequest { retain, ..blank }).await.unwrap();
+        }
+    });
+    let ids = shell.run(
+        "ids() { aws s3api list-object-versions --bucket old --query Versions[].VersionId --output text; }
+         grep -q InvalidRequest <(aws s3api delete-object --bucket old --key a --version-id null 2>&1)
+         ids; echo new | aws s3 cp - s3://old/a; ids",
+    );
+    assert_eq!(ids, "3\t2\t1\n4\t1\n");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 import http.client
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
 
 from common import MIB, Case, connect, gridvault, new_token, roots, run
@@ -62,6 +63,68 @@ class Versions(Case):
         slow.send(bytes(2 * MIB))
         self.assertEqual(slow.getresponse().status, 200)
         self.assertEqual((self.get("a"), self.get("a", VersionId=kept)), (bytes(2 * MIB), b"kept"))
+
+    def back_up(self, key, *nights):
+        for night in nights:
+            gridvault("put", f"{self.bucket}/{key}", data=night)
+
+    def contents(self, key):
+        """Of every version that is no delete marker, the oldest first."""
+        return [self.get(key, VersionId=id) for name, id, _ in reversed(self.history()) if name == key]
+
+    def test_without_versioning_a_write_replaces_all_that_s3_wrote_and_no_backup(self):
+        appender = connect(new_token("--role", "append")[2])
+        self.put("a", b"object")
+        self.back_up("a", b"monday")
+        self.put("a", b"appended", by=appender)
+        self.back_up("a", b"tuesday")
+        for body in [b"1", b"2"]:
+            self.put("a", body)
+            self.assertEqual((self.contents("a"), self.get("a", VersionId="null")), ([b"monday", b"tuesday", body], body))
+        self.back_up("b", b"monday", b"tuesday")
+        self.copy("b", "b", MetadataDirective="REPLACE")
+        self.assertEqual(self.contents("b"), [b"monday", b"tuesday", b"tuesday"])
+        for by in [appender, appender, self.s3]:
+            self.put("c", b"object", by=by)
+        self.assertEqual([it for it in self.history() if it[0] == "c"], [("c", "null", True)])
+
+    def test_without_versioning_a_delete_frees_all_that_s3_wrote_and_hides_backups(self):
+        appender = connect(new_token("--role", "append")[2])
+        self.back_up("a", b"monday", b"tuesday")
+        for key in ["a", "a", "b", "b"]:
+            self.put(key, b"object", by=appender)
+        for key in ["a", "a", "b"]:
+            self.call("delete_object", key)
+            with self.refused("NoSuchKey"):
+                self.get(key)
+        self.assertEqual((self.contents("a"), len(roots(self.bucket))), ([b"monday", b"tuesday"], 3))
+        for _, id, _ in self.history():
+            self.call("delete_object", "a", VersionId=id)
+        self.call("delete_object", "a")
+        self.assertEqual(roots(self.bucket), [])
+
+    def test_a_deletion_by_id_that_is_sent_again_deletes_no_other_version(self):
+        appender = connect(new_token("--role", "append")[2])
+        for key in ["never", "suspended"]:
+            bodies = [b"1", b"2", b"3"]
+            ids = [self.put(key, body, by=appender).get("VersionId", "null") for body in bodies]
+            while ids:
+                self.assertEqual([id for name, id, _ in reversed(self.history()) if name == key], ids)
+                for _ in range(2):
+                    self.call("delete_object", key, VersionId=ids[-1])
+                del ids[-1], bodies[-1]
+                self.assertEqual(self.contents(key), bodies)
+            self.keep_versions("Suspended")
+
+    def test_a_copy_onto_itself_never_undoes_a_put(self):
+        with ThreadPoolExecutor(2) as pool:
+            for number in range(60):
+                key, version = str(number), {"VersionId": "null"} if number % 2 else {}
+                self.put(key, b"old")
+                source = {"Bucket": self.bucket, "Key": key, **version}
+                copy = pool.submit(self.call, "copy_object", key, CopySource=source, MetadataDirective="REPLACE")
+                pool.submit(self.put, key, b"new").result(), copy.result()
+                self.assertEqual(self.get(key), b"new")
 
     def test_a_lock_needs_a_bucket_that_has_them(self):
         with self.refused("InvalidRequest"):

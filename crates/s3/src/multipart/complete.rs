@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use gridvault_api::Root;
+use gridvault_api::{Deletion, Root, Version};
+use gridvault_block::Receipt;
 use hyper::HeaderMap;
 use s3s::{
     S3Error, S3Request, S3Result,
@@ -14,14 +15,15 @@ use s3s::{
 use tokio::time::timeout;
 
 use super::{
-    PARTS_AT_ONCE, Upload, discard, discard_completed,
+    PARTS_AT_ONCE, Upload, delete, discard_parts,
+    fate::{Claimant, Recorded},
     parts::{MAX_PARTS, Part},
 };
 use crate::{
     bucket,
     caller::Caller,
     checksum::{Algorithm, Checksum, check_type, with_checksum},
-    errors::InS3Terms,
+    errors::{InS3Terms, MAX_ATTEMPTS, conflict},
     names::UploadName,
     object::{
         Object,
@@ -42,7 +44,7 @@ pub async fn complete(
 ) -> S3Result<CompleteMultipartUploadOutput> {
     // Run as a separate task, so that a client that times out and retries finds the work done.
     let completing = tokio::spawn(async move {
-        let object = join(&caller, &request.input, &request.headers).await?;
+        let object = complete_once(&caller, &request.input, &request.headers).await?;
         let checksum = object.description.checksum.as_ref();
         let output = CompleteMultipartUploadOutput {
             location: Some(request.uri.path().to_owned()),
@@ -62,56 +64,95 @@ pub async fn complete(
     }
 }
 
-async fn join(caller: &Caller, input: &CompleteMultipartUploadInput, headers: &HeaderMap) -> S3Result<Object> {
+async fn complete_once(caller: &Caller, input: &CompleteMultipartUploadInput, headers: &HeaderMap) -> S3Result<Object> {
     let name = UploadName::new(&input.bucket, &input.key, &input.upload_id)?;
-    let (upload, bucket) = futures::try_join!(Upload::look_up(caller, &name), bucket::settings(caller, &input.bucket))?;
-    let chosen = input.multipart_upload.as_ref().and_then(|upload| upload.parts.as_deref()).unwrap_or_default();
-    let etag = etag_of(chosen);
     // A retry succeeds only if the object was completed from this upload, and from these same parts.
     let is_it = |Object { description, root }: &Object| {
         description.upload.as_ref() == Some(&name.id)
-            && description.etag == etag
+            && description.etag == etag_of(chosen(input))
             && check_claims(input, headers, root.bytes, description.checksum.as_ref()).is_ok()
     };
-    let made = || async { Ok::<_, S3Error>(Object::look_up(caller, &name.object, None).await?.filter(is_it)) };
-    let Some((upload, record)) = upload else { return made().await?.ok_or_else(|| s3_error!(NoSuchUpload)) };
-    let joining = async {
-        let (client, _reservation) = caller.memory.transfer(&caller.client, u64::MAX).await?;
-        let parts = choose(caller, &name, chosen).await?;
-        let sizes: Vec<u64> = parts.iter().map(|(_, root)| root.bytes).collect();
-        let bytes = sizes.iter().try_fold(0u64, |sum, &bytes| sum.checked_add(bytes));
-        let bytes = bytes.ok_or_else(|| s3_error!(EntityTooLarge))?;
-        let checksum = checksum(&upload, &parts, headers)?;
-        check_claims(input, headers, bytes, checksum.as_ref())?;
-        let mut description = upload.description.clone();
-        (description.etag, description.checksum, description.upload) = (etag, checksum, Some(name.id.clone()));
-        description.set_parts(&sizes);
+    let (mut found, bucket) =
+        futures::try_join!(Recorded::look_up(caller, &name), bucket::settings(caller, &input.bucket))?;
+    for _ in 0..MAX_ATTEMPTS {
+        let Some(recorded) = found else {
+            let newest = Object::look_up(caller, &name.object, None).await?;
+            return newest.filter(is_it).ok_or_else(|| s3_error!(NoSuchUpload));
+        };
+        if let Some(made) = recorded.settle(caller, &name).await? {
+            clear_away(caller, &name, recorded.root.version, None).await;
+            return Some(made).filter(is_it).ok_or_else(|| s3_error!(NoSuchUpload));
+        }
+        let claimant = Claimant::new(&recorded);
+        let error = match join(caller, input, headers, &name, &recorded.upload).await {
+            Ok((draft, receipt, parts)) => {
+                match draft.commit_announced(caller, &bucket, receipt, |request| claimant.claim(caller, request)).await
+                {
+                    Ok(object) => {
+                        // A gap in the part numbers suggests that some parts were not chosen.
+                        let last = chosen(input).last().and_then(|last| last.part_number);
+                        let has_no_gap = last == parts.len().try_into().ok();
+                        clear_away(caller, &name, claimant.version(), has_no_gap.then_some(parts)).await;
+                        return Ok(object);
+                    }
+                    Err(error) => error,
+                }
+            }
+            Err(error) => error,
+        };
+        // The error stands, unless somebody else has got in first, and so has taken the record or the parts.
+        found = Recorded::look_up(caller, &name).await?;
+        if found.as_ref().is_some_and(|found| found.root.version == claimant.version()) {
+            return Err(error);
+        }
+    }
+    Err(conflict())
+}
 
-        let (key, condition) = (name.object.clone(), WriteCondition::given(headers)?);
-        let roots: Vec<_> = parts.into_iter().map(|(_, root)| root).collect();
-        let stretches = roots.iter().map(|root| (root.clone(), 0..root.bytes));
-        let receipt = client.splice(&key, stretches.collect()).await.s3()?;
-        let draft = Draft { key, description, protection: upload.protection, condition };
-        Ok::<_, S3Error>((draft.commit(caller, &bucket, receipt).await?, roots))
+fn chosen(input: &CompleteMultipartUploadInput) -> &[CompletedPart] {
+    input.multipart_upload.as_ref().and_then(|upload| upload.parts.as_deref()).unwrap_or_default()
+}
+
+/// Returns the object that the chosen parts make, the receipt for its data, and those parts.
+async fn join(
+    caller: &Caller,
+    input: &CompleteMultipartUploadInput,
+    headers: &HeaderMap,
+    name: &UploadName,
+    upload: &Upload,
+) -> S3Result<(Draft, Receipt, Vec<Root>)> {
+    let (client, _reservation) = caller.memory.transfer(&caller.client, u64::MAX).await?;
+    let parts = choose(caller, name, chosen(input)).await?;
+    let sizes: Vec<u64> = parts.iter().map(|(_, root)| root.bytes).collect();
+    let bytes = sizes.iter().try_fold(0u64, |sum, &bytes| sum.checked_add(bytes));
+    let bytes = bytes.ok_or_else(|| s3_error!(EntityTooLarge))?;
+    let checksum = checksum(upload, &parts, headers)?;
+    check_claims(input, headers, bytes, checksum.as_ref())?;
+    let mut description = upload.description.clone();
+    (description.etag, description.checksum) = (etag_of(chosen(input)), checksum);
+    description.upload = Some(name.id.clone());
+    description.set_parts(&sizes);
+
+    let (key, condition) = (name.object.clone(), WriteCondition::given(headers)?);
+    let roots: Vec<_> = parts.into_iter().map(|(_, root)| root).collect();
+    let stretches = roots.iter().map(|root| (root.clone(), 0..root.bytes));
+    let receipt = client.splice(&key, stretches.collect()).await.s3()?;
+    Ok((Draft { key, description, protection: upload.protection, condition, on_top_of: None }, receipt, roots))
+}
+
+/// Deletes a completed upload's record, and then its parts. Given those, it lists nothing, since that would ask every
+/// node, and so leaves to the sweep any other part that was uploaded.
+async fn clear_away(caller: &Caller, name: &UploadName, record: Version, parts: Option<Vec<Root>>) {
+    let client = &caller.records_client;
+    let clearing = async {
+        client.delete(&name.record()?, Deletion::Through(record)).await.s3()?;
+        let Some(parts) = parts else { return discard_parts(client, name).await };
+        let parts = stream::iter(parts).map(Ok);
+        parts.try_for_each_concurrent(PARTS_AT_ONCE, |part| delete(client, part)).boxed().await.s3()
     };
-    let (object, parts) = match joining.await {
-        Ok((object, parts)) => (object, Some(parts)),
-        // An earlier attempt may have finished first, and so have deleted the parts or broken the precondition.
-        Err(error) => match made().await {
-            Ok(Some(object)) => (object, None),
-            _ => return Err(error),
-        },
-    };
-    // A gap in the part numbers suggests that some parts were not chosen, and only a listing can find those.
-    let has_no_gap = chosen.last().and_then(|last| last.part_number) == chosen.len().try_into().ok();
-    let discarded = match parts.filter(|_| has_no_gap) {
-        Some(parts) => discard_completed(&caller.records_client, record, parts).await,
-        None => discard(&caller.records_client, &name, Some(&record)).await,
-    };
-    if let Err(error) = discarded {
+    if let Err(error) = clearing.await {
         tracing::warn!(%error, "the parts of a completed upload are left for the sweep");
     }
-    Ok(object)
 }
 
 /// The object's ETag, computed from the ETags that the request gives for its parts.

@@ -3,7 +3,7 @@
 use gridvault_api::{Role, Version};
 use s3s::{S3Result, dto, dto::*};
 
-use super::{Upload, parts::Part};
+use super::{fate::Recorded, parts::Part};
 use crate::{
     bucket,
     caller::Caller,
@@ -44,13 +44,17 @@ pub async fn uploads(caller: &Caller, input: ListMultipartUploadsInput) -> S3Res
                 continue;
             }
         };
-        let (Some(name), Some(upload)) = (UploadName::of_record(&record.key), Upload::of(&record)) else { continue };
+        let (Some(name), Some(Recorded { upload, root, .. })) =
+            (UploadName::of_record(&record.key), Recorded::of(record))
+        else {
+            continue;
+        };
         let (key, upload_id) = (query.encoded(query.name(name.object.as_str())), Some(name.id));
         last = Some((key.clone(), upload_id.clone()));
         uploads.push(MultipartUpload {
             key,
             upload_id,
-            initiated: Some(modified(&record)),
+            initiated: Some(modified(&root)),
             checksum_algorithm: upload.algorithm.map(Algorithm::name),
             checksum_type: upload.checksum_type(),
             storage_class: Some(StorageClass::from_static(StorageClass::STANDARD)),
@@ -79,7 +83,7 @@ pub async fn uploads(caller: &Caller, input: ListMultipartUploadsInput) -> S3Res
 
 pub async fn parts(caller: &Caller, input: ListPartsInput) -> S3Result<ListPartsOutput> {
     let name = UploadName::new(&input.bucket, &input.key, &input.upload_id)?;
-    let (upload, _) = Upload::find(caller, &name).await?;
+    let upload = Recorded::find(caller, &name).await?.upload;
     let most = input.max_parts.unwrap_or(i32::MAX).clamp(0, 1000);
     let after = name.part(input.part_number_marker.unwrap_or(0).clamp(0, u16::MAX.into()) as u16)?;
     let mut walk =

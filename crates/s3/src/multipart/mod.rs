@@ -1,23 +1,25 @@
 //! Multipart uploads. An upload and each of its parts are roots in the grid, so any endpoint can continue an upload.
 
 pub mod complete;
+mod fate;
 pub mod listing;
 pub mod parts;
 pub mod sweep;
 
 use std::{future::ready, pin::pin};
 
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use gridvault_api::{Deletion, Role, Root};
+use futures::{FutureExt, TryStreamExt};
+use gridvault_api::{Condition, Deletion, Root, Version};
 use gridvault_client::{Change, Client};
 use s3s::{S3Request, S3Result, dto::*, s3_error};
 use serde::{Deserialize, Serialize};
 
+use self::fate::Recorded;
 use crate::{
     bucket,
     caller::Caller,
     checksum::Algorithm,
-    errors::InS3Terms,
+    errors::{InS3Terms, MAX_ATTEMPTS, conflict},
     names::{self, UploadName},
     object::{description::Description, lock::Protection, write::Draft},
     record::{Record, now_ms},
@@ -25,8 +27,8 @@ use crate::{
 
 const PARTS_AT_ONCE: usize = 64;
 
-/// The record of an upload: the object's metadata and lock, as given when the upload began.
-#[derive(Serialize, Deserialize)]
+/// The first record of an upload: the object's metadata and lock, as given when the upload began.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Upload {
     description: Description,
     protection: Protection,
@@ -40,21 +42,6 @@ impl Record for Upload {
 }
 
 impl Upload {
-    async fn look_up(caller: &Caller, name: &UploadName) -> S3Result<Option<(Self, Root)>> {
-        caller.may(Role::Append, name.object.as_str())?;
-        let record = caller.records_client.look_up(&name.record()?, None).await.if_found()?;
-        if record.as_ref().is_some_and(|record| record.token != caller.grant.serial) {
-            // Another token's upload needs the write role: aborting it, or completing it with fewer parts, destroys
-            // data.
-            caller.may(Role::Write, name.object.as_str())?;
-        }
-        Ok(record.and_then(|record| Some((Self::of(&record)?, record))))
-    }
-
-    async fn find(caller: &Caller, name: &UploadName) -> S3Result<(Self, Root)> {
-        Self::look_up(caller, name).await?.ok_or_else(|| s3_error!(NoSuchUpload))
-    }
-
     fn checksum_type(&self) -> Option<ChecksumType> {
         let name = if self.is_composite { ChecksumType::COMPOSITE } else { ChecksumType::FULL_OBJECT };
         self.algorithm.map(|_| ChecksumType::from_static(name))
@@ -91,37 +78,46 @@ pub async fn create(
 
 pub async fn abort(caller: &Caller, input: AbortMultipartUploadInput) -> S3Result<()> {
     let name = UploadName::new(&input.bucket, &input.key, &input.upload_id)?;
-    let (_, record) = Upload::find(caller, &name).await?;
-    discard(&caller.records_client, &name, Some(&record)).await
+    if try_to_abort(caller, &name).await? { Ok(()) } else { Err(s3_error!(NoSuchUpload)) }
 }
 
 pub async fn abort_all(caller: &Caller, bucket: &str) -> S3Result<()> {
     let mut records = pin!(caller.records_client.list(&format!("{}{bucket}/", names::UPLOADS), false));
     while let Some(record) = records.try_next().await.s3()? {
         if let Some(name) = UploadName::of_record(&record.key) {
-            discard(&caller.records_client, &name, Some(&record)).await?;
+            try_to_abort(caller, &name).await?;
         }
     }
     Ok(())
 }
 
-/// Deletes an upload. The record goes first, so that nobody finds an upload with missing parts. If this fails half way,
-/// the sweep deletes the remaining parts.
-async fn discard(records_client: &Client, name: &UploadName, record: Option<&Root>) -> S3Result<()> {
-    if let Some(record) = record {
-        delete(records_client, record.clone()).await.s3()?;
+/// False if the upload had ended already, in either way.
+async fn try_to_abort(caller: &Caller, name: &UploadName) -> S3Result<bool> {
+    for _ in 0..MAX_ATTEMPTS {
+        let Some(recorded) = Recorded::look_up(caller, name).await? else { return Ok(false) };
+        let completed = recorded.settle(caller, name).await?;
+        if discard(&caller.records_client, name, recorded.root.version).await? {
+            return Ok(completed.is_none());
+        }
     }
+    Err(conflict())
+}
+
+/// Deletes an upload, unless its record is no longer at `version`. The record goes first, so that nobody finds an upload
+/// with missing parts. If this fails half way, the sweep deletes the remaining parts.
+async fn discard(records_client: &Client, name: &UploadName, version: Version) -> S3Result<bool> {
+    let (delete, only_if) = (Some(Deletion::Through(version)), Some(Condition::Newest(version)));
+    let deleted = records_client.change(&name.record()?, Change { delete, only_if, ..Change::default() }).await;
+    if deleted.unless_conflict()?.is_none() {
+        return Ok(false);
+    }
+    discard_parts(records_client, name).await.map(|()| true)
+}
+
+async fn discard_parts(records_client: &Client, name: &UploadName) -> S3Result<()> {
     // Check each key, since the parts of an object with a crafted name may share this upload's prefix.
     let is_its_own = |part: &Root| ready(UploadName::of_part(&part.key).is_some_and(|(of, _)| of == *name));
     let parts = records_client.list(&name.parts(), false).try_filter(is_its_own);
-    parts.try_for_each_concurrent(PARTS_AT_ONCE, |part| delete(records_client, part)).boxed().await.s3()
-}
-
-/// Like [`discard`], for an upload that has been completed from `parts`. It lists nothing, since that would ask every
-/// node, and so leaves to the sweep any part that was uploaded and not chosen.
-async fn discard_completed(records_client: &Client, record: Root, parts: Vec<Root>) -> S3Result<()> {
-    delete(records_client, record).await.s3()?;
-    let parts = stream::iter(parts).map(Ok);
     parts.try_for_each_concurrent(PARTS_AT_ONCE, |part| delete(records_client, part)).boxed().await.s3()
 }
 

@@ -13,7 +13,7 @@ use s3s::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::Upload;
+use super::fate::Recorded;
 use crate::{
     body::{Body, MAX_BYTES, digests_of},
     caller::Caller,
@@ -70,7 +70,7 @@ pub async fn upload(
     let input = &request.input;
     let name = UploadName::new(&input.bucket, &input.key, &input.upload_id)?;
     let (key, mut body) = (key_of(&name, input.part_number)?, Body::of(&request, frames, input.content_length)?);
-    let (upload, _) = Upload::find(caller, &name).await?;
+    let upload = Recorded::find(caller, &name).await?.upload;
     check_type(&request.headers, upload.checksum_type())?;
     body.algorithm = match (upload.algorithm, body.algorithm) {
         (Some(wanted), Some(sent)) if wanted != sent => {
@@ -91,7 +91,8 @@ pub async fn upload(
 pub async fn copy(caller: &Caller, input: UploadPartCopyInput) -> S3Result<UploadPartCopyOutput> {
     let name = UploadName::new(&input.bucket, &input.key, &input.upload_id)?;
     let key = key_of(&name, input.part_number)?;
-    let ((upload, _), source) = futures::try_join!(Upload::find(caller, &name), source_of!(caller, input))?;
+    let (Recorded { upload, .. }, source) =
+        futures::try_join!(Recorded::find(caller, &name), source_of!(caller, input))?;
     let range = input.copy_source_range.map_or(Ok(0..source.root.bytes), |it| within(&it, source.root.bytes))?;
     if range.end - range.start > MAX_BYTES {
         return Err(s3_error!(EntityTooLarge, "a part has at most 5 GiB"));

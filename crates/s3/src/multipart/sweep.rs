@@ -7,7 +7,7 @@ use gridvault_client::Client;
 use s3s::S3Result;
 use tokio::time::sleep;
 
-use super::discard;
+use super::{discard, discard_parts};
 use crate::{
     errors::InS3Terms,
     names::{PARTS, UPLOADS, UploadName},
@@ -37,7 +37,7 @@ async fn sweep(records_client: &Client, idle_since_ms: u64) -> S3Result<()> {
         let parts = records_client.list(&name.parts(), false);
         if parts.try_all(|part| async move { part.time_ms < idle_since_ms }).await.s3()? {
             tracing::info!(object = ?name.object, name.id, "an upload has been abandoned");
-            discard(records_client, &name, Some(&record)).await?;
+            discard(records_client, &name, record.version).await?;
         }
     }
     // An upload's record is written before its parts, so a part without a record is an orphan.
@@ -47,7 +47,7 @@ async fn sweep(records_client: &Client, idle_since_ms: u64) -> S3Result<()> {
             continue;
         };
         if records_client.look_up(&name.record()?, None).await.if_found()?.is_none() {
-            discard(records_client, &name, None).await?;
+            discard_parts(records_client, &name).await?;
         }
         last = Some(name);
     }

@@ -13,7 +13,7 @@ use crate::{
     bucket,
     caller::Caller,
     checksum::{Algorithm, with_checksum},
-    errors::InS3Terms,
+    errors::{InS3Terms, MAX_ATTEMPTS, conflict},
     record::{Record, modified},
 };
 
@@ -53,15 +53,36 @@ pub async fn source(caller: &Caller, source: &CopySource, preconditions: Precond
     Ok(object)
 }
 
+/// A copy onto its own key is one step: it commits only on top of the version that was the newest when it read its
+/// source, and otherwise reads again. Or it could bring old data back over a newer write.
 pub async fn copy(caller: &Caller, request: S3Request<CopyObjectInput>) -> S3Result<CopyObjectOutput> {
+    for _ in 1..MAX_ATTEMPTS {
+        match try_to_copy(caller, &request).await {
+            Err(error) if *error.code() == *conflict().code() && is_onto_itself(&request.input) => {}
+            outcome => return outcome,
+        }
+    }
+    try_to_copy(caller, &request).await
+}
+
+fn is_onto_itself(input: &CopyObjectInput) -> bool {
+    matches!(&input.copy_source, CopySource::Bucket { bucket, key, .. } if **bucket == input.bucket && **key == input.key)
+}
+
+async fn try_to_copy(caller: &Caller, request: &S3Request<CopyObjectInput>) -> S3Result<CopyObjectOutput> {
     let input = &request.input;
     let mut draft = Draft::given(caller, &input.bucket, &input.key, &request.headers)?;
+    let names_a_version = matches!(input.copy_source, CopySource::Bucket { version_id: Some(_), .. });
+    let newest = match names_a_version && is_onto_itself(input) {
+        true => Object::look_up(caller, &draft.key, None).await?.map(|newest| newest.root.version),
+        false => None,
+    };
     let (bucket, source) = futures::try_join!(bucket::settings(caller, &input.bucket), source_of!(caller, input))?;
+    draft.on_top_of = is_onto_itself(input).then(|| newest.unwrap_or(source.root.version));
     let replaces_headers = is_replace(input.metadata_directive.as_ref().map(MetadataDirective::as_str))?;
     let algorithm = input.checksum_algorithm.as_ref().map(|name| Algorithm::named(name.as_str())).transpose()?;
-    let names_a_version = matches!(input.copy_source, CopySource::Bucket { version_id: Some(_), .. });
     let changes_something = replaces_headers || algorithm.is_some() || input.storage_class.is_some();
-    if source.root.key == draft.key && !names_a_version && !changes_something {
+    if is_onto_itself(input) && !names_a_version && !changes_something {
         return Err(s3_error!(InvalidRequest, "a copy of an object onto itself must change something"));
     }
 

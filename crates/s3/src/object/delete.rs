@@ -1,13 +1,14 @@
-//! `DeleteObject` and `DeleteObjects`: deletes versions or, in a versioned bucket, adds a delete marker.
+//! `DeleteObject` and `DeleteObjects`: deletes versions, or adds a delete marker on top of those that must stay.
 
 use futures::{StreamExt, stream};
-use gridvault_api::{Condition, Deletion, Role};
+use gridvault_api::{Condition, Deletion, Key, Role};
 use gridvault_client::Change;
 use s3s::{S3Result, dto::*, s3_error};
 
 use super::{
-    Object,
-    description::Description,
+    NULL, Object,
+    description::{Description, Naming},
+    history::History,
     lock::Protection,
     write::{Draft, WriteCondition},
 };
@@ -75,14 +76,11 @@ impl DeleteRequest {
         // A delete marker needs the write role too. It destroys nothing, but hides a backup from whoever restores the
         // newest.
         caller.may(Role::Write, key.as_str())?;
-        let marker = if self.version_id.is_none() && settings.versioning != Versioning::Never {
-            let receipt = caller.client.store(&key, stream::empty()).await.s3()?;
-            let description = Description { is_delete_marker: true, ..Description::default() };
-            let (protection, condition) = (Protection::default(), self.condition.clone());
-            Some(Draft { key, description, protection, condition }.commit(caller, settings, receipt).await?)
-        } else {
-            self.delete(caller, &key).await?.filter(|object| object.description.is_delete_marker)
+        let deleted = match self.version_id.is_none() && settings.versioning != Versioning::Never {
+            true => self.hide(caller, &key, settings).await.map(Some)?,
+            false => self.delete(caller, &key, settings).await?,
         };
+        let marker = deleted.filter(|object| object.description.is_delete_marker);
         Ok(DeletedObject {
             key: Some(self.name.clone()),
             version_id: self.version_id.clone(),
@@ -91,18 +89,35 @@ impl DeleteRequest {
         })
     }
 
-    /// Deletes the version, or all versions, and returns the object that was there.
-    async fn delete(&self, caller: &Caller, key: &gridvault_api::Key) -> S3Result<Option<Object>> {
+    /// Writes a delete marker, which replaces what any other write would.
+    async fn hide(&self, caller: &Caller, key: &Key, settings: &Settings) -> S3Result<Object> {
+        let receipt = caller.client.store(key, stream::empty()).await.s3()?;
+        let description = Description { is_delete_marker: true, ..Description::default() };
+        let (key, protection, condition) = (key.clone(), Protection::default(), self.condition.clone());
+        Draft { key, description, protection, condition, on_top_of: None }.commit(caller, settings, receipt).await
+    }
+
+    /// Deletes the version, or all that S3 wrote. Returns the object that was there, or the marker that hides the rest.
+    async fn delete(&self, caller: &Caller, key: &Key, settings: &Settings) -> S3Result<Option<Object>> {
         for _ in 0..MAX_ATTEMPTS {
             let found = Object::look_up(caller, key, self.version_id.as_deref()).await?;
             self.condition.check(found.as_ref())?;
             let Some(mut object) = found else { return Ok(None) };
             // Versioning may have been enabled since the request began, in which case this version must be kept.
             if self.version_id.is_none()
-                && !object.description.is_null
+                && object.description.naming != Naming::Alone
                 && bucket::settings(caller, names::bucket_of(key)).await?.versioning != Versioning::Never
             {
                 break;
+            }
+            match self.version_id.as_deref() {
+                None if History::up_to(caller, &object.root).await?.has_backups => {
+                    return self.hide(caller, key, settings).await.map(Some);
+                }
+                Some(NULL) if History::up_to(caller, &object.root).await?.nulls.len() > 1 => {
+                    return Err(s3_error!(InvalidRequest, "several versions were written as null; list their ids"));
+                }
+                _ => {}
             }
             if self.bypasses_governance && caller.grant.role == Role::Admin && !object.description.holds.is_legal() {
                 let lift = |it: &Object| {

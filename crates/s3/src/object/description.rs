@@ -36,7 +36,7 @@ const MAX_RUNS: usize = 128;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Description {
     pub is_delete_marker: bool,
-    pub is_null: bool,
+    pub naming: Naming,
     pub etag: Digest,
     pub checksum: Option<Checksum>,
     pub headers: Vec<(String, Bytes)>,
@@ -48,6 +48,17 @@ pub struct Description {
     pub parts: Vec<(u16, u64)>,
     /// The id of the multipart upload that made the object, by which a retried completion is recognized.
     pub upload: Option<String>,
+}
+
+/// Which id a version has. The first two are encoded as the `false` and `true` that older releases wrote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Naming {
+    /// Its root's version.
+    #[default]
+    Numbered,
+    Null,
+    /// Null too, and its write left no older version of the key.
+    Alone,
 }
 
 impl Record for Description {
@@ -94,6 +105,10 @@ impl Description {
     /// The description of a root that was not written through S3.
     pub fn of_a_backup(root: &Root) -> Self {
         Self { etag: Digest { bytes: Digest::standing_for(root.address), parts: 1 }, ..Self::default() }
+    }
+
+    pub fn is_null(&self) -> bool {
+        self.naming != Naming::Numbered
     }
 
     pub fn given(headers: &HeaderMap) -> S3Result<Self> {
@@ -173,7 +188,8 @@ mod tests {
     #[test]
     fn the_grid_knows_a_delete_marker_when_it_sees_one() {
         for is_delete_marker in [false, true] {
-            let metadata = Description { is_delete_marker, is_null: true, ..Description::default() }.encode().unwrap();
+            let metadata =
+                Description { is_delete_marker, naming: Naming::Null, ..Description::default() }.encode().unwrap();
             assert_eq!(metadata.starts_with(gridvault_api::DELETE_MARKER), is_delete_marker);
         }
     }

@@ -3,6 +3,7 @@
 pub mod copy;
 pub mod delete;
 pub mod description;
+mod history;
 pub mod lock;
 pub mod read;
 pub mod write;
@@ -28,7 +29,7 @@ use crate::{
     record::Record,
 };
 
-/// The version id of an object that was written while versioning was not enabled.
+/// The version id of the object that writes replace while versioning is not enabled.
 pub const NULL: &str = "null";
 
 #[derive(Clone)]
@@ -64,9 +65,13 @@ impl Object {
     }
 
     pub async fn null_version(caller: &Caller, key: &Key) -> S3Result<Option<Self>> {
+        Self::newest_that(caller, key, |object| object.description.is_null()).await
+    }
+
+    pub async fn newest_that(caller: &Caller, key: &Key, fits: impl Fn(&Self) -> bool) -> S3Result<Option<Self>> {
         let (mut roots, mut newest) = (pin!(caller.client.list(key.as_str(), true)), None);
         while let Some(root) = roots.try_next().await.s3()?.filter(|root| root.key == *key) {
-            newest = Some(Self::from(root)).filter(|object| object.description.is_null).or(newest);
+            newest = Some(Self::from(root)).filter(&fits).or(newest);
         }
         Ok(newest)
     }
@@ -100,7 +105,7 @@ impl Object {
 
     /// The version id for a reply, which leaves it out for a null version.
     pub fn numbered(&self) -> Option<String> {
-        (!self.description.is_null).then(|| self.root.version.to_string())
+        (!self.description.is_null()).then(|| self.root.version.to_string())
     }
 
     pub fn etag(&self) -> ETag {

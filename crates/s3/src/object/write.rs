@@ -1,15 +1,18 @@
 //! `PutObject`, and the commit step of all writes, which makes a tree the newest version of its key.
 
+use std::future::ready;
+
 use futures::try_join;
-use gridvault_api::{self as api, Condition, Deletion, Key, Retention, Role};
+use gridvault_api::{self as api, Condition, Key, Retention, Role, Version};
 use gridvault_block::Receipt;
-use gridvault_client::{Change, Error};
+use gridvault_client::{Change, Error, RequestName};
 use hyper::{HeaderMap, header};
 use s3s::{S3Request, S3Response, S3Result, dto::*, s3_error};
 
 use super::{
     Object,
-    description::{Description, Digest, checked_tags},
+    description::{Description, Digest, Naming, checked_tags},
+    history::{History, Replacement, delete_leftovers},
     lock::Protection,
     read::length,
 };
@@ -60,6 +63,8 @@ pub struct Draft {
     pub description: Description,
     pub protection: Protection,
     pub condition: WriteCondition,
+    /// The write is a conflict unless this is the key's newest version.
+    pub on_top_of: Option<Version>,
 }
 
 impl Draft {
@@ -67,58 +72,81 @@ impl Draft {
         let key = names::object(bucket, name)?;
         caller.may(Role::Append, key.as_str())?;
         let (description, protection) = (Description::given(headers)?, Protection::given(headers)?);
-        Ok(Self { key, description, protection, condition: WriteCondition::given(headers)? })
+        Ok(Self { key, description, protection, condition: WriteCondition::given(headers)?, on_top_of: None })
     }
 
-    pub async fn commit(mut self, caller: &Caller, bucket: &Settings, receipt: Receipt) -> S3Result<Object> {
+    pub async fn commit(self, caller: &Caller, bucket: &Settings, receipt: Receipt) -> S3Result<Object> {
+        self.commit_announced(caller, bucket, receipt, |_| ready(Ok(()))).await
+    }
+
+    /// Writes the root by compare-and-swap: the precondition is checked against one version, and the grid accepts the
+    /// root only if that version is still the newest. See [`gridvault_client::Client::change_announced`].
+    pub async fn commit_announced<Announcing: Future<Output = S3Result<()>>>(
+        mut self,
+        caller: &Caller,
+        bucket: &Settings,
+        receipt: Receipt,
+        announce: impl Fn(RequestName) -> Announcing,
+    ) -> S3Result<Object> {
         let (lock, holds) = match self.description.is_delete_marker {
             true => Default::default(),
             false => self.protection.within(caller, bucket)?,
         };
         self.description.holds = holds;
-        self.description.is_null = bucket.versioning != Versioning::Enabled;
-        let retain = Some(Retention { receipt, metadata: self.description.encode()? });
-        let change = Change { retain, lock, held_until_ms: holds.until_ms(), ..Change::default() };
-        self.place(caller, bucket.versioning, change).await
-    }
-
-    /// Writes the root by compare-and-swap: the precondition is checked against one version, and the grid accepts the
-    /// root only if that version is still the newest.
-    async fn place(&self, caller: &Caller, versioning: Versioning, mut change: Change) -> S3Result<Object> {
-        let is_conditional = !matches!(self.condition, WriteCondition::Anything);
+        let client = if holds.is_legal() { &caller.legal_hold_client } else { &caller.client };
+        let is_conditional = !matches!(self.condition, WriteCondition::Anything) || self.on_top_of.is_some();
         // If the old version cannot be deleted, it stays as an older version, and the write goes ahead.
-        let mut replaces = versioning != Versioning::Enabled && caller.grant.role >= Role::Write;
-        let client = if self.description.holds.is_legal() { &caller.legal_hold_client } else { &caller.client };
+        let mut may_delete = caller.grant.role >= Role::Write;
         for attempt in 0..MAX_ATTEMPTS {
             // First assume that the key is new, as most are. A wrong guess only costs a conflict and a retry.
-            let newest = match attempt > 0 || matches!(self.condition, WriteCondition::Matching(_)) {
-                true => Object::look_up(caller, &self.key, None).await?,
-                false => None,
-            };
-            self.condition.check(newest.as_ref())?;
-            let version = newest.map(|object| object.root.version);
-            // An upload may take hours, so check that versioning is still unchanged. Only versions that were seen
-            // before this check may be deleted.
-            if replaces && version.is_some() {
-                replaces = bucket::settings(caller, names::bucket_of(&self.key)).await?.versioning == versioning;
+            let is_known = self.on_top_of.is_some() || matches!(self.condition, WriteCondition::Matching(_));
+            let newest = if attempt > 0 || is_known { Object::look_up(caller, &self.key, None).await? } else { None };
+            let version = newest.as_ref().map(|object| object.root.version);
+            if self.on_top_of.is_some_and(|expected| Some(expected) != version) {
+                break;
             }
-            change.delete = match version.filter(|_| replaces) {
-                Some(_) if versioning == Versioning::Suspended => {
-                    Object::null_version(caller, &self.key).await?.map(|null| Deletion::Only(null.root.version))
-                }
-                version => version.map(Deletion::Through),
-            };
+            self.condition.check(newest.as_ref())?;
+            let Replacement { delete, leftovers, naming } = replacement(caller, bucket, newest, may_delete).await?;
             // Under heavy contention, an unconditional write stops insisting on being the only version.
-            let insists = is_conditional || replaces && attempt < MAX_ATTEMPTS / 2;
-            change.only_if = insists.then(|| Condition::still(version));
-            match client.change(&self.key, change.clone()).await {
+            let insists = is_conditional || naming != Naming::Numbered && attempt < MAX_ATTEMPTS / 2;
+            self.description.naming = if insists { naming } else { Naming::Numbered };
+            let retain = Some(Retention { receipt, metadata: self.description.encode()? });
+            let only_if = insists.then(|| Condition::still(version));
+            let change = Change { retain, delete, only_if, lock, held_until_ms: holds.until_ms(), amend: None };
+            match client.change_announced(&self.key, change, &announce).await? {
                 Err(Error::Refused(api::Error::Conflict)) => {}
-                Err(Error::Refused(api::Error::Denied(_))) if change.delete.is_some() => replaces = false,
-                made => return made.s3()?.map(Object::from).ok_or_else(|| s3_error!(InternalError)),
+                Err(Error::Refused(api::Error::Denied(_))) if delete.is_some() => may_delete = false,
+                made => {
+                    let root = made.s3()?.ok_or_else(|| s3_error!(InternalError))?;
+                    delete_leftovers(caller, &self.key, &leftovers).await;
+                    return Ok(root.into());
+                }
             }
         }
         Err(conflict())
     }
+}
+
+async fn replacement(
+    caller: &Caller,
+    bucket: &Settings,
+    newest: Option<Object>,
+    may_delete: bool,
+) -> S3Result<Replacement> {
+    let history = match newest {
+        _ if bucket.versioning == Versioning::Enabled => None,
+        None => Some(History::default()),
+        // An upload may take hours, so check that versioning is still unchanged. Only versions that were seen before
+        // this check may be deleted.
+        Some(Object { root, .. })
+            if may_delete
+                && bucket::settings(caller, names::bucket_of(&root.key)).await?.versioning == bucket.versioning =>
+        {
+            Some(History::up_to(caller, &root).await?)
+        }
+        Some(_) => None,
+    };
+    Ok(history.map(|history| history.replacement(bucket.versioning)).unwrap_or_default())
 }
 
 pub async fn put(caller: &Caller, mut request: S3Request<PutObjectInput>) -> S3Result<S3Response<PutObjectOutput>> {

@@ -1,0 +1,83 @@
+//! Which of a key's versions S3 may replace or delete without being given their ids: only those that it wrote itself.
+
+use std::pin::pin;
+
+use futures::TryStreamExt;
+use gridvault_api::{Deletion, Key, Root, Version};
+
+use super::description::{Description, Naming};
+use crate::{bucket::Versioning, caller::Caller, errors::InS3Terms, record::Record};
+
+/// A key's versions, up to one that was found to be the newest.
+#[derive(Default)]
+pub struct History {
+    /// The versions that S3 wrote, the oldest first.
+    own: Vec<Version>,
+    /// Those of them that were written with the id "null". Only an older release can have left more than one.
+    pub nulls: Vec<Version>,
+    /// Whether another program wrote any, as `put` and `backup` do.
+    pub has_backups: bool,
+}
+
+/// What a write that replaces the key's object does with the older versions.
+#[derive(Debug, Default, PartialEq)]
+pub struct Replacement {
+    /// Deleted in the same step as the write.
+    pub delete: Option<Deletion>,
+    /// Deleted after it, one by one, since backups lie between them.
+    pub leftovers: Vec<Version>,
+    /// What the write may be called, if it lands directly on top of the versions that were seen.
+    pub naming: Naming,
+}
+
+impl History {
+    /// A listing asks every supernode, so it is spared for the usual object, which is its key's only version.
+    pub async fn up_to(caller: &Caller, newest: &Root) -> s3s::S3Result<Self> {
+        let mut history = Self::default();
+        if Description::of(newest).is_some_and(|description| description.naming == Naming::Alone) {
+            history.add(newest);
+            return Ok(history);
+        }
+        let mut roots = pin!(caller.client.list(newest.key.as_str(), true));
+        let is_older = |root: &Root| root.key == newest.key && root.version < newest.version;
+        while let Some(root) = roots.try_next().await.s3()?.filter(is_older) {
+            history.add(&root);
+        }
+        history.add(newest);
+        Ok(history)
+    }
+
+    fn add(&mut self, root: &Root) {
+        let Some(description) = Description::of(root) else {
+            self.has_backups = true;
+            return;
+        };
+        self.own.push(root.version);
+        self.nulls.extend(description.is_null().then_some(root.version));
+    }
+
+    /// The id "null" passes only to a write that removes its holder in the same step. Otherwise it could pass back, and
+    /// a deletion that is sent again would delete two versions.
+    pub fn replacement(mut self, versioning: Versioning) -> Replacement {
+        let replaced = if versioning == Versioning::Never { self.own.clone() } else { self.nulls.clone() };
+        if !self.has_backups && replaced == self.own {
+            let delete = self.own.pop().map(Deletion::Through);
+            return Replacement { delete, leftovers: Vec::new(), naming: Naming::Alone };
+        }
+        let null = self.nulls.pop();
+        Replacement {
+            delete: null.map(Deletion::Only),
+            leftovers: replaced.into_iter().filter(|&version| Some(version) != null).collect(),
+            naming: if self.nulls.is_empty() { Naming::Null } else { Naming::Numbered },
+        }
+    }
+}
+
+/// The write has succeeded, whatever becomes of this. A version that is locked stays, and the next write tries again.
+pub async fn delete_leftovers(caller: &Caller, key: &Key, leftovers: &[Version]) {
+    for &version in leftovers {
+        if let Err(error) = caller.client.delete(key, Deletion::Only(version)).await {
+            tracing::warn!(%error, %key, %version, "a version that was replaced stays");
+        }
+    }
+}
