@@ -197,6 +197,9 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 155 [retried-null-delete-deletes-another](155-retried-null-delete-deletes-another.md)
 - 156 [self-copy-undoes-newer-put](156-self-copy-undoes-newer-put.md)
 - 157 [ended-upload-still-commits](157-ended-upload-still-commits.md)
+- 185 [A backup was acknowledged on blocks that were out of reach](185-backup-acknowledged-on-unreachable-blocks.md)
+- 186 [A known loss spread while no coordinator ran](186-known-loss-spreads-without-a-coordinator.md)
+- 187 [After a power cut, backups of directories read all files](187-power-cut-makes-backups-read-all-files.md)
 
 ## Old words
 

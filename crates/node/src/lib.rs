@@ -17,6 +17,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod admission;
+mod attest;
 mod budget;
 mod contact;
 mod coordinator_link;
@@ -61,7 +62,7 @@ use crate::{
     budget::Budget,
     coordinator_link::CoordinatorLink,
     expected::Expected,
-    gateway::{Gateway, Meter, NodeGate, Postponements},
+    gateway::{Gateway, Meter, NodeGate, Postponements, Voucher},
     gather::BlockReader,
     leader::Leaders,
     local_map::LocalMap,
@@ -101,6 +102,7 @@ pub struct Node {
     expected: Arc<Expected>,
 
     postponements: Arc<Postponements>,
+    voucher: Arc<Voucher>,
     meter: Arc<Meter>,
     admission: Arc<Admission>,
 }
@@ -131,6 +133,7 @@ impl Node {
             leaders: Leaders::default(),
             expected: Arc::default(),
             postponements: Arc::default(),
+            voucher: Arc::default(),
             meter: Arc::default(),
             admission: Arc::new(Admission::new(config.limits)),
             config,

@@ -16,8 +16,8 @@ use gridvault_wire::{
         Write, WriteRoot,
     },
     peer::{
-        Append, AskBases, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, ConfirmAll, CopyFragments, Fill, Find,
-        IsAppending, Join, Ping, ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,
+        Append, AskBases, Attest, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, ConfirmAll, CopyFragments,
+        Fill, Find, IsAppending, Join, Ping, ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,
     },
     reject,
     round::{Conclude, Pull, Step},
@@ -65,6 +65,7 @@ impl Service for Node {
             IsAppending => |request| self.peer(request.0.holder)?.terms.is_appending(request),
             Confirm => |request| self.peer(request.0.holder)?.terms.confirm(request),
             ConfirmAll => |request| Ok(self.confirm_all(request)),
+            Attest => |request| self.attest(request).await,
             Checkpointing => |request| self.peer(request.0.holder)?.checkpoints.checkpoint(request).await,
             Compare => |request| self.peer(request.holder)?.log_reader.compare(request).await,
             ReadLog => |request| self.peer(request.holder)?.log_reader.read_log(request).await,

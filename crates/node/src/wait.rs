@@ -1,6 +1,9 @@
-//! Helpers for waiting: with a timeout, and until a watched value passes a test.
+//! Helpers for waiting: with a timeout, until a watched value passes a test, and for a check that many callers share.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    time::Duration,
+};
 
 use gridvault_wire::Fault;
 use tokio::sync::watch;
@@ -19,5 +22,29 @@ pub async fn first_where<T: Clone>(values: &watch::Sender<Option<T>>, test: impl
         }
         // The sender is borrowed, so this cannot fail.
         let _ = values.changed().await;
+    }
+}
+
+/// A check whose outcome counts only for those who asked before it began. One runs at a time, and serves all the
+/// callers that were waiting by then.
+#[derive(Default)]
+pub struct SharedCheck {
+    begun: AtomicU64,
+    /// The number of the last check that ended, and its outcome.
+    last: tokio::sync::Mutex<Option<(u64, bool)>>,
+}
+
+impl SharedCheck {
+    /// `check` is given the outcome of the one before it.
+    pub async fn run<F: Future<Output = bool>>(&self, check: impl FnOnce(Option<bool>) -> F) -> bool {
+        let begun_before = self.begun.load(SeqCst);
+        let mut last = self.last.lock().await;
+        if let Some((_, outcome)) = last.filter(|(number, _)| *number > begun_before) {
+            return outcome;
+        }
+        let number = self.begun.fetch_add(1, SeqCst) + 1;
+        let outcome = check(last.map(|(_, outcome)| outcome)).await;
+        *last = Some((number, outcome));
+        outcome
     }
 }

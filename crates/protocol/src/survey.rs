@@ -191,6 +191,8 @@ pub struct Shortage {
     /// Nine working disks have the container up to this offset. The blocks with data that end beyond it are *out of
     /// reach*, and are reported missing to writers, as damaged blocks are.
     pub reach: u32,
+    /// The working disks that have it that far.
+    holders: Spread,
     /// Nine disks of any kind have the container up to this offset, unless they have all its blocks. Repair stops
     /// there, and so leaves no hole that a later survey could take for a fragment.
     pub repairable: Option<u32>,
@@ -210,6 +212,14 @@ impl Finding {
         self.shortage.is_some()
     }
 
+    /// The disks from which the blocks that are in reach would be read, unless no block needs them.
+    pub fn relied_on(&self) -> Option<Spread> {
+        match &self.shortage {
+            Some(shortage) => (shortage.reach > 0).then_some(shortage.holders),
+            None => (self.fragments() >= QUORUM).then_some(self.spread),
+        }
+    }
+
     /// See [`Shortage::repairable`].
     pub fn repairable(&self) -> Option<u32> {
         self.shortage.as_ref()?.repairable
@@ -224,7 +234,8 @@ impl Finding {
             let [repairable, readable, reach] =
                 [DiskState::Dead, DiskState::Readable, DiskState::Working].map(|least| files.ninth_longest(least));
             let repairable = Some(repairable).filter(|repairable| *repairable < needed);
-            let mut shortage = Shortage { reach, repairable, endangered: 0, lost: BTreeMap::new() };
+            let holders = files.spread(DiskState::Working, |held| held.length >= reach);
+            let mut shortage = Shortage { reach, holders, repairable, endangered: 0, lost: BTreeMap::new() };
             let lengths = files.lengths(DiskState::Readable);
             for (end, blocks) in ends.filter(|(end, _)| *end > reach) {
                 let count = match end > readable {

@@ -1,7 +1,10 @@
 //! Requests to a peer, which is a disk that holds a supernode's log and fragments: replication, catch-up, reads and
 //! repair.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use gridvault_api::Pace;
@@ -13,6 +16,7 @@ use gridvault_protocol::{
     manifest::{ContainerId, Location},
     map::{Holder, Mount, Position, Supernode, Term},
     prefix::Prefix,
+    report::Spread,
 };
 pub use gridvault_protocol::{
     maintenance::Urgency,
@@ -27,6 +31,7 @@ requests! {
     21: Append => FreeSpace, on Append;
     22: Confirm => (), on Control;
     36: ConfirmAll => Vec<bool>, on Ask;
+    70: Attest => Attestation, on Control;
     38: IsAppending => bool, on Append;
 
     24: Compare => Comparison, on Read;
@@ -125,6 +130,22 @@ pub struct Confirm(pub Shard);
 /// A gateway's [`Confirm`] for many slots of one node. The reply says for each whether it succeeded.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ConfirmAll(pub Vec<Shard>);
+
+/// Succeeds if a disk works now, and its node knows of no later terms than these. Asked before a writer is told that a
+/// block is stored (R6, R10).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attest {
+    pub holder: Holder,
+    pub terms: Vec<(Prefix, Term)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attestation {
+    pub mount: Mount,
+    /// Of those terms, each that this disk leads and whose survey has found no loss, with the sets of disks other than
+    /// its 12 owners that hold some container.
+    pub whole: BTreeMap<Prefix, Vec<Spread>>,
+}
 
 /// Makes a peer carry out one step of writing a checkpoint.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,12 +16,14 @@
 //! 5. `upload` asks the grid which of a wave's blocks it already has, and `writer` compresses and sends the rest.
 //!
 //! `receipt_table` holds each block's receipt until its parent is stored, and `renewal` keeps the receipt valid.
-//! `reread` lets a backup of a file free the data of unchanged leaves early.
+//! `reread` lets a backup of a file free the data of unchanged leaves early. `descent` gets the receipts of stored
+//! subtrees while the grid gives no hits on pointer blocks.
 //!
 //! This file runs the stages together, and then writes the root, which commits the backup. The window
 //! (`Options::window_bytes`) provides backpressure: reading stops while that much data is in flight.
 
 mod base;
+mod descent;
 mod heal;
 mod homes;
 mod leaves;

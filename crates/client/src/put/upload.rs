@@ -22,6 +22,7 @@ use tokio::{
 };
 
 use super::{
+    descent::DESCENTS_AT_ONCE,
     receipt_table::{BlockRef, ReceiptTable, State},
     reread::Reread,
     segments::PERMIT_BYTES,
@@ -135,6 +136,7 @@ pub(super) struct Upload<'a> {
     pub compressed_memory: Semaphore,
     /// The turns that writes of leaves take while their size is limited by the link.
     pub link_turns: Semaphore,
+    pub descents: Semaphore,
     pub progress: &'a Progress,
     /// The whole stream fits in one portion. Saving a round trip then matters more than saving a few addresses.
     pub is_small: bool,
@@ -161,6 +163,7 @@ impl<'a> Upload<'a> {
             receipt_table: Arc::default(),
             compressed_memory: Semaphore::new(MAX_COMPRESSED_BYTES / PERMIT_BYTES),
             link_turns: Semaphore::new(CALLS_AT_ONCE),
+            descents: Semaphore::new(DESCENTS_AT_ONCE),
             progress,
             is_small,
             is_all_new: AtomicBool::new(false),
@@ -274,16 +277,16 @@ impl<'a> Upload<'a> {
             if let Some(receipts) = blocks.iter().map(|block| block.block_ref.state().receipt()).collect() {
                 return Ok(receipts);
             }
-            let expired = unknown(blocks);
-            if self.query(&expired).await?.len() < expired.len() {
-                return Err(Error::EXPIRED);
-            }
+            self.query_subtrees(&Vec::from_iter(blocks)).await?;
         }
     }
 
     /// Returns the receipt for the top block of a tree. If that is a leaf which the grid lacks, it is written first.
     pub async fn top_receipt(&self, top: &Pending) -> Result<Receipt> {
-        self.query(&unknown([top])).await?;
+        match top.child.subtree.height {
+            0 => drop(self.query(&unknown([top])).await?),
+            _ => self.query_subtrees(&[top]).await?,
+        }
         if let Some(data) = top.data.clone()
             && top.block_ref.claim()
         {

@@ -233,6 +233,28 @@ async fn a_stream_takes_over_parts_of_another_without_sending_them() {
     assert!(put().await.unwrap_err().is_expired());
 }
 
+#[tokio::test(start_paused = true)]
+async fn r10_stored_subtrees_are_taken_over_while_no_pointer_block_is_a_hit_unless_a_leaf_is_lost() {
+    let (grid, old) = (Grid::default(), noise("old", 200_000));
+    let client = grid.client();
+    let root = put(&client, &old).await.unwrap().root;
+    grid.state().suspects_a_loss = true;
+    let parts = client.subtrees_for_ranges(&root, std::slice::from_ref(&(0..root.bytes))).await.unwrap();
+    let put = async |parts: &[gridvault_client::Part]| {
+        let pieces = Vec::from_iter(parts.iter().map(|part| Ok(Piece::Stored(part.child))));
+        client.put_pieces(&ledger(), stream::iter(pieces), PutOptions::default()).await
+    };
+    for parts in [&parts[..1], &parts] {
+        let stored = put(parts).await.unwrap();
+        assert_eq!(stored.new_bytes, 0);
+        assert!(client.get_bytes(&stored.root).await.unwrap() == old[..parts.last().unwrap().range().end as usize]);
+    }
+
+    let lost = grid.state().leaves().nth(77).unwrap();
+    grid.state().blocks.remove(&lost);
+    assert!(put(&parts).await.unwrap_err().is_expired());
+}
+
 fn root_of(address: Address, bytes: u64) -> Root {
     Root {
         key: ledger(),

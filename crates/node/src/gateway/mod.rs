@@ -4,7 +4,7 @@
 //! This is the trust boundary. `guard` checks the caller's rights, this file checks limits and receipts, and from here
 //! on nodes trust each other. `crate::admission` decides when a write may begin, and `router` takes each request to the
 //! right leader. The calls that take several steps have their own files: `scatter`, `read`, `list`, `bases`,
-//! `status_poll` and `admin_commands`.
+//! `vouch`, `status_poll` and `admin_commands`.
 
 mod admin_commands;
 mod bases;
@@ -19,6 +19,7 @@ mod retries;
 mod router;
 mod scatter;
 mod status_poll;
+mod vouch;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -46,7 +47,9 @@ use self::{
     scatter::{scatter, scatter_noting},
     status_poll::StatusPoll,
 };
-pub use self::{guard::NodeGate, meter::Meter, postponements::Postponements, status_poll::probe_as_witness};
+pub use self::{
+    guard::NodeGate, meter::Meter, postponements::Postponements, status_poll::probe_as_witness, vouch::Voucher,
+};
 use crate::{
     Node,
     admission::{Admission, Claim, Stage},
@@ -65,6 +68,7 @@ pub struct Gateway {
     router: Router,
     block_reader: Arc<BlockReader>,
     postponements: Arc<Postponements>,
+    voucher: Arc<Voucher>,
     admission: Arc<Admission>,
     limits: Limits,
     meter: Arc<Meter>,
@@ -88,6 +92,7 @@ impl Gateway {
             },
             block_reader: node.block_reader.clone(),
             postponements: node.postponements.clone(),
+            voucher: node.voucher.clone(),
             admission: node.admission.clone(),
             limits: node.config.limits,
             meter: node.meter.clone(),
@@ -155,10 +160,20 @@ impl Gateway {
         let asked: Vec<_> = addresses.iter().zip(&stalled).filter(|(_, stalled)| !**stalled).map(|it| *it.0).collect();
         let mut answers = scatter(&self.router, &asked, |address| *address, announce).await?.into_iter();
         let answer = |stalled| if stalled { Some(Answer::Stalled) } else { answers.next() };
-        let answers: Vec<_> = stalled.into_iter().filter_map(answer).collect();
+        let mut answers: Vec<_> = stalled.into_iter().filter_map(answer).collect();
+        self.withhold_pointers(&mut answers, Answer::receipt, Answer::Missing).await;
         self.postpone_for(answers.iter().filter_map(Answer::receipt));
         timing.succeeded(answers.iter().filter_map(Answer::receipt).map(|receipt| receipt.subtree.bytes));
         Ok(answers)
+    }
+
+    /// R10: a hit on a pointer block vouches for its whole subtree. Unless the grid shows now that nothing is lost or out
+    /// of reach, the block is reported as missing, and the client will ask for its children.
+    async fn withhold_pointers<A: Copy>(&self, answers: &mut [A], receipt: fn(&A) -> Option<&Receipt>, missing: A) {
+        let is_pointer_hit = |answer: &A| receipt(answer).is_some_and(|receipt| receipt.subtree.height > 0);
+        if answers.iter().any(is_pointer_hit) && !self.voucher.is_grid_whole(&self.router).await {
+            answers.iter_mut().filter(|answer| is_pointer_hit(answer)).for_each(|answer| *answer = missing);
+        }
     }
 
     async fn send_root(&self, request: &RootRequest) -> Result<Option<Root>> {
@@ -209,7 +224,8 @@ impl BlockApi for Gateway {
         self.begin(addresses.len())?;
         let timing = self.meter.begin(|served| &mut served.queries);
         let query = |leader, addresses| Query { leader, domain: self.grant.domain, addresses };
-        let receipts = scatter(&self.router, &addresses, |address| *address, query).await?;
+        let mut receipts = scatter(&self.router, &addresses, |address| *address, query).await?;
+        self.withhold_pointers(&mut receipts, Option::as_ref, None).await;
         self.postpone_for(receipts.iter().flatten());
         timing.succeeded(receipts.iter().flatten().map(|receipt| receipt.subtree.bytes));
         Ok(receipts)

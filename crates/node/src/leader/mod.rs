@@ -21,6 +21,7 @@
 mod batch;
 mod chain;
 mod clock;
+mod holders;
 mod leaders;
 mod peers;
 mod pins;
@@ -58,7 +59,8 @@ use self::{
     sequencer::Sequencer,
 };
 use crate::{
-    Node, admission::Admission, budget::Budget, expected::Expected, local_map::LocalMap, peer::Peer, tasks::Tasks,
+    Node, admission::Admission, budget::Budget, expected::Expected, local_map::LocalMap, peer::Peer, rpc::Rpc,
+    tasks::Tasks, wait::SharedCheck,
 };
 
 pub struct Leader {
@@ -72,6 +74,8 @@ pub struct Leader {
     collector: Arc<Collector>,
     /// Knows which containers cannot be read right now.
     reach: Arc<Reach>,
+    /// Asks the disks whether they still work, for the writers that rely on stored blocks.
+    holders_check: SharedCheck,
     /// Dates roots and checks locks by the peers' clocks.
     clock: Clock,
     /// The loops of the sequencer, the reconciler and the collector, which all end with the term.
@@ -80,6 +84,7 @@ pub struct Leader {
     // Shared with the rest of the node.
     host: Arc<dyn Host>,
     map: Arc<LocalMap>,
+    rpc: Arc<Rpc>,
     limits: Limits,
     admission: Arc<Admission>,
     budget: Arc<Budget>,
@@ -101,10 +106,12 @@ impl Leader {
             reconciler,
             collector: Arc::new(collector),
             reach,
+            holders_check: SharedCheck::default(),
             clock,
             tasks,
             host: node.host.clone(),
             map: node.map.clone(),
+            rpc: node.rpc.clone(),
             limits: node.config.limits,
             admission: node.admission.clone(),
             budget: node.budget.clone(),

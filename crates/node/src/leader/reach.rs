@@ -4,13 +4,16 @@
 //! that it is missing, so that a new backup never depends on a block that cannot be restored (R6). The reconciler finds
 //! the containers that have such blocks, and the write path looks them up here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridvault_block::{Address, Domain};
 use gridvault_protocol::{
     manifest::ContainerId,
+    report::Spread,
     state::{Entry, Offer, State},
+    survey::Finding,
 };
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 #[derive(Default)]
@@ -18,11 +21,19 @@ pub struct Reach {
     /// The containers that have blocks out of reach, each with the offset up to which it is in reach. `None` until all
     /// 12 owners have answered an inventory.
     out_of_reach: watch::Sender<Option<BTreeMap<ContainerId, u32>>>,
+    /// The sets of disks that hold what is in reach.
+    relied_on: Mutex<BTreeSet<Spread>>,
 }
 
 impl Reach {
-    pub fn set_out_of_reach(&self, containers: BTreeMap<ContainerId, u32>) {
-        self.out_of_reach.send_replace(Some(containers));
+    pub fn note(&self, findings: &[Finding]) {
+        *self.relied_on.lock() = findings.iter().filter_map(Finding::relied_on).collect();
+        let reach = |finding: &Finding| Some((finding.id, finding.shortage.as_ref()?.reach));
+        self.out_of_reach.send_replace(Some(findings.iter().filter_map(reach).collect()));
+    }
+
+    pub fn relied_on(&self) -> BTreeSet<Spread> {
+        self.relied_on.lock().clone()
     }
 
     pub fn is_known(&self) -> bool {

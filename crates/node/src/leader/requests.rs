@@ -43,20 +43,21 @@ impl Leader {
     /// The deduplication lookup: returns a receipt for each block that is already stored. A hit on a live block reads
     /// one snapshot and writes nothing. Of the blocks that garbage collection has condemned and nobody has touched
     /// lately, a leaf is saved by logging a touch first, and a pointer block is reported as missing (R15).
+    ///
+    /// A hit on a pointer block says nothing of the blocks under it, so the gateway may yet withhold it (R10).
     pub async fn query(&self, Query { domain, addresses, .. }: Query) -> Result<Vec<Option<Receipt>>, Fault> {
         let (map, state) = self.ready_for_writers().await?;
-        let loss_suspected = map.loss_suspected || self.reconciler.suspects_a_loss();
         let mut receipts = vec![None; addresses.len()];
         let mut condemned = Vec::new();
         for (index, address) in addresses.iter().enumerate() {
             match self.reach.offer(&state, domain, address) {
-                // A hit on a pointer block vouches for its whole subtree, in which a block may be lost (R10). Report it
-                // as missing, and the client will ask for its children.
-                Offer::Hit(entry) if loss_suspected && !entry.shape.is_leaf() => {}
                 Offer::Hit(entry) => receipts[index] = Some(sign(&map, *address, entry.shape, state.epoch())),
                 Offer::AfterTouch(entry) => condemned.push((index, *address, entry.shape)),
                 Offer::Missing => {}
             }
+        }
+        if !condemned.is_empty() || receipts.iter().flatten().any(|hit| hit.subtree.height == 0) {
+            self.check_holders().await?;
         }
         let touches = condemned.iter().map(|(_, address, _)| touch(*address, None)).collect();
         for ((index, address, shape), (outcome, _)) in
@@ -120,6 +121,10 @@ impl Leader {
             return Err(Error::Full.into());
         }
 
+        // A block that is stored is not stored again, so its writer relies on the old copy.
+        if uploads.iter().any(is_stored) {
+            self.check_holders().await?;
+        }
         let is_hit = |BlockWrite { address, shape, .. }: &BlockWrite| {
             matches!(self.reach.offer(&state, shape.domain, address), Offer::Hit(_))
         };

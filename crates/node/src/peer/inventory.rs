@@ -8,11 +8,16 @@ use gridvault_wire::{
     Fault,
     peer::{CheckDisk, Held, Inventory, TakeInventory},
 };
-use tokio::time::timeout;
+use tokio::{sync::Semaphore, time::timeout};
 
 use super::{claims::Claims, containers::Checks, read_queue::ReadQueue, replicas::Replicas};
-use crate::store::{ChainFile, Store};
+use crate::{
+    store::{ChainFile, Store, Volume},
+    wait::SharedCheck,
+};
 
+/// A stalled disk holds only this many requests for a check of its device, and turns the rest away.
+const DEVICE_CHECKS_AT_ONCE: usize = 256;
 /// How long a failed disk has to show that it still answers reads.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -22,6 +27,8 @@ pub struct InventoryReader {
     reads: Arc<ReadQueue>,
     claims: Arc<Claims>,
     checks: Arc<Checks>,
+    device_check: SharedCheck,
+    device_check_places: Semaphore,
 }
 
 impl InventoryReader {
@@ -38,6 +45,8 @@ impl InventoryReader {
             reads: reads.clone(),
             claims: claims.clone(),
             checks: checks.clone(),
+            device_check: SharedCheck::default(),
+            device_check_places: Semaphore::new(DEVICE_CHECKS_AT_ONCE),
         }
     }
 
@@ -86,5 +95,14 @@ impl InventoryReader {
         }
         let works = self.reads.run(|volume| Ok(volume.failure().is_none() && volume.answers_reads())).await?;
         works.then_some(self.store.mount).ok_or_else(|| Fault::NotNow("the disk has failed, or answers no read".into()))
+    }
+
+    /// Succeeds if the disk has not failed, and answers a read that begins after the call. Writers wait for this, so it
+    /// does not queue behind restores.
+    pub async fn check_device(&self) -> Result<(), Fault> {
+        let _place = self.device_check_places.try_acquire().map_err(|_| Fault::NotNow("the disk is stalled".into()))?;
+        let works = |volume: &Volume| Ok(volume.failure().is_none() && volume.answers_reads());
+        let works = self.device_check.run(|_| async { self.store.run(works).await == Ok(true) }).await;
+        works.then_some(()).ok_or_else(|| Fault::NotNow("the disk has failed, or answers no read".into()))
     }
 }

@@ -93,8 +93,7 @@ impl Volume {
 
     /// Returns some other files to read as a control, to tell whether the disk as a whole works.
     fn control_files(&self, except: Option<FileName>) -> Vec<FileName> {
-        let files = self.names().into_iter().filter(|file| Some(*file) != except && self.length(*file) > Some(0));
-        files.take(MAX_CONTROL_FILES).collect()
+        self.first_names(MAX_CONTROL_FILES, |file, length| Some(file) != except && length > 0)
     }
 }
 

@@ -101,6 +101,18 @@ impl Volume {
         self.sizes.lock().lengths.keys().copied().collect()
     }
 
+    /// Up to `count` of the files whose names and lengths pass `test`. A disk may have millions of others.
+    pub(super) fn first_names(&self, count: usize, test: impl Fn(FileName, u64) -> bool) -> Vec<FileName> {
+        let sizes = self.sizes.lock();
+        sizes
+            .lengths
+            .iter()
+            .filter(|(name, length)| test(**name, **length))
+            .map(|(name, _)| *name)
+            .take(count)
+            .collect()
+    }
+
     pub fn drafts(&self) -> impl Iterator<Item = FileName> + use<> {
         self.names().into_iter().filter(|name| matches!(name, FileName::Draft(_)))
     }

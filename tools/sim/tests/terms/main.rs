@@ -1,6 +1,7 @@
 //! Scenarios in which one of the rules for chains and terms is all that keeps a promise.
 
 mod acknowledging;
+mod attesting;
 mod bad_sectors;
 mod confirming;
 mod copying;

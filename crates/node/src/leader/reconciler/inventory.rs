@@ -1,7 +1,7 @@
 //! The first step of a survey: asking a supernode's disks what they have, and learning from the answers which blocks
 //! are out of reach (R6).
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use gridvault_protocol::{
@@ -44,7 +44,7 @@ impl Reconciler {
         let mut findings = compare(state, supernode, holdings);
         // If the owners alone have enough fragments, writers need not wait for previous owners, which may well be dead.
         if heard == SLOTS && !findings.iter().any(Finding::is_out_of_reach) {
-            self.reach.set_out_of_reach(BTreeMap::new());
+            self.reach.note(&findings);
         }
         let mut unheard: Vec<_> = Shard::all_of(supernode).filter(|shard| !shard.is_owners(supernode)).collect();
         if !unheard.is_empty() {
@@ -77,8 +77,7 @@ impl Reconciler {
             return None;
         }
         if heard == SLOTS {
-            let reach = |finding: &Finding| Some((finding.id, finding.shortage.as_ref()?.reach));
-            self.reach.set_out_of_reach(findings.iter().filter_map(reach).collect());
+            self.reach.note(&findings);
         }
         Some(findings)
     }

@@ -263,10 +263,6 @@ impl Reconciler {
         })
     }
 
-    pub fn suspects_a_loss(&self) -> bool {
-        self.survey.lock().as_ref().is_some_and(Survey::suspects_a_loss)
-    }
-
     /// See [`Survey::unconfirmed_blocks`].
     fn unconfirmed_blocks(&self, state: &State) -> u64 {
         let examined = self.missed.lock();
