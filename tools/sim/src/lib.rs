@@ -16,6 +16,7 @@ mod large;
 mod link;
 mod nemesis;
 mod nights;
+mod old_data;
 mod oracle;
 mod outage;
 mod plan;

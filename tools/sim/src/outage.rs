@@ -100,7 +100,7 @@ async fn wait_for_all_fragments(grid: &Grid, checker: &User) -> Check {
     Ok(())
 }
 
-async fn wait_for_all_nodes(grid: &Grid, checker: &User) -> Check {
+pub async fn wait_for_all_nodes(grid: &Grid, checker: &User) -> Check {
     let all_are_up = |status: &Status| status.nodes.iter().filter(|node| node.up).count() >= grid.nodes().len();
     checker.wait_until("joined by all nodes", all_are_up).await.map(drop)
 }

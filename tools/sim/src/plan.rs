@@ -44,6 +44,8 @@ pub enum Theme {
     Registries,
     /// Nodes with so little CPU and such slow disks that the run's small data makes queues.
     Scarcity,
+    /// After the random run, four peers fail and their leader does not, and old data is backed up again.
+    OldData,
 }
 
 impl Theme {
@@ -90,6 +92,7 @@ impl Plan {
     pub fn of(seed: u64) -> Self {
         let dice = Dice::new(!seed);
         let mut plan = Self::draw(&dice);
+        plan.themes.extend(Dice::new(seed ^ 0x01d_da7a).chance(0.12).then_some(Theme::OldData));
         // These two bring many faults of their own, and keep only a few of the ordinary ones.
         if plan.has(Theme::Growth) {
             plan.faults.truncate(3);
@@ -104,7 +107,7 @@ impl Plan {
                 Theme::Nights => plan.add_nights(&dice),
                 Theme::Tenants => plan.add_tenants(&dice),
                 Theme::Hostile => plan.add_attackers(&dice),
-                Theme::Outage => {}
+                Theme::Outage | Theme::OldData => {}
                 Theme::WideTrees => plan.add_wide_trees(&dice),
                 Theme::Registries => plan.add_careless_operator(&dice),
                 Theme::Scarcity => plan.add_scarcity(&dice),

@@ -29,6 +29,7 @@ use crate::{
     inspector,
     nemesis::{Fault, Nemesis},
     nights,
+    old_data::back_up_old_data_in_an_outage,
     outage::outage,
     plan::{Plan, Theme},
     rig::Rig,
@@ -84,6 +85,9 @@ async fn run_plan(grid: &Arc<Grid>, plan: &Plan) -> Check {
     }
     if plan.has(Theme::Outage) {
         outage(grid, &User::new(grid, "checker", TIMEOUT)).await?;
+    }
+    if plan.has(Theme::OldData) {
+        back_up_old_data_in_an_outage(grid, &User::new(grid, "checker", TIMEOUT)).await?;
     }
     if plan.disaster {
         disaster(grid, plan.has(Theme::Nights)).await?;

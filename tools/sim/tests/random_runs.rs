@@ -43,6 +43,7 @@ const RACES: &[&str] = &[
     "a base that is split during a backup",
     "a base that is under suspicion of a loss during a backup",
     "a base that is lost during a backup",
+    "a backup of old data that is acknowledged during an outage",
     "wide pointer blocks",
     "a spilled page",
     "a pull in several parts",
