@@ -47,6 +47,14 @@ impl Leader {
     /// A hit on a pointer block says nothing of the blocks under it, so the gateway may yet withhold it (R10).
     pub async fn query(&self, Query { domain, addresses, .. }: Query) -> Result<Vec<Option<Receipt>>, Fault> {
         let (map, state) = self.ready_for_writers().await?;
+        let is_leaf_offered = |address| match self.reach.offer(&state, domain, address) {
+            Offer::Hit(entry) | Offer::AfterTouch(entry) => entry.shape.is_leaf(),
+            Offer::Missing => false,
+        };
+        // The offers are made afterwards, since the check says nothing of blocks that have gone out of reach meanwhile.
+        if addresses.iter().any(is_leaf_offered) {
+            self.check_holders().await?;
+        }
         let mut receipts = vec![None; addresses.len()];
         let mut condemned = Vec::new();
         for (index, address) in addresses.iter().enumerate() {
@@ -55,9 +63,6 @@ impl Leader {
                 Offer::AfterTouch(entry) => condemned.push((index, *address, entry.shape)),
                 Offer::Missing => {}
             }
-        }
-        if !condemned.is_empty() || receipts.iter().flatten().any(|hit| hit.subtree.height == 0) {
-            self.check_holders().await?;
         }
         let touches = condemned.iter().map(|(_, address, _)| touch(*address, None)).collect();
         for ((index, address, shape), (outcome, _)) in
