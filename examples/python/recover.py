@@ -127,6 +127,9 @@ class Disk:
                         else:
                             self.edits[path].append(edit)
                     group.clear()
+        copies = (next(frames(copy.read_bytes()), None) for copy in sorted(self.folder.glob("overflow/*")))
+        for _, edit in next((decode("Overflow", body) for body in copies if body), []):
+            self.edits[path_of(edit["name"])].append(edit)
         self.paths = {str(path.relative_to(self.folder)) for path in self.folder.glob("chains/*/*")} | set(self.edits)
 
     @functools.lru_cache(maxsize=256)
@@ -191,7 +194,7 @@ class Grid:
         self.roots, self.children, self.locations = set(), {}, collections.defaultdict(list)
         self.containers = collections.defaultdict(list)
         for disk in map(Disk, folders):
-            if any(identity["format"] != 5 for identity in disk.decode("identity", "Identity")):
+            if any(identity["format"] not in (5, 6) for identity in disk.decode("identity", "Identity")):
                 sys.exit(f"{disk.folder} is of another format")
             # Recovery needs neither file. They are decoded only to check that their documented layouts are right.
             disk.decode("map", "Map", "MapDelta"), disk.decode("generation", "Generation")

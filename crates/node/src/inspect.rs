@@ -19,18 +19,17 @@ use crate::{
         log::{Log, run_reader},
         replica::{Promise, Replica},
     },
-    store::{ChainFile, FileName, Volume, read_identity, recall_tails, replay},
+    store::{ChainFile, FileName, Volume, read_identity, recall, replay},
 };
 
 /// A read-only view of one disk.
 pub struct Inspector(Volume);
 
 impl Inspector {
-    /// Takes from the journal (the write-ahead log) only the appends that files lack, and writes nothing. After a power
-    /// cut the disk may hold more than is shown.
+    /// Lays the edits of the journal (the write-ahead log) over the files in memory, and writes nothing.
     pub fn open(files: Arc<dyn Files>) -> io::Result<Self> {
         let volume = Volume::open(files, Arc::default())?;
-        if let Err(error) = recall_tails(&volume, &Limits::default()) {
+        if let Err(error) = recall(&volume, &Limits::default()) {
             tracing::warn!(%error, "cannot read a disk's journal");
         }
         Ok(Self(volume))

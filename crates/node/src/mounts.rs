@@ -54,7 +54,7 @@ impl Node {
                 }
             }
             for (index, old) in self.peers().into_iter().enumerate() {
-                if !old.store.may_recover().await {
+                if !old.store.may_recover() {
                     continue;
                 }
                 old.unmount().await;

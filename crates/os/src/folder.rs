@@ -17,8 +17,12 @@ use std::{
 
 use gridvault_platform::{Files, Reach, Space, Stretch};
 use memmap2::MmapMut;
-use nix::libc::{O_DIRECT, SYNC_FILE_RANGE_WAIT_BEFORE, SYNC_FILE_RANGE_WRITE, sync_file_range};
+use nix::{
+    fcntl::posix_fallocate,
+    libc::{O_DIRECT, SYNC_FILE_RANGE_WAIT_BEFORE, SYNC_FILE_RANGE_WRITE, sync_file_range},
+};
 use parking_lot::{Mutex, RwLock};
+use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 
 use crate::{
     open_files::{OpenFile, OpenFiles},
@@ -289,6 +293,14 @@ impl Files for Folder {
 
     fn set_length(&self, name: &str, length: u64) -> io::Result<()> {
         self.change(name, |file| file.set_len(length))
+    }
+
+    fn allocate(&self, name: &str, length: u64) -> io::Result<()> {
+        self.change(name, |file| {
+            // Btrfs overwrites a file in place only if it is told so while the file is empty. Others refuse the flag.
+            _ = ioctl_getflags(file).and_then(|flags| ioctl_setflags(file, flags | IFlags::NOCOW));
+            Ok(posix_fallocate(file, 0, length.try_into().map_err(io::Error::other)?)?)
+        })
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {

@@ -65,6 +65,12 @@ pub trait Files: Send + Sync {
     /// Creates the file if need be.
     fn set_length(&self, name: &str, length: u64) -> io::Result<()>;
 
+    /// Creates the file or makes it longer, if need be, and sets space aside for its first `length` bytes. So writing
+    /// them needs no free space later, as far as the file system can promise that. `length` is at least the file's.
+    fn allocate(&self, name: &str, length: u64) -> io::Result<()> {
+        self.set_length(name, length)
+    }
+
     /// Makes the file's name, length and bytes durable (fsync). After a failure, a later success does not prove
     /// durability.
     fn sync(&self, name: &str) -> io::Result<()>;

@@ -177,8 +177,8 @@ fn r13_a_grid_that_is_full_refuses_the_blocks_that_it_had_let_in() {
 
 #[test]
 fn r13_disks_that_other_files_have_filled_are_reported_and_recover_once_those_are_gone() {
-    // With no space at all the disks fail. With a little, the log has no space for the result of a round.
-    for (free_bytes, disks_fail) in [(0, true), (40_000, false)] {
+    // With no space at all the journals overflow. With a little, the log has no space for the result of a round.
+    for (free_bytes, mark) in [(0, "a commit to the overflow"), (40_000, "a log that has no room")] {
         let mut shape = Shape { nodes: 12, disk_bytes: 2 << 20, ..Shape::default() };
         shape.settings.checkpoint_after_bytes = 1 << 10;
         let grid = SimGrid::new(0, shape);
@@ -193,8 +193,8 @@ fn r13_disks_that_other_files_have_filled_are_reported_and_recover_once_those_ar
         grid.execute(AdminCommand::Collect { audit: true });
         grid.wait(Duration::from_secs(60));
         let status = grid.call(&grid.nodes()[0], async |gateway| gateway.status().await).unwrap();
-        assert!(status.nodes.iter().all(|node| node.full_disks == 1 && (node.failed_disks == 1) == disks_fail));
-        assert!(disks_fail || grid.has_reached("a log that has no room"));
+        assert!(status.nodes.iter().all(|node| node.full_disks == 1 && node.failed_disks == 0));
+        grid.assert_reached(mark);
 
         grid.calm();
         grid.wait(Duration::from_secs(60));

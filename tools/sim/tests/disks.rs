@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use gridvault_api::{AdminCommand, Error};
+use gridvault_api::AdminCommand;
 use gridvault_protocol::state::State;
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
-use gridvault_wire::{control::Fence, peer::Fill};
+use gridvault_wire::{
+    control::{Fence, Prepare, Probe},
+    peer::Fill,
+};
 
 const A_WHILE: Duration = Duration::from_secs(30);
 
@@ -106,22 +109,23 @@ fn r12_a_node_that_gets_the_disk_of_another_peer_does_not_serve_two_slots() {
 }
 
 #[test]
-fn a_disk_that_ran_out_of_space_is_mounted_again_though_requests_keep_failing_on_it() {
+fn a_disk_that_ran_out_of_space_finds_that_it_has_some_again_though_requests_keep_it_busy() {
     let grid = SimGrid::new(7, Shape::default());
     let (node, supernode) = (&grid.peers()[..1], grid.supernode());
     let fence = Fence { holder: supernode.leading_slot().owner, prefix: supernode.prefix, term: supernode.term };
     grid.strike(&grid.coordinators(), ProcessFault::Kill);
     grid.inject_disk_fault(node, DiskFault::Crowded(0));
-    assert!(grid.ask(&node[0], &fence).is_err());
+    assert!(grid.ask(&node[0], &fence).is_ok());
     grid.wait(A_WHILE / 10);
 
     grid.calm();
     grid.strike(&grid.coordinators(), ProcessFault::Kill);
-    let is_fenced = |_| {
+    let has_space = |generation| {
+        grid.ask(&node[0], &Prepare { generation }).unwrap();
         grid.wait(Duration::from_millis(300));
-        grid.ask(&node[0], &fence).is_ok()
+        grid.ask(&node[0], &Probe::default()).unwrap().disks.iter().all(|disk| !disk.full && !disk.failed)
     };
-    assert!((0..30).any(is_fenced));
+    assert!((100..130).any(has_space));
 }
 
 #[test]
@@ -142,7 +146,7 @@ fn a_block_is_not_called_lost_while_its_fragments_are_in_journals_that_cannot_be
     grid.wait(Duration::from_secs(3));
 
     let read = grid.call(&peers[0], async |gateway| gateway.read(vec![leaf]).await.map(drop));
-    assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
+    assert_eq!(read, Ok(()));
     grid.calm();
     assert_eq!(grid.restore("monday"), Ok(ledger));
 }

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use gridvault_sim::{DiskFault, Shape, SimGrid};
+use bytes::Bytes;
+use gridvault_sim::{DiskFault, ProcessFault, Shape, SimGrid};
 
 const A_MOMENT: Duration = Duration::from_secs(3);
 
@@ -34,4 +35,91 @@ fn disks_come_back_by_themselves_after_a_lack_of_descriptors() {
 #[test]
 fn disks_come_back_by_themselves_after_syncs_that_found_no_space() {
     disks_come_back_by_themselves_after(DiskFault::Overcommitted);
+}
+
+/// A grid of several supernodes, with backups in all of them.
+fn grid_with_backups(nodes: usize) -> (SimGrid, Vec<(String, Bytes)>) {
+    let mut shape = Shape { nodes, ..Shape::default() };
+    shape.settings.slots_per_node = 3;
+    let grid = SimGrid::new(7, shape);
+    let backups = Vec::from_iter((0..12).map(|number| (format!("night {number}"), grid.data(3_000))));
+    backups.iter().for_each(|(name, content)| drop(grid.back_up(name, content)));
+    (grid, backups)
+}
+
+#[track_caller]
+fn assert_all_restore(grid: &SimGrid, backups: &[(String, Bytes)]) {
+    for (name, content) in backups {
+        assert_eq!(grid.restore(name).map(|restored| restored == content), Ok(true), "{name}");
+    }
+}
+
+#[track_caller]
+fn assert_recovers(grid: &SimGrid, backups: &[(String, Bytes)]) {
+    grid.calm();
+    grid.back_up("afterwards", &grid.data(3_000));
+    grid.settle();
+    grid.blackout();
+    assert_all_restore(grid, backups);
+}
+
+#[test]
+fn r13_restores_go_on_while_file_systems_are_kept_full_and_three_nodes_die() {
+    let (grid, backups) = grid_with_backups(14);
+    grid.inject_disk_fault(&grid.nodes(), DiskFault::KeptFull);
+    for node in &grid.peers()[..3] {
+        grid.strike(std::slice::from_ref(node), ProcessFault::Kill);
+        grid.wait(A_MOMENT);
+        assert_all_restore(&grid, &backups);
+    }
+    assert_no_disk_has_failed(&grid);
+    assert_recovers(&grid, &backups);
+    grid.assert_reached("an overflow that ends");
+}
+
+#[test]
+fn r13_restores_go_on_after_power_cuts_on_file_systems_that_are_kept_full() {
+    let (grid, backups) = grid_with_backups(14);
+    for _ in 0..3 {
+        grid.lose_all_unsynced(&grid.nodes());
+        grid.inject_disk_fault(&grid.nodes(), DiskFault::KeptFull);
+        grid.revive(&grid.nodes());
+        assert_all_restore(&grid, &backups);
+        assert_no_disk_has_failed(&grid);
+    }
+    grid.assert_reached("a mount without a replay");
+    assert_recovers(&grid, &backups);
+}
+
+#[test]
+fn r13_a_deletion_on_file_systems_that_are_kept_full_outlasts_a_power_cut() {
+    let (grid, backups) = grid_with_backups(12);
+    grid.inject_disk_fault(&grid.nodes(), DiskFault::KeptFull);
+    grid.delete(&backups[0].0);
+    grid.lose_all_unsynced(&grid.nodes());
+    grid.revive(&grid.nodes());
+    assert_all_restore(&grid, &backups[1..]);
+    assert!(grid.restore(&backups[0].0).is_err());
+    assert_recovers(&grid, &backups[1..]);
+    assert!(grid.restore(&backups[0].0).is_err());
+}
+
+#[test]
+fn r13_peers_that_restart_one_by_one_get_their_slots_back_from_stand_ins_that_have_no_room_for_the_log() {
+    // The log is longer than a stand-in's overflow.
+    let mut shape = Shape { nodes: 20, disk_bytes: 8 << 20, ..Shape::default() };
+    shape.settings.checkpoint_after_bytes = 1 << 20;
+    let grid = SimGrid::new(7, shape);
+    let backups = [("ledger".to_owned(), grid.data(200_000))];
+    grid.back_up(&backups[0].0, &backups[0].1);
+    grid.inject_disk_fault(&grid.nodes(), DiskFault::KeptFull);
+    for node in grid.peers()[..6].chunks(1) {
+        grid.strike(node, ProcessFault::Kill);
+        grid.wait_for_map(|_| !grid.peers().contains(&node[0]));
+        grid.revive(node);
+        grid.wait(A_MOMENT);
+    }
+    grid.assert_reached("a commit that the overflow has no room for");
+    assert_all_restore(&grid, &backups);
+    assert_recovers(&grid, &backups);
 }

@@ -111,7 +111,9 @@ impl CatchUp {
             let downloaded = self.download(replica, source, &mut log, &mut unwritten, end).await;
             if !unwritten.is_empty() {
                 let growth = log.bytes().saturating_sub(replica.log().bytes());
-                let _reservation = self.store.reserve_for_log(growth as usize)?;
+                // The supernode can do without a stand-in, but not without the peers that it has.
+                let is_needed_for_reads = source.local || replica.log().exists();
+                let _reservation = self.store.reserve_for_log_commit(growth as usize, is_needed_for_reads)?;
                 replica.write_log(&self.store, &self.map, log.clone(), std::mem::take(&mut unwritten)).await?;
             }
             downloaded?;

@@ -173,8 +173,8 @@ impl Terms {
         // The manifest counts too, since with tiny blocks it outweighs the fragments. A batch without fragments may use
         // the reserve (R13).
         let _reservation = match &fragments {
-            Some(fragments) => self.store.reserve_for_batch(fragments.bytes.len() + manifest.len())?,
-            None => self.store.reserve_for_log(manifest.len())?,
+            Some(fragments) => Some(self.store.reserve_for_batch(fragments.bytes.len() + manifest.len())?),
+            None => self.store.reserve_for_log_commit(manifest.len(), false)?,
         };
         let end = offset + manifest.len() as u64;
         let mut edits = vec![Edit::Write { name: log_file(shard.prefix), offset, bytes: manifest }];

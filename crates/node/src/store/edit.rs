@@ -5,7 +5,7 @@ use std::io;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{FileName, Volume};
+use super::{FileName, Volume, volume::check_length};
 
 /// One change to a file. Edits are idempotent: replaying them in the same order leaves the same files.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +48,14 @@ impl Edit {
         64 + if let Self::Write { bytes, .. } = self { bytes.len() } else { 0 }
     }
 
+    /// Fails if a damaged journal has an edit that would make a file of an absurd length.
+    pub(super) fn check_length(&self) -> io::Result<()> {
+        match *self {
+            Self::Write { name, offset: length, .. } | Self::SetLength { name, length } => check_length(name, length),
+            Self::Synced { .. } => Ok(()),
+        }
+    }
+
     pub(super) fn apply(&self, volume: &Volume) -> io::Result<()> {
         match self {
             Self::Write { name, offset, bytes } => volume.write(*name, *offset, bytes),
@@ -58,6 +66,7 @@ impl Edit {
 }
 
 /// An append of fragments to a container that is large enough to bypass the journal, at the cost of its own sync.
+#[derive(Clone)]
 pub struct DirectWrite {
     pub name: FileName,
     pub offset: u64,

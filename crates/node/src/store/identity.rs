@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use super::{ChainFile, Edit, FileName, MAX_WHOLE_BYTES, Store, Volume};
 
 /// Raised with every change to the files that an older node would misread.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
+/// The same without the journal's overflow. A disk in this format is brought up to date as it is mounted.
+const PREVIOUS_FORMAT: u32 = 5;
 /// The files `identity` and `generation` are never longer than this.
 const MAX_IDENTITY_BYTES: u64 = 64;
 
@@ -34,11 +36,13 @@ pub fn read_identity(volume: &Volume) -> io::Result<Option<DiskId>> {
     let bytes = volume.salvage_all(FileName::Identity)?.bytes;
     // The format number is decoded on its own first, since in another format anything may follow it.
     let Ok(format) = frame::decode_either::<u32>(&bytes) else { return Ok(None) };
-    OtherVersion::check("the disk's format", format, FORMAT)?;
+    if format != PREVIOUS_FORMAT {
+        OtherVersion::check("the disk's format", format, FORMAT)?;
+    }
     Ok(frame::decode_either(&bytes).ok().map(|Identity { disk, .. }| disk))
 }
 
-/// The contents of each chain's promise file, which may be corrupt only on a disk that has failed.
+/// The contents of each chain's promise file, which may be corrupt only on a disk that has failed or has no space.
 pub type Promises = BTreeMap<Prefix, Vec<u8>>;
 
 /// Returns the disk's `known` id, or gives it the `fresh` id if it has none or a promise file is corrupt. A disk that
@@ -48,7 +52,7 @@ pub type Promises = BTreeMap<Prefix, Vec<u8>>;
 pub(super) fn keep_or_renew(volume: &Volume, known: Option<DiskId>, fresh: DiskId) -> io::Result<(DiskId, Promises)> {
     let mut promises = read_promises(volume)?;
     let is_corrupt = |_: &Prefix, bytes: &mut Vec<u8>| frame::decode_either::<()>(bytes).is_err();
-    if let Some(id) = known.filter(|_| volume.failure().is_some()) {
+    if let Some(id) = known.filter(|_| volume.failure().is_some() || volume.is_overflowing()) {
         return Ok((id, promises));
     }
     let corrupt: Vec<_> = promises.extract_if(.., is_corrupt).collect();

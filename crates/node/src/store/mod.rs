@@ -10,6 +10,7 @@ mod generation;
 mod identity;
 mod journal;
 mod name;
+mod overlay;
 mod space;
 mod spill;
 mod tails;
@@ -32,14 +33,16 @@ pub use self::{
     bad_sectors::{Salvaged, is_resource_exhaustion},
     edit::{DirectWrite, Edit},
     identity::{Promises, read_identity},
-    journal::{recall_tails, replay},
+    journal::{recall, replay},
     name::{ChainFile, FileName},
     space::may_pass,
     volume::{Counters, MAX_WHOLE_BYTES, Reservation, Volume},
 };
 use self::{
-    journal::{Journal, Request},
+    journal::{Journal, Request, Unreplayed, overflow},
+    space::is_lack_of_space,
     timing::Timer,
+    volume::copy_of,
 };
 use crate::tasks::Tasks;
 
@@ -68,7 +71,7 @@ pub struct Store {
 }
 
 impl Store {
-    /// Deletes leftover drafts and replays the journal. If a write fails meanwhile, as on a full disk, the store opens
+    /// Deletes leftover drafts and replays the journal. If a write fails meanwhile, the store opens as overflowing or
     /// as failed, and can still be read. Also returns the promises that the disk's id was checked against.
     pub async fn open(
         tasks: &Tasks,
@@ -81,20 +84,30 @@ impl Store {
         let (files, fresh) = (disk.files(), DiskId(host.random()));
         let recover = move |_: &dyn Files| {
             files.reopen();
-            let volume = Volume::open(files.clone(), counters)?;
+            let mut volume = Volume::open(files.clone(), counters.clone())?;
             let known = read_identity(&volume)?;
             if known.is_none() {
                 identity::refuse_foreign_folder(&volume, &files.list()?)?;
             }
             let recovered =
                 volume.drafts().try_for_each(|draft| volume.remove(draft)).and_then(|()| replay(&volume, &limits));
-            if volume.failure().is_none() {
-                recovered?;
+            let mut unreplayed = Unreplayed::default();
+            match volume.failure().map(copy_of) {
+                None => recovered?,
+                Some(failure) => {
+                    files.reopen();
+                    volume = Volume::open(files.clone(), counters)?;
+                    unreplayed = do_without_replay(&volume, failure, &limits)?;
+                }
             }
             let (id, promises) = identity::keep_or_renew(&volume, known, fresh)?;
-            io::Result::Ok((Mutex::new(generation::load(&volume)?), volume, id, promises))
+            overflow::allocate(&volume, true);
+            if !volume.is_overflowing() && !volume.takes_commits(FileName::Draft(fresh.0)) {
+                volume.overflow_if_possible();
+            }
+            io::Result::Ok((Mutex::new(generation::load(&volume)?), volume, id, promises, unreplayed))
         };
-        let (generation, volume, id, promises) = disk.run(recover).await?;
+        let (generation, volume, id, promises, unreplayed) = disk.run(recover).await?;
 
         let (journal, requests) = mpsc::channel(MAX_WAITING_COMMITS);
         let capacity_bytes = capacity_bytes.unwrap_or(volume.space().total_bytes);
@@ -114,7 +127,7 @@ impl Store {
             generation,
             timer: Timer::new(),
         });
-        tasks.spawn(Journal::new(store.clone()).run(requests));
+        tasks.spawn(Journal::new(store.clone(), unreplayed).run(requests));
         Ok((store, promises))
     }
 
@@ -197,6 +210,9 @@ impl Store {
     /// could bring back pieces of a file that has been replaced or deleted.
     async fn revoke_edits_of(&self, name: FileName) -> Result<(), Fault> {
         if self.ask_journal(|reply| Request::HasEditsOf(name, reply)).await? {
+            if self.volume.is_overflowing() {
+                return Err(Fault::NotNow("the disk's file system is full".into()));
+            }
             self.run(move |volume| volume.sync_if_there(name)).await?;
             self.commit(vec![Edit::Synced { name }]).await?;
         }
@@ -234,4 +250,18 @@ impl Store {
             timing: self.timing(),
         }
     }
+}
+
+/// Shows what the journal has on a disk whose replay has failed. If that was for lack of space, the disk overflows.
+fn do_without_replay(volume: &Volume, failure: io::Error, limits: &Limits) -> io::Result<Unreplayed> {
+    if is_lack_of_space(&failure) {
+        volume.overflow_if_possible();
+    }
+    if !volume.is_overflowing() {
+        volume.fail(failure);
+    } else if let Err(error) = journal::secure(volume, limits) {
+        volume.fail(error);
+    }
+    gridvault_protocol::mark("a mount without a replay");
+    recall(volume, limits)
 }

@@ -18,6 +18,8 @@ pub enum FileName {
     Chain(Prefix, ChainFile),
     /// The promise to a rebuild of the registry.
     Generation,
+    /// One of the two copies of the journal's overflow, which takes small commits while the file system is full.
+    Overflow(u8),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,6 +35,15 @@ pub enum ChainFile {
 }
 
 impl FileName {
+    /// Whether the file only sets space aside, and so does not count as used.
+    pub(super) fn is_set_aside(self) -> bool {
+        matches!(self, Self::Overflow(_))
+    }
+
+    pub(super) fn is_container(self) -> bool {
+        matches!(self, Self::Chain(_, ChainFile::Container(..)))
+    }
+
     /// Returns `None` for a path that is not one of Gridvault's files, such as `lost+found`.
     pub fn parse(path: &str) -> Option<Self> {
         let name = match path.split('/').collect::<Vec<_>>()[..] {
@@ -40,6 +51,7 @@ impl FileName {
             ["map"] => Self::Map,
             ["generation"] => Self::Generation,
             ["journal", number] => Self::Journal(number.parse().ok()?),
+            ["overflow", copy] => Self::Overflow(copy.parse().ok()?),
             ["drafts", number] => Self::Draft(number.parse().ok()?),
             ["chains", chain, file] => Self::Chain(chain.strip_prefix('p')?.parse().ok()?, ChainFile::parse(file)?),
             _ => return None,
@@ -70,6 +82,7 @@ impl fmt::Display for FileName {
             Self::Map => write!(f, "map"),
             Self::Generation => write!(f, "generation"),
             Self::Journal(number) => write!(f, "journal/{number}"),
+            Self::Overflow(copy) => write!(f, "overflow/{copy}"),
             Self::Draft(number) => write!(f, "drafts/{number}"),
             Self::Chain(chain, ChainFile::Promise) => write!(f, "chains/p{chain}/promise"),
             Self::Chain(chain, ChainFile::Log) => write!(f, "chains/p{chain}/log"),

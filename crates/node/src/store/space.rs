@@ -1,24 +1,75 @@
 //! Free space: when a disk counts as full, and which writes may still use its reserve (R13).
 //!
-//! A write must be refused before it can fail with ENOSPC, since a failed disk deletes nothing and so never regains
-//! space. Every large write therefore makes a *reservation* first, which must leave some space free. The more a kind of
-//! write helps to free space, the less it has to leave.
+//! A write must be refused before it can fail with ENOSPC, since that fails the disk until it is mounted
+//! again. Every large write therefore makes a *reservation* first, which must leave some space free. The more a kind of
+//! write helps to free space, the less it has to leave. Other programs heed no reservation. When they take the last of
+//! the space, the journal goes on in its [`overflow`].
 
 use std::io;
 
 use gridvault_wire::Fault;
 
-use super::{Store, Volume, is_resource_exhaustion, volume::Reservation};
+use super::{FileName, Store, Volume, is_resource_exhaustion, journal::overflow, volume::Reservation};
 
 /// Each kind of write must leave `1 / N` of the file system free. See [`Volume::free_bytes_beyond`].
 const LEFT_BY_BATCHES: u64 = 16;
 pub(super) const LEFT_BY_CONTAINERS: u64 = 32;
 const LEFT_BY_CHECKPOINTS: u64 = 64;
 const LEFT_BY_LOGS: u64 = 1024;
+/// The file system itself needs some space for any write.
+const LEFT_BY_COMMITS: u64 = 2048;
+/// Enough to tell whether a file system gives out space at all.
+const PROBE_BYTES: u64 = 64 << 10;
 
 /// Whether an error tells of a shortage of space, descriptors or memory, and so says nothing against the device.
 pub fn may_pass(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) || is_resource_exhaustion(error)
+    is_lack_of_space(error) || is_resource_exhaustion(error)
+}
+
+pub(super) fn is_lack_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// This fault ends the term. The next term begins by asking how much space is free.
+pub(super) fn no_room_for_batch() -> Fault {
+    Fault::Disk("it has no room for the batch".into())
+}
+
+impl Volume {
+    /// Whether commits must go to the overflow, as they do from now on if the file system lacks these `bytes`.
+    pub(super) fn overflows_with(&self, bytes: usize) -> bool {
+        if self.free_bytes_beyond(LEFT_BY_COMMITS) <= bytes as u64 {
+            self.overflow_if_possible();
+        }
+        self.is_overflowing()
+    }
+
+    pub(super) fn overflow_if_possible(&self) {
+        if overflow::capacity(self) > 0 {
+            self.set_overflowing(true);
+        }
+    }
+
+    /// Whether the file system gives out space for commits. It tries that with `draft`.
+    pub(super) fn takes_commits(&self, draft: FileName) -> bool {
+        self.can_allocate(draft, PROBE_BYTES.min(self.space().total_bytes / LEFT_BY_COMMITS).max(1))
+    }
+
+    /// It takes far more space to end an overflow than to begin one, so that a disk does not go back and forth.
+    pub(super) fn has_room_to_end_overflow(&self, draft: FileName) -> bool {
+        self.measure_space();
+        let needed = self.overlay().weight() + self.space().total_bytes.min(8 << 30) / LEFT_BY_LOGS;
+        self.free_bytes_beyond(LEFT_BY_LOGS) > needed && self.can_allocate(draft, needed)
+    }
+
+    pub(super) fn has_room_to_set_aside(&self, bytes: u64) -> bool {
+        !self.is_overflowing() && self.free_bytes_beyond(LEFT_BY_CHECKPOINTS) > bytes
+    }
+
+    /// Allocates what the disk will need if other programs fill its file system. Only one job may do so at a time.
+    pub(super) fn set_space_aside(&self) {
+        overflow::allocate(self, false);
+    }
 }
 
 impl Store {
@@ -38,7 +89,8 @@ impl Store {
         // The headroom is for a new checkpoint beside the old one, and a round result that names every block. With
         // small blocks, it can be most of the disk.
         let (headroom, space) = (2 * self.volume.state_bytes(), self.volume.space());
-        self.volume.used_bytes() + reserve.max(reserve / 2 + headroom) > self.capacity_bytes
+        self.volume.is_overflowing()
+            || self.volume.used_bytes() + reserve.max(reserve / 2 + headroom) > self.capacity_bytes
             || space.free_bytes < GIB.min(space.total_bytes / 8) + headroom
     }
 
@@ -58,16 +110,14 @@ impl Store {
     /// Reserves space for a batch of fragments. This is needed because leaders learn that a disk is full only from the
     /// reply to their next batch, and all of them may send a batch at once.
     pub fn reserve_for_batch(&self, bytes: usize) -> Result<Reservation, Fault> {
-        let no_space = || Fault::Disk("it has no room for the batch".into());
         // Twice the size, since the batch may be written to the journal as well as to its files.
         match self.volume.reserve(2 * bytes as u64, LEFT_BY_BATCHES) {
             Ok(reservation) => Ok(reservation),
-            // This fault ends the term. The next term begins by asking how much space is free.
-            Err(_) if self.is_full() => Err(no_space()),
+            Err(_) if self.is_full() => Err(no_room_for_batch()),
             // No other write holds a reservation, so waiting would not help. The batch may dig deeper into the reserve.
             Err(reservation) if reservation.is_alone => {
                 drop(reservation);
-                self.volume.reserve(2 * bytes as u64, LEFT_BY_CONTAINERS).map_err(|_| no_space())
+                self.volume.reserve(2 * bytes as u64, LEFT_BY_CONTAINERS).map_err(|_| no_room_for_batch())
             }
             Err(_) => Err(Fault::NotNow("other batches may take the disk's last room".into())),
         }
@@ -97,18 +147,28 @@ impl Store {
         })
     }
 
+    /// Like [`Self::reserve_for_log`], for a commit, which may go to the overflow and then needs no reservation. One
+    /// that `is_needed_for_reads` begins an overflow rather than wait for space.
+    pub fn reserve_for_log_commit(
+        &self,
+        bytes: usize,
+        is_needed_for_reads: bool,
+    ) -> Result<Option<Reservation>, Fault> {
+        if self.volume.overflows_with(0) {
+            return Ok(None);
+        }
+        match self.reserve_for_log(bytes) {
+            Err(_) if is_needed_for_reads && (bytes as u64) < overflow::capacity(&self.volume) / 2 => {
+                self.volume.overflow_if_possible();
+                Ok(None)
+            }
+            reserved => reserved.map(Some),
+        }
+    }
+
     /// Whether the disk has failed for a reason that may have passed, so that a remount is worth trying. A failure of
     /// the device lasts until the node restarts.
-    pub async fn may_recover(&self) -> bool {
-        let Some(failure) = self.volume.failure().filter(|error| may_pass(error)) else { return false };
-        if failure.kind() != io::ErrorKind::StorageFull {
-            return true;
-        }
-        // The journal measures only after a commit that succeeds or while it is idle, and it may now be neither.
-        self.measure_space().await;
-        let space = self.volume.space();
-        // Drafts count as free space, since a new mount begins by deleting them.
-        let drafted = || self.volume.drafts().filter_map(|draft| self.volume.length(draft)).sum::<u64>();
-        space.free_bytes + drafted() > (256 << 20).min(space.total_bytes / 64)
+    pub fn may_recover(&self) -> bool {
+        self.volume.failure().is_some_and(may_pass)
     }
 }

@@ -8,7 +8,7 @@ use std::{
     io,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -19,6 +19,8 @@ use parking_lot::Mutex;
 
 use super::{
     ChainFile, Edit, FileName,
+    overlay::{Overlay, Patch},
+    space::is_lack_of_space,
     tails::{Tail, Tails},
 };
 
@@ -50,6 +52,8 @@ pub struct Volume {
     reserved_bytes: AtomicU64,
     /// The bytes that have been written, with each sync counted as [`SYNC_BYTES`] more.
     work_bytes: AtomicU64,
+    /// Whether commits go to the journal's overflow, because the file system is full.
+    is_overflowing: AtomicBool,
     failure: OnceLock<io::Error>,
 }
 
@@ -75,6 +79,8 @@ struct Sizes {
     space: Space,
     /// They count in the lengths above.
     tails: Tails,
+    /// It lies over the files and their tails, and counts in the lengths too.
+    overlay: Overlay,
 }
 
 impl Volume {
@@ -83,14 +89,24 @@ impl Volume {
         let lengths: BTreeMap<_, _> = files.list()?.into_iter().filter_map(ours).collect();
         let state_bytes = lengths.iter().filter(|(name, _)| is_state(**name)).map(|(_, length)| length).sum();
         let sizes = Sizes {
-            used_bytes: lengths.values().sum(),
+            used_bytes: lengths.iter().filter(|(name, _)| !name.is_set_aside()).map(|(_, length)| length).sum(),
             state_bytes,
             lengths,
             space: files.space()?,
             tails: Tails::default(),
+            overlay: Overlay::default(),
         };
-        let (writing_tail, reserved_bytes, work_bytes, failure) = Default::default();
-        Ok(Self { files, counters, sizes: Mutex::new(sizes), writing_tail, reserved_bytes, work_bytes, failure })
+        let (writing_tail, reserved_bytes, work_bytes, is_overflowing, failure) = Default::default();
+        Ok(Self {
+            files,
+            counters,
+            sizes: Mutex::new(sizes),
+            writing_tail,
+            reserved_bytes,
+            work_bytes,
+            is_overflowing,
+            failure,
+        })
     }
 
     pub fn length(&self, name: FileName) -> Option<u64> {
@@ -173,7 +189,42 @@ impl Volume {
         self.failure.get()
     }
 
+    /// Refuses all further changes.
+    pub(super) fn fail(&self, error: io::Error) {
+        self.failure.get_or_init(|| {
+            tracing::error!(%error, "a disk has failed, and takes no more writes");
+            error
+        });
+    }
+
+    pub fn is_overflowing(&self) -> bool {
+        self.is_overflowing.load(Relaxed)
+    }
+
+    pub(super) fn set_overflowing(&self, is_overflowing: bool) {
+        match (self.is_overflowing.swap(is_overflowing, Relaxed), is_overflowing) {
+            (false, true) => tracing::warn!("a disk's file system is full; it serves reads, and takes no new blocks"),
+            (true, false) => tracing::info!("a disk's file system has space again"),
+            _ => {}
+        }
+    }
+
     pub fn read(&self, name: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        // The patch is taken first, since it may be written and dropped during the read.
+        let Some(patch) = self.patch(name) else { return self.read_unpatched(name, offset, length) };
+        let mut bytes = self.read_unpatched(name, offset, length).or_else(empty_if_missing)?;
+        let filled = bytes.len();
+        bytes.resize(filled.max(patch.length.saturating_sub(offset).min(length as u64) as usize), 0);
+        let filled = patch.complete(offset, &mut bytes, filled);
+        bytes.truncate(filled);
+        Ok(bytes)
+    }
+
+    fn patch(&self, name: FileName) -> Option<Arc<Patch>> {
+        self.sizes.lock().overlay.get(name)
+    }
+
+    fn read_unpatched(&self, name: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         self.counters.reads.fetch_add(1, Relaxed);
         // The tail is taken first, since it may be written and dropped during the read.
         let tail = self.tail(name);
@@ -199,6 +250,20 @@ impl Volume {
 
     /// See [`Files::read_scattered`].
     pub fn read_scattered(&self, files: &mut [(String, Vec<Stretch>)], reach: Reach) {
+        let patch = |(path, _): &(String, _)| self.patch(FileName::parse(path)?);
+        let has_patches = !self.sizes.lock().overlay.is_empty();
+        let patches = if has_patches { Vec::from_iter(files.iter().map(patch)) } else { Vec::new() };
+        self.read_scattered_unpatched(files, reach);
+        for ((_, stretches), patch) in files.iter_mut().zip(patches) {
+            let Some(patch) = patch else { continue };
+            for Stretch { offset, buffer, outcome } in stretches {
+                let complete = |filled| patch.complete(*offset, buffer, filled);
+                *outcome = outcome.take().map(|read| read.or_else(empty_if_missing).map(complete));
+            }
+        }
+    }
+
+    fn read_scattered_unpatched(&self, files: &mut [(String, Vec<Stretch>)], reach: Reach) {
         let tail = |(path, _): &(String, _)| self.tail(FileName::parse(path)?);
         let has_tails = self.sizes.lock().tails.bytes > 0;
         let tails = if has_tails { Vec::from_iter(files.iter().map(tail)) } else { Vec::new() };
@@ -252,29 +317,28 @@ impl Volume {
         Ok(())
     }
 
-    /// Takes one edit of the journal, and keeps as a tail what it has beyond the file's end.
-    pub(super) fn recall_tail(&self, edit: Edit) {
-        let (name, sizes) = (edit.name(), &mut *self.sizes.lock());
-        let Some(&length) = sizes.lengths.get(&name) else { return };
-        match edit {
-            Edit::Write { offset, bytes, .. } => {
-                if let Some(skip) = length.checked_sub(offset).filter(|skip| *skip < bytes.len() as u64) {
-                    sizes.resize(name, |_| Some(offset + bytes.len() as u64));
-                    sizes.tails.append(name, length, bytes.slice(skip as usize..));
-                }
+    /// Makes an edit in memory only, over what the file has. The journal or its overflow must keep the edit.
+    pub(super) fn lay_over(&self, edit: Edit) {
+        let sizes = &mut *self.sizes.lock();
+        match &edit {
+            Edit::Write { name, offset, bytes } => {
+                sizes.resize(*name, |length| Some(length.unwrap_or(0).max(offset + bytes.len() as u64)))
             }
-            Edit::SetLength { length, .. } => {
-                let Some(tail) = sizes.tails.get(name).cloned() else { return };
-                let mut kept = tail.to_vec();
-                kept.truncate(length.saturating_sub(tail.offset) as usize);
-                sizes.tails.drop_written(name, &tail);
-                sizes.resize(name, |_| Some(tail.offset + kept.len() as u64));
-                if !kept.is_empty() {
-                    sizes.tails.append(name, tail.offset, kept.into());
-                }
-            }
-            Edit::Synced { .. } => {}
-        }
+            Edit::SetLength { name, length } => sizes.resize(*name, |_| Some(*length)),
+            Edit::Synced { .. } => None,
+        };
+        sizes.overlay.apply(edit);
+    }
+
+    pub(super) fn overlay(&self) -> Overlay {
+        self.sizes.lock().overlay.clone()
+    }
+
+    /// Makes the overlay's edits in the files, without a sync. Readers notice nothing.
+    pub(super) fn write_overlay(&self) -> io::Result<()> {
+        self.overlay().edits().try_for_each(|edit| edit.apply(self))?;
+        self.sizes.lock().overlay = Overlay::default();
+        Ok(())
     }
 
     /// Passes the file's tail on to the file system. After a failure the tail stays, and can still be read.
@@ -317,6 +381,24 @@ impl Volume {
         self.change(|files| files.set_length(&name.to_string(), length))?;
         self.sizes.lock().resize(name, |_| Some(length));
         Ok(())
+    }
+
+    /// Durably sets space aside for a file, if the file system gives it. A refusal harms no data, and fails no disk.
+    pub(super) fn allocate(&self, name: FileName, length: u64) {
+        if self.failure().is_none() && self.files.allocate(&name.to_string(), length).is_ok() && self.sync(name).is_ok()
+        {
+            self.sizes.lock().resize(name, |_| Some(length));
+        }
+        self.measure_space();
+    }
+
+    /// Whether the file system really gives out so many bytes. Its free space does not tell of a quota.
+    pub(super) fn can_allocate(&self, draft: FileName, bytes: u64) -> bool {
+        if self.failure().is_some() {
+            return false;
+        }
+        let is_refused = self.files.allocate(&draft.to_string(), bytes).is_err_and(|error| is_lack_of_space(&error));
+        self.remove(draft).is_ok() && !is_refused
     }
 
     pub fn sync(&self, name: FileName) -> io::Result<()> {
@@ -382,23 +464,27 @@ impl Volume {
         if self.failure().is_none()
             && let Err(error) = change(&*self.files)
         {
-            tracing::error!(%error, "a disk has failed, and takes no more writes");
-            self.failure.get_or_init(|| error);
+            self.fail(error);
         }
         self.failure().map_or(Ok(()), |error| Err(copy_of(error)))
     }
 }
 
 /// Keeps the system's error number, since a lack of descriptors has no kind of its own.
-fn copy_of(error: &io::Error) -> io::Error {
+pub(super) fn copy_of(error: &io::Error) -> io::Error {
     error.raw_os_error().map_or_else(|| io::Error::new(error.kind(), error.to_string()), io::Error::from_raw_os_error)
+}
+
+/// A file may exist only in the overlay.
+fn empty_if_missing<T: Default>(error: io::Error) -> io::Result<T> {
+    if error.kind() == io::ErrorKind::NotFound { Ok(T::default()) } else { Err(error) }
 }
 
 fn is_state(name: FileName) -> bool {
     matches!(name, FileName::Chain(_, ChainFile::Log | ChainFile::Run(_)))
 }
 
-fn check_length(name: FileName, length: u64) -> io::Result<()> {
+pub(super) fn check_length(name: FileName, length: u64) -> io::Result<()> {
     if length <= MAX_FILE_BYTES { Ok(()) } else { Err(too_long(name, length)) }
 }
 
@@ -415,7 +501,9 @@ impl Sizes {
             Some(length) => self.lengths.insert(name, length),
             None => self.lengths.remove(&name),
         };
-        self.used_bytes = self.used_bytes + new.unwrap_or(0) - old.unwrap_or(0);
+        if !name.is_set_aside() {
+            self.used_bytes = self.used_bytes + new.unwrap_or(0) - old.unwrap_or(0);
+        }
         if is_state(name) {
             self.state_bytes = self.state_bytes + new.unwrap_or(0) - old.unwrap_or(0);
         }

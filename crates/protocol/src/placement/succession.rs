@@ -1,6 +1,8 @@
 //! Chooses the disks and the leader of a supernode's next term: stand-ins for failed or slow disks, slots handed back
 //! to disks that have returned, and planned moves.
 
+use std::time::Duration;
+
 use super::{
     HealthView, Layout,
     layout::{Disk, sort_key, tiebreak},
@@ -19,6 +21,9 @@ pub(crate) const NEARLY_FULL: f64 = 0.75;
 /// The most peers that one term may replace. Any quorum of the new term then intersects any quorum of the old, which
 /// prevents split brain between two coordinators (R8).
 const MAX_REPLACED: usize = 2 * QUORUM - SLOTS - 1;
+
+/// A full disk that makes no progress with joining a term for so long has no room for the log.
+const NO_ROOM_TO_JOIN: Duration = Duration::from_secs(1);
 
 /// Why a term is to end, beyond what the health view shows.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -49,7 +54,9 @@ pub fn successor(
 ) -> Supernode {
     let mut draft = Draft { map, health_view, layout, cause, next: supernode.clone() };
     // Dead owners have the first pick of the spare nodes.
-    for change in [Draft::hand_back, Draft::replace_if_down, Draft::replace_if_slow_or_full] {
+    for change in
+        [Draft::hand_back, Draft::replace_if_no_room_to_join, Draft::replace_if_down, Draft::replace_if_slow_or_full]
+    {
         for index in 0..SLOTS {
             if draft.may_replace(supernode, index) {
                 change(&mut draft, index);
@@ -236,6 +243,28 @@ impl Draft<'_> {
         } else if self.layout.vacancy(&self.next, index).admits(to.node) {
             transfer_slot(&mut self.next.slots[index], to);
             self.next.slots[index].absent_owner = None;
+        }
+    }
+
+    /// Returns a slot to a previous owner, however full, if its owner has no room for the log. Such an owner confirms
+    /// no lookup. So on full disks, four restarts would otherwise end all reads, though every node were up again.
+    fn replace_if_no_room_to_join(&mut self, index: usize) {
+        let (Some(ended), slot) = (self.map.supernodes.get(&self.next.prefix), &self.next.slots[index]) else { return };
+        let Some(chain) = self.health_view.chain(ended).filter(|_| ended.slots[index].owner == slot.owner) else {
+            return;
+        };
+        let is_stuck = chain.awaited.iter().any(|(at, waited)| usize::from(*at) == index && *waited >= NO_ROOM_TO_JOIN)
+            && chain.survey.as_ref().is_some_and(|survey| survey.unjoined.contains(&(index as u8)));
+        if !is_stuck || !self.health_view.disk(slot.owner).is_some_and(|disk| disk.full) {
+            return;
+        }
+        let may_return = |holder: &Holder| {
+            self.usable(*holder).is_some()
+                && !slot.strays.contains(&holder.disk)
+                && self.layout.vacancy(&self.next, index).admits(holder.node)
+        };
+        if let Some(to) = slot.absent_owner.iter().chain(&slot.previous_owners).copied().find(may_return) {
+            transfer_slot(&mut self.next.slots[index], to);
         }
     }
 

@@ -31,6 +31,8 @@ pub enum DiskFault {
     Stalled,
     /// Something else has taken all but this many bytes of the file system.
     Crowded(u64),
+    /// Something else has taken all of the file system, and at once takes whatever is freed.
+    KeptFull,
     /// Each write and sync fails with this chance, having done any part of its work.
     Failing(f64),
     /// Each read fails with this chance.
@@ -108,7 +110,7 @@ impl SimDisk {
     pub fn rot(&self, count: usize) {
         let (dice, files) = (&self.world.dice, &mut self.state.lock().files);
         for _ in 0..count {
-            if let Some((name, file)) = dice.pick(files.iter_mut())
+            if let Some((name, file)) = dice.pick(files.iter_mut().filter(|(name, _)| holds_data(name)))
                 && let Some(offset) = file.rot(dice)
             {
                 tracing::info!("Rot {}/{name} at {offset} of {}", self.label, file.length());
@@ -120,7 +122,11 @@ impl SimDisk {
     pub fn spoil(&self, count: usize, spared: &str) {
         let (dice, files) = (&self.world.dice, &mut self.state.lock().files);
         for _ in 0..count {
-            let Some((name, file)) = dice.pick(files.iter_mut().filter(|(name, _)| *name != spared)) else { return };
+            let Some((name, file)) =
+                dice.pick(files.iter_mut().filter(|(name, _)| *name != spared && holds_data(name)))
+            else {
+                return;
+            };
             let (offset, sectors) = (dice.within(0..file.length().max(1)), dice.scale(1..=8));
             tracing::info!("Spoil {sectors} sectors of {}/{name} at {offset} of {}", self.label, file.length());
             file.spoil(offset, sectors);
@@ -272,6 +278,9 @@ impl Mounted {
     }
 
     fn free_bytes(&self, state: &State) -> u64 {
+        if state.fault == Some(DiskFault::KeptFull) {
+            return 0;
+        }
         self.disk.capacity_bytes.saturating_sub(state.used_bytes() + state.foreign_bytes)
     }
 }
@@ -364,6 +373,11 @@ impl Files for Mounted {
     fn space(&self) -> io::Result<Space> {
         self.inspect(|state| Ok(Space { total_bytes: self.disk.capacity_bytes, free_bytes: self.free_bytes(state) }))
     }
+}
+
+/// The other files only set space aside, nearly all the time, and would make harm to data rarer.
+fn holds_data(name: &str) -> bool {
+    !name.starts_with("overflow")
 }
 
 fn broken() -> io::Error {

@@ -12,13 +12,16 @@
 //!
 //! Journaling writes every byte twice. So on a disk that syncs quickly, a large append of fragments bypasses the
 //! journal as a *direct write*: the journal records only its checksum, and its file is synced as part of the commit.
+//!
+//! While the file system is full, small commits go to the [`overflow`] instead.
 
+pub(super) mod overflow;
 mod segment;
 mod sync_times;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use futures::{
     FutureExt,
@@ -31,12 +34,13 @@ use tokio::{
     time::Instant,
 };
 
-pub use self::segment::{recall_tails, replay};
+pub use self::segment::{Unreplayed, recall, replay, secure};
 use self::{
-    segment::{encode_group, flush},
+    overflow::Overflow,
+    segment::{catch_up, encode_group, flush},
     sync_times::SyncTimes,
 };
-use super::{DirectWrite, Edit, FileName, Store, Volume};
+use super::{DirectWrite, Edit, FileName, Store, Volume, space::no_room_for_batch, volume::copy_of};
 
 /// A group takes no more commits once it has this many bytes.
 const MAX_GROUP_BYTES: usize = 16 << 20;
@@ -64,17 +68,16 @@ pub(super) enum Request {
     Flush(oneshot::Sender<Option<Flush>>),
 }
 
-/// The commits that will share a sync.
-#[derive(Default)]
-struct Commits {
+struct Commit {
     edits: Vec<Edit>,
-    direct_writes: Vec<DirectWrite>,
-    replies: Vec<oneshot::Sender<Result<(), Fault>>>,
+    direct_write: Option<DirectWrite>,
+    is_batch: bool,
+    reply: oneshot::Sender<Result<(), Fault>>,
 }
 
-impl Commits {
-    fn changes(&self, name: FileName) -> bool {
-        self.edits.iter().any(|edit| edit.name() == name) || self.direct_writes.iter().any(|write| write.name == name)
+impl Commit {
+    fn names(&self) -> impl Iterator<Item = FileName> {
+        self.edits.iter().map(Edit::name).chain(self.direct_write.as_ref().map(|direct_write| direct_write.name))
     }
 }
 
@@ -82,7 +85,8 @@ pub(super) struct Journal {
     store: Arc<Store>,
     segment: u64,
     length: u64,
-    /// The files that the current segment has edits of.
+    /// The files that the current segment has edits of. While the disk overflows, also those of the overflow, and of
+    /// the segments that the mount could not replay.
     touched: BTreeSet<FileName>,
     /// The files of the last group's direct writes. A replay checks no others.
     last_bypassed: Vec<FileName>,
@@ -91,11 +95,14 @@ pub(super) struct Journal {
     /// Those who have asked for a flush, which begins once the last one is over.
     awaiting_flush: Vec<oneshot::Sender<Option<Flush>>>,
     sync_times: SyncTimes,
+    overflow: Overflow,
+    /// When a disk that overflows next looks for space.
+    next_look: Instant,
 }
 
 impl Journal {
-    pub fn new(store: Arc<Store>) -> Self {
-        let (touched, last_bypassed, last_flush, awaiting_flush) = Default::default();
+    pub fn new(store: Arc<Store>, Unreplayed { touched, overflow }: Unreplayed) -> Self {
+        let (last_bypassed, last_flush, awaiting_flush) = Default::default();
         Self {
             store,
             segment: 0,
@@ -105,11 +112,17 @@ impl Journal {
             last_flush,
             awaiting_flush,
             sync_times: SyncTimes::new(),
+            overflow,
+            next_look: Instant::now(),
         }
     }
 
     pub async fn run(mut self, mut requests: mpsc::Receiver<Request>) {
         loop {
+            if self.store.volume.is_overflowing() && Instant::now() >= self.next_look {
+                self.end_overflow_if_there_is_space().await;
+                self.next_look = Instant::now() + IDLE_FLUSH_INTERVAL;
+            }
             let first = tokio::select! {
                 biased;
                 () = self.flushed(), if !self.awaiting_flush.is_empty() => {
@@ -119,15 +132,14 @@ impl Journal {
                 first = tokio::time::timeout(IDLE_FLUSH_INTERVAL, requests.recv()) => first,
             };
             let Ok(first) = first else {
-                self.rotate_unless_flushing().await;
                 self.store.measure_space().await;
+                self.rotate_unless_flushing().await;
                 continue;
             };
             let Some(first) = first else { return };
-            for Commits { edits, direct_writes, replies } in self.gather(first, &mut requests).await {
-                if !replies.is_empty() {
-                    let outcome = self.commit(edits, direct_writes).await;
-                    replies.into_iter().for_each(|reply| drop(reply.send(outcome.clone())));
+            for commits in self.gather(first, &mut requests).await {
+                if !commits.is_empty() {
+                    self.commit_group(commits).await;
                 }
             }
             let (usual, longest) = self.segment_bytes();
@@ -153,8 +165,8 @@ impl Journal {
 
     /// Forms two groups from the waiting requests: of those that go ahead, and of the batches. While there are only bulk
     /// commits, it waits a moment for more.
-    async fn gather(&mut self, first: Request, requests: &mut mpsc::Receiver<Request>) -> [Commits; 2] {
-        let (mut ahead, mut batches, mut weight) = (Commits::default(), Commits::default(), 0);
+    async fn gather(&mut self, first: Request, requests: &mut mpsc::Receiver<Request>) -> [Vec<Commit>; 2] {
+        let (mut ahead, mut batches, mut weight) = (Vec::new(), Vec::<Commit>::new(), 0);
         let (mut next, mut gather_until) = (Some(first), Some(Instant::now() + GROUP_COMMIT_DELAY));
         let mut has_bulk = false;
         while let Some(request) = next {
@@ -167,13 +179,13 @@ impl Journal {
                     has_bulk |= pace == Some(Pace::Bulk) && (direct_write.is_some() || edits.len() > 1);
                     let has_no_fragments = direct_write.is_none() && edits.len() == 1;
                     let is_urgent = pace.is_none_or(|pace| pace == Pace::Prompt && has_no_fragments);
-                    let goes_ahead = is_urgent && !edits.iter().any(|edit| batches.changes(edit.name()));
+                    let is_in_a_batch =
+                        |edit: &Edit| batches.iter().flat_map(Commit::names).any(|it| it == edit.name());
+                    let goes_ahead = is_urgent && !edits.iter().any(is_in_a_batch);
                     let commits = if goes_ahead { &mut ahead } else { &mut batches };
                     weight += edits.iter().map(Edit::weight).sum::<usize>();
                     weight += direct_write.as_ref().map_or(0, |direct_write| direct_write.bytes.len());
-                    commits.edits.extend(edits);
-                    commits.direct_writes.extend(direct_write);
-                    commits.replies.push(reply);
+                    commits.push(Commit { edits, direct_write, is_batch: pace.is_some(), reply });
                 }
             }
             next = match gather_until {
@@ -184,9 +196,7 @@ impl Journal {
         }
         // Going ahead costs a sync. That is worth it only where there are bulk writes to pass.
         if !has_bulk {
-            ahead.edits.append(&mut batches.edits);
-            ahead.direct_writes.append(&mut batches.direct_writes);
-            ahead.replies.append(&mut batches.replies);
+            ahead.append(&mut batches);
         }
         [ahead, batches]
     }
@@ -213,7 +223,20 @@ impl Journal {
         }
     }
 
-    async fn commit(&mut self, mut edits: Vec<Edit>, mut direct_writes: Vec<DirectWrite>) -> Result<(), Fault> {
+    /// Makes commits durable with one sync, and answers them.
+    async fn commit_group(&mut self, commits: Vec<Commit>) {
+        if !self.store.volume.is_overflowing() {
+            let edits = commits.iter().flat_map(|commit| commit.edits.clone()).collect();
+            let direct_writes = commits.iter().filter_map(|commit| commit.direct_write.clone()).collect();
+            if let Some(outcome) = self.commit(edits, direct_writes).await.transpose() {
+                return commits.into_iter().for_each(|commit| drop(commit.reply.send(outcome.clone())));
+            }
+        }
+        self.commit_to_overflow(commits).await;
+    }
+
+    /// Returns `None`, with nothing written, if the disk has to overflow.
+    async fn commit(&mut self, mut edits: Vec<Edit>, mut direct_writes: Vec<DirectWrite>) -> Result<Option<()>, Fault> {
         let too_short =
             direct_writes.extract_if(.., |direct_write| !self.sync_times.is_worth_a_sync(direct_write.bytes.len()));
         edits.extend(too_short.map(|DirectWrite { name, offset, bytes }| Edit::Write { name, offset, bytes }));
@@ -224,12 +247,16 @@ impl Journal {
                 edit => self.touched.insert(edit.name()),
             };
         }
-        self.last_bypassed = direct_writes.iter().map(|direct_write| direct_write.name).collect();
+        let bypassed = direct_writes.iter().map(|direct_write| direct_write.name).collect();
         let (segment, offset, began) = (FileName::Journal(self.segment), self.length, Instant::now());
         let limits = self.store.limits;
         let has_many_files = self.bytes_for_files() > limits.segment_bytes;
         let write = move |volume: &Volume| {
             let group = encode_group(&edits, &direct_writes, &limits);
+            volume.measure_space();
+            if volume.overflows_with(2 * group.len() + direct_writes.iter().map(|it| it.bytes.len()).sum::<usize>()) {
+                return Ok(None);
+            }
             volume.write(segment, offset, &group)?;
             volume.sync(segment)?;
             edits.iter().try_for_each(|edit| match edit {
@@ -243,21 +270,75 @@ impl Journal {
                 volume.sync(direct_write.name)?;
             }
             volume.measure_space();
-            Ok(group.len() as u64)
+            Ok(Some(group.len() as u64))
         };
-        self.length += self.store.run_timed(write).await?;
+        let Some(length) = self.store.run_timed(write).await? else { return Ok(None) };
+        (self.length, self.last_bypassed) = (self.length + length, bypassed);
         self.sync_times.note(began.elapsed() / syncs);
-        Ok(())
+        Ok(Some(()))
+    }
+
+    /// Saves those of the commits that the overflow has room for, and refuses the others.
+    async fn commit_to_overflow(&mut self, commits: Vec<Commit>) {
+        gridvault_protocol::mark("a commit to the overflow");
+        self.touched.extend(commits.iter().flat_map(Commit::names));
+        let (mut replies, mut wanted) = (Vec::new(), Vec::new());
+        for commit in commits {
+            if commit.names().any(FileName::is_container) && commit.is_batch {
+                drop(commit.reply.send(Err(no_room_for_batch())));
+            } else {
+                replies.push(commit.reply);
+                wanted.push((commit.edits, commit.is_batch));
+            }
+        }
+        let mut overflow = self.overflow.clone();
+        let write = move |volume: &Volume| {
+            let added = Vec::from_iter(wanted.iter().map(|(edits, is_batch)| overflow.add(volume, edits, *is_batch)));
+            if added.iter().any(Result::is_ok) {
+                overflow.save(volume)?;
+            }
+            let saved = wanted.into_iter().zip(&added).filter(|(_, added)| added.is_ok());
+            saved.flat_map(|((edits, _), _)| edits).for_each(|edit| volume.lay_over(edit));
+            Ok((overflow, added))
+        };
+        match self.store.run_timed(write).await {
+            Ok((overflow, added)) => {
+                self.overflow = overflow;
+                replies.into_iter().zip(added).for_each(|(reply, added)| drop(reply.send(added)));
+            }
+            Err(fault) => replies.into_iter().for_each(|reply| drop(reply.send(Err(fault.clone())))),
+        }
+    }
+
+    async fn end_overflow_if_there_is_space(&mut self) {
+        self.flushed().await;
+        let (touched, limits, draft) = (self.touched.clone(), self.store.limits, self.store.draft());
+        let end = move |volume: &Volume| {
+            if !volume.has_room_to_end_overflow(draft) {
+                return Ok(false);
+            }
+            // It may stop with the journal half emptied, which only a new mount can make sense of.
+            catch_up(volume, &touched, &limits).inspect_err(|error| volume.fail(copy_of(error)))?;
+            volume.set_overflowing(false);
+            io::Result::Ok(true)
+        };
+        if self.store.run(end).await == Ok(true) {
+            gridvault_protocol::mark("an overflow that ends");
+            (self.touched, self.last_bypassed, self.overflow) = Default::default();
+            (self.segment, self.length) = (self.segment + 1, 0);
+        }
     }
 
     /// Begins a new segment, and starts to flush the current segment in the background.
     async fn rotate(&mut self) {
-        if self.length > 0 {
+        // The flush has to write the tails.
+        if self.length > 0 && !self.store.volume.overflows_with(0) {
             // At most two segments exist, and they are deleted in order. A failure is remembered by the volume.
             self.flushed().await;
             let (store, segment) = (self.store.clone(), FileName::Journal(self.segment));
             let touched = self.touched.clone();
-            let flush = async move { store.run(move |volume| flush(volume, &touched, &[segment])).await };
+            let flush = move |volume: &Volume| flush(volume, &touched, &[segment]).map(|()| volume.set_space_aside());
+            let flush = async move { store.run(flush).await };
             let flush = self.store.host.detach(flush).boxed().shared();
             self.last_flush = Some((flush, std::mem::take(&mut self.touched)));
             (self.segment, self.length) = (self.segment + 1, 0);

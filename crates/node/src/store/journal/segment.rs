@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    ops::Range,
 };
 
 use gridvault_protocol::{
@@ -12,6 +13,7 @@ use gridvault_protocol::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::overflow::{self, Overflow};
 use crate::store::{DirectWrite, Edit, FileName, Volume};
 
 /// The most bytes that a frame takes besides the file data in it.
@@ -101,9 +103,22 @@ struct Committed {
     synced: BTreeMap<FileName, (FileName, u64)>,
     /// The direct writes of the very last group. Those of earlier groups were synced before the next was written.
     last_bypassed: Vec<Bypassed>,
+    /// Where that group lies.
+    last_group: Option<(FileName, Range<u64>)>,
 }
 
 impl Committed {
+    fn of(volume: &Volume, limits: &Limits) -> io::Result<Self> {
+        let mut committed = Self::default();
+        segments_of(volume).into_iter().try_for_each(|segment| committed.scan(volume, segment, limits))?;
+        Ok(committed)
+    }
+
+    /// Whether a segment has more than its complete groups.
+    fn has_loose_end(&self, volume: &Volume) -> bool {
+        self.ends.iter().any(|&(segment, end)| volume.length(segment) != Some(end))
+    }
+
     fn scan(&mut self, volume: &Volume, segment: FileName, limits: &Limits) -> io::Result<()> {
         let mut frames = read_frames(volume, segment, volume.length(segment).unwrap_or(0), limits);
         let (mut end, mut synced, mut bypassed) = (0, Vec::new(), Vec::new());
@@ -116,6 +131,7 @@ impl Committed {
                 Entry::Bypassed(direct_write) => bypassed.push(direct_write),
                 Entry::End => {
                     self.synced.extend(synced.drain(..));
+                    self.last_group = Some((segment, end..frames.offset()));
                     (end, self.last_bypassed) = (frames.offset(), std::mem::take(&mut bypassed));
                 }
             }
@@ -148,19 +164,70 @@ fn segments_of(volume: &Volume) -> Vec<FileName> {
     volume.names().into_iter().filter(|name| matches!(name, FileName::Journal(_))).collect()
 }
 
-/// Brings back the tails that a process had in memory when it ended, without writing to the disk. The volume must then
-/// only be read.
-pub fn recall_tails(volume: &Volume, limits: &Limits) -> io::Result<()> {
-    let mut committed = Committed::default();
-    segments_of(volume).into_iter().try_for_each(|segment| committed.scan(volume, segment, limits))?;
-    committed.for_each_edit(volume, limits, |edit| {
-        volume.recall_tail(edit);
-        Ok(())
-    })
+/// What a mount has left in the journal, if it could not replay it.
+#[derive(Default)]
+pub struct Unreplayed {
+    /// The files that a replay could change.
+    pub(super) touched: BTreeSet<FileName>,
+    pub(super) overflow: Overflow,
 }
 
-/// Applies what a crash left in the journal, and empties the journal. Only one frame is held in memory at a time, so
-/// the journal is read twice: the first pass finds out which groups are complete.
+/// Shows the files as a replay would leave them, without writing to the disk.
+pub fn recall(volume: &Volume, limits: &Limits) -> io::Result<Unreplayed> {
+    let committed = Committed::of(volume, limits)?;
+    let mut touched = BTreeSet::from_iter(committed.last_bypassed.iter().map(|direct_write| direct_write.name));
+    let mut lay_over = |edit: Edit| {
+        edit.check_length()?;
+        touched.insert(edit.name());
+        // The journal may have gigabytes of fragments, most of which their containers have too.
+        let is_there = matches!(&edit, Edit::Write { name, offset, bytes }
+            if name.is_container() && volume.read(*name, *offset, bytes.len()).is_ok_and(|there| there == *bytes));
+        if !is_there {
+            volume.lay_over(edit);
+        }
+        Ok(())
+    };
+    committed.for_each_edit(volume, limits, &mut lay_over)?;
+    let overflow = Overflow::load(volume)?;
+    overflow.edits().try_for_each(lay_over)?;
+    Ok(Unreplayed { touched, overflow })
+}
+
+/// For a disk with no space for a replay: makes all that [`recall`] will show durable, by writing only in place.
+pub fn secure(volume: &Volume, limits: &Limits) -> io::Result<()> {
+    let committed = Committed::of(volume, limits)?;
+    // Only the last group can have missed its sync. If that sync failed, no later one would find the bytes.
+    if let Some((segment, group)) = committed.last_group.clone() {
+        for offset in group.clone().step_by(limits.piece_bytes) {
+            let length = (group.end - offset).min(limits.piece_bytes as u64) as usize;
+            volume.write(segment, offset, &volume.read(segment, offset, length)?)?;
+        }
+    }
+    let mut unsynced = BTreeSet::from_iter(segments_of(volume));
+    if committed.has_loose_end(volume) {
+        unsynced.extend(volume.names());
+    }
+    for direct_write in &committed.last_bypassed {
+        direct_write.cut_off_if_torn(volume)?;
+        unsynced.insert(direct_write.name);
+    }
+    flush(volume, &unsynced, &[])?;
+    overflow::secure(volume)
+}
+
+/// Ends an overflow: brings the `touched` files up to date while they are being read, and empties the journal and its
+/// overflow.
+pub fn catch_up(volume: &Volume, touched: &BTreeSet<FileName>, limits: &Limits) -> io::Result<()> {
+    // Fragments that the overlay has left out may be only in the page cache, after a failed sync.
+    let rewrite = |edit: Edit| if edit.name().is_container() { edit.apply(volume) } else { Ok(()) };
+    Committed::of(volume, limits)?.for_each_edit(volume, limits, rewrite)?;
+    volume.write_overlay()?;
+    flush(volume, touched, &segments_of(volume))?;
+    overflow::clear(volume)
+}
+
+/// Applies what a crash left in the journal and its overflow, and empties both. Only one frame is held in memory at a
+/// time, so the journal is read twice: the first pass finds out which groups are complete.
 pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
     let segments = segments_of(volume);
     let mut committed = Committed::default();
@@ -175,9 +242,13 @@ pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
         touched.insert(edit.name());
         edit.apply(volume)
     })?;
+    for edit in Overflow::load(volume)?.edits() {
+        touched.insert(edit.name());
+        edit.apply(volume)?;
+    }
     // Edits that lay past a corrupt frame may have been applied, and be only in the page cache, where they would pass
     // for durable. So every file is synced.
-    if committed.ends.iter().any(|&(segment, end)| volume.length(segment) != Some(end)) {
+    if committed.has_loose_end(volume) {
         touched.extend(volume.names());
     }
     let last_bypassed = committed.last_bypassed;
@@ -185,7 +256,9 @@ pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
     touched.extend(
         last_bypassed.iter().map(|direct_write| direct_write.name).filter(|name| volume.length(*name).is_some()),
     );
-    flush(volume, &touched, &segments)
+    flush(volume, &touched, &segments)?;
+    // Even if it seems empty, which after a failed sync it may be only in the page cache.
+    overflow::clear(volume)
 }
 
 /// Syncs the files that some segments have touched, and then deletes those segments.

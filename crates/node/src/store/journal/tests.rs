@@ -247,8 +247,37 @@ fn tails_are_recalled_from_the_journal_but_for_what_was_cut_off() {
         let volume = volume_in(&folder);
         volume.write(FileName::Journal(0), 0, &encode_group(&edits, &[], &Limits::default())).unwrap();
         volume.write(CONTAINER, 0, found.as_bytes()).unwrap();
-        recall_tails(&volume, &Limits::default()).unwrap();
+        recall(&volume, &Limits::default()).unwrap();
         assert_eq!(volume.read_all(CONTAINER).unwrap(), b"abcdef");
         assert_eq!(std::fs::read(folder.path().join(CONTAINER.to_string())).unwrap(), found.as_bytes());
+    }
+}
+
+#[tokio::test]
+async fn a_disk_of_the_previous_format_keeps_its_id_and_gets_an_overflow() {
+    let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
+    let disk = OsDisk::open(folder.path()).unwrap();
+    disk.files().write("identity", 0, &gridvault_protocol::frame::encode_twice(&(5u32, 77u64))).unwrap();
+    let (store, _) = Store::open(&tasks, disk, None, Limits::default(), Arc::default()).await.unwrap();
+    assert_eq!(store.id.0, 77);
+    assert!(overflow::capacity(&store.volume) > 0);
+}
+
+#[test]
+fn either_copy_of_the_overflow_will_do_and_a_replay_empties_both() {
+    for rotten in [0, 1].map(FileName::Overflow) {
+        let folder = tempfile::tempdir().unwrap();
+        let (volume, mut saved) = (volume_in(&folder), Overflow::default());
+        overflow::allocate(&volume, true);
+        saved.add(&volume, &Edit::replace(FileName::Map, "old"), false).unwrap();
+        saved.save(&volume).unwrap();
+        volume.write(rotten, 17, b"?").unwrap();
+        replay(&volume, &Limits::default()).unwrap();
+        assert_eq!(volume.read_all(FileName::Map).unwrap(), b"old");
+
+        volume.write(FileName::Map, 0, b"new").unwrap();
+        volume.write(FileName::Overflow(0), 0, b"?").unwrap();
+        replay(&volume, &Limits::default()).unwrap();
+        assert_eq!(volume.read_all(FileName::Map).unwrap(), b"new");
     }
 }

@@ -1,0 +1,17 @@
+# A restart on full file systems ended all reads
+
+**How it showed.** Nodes that started on full file systems came up with their disks failed, and no backup could be
+restored, however old.
+
+**Cause.** Every mount writes: the replay of the journal, then the promises and the map. A disk that failed at that
+joined no term. It also showed its files half replayed, without the newest fragments and perhaps with an old promise.
+
+**Fix.** A mount whose replay fails, for any reason, lays the journal's edits over the files in memory. If the reason
+was lack of space, it makes the journal durable in place, and goes on in the
+[overflow](197-restores-stop-when-file-systems-fill.md). `inspect` reads a journal in the same way, which replaces the
+code that recalled only appends.
+
+**Test.** `r13_restores_go_on_after_power_cuts_on_file_systems_that_are_kept_full` in `tools/sim/tests/shortages.rs`.
+
+**Cost.** Such a mount reads the journal up to five times, and keeps in memory the logs' edits and the fragments that
+their containers lack. After a power cut, that can be as much as the kernel had not written back. Not measured.
