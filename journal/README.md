@@ -202,6 +202,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 187 [After a power cut, backups of directories read all files](187-power-cut-makes-backups-read-all-files.md)
 - 197 [Restores stopped when other programs filled the file systems](197-restores-stop-when-file-systems-fill.md)
 - 198 [A restart on full file systems ended all reads](198-full-disks-restart-loses-all-reads.md)
+- 161 [`node forget` trusted an old copy](161-forget-trusts-an-old-copy.md)
+- 162 [The margin trusted an old disk](162-margin-trusts-an-old-disk.md)
 
 ## Old words
 

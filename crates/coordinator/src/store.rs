@@ -6,7 +6,9 @@ use gridvault_platform::{MAX_MESSAGE_BYTES, OtherVersion, Registry, RegistryErro
 use gridvault_protocol::{limits::MAX_MAP_BYTES, map::Map};
 
 pub const MAP_KEY: &str = "map";
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
+/// Format 5 only adds a variant, so a map of this format is also one of that.
+const LAST_FORMAT: u8 = 4;
 /// The zstd level. A map names the same disks again and again, and lower levels cannot match thousands of them.
 const LEVEL: i32 = 3;
 // A whole map goes to a node in one message, which must also fit the message's other fields.
@@ -73,7 +75,9 @@ pub fn encode_map(map: &Map) -> Result<Vec<u8>, StoreError> {
 
 pub fn decode_map(bytes: &[u8]) -> Result<Arc<Map>, StoreError> {
     let (format, compressed) = bytes.split_first().ok_or_else(|| format_error("it is empty"))?;
-    OtherVersion::check("its format", *format, FORMAT).map_err(format_error)?;
+    if *format != LAST_FORMAT {
+        OtherVersion::check("its format", *format, FORMAT).map_err(format_error)?;
+    }
     let mut decompressor = zstd::Decoder::with_buffer(compressed).map_err(format_error)?.take(MAX_MAP_BYTES as u64 + 1);
     let mut decompressed = Vec::new();
     if decompressor.read_to_end(&mut decompressed).map_err(format_error)? > MAX_MAP_BYTES {

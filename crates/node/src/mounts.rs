@@ -4,6 +4,8 @@ use std::{io, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use gridvault_platform::Disk;
+use gridvault_protocol::map::Holder;
+use gridvault_wire::control::Probe;
 use tokio::time::Instant;
 
 use crate::{Node, peer::Peer, store::may_pass};
@@ -12,6 +14,7 @@ const REMOUNT_EVERY: Duration = Duration::from_secs(2);
 /// A mount reads all the disk's logs. So the pause after one is at least this many times as long as it took.
 const PAUSE_PER_MOUNT: u32 = 4;
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Node {
     /// Fails if no disk can be used, or if two are copies of the same disk. Returns the disks to try again.
@@ -54,7 +57,7 @@ impl Node {
                 }
             }
             for (index, old) in self.peers().into_iter().enumerate() {
-                if !old.store.may_recover() {
+                if !old.store.may_recover() && !self.renew_if_locked_out(&old).await {
                     continue;
                 }
                 old.unmount().await;
@@ -68,6 +71,25 @@ impl Node {
 
     async fn mount(&self, disk: Arc<dyn Disk>) -> io::Result<Arc<Peer>> {
         Peer::mount(self, disk.clone()).await.inspect_err(|error| tracing::error!("{}", cannot_use(&*disk, error)))
+    }
+
+    /// R20: gives a disk an id of its own if a block may be lost, and another node is using a disk with the same id. The
+    /// disk in use may be an old copy of this one. Under a new id, this one offers its fragments as any stray does.
+    ///
+    /// If the other node is down, the disk keeps its id, with which it can take the other's place.
+    async fn renew_if_locked_out(&self, disk: &Peer) -> bool {
+        let Some(map) = self.map().filter(|map| map.loss_suspected) else { return false };
+        let is_elsewhere = |it: &Holder| map.nodes[&it.node].info.name != self.config.info.name;
+        let Some(other) = map.holder_of(disk.store.id).filter(is_elsewhere) else { return false };
+        let Ok(report) = self.rpc.ask(other.node, &Probe::default(), PROBE_TIMEOUT).await else { return false };
+        // With different maps, each of the two nodes might take its own disk for the spare one.
+        let agrees = report.is_from(other.node, &map) && report.map == Some((map.grid, map.version));
+        let is_in_use = agrees && report.disks.iter().any(|it| it.id == other.disk && !it.failed);
+        if is_in_use {
+            tracing::warn!(disk = disk.store.disk.label(), "a copy of another node's disk gets a new id");
+            gridvault_protocol::mark("a copy of a disk that becomes a disk of its own");
+        }
+        is_in_use && disk.store.renew_id().await.is_ok()
     }
 
     fn has_mounted(&self, disk: &Peer) -> bool {

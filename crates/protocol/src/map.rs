@@ -307,11 +307,15 @@ pub struct Leader {
 
 /// Where fragment *i* of each of a supernode's blocks belongs, and where else it may still be.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredSlot", into = "StoredSlot")]
 pub struct Slot {
     /// The disk that takes this term's batches. Like `mount`, it changes only with the term.
     pub owner: Holder,
     /// The owner's mount when the term was made, if it was up. No other mount can join the term.
     pub mount: Option<Mount>,
+    /// No survey has yet seen `mount` with all that the slot should have, so the disk may be an old one (R8). This is
+    /// how the map carries what a mount has shown from one term into the next. Never set without a mount.
+    pub unproven: bool,
     /// Earlier owners that may still have fragments, oldest first. They are dropped once the owner has caught up.
     pub previous_owners: Vec<Holder>,
     /// Those of the previous owners that had been dropped, and were put back to be read for damaged blocks (R20).
@@ -321,10 +325,46 @@ pub struct Slot {
     pub absent_owner: Option<Holder>,
 }
 
+/// A slot as it is encoded.
+#[derive(Serialize, Deserialize)]
+struct StoredSlot {
+    owner: Holder,
+    mount: StoredMount,
+    previous_owners: Vec<Holder>,
+    strays: Vec<DiskId>,
+    absent_owner: Option<Holder>,
+}
+
+/// The first two variants are encoded as an `Option` is, so the maps of format 4 can be read as they are.
+#[derive(Serialize, Deserialize)]
+enum StoredMount {
+    Down,
+    Proven(Mount),
+    Unproven(Mount),
+}
+
+impl From<Slot> for StoredSlot {
+    fn from(Slot { owner, mount, unproven, previous_owners, strays, absent_owner }: Slot) -> Self {
+        let mount = mount.map_or(StoredMount::Down, if unproven { StoredMount::Unproven } else { StoredMount::Proven });
+        Self { owner, mount, previous_owners, strays, absent_owner }
+    }
+}
+
+impl From<StoredSlot> for Slot {
+    fn from(StoredSlot { owner, mount, previous_owners, strays, absent_owner }: StoredSlot) -> Self {
+        let (mount, unproven) = match mount {
+            StoredMount::Down => (None, false),
+            StoredMount::Proven(mount) => (Some(mount), false),
+            StoredMount::Unproven(mount) => (Some(mount), true),
+        };
+        Self { owner, mount, unproven, previous_owners, strays, absent_owner }
+    }
+}
+
 impl Slot {
     /// A slot that has had no other owner.
     pub fn new(owner: Holder, mount: Option<Mount>) -> Self {
-        Self { owner, mount, previous_owners: Vec::new(), strays: Vec::new(), absent_owner: None }
+        Self { owner, mount, unproven: false, previous_owners: Vec::new(), strays: Vec::new(), absent_owner: None }
     }
 
     /// Whether `holder` is a stray. The grid had stopped relying on that disk before it came back, so its silence or

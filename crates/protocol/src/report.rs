@@ -181,6 +181,8 @@ pub struct Survey {
     /// Slots whose owners had not joined the term when they were asked. They may have joined since, or have the log
     /// from the term before, so this does not show that anything is missing.
     pub unjoined: Vec<u8>,
+    /// Slots whose owners have files that must be verified before they count (R8). The spreads include those files.
+    pub unverified: Vec<u8>,
     /// For each slot, whether its owner has joined the term and holds, checked, all that it should.
     pub caught_up: [bool; SLOTS],
     /// Slots whose absent owners did not answer the leader. Handing such a slot back would only stall writes again.

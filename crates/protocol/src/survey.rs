@@ -377,11 +377,13 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
         absent_owner
             .is_some_and(|absent_owner| answered.iter().all(|(previous_owner, _)| *previous_owner != absent_owner))
     };
+    let is_unverified = |slot: &u8| findings.iter().any(|it| it.owners[usize::from(*slot)] == Possession::Unproven);
     Survey {
         unreached_absent_owners: (0..SLOTS as u8).filter(absent_owner_unreached).collect(),
         inherits: state.contents().inherited_bytes > 0,
         spreads: spreads.into_iter().collect(),
         unjoined: (0..SLOTS as u8).filter(|slot| joined(usize::from(*slot)).is_none()).collect(),
+        unverified: (0..SLOTS as u8).filter(is_unverified).collect(),
         caught_up,
         pending_bytes: findings.iter().map(pending).sum(),
         endangered_blocks: shortages().map(|shortage| shortage.endangered).sum(),

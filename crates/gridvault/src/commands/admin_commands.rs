@@ -151,7 +151,7 @@ async fn forget(client: &Client, name: String, accept_data_loss: bool) -> anyhow
             supernodes(cost.supernodes)
         )),
         ForgetCost { unreadable_supernodes, .. } => note(format_args!(
-            "Gave up {what}. Some blocks of {} cannot be read; `gridvault verify` names the backups affected. \
+            "Gave up {what}. Some blocks of {} may be unreadable; `gridvault verify` names the backups affected. \
              Keep the disks: if they ever work again, in any node, the grid repairs those blocks from them.",
             supernodes(unreadable_supernodes)
         )),

@@ -25,7 +25,16 @@ struct Identity {
 impl Store {
     /// Rewrites the identity file and flushes the journal, so that bit rot cannot build up unseen in either.
     pub async fn refresh(&self) -> Result<(), Fault> {
-        let identity = frame::encode_twice(&Identity { format: FORMAT, disk: self.id });
+        self.commit_identity(self.id).await
+    }
+
+    /// Makes this a new disk in the eyes of the grid, from its next mount on. It keeps all its files.
+    pub async fn renew_id(&self) -> Result<(), Fault> {
+        self.commit_identity(DiskId(self.host.random())).await
+    }
+
+    async fn commit_identity(&self, disk: DiskId) -> Result<(), Fault> {
+        let identity = frame::encode_twice(&Identity { format: FORMAT, disk });
         self.commit(Edit::replace(FileName::Identity, identity)).await?;
         self.flush_journal().await
     }

@@ -78,7 +78,7 @@ impl HealthView {
         self.disks.keys().map(|holder| holder.node).collect()
     }
 
-    /// Whether some node that is up has this disk, or a copy of it, and does not use it.
+    /// Whether some node that is up has this disk, or a copy of it of any age, and does not use it.
     pub fn has_spare(&self, disk: DiskId) -> bool {
         self.spares.contains(&disk)
     }
@@ -145,7 +145,9 @@ impl HealthView {
         live.map(|(holder, _)| holder.node)
     }
 
-    /// Each set of nodes on which some of the supernode's blocks depend.
+    /// Each set of nodes on which some of the supernode's blocks depend. The margin and `node forget` go by this, so it
+    /// has only what a disk that works now has shown under its present mount: in this term's survey or, until there is
+    /// one, in an earlier term's.
     pub fn holdings(&self, supernode: &Supernode) -> Vec<Vec<NodeId>> {
         let survey = self.survey(supernode);
         let has_joined = |index: usize| survey.is_some_and(|survey| !survey.unjoined.contains(&(index as u8)));
@@ -153,8 +155,16 @@ impl HealthView {
         let has_log =
             |(index, slot): &(usize, &Slot)| self.serves(slot) && (has_joined(*index) || !self.is_behind(slot));
         let log = supernode.slots.iter().enumerate().filter(has_log).map(|(_, slot)| slot.owner.node).collect();
+        let verified = |spread: &Spread| {
+            let mut spread = *spread;
+            for (index, fragment) in (0..).zip(&mut spread) {
+                let is_unverified = survey.is_some_and(|survey| survey.unverified.contains(&index));
+                fragment.take_if(|(holder, _)| is_unverified && *holder == supernode.slots[usize::from(index)].owner);
+            }
+            self.holding(&spread).collect()
+        };
         let spreads = survey.iter().flat_map(|survey| survey.spreads.iter().chain(&survey.unconfirmed_spreads));
-        spreads.map(|spread| self.holding(spread).collect()).chain([log]).collect()
+        spreads.map(verified).chain([log]).collect()
     }
 
     /// The fewest fragments that any of the supernode's blocks is known to have. This is what operators are told.
@@ -169,8 +179,13 @@ impl HealthView {
         survey.spreads.iter().map(|spread| self.holding(spread).count()).fold(logs, usize::min)
     }
 
+    /// Until its term has a survey, a supernode may be the one for whose sake the map suspects a loss.
+    pub fn may_have_lost_blocks(&self, map: &Map, supernode: &Supernode) -> bool {
+        self.survey(supernode).map_or(map.loss_suspected, |survey| survey.lost_blocks > 0)
+    }
+
     /// Whether the slot's owner is down, or may lack some of its fragments.
     pub fn is_behind(&self, slot: &Slot) -> bool {
-        self.disk(slot.owner).is_none() || !slot.previous_owners.is_empty()
+        self.disk(slot.owner).is_none() || slot.unproven || !slot.previous_owners.is_empty()
     }
 }

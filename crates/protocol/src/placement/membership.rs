@@ -12,6 +12,12 @@ use crate::{
     report::NodeReport,
 };
 
+const IF_DISK_IS_AWAY: &str = "Start the nodes that are down, or put their disks into other nodes, and let those that \
+    have just started catch up. If the disks are destroyed, pass --accept-data-loss";
+const IF_DISK_HAS_TURNED_UP: &str = "Another node has one of its disks, but that may be an old copy, and does not \
+    count. Start the nodes that are down. If you cannot, pass --accept-data-loss: the grid then uses what that disk \
+    has, and deletes nothing. Keep the original until `gridvault verify` has passed";
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     #[error("{0} has the disks of another grid; check which coordinators it is given, and which registry they use")]
@@ -26,12 +32,12 @@ pub enum Refusal {
     )]
     DiskOfAbsentNode { name: String, owner: String },
     #[error(
-        "that could lose data: in {} of the {} supernodes that may need {name}, the disks that are up have under 9 \
-         fragments of some blocks (at worst only {} of 12). Start the nodes that are down, or put their disks into \
-         other nodes. If those disks are destroyed, pass --accept-data-loss",
-        cost.unreadable_supernodes, cost.supernodes, cost.fewest_fragments
+        "that could lose data: in {} of the {} supernodes that may need {name}, the disks that are up have shown \
+         under 9 fragments of some blocks (at worst only {} of 12). {}",
+        cost.unreadable_supernodes, cost.supernodes, cost.fewest_fragments,
+        if *has_turned_up { IF_DISK_HAS_TURNED_UP } else { IF_DISK_IS_AWAY }
     )]
-    WouldLoseData { name: String, cost: ForgetCost },
+    WouldLoseData { name: String, cost: ForgetCost, has_turned_up: bool },
     #[error("there is no node named {0}")]
     NoSuchNode(String),
     #[error("{0} is up with all its disks; drain it and stop it before forgetting it")]
@@ -184,11 +190,10 @@ pub fn forget(
     if health_view.is_up(node) && disks.is_empty() {
         return Err(Refusal::StillUp(name.into()));
     }
-    // A disk that has turned up in another node is not lost: forgetting its old node lets the new one use it.
-    let lost: Vec<_> = disks.iter().copied().filter(|holder| !health_view.has_spare(holder.disk)).collect();
-    let cost = cost_of_forgetting(map, health_view, &lost);
+    let cost = cost_of_forgetting(map, health_view, &disks);
     if cost.unreadable_supernodes > 0 && !accept_data_loss {
-        return Err(Refusal::WouldLoseData { name: name.into(), cost });
+        let has_turned_up = disks.iter().any(|holder| health_view.has_spare(holder.disk));
+        return Err(Refusal::WouldLoseData { name: name.into(), cost, has_turned_up });
     }
     disks.into_iter().for_each(|holder| remove_disk(map, holder));
     if !health_view.is_up(node) {
@@ -198,15 +203,11 @@ pub fn forget(
 }
 
 /// How much redundancy would be left without `disks`. Other disks that are down do not count, since they may never
-/// return.
+/// return. Nor does a disk that has turned up in another node: it may be an old copy, and no leader has seen its files.
 fn cost_of_forgetting(map: &Map, health_view: &HealthView, disks: &[Holder]) -> ForgetCost {
     let fragments_left = |supernode: &Supernode| {
-        let survey = health_view.survey(supernode);
-        // Until a leader has looked, any holder of a slot may be the one that has a fragment.
-        let all_up = || supernode.slots.iter().filter(|slot| slot.holders().all(|it| health_view.disk(it).is_some()));
-        let left = if survey.is_some() { health_view.known_fragments(supernode) } else { all_up().count() };
-        let may_have_lost_blocks = survey.map_or(map.loss_suspected, |survey| survey.lost_blocks > 0);
-        if may_have_lost_blocks { left.min(QUORUM - 1) } else { left }
+        let left = health_view.known_fragments(supernode);
+        if health_view.may_have_lost_blocks(map, supernode) { left.min(QUORUM - 1) } else { left }
     };
     // R20: a disk that was replaced long ago is in no slot, and may still have the fragments that a lost block lacks.
     let may_need_them = |supernode: &&Supernode| {

@@ -11,7 +11,7 @@ use crate::{
     QUORUM, SLOTS, invariant,
     map::{GENERATION, Holder, Map, Position, Slot, Supernode, Term},
     prefix::Prefix,
-    report::DiskReport,
+    report::{DiskReport, Spread, Survey},
 };
 
 /// A full disk is replaced only by a disk that would stay below this fraction of its capacity. In a grid that fills
@@ -87,16 +87,28 @@ pub fn end_term(
     let is_that_term = |supernode: &&Supernode| supernode.term == term && supernode.predecessor.is_none();
     let Some(ended) = map.supernodes.get(&prefix).filter(is_that_term) else { return };
     let term = term.next().max(Term(map.version - map.version % GENERATION));
-    let next = Supernode { term, start: end, ..successor(map, health_view, layout, ended, cause) };
+    let mut next = Supernode { term, start: end, ..successor(map, health_view, layout, ended, cause) };
     let nodes = || next.slots.iter().filter(|slot| slot.mount.is_some()).map(|slot| slot.owner.node);
     let are_distinct = nodes().enumerate().all(|(index, node)| nodes().take(index).all(|other| other != node));
     invariant!("R12", are_distinct, "one node would be two peers in term {term} of {prefix:?}");
     layout.remove(ended, health_view);
     layout.add(&next, health_view);
     let splits = cause.planned_change == Some(PlannedChange::Split) && next.slots == ended.slots;
+    mark_unproven(&mut next, ended, health_view.survey(ended));
     map.supernodes.insert(prefix, next);
     if splits {
         split(map, prefix);
+    }
+}
+
+/// R8: until the next term has a survey of its own, only the mounts that have shown all their fragments count.
+fn mark_unproven(next: &mut Supernode, ended: &Supernode, survey: Option<&Survey>) {
+    for (index, (slot, before)) in next.slots.iter_mut().zip(&ended.slots).enumerate() {
+        let lacks = |spread: &Spread| spread[index].is_none_or(|(holder, _)| holder != before.owner);
+        // An owner that did not answer the leader is in no spread, though it may lack nothing.
+        let survey = survey.filter(|survey| !survey.unjoined.contains(&(index as u8)));
+        let is_short = survey.is_some_and(|survey| survey.spreads.iter().any(lacks));
+        slot.unproven = slot.mount.is_some() && (before.unproven || slot.mount != before.mount || is_short);
     }
 }
 
@@ -109,9 +121,10 @@ pub(super) fn split(map: &mut Map, parent: Prefix) {
     }
 }
 
-/// Stops waiting for absent owners that are gone or `overdue`, and drops previous owners that are no longer needed.
+/// Stops waiting for absent owners that are gone or `overdue`, notes which owners have caught up, and drops previous
+/// owners that are no longer needed.
 ///
-/// Neither change needs a new term. Neither deletes any file: only a leader's release does that (R11).
+/// None of that needs a new term, or deletes any file: only a leader's release does that (R11).
 pub fn drop_previous_owners(
     map: &mut Map,
     health_view: &HealthView,
@@ -121,7 +134,8 @@ pub fn drop_previous_owners(
     let mut changed = Vec::new();
     for supernode in map.supernodes.values() {
         let survey = health_view.survey(supernode);
-        for (index, slot) in supernode.slots.iter().enumerate().filter(|(_, slot)| !slot.previous_owners.is_empty()) {
+        let may_change = |(_, slot): &(usize, &Slot)| slot.unproven || !slot.previous_owners.is_empty();
+        for (index, slot) in supernode.slots.iter().enumerate().filter(may_change) {
             let mut next = slot.clone();
             next.absent_owner = slot.absent_owner.filter(|&absent_owner| {
                 let hopeless =
@@ -130,6 +144,7 @@ pub fn drop_previous_owners(
             });
             if let Some(survey) = survey {
                 let caught_up = survey.caught_up[index] && health_view.serves(slot);
+                next.unproven &= !caught_up;
                 let whole = caught_up && survey.lost_blocks == 0 && !survey.check_pending;
                 // Keep even a forgotten previous owner until the survey shows whether blocks were lost. It marks the
                 // slot as behind (R10), and it counts as a holder that is away, without which an acknowledged block

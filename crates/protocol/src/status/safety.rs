@@ -63,12 +63,7 @@ fn has_shrunk(survey: &Survey, health_view: &HealthView) -> bool {
 
 /// How many nodes, hosts or racks could fail, in the worst case, with every block still readable.
 pub fn margin(map: &Map, health_view: &HealthView) -> Margin {
-    if map
-        .supernodes
-        .values()
-        .filter_map(|supernode| health_view.survey(supernode))
-        .any(|survey| survey.lost_blocks > 0)
-    {
+    if map.supernodes.values().any(|supernode| health_view.may_have_lost_blocks(map, supernode)) {
         return Margin::default();
     }
     let holdings: Vec<_> = map.supernodes.values().flat_map(|supernode| health_view.holdings(supernode)).collect();

@@ -210,7 +210,7 @@ fn r20_a_copy_of_a_disk_that_is_not_in_use_asks_for_no_release() {
 }
 
 /// Asks at a node that is up, and does not accept a loss.
-fn try_to_forget(grid: &SimGrid, gateway: &str, node: &str) -> Result<(), String> {
+pub fn try_to_forget(grid: &SimGrid, gateway: &str, node: &str) -> Result<(), String> {
     let command = AdminCommand::Forget { node: node.into(), accept_data_loss: false };
     grid.call(gateway, async |gateway| gateway.execute(command).await).map(drop).map_err(|error| error.to_string())
 }
@@ -279,7 +279,7 @@ fn r8_stale_copies_of_all_twelve_disks_do_not_take_over_while_the_originals_are_
 }
 
 #[test]
-fn r20_dead_nodes_whose_disks_wait_in_other_nodes_are_given_up_at_no_cost() {
+fn r20_dead_nodes_whose_disks_wait_in_other_nodes_are_given_up_with_a_warning_and_no_loss() {
     let grid = SimGrid::new(7, Shape::default());
     let (peers, ledger) = (grid.peers(), grid.data(20_000));
     grid.back_up("monday", &ledger);
@@ -287,9 +287,46 @@ fn r20_dead_nodes_whose_disks_wait_in_other_nodes_are_given_up_at_no_cost() {
     grid.destroy(&peers[..5]);
     peers[..5].iter().for_each(|peer| drop(grid.copy_into_new_node(peer)));
     grid.wait(A_MINUTE);
-    peers[..5].iter().for_each(|peer| assert_eq!(try_to_forget(&grid, &peers[11], peer), Ok(())));
+    // Nobody can tell these from old copies before they are in use.
+    for peer in &peers[..5] {
+        assert!(try_to_forget(&grid, &peers[11], peer).is_err_and(|why| why.contains("may be an old copy")));
+    }
+    grid.forget_accepting_loss(&peers[..5]);
     grid.settle();
     assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+/// A 13th node has an old copy of a peer's disk. That peer and three others are down. Returns the peer too.
+fn outage_beside_an_old_copy() -> (SimGrid, Bytes, Vec<String>) {
+    let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+    let (peers, ledger) = (grid.peers(), grid.data(20_000));
+    grid.copy_into_new_node(&peers[4]);
+    grid.back_up("monday", &ledger);
+    grid.settle();
+    grid.strike(&peers[1..5], ProcessFault::PowerOff);
+    grid.wait(Duration::from_secs(5));
+    (grid, ledger, peers[4..5].to_vec())
+}
+
+#[test]
+fn r20_giving_a_node_up_is_refused_though_another_has_a_copy_of_its_disk() {
+    let (grid, _, copied) = outage_beside_an_old_copy();
+    assert!(try_to_forget(&grid, &grid.peers()[0], &copied[0]).is_err_and(|why| why.contains("only 8 of")));
+}
+
+#[test]
+fn r20_a_disk_mends_a_loss_though_an_old_copy_has_taken_its_place() {
+    let (grid, ledger, copied) = outage_beside_an_old_copy();
+    grid.expect_losses(true);
+    grid.forget_accepting_loss(&copied);
+    grid.wait(A_MINUTE);
+    assert!(grid.restore("monday").is_err());
+    grid.revive(&copied);
+    grid.wait(A_MINUTE);
+    assert_eq!(grid.restore("monday").map(|restored| restored == ledger), Ok(true));
+    grid.assert_reached("a copy of a disk that becomes a disk of its own");
+    grid.calm();
+    grid.settle();
 }
 
 /// Five drained nodes are put back into the map because of an unconfirmed block, and die before they have been read.

@@ -3,11 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use gridvault_api::{AdminCommand, Health};
+use gridvault_block::Address;
 use gridvault_protocol::map::Map;
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
-use gridvault_wire::peer::{CheckLog, Fill, Join, Joined};
+use gridvault_wire::peer::{CheckLog, Fill, Join, Joined, TakeInventory};
 
-use crate::{draft_next_term, grid};
+use crate::{draft_next_term, grid, last_copies::try_to_forget};
 
 #[test]
 fn r8_a_node_with_an_old_or_empty_disk_counts_only_once_it_has_caught_up() {
@@ -60,6 +61,86 @@ fn r8_a_disk_that_returns_is_behind_until_its_log_is_verified() {
     grid.assert_reached("a held request");
     grid.let_go();
     grid.settle();
+}
+
+/// Checks for two seconds that a block has as many fragments, outside the nodes that are `down`, as the margin says.
+#[track_caller]
+fn assert_margin_is_true(grid: &SimGrid, leaf: Address, down: &[String]) {
+    for _ in 0..20 {
+        let margin = grid.status().margin.nodes as usize;
+        let fragments = grid.holders_of(leaf).iter().filter(|node| !down.contains(node)).count();
+        assert!(fragments >= 9 + margin, "the status says that {margin} more may fail, with {fragments} fragments up");
+        grid.wait(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn r8_neither_the_margin_nor_forget_counts_an_old_disk_before_it_has_been_surveyed() {
+    let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+    let peers = grid.peers();
+    let (old, dead) = (&peers[3..4], &peers[5..8]);
+    let past = grid.snapshot(old);
+    let leaf = grid.first_leaf(&grid.back_up("monday", &grid.data(20_000)));
+    grid.settle();
+    grid.hold(Leg::Request, |_, _: TakeInventory| true);
+    grid.roll_back(past);
+    grid.revive(old);
+    grid.wait(Duration::from_secs(3));
+    assert_margin_is_true(&grid, leaf, &[]);
+
+    grid.strike(dead, ProcessFault::Kill);
+    grid.wait(Duration::from_secs(3));
+    assert!(try_to_forget(&grid, &peers[0], &dead[0]).is_err_and(|why| why.contains("only 8 of")));
+}
+
+#[test]
+fn r8_an_old_disk_that_is_still_catching_up_does_not_count_in_the_next_term_either() {
+    let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+    let peers = grid.peers();
+    let past = grid.snapshot(&peers[3..4]);
+    let leaf = grid.first_leaf(&grid.back_up("monday", &grid.data(20_000)));
+    grid.settle();
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    grid.roll_back(past);
+    grid.revive(&peers[3..4]);
+    grid.wait(Duration::from_secs(5));
+    grid.assert_reached("a held request");
+
+    grid.hold(Leg::Request, |_, _: TakeInventory| true);
+    let term = grid.supernode().term;
+    grid.strike(&peers[..1], ProcessFault::Kill);
+    grid.wait_for_map(|_| grid.supernode().term > term);
+    assert_margin_is_true(&grid, leaf, &peers[..1]);
+}
+
+#[test]
+fn r8_the_margin_does_not_count_the_files_of_a_returning_disk_before_they_are_verified() {
+    let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+    let (peers, root) = (grid.peers(), grid.back_up("monday", &grid.data(100)));
+    grid.rot_containers(&peers[1..3]);
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    grid.strike(&peers[1..3], ProcessFault::Kill);
+    grid.revive(&peers[1..3]);
+    grid.wait(Duration::from_secs(5));
+    assert_margin_is_true(&grid, root.address, &[]);
+}
+
+#[test]
+fn r8_what_a_mount_has_shown_still_counts_in_the_terms_of_a_split() {
+    let mut shape = Shape { nodes: 12, ..Shape::default() };
+    shape.settings.split_at_bytes = 32 << 10;
+    let grid = SimGrid::new(7, shape);
+    grid.back_up("monday", &grid.data(22_000));
+    grid.blackout();
+    grid.settle();
+    let parent = grid.supernode().prefix;
+    grid.hold(Leg::Request, move |_, TakeInventory(shard)| shard.prefix != parent);
+    drop(grid.begin_back_up("large", &grid.data(20_000), Duration::ZERO));
+    grid.wait_for_map(|map| map.supernodes.len() > 1);
+    for _ in 0..20 {
+        assert_eq!((grid.status().margin.nodes, grid.map().loss_suspected), (3, false));
+        grid.wait(Duration::from_millis(100));
+    }
 }
 
 #[test]

@@ -245,6 +245,28 @@ fn a_log_of_an_earlier_term_does_not_testify_against_a_batch_because_their_numbe
 }
 
 #[test]
+fn a_slot_of_format_4_is_read_as_it_was_written() {
+    let owner = Holder { node: NodeId(1), disk: DiskId(2) };
+    for mount in [None, Some(Mount(3))] {
+        let old = crate::frame::encode(&(owner, mount, Vec::<Holder>::new(), Vec::<DiskId>::new(), None::<Holder>));
+        assert_eq!(crate::frame::decode(&old), Ok(crate::map::Slot::new(owner, mount)));
+    }
+}
+
+#[test]
+fn r8_an_owner_that_the_last_survey_found_short_does_not_count_in_a_term_that_has_no_survey_yet() {
+    let mut grid = Grid::new(alike(0..12));
+    for survey in grid.up.values_mut().flat_map(|node| &mut node.leading).flat_map(|chain| &mut chain.survey) {
+        survey.spreads[0][4] = None;
+    }
+    assert_eq!(grid.status().margin.nodes, 2);
+    grid.end_terms(Vec::from_iter(grid.map.supernodes.keys().map(|prefix| (*prefix, Cause::default()))));
+    assert_eq!(grid.status().margin.nodes, 2);
+    grid.map.loss_suspected = true;
+    assert_eq!(grid.status().margin.nodes, 0);
+}
+
+#[test]
 fn strangers_and_doubles_are_refused_and_a_live_node_is_not_forgotten() {
     let mut grid = Grid::new(alike(0..12));
     let mut double = node(3, 0, TB);
