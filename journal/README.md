@@ -204,6 +204,19 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 198 [A restart on full file systems ended all reads](198-full-disks-restart-loses-all-reads.md)
 - 161 [`node forget` trusted an old copy](161-forget-trusts-an-old-copy.md)
 - 162 [The margin trusted an old disk](162-margin-trusts-an-old-disk.md)
+- 238 [A restore ignored errors at `close`](238-restore-ignores-errors-at-close.md)
+- 239 [Backups of snapshots kept stale data](239-backup-of-snapshots-keeps-stale-data.md)
+- 240 [A backup missed a direct write](240-backup-misses-a-direct-write.md)
+- 241 [A backup took another machine's file](241-backup-takes-another-machines-file.md)
+- 242 [A backup skipped a changed file in an image](242-backup-skips-a-changed-image.md)
+- 243 [A backup confused hard links](243-backup-confuses-hard-links.md)
+- 244 [A backup silently dropped content and ACLs](244-backup-silently-drops-content-and-acls.md)
+- 245 [`--exclude` left out the wrong files](245-exclude-leaves-out-the-wrong-files.md)
+- 246 [The bitmap of a backing file gave a wrong disk](246-bitmap-of-a-backing-file-gives-a-wrong-disk.md)
+- 247 [A restore opened private files to others](247-restore-opens-private-files-to-others.md)
+- 248 [Hard links multiplied the catalog](248-hard-links-multiply-the-catalog.md)
+- 249 [A user's restore lost attributes behind an ACL](249-user-restore-loses-attributes-behind-an-acl.md)
+- 250 [A backup failed on a leased file](250-backup-fails-on-a-leased-file.md)
 
 ## Old words
 

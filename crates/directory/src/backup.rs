@@ -9,13 +9,13 @@ use gridvault_client::{Client, PutOptions, Stored};
 use tokio::sync::mpsc;
 
 use crate::{
-    Encoded, Error, Exclusions, MARK, OwnStore, Problem, Result, blocking,
+    Encoded, Error, Exclusions, OwnStore, Problem, Result, blocking,
     cursor::open_top,
     inventory::Inventory,
-    is_directory,
     reuse::{Reused, reuse},
     scan::scan,
     source::{Source, Totals},
+    trust::Trust,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -52,7 +52,7 @@ pub async fn back_up(client: &Client, key: &Key, path: &Path, options: BackupOpt
     if !options.read_all && options.put.heal.is_none() {
         let (scanned, previous) = join(backup.scan(), backup.previous()).await;
         let outcome = match previous {
-            Ok(None) => return backup.store(scanned?, Reused::default()).await,
+            Ok(None) => return backup.store(scanned?, None, Reused::default()).await,
             Ok(Some(previous)) => backup.store_after(scanned?, previous).await,
             Err(error) => Err(error),
         };
@@ -66,7 +66,7 @@ pub async fn back_up(client: &Client, key: &Key, path: &Path, options: BackupOpt
         }
         tracing::warn!("the backup before this one cannot be built on, so all files are read");
     }
-    backup.store(backup.scan().await?, Reused::default()).await
+    backup.store(backup.scan().await?, None, Reused::default()).await
 }
 
 struct Backup<'a> {
@@ -84,23 +84,30 @@ impl Backup<'_> {
 
     /// The backup whose catalog is believed when it says that a file is unchanged. Another host's will not do, even
     /// with the same token: clones have the same inodes, and may change a file in the same tick.
-    async fn previous(&self) -> Result<Option<(Root, Encoded)>> {
+    async fn previous(&self) -> Result<Option<(Root, Trust, Encoded)>> {
         let is_own = |root: &Root| {
-            self.options.token.is_none_or(|token| token == root.token) && root.key.differs_only_in_time(self.key)
+            self.options.token.is_none_or(|token| token == root.token) && root.key.differs_only_in_date(self.key)
         };
-        match self.client.bases(self.key).await?.into_iter().find(|root| is_directory(root) && is_own(root)) {
-            Some(root) => Encoded::fetch(self.client, &root).await.map(|old| Some((root, old))),
+        let mut own = self.client.bases(self.key).await?.into_iter().filter(is_own);
+        match own.find_map(|root| Some((Trust::of(&root)?, root))) {
+            Some((trust, root)) => Encoded::fetch(self.client, &root).await.map(|old| Some((root, trust, old))),
             None => Ok(None),
         }
     }
 
-    async fn store_after(&self, mut scanned: Inventory, (previous, old): (Root, Encoded)) -> Result<BackedUp> {
-        let reused = reuse(self.client, &previous, &old, &mut scanned.catalog.entries).await?;
+    async fn store_after(
+        &self,
+        mut scanned: Inventory,
+        (previous, trust, old): (Root, Trust, Encoded),
+    ) -> Result<BackedUp> {
+        let horizon = trust.horizon(&scanned);
+        let reused = reuse(self.client, &previous, &old, horizon, &mut scanned.catalog.entries).await?;
         drop(old);
-        self.store(scanned, reused).await
+        self.store(scanned, Some(trust), reused).await
     }
 
-    async fn store(&self, scanned: Inventory, reused: Reused) -> Result<BackedUp> {
+    async fn store(&self, scanned: Inventory, previous: Option<Trust>, reused: Reused) -> Result<BackedUp> {
+        let metadata = Trust::new(&scanned, previous, &reused.unchanged).into_metadata().into();
         let (sender, receiver) = mpsc::channel(2);
         let (top, options) = (self.top.clone(), self.options.clone());
         let source = Source { top, options, sender, totals: Totals::default(), sent_bytes: 0 };
@@ -112,7 +119,7 @@ impl Backup<'_> {
             };
             Some((stream::iter(pieces), receiver))
         });
-        let options = PutOptions { metadata: MARK.into(), ..self.options.put.clone() };
+        let options = PutOptions { metadata, ..self.options.put.clone() };
         let putting = self.client.put_pieces(self.key, pieces.flatten(), options);
         match join(putting, blocking(move || source.run(scanned, reused))).await {
             (Err(gridvault_client::Error::Input(_)), Err(cause)) => Err(cause),

@@ -4,16 +4,32 @@
 //! that occurs once in its directory, and each file's data lies within the stream.
 
 use std::{
+    collections::HashMap,
     ffi::OsStr,
     ops::Range,
     os::unix::ffi::OsStrExt,
     path::{Component, Path, PathBuf},
+    sync::Arc,
 };
 
-use crate::{Entry, Error, File, Problem, Result};
+use crate::{Attribute, Entry, Error, File, Holes, Problem, Result, entry::LinkIdentity};
 
 /// Bounds the work of finding an entry's directory.
 pub(crate) const MAX_DEPTH: u16 = 2048;
+
+/// Set in the stored mode of a hard link whose holes and attributes are left out, since they are those of an earlier
+/// link. Otherwise any user could make a catalog as large as the product of a file's links and its holes.
+const AS_EARLIER_LINK: u16 = 1 << 12;
+
+/// For each file with hard links, the holes and attributes of the first link that has any.
+type EarlierLinks = HashMap<LinkIdentity, Shared>;
+type Shared = (Holes, Arc<[Attribute]>);
+
+/// The entry's holes and attributes, if it is a hard link to a file that has any.
+fn shareable(entry: &Entry) -> Option<(LinkIdentity, Shared)> {
+    let (identity, holes) = (entry.link_identity()?, &entry.file()?.holes);
+    (!holes.is_empty() || !entry.attributes.is_empty()).then(|| (identity, (holes.clone(), entry.attributes.clone())))
+}
 
 pub struct Catalog {
     pub(crate) entries: Vec<Entry>,
@@ -93,8 +109,20 @@ fn steps(path: &Path) -> impl Iterator<Item = Component<'_>> {
 impl Encoded {
     pub fn new<'a>(entries: impl IntoIterator<Item = &'a Entry>, contents_bytes: u64) -> Self {
         let (mut encoded, mut end) = (Self { contents_bytes, ..Self::default() }, 0);
+        let mut earlier = EarlierLinks::new();
         for entry in entries {
-            append(&mut encoded.entries, entry);
+            match shareable(entry) {
+                Some((identity, own)) if earlier.get(&identity) == Some(&own) => {
+                    let mut short =
+                        Entry { mode: entry.mode | AS_EARLIER_LINK, attributes: [].into(), ..entry.clone() };
+                    short.file_mut().into_iter().for_each(|file| file.holes = Holes::default());
+                    append(&mut encoded.entries, &short);
+                }
+                shareable => {
+                    shareable.into_iter().for_each(|(identity, own)| _ = earlier.entry(identity).or_insert(own));
+                    append(&mut encoded.entries, entry);
+                }
+            }
             if let Some(range) = entry.file().map(File::range).filter(|range| !range.is_empty()) {
                 append(&mut encoded.places, &(range.start.wrapping_sub(end) as i64));
                 end = range.end;
@@ -125,7 +153,14 @@ impl Encoded {
 
     /// Decodes and validates the entries one by one. The caller must stop at the first error.
     pub(crate) fn entries(&self) -> Decoder<'_> {
-        Decoder { whole: self, entries: &self.entries, places: &self.places, end: 0, open: Vec::new() }
+        Decoder {
+            whole: self,
+            entries: &self.entries,
+            places: &self.places,
+            end: 0,
+            open: Vec::new(),
+            earlier: HashMap::new(),
+        }
     }
 }
 
@@ -141,6 +176,7 @@ pub(crate) struct Decoder<'a> {
     end: u64,
     /// For each directory on the current path, the last name that was seen in it.
     open: Vec<Vec<u8>>,
+    earlier: EarlierLinks,
 }
 
 impl Iterator for Decoder<'_> {
@@ -157,6 +193,19 @@ impl Decoder<'_> {
         let mut entry: Entry;
         (entry, self.entries) = postcard::take_from_bytes(self.entries).or(Err("an entry cannot be decoded"))?;
         self.step_to(&entry)?;
+        let is_sound =
+            |file: &File| !file.holes.iter().any(Range::is_empty) && file.extents().all(|it| it.start <= it.end);
+        if !entry.file().is_none_or(is_sound) {
+            return Err("a file's holes overlap, or pass its end");
+        }
+        if entry.mode & AS_EARLIER_LINK != 0 {
+            let earlier = entry.link_identity().and_then(|identity| self.earlier.get(&identity));
+            let (holes, attributes) = earlier.ok_or("a hard link refers to none before it")?;
+            (entry.mode, entry.attributes) = (entry.mode & !AS_EARLIER_LINK, attributes.clone());
+            entry.file_mut().into_iter().for_each(|file| file.holes = holes.clone());
+        } else if let Some((identity, own)) = shareable(&entry) {
+            self.earlier.entry(identity).or_insert(own);
+        }
         if entry.mode > 0o7777 || entry.modified.nanoseconds >= 1_000_000_000 {
             return Err("a mode or a time is impossible");
         }
@@ -191,9 +240,6 @@ impl Decoder<'_> {
     }
 
     fn place(&mut self, file: &mut File) -> Result<(), &'static str> {
-        if file.holes.iter().any(Range::is_empty) || file.extents().any(|extent| extent.start > extent.end) {
-            return Err("a file's holes overlap, or pass its end");
-        }
         let mut distance = 0i64;
         if file.data_bytes() > 0 {
             (distance, self.places) = postcard::take_from_bytes(self.places).or(Err("a file has no place"))?;
@@ -215,7 +261,12 @@ mod tests {
     }
 
     fn file(place: u64, bytes: u64, holes: &[(u64, u64)]) -> Kind {
-        Kind::File(File { place, bytes, holes: holes.iter().map(|hole| hole.0..hole.1).collect(), stamp: None })
+        Kind::File(File {
+            place,
+            bytes,
+            holes: Vec::from_iter(holes.iter().map(|hole| hole.0..hole.1)).into(),
+            stamp: None,
+        })
     }
 
     fn under_the_top(entries: &[Entry]) -> Encoded {
@@ -277,6 +328,7 @@ mod tests {
             vec![entry(2, "a", Kind::Fifo)],
             vec![link(), entry(2, "passwd", Kind::Fifo)],
             vec![link(), entry(1, "a", Kind::Directory)],
+            vec![Entry { mode: AS_EARLIER_LINK, ..entry(1, "a", file(0, 1, &[])) }],
             vec![entry(1, "a", file(99, 2, &[]))],
             vec![entry(1, "a", file(0, 9, &[(5, 2)]))],
             (1..=MAX_DEPTH + 1).map(|depth| entry(depth, "a", Kind::Directory)).collect(),

@@ -1,6 +1,11 @@
 //! A catalog entry: the metadata of one file or directory. The order of fields and variants is the stored format.
 
-use std::{ffi::OsStr, ops::Range, os::unix::ffi::OsStrExt};
+use std::{
+    ffi::OsStr,
+    ops::{Deref, Range},
+    os::unix::ffi::OsStrExt,
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +19,7 @@ pub struct Entry {
     pub user: u32,
     pub group: u32,
     pub modified: Time,
-    pub attributes: Box<[Attribute]>,
+    pub attributes: Arc<[Attribute]>,
     /// If the file has several hard links: a number made from its device and its ctime, and its inode.
     pub link: Option<Box<(u64, u64)>>,
     pub kind: Kind,
@@ -37,7 +42,7 @@ pub enum Kind {
 pub struct File {
     pub bytes: u64,
     /// The holes of a sparse file, in order. They take no space in the stream.
-    pub holes: Box<[Range<u64>]>,
+    pub holes: Holes,
     /// `None` if the file could change without its stamp changing, so that the next backup must read it.
     pub stamp: Option<Stamp>,
     /// The offset of the file's data in the stream.
@@ -45,7 +50,39 @@ pub struct File {
     pub place: u64,
 }
 
-/// A file's inode number and ctime. No program can set these, so they show whether the file has changed.
+/// A list of holes. All hard links to a file share one, and none has to add it up again.
+#[derive(Clone, Debug, Default, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Range<u64>>", into = "Vec<Range<u64>>")]
+pub struct Holes(Option<Arc<(Vec<Range<u64>>, u64)>>);
+
+impl From<Vec<Range<u64>>> for Holes {
+    fn from(ranges: Vec<Range<u64>>) -> Self {
+        let bytes = ranges.iter().fold(0u64, |sum, hole| sum.saturating_add(hole.end.saturating_sub(hole.start)));
+        Self((!ranges.is_empty()).then(|| Arc::new((ranges, bytes))))
+    }
+}
+
+impl From<Holes> for Vec<Range<u64>> {
+    fn from(holes: Holes) -> Self {
+        holes.to_vec()
+    }
+}
+
+impl Deref for Holes {
+    type Target = [Range<u64>];
+
+    fn deref(&self) -> &Self::Target {
+        self.0.as_ref().map_or(&[], |shared| &shared.0)
+    }
+}
+
+impl PartialEq for Holes {
+    fn eq(&self, other: &Self) -> bool {
+        std::ptr::eq(&**self, &**other) || **self == **other
+    }
+}
+
+/// A file's inode number and ctime. On a file system that is known to keep them true, they show whether the file has changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub inode: u64,
@@ -66,6 +103,9 @@ pub struct Attribute {
     pub value: Vec<u8>,
 }
 
+/// A file's link, time of modification and size.
+pub(crate) type LinkIdentity = ((u64, u64), Time, Option<u64>);
+
 impl Entry {
     pub fn os_name(&self) -> &OsStr {
         OsStr::from_bytes(&self.name)
@@ -80,7 +120,7 @@ impl Entry {
     }
 
     /// What all hard links to one file have in common. The time and the size tell files apart that had one inode.
-    pub(crate) fn link_identity(&self) -> Option<((u64, u64), Time, Option<u64>)> {
+    pub(crate) fn link_identity(&self) -> Option<LinkIdentity> {
         Some((**self.link.as_ref()?, self.modified, self.file().map(|file| file.bytes)))
     }
 
@@ -98,7 +138,7 @@ impl File {
     }
 
     pub(crate) fn data_bytes(&self) -> u64 {
-        self.extents().map(|extent| extent.end - extent.start).sum()
+        self.bytes.saturating_sub(self.holes.0.as_ref().map_or(0, |shared| shared.1))
     }
 
     /// The range of the stream that holds the file's data.

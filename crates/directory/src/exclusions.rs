@@ -4,7 +4,7 @@ use std::{fmt::Debug, path::Path};
 
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
 
-use crate::Result;
+use crate::{Error, Result};
 
 /// Recognises a directory in which the grid that takes the backup keeps its own data. To store that would make the grid
 /// grow by its own size with each backup.
@@ -18,15 +18,23 @@ pub trait OwnStore: Debug + Send + Sync {
 pub struct Exclusions(Option<Gitignore>);
 
 impl Exclusions {
-    /// Each pattern is a line as in a `.gitignore` file in `top`. A pattern may also begin with the path of `top`.
-    pub fn new<'a>(top: &Path, patterns: impl IntoIterator<Item = &'a str>) -> Result<Self> {
+    /// Each of `lines` is as in a `.gitignore` file in `top`. So are `patterns`, but they may also begin with the path of
+    /// `top`, as a shell completes them.
+    pub fn new<'a>(top: &Path, lines: impl IntoIterator<Item = &'a str>, patterns: &[String]) -> Result<Self> {
         let top = std::path::absolute(top)?;
-        let top = top.to_string_lossy();
+        let prefix = top.to_string_lossy();
+        let prefix = prefix.trim_end_matches('/');
         let mut builder = GitignoreBuilder::new(".");
+        for line in lines {
+            builder.add_line(None, &escape_braces(line))?;
+        }
         for pattern in patterns {
             let (negation, rest) = pattern.split_at(usize::from(pattern.starts_with('!')));
-            let under_top = rest.strip_prefix(top.trim_end_matches('/')).filter(|rest| rest.starts_with('/'));
-            builder.add_line(None, &format!("{negation}{}", under_top.unwrap_or(rest)))?;
+            let under_top = rest.strip_prefix(prefix).filter(|rest| rest.starts_with('/') && !prefix.is_empty());
+            if under_top.is_some() && top.join(prefix.trim_start_matches('/')).is_dir() {
+                return Err(Error::AmbiguousPattern(pattern.clone()));
+            }
+            builder.add_line(None, &escape_braces(&format!("{negation}{}", under_top.unwrap_or(rest))))?;
         }
         Ok(Self(Some(builder.build()?).filter(|patterns| !patterns.is_empty())))
     }
@@ -34,4 +42,24 @@ impl Exclusions {
     pub(crate) fn excludes(&self, directory: &Path, name: &Path, is_directory: bool) -> bool {
         self.0.as_ref().is_some_and(|patterns| patterns.matched(directory.join(name), is_directory).is_ignore())
     }
+}
+
+/// To git a brace is a character like any other, but the library takes `{a,b}` for a choice.
+fn escape_braces(line: &str) -> String {
+    let (mut escaped, mut rest) = (String::new(), line);
+    while let Some(first) = rest.chars().next() {
+        let length = match first {
+            '\\' => 1 + rest[1..].chars().next().map_or(0, char::len_utf8),
+            // A class takes no escapes. Its first member may be a `]`.
+            '[' => {
+                let start = 1 + usize::from(rest[1..].starts_with(['!', '^']));
+                rest.match_indices(']').find(|&(at, _)| at > start).map_or(1, |(at, _)| at + 1)
+            }
+            _ => first.len_utf8(),
+        };
+        escaped.extend(matches!(first, '{' | '}').then_some('\\'));
+        escaped.push_str(&rest[..length]);
+        rest = &rest[length..];
+    }
+    escaped
 }

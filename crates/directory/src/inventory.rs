@@ -7,7 +7,7 @@
 
 use std::{
     cmp::Ordering,
-    collections::{HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     io,
     mem::take,
     os::fd::{AsFd, OwnedFd},
@@ -23,6 +23,8 @@ pub(crate) struct Inventory {
     pub catalog: Catalog,
     /// One for each entry of the catalog.
     pub seen: Vec<Seen>,
+    /// The ids of the file systems whose stamps count.
+    pub volumes: BTreeSet<u64>,
     pub problems: Vec<Problem>,
 }
 
@@ -150,7 +152,7 @@ impl Inventory {
         }
         let (entries, seen) = kept.into_iter().rev().unzip();
         self.problems.append(&mut later.problems);
-        Self { catalog: Catalog::new(entries), seen, problems: self.problems }
+        Self { catalog: Catalog::new(entries), seen, ..self }
     }
 }
 

@@ -5,7 +5,7 @@ use gridvault_client::{Client, Piece};
 
 use crate::{Encoded, Error, Result};
 
-/// The root metadata that marks a backup as a directory. The number is the format's version.
+/// The start of the root metadata that marks a backup as a directory. The number is the format's version.
 pub const MARK: &[u8] = b"gridvault directory 1";
 const FOOTER_BYTES: u64 = 16;
 /// How much of the end of the stream is read first. It holds the whole catalog for about a thousand files.
@@ -15,8 +15,12 @@ const TAIL_BYTES: u64 = 64 << 10;
 const MAX_CATALOG_BYTES: u64 = 8 << 30;
 
 pub fn is_directory(root: &Root) -> bool {
+    after_mark(root).is_some_and(|rest| rest.is_empty() || rest.starts_with(b" "))
+}
+
+pub(crate) fn after_mark(root: &Root) -> Option<&[u8]> {
     let description = root.description();
-    description.strip_prefix(INCOMPLETE_MARKER).unwrap_or(description) == MARK
+    description.strip_prefix(INCOMPLETE_MARKER).unwrap_or(description).strip_prefix(MARK)
 }
 
 impl Encoded {
@@ -65,7 +69,7 @@ mod tests {
     #[test]
     fn a_writer_refuses_the_catalogs_that_a_reader_would() {
         assert!(Encoded::new([&Entry::default()], 0).check().is_ok());
-        let impossible = Entry { mode: u16::MAX, ..Entry::default() };
+        let impossible = Entry { mode: 1 << 15, ..Entry::default() };
         assert!(matches!(Encoded::new([&impossible], 0).check(), Err(Error::Unrestorable(_))));
     }
 }

@@ -18,6 +18,7 @@ mod scan;
 mod source;
 mod stamps;
 mod target;
+mod trust;
 mod write;
 
 use std::{
@@ -27,7 +28,7 @@ use std::{
 
 pub use backup::{BackedUp, BackupOptions, back_up};
 pub use catalog::{Catalog, Encoded};
-pub use entry::{Attribute, Entry, File, Kind, Stamp, Time};
+pub use entry::{Attribute, Entry, File, Holes, Kind, Stamp, Time};
 pub use exclusions::{Exclusions, OwnStore};
 pub use layout::{MARK, is_directory};
 pub use restore::{Restored, restore};
@@ -55,6 +56,8 @@ pub enum Error {
     Empty,
     #[error("there is nothing to store: {0}")]
     AllLeftOut(Problem),
+    #[error("the pattern {0:?} may or may not begin with the directory's own path; --exclude-from never takes it to")]
+    AmbiguousPattern(String),
     #[error("bad pattern: {0}")]
     Pattern(#[from] ignore::Error),
     #[error(transparent)]

@@ -3,6 +3,8 @@
 use std::{
     io,
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
+    path::Path,
+    sync::{Arc, LazyLock},
 };
 
 use rustix::{
@@ -15,6 +17,8 @@ use crate::{Attribute, Entry, File, Kind, Stamp, Time};
 /// Linux's limit for one attribute's value, and for the list of all names.
 const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
 const SET_ID: u16 = 0o6000;
+const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
+const DEFAULT_ACL: &[u8] = b"system.posix_acl_default";
 
 /// Makes an entry from a `stat`. The caller fills in the name, the attributes, a file's holes and a link's target.
 // The types of these fields differ between processors.
@@ -65,15 +69,23 @@ pub(crate) fn in_proc(located: &OwnedFd) -> String {
     format!("/proc/self/fd/{}", located.as_raw_fd())
 }
 
+pub(crate) fn has_proc() -> bool {
+    static HAS_PROC: LazyLock<bool> = LazyLock::new(|| Path::new("/proc/self/fd").exists());
+    *HAS_PROC
+}
+
 impl Handle<'_> {
-    pub fn attributes(self) -> io::Result<Box<[Attribute]>> {
+    pub fn attributes(self) -> io::Result<Arc<[Attribute]>> {
+        if matches!(self, Self::Located(_)) && !has_proc() {
+            return Err(io::Error::other("its attributes cannot be read, since /proc is not mounted"));
+        }
         let list = |into: &mut [u8]| match self {
             Self::Open(file) => fs::flistxattr(file, into),
             Self::Located(file) => fs::listxattr(in_proc(file), into),
         };
         // A quick test, since nearly all files have no attributes. If there are any, a buffer of one byte is too small.
         if let Ok(0) | Err(Errno::NOTSUP | Errno::NOENT) = list(&mut [0]) {
-            return Ok(Box::default());
+            return Ok(Arc::default());
         }
         let (mut buffer, mut attributes) = (vec![0; MAX_ATTRIBUTE_BYTES], Vec::new());
         let length = list(&mut buffer)?;
@@ -91,8 +103,24 @@ impl Handle<'_> {
         Ok(attributes.into())
     }
 
+    /// Sets an attribute, or for `None` makes sure that there is none.
+    fn set(self, name: &[u8], value: Option<&[u8]>) -> Result<(), String> {
+        let outcome = match (self, value) {
+            (Self::Open(file), Some(value)) => fs::fsetxattr(file, name, value, XattrFlags::empty()),
+            (Self::Located(file), Some(value)) => fs::setxattr(in_proc(file), name, value, XattrFlags::empty()),
+            (Self::Open(file), None) => fs::fremovexattr(file, name),
+            (Self::Located(file), None) => fs::removexattr(in_proc(file), name),
+        };
+        match outcome {
+            Err(Errno::NODATA | Errno::NOTSUP) if value.is_none() => Ok(()),
+            outcome => failed(format_args!("attribute {}", name.escape_ascii()), outcome),
+        }
+    }
+
     /// Sets all that it can, and returns the first failure. The order matters: a change of owner clears the set-id bits
-    /// and the capabilities, and the mode may forbid setting attributes.
+    /// and the capabilities, and the access ACL and the mode may forbid setting attributes.
+    ///
+    /// If the group or the ACL cannot be set, the mode is narrowed, so that nobody gains access by that.
     pub fn apply(self, entry: &Entry) -> Result<(), String> {
         let (Self::Open(file) | Self::Located(file)) = self;
         let (user, group) = (Uid::from_raw_unchecked(entry.user), Gid::from_raw_unchecked(entry.group));
@@ -104,15 +132,32 @@ impl Handle<'_> {
         // As with tar, a user other than root becomes the owner of the restored files.
         let is_expected = owned == Err(Errno::PERM) && !rustix::process::geteuid().is_root();
         let mut outcome = if is_expected { Ok(()) } else { failed("owner", owned) };
-        for Attribute { name, value } in &entry.attributes {
-            let set = match self {
-                Self::Open(file) => fs::fsetxattr(file, &name[..], value, XattrFlags::empty()),
-                Self::Located(file) => fs::setxattr(in_proc(file), &name[..], value, XattrFlags::empty()),
-            };
-            outcome = outcome.and(failed(format_args!("attribute {}", name.escape_ascii()), set));
-        }
         // If the owner could not be set, drop the set-id bits, or the program would run as whoever restored it.
-        let mode = Mode::from_raw_mode(if owned.is_ok() { entry.mode } else { entry.mode & !SET_ID }.into());
+        let mut mode = if owned.is_ok() { entry.mode } else { entry.mode & !SET_ID };
+        let has_group = owned.is_ok()
+            || (entry.group != u32::MAX && fs::chownat(file, "", None, Some(group), AtFlags::EMPTY_PATH).is_ok());
+
+        let value_of = |name| entry.attributes.iter().find(|it| it.name == name).map(|it| &it.value[..]);
+        for Attribute { name, value } in entry.attributes.iter().filter(|it| it.name != ACCESS_ACL) {
+            outcome = outcome.and(self.set(name, Some(value)));
+        }
+        // What is made in a directory inherits its default ACL, which the original need not have done.
+        if entry.is_directory() && value_of(DEFAULT_ACL).is_none() {
+            outcome = outcome.and(self.set(DEFAULT_ACL, None));
+        }
+        let acl = value_of(ACCESS_ACL);
+        let acl_set = match entry.kind {
+            Kind::Symlink(_) => Ok(()),
+            _ => self.set(ACCESS_ACL, acl.filter(|_| has_group)),
+        };
+        if acl_set.is_err() || (acl.is_some() && !has_group) {
+            mode &= !0o077;
+            outcome = outcome.and(acl_set).and(Err("cannot set its ACL without its group".into()));
+        } else if !has_group {
+            let for_both = mode >> 3 & mode & 0o7;
+            mode = mode & !0o077 | for_both << 3 | for_both;
+        }
+        let mode = Mode::from_raw_mode(mode.into());
         let (changed, timed) = match (self, &entry.kind) {
             (Self::Open(file), _) => (fs::fchmod(file, mode), fs::futimens(file, &times(entry))),
             (Self::Located(_), Kind::Symlink(_)) => (Ok(()), set_times(file.as_fd(), entry)),

@@ -1,12 +1,14 @@
 //! Reads files on several threads, and yields their data in the catalog's order.
 
 use std::{
+    ffi::OsStr,
     io::{self, ErrorKind},
     ops::Range,
-    os::fd::OwnedFd,
+    os::fd::{BorrowedFd, OwnedFd},
     path::Path,
     sync::mpsc::{SyncSender, sync_channel},
     thread,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -31,6 +33,10 @@ pub(crate) const SMALL_FILE_BYTES: u64 = 64 << 10;
 /// How much a thread reads before it passes the data on.
 const BATCH_BYTES: u64 = 2 << 20;
 const MAX_FILES_IN_BATCH: usize = 1024;
+/// How much is read beyond a file's size, if that understates it. Some such files have no end.
+const MAX_UNSTATED_BYTES: u64 = 16 << 20;
+/// By default, Linux breaks a lease 45 s after it has asked the holder to give it up.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A file that is to be read. Reading updates its entry.
 pub(crate) struct Unread<'a> {
@@ -91,6 +97,19 @@ fn batches<'a, 'b>(mut files: &'a mut [Unread<'b>]) -> Vec<&'a mut [Unread<'b>]>
         batches.extend(files.split_off_mut(..count));
     }
     batches
+}
+
+fn open_to_read(directory: BorrowedFd, name: &OsStr) -> io::Result<OwnedFd> {
+    // `O_NONBLOCK`, because the file may have become a pipe since the scan. `O_NOATIME` is allowed only to its owner.
+    let (mut flags, began) = (OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::NOATIME, Instant::now());
+    loop {
+        match open(directory, name, flags) {
+            Err(Errno::PERM) if flags.contains(OFlags::NOATIME) => flags.remove(OFlags::NOATIME),
+            // Another process has a lease on the file, and has now been asked to give it up.
+            Err(Errno::WOULDBLOCK) if began.elapsed() < LEASE_TIMEOUT => thread::sleep(Duration::from_millis(10)),
+            opened => return Ok(opened?),
+        }
+    }
 }
 
 impl Unread<'_> {
@@ -155,14 +174,7 @@ impl<'a, 'b> Reader<'a, 'b> {
 
     /// Reads one file. Returns false if it changed while it was read.
     fn read_file(&mut self, directory: &Path, entry: &mut Entry) -> io::Result<bool> {
-        let directory = self.cursor.enter(directory)?;
-        // `O_NONBLOCK`, because the file may have become a pipe since the scan. `O_NOATIME` is allowed only to its
-        // owner.
-        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY;
-        let source = match open(directory, entry.os_name(), flags | OFlags::NOATIME) {
-            Err(Errno::PERM) => open(directory, entry.os_name(), flags),
-            opened => opened,
-        }?;
+        let source = open_to_read(self.cursor.enter(directory)?, entry.os_name())?;
         let stat = fstat(&source)?;
         let mut fresh =
             Entry { depth: entry.depth, attributes: Handle::Open(&source).attributes()?, ..describe(&stat) };
@@ -176,6 +188,9 @@ impl<'a, 'b> Reader<'a, 'b> {
             file.holes = holes(source.file(), 0..file.bytes).unwrap_or_default().into();
         }
         self.read_data(&source, file)?;
+        if file.stamp.is_none() && file.bytes == before.bytes {
+            self.read_unstated(&source, file)?;
+        }
         let is_steady = describe(&fstat(source.file())?).file() == Some(&before);
         file.stamp = file.stamp.filter(|_| is_steady);
         *entry = Entry { name: std::mem::take(&mut entry.name), ..fresh };
@@ -190,11 +205,24 @@ impl<'a, 'b> Reader<'a, 'b> {
             let end = self.read_extent(source, extent.clone())?;
             if end < extent.end {
                 file.bytes = end;
-                file.holes = file.holes.iter().filter(|hole| hole.end <= end).cloned().collect();
+                file.holes = Vec::from_iter(file.holes.iter().filter(|hole| hole.end <= end).cloned()).into();
                 break;
             }
         }
         self.output.cuts.extend(is_alone.then_some(self.output.filled));
+        Ok(())
+    }
+
+    /// Reads what a file has beyond its stated size, as those in /proc and some under FUSE do.
+    fn read_unstated(&mut self, source: &UncachedFile, file: &mut File) -> io::Result<()> {
+        let has_more = source.read_at(&mut [0], file.bytes).is_ok_and(|bytes| bytes > 0);
+        if has_more && source.file().metadata()?.len() == file.bytes {
+            let limit = file.bytes + MAX_UNSTATED_BYTES;
+            file.bytes = self.read_extent(source, file.bytes..limit)?;
+            if file.bytes == limit {
+                return Err(io::Error::other("it holds far more than its size says"));
+            }
+        }
         Ok(())
     }
 

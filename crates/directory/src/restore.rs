@@ -58,8 +58,8 @@ pub async fn restore(
         let (chosen, missing) = (catalog.find(&path)?, catalog.missing(&path));
         target.parent().map(fs::create_dir_all).transpose()?;
         let kept_mode = fs::metadata(&target).ok().map(|existing| Mode::from_raw_mode(existing.mode()));
-        // If the target will get the backup's mode at the end, keep it private until then.
-        fs::DirBuilder::new().recursive(true).mode(if chosen.start == 0 { 0o700 } else { 0o777 }).create(&target)?;
+        // A new target gets the mode of the backup's top at the end, and is private until then.
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&target)?;
         let target = Target {
             catalog,
             top: open_top(&target)?,
@@ -81,9 +81,9 @@ impl Target {
         let (entries, mut cursor) = (self.catalog.entries(), Cursor::new(&self.top));
         let (mut directories, mut files, mut others, mut links) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         // Create the missing parents of the chosen path. Those that exist are left as they are.
-        let above: Vec<_> = self.catalog.ancestors(chosen.start).skip(1).filter(|&index| index > 0).collect();
+        let above: Vec<_> = self.catalog.ancestors(chosen.start).skip(1).collect();
         for index in above.into_iter().rev() {
-            if cursor.enter(&self.catalog.path(index)).is_err() {
+            if cursor.enter(&self.catalog.path(index)).is_err() || (index == 0 && self.kept_mode.is_none()) {
                 directories.push(index);
             }
         }
@@ -128,7 +128,9 @@ impl Target {
         match open(above, name, OFlags::RDONLY | OFlags::DIRECTORY) {
             Ok(there) => {
                 // Ignore a failure: another user's directory may be writable all the same.
-                let _ = fchmod(&there, Mode::from_raw_mode(fstat(&there)?.st_mode) | Mode::RWXU);
+                // Its files must not be open meanwhile to those whom its own mode is going to keep out.
+                let allowed = if index == 0 { Mode::all() } else { Mode::from_raw_mode((entry.mode | 0o7000).into()) };
+                let _ = fchmod(&there, Mode::from_raw_mode(fstat(&there)?.st_mode) & allowed | Mode::RWXU);
                 Ok(())
             }
             Err(Errno::NOTDIR | Errno::LOOP) => {

@@ -7,7 +7,7 @@ use std::ops::Range;
 use gridvault_api::Root;
 use gridvault_client::{Child, Client, Part};
 
-use crate::{Encoded, Entry, File, Result, read::SMALL_FILE_BYTES};
+use crate::{Encoded, Entry, File, Result, Time, read::SMALL_FILE_BYTES};
 
 /// Once there is more than one dead byte for this many live bytes, the files in wasteful leaves are read and packed
 /// again.
@@ -21,11 +21,21 @@ pub(crate) struct Reused {
     pub subtrees: Vec<Child>,
     /// The sorted indexes of the files whose data lies in `subtrees`.
     pub indexes: Vec<usize>,
+    /// The sorted indexes of all files that have the same stamp as before, whether or not that is believed.
+    pub unchanged: Vec<usize>,
 }
 
-/// Completes the entries of the files that have not changed since `previous`.
-pub(crate) async fn reuse(client: &Client, previous: &Root, old: &Encoded, entries: &mut [Entry]) -> Result<Reused> {
-    let mut indexes = unchanged(old, entries)?;
+/// Completes the entries of the files that have not changed since `previous`, nor since `horizon`.
+pub(crate) async fn reuse(
+    client: &Client,
+    previous: &Root,
+    old: &Encoded,
+    horizon: Time,
+    entries: &mut [Entry],
+) -> Result<Reused> {
+    let unchanged = unchanged(old, entries)?;
+    let mut indexes = unchanged.clone();
+    indexes.retain(|&index| entries[index].file().and_then(|file| file.stamp).is_some_and(|it| it.changed < horizon));
     let mut live = merged(entries, &indexes);
     let mut parts = client.subtrees_for_ranges(previous, &live).await?;
 
@@ -54,7 +64,7 @@ pub(crate) async fn reuse(client: &Client, previous: &Root, old: &Encoded, entri
             file.place -= dropped_before[parts.partition_point(|part| part.range().end <= file.place)];
         }
     }
-    Ok(Reused { subtrees: parts.into_iter().map(|part| part.child).collect(), indexes })
+    Ok(Reused { subtrees: parts.into_iter().map(|part| part.child).collect(), indexes, unchanged })
 }
 
 /// Finds the unchanged files, and returns their indexes. Walks both catalogs together, as they have the same order.

@@ -1,6 +1,7 @@
 //! Scans a directory tree breadth first, on several threads. No regular file is opened.
 
 use std::{
+    collections::HashMap,
     ffi::OsStr,
     io::{self, ErrorKind},
     os::{fd::OwnedFd, unix::ffi::OsStrExt},
@@ -16,7 +17,8 @@ use crate::{
     catalog::MAX_DEPTH,
     cursor::{Cursor, open},
     inventory::{Inventory, Seen, State, mount_of},
-    metadata::{Handle, describe},
+    metadata::{Handle, describe, has_proc},
+    stamps::{is_from_a_clock, keeps_true_times},
 };
 
 /// A directory with more names than this is shared among threads.
@@ -27,7 +29,7 @@ pub(crate) fn scan(top: &OwnedFd, options: &BackupOptions) -> io::Result<Invento
     let stat = fs::fstat(&directory)?;
     let entry = Entry { attributes: Handle::Open(&directory).attributes()?, ..describe(&stat) };
     let seen = Seen::new(&entry, &stat, mount_of(&directory, "".as_ref())?);
-    let scan = Scan { options, device: stat.st_dev, problems: Mutex::default() };
+    let scan = Scan { options, device: stat.st_dev, volumes: Mutex::default(), problems: Mutex::default() };
 
     // For each depth, a listing of each directory of the depth above. That of a directory which has gone is `None`.
     let mut levels = Vec::new();
@@ -51,7 +53,8 @@ pub(crate) fn scan(top: &OwnedFd, options: &BackupOptions) -> io::Result<Invento
         unlisted = deeper;
     }
     let (entries, seen) = depth_first(Found { entry, seen, is_entered: true, covered_mount: None }, levels);
-    Ok(Inventory { catalog: Catalog::new(entries), seen, problems: scan.problems.into_inner() })
+    let volumes = scan.volumes.into_inner().into_values().flatten().collect();
+    Ok(Inventory { catalog: Catalog::new(entries), seen, volumes, problems: scan.problems.into_inner() })
 }
 
 fn depth_first(first: Found, levels: Vec<Vec<Option<Vec<Found>>>>) -> (Vec<Entry>, Vec<Seen>) {
@@ -79,6 +82,8 @@ struct Scan<'a> {
     options: &'a BackupOptions,
     /// The device of the top directory.
     device: u64,
+    /// For each device, the id of its file system, if that keeps true times.
+    volumes: Mutex<HashMap<u64, Option<u64>>>,
     problems: Mutex<Vec<Problem>>,
 }
 
@@ -107,6 +112,9 @@ impl Scan<'_> {
         if Some(mount) == *covered_mount {
             return Err(ErrorKind::NotFound.into());
         }
+        let volume = || keeps_true_times(&directory).then(|| fs::fstatvfs(&directory).map_or(0, |about| about.f_fsid));
+        let device = fs::fstat(&directory)?.st_dev;
+        let has_true_times = self.volumes.lock().entry(device).or_insert_with(volume).is_some();
         let mut names: Vec<Box<[u8]>> = Vec::new();
         for listed in Dir::new(directory.try_clone()?)? {
             match listed?.file_name().to_bytes() {
@@ -132,7 +140,11 @@ impl Scan<'_> {
                 failure => self.unless_gone(&path.join(os_name), failure)?,
             }
         });
-        Ok(found.collect())
+        let mut found: Vec<_> = found.collect();
+        for file in found.iter_mut().filter_map(|found| found.entry.file_mut()) {
+            file.stamp = file.stamp.filter(|&stamp| has_true_times && is_from_a_clock(stamp));
+        }
+        Ok(found)
     }
 
     fn look_at(&self, directory: &OwnedFd, mount: u64, path: &Path, name: &OsStr) -> io::Result<Option<Found>> {
@@ -144,7 +156,11 @@ impl Scan<'_> {
         let (mut entry, stat) = (entry?, stat?);
         // A regular file's attributes are read later, with its data.
         if entry.file().is_none() {
-            match Handle::Located(&open(directory, name, OFlags::PATH)?).attributes() {
+            let attributes = match entry.is_directory() && !has_proc() {
+                true => Handle::Open(&open(directory, name, OFlags::RDONLY | OFlags::DIRECTORY)?).attributes(),
+                false => Handle::Located(&open(directory, name, OFlags::PATH)?).attributes(),
+            };
+            match attributes {
                 Ok(attributes) => entry.attributes = attributes,
                 Err(error) => self.problems.lock().push(Problem::loss(&path.join(name), error)),
             }

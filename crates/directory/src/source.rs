@@ -108,7 +108,7 @@ impl Source {
     }
 
     fn read_these(&mut self, inventory: &mut Inventory, indexes: &[usize], stamps: Option<&Stamps>) -> Result<()> {
-        let Inventory { catalog, seen, problems } = inventory;
+        let Inventory { catalog, seen, problems, .. } = inventory;
         let parents: Vec<_> = indexes.iter().map(|&index| catalog.parent(index)).collect();
         let mut directories = HashMap::new();
         for &parent in &parents {
@@ -125,7 +125,7 @@ impl Source {
     }
 
     /// Decides whether the backup may be stored, and if so ends its stream with the catalog.
-    fn finish(self, Inventory { mut catalog, seen, mut problems }: Inventory) -> Result<Totals> {
+    fn finish(self, Inventory { mut catalog, seen, mut problems, .. }: Inventory) -> Result<Totals> {
         for index in 0..seen.len() {
             if catalog.entries[index].modified.nanoseconds > MAX_NANOSECONDS {
                 catalog.entries[index].modified.nanoseconds = MAX_NANOSECONDS;

@@ -21,8 +21,11 @@ use crate::{Stamp, metadata::describe_stamp};
 const TICK: Duration = Duration::from_millis(20);
 /// The tick on file systems that store only whole seconds.
 const COARSE_TICK: Duration = Duration::from_secs(2);
-/// The magic numbers of tmpfs, ramfs and hugetlbfs, which never write pages back and so never clean them.
-const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
+/// The magic numbers of the file systems that are known to move a ctime with every change: ext2 to ext4, XFS, btrfs,
+/// ZFS, F2FS, bcachefs, overlays, NFS and CephFS. Not so tmpfs, whose pages are never clean; FAT, which has no ctime; an
+/// image such as squashfs, whose builder sets it; or FUSE, where it is whatever the program says.
+const WITH_TRUE_TIMES: [u32; 9] =
+    [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0xf2f5_2010, 0xca45_1a4e, 0x794c_7630, 0x6969, 0x00c3_6400];
 
 pub(crate) struct Stamps {
     /// For each device, when its `syncfs` began. `None` if its pages cannot be cleaned.
@@ -47,6 +50,15 @@ impl Stamps {
     }
 }
 
+pub(crate) fn keeps_true_times(file: &OwnedFd) -> bool {
+    fstatfs(file).is_ok_and(|about| WITH_TRUE_TIMES.contains(&(about.f_type as u32)))
+}
+
+/// A ctime of whole seconds was most likely set by the builder of an image, which may give its next release the same.
+pub(crate) fn is_from_a_clock(stamp: Stamp) -> bool {
+    stamp.changed.nanoseconds != 0
+}
+
 /// Waits until a `write` that is under way has ended, and a new one is sure to change the file's times. This moves the
 /// file's offset.
 pub fn wait_for_changes(file: impl AsFd) -> io::Result<()> {
@@ -62,8 +74,7 @@ pub fn wait_for_changes(file: impl AsFd) -> io::Result<()> {
 /// error that a database needed to see.
 fn clean_pages(file: &OwnedFd) -> Option<SystemTime> {
     let began = SystemTime::now();
-    let is_on_disk = !IN_MEMORY.contains(&(fstatfs(file).ok()?.f_type as u32));
-    (is_on_disk && syncfs(file).is_ok()).then_some(began)
+    (keeps_true_times(file) && syncfs(file).is_ok()).then_some(began)
 }
 
 /// Waits for a `write` in progress. On ext4 and btrfs a read can overtake it, but `SEEK_DATA` cannot.

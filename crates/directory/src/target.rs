@@ -5,8 +5,7 @@ use std::{
     ffi::OsStr,
     io,
     os::fd::{BorrowedFd, OwnedFd},
-    path::Path,
-    sync::{Arc, LazyLock, atomic::AtomicU64},
+    sync::{Arc, atomic::AtomicU64},
 };
 
 use parking_lot::Mutex;
@@ -18,7 +17,7 @@ use rustix::{
 use crate::{
     Catalog, Entry, Problem,
     cursor::{Cursor, open},
-    metadata::{Handle, in_proc},
+    metadata::{Handle, has_proc, in_proc},
 };
 
 pub(crate) struct Target {
@@ -57,9 +56,8 @@ pub(crate) fn replace_file(
     name: &OsStr,
     fill: impl FnOnce(OwnedFd) -> io::Result<OwnedFd>,
 ) -> io::Result<()> {
-    /// Without `/proc`, an ordinary user cannot give an open file a name.
-    static HAS_PROC: LazyLock<bool> = LazyLock::new(|| Path::new("/proc/self/fd").exists());
-    let unnamed = HAS_PROC.then(|| open(directory, ".".as_ref(), OFlags::WRONLY | OFlags::TMPFILE));
+    // Without `/proc`, an ordinary user cannot give an open file a name.
+    let unnamed = has_proc().then(|| open(directory, ".".as_ref(), OFlags::WRONLY | OFlags::TMPFILE));
     let Some(Ok(unnamed)) = unnamed else {
         let create = |name: &OsStr| open(directory, name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL);
         return replace(directory, name, create, |made| fill(made).map(drop));

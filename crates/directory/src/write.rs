@@ -113,6 +113,7 @@ fn write_file(target: &Target, cursor: &mut Cursor, index: usize, file: &File, d
         if !file.holes.is_empty() {
             output.set_len(file.bytes)?;
         }
+        gridvault_os::check_written(&output)?;
         let output = output.into();
         target.apply(index, Handle::Open(&output));
         Ok(output)

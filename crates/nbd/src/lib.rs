@@ -24,6 +24,10 @@ use tokio::sync::oneshot;
 use crate::libnbd::{Command, Connection, Reply, Status};
 
 const ALLOCATION_CONTEXT: &str = "base:allocation";
+/// QEMU's context that says which image of a backing chain holds an extent: 1 for the top.
+const DEPTH_CONTEXT: &str = "qemu:allocation-depth";
+/// How much one request for that asks about.
+const DEPTH_STEP_BYTES: u64 = 1 << 30;
 /// The flag for an extent that reads as zeros. The one for a hole does not promise that.
 const STATE_ZERO: u32 = 2;
 const STATE_DIRTY: u32 = 1;
@@ -46,6 +50,7 @@ struct About {
     min_read_bytes: u64,
     max_read_bytes: u64,
     has_allocation: bool,
+    has_depth: bool,
     bitmap: Option<String>,
 }
 
@@ -68,6 +73,22 @@ impl Export {
     /// How much data has been asked of the server.
     pub fn read_bytes(&self) -> u64 {
         self.read_bytes.load(Relaxed)
+    }
+
+    /// How far down its backing chain the disk has data, if the server says.
+    pub async fn chain_depth(&self) -> io::Result<Option<u32>> {
+        if !self.about.has_depth {
+            return Ok(None);
+        }
+        let (mut depth, mut start) = (1, 0);
+        while start < self.about.bytes {
+            let range = start..self.about.bytes.min(start + DEPTH_STEP_BYTES);
+            let statuses = self.start(Command::BlockStatus(range)).await?.statuses;
+            let status = status_of(&statuses, DEPTH_CONTEXT, start)?;
+            depth = status.extents.iter().map(|&[_, depth]| depth).fold(depth, u32::max);
+            start = end_of(status);
+        }
+        Ok(Some(depth))
     }
 
     fn start(&self, command: Command) -> impl Future<Output = io::Result<Reply>> + use<> {
@@ -128,7 +149,7 @@ fn bitmap_context(name: &str) -> String {
 
 fn handshake(uri: &str, bitmap: Option<String>, timeout: Duration) -> io::Result<(Connection<ReplyTo>, About)> {
     let context = bitmap.as_deref().map(bitmap_context);
-    let contexts = Vec::from_iter([ALLOCATION_CONTEXT].into_iter().chain(context.as_deref()));
+    let contexts = Vec::from_iter([ALLOCATION_CONTEXT, DEPTH_CONTEXT].into_iter().chain(context.as_deref()));
     let connection = Connection::open(uri, &contexts, timeout)?;
     let has_bitmap = context.as_ref().map_or(Ok(false), |context| connection.has_context(context))?;
     let (min_read_bytes, max_read_bytes) = connection.block_sizes()?;
@@ -137,6 +158,7 @@ fn handshake(uri: &str, bitmap: Option<String>, timeout: Duration) -> io::Result
         min_read_bytes: min_read_bytes.max(1),
         max_read_bytes: if max_read_bytes == 0 { DEFAULT_MAX_READ_BYTES } else { max_read_bytes },
         has_allocation: connection.has_context(ALLOCATION_CONTEXT)?,
+        has_depth: connection.has_context(DEPTH_CONTEXT)?,
         bitmap: bitmap.filter(|_| has_bitmap),
     };
     Ok((connection, about))

@@ -221,8 +221,8 @@ impl<T> Drop for Connection<T> {
     }
 }
 
-/// A server answers once for each context, and a backup asks for two.
-const MAX_STATUSES: usize = 2;
+/// A server answers once for each context, and a backup asks for three.
+const MAX_STATUSES: usize = 3;
 
 /// Copies one context's extents into the command's [`Reply`].
 unsafe extern "C" fn on_extents(

@@ -16,7 +16,7 @@ mod uncached;
 
 pub use disk::OsDisk;
 pub use host::{OsHost, allow_many_open_files, cores, peak_memory_bytes, uptime};
-pub use pieces::{holes, piece_at, pieces};
+pub use pieces::{check_written, holes, piece_at, pieces};
 pub use registry::{EtcdRegistry, FileRegistry};
 pub use tcp::TcpNetwork;
 pub use uncached::{UncachedFile, absent_ranges};

@@ -41,6 +41,12 @@ pub fn piece_at(file: &UncachedFile, offset: u64, bytes: usize) -> io::Result<By
     read(At { file, offset }, bytes)
 }
 
+/// Closes a duplicate of `file`. NFS and many FUSE file systems report a full disk or quota only then, and dropping a
+/// file discards that error.
+pub fn check_written(file: &File) -> io::Result<()> {
+    Ok(nix::unistd::close(file.try_clone()?)?)
+}
+
 /// The holes of `file` within `range`, in order. This moves the file's offset.
 pub fn holes(file: &File, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
     let (mut holes, mut offset) = (Vec::new(), range.start);

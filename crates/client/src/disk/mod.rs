@@ -52,6 +52,9 @@ pub struct DiskOptions {
     pub put: PutOptions,
     /// The name of a dirty bitmap that began with this version.
     pub checkpoint: Option<String>,
+    /// How many images of a backing chain hold the disk's data, if that is known. It is recorded with the checkpoint.
+    /// An overlay that lacks a bitmap is exported with that of its backing file, which marks none of its writes.
+    pub chain_depth: Option<u32>,
     /// Believe only a checkpoint that this token recorded. Otherwise an attacker who forged one backup could choose the
     /// unchanged content of all later backups, long after being revoked.
     pub token: Option<Serial>,
@@ -64,6 +67,8 @@ pub enum FullRead {
     NoCheckpoint,
     #[error("the disk had {0} bytes at that checkpoint, and has another size now")]
     Resized(u64),
+    #[error("the disk's backing chain is not known to be as at that checkpoint, so the bitmap may be a backing file's")]
+    OtherChain,
     #[error("the disk has changed near byte {0}, which the bitmap does not mark; was it made anew under its old name?")]
     Unmarked(u64),
     #[error("the version with that checkpoint has been deleted meanwhile, or is not whole")]
@@ -80,12 +85,15 @@ impl Client {
         options: DiskOptions,
         on_full_read: impl FnOnce(FullRead) + Send,
     ) -> Result<Stored> {
-        let metadata = options.checkpoint.as_ref().map(|name| self.checkpoint_metadata(name)).unwrap_or_default();
-        let put = PutOptions { metadata, ..options.put.clone() };
+        let chain = options.chain_depth.map(|depth| format!("\0{depth}")).unwrap_or_default();
+        let metadata =
+            options.checkpoint.as_ref().map(|name| [&self.checkpoint_metadata(name), chain.as_bytes()].concat());
+        let put = PutOptions { metadata: metadata.unwrap_or_default().into(), ..options.put.clone() };
         if let Some(bitmap) = disk.bitmap() {
             on_full_read(match self.find_checkpoint(key, bitmap, &options).await? {
                 None => FullRead::NoCheckpoint,
                 Some(previous) if previous.bytes != disk.bytes() => FullRead::Resized(previous.bytes),
+                Some(previous) if checkpoint_and_chain(&previous).1 != chain.as_bytes() => FullRead::OtherChain,
                 Some(previous) => {
                     let put = PutOptions { base: Some(previous.key.clone()), base_version: None, ..put.clone() };
                     match self.put_leaves_of(key, disk, Some(previous), put).await {
@@ -132,7 +140,7 @@ impl Client {
         let is_new_key = newest.is_none() && options.put.base.is_none();
         let is_this_disk = |root: &Root| root.key == *key || (is_new_key && root.key.differs_only_in_date(key));
         let is_meant = |root: &Root| {
-            root.description() == metadata
+            checkpoint_and_chain(root).0 == metadata
                 && root.salt == salt
                 && options.token.is_none_or(|token| token == root.token)
                 && is_this_disk(root)
@@ -160,6 +168,12 @@ impl Client {
             }
         }
     }
+}
+
+/// Splits a version's metadata into its checkpoint and, from a NUL on, the depth of its backing chain.
+fn checkpoint_and_chain(root: &Root) -> (&[u8], &[u8]) {
+    let description = root.description();
+    description.split_at(description.iter().position(|&byte| byte == 0).unwrap_or(description.len()))
 }
 
 /// The start of `key`, up to the date or time in which it differs from `other`. All of it, if it does not differ.

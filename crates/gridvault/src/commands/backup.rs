@@ -22,10 +22,10 @@ pub struct Args {
     key: Key,
     /// The directory to store
     dir: PathBuf,
-    /// Leave out what matches, as in .gitignore: `*.o`, `/build`, `cache/`, `!keep.o`
+    /// Leave out what matches, as in .gitignore: `*.o`, `/build`, `cache/`, `!keep.o`. It may begin with DIR's absolute path
     #[arg(long, value_name = "PATTERN")]
     exclude: Vec<String>,
-    /// Read patterns for --exclude from this file, one on each line
+    /// Read patterns from this file, exactly as if it were a .gitignore in DIR
     #[arg(long, value_name = "FILE", alias = "exclude-file")]
     exclude_from: Vec<PathBuf>,
     /// Do not enter other file systems
@@ -94,8 +94,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
 fn exclusions(args: &Args) -> anyhow::Result<Exclusions> {
     let read = |path: &PathBuf| fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
     let lists = args.exclude_from.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
-    let patterns = lists.iter().flat_map(|list| list.lines()).chain(args.exclude.iter().map(String::as_str));
-    Ok(Exclusions::new(&args.dir, patterns)?)
+    Ok(Exclusions::new(&args.dir, lists.iter().flat_map(|list| list.lines()), &args.exclude)?)
 }
 
 /// Names what a backup could not read when it was made.

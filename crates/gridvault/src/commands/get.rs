@@ -23,7 +23,10 @@ use nix::{
     fcntl::{PosixFadviseAdvice, posix_fadvise},
     libc::{O_EXCL, O_TMPFILE},
 };
-use rustix::fs::{AtFlags, CWD, linkat};
+use rustix::{
+    fs::{AtFlags, CWD, XattrFlags, fremovexattr, fsetxattr, getxattr, linkat},
+    io::Errno,
+};
 use tempfile::TempPath;
 use tokio::{
     runtime::Handle,
@@ -102,7 +105,10 @@ async fn to_file(download: Download, bytes: u64, path: &Path) -> anyhow::Result<
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     // Catching the hangup would undo `nohup`, which has it ignored.
     let mut hangup = (!ignores_hangup()).then(|| signal(SignalKind::hangup())).transpose()?;
-    let (file, partial) = partial_file(folder, old.as_ref()).with_context(cannot_write)?;
+    let (file, partial) = partial_file(folder, old.is_some()).with_context(cannot_write)?;
+    if let Some(old) = &old {
+        take_over_access(&file, &target, old);
+    }
     let file = tokio::select! {
         file = copy(download, bytes, file, Destination::NewFile) => file?,
         // Returning removes the partial file, if it has a name.
@@ -152,23 +158,33 @@ fn in_proc(file: &File) -> PathBuf {
 }
 
 /// Creates the file to restore into. Where the system allows, it has no name, so a `get` that is killed leaves nothing.
-fn partial_file(folder: &Path, old: Option<&Metadata>) -> io::Result<(File, Option<TempPath>)> {
-    // Drop the setuid and setgid bits, or the backup's content could run as the user who restored it.
-    let permissions = Permissions::from_mode(old.map_or(0o666, |old| old.mode() & 0o777));
+fn partial_file(folder: &Path, is_private: bool) -> io::Result<(File, Option<TempPath>)> {
+    let permissions = Permissions::from_mode(if is_private { 0o600 } else { 0o666 });
     let (file, path) = match File::options().write(true).custom_flags(O_TMPFILE).mode(permissions.mode()).open(folder) {
         Ok(unnamed) if in_proc(&unnamed).exists() => (unnamed, None),
         _ => {
-            let (file, path) = temporary_names().permissions(permissions.clone()).tempfile_in(folder)?.into_parts();
+            let (file, path) = temporary_names().permissions(permissions).tempfile_in(folder)?.into_parts();
             (file, Some(path))
         }
     };
-    // The new file takes the old one's group, mode and owner as far as it may: only root can give a file away. If the
-    // group differs, the mode stays as the umask has narrowed it.
-    if let Some(old) = old {
-        let _ = fchown(&file, None, Some(old.gid())).and_then(|()| file.set_permissions(permissions));
-        let _ = fchown(&file, Some(old.uid()), None);
-    }
     Ok((file, path))
+}
+
+/// Gives a private file the group, ACL, mode and owner of the old one, as far as it may: only root can give a file away.
+/// Without the same group and ACL it stays private, since the mode would let others in.
+fn take_over_access(file: &File, path: &Path, old: &Metadata) {
+    const ACL: &str = "system.posix_acl_access";
+    let is_absent = |errno| matches!(errno, Errno::NODATA | Errno::NOTSUP);
+    let mut acl = vec![0; 64 << 10];
+    let is_alike = fchown(file, None, Some(old.gid())).is_ok()
+        && match getxattr(path, ACL, &mut acl[..]) {
+            Ok(length) => fsetxattr(file, ACL, &acl[..length], XattrFlags::empty()).is_ok(),
+            // The new file may have inherited one from its folder.
+            Err(errno) => is_absent(errno) && fremovexattr(file, ACL).err().is_none_or(is_absent),
+        };
+    // Drop the setuid and setgid bits, or the backup's content could run as the user who restored it.
+    let _ = file.set_permissions(Permissions::from_mode(old.mode() & if is_alike { 0o777 } else { 0o700 }));
+    let _ = fchown(file, Some(old.uid()), None);
 }
 
 /// Whether this process was started with SIGHUP ignored. The kernel's mask has that signal in its lowest bit.
@@ -192,7 +208,8 @@ async fn copy(mut download: Download, bytes: u64, file: File, destination: Desti
                 start_flushing(&writer.file, std::mem::replace(&mut flushed, written)..written);
             }
         }
-        writer.finish().context("cannot write it out")
+        let file = writer.finish().context("cannot write it out")?;
+        gridvault_os::check_written(&file).context("cannot write it out").map(|()| file)
     });
     copying.await?
 }

@@ -118,7 +118,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let (stored, read_bytes) = match &args.nbd {
         Some(uri) => {
             let token = config.grant().map(|grant| grant.serial);
-            let options = DiskOptions { put: options, checkpoint: args.checkpoint.clone(), token };
+            let options = DiskOptions { put: options, checkpoint: args.checkpoint.clone(), token, chain_depth: None };
             put_export(&client, &args, uri, options).await.map(|(stored, read_bytes)| (stored, Some(read_bytes)))?
         }
         None => (put_input(&client, &args, options).await?, None),
@@ -139,9 +139,17 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
 }
 
 /// Stores the disk at `uri`. Also returns how much of it was read.
-async fn put_export(client: &Client, args: &Args, uri: &str, options: DiskOptions) -> anyhow::Result<(Stored, u64)> {
+async fn put_export(
+    client: &Client,
+    args: &Args,
+    uri: &str,
+    mut options: DiskOptions,
+) -> anyhow::Result<(Stored, u64)> {
     let connecting = Export::connect(uri, args.bitmap.as_deref(), client.options().timeout);
     let export = connecting.await.with_context(|| format!("cannot open {uri}"))?;
+    if args.checkpoint.is_some() || args.bitmap.is_some() {
+        options.chain_depth = export.chain_depth().await.with_context(|| format!("cannot read {uri}"))?;
+    }
     let (bar, progress) = (console::bar(Some(export.bytes())), options.put.progress.clone());
     let (bitmap, own_bar) = (args.bitmap.as_deref().unwrap_or_default(), bar.clone());
     let warn = |why: String| {

@@ -145,6 +145,8 @@ fn later_nights_read_and_store_only_what_has_changed() {
     let back_up = || grid.run("backup many in --replace --json").json();
     let first = back_up();
     assert!(grid.status().blocks < 600, "small files share their blocks");
+    // What has only just changed is read by two backups.
+    assert_eq!(back_up()["new_bytes"], 0);
     let same = back_up();
     assert_eq!([&same["read_files"], &same["new_bytes"]], [0, 0]);
     assert_eq!(same["address"], first["address"]);
@@ -160,6 +162,8 @@ fn later_nights_read_and_store_only_what_has_changed() {
         let summary = back_up();
         assert_eq!(summary["read_files"], 22);
         assert!(summary["new_bytes"].as_u64().unwrap() < 200_000, "{summary}");
+        let again = back_up();
+        assert!(again["read_files"] == 22 && again["new_bytes"].as_u64().unwrap() < 200_000, "{again}");
         grid.run("gc").succeeds();
         assert_restores(&grid, "many");
     }
@@ -173,7 +177,7 @@ fn later_nights_read_and_store_only_what_has_changed() {
     // What another token has written may be forged, and is not built on.
     grid.run("token create heir --role append --out heir.toml").succeeds();
     let read_files = || grid.run("--config heir.toml backup many in --json").json()["read_files"].clone();
-    assert_eq!([read_files(), read_files()], [600, 0]);
+    assert_eq!([read_files(), read_files(), read_files()], [600, 600, 0]);
 }
 
 #[test]
@@ -187,6 +191,7 @@ fn a_dated_key_builds_on_last_night_and_believes_no_other_hosts_catalog() {
         ["read_files", "new_bytes", "calls"].map(|field| summary[field].as_u64().unwrap())
     };
     back_up("host-1/2026-12-31");
+    back_up("host-1/2026-12-31");
     write(file(7), "changed");
     File::options().write(true).open(grid.path("in/table")).unwrap().write_all_at(b"changed", 40 * MIB).unwrap();
     let [read_files, new_bytes, calls] = back_up("host-1/2027-01-01");
@@ -195,6 +200,7 @@ fn a_dated_key_builds_on_last_night_and_believes_no_other_hosts_catalog() {
     grid.run("gc").succeeds();
     assert_restores(&grid, "host-1/2027-01-01");
     assert_eq!(back_up("host-2/2027-01-01")[0], 1001);
+    assert_eq!(["jan", "jan", "jan", "may"].map(|host| back_up(&format!("hosts/{host}"))[0]), [1001, 1001, 0, 1001]);
 }
 
 #[test]
@@ -214,7 +220,9 @@ with open(sys.argv[1], 'r+b') as file, mmap.mmap(file.fileno(), 0) as page:
         for word in ["once", "more"] {
             writeln!(scribe.stdin.as_mut().unwrap(), "{word}").unwrap();
             scribe.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
-            grid.run(&format!("backup mapped {}", top.display())).succeeds();
+            for _ in 0..if word == "once" { 2 } else { 1 } {
+                grid.run(&format!("backup mapped {}", top.display())).succeeds();
+            }
             grid.run("restore mapped out").succeeds();
             assert_eq!(fs::read_to_string(grid.path("out/table")).unwrap(), word, "in {top:?}");
         }

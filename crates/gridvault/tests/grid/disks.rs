@@ -294,3 +294,17 @@ fn put_and_backup_leave_the_page_cache_as_they_found_it() {
         }
     }
 }
+
+#[test]
+fn the_bitmap_of_a_backing_file_is_not_believed_for_a_new_overlay() {
+    let grid = Grid::up("");
+    create_disk(&grid, 64 * MIB, 64 * MIB);
+    add_bitmap(&grid, "a");
+    back_up(&grid, "-A", "vm", "--checkpoint a");
+    grid.shell("mv disk.qcow2 base.qcow2; qemu-img create -f qcow2 -F qcow2 -b base.qcow2 disk.qcow2").succeeds();
+    qemu_io(&grid, ["write -P 7 5M 4k".into()]);
+    add_bitmap(&grid, "b");
+    assert!(back_up(&grid, "-A -B a", "vm", "--checkpoint b --bitmap a").1);
+    qemu_io(&grid, ["write -P 8 9M 4k".into()]);
+    assert!(!back_up(&grid, "-A -B b", "vm", "--bitmap b").1);
+}

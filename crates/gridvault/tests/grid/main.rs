@@ -17,6 +17,7 @@ mod harness;
 mod interface;
 mod monitoring;
 mod nights;
+mod odd_files;
 mod packaging;
 mod returning;
 mod s3;

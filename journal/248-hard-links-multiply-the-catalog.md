@@ -1,0 +1,16 @@
+# Hard links multiplied the catalog
+
+*2027-01-05*
+
+**How it showed.** 4,000 links to a file with 5,000 holes made a catalog of 150 MiB. Any user could exhaust the memory
+of root's backup so.
+
+**Cause.** Each link had its own copy of the holes and the attributes.
+
+**Fix.** Links share them in memory, and a further link's entry refers to the first by a bit of its mode.
+
+**Test.** `odd_files::further_links_to_a_file_with_many_holes_take_little_room`.
+
+**Cost.** An addition to the catalog's format. Old catalogs read as before.
+
+**What is left.** A user who keeps changing the file during the scan has each link read as a file of its own.
