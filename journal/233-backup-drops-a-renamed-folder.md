@@ -16,7 +16,10 @@ folder a loss would have failed each night with a temporary folder.
 `a_backup_whose_files_are_unmounted_or_all_deleted_replaces_nothing` and `an_ordinary_busy_night_is_complete`.
 
 **Cost.** One more `stat` and `statx` for each directory. A tree in which names come and go is scanned twice or three
-times, and at most five; what only those scans find is read again the next night. Some 60 bytes of memory for each file,
+times, and at most six; what only those scans find is read again the next night. Some 60 bytes of memory for each file,
 and more during a merge. Not measured.
 
-**What is left.** A folder that is moved between directories during every scan can hide from all of them.
+**What is left.** A folder that is moved between directories during several scans in a row can hide from
+all of them.
+With one moved back and forth a hundred times a second or faster, 178 of 300 backups failed, 109 were whole, and 13 lacked
+some of its files with exit 0. At five times a second, all 150 were whole.

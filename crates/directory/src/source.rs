@@ -19,8 +19,8 @@ use crate::{
     stamps::Stamps,
 };
 
-/// A file that has escaped after this many scans, under another name each time, is recorded as a loss.
-const MAX_SCANS: usize = 5;
+/// A file that is still escaping after this many scans is recorded as a loss.
+const MAX_SCANS: usize = 6;
 const MAX_NANOSECONDS: u32 = 999_999_999;
 
 /// Runs on a thread of its own.
@@ -61,30 +61,41 @@ impl Source {
     /// Scans again if the tree has changed, and reads what has turned up.
     ///
     /// A busy tree never stands still, so only what the first scan saw is followed to the end. One more scan finds what
-    /// a move hid from that one, and it takes two to conclude that something was deleted.
+    /// a move hid from that one. What has gone counts as deleted once it is absent from a scan during which nothing
+    /// changed, or else from two in a row, or three if something has been seen to escape.
     fn follow_changes(&mut self, mut inventory: Inventory) -> Result<Inventory> {
-        let has_gone = inventory.those(State::Gone).next().is_some();
-        if !inventory.is_stale(&self.top)? && !has_gone {
+        let gone = |inventory: &Inventory| -> Vec<_> {
+            inventory.those(State::Gone).map(|it| (inventory.seen[it].identity, inventory.catalog.path(it))).collect()
+        };
+        let mut missing: HashMap<_, _> = gone(&inventory).into_iter().collect();
+        if missing.is_empty() && !inventory.is_stale(&self.top)? {
             return Ok(inventory);
         }
         let first_seen: HashSet<_> = inventory.seen.iter().map(|seen| seen.identity).collect();
-        let mut escaped = Vec::new();
-        for scans in 2..=MAX_SCANS {
+        let (mut escaped, mut scans_to_go) = (Vec::new(), 2);
+        for _ in 1..MAX_SCANS {
             let later = scan(&self.top, &self.options)?;
             if later.seen.len() == 1 && rustix::fs::fstat(&self.top).map_err(io::Error::from)?.st_nlink == 0 {
                 return Err(io::Error::other("the directory itself was deleted during the backup").into());
             }
-            let is_sure = !later.is_stale(&self.top)? || !has_gone || scans > 2;
+            let is_exact = !later.is_stale(&self.top)?;
             inventory = inventory.merge(later);
             // These files may have been written since their file system was synced, so they get no stamps.
             self.read(&mut inventory, None)?;
-            escaped =
-                inventory.those(State::Gone).filter(|&it| first_seen.contains(&inventory.seen[it].identity)).collect();
-            if is_sure && escaped.is_empty() {
-                break;
+            inventory.those(State::Kept).for_each(|index| _ = missing.remove(&inventory.seen[index].identity));
+            let again = Vec::from_iter(gone(&inventory).into_iter().filter(|(it, _)| first_seen.contains(it)));
+            if !again.is_empty() {
+                missing.extend(again.iter().cloned());
+                (escaped, scans_to_go) = (again, 3);
+            } else if is_exact || missing.is_empty() || scans_to_go == 1 {
+                return Ok(inventory);
+            } else {
+                scans_to_go -= 1;
             }
         }
-        escaped.into_iter().for_each(|index| inventory.fail(index, "it was moved each time that it was to be read"));
+        escaped.retain(|(identity, _)| missing.contains_key(identity));
+        let why = "it was moved each time that it was to be read";
+        inventory.problems.extend(escaped.iter().map(|(_, path)| Problem::loss(path, why)));
         Ok(inventory)
     }
 
