@@ -23,7 +23,7 @@ pub fn run(input: &[u8]) {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let entry = |depth, name: &str, kind| Entry { depth, name: name.as_bytes().into(), kind, ..Entry::default() };
-    let file = File { bytes: 90, holes: [10..20, 80..90].into(), place: 5, stamp: None };
+    let file = File { bytes: 90, holes: vec![10..20, 80..90].into(), place: 5, stamp: None };
     let link = Kind::Symlink(b"..".as_slice().into());
     let entries =
         [Entry::default(), entry(1, "a", Kind::Directory), entry(2, "b", Kind::File(file)), entry(1, "c", link)];
