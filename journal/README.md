@@ -217,6 +217,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 248 [Hard links multiplied the catalog](248-hard-links-multiply-the-catalog.md)
 - 249 [A user's restore lost attributes behind an ACL](249-user-restore-loses-attributes-behind-an-acl.md)
 - 250 [A backup failed on a leased file](250-backup-fails-on-a-leased-file.md)
+- 177 [Repair refilled one container in a loop](177-repair-refills-in-a-loop.md)
 
 ## Old words
 

@@ -16,10 +16,11 @@ use gridvault_protocol::{
     map::{Map, NodeInfo, Settings},
     spill::{Memory, Workspace},
 };
-use gridvault_wire::{Request, decode_reply, peer::Append};
+use gridvault_wire::{Request, decode_reply, leader::AskRelease, peer::Append};
 use parking_lot::Mutex;
 
 use crate::{
+    inspector,
     oracle::Oracle,
     starts::Starts,
     transcript::Transcript,
@@ -93,6 +94,7 @@ struct Known {
     map: Option<Arc<Map>>,
     epoch: Epoch,
     registries_lost: u64,
+    watches_releases: bool,
 }
 
 struct Machine {
@@ -205,6 +207,12 @@ impl Grid {
         self.known.lock().registries_lost += 1;
     }
 
+    /// While this is set, each release is checked against what the disks hold (R20). No disk may be failing at that
+    /// very moment, since no leader could know of it.
+    pub fn watch_releases(&self, watches: bool) {
+        self.known.lock().watches_releases = watches;
+    }
+
     /// A registry that the grid's own coordinators do not use.
     pub fn stray_registry(self: &Arc<Self>, snapshot: Registers) -> Arc<SimRegistry> {
         let registry = observed_registry(&self.world, Arc::downgrade(self));
@@ -291,6 +299,11 @@ impl Grid {
             && decode_reply::<Append>(reply).is_ok()
         {
             self.starts.lock().note_batch(&append).unwrap_or_else(|reason| self.world.fail(reason));
+        }
+        if let Some(asked) = request_of::<AskRelease>(request).filter(|_| self.known.lock().watches_releases)
+            && let Ok(release) = decode_reply::<AskRelease>(reply)
+        {
+            inspector::check_release(self, &asked, &release).unwrap_or_else(|reason| self.world.fail(reason));
         }
     }
 

@@ -13,13 +13,18 @@ use std::{
 use gridvault_block::Address;
 use gridvault_node::inspect::Inspector;
 use gridvault_protocol::{
-    SLOTS,
+    QUORUM, SLOTS,
     map::{Holder, Map, Supernode},
     placement,
-    state::State,
+    state::{Damage, State},
 };
+use gridvault_wire::leader::{AskRelease, Release};
 
-use crate::{Check, grid::Grid, world::SimDisk};
+use crate::{
+    Check,
+    grid::Grid,
+    world::{DiskFault, SimDisk},
+};
 
 struct DurableDisks<'a> {
     map: &'a Map,
@@ -105,8 +110,57 @@ pub fn holders_of(grid: &Grid, address: &Address) -> Option<BTreeMap<String, Vec
     Some(nodes.filter(|(_, slots)| !slots.is_empty()).collect())
 }
 
+/// For each block with data in any index, how many slots have a good fragment of it on a disk that is up.
+pub fn count_fragments(grid: &Grid) -> BTreeMap<Address, usize> {
+    let Some(map) = grid.map() else { return BTreeMap::new() };
+    let living = DurableDisks::living(grid, &map);
+    map.supernodes.values().flat_map(|supernode| living.count_fragments(supernode)).collect()
+}
+
+/// R20: only a slot's owner is told to delete a container while some live block of the supernode has fewer than 9
+/// fragments on its living holders.
+pub fn check_release(
+    grid: &Grid,
+    AskRelease { leader, term, holder, files, .. }: &AskRelease,
+    release: &Release,
+) -> Check {
+    let Some(map) = grid.map() else { return Ok(()) };
+    let Some(supernode) = map.supernodes.get(&leader.prefix).filter(|it| it.term == *term) else { return Ok(()) };
+    let released = files.iter().zip(&release.files).filter_map(|(file, is_released)| is_released.then_some(file));
+    let of_others = released.filter(|(_, slot)| supernode.slots[usize::from(*slot)].owner.disk != holder.disk);
+    let containers: BTreeSet<_> = of_others.map(|(container, _)| *container).collect();
+    if containers.is_empty() {
+        return Ok(());
+    }
+    let (living, transcript) = (DurableDisks::living(grid, &map), &grid.transcript);
+    let (Some(state), live) = (living.state(supernode), transcript.reachable_from(&transcript.certainly_live())) else {
+        return Ok(());
+    };
+    // An unconfirmed block has never been rewritten, so no other container than its own has fragments of it.
+    let is_elsewhere = |address: &Address| {
+        state.index.damage(address) == Some(Damage::Unconfirmed)
+            && state.index.get(address).is_some_and(|entry| !containers.contains(&entry.location.container))
+    };
+    let mut counts = living.count_fragments(supernode).into_iter();
+    match counts.find(|(address, count)| *count < QUORUM && live.contains(address) && !is_elsewhere(address)) {
+        Some((address, count)) => {
+            Err(format!("R20: {holder:?} may delete {containers:?}, though {address:?} has only {count} fragments"))
+        }
+        None => Ok(()),
+    }
+}
+
 impl<'a> DurableDisks<'a> {
     fn of(grid: &Grid, map: &'a Map) -> Self {
+        Self::those(grid, map, |_, _| true)
+    }
+
+    /// Only the disks that can be read, in nodes that are running.
+    fn living(grid: &Grid, map: &'a Map) -> Self {
+        Self::those(grid, map, |node, disk| !grid.process(node).is_dead() && disk.fault() != Some(DiskFault::Dead))
+    }
+
+    fn those(grid: &Grid, map: &'a Map, counts: impl Fn(&str, &SimDisk) -> bool) -> Self {
         let recover = |node: &str, disk: &SimDisk| {
             let recovered = Inspector::recover_with(disk.durable_copy(), &grid.shape.limits);
             // A replay stops at corruption. So if it rejects what it reads, the node has written what it cannot read
@@ -116,8 +170,26 @@ impl<'a> DurableDisks<'a> {
             }
             recovered.ok()
         };
-        let open = |node: &str| grid.disks(node).iter().filter_map(|disk| recover(node, disk)).collect();
+        let open = |node: &str| {
+            grid.disks(node).iter().filter(|it| counts(node, it)).filter_map(|disk| recover(node, disk)).collect()
+        };
         Self { map, disks: grid.nodes().into_iter().map(|node| (node.clone(), open(&node))).collect() }
+    }
+
+    /// For each of the supernode's blocks with data, how many slots have a good fragment on a holder that the map names.
+    fn count_fragments(&self, supernode: &Supernode) -> Vec<(Address, usize)> {
+        let Some(state) = self.state(supernode) else { return Vec::new() };
+        let blocks = state.index.range(supernode.prefix.addresses()).map(|(address, entry)| (address, entry.location));
+        let (addresses, locations): (Vec<_>, Vec<_>) =
+            blocks.filter(|(_, at)| at.payload.fragments_needed() > 0).unzip();
+        let mut found = vec![BTreeSet::new(); locations.len()];
+        for (slot, holders) in (0..).zip(&supernode.slots) {
+            for disk in holders.holders().flat_map(|holder| self.at(holder)) {
+                let has = disk.has_fragments(supernode.prefix, slot, &locations);
+                found.iter_mut().zip(has).for_each(|(slots, has)| slots.extend(has.then_some(slot)));
+            }
+        }
+        addresses.into_iter().zip(found.iter().map(BTreeSet::len)).collect()
     }
 
     /// R8: the map that the disks go by, if the registry's is not that, because it is old or one of several.

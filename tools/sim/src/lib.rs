@@ -14,6 +14,7 @@ mod hostile;
 mod inspector;
 mod large;
 mod link;
+mod losses;
 mod nemesis;
 mod nights;
 mod old_data;

@@ -92,7 +92,7 @@ pub async fn outage(grid: &Arc<Grid>, checker: &User) -> Check {
     checker.restore_all().await.map(drop).map_err(|error| format!("R20: after an outage, {error}"))
 }
 
-async fn wait_for_all_fragments(grid: &Grid, checker: &User) -> Check {
+pub async fn wait_for_all_fragments(grid: &Grid, checker: &User) -> Check {
     let blocks = grid.transcript.reachable_from(&checker.roots().await?);
     while checker.restore_all().await.is_err() || inspector::check_fragments(grid, &blocks, 0).is_err() {
         sleep(Duration::from_secs(1)).await;

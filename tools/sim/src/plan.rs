@@ -46,6 +46,10 @@ pub enum Theme {
     Scarcity,
     /// After the random run, four peers fail and their leader does not, and old data is backed up again.
     OldData,
+    /// After the random run, four drives fail in nodes that stay up, and the same data is backed up again.
+    FailedDrives,
+    /// After the random run, four disks of a supernode come back old.
+    Rollbacks,
 }
 
 impl Theme {
@@ -93,6 +97,8 @@ impl Plan {
         let dice = Dice::new(!seed);
         let mut plan = Self::draw(&dice);
         plan.themes.extend(Dice::new(seed ^ 0x01d_da7a).chance(0.12).then_some(Theme::OldData));
+        let losses = Dice::new(seed ^ 0x10_55e5);
+        plan.themes.extend([Theme::FailedDrives, Theme::Rollbacks].into_iter().filter(|_| losses.chance(0.06)));
         // These two bring many faults of their own, and keep only a few of the ordinary ones.
         if plan.has(Theme::Growth) {
             plan.faults.truncate(3);
@@ -111,6 +117,7 @@ impl Plan {
                 Theme::WideTrees => plan.add_wide_trees(&dice),
                 Theme::Registries => plan.add_careless_operator(&dice),
                 Theme::Scarcity => plan.add_scarcity(&dice),
+                Theme::FailedDrives | Theme::Rollbacks => {}
             }
         }
         plan

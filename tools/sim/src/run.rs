@@ -26,7 +26,7 @@ use tracing::level_filters::LevelFilter;
 use crate::{
     Check, access,
     grid::{Grid, within},
-    inspector,
+    inspector, losses,
     nemesis::{Fault, Nemesis},
     nights,
     old_data::back_up_old_data_in_an_outage,
@@ -91,6 +91,12 @@ async fn run_plan(grid: &Arc<Grid>, plan: &Plan) -> Check {
     }
     if plan.disaster {
         disaster(grid, plan.has(Theme::Nights)).await?;
+    }
+    if plan.has(Theme::FailedDrives) {
+        losses::fail_drives(grid, &User::new(grid, "checker", TIMEOUT)).await?;
+    }
+    if plan.has(Theme::Rollbacks) {
+        losses::roll_four_back(grid, &User::new(grid, "checker", TIMEOUT)).await?;
     }
     check_recovery(grid).await?;
     access::check_log(&User::new(grid, "checker", TIMEOUT)).await?;

@@ -18,8 +18,6 @@ pub struct Gathering<'a> {
     pub supernode: &'a Supernode,
     /// The supernode's holders, in the order in which they are asked.
     pub sources: Vec<Shard>,
-    /// The owners' files in which a bad fragment was found.
-    pub corrupt: BTreeSet<(ContainerId, u8)>,
     blocks: Vec<Block>,
     /// Set at the start, and whenever a requested fragment turns out to be missing, corrupt or overdue.
     needs_requests: bool,
@@ -29,6 +27,8 @@ struct Block {
     location: Location,
     fragments: [Option<Bytes>; SLOTS],
     found: usize,
+    /// The slots whose owners have sent a bad fragment.
+    corrupt: Vec<u8>,
     /// An entry for each source.
     asked: Vec<Asked>,
 }
@@ -52,9 +52,15 @@ impl<'a> Gathering<'a> {
             (is_avoided(shard.holder.node) || slot.mount.is_none(), !slot.previous_owners.is_empty())
         });
         let asked = vec![Asked::No; sources.len()];
-        let block = |&location| Block { location, fragments: Default::default(), found: 0, asked: asked.clone() };
+        let block = |&location| Block {
+            location,
+            fragments: Default::default(),
+            found: 0,
+            corrupt: Vec::new(),
+            asked: asked.clone(),
+        };
         let blocks = locations.iter().map(block).collect();
-        Self { supernode, sources, blocks, corrupt: BTreeSet::new(), needs_requests: true }
+        Self { supernode, sources, blocks, needs_requests: true }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -100,9 +106,7 @@ impl<'a> Gathering<'a> {
                 block.found += usize::from(block.fragments[usize::from(shard.slot)].replace(good).is_none());
                 return;
             }
-            Some(_) if shard.is_owners(self.supernode) => {
-                self.corrupt.insert((block.location.container, shard.slot));
-            }
+            Some(_) if shard.is_owners(self.supernode) => block.corrupt.push(shard.slot),
             _ => {}
         }
         self.needs_requests = true;
@@ -118,6 +122,13 @@ impl<'a> Gathering<'a> {
         let all = self.blocks.iter_mut().flat_map(|block| &mut block.asked);
         all.filter(|asked| **asked == Asked::Waiting).for_each(|asked| *asked = Asked::Silent);
         self.needs_requests = true;
+    }
+
+    /// The owners' files in which a bad fragment was found, of any block or only of those that can be decoded.
+    pub fn corrupt_files(&self, only_if_decodable: bool) -> BTreeSet<(ContainerId, u8)> {
+        let counts = |block: &&Block| !only_if_decodable || block.found >= block.location.payload.fragments_needed();
+        let blocks = self.blocks.iter().filter(counts);
+        blocks.flat_map(|block| block.corrupt.iter().map(|slot| (block.location.container, *slot))).collect()
     }
 
     /// Returns an iterator that decodes the blocks lazily, so that the caller can run it on any thread.

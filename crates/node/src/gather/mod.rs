@@ -189,7 +189,7 @@ impl BlockReader {
         }
         drop(calls);
         timer.overdue.iter().for_each(|holder| self.slow_holders.add(holder.node));
-        join_all(gatherings.iter().filter(|it| !it.corrupt.is_empty()).map(|it| self.report_corruption(it))).await;
+        join_all(gatherings.iter().map(|it| self.report_corruption(it, purpose))).await;
         let blocks = gatherings.into_iter().map(Gathering::finish).collect::<Vec<_>>().into_iter().flatten();
         match purpose {
             // A restore decodes megabytes at a time, and is limited by the gateway's thread, so decode on another.
@@ -200,9 +200,13 @@ impl BlockReader {
     }
 
     /// Tells the leader of corrupt fragments. If the message is lost, the next read or scrub finds them again.
-    async fn report_corruption(&self, gathering: &Gathering<'_>) {
-        if let Some((node, leader)) = gathering.supernode.leader() {
-            let suspect = Suspect { leader, files: gathering.corrupt.iter().copied().collect() };
+    ///
+    /// A repair says nothing of a block that it cannot decode, since its own answer tells the leader. No fill could mend
+    /// such a block's other fragments, and each would report the rest in turn, without end.
+    async fn report_corruption(&self, gathering: &Gathering<'_>, purpose: Purpose) {
+        let files = gathering.corrupt_files(purpose.is_background());
+        if let Some((node, leader)) = gathering.supernode.leader().filter(|_| !files.is_empty()) {
+            let suspect = Suspect { leader, files: files.into_iter().collect() };
             drop(self.rpc.ask(node, &suspect, Duration::from_millis(200)).await);
         }
     }

@@ -149,8 +149,10 @@ pub fn drop_previous_owners(
                 // Keep even a forgotten previous owner until the survey shows whether blocks were lost. It marks the
                 // slot as behind (R10), and it counts as a holder that is away, without which an acknowledged block
                 // might be taken for one that was never written (R6).
-                let told = (caught_up || survey.lost_blocks > 0) && !survey.undecided;
-                let needless = |previous_owner: Holder| whole || (told && map.is_forgotten(previous_owner));
+                // A failed disk that can still be read stays in any case, since repair may yet need it (R20).
+                let is_of_no_use = |holder| survey.lost_blocks > 0 && survey.unheard.contains(&(index as u8, holder));
+                let told = |holder| (caught_up || is_of_no_use(holder)) && !survey.undecided;
+                let needless = |holder: Holder| whole || (told(holder) && map.is_forgotten(holder));
                 let absent_owner = next.absent_owner;
                 next.retain_previous_owners(|holder| Some(holder) == absent_owner || !needless(holder));
             }

@@ -1,15 +1,21 @@
 //! R6, R13 and R20: writers, the margin, the urgency of repair and releases rely only on disks that work and answer
 //! now. Repair tries whatever any disk has, block by block and in any term.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
-use gridvault_api::{AdminCommand, Health, Root};
+use gridvault_api::{AdminCommand, Health, Pace, Root};
 use gridvault_block::{Address, Compressed};
-use gridvault_sim::{DiskFault, Leg, Past, ProcessFault, Shape, SimGrid};
+use gridvault_sim::{DiskFault, Hardware, Leg, Past, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::Fill;
 
-use crate::{grid, interrupt_write, is_offered, leaf, read, write};
+use crate::{grid, interrupt_write, is_offered, leaf, parent_of, read, write};
 
 const A_MINUTE: Duration = Duration::from_secs(60);
 
@@ -117,13 +123,13 @@ fn r6_a_leader_that_is_waiting_for_a_repair_notices_that_four_of_its_peers_have_
     assert!(!is_offered(&grid, &peers[0], leaf));
 }
 
-/// Three drives fail, and a fourth during their repair, which is to take minutes. Their nodes stay up.
+/// Three drives fail, and a fourth before their repair has got anywhere. Their nodes stay up.
 fn fail_four_drives(fault: DiskFault) -> (SimGrid, Bytes, Vec<String>) {
     let grid = grid();
     let data = grid.data(200_000);
     grid.back_up("monday", &data);
-    grid.execute(AdminCommand::SetBudget { bytes_per_second: 100 });
-    grid.wait(Duration::from_secs(5));
+    grid.settle();
+    grid.hold(Leg::Request, |_, _: Fill| true);
     grid.expect_losses(true);
     let peers = grid.peers();
     for failing in [&peers[1..4], &peers[4..5]] {
@@ -150,7 +156,7 @@ fn r6_a_backup_that_is_made_after_four_drives_have_died_in_living_nodes_is_whole
 fn r6_four_disks_that_fail_only_to_write_are_repaired_from_and_not_relied_on() {
     let (grid, data, failed) = fail_four_drives(DiskFault::Failing(1.0));
     assert_eq!(grid.status().lost_blocks, 0);
-    grid.execute(AdminCommand::SetBudget { bytes_per_second: 1 << 30 });
+    grid.let_go();
     grid.wait(5 * A_MINUTE);
     grid.destroy(&failed);
     assert_eq!(grid.restore("monday").map(|restored| restored == data), Ok(true));
@@ -160,6 +166,22 @@ fn r6_four_disks_that_fail_only_to_write_are_repaired_from_and_not_relied_on() {
     grid.back_up("tuesday", &data);
     grid.destroy(&failed);
     assert_eq!(grid.restore("tuesday").map(|restored| restored == data), Ok(true));
+}
+
+#[test]
+fn r20_failed_disks_that_were_given_up_are_still_repaired_from_after_other_nodes_were_away() {
+    let (grid, data, failed) = fail_four_drives(DiskFault::Failing(1.0));
+    grid.forget_accepting_loss(&failed);
+    grid.wait(Duration::from_secs(5));
+    // While these are away, even the failed disks do not make nine fragments.
+    let away = grid.peers()[5..9].to_vec();
+    grid.strike(&away, ProcessFault::Kill);
+    grid.wait(3 * A_MINUTE);
+    grid.revive(&away);
+    grid.let_go();
+    grid.wait(5 * A_MINUTE);
+    grid.destroy(&failed);
+    assert_eq!(grid.restore("monday").map(|restored| restored == data), Ok(true));
 }
 
 #[test]
@@ -247,6 +269,47 @@ fn r6_exactly_the_blocks_that_cannot_be_read_are_counted_as_lost() {
     grid.forget_accepting_loss(dead);
     grid.wait(A_MINUTE);
     assert_eq!(grid.status().lost_blocks, unreadable_blocks(&grid, &roots), "after four deaths");
+}
+
+#[test]
+fn r13_the_repair_of_a_container_with_a_block_that_cannot_be_decoded_ends() {
+    // On quick machines, two sets of slots that report each other in turn soon meet by chance.
+    let hardware = Hardware {
+        cores: 2,
+        message_time: Duration::from_micros(48),
+        copy_bytes_per_second: 146_924,
+        coding_bytes_per_second: 1 << 20,
+        link_bytes_per_second: 448_269,
+        disk_iops: 108,
+        disk_bytes_per_second: 492_185,
+    };
+    let mut shape = Shape { hardware: Some(hardware), ..Shape::default() };
+    shape.settings.container_bytes = 1 << 20;
+    let grid = SimGrid::new(1, shape);
+    let (peers, monday) = (grid.peers(), grid.data(15_000));
+    grid.back_up("monday", &monday);
+
+    // The last batch has a leaf and then a pointer block, and reaches only the leader's disk. The pointer block needs
+    // no fragments, and is found whole, so the other eleven files get zeros in the place of the leaf.
+    let write = |blocks| grid.call(&peers[0], async |gateway| gateway.write(blocks, Pace::Prompt).await);
+    let [child, other] =
+        [30, 20].map(|length| grid.data(length)).map(|data| leaf(&data, Compressed::raw(data.clone())));
+    let parent = parent_of(write(vec![child]).unwrap()[0]);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    grid.inject_disk_fault(&peers[1..], DiskFault::Stalled);
+    assert!(write(vec![other, parent]).is_err());
+    grid.blackout();
+    grid.settle();
+
+    let fills = Arc::new(AtomicU64::new(0));
+    let counter = fills.clone();
+    grid.hold(Leg::Request, move |_, _: Fill| counter.fetch_add(1, Relaxed) == u64::MAX);
+    grid.rot_containers(&peers[2..5]);
+    assert!(grid.restore("monday") == Ok(monday));
+    grid.wait(5 * A_MINUTE);
+    // A look at the unconfirmed block every 20 s makes 180 fills.
+    let (fills, health) = (fills.load(Relaxed), grid.status().health);
+    assert!(fills < 500 && health == Health::Healthy, "{fills} fills of one container, and {health:?}");
 }
 
 fn containers(grid: &SimGrid, node: &str) -> usize {
