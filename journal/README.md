@@ -218,6 +218,9 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 249 [A user's restore lost attributes behind an ACL](249-user-restore-loses-attributes-behind-an-acl.md)
 - 250 [A backup failed on a leased file](250-backup-fails-on-a-leased-file.md)
 - 177 [Repair refilled one container in a loop](177-repair-refills-in-a-loop.md)
+- 199 [A disk that could not be read counted as sound](199-unreadable-disk-counts-as-sound.md)
+- 200 [Drives that were not mounted became new disks](200-unmounted-drives-become-new-disks.md)
+- 201 [Other programs' files stopped deletion](201-foreign-files-stop-deletion.md)
 
 ## Old words
 

@@ -57,7 +57,7 @@ impl Node {
                 }
             }
             for (index, old) in self.peers().into_iter().enumerate() {
-                if !old.store.may_recover() && !self.renew_if_locked_out(&old).await {
+                if !old.store.may_recover().await && !self.renew_if_locked_out(&old).await {
                     continue;
                 }
                 old.unmount().await;

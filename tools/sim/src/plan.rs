@@ -50,6 +50,8 @@ pub enum Theme {
     FailedDrives,
     /// After the random run, four disks of a supernode come back old.
     Rollbacks,
+    /// Before the random run comes another, with file systems that are kept full and errors that pass.
+    Shortages,
 }
 
 impl Theme {
@@ -99,6 +101,7 @@ impl Plan {
         plan.themes.extend(Dice::new(seed ^ 0x01d_da7a).chance(0.12).then_some(Theme::OldData));
         let losses = Dice::new(seed ^ 0x10_55e5);
         plan.themes.extend([Theme::FailedDrives, Theme::Rollbacks].into_iter().filter(|_| losses.chance(0.06)));
+        plan.themes.extend(Dice::new(seed ^ 0x5_407a9e).chance(0.08).then_some(Theme::Shortages));
         // These two bring many faults of their own, and keep only a few of the ordinary ones.
         if plan.has(Theme::Growth) {
             plan.faults.truncate(3);
@@ -114,6 +117,7 @@ impl Plan {
                 Theme::Tenants => plan.add_tenants(&dice),
                 Theme::Hostile => plan.add_attackers(&dice),
                 Theme::Outage | Theme::OldData => {}
+                Theme::Shortages => {}
                 Theme::WideTrees => plan.add_wide_trees(&dice),
                 Theme::Registries => plan.add_careless_operator(&dice),
                 Theme::Scarcity => plan.add_scarcity(&dice),
@@ -125,6 +129,22 @@ impl Plan {
 
     pub fn has(&self, theme: Theme) -> bool {
         self.themes.contains(&theme)
+    }
+
+    /// The earlier run of [`Theme::Shortages`]. It is one of its own, so that the other run's faults are no rarer.
+    pub fn of_shortages(&self, dice: &Dice) -> Self {
+        let strikes = [ProcessFault::Kill, ProcessFault::PowerOff].map(Fault::Strike);
+        let others = swarm(dice, &[&strikes[..], &[Fault::Ambush, Fault::Blackout, Fault::FullDisk]].concat());
+        Self {
+            themes: Vec::new(),
+            shape: self.shape.clone(),
+            users: dice.within(1..=3),
+            activities: [swarm(dice, &Activity::ALL), vec![Activity::BackUp; 3]].concat(),
+            faults: [others, vec![Fault::Shortage; 4]].concat(),
+            fault_gap_ms: dice.scale(1_000..=4_000),
+            random_run: dice.millis(8_000..=20_000),
+            ..Self::draw(dice)
+        }
     }
 
     fn add_strain(&mut self, dice: &Dice) {

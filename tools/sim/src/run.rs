@@ -35,7 +35,7 @@ use crate::{
     rig::Rig,
     user::{HEALING_TIME, User, key},
     workload::Workload,
-    world::{Marks, ProcessFault, Snapshot},
+    world::{DiskFault, Marks, ProcessFault, Snapshot},
 };
 
 /// How long a client may go without progress on a grid that has at most 3 nodes down and no other fault.
@@ -79,6 +79,10 @@ async fn run_plan(grid: &Arc<Grid>, plan: &Plan) -> Check {
     tracing::info!("{plan:?}");
     plan.themes.iter().for_each(|theme| grid.world.mark(&format!("theme: {theme:?}")));
     User::new(grid, "checker", TIMEOUT).wait_until("formed", |status| status.writable).await?;
+    if plan.has(Theme::Shortages) {
+        random_run(grid, &plan.of_shortages(&grid.world.dice)).await?;
+        restore_from_full_file_systems(grid).await?;
+    }
     random_run(grid, plan).await?;
     if plan.has(Theme::Tenants) {
         access::check_revocation(&User::new(grid, "checker", TIMEOUT)).await?;
@@ -190,6 +194,27 @@ async fn lose_three_after(grid: &Arc<Grid>, root: &Root, unsound: Vec<String>) -
     power_three_off(grid, unsound);
     let restored = User::new(grid, "checker", TIMEOUT).restore(root).await;
     restored.map_err(|error| format!("P1: a backup did not survive 3 losses right after it was made: {error}"))
+}
+
+/// R13: the disks have come back from every shortage by themselves. Then all file systems are kept full, and every
+/// backup must restore, whoever restarts and with 3 nodes off.
+async fn restore_from_full_file_systems(grid: &Arc<Grid>) -> Check {
+    let (user, dice) = (User::new(grid, "checker", TIMEOUT), &grid.world.dice);
+    sleep(Duration::from_millis(8_100)).await;
+    user.wait_until_settled().await?;
+    user.wait_until("rid of failed disks", |status| status.nodes.iter().all(|node| node.failed_disks == 0)).await?;
+    grid.nodes().iter().flat_map(|node| grid.disks(node)).for_each(|disk| disk.set_fault(Some(DiskFault::KeptFull)));
+    for _ in 0..dice.within(0..=3) {
+        let nodes = dice.several(dice.within(1..=2 * SLOTS), grid.nodes());
+        nodes.iter().for_each(|node| grid.strike(node, ProcessFault::PowerOff));
+        sleep(dice.millis(16..=4_000)).await;
+        nodes.iter().for_each(|node| grid.revive(node));
+        user.restore_all().await?;
+    }
+    power_three_off(grid, Vec::new());
+    user.restore_all().await?;
+    grid.calm();
+    user.wait_until_settled().await.map(drop)
 }
 
 /// Destroys more than 3 nodes. Reads may fail but not lie, and backing the same data up again heals it (R6, R10).

@@ -178,7 +178,9 @@ fn r13_a_grid_that_is_full_refuses_the_blocks_that_it_had_let_in() {
 #[test]
 fn r13_disks_that_other_files_have_filled_are_reported_and_recover_once_those_are_gone() {
     // With no space at all the journals overflow. With a little, the log has no space for the result of a round.
-    for (free_bytes, mark) in [(0, "a commit to the overflow"), (40_000, "a log that has no room")] {
+    for (fault, mark) in
+        [(DiskFault::KeptFull, "a commit to the overflow"), (DiskFault::Crowded(40_000), "a log that has no room")]
+    {
         let mut shape = Shape { nodes: 12, disk_bytes: 2 << 20, ..Shape::default() };
         shape.settings.checkpoint_after_bytes = 1 << 10;
         let grid = SimGrid::new(0, shape);
@@ -188,7 +190,7 @@ fn r13_disks_that_other_files_have_filled_are_reported_and_recover_once_those_ar
         grid.delete("old");
         grid.wait(Duration::from_secs(3));
         let blocks = grid.status().blocks;
-        grid.inject_disk_fault(&grid.nodes(), DiskFault::Crowded(free_bytes));
+        grid.inject_disk_fault(&grid.nodes(), fault);
         grid.wait(Duration::from_secs(3));
         grid.execute(AdminCommand::Collect { audit: true });
         grid.wait(Duration::from_secs(60));

@@ -150,3 +150,26 @@ fn a_block_is_not_called_lost_while_its_fragments_are_in_journals_that_cannot_be
     grid.calm();
     assert_eq!(grid.restore("monday"), Ok(ledger));
 }
+
+#[test]
+fn r11_a_disk_that_cannot_read_what_it_has_just_written_has_failed_until_it_can() {
+    for fault in [DiskFault::OnlyCached, DiskFault::Unreadable(1.0)] {
+        let grid = SimGrid::new(1, Shape::default());
+        let (peers, ledger) = (grid.peers(), grid.data(30_000));
+        grid.back_up("monday", &ledger);
+        grid.wait(A_WHILE / 6);
+        grid.inject_disk_fault(&peers[1..4], fault);
+        grid.execute(AdminCommand::Scrub);
+        grid.wait(2 * A_WHILE);
+        let failed_disks = || grid.status().nodes.iter().map(|node| node.failed_disks).sum::<u32>();
+        assert_eq!(failed_disks(), 3, "{fault:?}");
+        grid.assert_reached("a disk that cannot read what it has written");
+        grid.wait_until_healthy();
+        grid.strike(&peers[4..7], ProcessFault::PowerOff);
+        assert_eq!(grid.restore("monday"), Ok(ledger));
+
+        grid.calm();
+        grid.wait(A_WHILE);
+        assert_eq!(failed_disks(), 0, "{fault:?}");
+    }
+}

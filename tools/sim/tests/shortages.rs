@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use gridvault_api::AdminCommand;
 use gridvault_sim::{DiskFault, ProcessFault, Shape, SimGrid};
 
 const A_MOMENT: Duration = Duration::from_secs(3);
@@ -74,6 +75,7 @@ fn r13_restores_go_on_while_file_systems_are_kept_full_and_three_nodes_die() {
     }
     assert_no_disk_has_failed(&grid);
     assert_recovers(&grid, &backups);
+    grid.assert_reached("a commit to the overflow");
     grid.assert_reached("an overflow that ends");
 }
 
@@ -122,4 +124,24 @@ fn r13_peers_that_restart_one_by_one_get_their_slots_back_from_stand_ins_that_ha
     grid.assert_reached("a commit that the overflow has no room for");
     assert_all_restore(&grid, &backups);
     assert_recovers(&grid, &backups);
+}
+
+#[test]
+fn r13_backups_are_deleted_and_compacted_after_another_program_has_taken_all_the_space() {
+    let grid = SimGrid::new(7, Shape { nodes: 12, disk_bytes: 1 << 20, ..Shape::default() });
+    grid.back_up("ledger", &grid.data(400_000));
+    // At once, so that they share containers.
+    let contents = [("kept", grid.data(5_000)), ("old", grid.data(15_000))];
+    let backups = contents.each_ref().map(|(name, data)| grid.begin_back_up(name, data, Duration::ZERO));
+    backups.into_iter().for_each(|backup| drop(grid.finish(backup).unwrap()));
+    grid.collect();
+    grid.wait(A_MOMENT);
+    grid.inject_disk_fault(&grid.nodes(), DiskFault::Crowded(0));
+    let blocks = grid.status().blocks;
+    grid.delete("old");
+    let status = grid.carry_out(AdminCommand::Collect { audit: true });
+    assert!(status.blocks < blocks && status.collection.garbage_bytes == 0, "{status:?}");
+    grid.assert_reached("ballast that is given up");
+    assert_no_disk_has_failed(&grid);
+    assert_eq!(grid.restore("kept"), Ok(contents[0].1.clone()));
 }

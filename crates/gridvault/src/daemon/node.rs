@@ -1,8 +1,8 @@
 //! `gridvault node run`: the storage node daemon.
 
 use std::{
-    io::ErrorKind,
-    path::PathBuf,
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
     sync::{Arc, OnceLock},
 };
 
@@ -40,7 +40,7 @@ pub struct Options {
     /// A name that is unique in the grid [default: this machine's name]
     #[arg(long)]
     pub name: Option<String>,
-    /// A folder to keep data in. Give one for each drive
+    /// A folder to keep data in, which must exist. Give one for each drive
     #[arg(long = "disk", value_name = "FOLDER")]
     pub disks: Vec<PathBuf>,
     /// The most to store, shared equally among the disks [default: what their file systems hold]
@@ -94,7 +94,7 @@ impl Run {
 fn open_disks(folders: &[PathBuf]) -> anyhow::Result<Vec<Arc<dyn Disk>>> {
     let mut disks: Vec<Arc<dyn Disk>> = Vec::new();
     for folder in folders {
-        match OsDisk::open(folder) {
+        match open_disk(folder) {
             Ok(disk) => disks.push(disk),
             Err(error) if error.kind() == ErrorKind::ResourceBusy || folders.len() == 1 => {
                 return Err(error).with_context(|| format!("cannot open {}", folder.display()));
@@ -104,6 +104,15 @@ fn open_disks(folders: &[PathBuf]) -> anyhow::Result<Vec<Arc<dyn Disk>>> {
     }
     ensure!(!disks.is_empty(), "none of the disks can be opened");
     Ok(disks)
+}
+
+/// Creates no folder: in a bare mount point that would be a new disk, which the drive hides once it is mounted.
+fn open_disk(folder: &Path) -> io::Result<Arc<OsDisk>> {
+    if !folder.try_exists()? {
+        let advice = "there is no such folder; is its drive mounted? For a new disk, make the folder first";
+        return Err(io::Error::new(ErrorKind::NotFound, advice));
+    }
+    OsDisk::open(folder)
 }
 
 async fn serve(options: Options, security: Security, disks: Vec<Arc<dyn Disk>>) -> anyhow::Result<()> {

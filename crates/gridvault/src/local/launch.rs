@@ -85,7 +85,14 @@ fn assign_ports(grid: &mut Grid, chosen: &[usize], port_lock: &PortLock) -> anyh
 fn spawn(grid: &Grid, member: &Member) -> anyhow::Result<Process> {
     DirBuilder::new().recursive(true).mode(0o700).create(grid.data(member))?;
     let command = match member.role {
-        Role::Node => daemon(grid, member, &node_options(grid, member))?,
+        Role::Node => {
+            let options = node_options(grid, member);
+            for disk in options.disks.iter().filter(|disk| disk.symlink_metadata().is_err()) {
+                DirBuilder::new().mode(0o700).create(disk)?;
+                fs::File::open(grid.data(member))?.sync_all()?;
+            }
+            daemon(grid, member, &options)?
+        }
         Role::Coordinator => daemon(grid, member, &coordinator_options(grid, member))?,
         Role::S3 => daemon(grid, member, &s3_options(grid, member))?,
         Role::Etcd => etcd::command(grid, member),

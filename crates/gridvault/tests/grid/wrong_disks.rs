@@ -114,3 +114,12 @@ fn a_folder_of_somebody_elses_files_is_refused_as_a_disk_and_left_as_it_is() {
     wait_until("the disk has a new identity", || disk.join("identity").exists());
     grid.assert_restores(&[backup]);
 }
+
+#[test]
+fn a_node_makes_no_new_disk_in_a_bare_mount_point() {
+    let (grid, mount_point) = (Grid::up(""), tempfile::tempdir().unwrap());
+    let (ports, disk) = ("--peer-listen 127.0.0.1:0 --gateway-listen 127.0.0.1:0", mount_point.path().join("disk"));
+    let line = format!("timeout 20 gridvault node run --insecure {ports} --disk {}", disk.display());
+    assert!(grid.shell(&line).exits(1).stderr.contains("is its drive mounted?"));
+    assert!(!disk.exists());
+}

@@ -223,7 +223,7 @@ impl Filler {
                 return Err(Fault::NotNow("a file that cannot be read may have fragments of damaged blocks".into()));
             }
             if image.changed {
-                self.install(&shard, container, image.bytes).await?;
+                self.install(&shard, container, image.bytes, image.unread).await?;
             }
             match unreadable[..] {
                 [] => self.checks.note(&shard, container, pass),
@@ -307,7 +307,8 @@ impl Filler {
         Ok(image.take(missing, self.host.compute_bulk(recode_all).await))
     }
 
-    async fn install(&self, shard: &Shard, container: ContainerId, bytes: Vec<u8>) -> Result<(), Fault> {
+    /// If the old file is `unread`, the new one counts only once the disk has read it back.
+    async fn install(&self, shard: &Shard, container: ContainerId, bytes: Vec<u8>, unread: bool) -> Result<(), Fault> {
         let draft = self.store.draft();
         let reservation = self.store.reserve_for_container(bytes.len()).await?;
         let write = move |volume: &Volume| {
@@ -315,6 +316,10 @@ impl Filler {
             volume.write(draft, 0, &bytes).map(|()| volume.measure_space())
         };
         self.store.run(write).await?;
+        if unread && let Err(fault) = self.store.run(move |volume| volume.read_back(draft)).await {
+            self.store.remove(draft).await?;
+            return Err(fault);
+        }
         self.store.install(draft, own_file(shard, container)).await?;
         // If the term has ended meanwhile, no leader may know of this file, so the sweeper has to ask about it.
         if self.claims.claim(shard).await.is_err() {

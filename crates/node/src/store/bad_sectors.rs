@@ -91,6 +91,32 @@ impl Volume {
         self.control_files(None).into_iter().any(|file| self.is_readable(file))
     }
 
+    /// Syncs a file that has just been written, and reads it back. A disk that fails at that again and again has
+    /// failed: it would take every repair, and keep none.
+    pub fn read_back(&self, name: FileName) -> io::Result<()> {
+        self.sync(name)?;
+        let outcome =
+            (1..TRIES).fold(self.read_from_device(name), |so_far, _| so_far.or_else(|_| self.read_from_device(name)));
+        outcome.inspect_err(|error| {
+            if !is_resource_exhaustion(error) && self.failure().is_none() {
+                gridvault_protocol::mark("a disk that cannot read what it has written");
+                self.unreadable.get_or_init(|| name);
+                self.fail(io::Error::other(format!("it cannot read what it has just written: {error}")));
+            }
+        })
+    }
+
+    /// Whether the disk has failed in [`Self::read_back`], and can now read that file.
+    pub(super) fn reads_again(&self) -> bool {
+        // A remount that failed half way has deleted the file.
+        let is_gone = |error: io::Error| error.kind() == io::ErrorKind::NotFound && self.answers_reads();
+        self.unreadable.get().is_some_and(|name| self.read_from_device(*name).map_or_else(is_gone, |()| true))
+    }
+
+    fn read_from_device(&self, name: FileName) -> io::Result<()> {
+        self.read_uncached(name).and_then(|()| self.read_all(name)).map(drop)
+    }
+
     /// Returns some other files to read as a control, to tell whether the disk as a whole works.
     fn control_files(&self, except: Option<FileName>) -> Vec<FileName> {
         self.first_names(MAX_CONTROL_FILES, |file, length| Some(file) != except && length > 0)

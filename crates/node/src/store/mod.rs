@@ -5,6 +5,7 @@
 //! atomically renamed. A store knows nothing of terms or blocks.
 
 mod bad_sectors;
+mod ballast;
 mod edit;
 mod generation;
 mod identity;
@@ -102,6 +103,7 @@ impl Store {
             }
             let (id, promises) = identity::keep_or_renew(&volume, known, fresh)?;
             overflow::allocate(&volume, true);
+            volume.adjust_ballast();
             if !volume.is_overflowing() && !volume.takes_commits(FileName::Draft(fresh.0)) {
                 volume.overflow_if_possible();
             }

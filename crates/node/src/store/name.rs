@@ -20,6 +20,8 @@ pub enum FileName {
     Generation,
     /// One of the two copies of the journal's overflow, which takes small commits while the file system is full.
     Overflow(u8),
+    /// Space that the disk gives up when other programs have taken all the rest.
+    Ballast,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,7 +39,7 @@ pub enum ChainFile {
 impl FileName {
     /// Whether the file only sets space aside, and so does not count as used.
     pub(super) fn is_set_aside(self) -> bool {
-        matches!(self, Self::Overflow(_))
+        matches!(self, Self::Overflow(_) | Self::Ballast)
     }
 
     pub(super) fn is_container(self) -> bool {
@@ -48,6 +50,7 @@ impl FileName {
     pub fn parse(path: &str) -> Option<Self> {
         let name = match path.split('/').collect::<Vec<_>>()[..] {
             ["identity"] => Self::Identity,
+            ["ballast"] => Self::Ballast,
             ["map"] => Self::Map,
             ["generation"] => Self::Generation,
             ["journal", number] => Self::Journal(number.parse().ok()?),
@@ -79,6 +82,7 @@ impl fmt::Display for FileName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Identity => write!(f, "identity"),
+            Self::Ballast => write!(f, "ballast"),
             Self::Map => write!(f, "map"),
             Self::Generation => write!(f, "generation"),
             Self::Journal(number) => write!(f, "journal/{number}"),

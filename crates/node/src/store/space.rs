@@ -12,12 +12,12 @@ use gridvault_wire::Fault;
 use super::{FileName, Store, Volume, is_resource_exhaustion, journal::overflow, volume::Reservation};
 
 /// Each kind of write must leave `1 / N` of the file system free. See [`Volume::free_bytes_beyond`].
-const LEFT_BY_BATCHES: u64 = 16;
+pub(super) const LEFT_BY_BATCHES: u64 = 16;
 pub(super) const LEFT_BY_CONTAINERS: u64 = 32;
 const LEFT_BY_CHECKPOINTS: u64 = 64;
 const LEFT_BY_LOGS: u64 = 1024;
 /// The file system itself needs some space for any write.
-const LEFT_BY_COMMITS: u64 = 2048;
+pub(super) const LEFT_BY_COMMITS: u64 = 2048;
 /// Enough to tell whether a file system gives out space at all.
 const PROBE_BYTES: u64 = 64 << 10;
 
@@ -58,7 +58,7 @@ impl Volume {
     /// It takes far more space to end an overflow than to begin one, so that a disk does not go back and forth.
     pub(super) fn has_room_to_end_overflow(&self, draft: FileName) -> bool {
         self.measure_space();
-        let needed = self.overlay().weight() + self.space().total_bytes.min(8 << 30) / LEFT_BY_LOGS;
+        let needed = self.overlay().weight() + self.margin(LEFT_BY_LOGS);
         self.free_bytes_beyond(LEFT_BY_LOGS) > needed && self.can_allocate(draft, needed)
     }
 
@@ -69,12 +69,21 @@ impl Volume {
     /// Allocates what the disk will need if other programs fill its file system. Only one job may do so at a time.
     pub(super) fn set_space_aside(&self) {
         overflow::allocate(self, false);
+        self.adjust_ballast();
     }
 }
 
 impl Store {
     pub(super) async fn measure_space(&self) {
-        let measure = |volume: &Volume| {
+        self.measure_space_for(0).await;
+    }
+
+    /// Also gives up the ballast that these `bytes` and the tails need, to learn whether that really frees space.
+    async fn measure_space_for(&self, bytes: u64) {
+        let measure = move |volume: &Volume| {
+            if bytes > 0 || volume.has_tails() {
+                volume.make_room(bytes);
+            }
             volume.measure_space();
             Ok(())
         };
@@ -125,7 +134,7 @@ impl Store {
 
     /// A container may take more of the reserve than a batch, since compaction is what frees space.
     pub async fn reserve_for_container(&self, bytes: usize) -> Result<Reservation, Fault> {
-        self.measure_space().await;
+        self.measure_space_for(bytes as u64).await;
         self.volume.reserve(bytes as u64, LEFT_BY_CONTAINERS).map_err(|_| {
             gridvault_protocol::mark("a container that has no room");
             Fault::NotNow("the disk has no room for a container".into())
@@ -166,9 +175,10 @@ impl Store {
         }
     }
 
-    /// Whether the disk has failed for a reason that may have passed, so that a remount is worth trying. A failure of
-    /// the device lasts until the node restarts.
-    pub fn may_recover(&self) -> bool {
+    /// Whether the disk has failed for a reason that may have passed, so that a remount is worth trying. A failed write
+    /// of the device counts until the node restarts.
+    pub async fn may_recover(&self) -> bool {
         self.volume.failure().is_some_and(may_pass)
+            || self.volume.unreadable.get().is_some() && self.run(|volume| Ok(volume.reads_again())).await == Ok(true)
     }
 }

@@ -48,6 +48,7 @@ pub struct Volume {
     sizes: Mutex<Sizes>,
     /// Held while a tail is written to its file, so that no other change of that file overtakes it.
     writing_tail: Mutex<()>,
+    pub(super) changing_ballast: Mutex<()>,
     /// The space reserved by the writes that are under way.
     reserved_bytes: AtomicU64,
     /// The bytes that have been written, with each sync counted as [`SYNC_BYTES`] more.
@@ -55,6 +56,8 @@ pub struct Volume {
     /// Whether commits go to the journal's overflow, because the file system is full.
     is_overflowing: AtomicBool,
     failure: OnceLock<io::Error>,
+    /// If the disk has failed because it could not read a file back: that file.
+    pub(super) unreadable: OnceLock<FileName>,
 }
 
 /// Space set aside for a write. Keep it until the write is done and the free space has been measured again.
@@ -96,16 +99,19 @@ impl Volume {
             tails: Tails::default(),
             overlay: Overlay::default(),
         };
-        let (writing_tail, reserved_bytes, work_bytes, is_overflowing, failure) = Default::default();
+        let (writing_tail, changing_ballast, reserved_bytes, work_bytes, is_overflowing, failure, unreadable) =
+            Default::default();
         Ok(Self {
             files,
             counters,
             sizes: Mutex::new(sizes),
             writing_tail,
+            changing_ballast,
             reserved_bytes,
             work_bytes,
             is_overflowing,
             failure,
+            unreadable,
         })
     }
 
@@ -172,10 +178,20 @@ impl Volume {
         self.sizes.lock().state_bytes
     }
 
-    /// The file system's size and free space when they were last measured, less what the tails will take.
+    /// The file system's size and free space when they were last measured, less what the tails will take. The ballast
+    /// counts as free.
     pub fn space(&self) -> Space {
         let sizes = self.sizes.lock();
-        Space { free_bytes: sizes.space.free_bytes.saturating_sub(sizes.tails.bytes), ..sizes.space }
+        let free_bytes = sizes.space.free_bytes.saturating_add(*sizes.lengths.get(&FileName::Ballast).unwrap_or(&0));
+        Space { free_bytes: free_bytes.saturating_sub(sizes.tails.bytes), ..sizes.space }
+    }
+
+    pub(super) fn has_tails(&self) -> bool {
+        self.sizes.lock().tails.bytes > 0
+    }
+
+    pub(super) fn reserved_bytes(&self) -> u64 {
+        self.reserved_bytes.load(Relaxed)
     }
 
     pub fn measure_space(&self) {
@@ -244,8 +260,12 @@ impl Volume {
 
     /// Whether the start of a file can be read from the device, and not just from a cache.
     pub(super) fn is_readable(&self, name: FileName) -> bool {
+        self.read_uncached(name).is_ok()
+    }
+
+    pub(super) fn read_uncached(&self, name: FileName) -> io::Result<()> {
         self.counters.reads.fetch_add(1, Relaxed);
-        self.files.read_uncached(&name.to_string()).is_ok()
+        self.files.read_uncached(&name.to_string())
     }
 
     /// See [`Files::read_scattered`].
@@ -265,8 +285,7 @@ impl Volume {
 
     fn read_scattered_unpatched(&self, files: &mut [(String, Vec<Stretch>)], reach: Reach) {
         let tail = |(path, _): &(String, _)| self.tail(FileName::parse(path)?);
-        let has_tails = self.sizes.lock().tails.bytes > 0;
-        let tails = if has_tails { Vec::from_iter(files.iter().map(tail)) } else { Vec::new() };
+        let tails = if self.has_tails() { Vec::from_iter(files.iter().map(tail)) } else { Vec::new() };
         self.counters.reads.fetch_add(self.files.read_scattered(files, reach) as u64, Relaxed);
         for ((_, stretches), tail) in files.iter_mut().zip(tails) {
             for Stretch { offset, buffer, outcome } in stretches {
@@ -356,6 +375,9 @@ impl Volume {
     }
 
     fn write_through(&self, name: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if !name.is_set_aside() {
+            self.make_room(bytes.len() as u64);
+        }
         self.change(|files| files.write(&name.to_string(), offset, bytes))?;
         self.counters.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
         self.work_bytes.fetch_add(bytes.len() as u64, Relaxed);
@@ -364,8 +386,11 @@ impl Volume {
 
     /// The free space beyond a margin of `1 / share` of the file system, or of 8 GiB if the file system is larger.
     pub fn free_bytes_beyond(&self, share: u64) -> u64 {
-        let space = self.space();
-        space.free_bytes.saturating_sub(space.total_bytes.min(8 << 30) / share)
+        self.space().free_bytes.saturating_sub(self.margin(share))
+    }
+
+    pub(super) fn margin(&self, share: u64) -> u64 {
+        self.space().total_bytes.min(8 << 30) / share
     }
 
     /// Succeeds if this write and all others under way fit in [`Self::free_bytes_beyond`] that `share`.
@@ -397,6 +422,7 @@ impl Volume {
         if self.failure().is_some() {
             return false;
         }
+        self.make_room(bytes);
         let is_refused = self.files.allocate(&draft.to_string(), bytes).is_err_and(|error| is_lack_of_space(&error));
         self.remove(draft).is_ok() && !is_refused
     }

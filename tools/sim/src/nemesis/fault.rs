@@ -36,6 +36,8 @@ pub enum Fault {
     CarelessRebuild,
     /// A second coordinator runs on a stray registry, and the network may give each of the two some of the nodes.
     SecondRegistry,
+    /// Any number of nodes lack space or descriptors for a while.
+    Shortage,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -8,6 +8,7 @@ mod registry;
 
 use std::sync::Arc;
 
+use gridvault_protocol::SLOTS;
 use gridvault_wire::{Request, peer::Fill};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -102,6 +103,12 @@ impl Nemesis {
             Fault::FullDisk => {
                 let nodes = if dice.chance(0.3) { grid.nodes() } else { self.victims() };
                 self.inject_disk_fault(&nodes, DiskFault::Crowded(dice.scale(1..=4 << 20) - 1)).await;
+            }
+            Fault::Shortage => {
+                let nodes = dice.several(dice.within(1..=2 * SLOTS), grid.nodes());
+                let faults =
+                    [DiskFault::KeptFull, DiskFault::KeptFull, DiskFault::NoDescriptors, DiskFault::Overcommitted];
+                self.inject_disk_fault(&nodes, faults[dice.within(0..faults.len())]).await;
             }
             Fault::AddNodes => {
                 for _ in 0..dice.within(1..=4).min(MAX_NODES.saturating_sub(grid.nodes().len())) {

@@ -377,7 +377,7 @@ impl Files for Mounted {
 
 /// The other files only set space aside, nearly all the time, and would make harm to data rarer.
 fn holds_data(name: &str) -> bool {
-    !name.starts_with("overflow")
+    !name.starts_with("overflow") && name != "ballast"
 }
 
 fn broken() -> io::Error {

@@ -14,6 +14,7 @@ pub struct File {
     /// `None` until its name is durable.
     durable: Option<Image>,
     unsynced: Vec<Change>,
+    has_failed_to_sync: bool,
     /// What lies in bad sectors. These bytes fail every read, until they are written again or cut off.
     bad: Vec<Range<u64>>,
 }
@@ -54,6 +55,9 @@ impl File {
         self.heal(offset..end);
         if end > self.length() {
             self.set_length(end);
+        } else if self.has_failed_to_sync {
+            // The length may have been lost with the bytes, and a file system that writes those back saves it too.
+            self.change(Change::Length(self.length()));
         }
         for number in offset / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES) {
             let mut sector = self.cached.sectors.get(&number).map_or([0; _], |sector| **sector);
@@ -79,6 +83,7 @@ impl File {
 
     /// A failed sync: some changes never become durable, though readers still see them and a later sync succeeds.
     pub fn fail_sync(&mut self, dice: &Dice) {
+        self.has_failed_to_sync = true;
         self.write_back(|| dice.chance(0.5));
     }
 

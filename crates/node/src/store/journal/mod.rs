@@ -253,8 +253,10 @@ impl Journal {
         let has_many_files = self.bytes_for_files() > limits.segment_bytes;
         let write = move |volume: &Volume| {
             let group = encode_group(&edits, &direct_writes, &limits);
+            let bytes = 2 * group.len() + direct_writes.iter().map(|it| it.bytes.len()).sum::<usize>();
+            volume.make_room(bytes as u64);
             volume.measure_space();
-            if volume.overflows_with(2 * group.len() + direct_writes.iter().map(|it| it.bytes.len()).sum::<usize>()) {
+            if volume.overflows_with(bytes) {
                 return Ok(None);
             }
             volume.write(segment, offset, &group)?;
