@@ -200,6 +200,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 185 [A backup was acknowledged on blocks that were out of reach](185-backup-acknowledged-on-unreachable-blocks.md)
 - 186 [A known loss spread while no coordinator ran](186-known-loss-spreads-without-a-coordinator.md)
 - 187 [After a power cut, backups of directories read all files](187-power-cut-makes-backups-read-all-files.md)
+- 188 [A block that was never acknowledged was called lost](188-unacknowledged-block-called-lost.md)
 - 197 [Restores stopped when other programs filled the file systems](197-restores-stop-when-file-systems-fill.md)
 - 198 [A restart on full file systems ended all reads](198-full-disks-restart-loses-all-reads.md)
 - 161 [`node forget` trusted an old copy](161-forget-trusts-an-old-copy.md)

@@ -139,6 +139,9 @@ pub enum Record {
     /// Enters `epoch`, which puts the previous epoch's round result into effect. With `kill`, the blocks that have been
     /// condemned for long enough are dropped (R17).
     Advance { epoch: Epoch, kill: bool },
+
+    /// These unconfirmed copies could not be read, although at most three of their holders were away (R6).
+    Unacknowledged(Vec<(Address, Location)>),
 }
 
 /// Who made a root request, and when. It is logged with the request, so that a replay needs no clock and no map.

@@ -310,8 +310,9 @@ pub fn compare_blocks(state: &State, supernode: &Supernode, holdings: &[Holdings
     }
 }
 
-/// The unconfirmed blocks with data, in batches: a term's last batch lies at the end of one container. Gives the size
-/// of each batch, and the working disks that have all of it, or `None` if it cannot be read.
+/// The unconfirmed blocks with data, in batches: a term's last batch lies at the end of one container. Gives how many
+/// blocks of each batch may have been acknowledged, and the working disks that have all of it, or `None` if it cannot be
+/// read.
 fn unconfirmed_batches(
     state: &State,
     supernode: &Supernode,
@@ -319,9 +320,9 @@ fn unconfirmed_batches(
 ) -> Vec<(u64, Option<Spread>)> {
     let mut batches = BTreeMap::<ContainerId, (u64, u32)>::new();
     for (_, damage, Entry { location, .. }) in state.index.damaged() {
-        if damage == Damage::Unconfirmed && location.payload.fragments_needed() > 0 {
+        if damage != Damage::Lost && location.payload.fragments_needed() > 0 {
             let (blocks, end) = batches.entry(location.container).or_default();
-            (*blocks, *end) = (*blocks + 1, location.end().max(*end));
+            (*blocks, *end) = (*blocks + u64::from(damage == Damage::Unconfirmed), location.end().max(*end));
         }
     }
     let judge = |(id, (blocks, end))| {

@@ -11,7 +11,8 @@ use super::{ChainFile, Edit, FileName, MAX_WHOLE_BYTES, Store, Volume};
 
 /// Raised with every change to the files that an older node would misread.
 const FORMAT: u32 = 6;
-/// The same without the journal's overflow. A disk in this format is brought up to date as it is mounted.
+/// The same without the journal's overflow and the record of unacknowledged blocks. A disk in this format is brought up
+/// to date as it is mounted.
 const PREVIOUS_FORMAT: u32 = 5;
 /// The files `identity` and `generation` are never longer than this.
 const MAX_IDENTITY_BYTES: u64 = 64;

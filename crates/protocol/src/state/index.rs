@@ -27,6 +27,9 @@ pub enum Damage {
     Unconfirmed,
     /// The block was once complete, and has been found with fewer than 9 fragments.
     Lost,
+    /// An unconfirmed block that could not be read although at most three of its holders were away, and so was most
+    /// likely never acknowledged. No holder that fails or is given up later makes it count as lost.
+    Unacknowledged,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

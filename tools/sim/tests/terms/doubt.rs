@@ -178,6 +178,38 @@ fn r10_a_block_of_a_terms_last_batch_counts_as_lost_once_four_holders_are_given_
 }
 
 #[test]
+fn r6_a_block_that_was_found_unacknowledged_is_not_called_lost_when_nodes_are_given_up_later() {
+    for has_new_leader in [false, true] {
+        let mut shape = Shape { nodes: 17, ..Shape::default() };
+        shape.settings.rebuild_after = Duration::from_secs(5);
+        let grid = SimGrid::new(1, shape);
+        let (monday, data) = (grid.data(1500), grid.data(500));
+        grid.back_up("monday", &monday);
+        interrupt_write(&grid, &leaf(&data, Compressed::raw(data.clone())), 5);
+        grid.settle();
+
+        // Three nodes die while a fourth is being drained. The grid repairs everything.
+        let mut peers = grid.peers();
+        if has_new_leader {
+            peers.swap(0, 1);
+        }
+        grid.execute(AdminCommand::Drain { node: peers[4].clone() });
+        grid.wait_for_map(|map| map.slots().any(|slot| !slot.previous_owners.is_empty()));
+        grid.destroy(&peers[1..4]);
+        grid.wait(Duration::from_secs(30));
+        grid.settle();
+
+        grid.destroy(&peers[4..5]);
+        grid.wait(Duration::from_secs(5));
+        grid.forget(&peers[1..5]);
+        grid.wait(Duration::from_secs(60));
+        assert_eq!(grid.restore("monday"), Ok(monday));
+        let status = grid.status();
+        assert_eq!((status.health, status.lost_blocks, status.unconfirmed_blocks), (Health::Healthy, 0, 1));
+    }
+}
+
+#[test]
 fn r6_a_block_without_data_needs_no_healing() {
     let grid = grid();
     let (peers, data) = (grid.peers(), grid.data(500));

@@ -132,21 +132,24 @@ impl Reconciler {
             return Err(Fault::NotNow("too few of the owners answered each other".into()));
         }
         // An unconfirmed block that cannot be read is called lost only if it may once have been whole. Otherwise its
-        // batch was probably never acknowledged. The block then stays unconfirmed, which raises no alarm, but keeps its
+        // batch was probably never acknowledged. The block then stays damaged, which raises no alarm, but keeps its
         // fragments from being deleted (R20) and pointer blocks from being offered as hits (R10).
-        let follows_a_loss = self.follows_a_loss()?;
-        let may_have_been_whole = |address: &Address| {
-            follows_a_loss || state.index.get(address).is_some_and(|entry| entry.ref_count.count > 0)
-        };
-        let (mut whole, mut lost) = (Vec::new(), Vec::new());
+        let map = self.map.current()?;
+        let unheard = self.survey.lock().as_ref().map(|survey| survey.unheard.clone()).unwrap_or_default();
+        let is_unheard = |holder| result.silent.contains(&holder) || unheard.iter().any(|(_, it)| *it == holder);
+        let follows_a_loss = self.are_too_many(|holder| map.is_forgotten(holder));
+        let is_undecided = self.are_too_many(|holder| map.is_forgotten(holder) || is_unheard(holder));
+        let is_referenced = |address: &Address| state.index.get(address).is_some_and(|entry| entry.ref_count.count > 0);
+        let (mut whole, mut lost, mut unacknowledged) = (Vec::new(), Vec::new(), Vec::new());
         for (index, &(address, location)) in blocks.iter().enumerate() {
-            match state.index.damage(&address) {
-                Some(_) if !result.unreadable.contains(&index) => whole.push((address, location)),
-                Some(Damage::Unconfirmed) if may_have_been_whole(&address) => {
-                    lost.push((address, location));
-                }
-                _ => {}
-            }
+            let verdict = match state.index.damage(&address) {
+                Some(_) if !result.unreadable.contains(&index) => &mut whole,
+                Some(Damage::Unconfirmed | Damage::Unacknowledged) if is_referenced(&address) => &mut lost,
+                Some(Damage::Unconfirmed) if follows_a_loss => &mut lost,
+                Some(Damage::Unconfirmed) if !is_undecided => &mut unacknowledged,
+                _ => continue,
+            };
+            verdict.push((address, location));
         }
         if !whole.is_empty() {
             gridvault_protocol::mark("a damaged block found whole");
@@ -155,6 +158,9 @@ impl Reconciler {
         if !lost.is_empty() {
             self.sequencer.record(Record::Lost(lost)).await?;
         }
+        if !unacknowledged.is_empty() {
+            self.sequencer.record(Record::Unacknowledged(unacknowledged)).await?;
+        }
         self.missed.lock().insert(container, result.silent);
         for (slot, previous_owner) in result.consulted {
             self.strays.lock().note_consulted(previous_owner, (container, slot));
@@ -162,15 +168,15 @@ impl Reconciler {
         Ok(result.rotten_slots)
     }
 
-    /// Whether more than three of the slots that this term began with, on as many nodes, had a holder that has been given
-    /// up. Strays do not count (R20).
-    fn follows_a_loss(&self) -> Result<bool, Fault> {
-        let (map, mut given_up) = (self.map.current()?, Vec::new());
+    /// Whether more than three of the slots that this term began with, on as many nodes, had a holder that passes `test`.
+    /// Strays do not count (R20).
+    fn are_too_many(&self, test: impl Fn(Holder) -> bool) -> bool {
+        let mut passing = Vec::new();
         for (index, slot) in (0..).zip(&self.chain.supernode.slots) {
-            let holders = slot.holders().filter(|it| map.is_forgotten(*it) && !slot.is_stray(*it));
-            given_up.extend(holders.map(|holder| (index, holder)));
+            let holders = slot.holders().filter(|it| test(*it) && !slot.is_stray(*it));
+            passing.extend(holders.map(|holder| (index, holder)));
         }
-        Ok(slots_too_many(&given_up) > 0)
+        slots_too_many(&passing) > 0
     }
 
     /// Copies blocks into a new container, and commits the move: the core of compaction. Blocks keep their order, so

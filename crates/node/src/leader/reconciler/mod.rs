@@ -266,8 +266,12 @@ impl Reconciler {
     /// See [`Survey::unconfirmed_blocks`].
     fn unconfirmed_blocks(&self, state: &State) -> u64 {
         let examined = self.missed.lock();
-        let unconfirmed = state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Unconfirmed);
-        unconfirmed.filter(|(_, _, entry)| examined.contains_key(&entry.location.container)).count() as u64
+        let unreadable = state.index.damaged().filter(|(_, damage, entry)| match damage {
+            Damage::Unconfirmed => examined.contains_key(&entry.location.container),
+            Damage::Unacknowledged => true,
+            Damage::Lost => false,
+        });
+        unreadable.count() as u64
     }
 
     /// A loss is recorded even if previous owners were silent (R6). So the loss is reported as in doubt, together with
