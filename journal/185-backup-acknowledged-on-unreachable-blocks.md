@@ -23,7 +23,9 @@ and refuse them all while any supernode is down.
 
 P1 to P4 still hold, since the change only withholds receipts. A hit needs nine disks, and so survives three failures.
 
-**Tests.** `tools/sim/tests/terms/attesting.rs`, for nodes that are killed or frozen and for disks that die.
+**Tests.** `tools/sim/tests/terms/attesting.rs`, for nodes that are killed or frozen and for disks that die. The
+random runs have a new theme, old data. With the attestations taken out, it finds the bug in 63 of its 129 seeds below
+1,000.
 
 **Cost.** The peer protocol is version 7. A query that hits a leaf takes one more round trip, 12 calls and 12 small reads
 of devices. One that hits a pointer block takes a call and a read for every disk of the grid: once for a backup on a base,
