@@ -222,6 +222,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 199 [A disk that could not be read counted as sound](199-unreadable-disk-counts-as-sound.md)
 - 200 [Drives that were not mounted became new disks](200-unmounted-drives-become-new-disks.md)
 - 201 [Other programs' files stopped deletion](201-foreign-files-stop-deletion.md)
+- 215 [Many restores at once all failed](215-many-restores-collapse.md)
+- 216 [Passing read errors were called losses](216-passing-read-errors-are-called-losses.md)
 
 ## Old words
 

@@ -24,6 +24,9 @@ pub const SMALL_WRITE_BYTES: usize = 512 << 10;
 pub const MAX_WRITE_COST: usize = MAX_WRITE_BYTES + MAX_DECOMPRESSED_BYTES / 4;
 /// A reply to a read ends with the block that takes it past this many bytes.
 pub const MAX_READ_BYTES: usize = 8 << 20;
+/// A read of at least this many blocks is taken for part of a restore. The disks read ahead for it, and it should ask
+/// for its turn even while the grid has room. See [`BlockApi::admit_read`].
+pub const LARGE_READ_BLOCKS: usize = 32;
 /// The most roots that [`BlockApi::bases`] returns.
 pub const MAX_BASES: usize = 4;
 /// How long a write or a read may be silent while its gateway is alive. A saturated grid may need this long.
@@ -88,6 +91,17 @@ pub trait BlockApi: Send + Sync + 'static {
     /// Call this about once a second while a backup is open, and renew the receipts when the epoch has passed `oldest`.
     /// The grid waits only a bounded time for the renewal before it lets them expire.
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch>;
+
+    /// Like [`Self::admit`], for a read.
+    async fn admit_read(&self, _intent: ReadIntent) -> Result<AdmitOutcome> {
+        Ok(AdmitOutcome::Granted)
+    }
+
+    /// Whether the gateway's reads are making progress. While they are, one that takes long is only waiting for busy
+    /// disks or links, and to send it again would add to their load.
+    async fn reads_are_moving(&self) -> Result<bool> {
+        Ok(false)
+    }
 
     /// Returns the requested blocks in order. The reply stops early once it exceeds [`MAX_READ_BYTES`], but always has
     /// at least one block.
@@ -193,13 +207,23 @@ impl WriteIntent {
     }
 }
 
-/// The reply to [`BlockApi::admit`].
+/// A read, for [`BlockApi::admit_read`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReadIntent {
+    /// Any number that is the same for all reads of one restore. A token's streams take turns.
+    pub stream: u64,
+    /// The address of the first block.
+    pub first: Address,
+    pub blocks: usize,
+}
+
+/// The reply to [`BlockApi::admit`] and [`BlockApi::admit_read`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdmitOutcome {
     Granted,
-    /// The grid is busy with other writes, and is finishing them. This is no reason to give up.
+    /// The grid is busy with other such calls, and is finishing them. This is no reason to give up.
     Queued,
-    /// The writes that this one waits for are not finishing.
+    /// The calls that this one waits for are not finishing.
     Stalled,
 }
 

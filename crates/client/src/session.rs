@@ -9,11 +9,18 @@ use std::{
     time::Duration,
 };
 
-use gridvault_api::{self as api, AdmitOutcome, Gateway, GridInfo, Placement, TRANSFER_TIMEOUT, WriteIntent};
-use gridvault_block::{Epoch, Salt};
+use gridvault_api::{
+    self as api, AdmitOutcome, Gateway, GridInfo, LARGE_READ_BLOCKS, Placement, ReadIntent, TRANSFER_TIMEOUT,
+    WriteIntent,
+};
+use gridvault_block::{Address, Epoch, Salt};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Client, Error, Result, gateways, progress::Counter};
+use crate::{
+    Client, Error, Result, gateways,
+    get::queue::{self, Moves},
+    progress::Counter,
+};
 
 /// How many times an operation is tried if its receipts keep expiring.
 pub(crate) const MAX_TRIES: usize = 4;
@@ -31,16 +38,19 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const PAUSE_WHEN_FULL: Duration = Duration::from_secs(2);
 /// A grid that has taken this long over a call may have no room, so even small writes wait for their turn here.
 const BUSY_AFTER: Duration = Duration::from_millis(250);
+/// The same for reads. A small one holds little at the gateway, and may well wait there for a moment.
+const SLOW_READ: Duration = Duration::from_secs(2);
 /// The backoff after `Overloaded` is long. Thousands of immediate retries would leave the gateway no time for its work.
 const FIRST_PAUSE_WHEN_OVERLOADED: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE_WHEN_OVERLOADED: Duration = Duration::from_secs(16);
 
 pub(crate) struct Session {
     pub client: Client,
-    /// Names this session's writes, which take turns with those of the token's other sessions.
+    /// Names this session's reads and writes, which take turns with those of the token's other sessions.
     stream: OnceLock<u64>,
     successes: Counter,
     longest_wait_us: Counter,
+    slow_reads: Counter,
 }
 
 impl Session {
@@ -50,6 +60,7 @@ impl Session {
             stream: OnceLock::new(),
             successes: Counter::default(),
             longest_wait_us: Counter::default(),
+            slow_reads: Counter::default(),
         }
     }
 
@@ -64,24 +75,43 @@ impl Session {
     where
         F: Future<Output = api::Result<T>>,
     {
-        self.repeat(FIRST_ATTEMPT_TIMEOUT, None, attempt).await
+        self.repeat(FIRST_ATTEMPT_TIMEOUT, None, &Moves::default(), attempt).await
     }
 
-    /// Like [`Self::call`], with a longer attempt timeout for a call that carries blocks. Restarting a slow transfer
-    /// would only add to the load that made it slow.
-    pub async fn transfer<T, F>(&self, attempt: impl FnMut(Arc<dyn Gateway>) -> F) -> Result<T>
-    where
-        F: Future<Output = api::Result<T>>,
-    {
-        self.repeat(self.transfer_timeout(), None, attempt).await
-    }
-
-    /// Like [`Self::transfer`], for a write. Each `attempt` is made only once its gateway has room for it.
+    /// Like [`Self::call`], for a write. Each `attempt` is made only once its gateway has room for it, and has a longer
+    /// timeout: restarting a slow transfer would only add to the load that made it slow.
     pub async fn write<T, F>(&self, intent: WriteIntent, attempt: impl FnMut(Arc<dyn Gateway>) -> F) -> Result<T>
     where
         F: Future<Output = api::Result<T>>,
     {
-        self.repeat(self.transfer_timeout(), Some(intent), attempt).await
+        self.repeat(self.transfer_timeout(), Some(intent), &Moves::default(), attempt).await
+    }
+
+    /// Like [`Self::write`], for a read. `attempt` names its first block and the number of its blocks, and gives the
+    /// call, which is not begun before its turn.
+    pub async fn read<T, F>(&self, mut attempt: impl FnMut(Arc<dyn Gateway>) -> (Address, usize, F)) -> Result<T>
+    where
+        F: Future<Output = api::Result<T>>,
+    {
+        let (moves, mut must_ask) = (&Moves::default(), self.slow_reads.get() > 0);
+        let in_turn = |gateway: Arc<dyn Gateway>| {
+            let (first, blocks, read) = attempt(gateway.clone());
+            let asks = std::mem::replace(&mut must_ask, true) || blocks >= LARGE_READ_BLOCKS;
+            async move {
+                if asks {
+                    queue::wait_for_turn(&*gateway, ReadIntent { stream: self.stream(), first, blocks }, moves).await?;
+                }
+                queue::follow(&*gateway, read, moves).await
+            }
+        };
+        let began = Instant::now();
+        let outcome = self.repeat(self.transfer_timeout(), None, moves, in_turn).await;
+        self.slow_reads.add(u64::from(began.elapsed() >= SLOW_READ));
+        outcome
+    }
+
+    fn stream(&self) -> u64 {
+        *self.stream.get_or_init(|| self.client.host.random())
     }
 
     /// Even with a short overall timeout, there must be time to try another gateway.
@@ -89,11 +119,13 @@ impl Session {
         (self.client.options.timeout / 4).clamp(FIRST_ATTEMPT_TIMEOUT, TRANSFER_TIMEOUT)
     }
 
-    /// The retry loop. `limit` is the timeout of the first attempt.
+    /// The retry loop. `limit` is the timeout of the first attempt. An attempt may count the `moves` of a queue that it
+    /// waits in.
     async fn repeat<T, F>(
         &self,
         mut limit: Duration,
         intent: Option<WriteIntent>,
+        moves: &Moves,
         mut attempt: impl FnMut(Arc<dyn Gateway>) -> F,
     ) -> Result<T>
     where
@@ -115,17 +147,17 @@ impl Session {
                 intent.as_ref().filter(|intent| must_ask || intent.cost > self.client.options.write_bytes / 8)
                 && let Ok((gateway, _)) = outcome
             {
-                let stream = *self.stream.get_or_init(|| self.client.host.random());
-                let asking = gateway.admit(WriteIntent { stream, ..intent.clone() });
-                let answer =
-                    self.wait_for(asking, (turn, &*gateway), &mut limit, &mut deadline, causes.or(&queued)).await?;
+                let asking = gateway.admit(WriteIntent { stream: self.stream(), ..intent.clone() });
+                let answer = self
+                    .wait_for(asking, (turn, &*gateway), moves, &mut limit, &mut deadline, causes.or(&queued))
+                    .await?;
                 outcome = answer.map(|answer| (gateway, answer));
             }
             must_ask = true;
             let failure = match outcome {
                 Ok((gateway, AdmitOutcome::Granted)) => {
                     let reply = attempt(gateway.clone());
-                    match self.wait_for(reply, (turn, &*gateway), &mut limit, &mut deadline, &causes).await? {
+                    match self.wait_for(reply, (turn, &*gateway), moves, &mut limit, &mut deadline, &causes).await? {
                         Ok(value) => {
                             self.successes.add(1);
                             gateways.answered();
@@ -184,18 +216,27 @@ impl Session {
         &self,
         reply: impl Future<Output = api::Result<T>>,
         (turn, gateway): (gateways::Turn, &dyn Gateway),
+        moves: &Moves,
         limit: &mut Duration,
         deadline: &mut ProgressDeadline<u64>,
         causes: &Causes,
     ) -> Result<api::Result<T>> {
-        let congested_bytes = || gateway.link_counts().map(|counts| counts.congested_bytes);
-        let (mut reply, mut carried, mut silent_since) = (pin!(reply), congested_bytes(), Instant::now());
+        let activity = || (gateway.link_counts().map(|counts| counts.congested_bytes), moves.after_turn.get());
+        let (mut reply, mut carried, mut silent_since) = (pin!(reply), activity(), Instant::now());
+        let (mut moved, mut waited_before) = (moves.before_turn.get(), deadline.waited);
         loop {
             match timeout(TICK, &mut reply).await {
                 Ok(reply) => return Ok(reply),
-                Err(_) if congested_bytes() != carried => {
-                    (carried, silent_since) = (congested_bytes(), Instant::now());
+                Err(_) if activity() != carried => {
+                    (carried, silent_since) = (activity(), Instant::now());
                     deadline.excuse(self.successes.get());
+                }
+                // Earlier attempts still count, or a read that keeps failing on a busy grid would never end.
+                Err(_) if moves.before_turn.get() != moved => {
+                    (moved, silent_since) = (moves.before_turn.get(), Instant::now());
+                    deadline.has_expired(self.successes.get());
+                    waited_before = waited_before.min(deadline.waited);
+                    deadline.waited = waited_before;
                 }
                 Err(_) if deadline.has_expired(self.successes.get()) => {
                     self.client.gateways.failed(turn);

@@ -11,7 +11,7 @@ use std::{
 use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, GridInfo, Key, LinkCounts, ListRequest,
-    Listing, NewBlock, Pace, Result, Root, RootRequest, Status, StoredBlock, Version, WriteIntent,
+    Listing, NewBlock, Pace, ReadIntent, Result, Root, RootRequest, Status, StoredBlock, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Child, Epoch, Receipt};
 use hyper::{Uri, http::uri::Authority};
@@ -108,6 +108,14 @@ impl Remote {
     }
 }
 
+fn admit_outcome(reply: proto::AdmitReply) -> AdmitOutcome {
+    match reply.turn() {
+        proto::admit_reply::Turn::Granted => AdmitOutcome::Granted,
+        proto::admit_reply::Turn::Queued => AdmitOutcome::Queued,
+        proto::admit_reply::Turn::Stalled => AdmitOutcome::Stalled,
+    }
+}
+
 #[async_trait]
 impl BlockApi for Remote {
     async fn hello(&self) -> Result<GridInfo> {
@@ -130,11 +138,7 @@ impl BlockApi for Remote {
 
     async fn admit(&self, WriteIntent { stream, addresses, cost }: WriteIntent) -> Result<AdmitOutcome> {
         let request = proto::AdmitRequest { stream, addresses: addresses.encode(), cost: cost as u32 };
-        Ok(match self.reply(self.blocks().await?.admit(request).await)?.turn() {
-            proto::admit_reply::Turn::Granted => AdmitOutcome::Granted,
-            proto::admit_reply::Turn::Queued => AdmitOutcome::Queued,
-            proto::admit_reply::Turn::Stalled => AdmitOutcome::Stalled,
-        })
+        self.reply(self.blocks().await?.admit(request).await).map(admit_outcome)
     }
 
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {
@@ -164,6 +168,19 @@ impl BlockApi for Remote {
 
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
         Ok(Epoch(self.reply(self.blocks().await?.postpone(proto::PostponeRequest { oldest: oldest.0 }).await)?.epoch))
+    }
+
+    async fn admit_read(&self, ReadIntent { stream, first, blocks }: ReadIntent) -> Result<AdmitOutcome> {
+        let request = proto::AdmitReadRequest { stream, first: first.encode(), blocks: blocks as u32 };
+        match self.blocks().await?.admit_read(request).await {
+            // A gateway of an earlier release takes every read at once.
+            Err(status) if status.code() == tonic::Code::Unimplemented => Ok(AdmitOutcome::Granted),
+            outcome => self.reply(outcome).map(admit_outcome),
+        }
+    }
+
+    async fn reads_are_moving(&self) -> Result<bool> {
+        Ok(self.reply(self.blocks().await?.reads_are_moving(proto::ReadsAreMovingRequest {}).await)?.moving)
     }
 
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {

@@ -194,6 +194,7 @@ impl Caller {
                 return Ok(beats.map(|beats| Body::new(beats.map_frame(move |frame| (frame, &call).0))));
             }
             "/gridvault.v1.Blocks/Admit" => Kind::Admit,
+            "/gridvault.v1.Blocks/AdmitRead" | "/gridvault.v1.Blocks/ReadsAreMoving" => Kind::Admit,
             "/gridvault.v1.Blocks/Write" => Kind::Write,
             "/gridvault.v1.Blocks/Read" => Kind::Read,
             "/gridvault.v1.Blocks/List" => Kind::List,

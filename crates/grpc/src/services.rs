@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream::BoxStream};
-use gridvault_api::{AdmitOutcome, Answer, Gateway, Pace, Version, WriteIntent};
+use gridvault_api::{AdmitOutcome, Answer, Gateway, Pace, ReadIntent, Version, WriteIntent};
 use gridvault_block::Epoch;
 use tonic::{Request, Response, Status};
 
@@ -23,6 +23,15 @@ type Reply<T> = Result<Response<T>, Status>;
 
 async fn reply<T>(answer: impl Future<Output = gridvault_api::Result<T>>) -> Reply<T> {
     answer.await.map(Response::new).map_err(to_status)
+}
+
+fn admit_reply(outcome: AdmitOutcome) -> AdmitReply {
+    let turn = match outcome {
+        AdmitOutcome::Granted => admit_reply::Turn::Granted,
+        AdmitOutcome::Queued => admit_reply::Turn::Queued,
+        AdmitOutcome::Stalled => admit_reply::Turn::Stalled,
+    };
+    AdmitReply { turn: turn.into() }
 }
 
 fn admission_of<T>(request: &Request<T>) -> Result<Arc<Admitted>, Status> {
@@ -59,12 +68,7 @@ impl Blocks for Services {
         let AdmitRequest { stream, addresses, cost } = request.into_inner();
         reply(async {
             let intent = WriteIntent { stream, addresses: Wire::decode(addresses)?, cost: cost as usize };
-            let turn = match self.0.admit(intent).await? {
-                AdmitOutcome::Granted => admit_reply::Turn::Granted,
-                AdmitOutcome::Queued => admit_reply::Turn::Queued,
-                AdmitOutcome::Stalled => admit_reply::Turn::Stalled,
-            };
-            Ok(AdmitReply { turn: turn.into() })
+            self.0.admit(intent).await.map(admit_reply)
         })
         .await
     }
@@ -93,6 +97,19 @@ impl Blocks for Services {
     async fn postpone(&self, request: Request<PostponeRequest>) -> Reply<PostponeReply> {
         let oldest = Epoch(request.into_inner().oldest);
         reply(async { Ok(PostponeReply { epoch: self.0.postpone(oldest).await?.0 }) }).await
+    }
+
+    async fn admit_read(&self, request: Request<AdmitReadRequest>) -> Reply<AdmitReply> {
+        let AdmitReadRequest { stream, first, blocks } = request.into_inner();
+        reply(async {
+            let intent = ReadIntent { stream, first: Wire::decode(first)?, blocks: blocks as usize };
+            self.0.admit_read(intent).await.map(admit_reply)
+        })
+        .await
+    }
+
+    async fn reads_are_moving(&self, _: Request<ReadsAreMovingRequest>) -> Reply<ReadsAreMovingReply> {
+        reply(async { Ok(ReadsAreMovingReply { moving: self.0.reads_are_moving().await? }) }).await
     }
 
     async fn read(&self, request: Request<ReadRequest>) -> Reply<ReadReply> {

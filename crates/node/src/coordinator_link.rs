@@ -65,6 +65,14 @@ impl CoordinatorLink {
         }
     }
 
+    /// Like [`Self::explain`], for a read, which takes fewer nodes than a write and no coordinator.
+    pub fn explain_read(&self, error: Error) -> Error {
+        match (error, self.bulletin().outage.and_then(|outage| outage.for_readers())) {
+            (Error::Unavailable(_), Some(cause)) => Error::Unavailable(cause),
+            (error, _) => error,
+        }
+    }
+
     /// Returns once the last heartbeat has expired.
     pub async fn until_lost(&self) {
         while let Some((_, until)) = self.active() {

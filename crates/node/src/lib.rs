@@ -62,7 +62,7 @@ use crate::{
     budget::Budget,
     coordinator_link::CoordinatorLink,
     expected::Expected,
-    gateway::{Gateway, Meter, NodeGate, Postponements, Voucher},
+    gateway::{Gateway, Meter, NodeGate, Postponements, ReadAdmission, Voucher},
     gather::BlockReader,
     leader::Leaders,
     local_map::LocalMap,
@@ -105,6 +105,7 @@ pub struct Node {
     voucher: Arc<Voucher>,
     meter: Arc<Meter>,
     admission: Arc<Admission>,
+    read_admission: Arc<ReadAdmission>,
 }
 
 impl Node {
@@ -136,6 +137,7 @@ impl Node {
             voucher: Arc::default(),
             meter: Arc::default(),
             admission: Arc::new(Admission::new(config.limits)),
+            read_admission: Arc::default(),
             config,
             host,
             map,

@@ -16,7 +16,7 @@ use gridvault_platform::{Host, Lane, Network, Platform};
 use gridvault_protocol::{
     detector::{
         Link,
-        timeouts::{GIVE_UP, PING_EVERY},
+        timeouts::{GIVE_UP, PING_EVERY, SILENT},
     },
     map::{Map, NodeId},
     report::Pinged,
@@ -79,6 +79,35 @@ impl Rpc {
                 Err(Fault::Unreachable(format!("{endpoint} did not answer within {timeout:?}")))
             }
         }
+    }
+
+    /// Like [`Self::download`], with no bound while bytes keep arriving on the reply's connection. Calls `note_arrival`
+    /// now and then meanwhile.
+    pub async fn download_patiently<R: Request>(
+        &self,
+        node: NodeId,
+        request: &R,
+        timeout: Duration,
+        note_arrival: impl Fn(),
+    ) -> Result<R::Reply, Fault> {
+        let endpoint = endpoint_of(&*self.map.current()?, node)?.to_owned();
+        let until_nothing_arrives = async {
+            let mut arrived = Instant::now();
+            while arrived.elapsed() < timeout {
+                sleep(SILENT).await;
+                if self.network.reply_in_transit(&endpoint, R::LANE).is_some_and(|ago| ago <= SILENT) {
+                    arrived = Instant::now();
+                    note_arrival();
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            reply = self.ask_at(node, &endpoint, request, Duration::MAX) => return reply,
+            () = until_nothing_arrives => {}
+            () = sleep(timeout).then(|()| self.until_drained(&endpoint, R::LANE)) => {}
+        }
+        Err(Fault::Unreachable(format!("{endpoint} did not answer within {timeout:?}")))
     }
 
     /// Returns once all that the node had sent on this lane has arrived. The answer to a ping travels behind it. It
@@ -144,10 +173,13 @@ impl Rpc {
         Fault::Unreachable("a node answers no pings".into())
     }
 
-    /// Whether the node is being watched, and is no longer worth waiting for.
+    /// Whether the node is being watched, and is no longer worth waiting for. Its answers to pings may be lost on a
+    /// link that is full of the fragments that it is sending.
     pub fn is_silent(&self, node: NodeId) -> bool {
-        let (latency, links) = (self.coordinators.latency(), self.links.lock());
-        links.get(&node).is_some_and(|(link, watch)| watch.strong_count() > 0 && link.is_given_up(latency))
+        let latency = self.coordinators.latency();
+        let is_given_up = |(link, watch): &(Link, Weak<Watch>)| watch.strong_count() > 0 && link.is_given_up(latency);
+        let last_arrival = || self.network.reply_in_transit(self.map.current().ok()?.endpoint(node)?, Lane::Read);
+        self.links.lock().get(&node).is_some_and(is_given_up) && last_arrival().is_none_or(|ago| ago >= GIVE_UP)
     }
 
     pub fn has_answered_within(&self, node: NodeId, time: Duration) -> bool {

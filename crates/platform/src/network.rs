@@ -1,6 +1,6 @@
 //! The network abstraction: remote procedure calls between the processes of a grid, in separate traffic classes.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -41,6 +41,12 @@ pub trait Network: Send + Sync + 'static {
     /// Fails when the connection fails, but may wait for ever on a frozen process, so callers must set a timeout. Calls
     /// may be reordered. A call that fails or is dropped may still be handled, even much later.
     async fn call(&self, to: &str, lane: Lane, request: Bytes) -> Result<Bytes, Unreachable>;
+
+    /// If part of some reply from `to` has arrived on this lane, and the rest has not: how long ago its last bytes did.
+    /// That tells a slow link from a silent one.
+    fn reply_in_transit(&self, _to: &str, _lane: Lane) -> Option<Duration> {
+        None
+    }
 }
 
 /// The server side of [`Network`]. Each call runs to its end in a task of its own, even if the caller has gone.

@@ -4,6 +4,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -224,6 +225,8 @@ pub struct ReadFragments {
     pub holder: Holder,
     pub spans: Vec<FragmentSpan>,
     pub reach: Reach,
+    /// How long ago the read that needs these fragments began. A busy disk serves the oldest first.
+    pub waited: Duration,
 }
 
 /// Where one fragment lies on a disk.
@@ -251,6 +254,8 @@ impl FragmentSpan {
 pub struct FragmentsRead {
     /// Where each requested fragment is in `bytes`, or `None` if the disk does not have it.
     pub places: Vec<Option<Range<u32>>>,
+    /// The indexes of the fragments that could not be read, for a reason that may pass. Their places are empty.
+    pub unread: Vec<u32>,
     /// The disk takes no writes. So what it lacks may still be in a journal that it could not replay.
     pub has_failed: bool,
     #[serde(deserialize_with = "gridvault_block::zero_copy::bytes")]

@@ -52,6 +52,12 @@ pub enum Fault {
     /// A garbage collection round found wrong reference counts (R18), so the same step would fail again.
     #[error("the round is aborted: {0}")]
     Aborted(String),
+    /// A read's turn has not come yet. Ask again.
+    #[error("the disk is busy with other reads")]
+    Queued {
+        /// Whether the disk has just finished some other read.
+        has_moved: bool,
+    },
 }
 
 impl From<Fault> for gridvault_api::Error {

@@ -49,6 +49,8 @@ pub struct Shape {
     pub window_bytes: usize,
     /// The speed of each node. Without it, nodes are never busy.
     pub hardware: Option<Hardware>,
+    /// Whether a client sees a slow reply arrive bit by bit, as it does over gRPC. It then also sizes its calls.
+    pub replies_trickle: bool,
 }
 
 /// The default is one supernode with tiny containers and checkpoints. It splits, collects garbage and rebuilds only
@@ -71,6 +73,7 @@ impl Default for Shape {
             limits: Limits::default(),
             window_bytes: gridvault_client::Options::default().window_bytes,
             hardware: None,
+            replies_trickle: false,
         }
     }
 }

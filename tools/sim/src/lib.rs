@@ -8,6 +8,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod access;
+mod crowd;
 mod grid;
 mod history;
 mod hostile;
@@ -37,7 +38,7 @@ pub use large::{Stage, run_large};
 pub use nemesis::growth_steps;
 pub use plan::Theme;
 pub use run::{Outcome, run_seed, run_seeds};
-pub use scenario::{Measured, Past, SimGrid, Writers};
+pub use scenario::{Measured, Past, Readers, SimGrid, Writers};
 pub use wide::WideTree;
 pub use world::{DiskFault, Hardware, Leg, Marks, ProcessFault};
 

@@ -4,18 +4,21 @@
 //! and even a reply that will be lost can be seen.
 
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Gateway, Grant, GridInfo, Key,
-    ListRequest, Listing, MAX_BASES, NewBlock, Pace, Result, Role, Root, RootRequest, Status, StoredBlock, Token,
-    Version, WriteIntent,
+    LinkCounts, ListRequest, Listing, MAX_BASES, NewBlock, Pace, ReadIntent, Result, Role, Root, RootRequest, Status,
+    StoredBlock, Token, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Compressed, Domain, Epoch, Receipt};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -41,6 +44,8 @@ pub struct Link {
     grant: Arc<Grant>,
     /// What the node has made of the token. As in gRPC, it is asked only once for each connection.
     authenticated: Arc<OnceLock<Grant>>,
+    /// Grows while a slow reply is arriving.
+    trickled: Arc<AtomicU64>,
 }
 
 impl Link {
@@ -53,6 +58,7 @@ impl Link {
             token: token.clone(),
             grant,
             authenticated,
+            trickled: Arc::default(),
         }
     }
 
@@ -151,6 +157,14 @@ impl Link {
     async fn transfer(&self, direction: Direction, payloads: impl Iterator<Item = &Compressed>) {
         let bytes = payloads.map(|payload| payload.bytes.len()).sum();
         self.grid.process(&self.node).transfer(direction, bytes).await;
+    }
+
+    /// Takes the time that the gateway needs to send these blocks. The client sees them arrive meanwhile.
+    async fn send_back(&self, blocks: &[StoredBlock]) {
+        let mut sending = std::pin::pin!(self.transfer(Direction::Out, blocks.iter().map(|block| &block.compressed)));
+        while timeout(PING_EVERY, &mut sending).await.is_err() {
+            self.trickled.fetch_add(1, Relaxed);
+        }
     }
 
     fn expect(&self, check: Check) {
@@ -270,6 +284,22 @@ impl BlockApi for Link {
         .await
     }
 
+    async fn admit_read(&self, intent: ReadIntent) -> Result<AdmitOutcome> {
+        self.call(self.needs(Role::Read), move |link, gateway| async move {
+            link.judge("admit_read", None, gateway.admit_read(intent).await)
+        })
+        .await
+    }
+
+    fn link_counts(&self) -> Option<LinkCounts> {
+        let counts = LinkCounts { congested_bytes: self.trickled.load(Relaxed), broken_calls: 0 };
+        self.grid.shape.replies_trickle.then_some(counts)
+    }
+
+    async fn reads_are_moving(&self) -> Result<bool> {
+        self.call(self.needs(Role::Read), |_, gateway| async move { gateway.reads_are_moving().await }).await
+    }
+
     /// Whether a block may be missing depends on the root that it is read for, so that is for the reader to judge.
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
         self.call(self.needs(Role::Read), |link, gateway| async move {
@@ -281,7 +311,7 @@ impl BlockApi for Link {
                 let verified = block.clone().verify(salt_of(domain), address);
                 link.expect(verified.map(drop).map_err(|bad| format!("P1: a read returned wrong bytes: {bad}")));
             }
-            link.transfer(Direction::Out, blocks.iter().map(|block| &block.compressed)).await;
+            link.send_back(&blocks).await;
             Ok(blocks)
         })
         .await

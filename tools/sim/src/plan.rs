@@ -36,6 +36,8 @@ pub enum Theme {
     Tenants,
     /// More users, who attack the grid through the raw API.
     Hostile,
+    /// After the random run, up to hundreds of readers restore at once from slow disks, while nodes fail.
+    Crowd,
     /// After the random run, more than three peers fail at once, and then come back.
     Outage,
     /// Pointer blocks with hundreds of children, and so little memory for rounds that their lists spill to disk.
@@ -116,7 +118,7 @@ impl Plan {
                 Theme::Nights => plan.add_nights(&dice),
                 Theme::Tenants => plan.add_tenants(&dice),
                 Theme::Hostile => plan.add_attackers(&dice),
-                Theme::Outage | Theme::OldData => {}
+                Theme::Outage | Theme::OldData | Theme::Crowd => {}
                 Theme::Shortages => {}
                 Theme::WideTrees => plan.add_wide_trees(&dice),
                 Theme::Registries => plan.add_careless_operator(&dice),
@@ -124,6 +126,7 @@ impl Plan {
                 Theme::FailedDrives | Theme::Rollbacks => {}
             }
         }
+        plan.themes.extend(Dice::new(seed ^ 0xc0_20_3d).chance(0.08).then_some(Theme::Crowd));
         plan
     }
 

@@ -25,6 +25,7 @@ use tracing::level_filters::LevelFilter;
 
 use crate::{
     Check, access,
+    crowd::crowd,
     grid::{Grid, within},
     inspector, losses,
     nemesis::{Fault, Nemesis},
@@ -92,6 +93,9 @@ async fn run_plan(grid: &Arc<Grid>, plan: &Plan) -> Check {
     }
     if plan.has(Theme::OldData) {
         back_up_old_data_in_an_outage(grid, &User::new(grid, "checker", TIMEOUT)).await?;
+    }
+    if plan.has(Theme::Crowd) {
+        crowd(grid, &User::new(grid, "checker", TIMEOUT)).await?;
     }
     if plan.disaster {
         disaster(grid, plan.has(Theme::Nights)).await?;

@@ -126,15 +126,18 @@ fn likely_bytes((_, data_bytes): &Wanted) -> usize {
 
 async fn read_some(session: &Session, wanted: &[&Wanted]) -> Result<Vec<StoredBlock>> {
     let pacing = &session.client.reads;
-    let reading = session.transfer(|gateway| async move {
+    let reading = session.read(|gateway| {
         let (count, bytes) = pacing.next_call(&*gateway, wanted.iter().copied().map(likely_bytes));
-        let addresses = wanted[..count].iter().map(|(address, _)| *address).collect();
-        let blocks = pacing.measure(&*gateway, bytes, gateway.read(addresses)).await?;
-        if blocks.is_empty() {
-            Err(api::Error::Unavailable("the gateway returned no block".into()))
-        } else {
-            Ok(blocks)
-        }
+        let read = async move {
+            let addresses = wanted[..count].iter().map(|(address, _)| *address).collect();
+            let blocks = pacing.measure(&*gateway, bytes, gateway.read(addresses)).await?;
+            if blocks.is_empty() {
+                Err(api::Error::Unavailable("the gateway returned no block".into()))
+            } else {
+                Ok(blocks)
+            }
+        };
+        (wanted[0].0, count, read)
     });
     reading.await.map_err(|error| match error {
         Error::Refused(api::Error::NotFound(why)) => Error::Broken(format!("{why} (has it just been removed?)")),

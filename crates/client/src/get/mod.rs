@@ -6,6 +6,7 @@
 //! cores.
 
 pub(crate) mod fetch;
+pub(crate) mod queue;
 mod verify;
 
 use std::{ops::Range, sync::Arc};

@@ -7,8 +7,8 @@ use std::{pin::Pin, sync::Arc};
 use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, DELETE_MARKER, Error, Gate, Grant, GridInfo,
-    Key, ListRequest, Listing, NewBlock, Pace, Reserve, Result, Role, Root, RootRequest, Serial, Status, StoredBlock,
-    TokenKey, Version, WriteIntent,
+    Key, ListRequest, Listing, NewBlock, Pace, ReadIntent, Reserve, Result, Role, Root, RootRequest, Serial, Status,
+    StoredBlock, TokenKey, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Epoch, Receipt};
 
@@ -108,6 +108,16 @@ impl BlockApi for Guard {
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
         self.may_store()?;
         self.0.postpone(oldest).await
+    }
+
+    async fn admit_read(&self, intent: ReadIntent) -> Result<AdmitOutcome> {
+        self.reader()?;
+        self.0.admit_read(intent).await
+    }
+
+    async fn reads_are_moving(&self) -> Result<bool> {
+        self.reader()?;
+        self.0.reads_are_moving().await
     }
 
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {

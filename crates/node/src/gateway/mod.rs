@@ -2,9 +2,9 @@
 //! to another gateway.
 //!
 //! This is the trust boundary. `guard` checks the caller's rights, this file checks limits and receipts, and from here
-//! on nodes trust each other. `crate::admission` decides when a write may begin, and `router` takes each request to the
-//! right leader. The calls that take several steps have their own files: `scatter`, `read`, `list`, `bases`,
-//! `vouch`, `status_poll` and `admin_commands`.
+//! on nodes trust each other. `crate::admission` decides when a write may begin and `read_admission` when a read may,
+//! and `router` takes each request to the right leader. The calls that take several steps have their own files:
+//! `scatter`, `read`, `list`, `bases`, `vouch`, `status_poll` and `admin_commands`.
 
 mod admin_commands;
 mod bases;
@@ -15,6 +15,7 @@ mod list;
 mod meter;
 mod postponements;
 mod read;
+mod read_admission;
 mod retries;
 mod router;
 mod scatter;
@@ -27,7 +28,8 @@ use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Grant, GridInfo, Key, ListRequest,
     Listing, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_DERIVED, MAX_METADATA_BYTES, MAX_WRITE_BYTES, MAX_WRITE_COST,
-    NewBlock, Pace, Reserve, Result, Root, RootRequest, Status, StoredBlock, TokenKey, Version, WriteIntent,
+    NewBlock, Pace, ReadIntent, Reserve, Result, Root, RootRequest, Status, StoredBlock, TokenKey, Version,
+    WriteIntent,
 };
 use gridvault_block::{Address, BadBlock, Block, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_platform::Host;
@@ -42,13 +44,16 @@ use tokio_util::sync::CancellationToken;
 
 use self::{
     admin_commands::AdminCommands,
+    fail_fast::until_out_of_reach,
     read::Reader,
+    read_admission::ReadClaim,
     router::{Router, supernode_of},
     scatter::{scatter, scatter_noting},
     status_poll::StatusPoll,
 };
 pub use self::{
-    guard::NodeGate, meter::Meter, postponements::Postponements, status_poll::probe_as_witness, vouch::Voucher,
+    guard::NodeGate, meter::Meter, postponements::Postponements, read_admission::ReadAdmission,
+    status_poll::probe_as_witness, vouch::Voucher,
 };
 use crate::{
     Node,
@@ -70,6 +75,7 @@ pub struct Gateway {
     postponements: Arc<Postponements>,
     voucher: Arc<Voucher>,
     admission: Arc<Admission>,
+    read_admission: Arc<ReadAdmission>,
     limits: Limits,
     meter: Arc<Meter>,
     hint_from_bytes: u64,
@@ -94,6 +100,7 @@ impl Gateway {
             postponements: node.postponements.clone(),
             voucher: node.voucher.clone(),
             admission: node.admission.clone(),
+            read_admission: node.read_admission.clone(),
             limits: node.config.limits,
             meter: node.meter.clone(),
             hint_from_bytes: node.config.limits.hint_from_bytes,
@@ -333,6 +340,21 @@ impl BlockApi for Gateway {
         Ok(epoch)
     }
 
+    async fn admit_read(&self, ReadIntent { stream, first, blocks }: ReadIntent) -> Result<AdmitOutcome> {
+        let flow = Flow { token: Some(self.grant.serial), stream };
+        tokio::select! {
+            biased;
+            outcome = self.read_admission.ask(ReadClaim { flow, first: Some(first), blocks }) => outcome,
+            error = until_out_of_reach(&self.router, std::slice::from_ref(&first)) => {
+                Err(self.router.coordinators.explain_read(error))
+            }
+        }
+    }
+
+    async fn reads_are_moving(&self) -> Result<bool> {
+        Ok(self.read_admission.is_moving())
+    }
+
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
         self.read_within(addresses, &|_| Ok(())).await
     }
@@ -340,9 +362,20 @@ impl BlockApi for Gateway {
     async fn read_within(&self, addresses: Vec<Address>, reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
         check_count(addresses.len())?;
         let timing = self.meter.begin(|served| &mut served.reads);
-        let reader =
-            Reader { host: &*self.host, router: &self.router, block_reader: &self.block_reader, grant: &self.grant };
-        let blocks = reader.read(&addresses, reserve).await.map_err(|error| self.router.coordinators.explain(error))?;
+        // A read that has not asked for its turn names no stream, and is taken for one of its own.
+        let first = addresses.first().copied();
+        let flow = Flow { token: Some(self.grant.serial), stream: first.map_or(0, |first| first.fingerprint()) };
+        let permit = self.read_admission.begin(ReadClaim { flow, first, blocks: addresses.len() }).await?;
+        let reader = Reader {
+            host: &*self.host,
+            router: &self.router,
+            block_reader: &self.block_reader,
+            grant: &self.grant,
+            progress: &permit.progress,
+        };
+        let blocks = reader.read(&addresses, reserve).await;
+        permit.finish(blocks.as_ref().err());
+        let blocks = blocks.map_err(|error| self.router.coordinators.explain_read(error))?;
         timing.succeeded(blocks.iter().map(|block| block.compressed.data_bytes.into()));
         Ok(blocks)
     }

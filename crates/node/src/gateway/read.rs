@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use gridvault_api::{Error, Grant, MAX_READ_BYTES, Reserve, Result, StoredBlock};
+use gridvault_api::{Error, Grant, LARGE_READ_BLOCKS, MAX_READ_BYTES, Reserve, Result, StoredBlock};
 use gridvault_block::{Address, Child, Compressed};
 use gridvault_platform::Host;
 use gridvault_protocol::{
@@ -21,12 +21,10 @@ use super::{
     fail_fast::until_out_of_reach,
     router::{Router, by_supernode, supernode_of},
 };
-use crate::gather::{BlockReader, Purpose, Shortfall};
+use crate::gather::{BlockReader, Progress, Purpose, Shortfall};
 
 /// Blocks are located this many at a time. That bounds the size of a leader's reply, which lists each block's children.
 const WINDOW: usize = 512;
-/// A read of at least this many blocks is treated as part of a restore, for which the disks read ahead.
-const RESTORE_BLOCKS: usize = 32;
 /// A leader has this long to locate blocks, and then as long again to answer a ping, before its peers are asked too.
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
 const FIND_TIMEOUT: Duration = Duration::from_secs(1);
@@ -37,6 +35,7 @@ pub struct Reader<'a> {
     pub router: &'a Router,
     pub block_reader: &'a BlockReader,
     pub grant: &'a Grant,
+    pub progress: &'a Progress,
 }
 
 impl Reader<'_> {
@@ -47,7 +46,7 @@ impl Reader<'_> {
             let window = &addresses[blocks.len()..addresses.len().min(blocks.len() + WINDOW)];
             let read = tokio::select! {
                 biased;
-                read = self.router.retries().run(|| self.read_window(window, bytes, reserve)) => read?,
+                read = self.router.retries().run_unexplained(|| self.read_window(window, bytes, reserve)) => read?,
                 error = until_out_of_reach(self.router, window) => return Err(error),
             };
             bytes += read.iter().map(|block| weight(block.compressed.bytes.len(), &block.children)).sum::<usize>();
@@ -157,7 +156,7 @@ impl Reader<'_> {
         let mut misses = 0;
         for shard @ Shard { holder, prefix, .. } in shards {
             let find = Find { holder, prefix, domain: self.grant.readable(), addresses: addresses.to_vec() };
-            match self.router.rpc.ask(holder.node, &find, FIND_TIMEOUT).await {
+            match self.router.rpc.download(holder.node, &find, FIND_TIMEOUT).await {
                 Ok(found) if found.iter().all(Option::is_some) => return found.into_iter().collect(),
                 Ok(_) => misses += usize::from(shard.is_owners(supernode)),
                 // The node is healthy, and only lacks that disk.
@@ -174,7 +173,7 @@ impl Reader<'_> {
 
     /// Returns one block for each of `places`. A block's copies are tried from the last, which is the likeliest.
     async fn fetch(&self, map: &Map, addresses: &[Address], places: &[BlockLocation]) -> Result<Vec<Compressed>> {
-        let reach = if addresses.len() >= RESTORE_BLOCKS { Reach::Around } else { Reach::Exact };
+        let reach = if addresses.len() >= LARGE_READ_BLOCKS { Reach::Around } else { Reach::Exact };
         let mut read: Vec<Option<Compressed>> = vec![None; places.len()];
         for attempt in 0.. {
             let copy = |index: usize| places[index].copies.iter().nth_back(attempt).copied();
@@ -185,7 +184,7 @@ impl Reader<'_> {
             }
             let copies = |indexes: &[usize]| indexes.iter().copied().filter_map(copy).collect();
             let shares: Vec<_> = groups.iter().map(|(supernode, indexes)| (*supernode, copies(indexes))).collect();
-            let gathered = self.block_reader.gather_many(&shares, Purpose::Client(reach)).await;
+            let gathered = self.block_reader.gather_many(&shares, Purpose::Client(reach), self.progress).await;
             let indexes: Vec<_> = groups.into_iter().flat_map(|(_, indexes)| indexes).collect();
             for (index, gathered) in indexes.into_iter().zip(gathered) {
                 match gathered {

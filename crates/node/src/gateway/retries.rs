@@ -60,13 +60,17 @@ impl<'a> Retries<'a> {
     /// Backs off until the next attempt is due or a new map arrives. Fails with `error` if that is not worth retrying
     /// here, or if the time for retries is up.
     pub async fn pause(&mut self, error: Error) -> Result<()> {
+        self.back_off(error).await.map_err(|error| self.coordinators.explain(error))
+    }
+
+    async fn back_off(&mut self, error: Error) -> Result<()> {
         self.has_paused = true;
         if error == Error::Overloaded {
             sleep(self.began.elapsed().clamp(PAUSE_WHEN_BUSY, KEEP_GOING_FOR / 4)).await;
             return if self.start_afresh() { Ok(()) } else { Err(error) };
         }
         if !matches!(error, Error::Unavailable(_)) || self.afresh.elapsed() >= self.coordinators.stretched(RETRY_FOR) {
-            return Err(self.coordinators.explain(error));
+            return Err(error);
         }
         if let Ok(map) = timeout(self.pause, self.map.newer_than(self.map_version)).await {
             self.map_version = map.version;
@@ -75,10 +79,16 @@ impl<'a> Retries<'a> {
         Ok(())
     }
 
-    pub async fn run<T, F: Future<Output = Result<T>>>(mut self, attempt: impl Fn() -> F) -> Result<T> {
+    pub async fn run<T, F: Future<Output = Result<T>>>(self, attempt: impl Fn() -> F) -> Result<T> {
+        let coordinators = self.coordinators;
+        self.run_unexplained(attempt).await.map_err(|error| coordinators.explain(error))
+    }
+
+    /// Like [`Self::run`], for a request that an outage need not stop. It fails with its own error.
+    pub async fn run_unexplained<T, F: Future<Output = Result<T>>>(mut self, attempt: impl Fn() -> F) -> Result<T> {
         loop {
             match attempt().await {
-                Err(error) => self.pause(error).await?,
+                Err(error) => self.back_off(error).await?,
                 done => return done,
             }
         }

@@ -131,6 +131,18 @@ impl<'a> Gathering<'a> {
         blocks.flat_map(|block| block.corrupt.iter().map(|slot| (block.location.container, *slot))).collect()
     }
 
+    /// Has the silent sources asked again for what is still lacking. Returns whether that could complete some block.
+    pub fn ask_again(&mut self) -> bool {
+        for block in &mut self.blocks {
+            let silent = block.asked.iter().filter(|asked| **asked == Asked::Silent).count();
+            if (block.found + 1..=block.found + silent).contains(&block.location.payload.fragments_needed()) {
+                block.asked.iter_mut().filter(|asked| **asked == Asked::Silent).for_each(|asked| *asked = Asked::No);
+                self.needs_requests = true;
+            }
+        }
+        self.needs_requests
+    }
+
     /// Returns an iterator that decodes the blocks lazily, so that the caller can run it on any thread.
     pub fn finish(self) -> impl Iterator<Item = Result<Compressed, Shortfall>> + Send + use<> {
         let Self { sources, blocks, .. } = self;

@@ -1,7 +1,9 @@
 //! Reading erasure-coded blocks from whichever nine slots answer, for a client or for repair.
 //!
-//! Each disk gets one request for all the fragments wanted from it, even across supernodes. If a disk fails, other
+//! Each disk is asked at once for all the fragments wanted from it, even across supernodes. If a disk fails, other
 //! disks are asked instead. If it takes far longer than the rest, other disks are asked as well: a hedged read.
+//!
+//! A busy holder is not a missing one. A client's read waits for it as long as its queue moves or its bytes arrive.
 
 mod gathering;
 
@@ -25,13 +27,37 @@ use gridvault_wire::{
     leader::Suspect,
     peer::{CopyFragments, FragmentSpan, FragmentsRead, Reach, ReadFragments, Shard, Urgency},
 };
-use tokio::time::{Instant, timeout_at};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use self::gathering::Gathering;
 use crate::{rpc::Rpc, shunned::Shunned};
 
 /// How long to wait before hedging while most holders have not answered, so that there is no usual time to go by.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
+/// A client's read gives up a holder that answers pings, but shows no progress for this long.
+const LONGEST_STANDSTILL: Duration = Duration::from_secs(30);
+/// The most fragments in one request for a client, so that even a busy hard disk finishes one every few seconds.
+const MAX_SPANS: usize = 64;
+/// A holder that is busy or has failed is asked again at most this often.
+const ASK_EVERY: Duration = Duration::from_millis(250);
+/// Rather than drop the fragments that it has, a client's read keeps asking the holders that have failed, for as long
+/// as those fragments took, and at most for this long. A quick read does better to start again, with a newer map.
+const LONGEST_INSISTENCE: Duration = Duration::from_secs(5);
+
+/// When a read last got fragments or bytes of them, or moved up in a disk's queue.
+#[derive(Default)]
+pub struct Progress(Mutex<Option<Instant>>);
+
+impl Progress {
+    pub fn note(&self) {
+        *self.0.lock() = Some(Instant::now());
+    }
+
+    pub fn last(&self) -> Option<Instant> {
+        *self.0.lock()
+    }
+}
 
 #[derive(Clone, Copy)]
 pub enum Purpose {
@@ -42,6 +68,10 @@ pub enum Purpose {
 impl Purpose {
     fn is_background(self) -> bool {
         matches!(self, Self::Background(_))
+    }
+
+    fn spans_in_a_request(self) -> usize {
+        if self.is_background() { usize::MAX } else { MAX_SPANS }
     }
 
     /// How long a holder has before others are asked too, given how long most holders took. No fixed time would do:
@@ -87,7 +117,8 @@ impl BlockReader {
     }
 
     /// Copies one holder's fragments of `locations`, without verifying them. If the holder fails, or is so slow that
-    /// decoding would be faster, returns `None` and marks its node to be asked last.
+    /// decoding would be faster, returns `None` and marks its node to be asked last. Also returns `None` if it could
+    /// not read them all just now, since it has then not shown that it lacks any.
     pub async fn copy_or_shun(
         &self,
         shard: Shard,
@@ -95,24 +126,34 @@ impl BlockReader {
         urgency: Urgency,
     ) -> Option<Vec<Option<Bytes>>> {
         let spans = locations.iter().map(|location| FragmentSpan::of(shard.prefix, shard.slot, location)).collect();
-        let copy = tokio::time::timeout(LONGEST_WAIT, self.read(shard.holder, spans, Purpose::Background(urgency)));
+        let copy = tokio::time::timeout(LONGEST_WAIT, self.copy(shard.holder, spans, urgency));
         let spans = copy.await.ok().and_then(Result::ok);
         if spans.is_none() {
             self.rpc.shunned.add(shard.holder.node);
         }
-        spans.map(|spans| spans.into_fragments().collect())
+        spans.filter(|spans| spans.unread.is_empty()).map(|spans| spans.into_fragments().collect())
     }
 
-    async fn read(&self, holder: Holder, spans: Vec<FragmentSpan>, purpose: Purpose) -> Result<FragmentsRead, Fault> {
-        match purpose {
-            Purpose::Client(reach) => {
-                let timeout = Duration::from_secs(if reach == Reach::Around { 30 } else { 10 });
-                self.rpc.ask(holder.node, &ReadFragments { holder, spans, reach }, timeout).await
+    async fn copy(&self, holder: Holder, spans: Vec<FragmentSpan>, urgency: Urgency) -> Result<FragmentsRead, Fault> {
+        let request = ReadFragments { holder, spans, reach: Reach::Exact, waited: Duration::ZERO };
+        self.rpc.ask(holder.node, &CopyFragments(request, urgency), Duration::from_secs(20)).await
+    }
+
+    /// Asks for a client's fragments until their turn comes, or the holder stands still.
+    async fn read(&self, mut request: ReadFragments, progress: &Progress) -> Result<FragmentsRead, Fault> {
+        let (node, mut moved) = (request.holder.node, Instant::now());
+        loop {
+            let asked = Instant::now();
+            match self.rpc.download_patiently(node, &request, LONGEST_STANDSTILL, || progress.note()).await {
+                Err(Fault::Queued { has_moved: true }) => {
+                    moved = Instant::now();
+                    progress.note();
+                }
+                Err(Fault::Queued { .. }) if moved.elapsed() < LONGEST_STANDSTILL => {}
+                reply => return reply,
             }
-            Purpose::Background(urgency) => {
-                let request = CopyFragments(ReadFragments { holder, spans, reach: Reach::Exact }, urgency);
-                self.rpc.ask(holder.node, &request, Duration::from_secs(20)).await
-            }
+            sleep_until(asked + ASK_EVERY).await;
+            request.waited += asked.elapsed();
         }
     }
 
@@ -133,7 +174,7 @@ impl BlockReader {
         locations: &[Location],
         purpose: Purpose,
     ) -> Vec<Result<Compressed, Shortfall>> {
-        self.gather_many(&[(supernode, locations.to_vec())], purpose).await
+        self.gather_many(&[(supernode, locations.to_vec())], purpose, &Progress::default()).await
     }
 
     /// Reads the blocks of several supernodes, and returns them in the order given.
@@ -141,19 +182,30 @@ impl BlockReader {
         &self,
         shares: &[(&Supernode, Vec<Location>)],
         purpose: Purpose,
+        progress: &Progress,
     ) -> Vec<Result<Compressed, Shortfall>> {
         let is_avoided = |node| self.rpc.shunned.contains(node) || self.slow_holders.contains(node);
         let begin = |&(supernode, ref locations): &(_, Vec<_>)| Gathering::new(supernode, locations, is_avoided);
         let mut gatherings: Vec<_> = shares.iter().map(begin).collect();
         let (mut calls, mut timer) = (FuturesUnordered::new(), HedgeTimer::new());
+        let (began, mut insists_until) = (timer.began, None);
         while !gatherings.iter().all(Gathering::is_complete) {
-            for (holder, asked) in next_requests(&mut gatherings) {
+            for (holder, asked) in next_requests(&mut gatherings, purpose.spans_in_a_request()) {
                 let spans = asked.iter().map(|it| gatherings[it.share].span(it.source, it.block)).collect();
                 let is_previous_owner = asked.iter().all(|it| gatherings[it.share].is_previous_owner(it.source));
                 calls.push(async move {
+                    let read = async {
+                        match purpose {
+                            Purpose::Client(reach) => {
+                                self.read(ReadFragments { holder, spans, reach, waited: began.elapsed() }, progress)
+                                    .await
+                            }
+                            Purpose::Background(urgency) => self.copy(holder, spans, urgency).await,
+                        }
+                    };
                     let reply = tokio::select! {
                         biased;
-                        reply = self.read(holder, spans, purpose) => reply,
+                        reply = read => reply,
                         fault = self.until_given_up(holder, purpose, is_previous_owner) => Err(fault),
                     };
                     (holder, asked, reply)
@@ -161,26 +213,43 @@ impl BlockReader {
                 timer.asked(holder);
             }
             match timeout_at(timer.since + purpose.hedge_after(timer.usual), calls.next()).await {
-                Ok(Some((holder, asked, Ok(spans)))) if spans.places.len() == asked.len() => {
+                Ok(Some((holder, asked, Ok(mut spans)))) if spans.places.len() == asked.len() => {
                     timer.heard(holder);
-                    let (has_failed, fragments) = (spans.has_failed, asked.iter().zip(spans.into_fragments()));
-                    fragments.for_each(|(it, fragment)| gatherings[it.share].take(it.source, it.block, fragment));
+                    progress.note();
                     // A failed disk's good fragments are of use, but its lack of one proves no loss.
-                    if has_failed {
-                        asked.iter().for_each(|it| gatherings[it.share].fail(it.source, it.block));
-                    }
+                    let in_doubt: Vec<_> = match spans.has_failed {
+                        true => asked.iter().collect(),
+                        false => spans.unread.drain(..).filter_map(|index| asked.get(index as usize)).collect(),
+                    };
+                    let fragments = asked.iter().zip(spans.into_fragments());
+                    fragments.for_each(|(it, fragment)| gatherings[it.share].take(it.source, it.block, fragment));
+                    in_doubt.iter().for_each(|it| gatherings[it.share].fail(it.source, it.block));
                 }
                 Ok(Some((holder, asked, failure))) => {
                     timer.forget(holder);
-                    let is_only_busy = matches!((purpose, failure), (Purpose::Client(_), Err(Fault::NotNow(_))));
+                    let is_only_busy = matches!(
+                        (purpose, failure),
+                        (Purpose::Client(_), Err(Fault::NotNow(_) | Fault::Queued { .. }))
+                    );
                     if is_only_busy { &self.slow_holders } else { &self.rpc.shunned }.add(holder.node);
                     asked.iter().for_each(|it| gatherings[it.share].fail(it.source, it.block));
                 }
-                Ok(None) => break,
+                Ok(None) => {
+                    let invested = progress.last().map_or(Duration::ZERO, |at| at - began).min(LONGEST_INSISTENCE);
+                    let has_time = Instant::now() + ASK_EVERY < *insists_until.get_or_insert(Instant::now() + invested);
+                    if purpose.is_background() || !has_time || !ask_again(&mut gatherings) {
+                        break;
+                    }
+                    sleep(ASK_EVERY).await;
+                }
+                // Most holders are slow, and at work. More requests would only lengthen the queues.
+                Err(_) if !purpose.is_background() && timer.usual.is_none() && progress.last() > Some(timer.since) => {
+                    timer.since = Instant::now();
+                }
                 Err(_) => {
                     gridvault_protocol::mark("a hedged read");
                     if purpose.is_background() {
-                        timer.awaited.iter().for_each(|holder| self.rpc.shunned.add(holder.node));
+                        timer.awaited.keys().for_each(|holder| self.rpc.shunned.add(holder.node));
                     }
                     timer.expire();
                     gatherings.iter_mut().for_each(Gathering::mark_overdue);
@@ -188,7 +257,7 @@ impl BlockReader {
             }
         }
         drop(calls);
-        timer.overdue.iter().for_each(|holder| self.slow_holders.add(holder.node));
+        timer.overdue.keys().for_each(|holder| self.slow_holders.add(holder.node));
         join_all(gatherings.iter().map(|it| self.report_corruption(it, purpose))).await;
         let blocks = gatherings.into_iter().map(Gathering::finish).collect::<Vec<_>>().into_iter().flatten();
         match purpose {
@@ -213,13 +282,14 @@ impl BlockReader {
 }
 
 /// One requested fragment, as indexes: of its supernode's gathering, and of its source and block within that.
+#[derive(Clone, Copy)]
 struct Fragment {
     share: usize,
     source: usize,
     block: usize,
 }
 
-fn next_requests(gatherings: &mut [Gathering]) -> BTreeMap<Holder, Vec<Fragment>> {
+fn next_requests(gatherings: &mut [Gathering], most_spans: usize) -> Vec<(Holder, Vec<Fragment>)> {
     let mut requests = BTreeMap::<_, Vec<_>>::new();
     for (share, gathering) in gatherings.iter_mut().enumerate() {
         for (source, blocks) in gathering.next_requests() {
@@ -227,7 +297,12 @@ fn next_requests(gatherings: &mut [Gathering]) -> BTreeMap<Holder, Vec<Fragment>
             requests.entry(gathering.sources[source].holder).or_default().extend(asked);
         }
     }
-    requests
+    let pieces = requests.iter().flat_map(|(holder, all)| all.chunks(most_spans).map(|some| (*holder, some.to_vec())));
+    pieces.collect()
+}
+
+fn ask_again(gatherings: &mut [Gathering]) -> bool {
+    gatherings.iter_mut().map(Gathering::ask_again).fold(false, |any, this| any | this)
 }
 
 /// Times the holders, to decide when to hedge: which have yet to answer, and how long the others took.
@@ -235,8 +310,9 @@ struct HedgeTimer {
     began: Instant,
     /// When the last request was sent, or the timer last expired.
     since: Instant,
-    awaited: BTreeSet<Holder>,
-    overdue: BTreeSet<Holder>,
+    /// The number of each holder's requests that are unanswered.
+    awaited: BTreeMap<Holder, usize>,
+    overdue: BTreeMap<Holder, usize>,
     answers: usize,
     /// How long two thirds of the holders took to answer. If three of nine are frozen, no more than that will answer.
     usual: Option<Duration>,
@@ -244,30 +320,34 @@ struct HedgeTimer {
 
 impl HedgeTimer {
     fn new() -> Self {
-        let (now, none) = (Instant::now(), BTreeSet::new());
+        let (now, none) = (Instant::now(), BTreeMap::new());
         Self { began: now, since: now, awaited: none.clone(), overdue: none, answers: 0, usual: None }
     }
 
     fn asked(&mut self, holder: Holder) {
-        self.awaited.insert(holder);
+        *self.awaited.entry(holder).or_default() += 1;
         self.since = Instant::now();
     }
 
-    fn forget(&mut self, holder: Holder) {
-        self.awaited.remove(&holder);
-        self.overdue.remove(&holder);
+    /// Notes the end of a request, and returns whether it was the holder's last.
+    fn forget(&mut self, holder: Holder) -> bool {
+        let open = if self.overdue.contains_key(&holder) { &mut self.overdue } else { &mut self.awaited };
+        let left = open.remove(&holder).unwrap_or(0).saturating_sub(1);
+        open.extend((left > 0).then_some((holder, left)));
+        left == 0
     }
 
     fn heard(&mut self, holder: Holder) {
-        self.forget(holder);
-        self.answers += 1;
+        self.answers += usize::from(self.forget(holder));
         if self.answers >= 2 * self.awaited.len() {
             self.usual.get_or_insert(self.began.elapsed());
         }
     }
 
     fn expire(&mut self) {
-        self.overdue.append(&mut self.awaited);
+        for (holder, requests) in std::mem::take(&mut self.awaited) {
+            *self.overdue.entry(holder).or_default() += requests;
+        }
         self.since = Instant::now();
     }
 }

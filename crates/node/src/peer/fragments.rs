@@ -1,7 +1,7 @@
 //! The read path of a disk: reading erasure-coded fragments out of containers, for restores and repairs. All the
 //! fragments of one request are read together, straight into the buffer of the reply.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use gridvault_platform::{MAX_MESSAGE_BYTES, Stretch};
@@ -10,22 +10,19 @@ use gridvault_wire::{
     Fault,
     peer::{CopyFragments, FragmentSpan, FragmentsRead, Reach, ReadFragments},
 };
-use tokio::sync::Semaphore;
 
-use super::{containers::container_file, read_queue::ReadQueue};
+use super::{containers::container_file, read_queue::ReadQueue, read_turns::ReadTurns};
 use crate::{
     Node,
     budget::Budget,
     store::{FileName, Volume},
-    wait::within,
 };
 
 /// One read of a restore can keep a hard disk busy for a second. More at once would not be faster, and would take the
 /// threads that writes need.
 const RESTORES_AT_ONCE: usize = 4;
-/// Waiting restores must not fill their network lane, which peers that are catching up also use.
-const MAX_RESTORES_WAITING: usize = 64;
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Together they leave a quarter of the disk's threads to writes and lookups.
+const SMALL_READS_AT_ONCE: usize = 8;
 
 /// The stretches of one file that are wanted, in order, each with its place in the request.
 type Stretches = Vec<(usize, Range<u64>)>;
@@ -52,7 +49,8 @@ fn groups(wanted: &Stretches) -> impl Iterator<Item = (Range<u64>, &[(usize, Ran
     })
 }
 
-/// A fragment that the disk fails to read comes back empty, and so fails its checksum like any other bad fragment.
+/// A fragment that is certainly harmed fails its checksum. One that the disk fails to read for any other reason comes
+/// back empty too, so that its file is looked into, but is listed as unread: it may well be there (R11).
 fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> FragmentsRead {
     let files = by_file(volume, spans);
     let all_groups = || files.iter().flat_map(|(_, wanted)| groups(wanted));
@@ -66,7 +64,7 @@ fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> Fragment
         files.iter().map(|(file, wanted)| (file.to_string(), groups(wanted).filter_map(&mut next).collect())).collect();
     volume.read_scattered(&mut reads, reach);
 
-    let (mut places, mut filled) = (vec![None; spans.len()], 0);
+    let (mut places, mut unread, mut filled) = (vec![None; spans.len()], Vec::new(), 0);
     let reads = files.iter().zip(reads).flat_map(|((file, _), (_, reads))| reads.into_iter().map(|read| (*file, read)));
     for ((stretch, group), (file, read)) in all_groups().zip(reads) {
         let place = |offset: u64| (filled + offset - stretch.start) as u32;
@@ -76,23 +74,34 @@ fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> Fragment
                     (range.end <= stretch.start + count as u64).then(|| place(range.start)..place(range.end))
                 }
                 // One bad sector fails the read of a whole group, and most of its fragments lie elsewhere.
-                _ if group.len() > 1 && read_into(volume, file, range, stretch.start, read.buffer) => {
-                    Some(place(range.start)..place(range.end))
-                }
-                _ => Some(0..0),
+                _ => match read_again(volume, file, range, unread.is_empty()) {
+                    Ok(bytes) => {
+                        read.buffer[(range.start - stretch.start) as usize..][..bytes.len()].copy_from_slice(&bytes);
+                        Some(place(range.start)..place(range.start + bytes.len() as u64))
+                    }
+                    Err(_) => {
+                        unread.push(*index as u32);
+                        Some(0..0)
+                    }
+                },
             };
         }
         filled += stretch.end - stretch.start;
     }
-    FragmentsRead { places, has_failed: volume.failure().is_some(), bytes: bytes.into() }
+    FragmentsRead { places, unread, has_failed: volume.failure().is_some(), bytes: bytes.into() }
 }
 
-/// Reads `range` of a file into its place in `buffer`, which holds the file from `start` on. Returns whether the read
-/// succeeded.
-fn read_into(volume: &Volume, file: FileName, range: &Range<u64>, start: u64, buffer: &mut [u8]) -> bool {
-    let place = &mut buffer[(range.start - start) as usize..(range.end - start) as usize];
-    let bytes = volume.read(file, range.start, place.len()).ok().filter(|bytes| bytes.len() == place.len());
-    bytes.map(|bytes| place.copy_from_slice(&bytes)).is_some()
+/// Reads one fragment after an error. Bad sectors read as zeros, and a file that has vanished from a working disk as
+/// empty. It takes many reads to prove either, so that is tried only while the disk `may_be_sound`.
+fn read_again(volume: &Volume, file: FileName, range: &Range<u64>, may_be_sound: bool) -> io::Result<Vec<u8>> {
+    let length = (range.end - range.start) as usize;
+    if !may_be_sound {
+        return volume.read(file, range.start, length);
+    }
+    match volume.salvage(file, range.start, length) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound && volume.answers_reads() => Ok(Vec::new()),
+        salvaged => salvaged.map(|salvaged| salvaged.bytes),
+    }
 }
 
 /// Reads one slot's fragment at each location, without verifying it.
@@ -108,9 +117,10 @@ fn total_bytes(spans: &[FragmentSpan]) -> usize {
 pub struct FragmentReader {
     budget: Arc<Budget>,
     reads: Arc<ReadQueue>,
-    /// Bounds the queue of the large reads that restores make. All other reads bypass that queue.
-    restore_places: Semaphore,
-    restore_turns: Semaphore,
+    /// For the large reads that restores make, and for clients' other reads. Background work needs no turn, since its
+    /// budget bounds it.
+    restores: ReadTurns,
+    small_reads: ReadTurns,
 }
 
 impl FragmentReader {
@@ -118,30 +128,28 @@ impl FragmentReader {
         Self {
             budget: node.budget.clone(),
             reads: reads.clone(),
-            restore_places: Semaphore::new(MAX_RESTORES_WAITING),
-            restore_turns: Semaphore::new(RESTORES_AT_ONCE),
+            restores: ReadTurns::new(RESTORES_AT_ONCE),
+            small_reads: ReadTurns::new(SMALL_READS_AT_ONCE),
         }
     }
 
     pub async fn read_fragments(&self, request: ReadFragments) -> Result<FragmentsRead, Fault> {
-        let ReadFragments { spans, reach, .. } = request;
-        if total_bytes(&spans) > MAX_MESSAGE_BYTES / 2 {
-            return Err(Fault::Malformed("it asks for more fragments than a reply can hold".into()));
-        }
-        let read = self.reads.run(move |volume| Ok(read_spans(volume, &spans, reach)));
-        if reach == Reach::Exact {
-            return read.await;
-        }
-        let _place =
-            self.restore_places.try_acquire().map_err(|_| Fault::NotNow("too many restores are waiting".into()))?;
-        let _turn = within(QUEUE_TIMEOUT, "other restores", self.restore_turns.acquire()).await?;
-        read.await
+        let turns = if request.reach == Reach::Around { &self.restores } else { &self.small_reads };
+        let _turn = turns.take(request.waited).await?;
+        self.read(request).await
     }
 
     /// Reads fragments for a repair or a move, and charges them to the budget for background work (R13).
     pub async fn copy_fragments(&self, request: CopyFragments) -> Result<FragmentsRead, Fault> {
         let CopyFragments(request, urgency) = request;
         self.budget.spend(total_bytes(&request.spans).min(MAX_MESSAGE_BYTES), urgency).await;
-        self.read_fragments(request).await
+        self.read(request).await
+    }
+
+    async fn read(&self, ReadFragments { spans, reach, .. }: ReadFragments) -> Result<FragmentsRead, Fault> {
+        if total_bytes(&spans) > MAX_MESSAGE_BYTES / 2 {
+            return Err(Fault::Malformed("it asks for more fragments than a reply can hold".into()));
+        }
+        self.reads.run(move |volume| Ok(read_spans(volume, &spans, reach))).await
     }
 }

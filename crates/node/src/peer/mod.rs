@@ -20,6 +20,7 @@ mod log_reader;
 mod log_scrubber;
 mod lookup;
 mod read_queue;
+mod read_turns;
 pub mod replica;
 mod replicas;
 mod saved_map;

@@ -36,6 +36,11 @@ impl Frame {
     }
 
     pub async fn read(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
+        Self::read_noting(from, || ()).await
+    }
+
+    /// Calls `note_arrival` whenever a part of the frame has arrived, and more is to come.
+    pub async fn read_noting(from: &mut (impl AsyncRead + Unpin), note_arrival: impl Fn()) -> io::Result<Self> {
         let mut header = [0; 12];
         from.read_exact(&mut header).await?;
         let mut fields = &header[..];
@@ -48,6 +53,7 @@ impl Frame {
         }
         let mut body = Vec::new();
         while body.len() < length {
+            note_arrival();
             if body.len() == body.capacity() {
                 body.reserve_exact(length.min(FIRST_BUFFER_BYTES.max(body.len() * GROWTH)) - body.len());
             }

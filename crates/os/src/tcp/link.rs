@@ -36,6 +36,8 @@ type Outcome = Result<Bytes, String>;
 pub struct Link {
     queue: SendQueue,
     calls: Mutex<Calls>,
+    /// When the last bytes arrived of a reply that is not yet whole.
+    last_arrival: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -74,6 +76,10 @@ impl Link {
         (!calls.closed).then(|| self.start(&mut calls, request.clone()))
     }
 
+    pub fn reply_in_transit(&self) -> Option<Duration> {
+        self.last_arrival.lock().map(|at| at.elapsed())
+    }
+
     fn start(self: &Arc<Self>, calls: &mut Calls, body: Bytes) -> Call {
         let (done, outcome) = oneshot::channel();
         let number = calls.started;
@@ -102,8 +108,10 @@ impl Link {
     }
 
     async fn receive(&self, mut from: impl AsyncRead + Unpin) -> io::Result<Infallible> {
+        let note_arrival = || *self.last_arrival.lock() = Some(Instant::now());
         loop {
-            let Frame { call, body } = Frame::read(&mut from).await?;
+            let Frame { call, body } = Frame::read_noting(&mut from, note_arrival).await?;
+            *self.last_arrival.lock() = None;
             let caller = self.calls.lock().waiting.remove(&call);
             if let Some(caller) = caller {
                 drop(caller.send(Ok(body)));

@@ -14,6 +14,7 @@ mod stream;
 use std::{
     collections::HashMap,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use async_trait::async_trait;
@@ -83,5 +84,9 @@ impl Network for TcpNetwork {
             self.start_call(to, lane, request).reply().await
         };
         outcome.map_err(|why| Unreachable { to: to.into(), why })
+    }
+
+    fn reply_in_transit(&self, to: &str, lane: Lane) -> Option<Duration> {
+        self.links.lock().get(to)?[lanes::number(lane)].upgrade()?.reply_in_transit()
     }
 }

@@ -50,6 +50,18 @@ impl Outage {
             nodes: members().count() as u32,
         })
     }
+
+    /// What to tell a client whose read has failed. `None` if so few nodes are affected that this cannot be the cause.
+    pub fn for_readers(&self) -> Option<String> {
+        let (affected, nodes) = (self.down + self.short_of_disks, self.nodes);
+        let or_disks = if self.short_of_disks > 0 { " or have missing or failed disks" } else { "" };
+        (affected as usize > SLOTS - QUORUM).then(|| {
+            format!(
+                "{affected} of {nodes} nodes are down{or_disks}, and reading needs {QUORUM} of a supernode's {SLOTS} \
+                 peers; bring back what is lacking (`gridvault status` lists it)"
+            )
+        })
+    }
 }
 
 impl fmt::Display for Outage {

@@ -1,4 +1,4 @@
-//! Offers a grid a load of backups that all start at once, and measures what its users see meanwhile.
+//! Offers a grid a load of backups or restores that all start at once, and measures what its users see meanwhile.
 //!
 //! Data is scaled down by [`SCALE`], and every size and rate with it, so that times stay as they are on real machines.
 
@@ -6,7 +6,7 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
-use gridvault_api::{Grant, Health, Role, Serial};
+use gridvault_api::{Grant, Health, Role, Root, Serial};
 use gridvault_client::{Chunking, Options};
 use gridvault_protocol::{limits::Limits, map::Settings};
 use parking_lot::Mutex;
@@ -29,6 +29,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 /// The real size of the pieces in which a client reads its source, and of a small backup.
 const PIECE_BYTES: usize = (1 << 20) / SCALE as usize;
 const SMALL_BYTES: usize = PIECE_BYTES / 4;
+const LEAF_BYTES: usize = (64 << 10) / SCALE as usize;
 /// The keys that are looked up.
 const KEYS: usize = 16;
 
@@ -155,6 +156,42 @@ impl SimGrid {
     }
 }
 
+/// Clients that all begin to restore the same backup at once.
+#[derive(Clone, Copy, Debug)]
+pub struct Readers {
+    pub count: usize,
+    /// They share this many tokens.
+    pub tokens: usize,
+    /// How long each may go without progress.
+    pub timeout: Duration,
+}
+
+impl SimGrid {
+    /// Backs up new data in about this many leaves, as a client to scale does.
+    pub fn back_up_to_scale(&self, name: &str, leaves: usize) -> Root {
+        let content = self.data(leaves * LEAF_BYTES);
+        let back_up = async |User { grid, .. }: &User| user_to_scale(grid, name, 0).back_up(&key(name), &content).await;
+        self.with(async |user| back_up(user).await.map_err(|error| error.to_string()))
+    }
+
+    /// Yields the errors of the restores that have failed, and the time that all took.
+    pub fn begin_restores(&self, root: &Root, readers: Readers) -> JoinHandle<(Vec<String>, Duration)> {
+        let root = root.clone();
+        self.begin("crowd", |User { grid, .. }| async move {
+            let (began, mut restores) = (Instant::now(), JoinSet::new());
+            for number in 0..readers.count {
+                let mut user = user_to_scale(&grid, &format!("reader{number}"), (number % readers.tokens) as u32);
+                user.client = user.client.with_options(Options { timeout: readers.timeout, ..user.client.options() });
+                let root = root.clone();
+                #[expect(clippy::disallowed_methods, reason = "a scenario's own tasks belong to no process")]
+                restores.spawn(async move { user.restore(&root).await });
+            }
+            let failures = restores.join_all().await.into_iter().filter_map(Result::err);
+            (failures.map(|error| error.to_string()).collect(), began.elapsed())
+        })
+    }
+}
+
 struct Load {
     grid: Arc<Grid>,
     measured: Mutex<Measured>,
@@ -211,7 +248,7 @@ impl Load {
                 Ok(piece)
             }
         });
-        match self.user(name, token).back_up_from(&key(name), &content, source, false).await {
+        match user_to_scale(&self.grid, name, token).back_up_from(&key(name), &content, source, false).await {
             Ok(_) => self.measured.lock().bytes += bytes as u64,
             Err(error) => self.measured.lock().failures.push(format!("{name}: {error}")),
         }
@@ -232,7 +269,7 @@ impl Load {
 
     async fn look_up(self: Arc<Self>, name: String) {
         let began = Instant::now();
-        let found = self.user("reader", 0).client.look_up(&key(&name), None).await;
+        let found = user_to_scale(&self.grid, "reader", 0).client.look_up(&key(&name), None).await;
         let mut measured = self.measured.lock();
         measured.lookups.push(began.elapsed());
         measured.failures.extend(found.err().map(|error| format!("looking up {name}: {error}")));
@@ -248,16 +285,15 @@ impl Load {
         let status = User::new(&self.grid, "operator", TIMEOUT).client.status().await;
         self.measured.lock().unavailable += usize::from(!status.is_ok_and(|it| it.health != Health::Unavailable));
     }
+}
 
-    fn user(&self, name: &str, token: u32) -> User {
-        let (serial, token_name) = (Serial(1000 + token), format!("token{token}"));
-        let grant = Grant { serial, name: token_name, role: Role::Write, ..Grant::founder() };
-        let mut user = User::new(&self.grid, name, TIMEOUT).with_token(TOKEN_KEY.sign(&grant));
-        let chunking = Chunking::new((64 << 10) / SCALE as usize, 64);
-        let window_bytes = Options::default().window_bytes / SCALE as usize;
-        let write_bytes = Options::default().write_bytes / SCALE as usize;
-        user.client =
-            user.client.with_options(Options { chunking, window_bytes, write_bytes, ..user.client.options() });
-        user
-    }
+fn user_to_scale(grid: &Arc<Grid>, name: &str, token: u32) -> User {
+    let (serial, token_name) = (Serial(1000 + token), format!("token{token}"));
+    let grant = Grant { serial, name: token_name, role: Role::Write, ..Grant::founder() };
+    let mut user = User::new(grid, name, TIMEOUT).with_token(TOKEN_KEY.sign(&grant));
+    let chunking = Chunking::new(LEAF_BYTES, 64);
+    let window_bytes = Options::default().window_bytes / SCALE as usize;
+    let write_bytes = Options::default().write_bytes / SCALE as usize;
+    user.client = user.client.with_options(Options { chunking, window_bytes, write_bytes, ..user.client.options() });
+    user
 }

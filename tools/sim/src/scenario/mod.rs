@@ -13,12 +13,13 @@ use bytes::Bytes;
 use gridvault_api::{AdminCommand, BlockApi, Grant, Health, Root, Status};
 use gridvault_block::{Address, Epoch};
 use gridvault_protocol::map::{Map, Supernode};
+use gridvault_wire::Request;
 use tokio::{task::JoinHandle, time::sleep};
 use tracing::level_filters::LevelFilter;
 
 pub use self::{
     faults::Past,
-    load::{Measured, Writers},
+    load::{Measured, Readers, Writers},
 };
 use crate::{
     Check,
@@ -92,6 +93,16 @@ impl SimGrid {
             let restored = async { user.client.get_bytes(&user.client.look_up(&key(name), None).await?).await };
             Ok(restored.await.map(Bytes::from).map_err(|error| error.to_string()))
         })
+    }
+
+    /// Restores every backup at once, and returns how many there are.
+    pub fn restore_all(&self) -> Result<usize, String> {
+        self.with(async |user| Ok(user.restore_all().await.map(|roots| roots.len())))
+    }
+
+    /// The bytes of all replies so far to requests of this kind.
+    pub fn bytes_replied<R: Request>(&self) -> u64 {
+        self.grid().world.wires.bytes_replied(R::KIND)
     }
 
     /// While this is set, a backup that has lost blocks does not end the scenario.
@@ -210,6 +221,10 @@ impl SimGrid {
 
     pub fn nodes(&self) -> Vec<String> {
         self.grid().nodes()
+    }
+
+    pub fn is_running(&self, machine: &str) -> bool {
+        self.grid().process(machine).is_running()
     }
 
     pub fn coordinators(&self) -> Vec<String> {

@@ -198,6 +198,10 @@ impl Queues {
         let _first = order.acquire().await;
         self.transfer(direction, bytes).await;
     }
+
+    pub fn is_transferring(&self, connection: &Connection) -> bool {
+        self.connections.lock().get(connection).is_some_and(|order| order.available_permits() == 0)
+    }
 }
 
 impl Hardware {

@@ -67,6 +67,8 @@ pub struct SimNetwork {
     cuts: Mutex<BTreeMap<u64, [BTreeSet<String>; 2]>>,
     holds: Mutex<Vec<(Leg, Picker)>>,
     traffic: Mutex<Traffic>,
+    /// For each kind of request, the bytes of all replies so far.
+    replied: Mutex<BTreeMap<u8, u64>>,
     observer: OnceLock<Observer>,
     mended: Notify,
     flushed: Notify,
@@ -146,10 +148,15 @@ impl SimNetwork {
         std::mem::take(&mut self.traffic.lock())
     }
 
-    fn count(&self, kind: u8, bytes: usize) {
+    pub fn bytes_replied(&self, kind: u8) -> u64 {
+        self.replied.lock().get(&kind).copied().unwrap_or(0)
+    }
+
+    fn count(&self, kind: u8, request_bytes: usize, reply_bytes: usize) {
+        *self.replied.lock().entry(kind).or_default() += reply_bytes as u64;
         let mut traffic = self.traffic.lock();
         let (calls, total) = traffic.entry(kind).or_default();
-        (*calls, *total) = (*calls + 1, *total + bytes as u64);
+        (*calls, *total) = (*calls + 1, *total + (request_bytes + reply_bytes) as u64);
     }
 
     pub fn is_cut(&self, from: &str, to: &str) -> bool {
@@ -298,7 +305,7 @@ impl Network for Inside {
                 let reply = service.handle(request.clone()).await;
                 world.trace(&reply);
                 world.wires.observer.get().inspect(|observer| observer(&request, &reply));
-                world.wires.count(kind, request.len() + reply.len());
+                world.wires.count(kind, request.len(), reply.len());
                 world.step(&process, Step::Handled(kind));
                 process.transfer_on(&caller.name, lane, Leg::Reply, Direction::Out, reply.len()).await;
                 pass(Leg::Reply).await;
@@ -314,5 +321,18 @@ impl Network for Inside {
             Err(Miss::Reset) => Err(Unreachable { to: to.to_owned(), why: "connection reset".into() }),
             Err(Miss::Silence) => pending().await,
         }
+    }
+
+    fn reply_in_transit(&self, to: &str, lane: Lane) -> Option<Duration> {
+        let (caller, wires) = (&self.0, &self.0.world.wires);
+        let is_transferring = |end: &Process, other: &str, direction| {
+            let connection = (other.to_owned(), lane, Leg::Reply, direction);
+            end.queues.as_ref().is_some_and(|queues| queues.is_transferring(&connection))
+        };
+        let (sender, _) = wires.listeners.lock().get(to)?.clone();
+        let is_sending = sender.is_running() && !wires.is_cut(to, &caller.name) && !wires.is_cut(&caller.name, to);
+        let is_arriving = is_transferring(caller, to, Direction::In)
+            || is_sending && is_transferring(&sender, &caller.name, Direction::Out);
+        is_arriving.then_some(Duration::ZERO)
     }
 }

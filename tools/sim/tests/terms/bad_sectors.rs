@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::{AdminCommand, NewBlock};
+use gridvault_api::{AdminCommand, Error, NewBlock};
 use gridvault_block::Compressed;
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::Fill;
@@ -94,6 +94,30 @@ fn r11_reads_that_fail_now_and_then_are_not_taken_for_bad_sectors() {
         grid.calm();
         assert_eq!(fragments(&grid, &blocks), [12; 4], "with {chance} of the reads failing");
     }
+}
+
+#[test]
+fn r11_a_read_error_that_may_pass_is_not_called_a_loss() {
+    for fault in [DiskFault::OutOfMemory("container"), DiskFault::OnlyCached, DiskFault::Unreadable(1.0)] {
+        let (grid, peers, blocks) = grid_with_blocks(2);
+        grid.inject_disk_fault(&peers[1..5], fault);
+        for _ in 0..5 {
+            let read = read(&grid, &peers[0], blocks[0].address);
+            assert!(matches!(read, Err(Error::Unavailable(_))), "{:?} with {fault:?}", read.map(drop));
+            grid.wait(Duration::from_secs(2));
+            assert_eq!(grid.status().lost_blocks, 0, "with {fault:?}");
+        }
+        grid.calm();
+        grid.wait(A_WHILE);
+        assert!(read(&grid, &peers[0], blocks[0].address).is_ok(), "after {fault:?}");
+    }
+}
+
+#[test]
+fn a_block_with_bad_sectors_under_four_fragments_is_called_lost() {
+    let (grid, peers, blocks) = grid_with_blocks(2);
+    spoil_block(&grid, &peers[1..5], 0);
+    assert!(matches!(read(&grid, &peers[0], blocks[0].address), Err(Error::Lost(_))));
 }
 
 #[test]
