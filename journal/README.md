@@ -175,6 +175,11 @@ code as it is.
 One entry for each bug: how it showed, its cause, the fix, its test and its cost.
 
 - 153 [Open bugs as expected failures](153-open-bugs-as-expected-failures.md)
+- 207 [restore-over-a-slow-link-never-finishes](207-restore-over-a-slow-link-never-finishes.md)
+- 208 [verify-calls-whole-backups-broken](208-verify-calls-whole-backups-broken.md)
+- 209 [verify-passes-a-broken-backup](209-verify-passes-a-broken-backup.md)
+- 210 [gc-fails-a-slow-backup](210-gc-fails-a-slow-backup.md)
+- 211 [cut-off-gateway-lets-receipts-expire](211-cut-off-gateway-lets-receipts-expire.md)
 - 160 [A handover after a rescued split cut the log](160-handover-after-rescued-split-cuts-the-log.md)
 - 195 [A brief lack of descriptors failed disks for good](195-brief-lack-of-descriptors-fails-disks-for-good.md)
 - 196 [After ENOSPC from a sync, a disk was remounted for ever](196-enospc-from-fsync-remounts-for-ever.md)

@@ -90,6 +90,9 @@ pub trait BlockApi: Send + Sync + 'static {
     ///
     /// Call this about once a second while a backup is open, and renew the receipts when the epoch has passed `oldest`.
     /// The grid waits only a bounded time for the renewal before it lets them expire.
+    ///
+    /// Fails with [`Error::unheard`] while the gateway hears no coordinator. Either it is cut off, and another will do,
+    /// or none is active, and the backup can go on as it is.
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch>;
 
     /// Like [`Self::admit`], for a read.

@@ -41,6 +41,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// The answer to a postponement that the gateway cannot pass on.
+    pub fn unheard() -> Self {
+        Self::Unavailable("this gateway hears no coordinator".into())
+    }
+
     /// False if the same request would fail again.
     pub fn is_retryable(&self) -> bool {
         match self {

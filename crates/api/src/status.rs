@@ -22,6 +22,10 @@ pub struct Status {
     /// Unreadable blocks whose write was interrupted by a failure. Unless more than three of their holders have failed,
     /// they were never acknowledged. Their fragments are kept until they are sent again or garbage collected.
     pub unconfirmed_blocks: u64,
+    /// Every leader has finished its checks, and knows of no block that cannot be read. Until then, the three counts
+    /// above may be zero only because nobody has looked yet.
+    #[serde(default)]
+    pub loss_ruled_out: bool,
     /// The total size of all live backups, before deduplication and compression.
     pub logical_bytes: u64,
     /// The size of all blocks after deduplication and compression, before erasure coding.

@@ -182,6 +182,15 @@ impl Gateways {
         (state.turn, next.filter_map(|endpoint| (self.connect)(endpoint).ok()).collect())
     }
 
+    /// Connections to three other gateways, chosen at random. If only one endpoint is known, there is a new connection
+    /// to that, since its name may resolve to several.
+    pub fn some_others(&self) -> (Turn, Vec<Arc<dyn Gateway>>) {
+        let state = self.state.lock();
+        let mut others = Vec::from_iter(state.queue.iter().skip(usize::from(state.queue.len() > 1)).cloned());
+        shuffle(&*self.host, &mut others);
+        (state.turn, others.iter().take(3).filter_map(|endpoint| (self.connect)(endpoint).ok()).collect())
+    }
+
     /// Fails over to the next gateway. If only one endpoint is known, this reconnects, since its name may resolve to
     /// several.
     pub fn failed(&self, turn: Turn) {

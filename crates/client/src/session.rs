@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use gridvault_api::{
     self as api, AdmitOutcome, Gateway, GridInfo, LARGE_READ_BLOCKS, Placement, ReadIntent, TRANSFER_TIMEOUT,
     WriteIntent,
@@ -312,15 +313,41 @@ impl Session {
         Ok(grid_info)
     }
 
-    /// Asks the grid to postpone the epoch in which receipts from `oldest` would expire. This is best effort: errors
-    /// are ignored, unless the token has been revoked.
-    pub async fn postpone(&self, oldest: Epoch) -> Result<()> {
-        match self.call(|gateway| async move { gateway.postpone(oldest).await }).await {
-            Ok(epoch) => self.client.gateways.saw_epoch(epoch),
-            Err(revoked @ Error::Refused(api::Error::Denied(_))) => return Err(revoked),
-            Err(_) => {}
+    /// Asks the grid to postpone the epoch in which receipts from `oldest` would expire. Returns whether a
+    /// coordinator will hear of it. This is best effort: errors are ignored, unless the token has been revoked.
+    pub async fn postpone(&self, oldest: Epoch) -> Result<bool> {
+        let postponing = self.call(|gateway| async move {
+            match gateway.postpone(oldest).await {
+                // That is no reason to fail over: if no coordinator is active, every gateway says the same.
+                Err(error) if error == api::Error::unheard() => Ok((gateway.hello().await?.epoch, false)),
+                epoch => Ok((epoch?, true)),
+            }
+        });
+        match postponing.await {
+            Ok((epoch, is_heard)) => {
+                self.client.gateways.saw_epoch(epoch);
+                Ok(is_heard)
+            }
+            Err(revoked @ Error::Refused(api::Error::Denied(_))) => Err(revoked),
+            Err(_) => Ok(false),
         }
-        Ok(())
+    }
+
+    /// Postpones at a few other gateways. If one of them hears a coordinator, the current gateway is cut off, and is
+    /// left. Returns whether it was.
+    pub async fn postpone_elsewhere(&self, oldest: Epoch) -> bool {
+        let gateways = &self.client.gateways;
+        let (turn, others) = gateways.some_others();
+        let mut answers: FuturesUnordered<_> =
+            others.iter().map(|other| timeout(FIRST_ATTEMPT_TIMEOUT, other.postpone(oldest))).collect();
+        while let Some(answer) = answers.next().await {
+            if let Ok(Ok(epoch)) = answer {
+                gateways.saw_epoch(epoch);
+                gateways.failed(turn);
+                return true;
+            }
+        }
+        false
     }
 
     pub async fn salt(&self) -> Result<Salt> {

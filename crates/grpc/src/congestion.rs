@@ -18,7 +18,11 @@ use crate::{PACKET_BYTES, Traffic};
 
 /// A beat is late once the previous one is this old.
 const LATE_AFTER: Duration = Duration::from_millis(600);
-const RECENT: Duration = Duration::from_secs(10);
+/// A beat that comes this long after the previous one, or later, has not been held up together with it.
+const ON_TIME_FROM: Duration = Duration::from_millis(300);
+/// A spell shows that the link is slow once it has this many counts, and has lasted this long. A gateway's hiccup ends
+/// in a single burst.
+const SLOW_AFTER: (u32, Duration) = (3, Duration::from_millis(500));
 
 /// The gauge of one connection.
 pub struct Congestion {
@@ -27,7 +31,16 @@ pub struct Congestion {
     congested_bytes: Arc<AtomicU64>,
     sent_bytes: AtomicU64,
     last_beat: Mutex<Option<Beat>>,
-    last_counted: Mutex<Option<Instant>>,
+    spell: Mutex<Option<Spell>>,
+}
+
+/// A time of congestion without a break.
+#[derive(Clone, Copy)]
+struct Spell {
+    began: Instant,
+    counts: u32,
+    bytes: u64,
+    is_slow: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -45,7 +58,7 @@ impl Congestion {
             congested_bytes,
             sent_bytes: AtomicU64::new(0),
             last_beat: Mutex::default(),
-            last_counted: Mutex::default(),
+            spell: Mutex::default(),
         }
     }
 
@@ -63,21 +76,36 @@ impl Congestion {
     pub fn note_beat(&self, received_bytes: u64) {
         let is_behind = self.sent_bytes.load(Relaxed).saturating_sub(received_bytes) >= PACKET_BYTES;
         let before = self.last_beat.lock().replace(Beat { at: Instant::now(), received_bytes, is_behind });
-        if let Some(before) = before.filter(|before| before.is_behind && is_behind) {
-            self.count(received_bytes.saturating_sub(before.received_bytes));
+        match before {
+            Some(before) if before.is_behind && is_behind => {
+                self.count(received_bytes.saturating_sub(before.received_bytes));
+            }
+            Some(before) if (ON_TIME_FROM..=LATE_AFTER).contains(&before.at.elapsed()) => *self.spell.lock() = None,
+            _ => {}
         }
     }
 
-    /// Whether this very connection has been congested in the last few seconds.
-    pub fn is_recent(&self) -> bool {
-        self.last_counted.lock().is_some_and(|at| at.elapsed() < RECENT)
+    pub fn has_pulse(&self) -> bool {
+        self.last_beat.lock().is_some()
+    }
+
+    /// Whether the link was slow when this connection was last heard.
+    pub fn is_slow(&self) -> bool {
+        self.spell.lock().is_some_and(|spell| spell.is_slow)
     }
 
     fn count(&self, bytes: u64) {
-        if bytes >= PACKET_BYTES {
-            self.congested_bytes.fetch_add(bytes, Relaxed);
-            *self.last_counted.lock() = Some(Instant::now());
-            self.traffic.note_congestion();
+        if bytes < PACKET_BYTES {
+            return;
+        }
+        self.congested_bytes.fetch_add(bytes, Relaxed);
+        let mut spell = self.spell.lock();
+        let spell = spell.get_or_insert(Spell { began: Instant::now(), counts: 0, bytes: 0, is_slow: false });
+        (spell.counts, spell.bytes) = (spell.counts.saturating_add(1), spell.bytes.saturating_add(bytes));
+        let lasted = spell.began.elapsed();
+        spell.is_slow = spell.counts >= SLOW_AFTER.0 && lasted >= SLOW_AFTER.1;
+        if spell.is_slow {
+            self.traffic.note_slow_link(spell.bytes as f64 / lasted.as_secs_f64());
         }
     }
 }

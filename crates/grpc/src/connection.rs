@@ -99,6 +99,7 @@ impl Connection {
                 other => unreachable(endpoint, other),
             })?
             .into_inner();
+        congestion.traffic.note_opened();
         congestion.note_beat(0);
         let pulse = tokio::spawn(async move {
             while let Ok(Some(beat)) = beats.message().await {

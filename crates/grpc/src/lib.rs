@@ -11,6 +11,7 @@ mod connection;
 mod convert;
 mod errors;
 mod intake;
+mod postponing;
 mod remote;
 mod server;
 mod services;

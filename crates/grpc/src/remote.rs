@@ -23,7 +23,8 @@ use crate::{
     connection::Connection,
     convert::{Wire, from_document, to_document},
     errors::from_status,
-    proto::{self, blocks_client::BlocksClient, operator_client::OperatorClient},
+    postponing::Postponing,
+    proto::{self, blocks_client::BlocksClient, operator_client::OperatorClient, postpone_request::Span},
 };
 
 /// A gateway in another process, reached over one connection that is made when it is needed.
@@ -37,8 +38,24 @@ pub struct Remote {
     traffic: Arc<Traffic>,
     congested_bytes: Arc<AtomicU64>,
     broken_calls: AtomicU64,
+    withdrawals: Postponing,
     /// The latest attempt to connect. Calls that are made while it is in progress share its outcome.
     attempt: Mutex<Arc<OnceCell<Result<Connection>>>>,
+}
+
+/// Arranges for a postponement to be withdrawn, however its call ends.
+struct Withdrawal<'a> {
+    withdrawals: &'a Postponing,
+    blocks: BlocksClient<Connection>,
+    oldest: Epoch,
+}
+
+impl Drop for Withdrawal<'_> {
+    fn drop(&mut self) {
+        let mut blocks = self.blocks.clone();
+        let request = proto::PostponeRequest { oldest: self.oldest.0, span: Span::Withdrawn.into() };
+        self.withdrawals.withdraw_soon(self.oldest, async move { drop(blocks.postpone(request).await) });
+    }
 }
 
 impl Remote {
@@ -54,6 +71,7 @@ impl Remote {
             traffic,
             congested_bytes: Arc::default(),
             broken_calls: AtomicU64::new(0),
+            withdrawals: Postponing::default(),
             attempt: Mutex::default(),
         })
     }
@@ -167,7 +185,11 @@ impl BlockApi for Remote {
     }
 
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
-        Ok(Epoch(self.reply(self.blocks().await?.postpone(proto::PostponeRequest { oldest: oldest.0 }).await)?.epoch))
+        let mut blocks = self.blocks().await?;
+        self.withdrawals.cancel(oldest);
+        let _withdrawal = Withdrawal { withdrawals: &self.withdrawals, blocks: blocks.clone(), oldest };
+        let request = proto::PostponeRequest { oldest: oldest.0, span: Span::UntilWithdrawn.into() };
+        Ok(Epoch(self.reply(blocks.postpone(request).await)?.epoch))
     }
 
     async fn admit_read(&self, ReadIntent { stream, first, blocks }: ReadIntent) -> Result<AdmitOutcome> {

@@ -174,7 +174,7 @@ impl Caller {
             self.has_owner.notify_one();
         }
         let grant = domain.into_iter().try_fold(grant, Grant::within).map_err(to_status)?;
-        let services = Arc::new(Services(self.gate.gateway(grant)));
+        let services = Arc::new(Services(self.gate.gateway(grant), Default::default()));
         Ok(latest
             .insert(Arc::new(Bearer { authorization: authorization.cloned(), domain, services, allowance }))
             .clone())

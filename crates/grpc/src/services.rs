@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream::BoxStream};
-use gridvault_api::{AdmitOutcome, Answer, Gateway, Pace, ReadIntent, Version, WriteIntent};
+use gridvault_api::{AdmitOutcome, Answer, Error, Gateway, Pace, ReadIntent, Version, WriteIntent};
 use gridvault_block::Epoch;
 use tonic::{Request, Response, Status};
 
@@ -14,10 +14,11 @@ use crate::{
     convert::{Wire, from_document, required, to_document},
     errors::to_status,
     intake::Intake,
+    postponing::Postponing,
     proto::{blocks_server::Blocks, operator_server::Operator, *},
 };
 
-pub struct Services(pub Arc<dyn Gateway>);
+pub struct Services(pub Arc<dyn Gateway>, pub Postponing);
 
 type Reply<T> = Result<Response<T>, Status>;
 
@@ -95,8 +96,26 @@ impl Blocks for Services {
     }
 
     async fn postpone(&self, request: Request<PostponeRequest>) -> Reply<PostponeReply> {
-        let oldest = Epoch(request.into_inner().oldest);
-        reply(async { Ok(PostponeReply { epoch: self.0.postpone(oldest).await?.0 }) }).await
+        let (oldest, span) = (Epoch(request.get_ref().oldest), request.get_ref().span());
+        reply(async {
+            if span == postpone_request::Span::Withdrawn {
+                self.1.cancel(oldest);
+                return Ok(PostponeReply { epoch: self.0.hello().await?.epoch.0 });
+            }
+            let epoch = match self.0.postpone(oldest).await {
+                // A simple caller would go from gateway to gateway for as long as no coordinator is active.
+                Err(error) if error == Error::unheard() && span == postpone_request::Span::Brief => {
+                    self.0.hello().await?.epoch
+                }
+                epoch => epoch?,
+            };
+            // Only two epochs qualify at a time, which bounds a caller's tasks.
+            if span == postpone_request::Span::UntilWithdrawn && oldest <= epoch && epoch.honours(oldest) {
+                self.1.repeat(oldest, self.0.clone());
+            }
+            Ok(PostponeReply { epoch: epoch.0 })
+        })
+        .await
     }
 
     async fn admit_read(&self, request: Request<AdmitReadRequest>) -> Reply<AdmitReply> {

@@ -32,8 +32,10 @@ const LATENESS_LASTS: Duration = Duration::from_secs(10);
 const LONGEST_SILENCE_WHEN_LATE: Duration = Duration::from_secs(8);
 /// On a congested link, TCP backs off for many seconds after it has lost a few packets in a row, and what is in flight
 /// took long to send. So for [`CONGESTION_LASTS`] gaps are remembered for as long, and may raise the timeout further.
+/// It is also at least the time that the link needs for [`BLOCK_BYTES`], which is the least that a failover would waste.
 const LONGEST_SILENCE_WHEN_CONGESTED: Duration = Duration::from_secs(30);
 const CONGESTION_LASTS: Duration = Duration::from_secs(60);
+const BLOCK_BYTES: f64 = 65_536.0;
 /// A grace period after the timeout. If this process was itself paused, its timer fires before it has seen the data
 /// that arrived meanwhile.
 const GRACE_PERIOD: Duration = Duration::from_millis(100);
@@ -47,8 +49,10 @@ pub struct Traffic {
     leader_calls: AtomicU64,
     /// The longest recent silence on any of the sockets, and when it ended.
     lateness: Mutex<Option<(Duration, Instant)>>,
-    /// When any of the sockets last carried bytes with a queue behind them.
-    congested_at: Mutex<Option<Instant>>,
+    /// The rate of the socket that has last been found congested, in bytes per second, and when that was.
+    slow_link: Mutex<Option<(f64, Instant)>>,
+    /// When the first and the last of the connections timed out that have been tried since one was opened.
+    failed_openings: Mutex<Option<(Instant, Instant)>>,
 }
 
 impl Traffic {
@@ -69,12 +73,14 @@ impl Traffic {
         self.leader_calls.fetch_add(calls, Relaxed);
     }
 
-    pub(crate) fn note_congestion(&self) {
-        *self.congested_at.lock() = Some(Instant::now());
+    pub(crate) fn note_slow_link(&self, bytes_per_second: f64) {
+        *self.slow_link.lock() = Some((bytes_per_second, Instant::now()));
     }
 
-    fn is_congested(&self) -> bool {
-        self.congested_at.lock().is_some_and(|at| at.elapsed() < CONGESTION_LASTS)
+    /// How long the link needs for a block, if it has lately been congested.
+    fn block_time(&self) -> Option<Duration> {
+        let (rate, _) = self.slow_link.lock().filter(|(_, at)| at.elapsed() < CONGESTION_LASTS)?;
+        Some(Duration::from_secs_f64(BLOCK_BYTES / rate.max(1.0)))
     }
 
     fn note_gap(&self, gap: Duration) {
@@ -84,13 +90,36 @@ impl Traffic {
     }
 
     fn recent_gap(&self) -> Duration {
-        let lasts = if self.is_congested() { CONGESTION_LASTS } else { LATENESS_LASTS };
+        let lasts = if self.block_time().is_some() { CONGESTION_LASTS } else { LATENESS_LASTS };
         self.lateness.lock().filter(|(_, ended)| ended.elapsed() < lasts).map_or(Duration::ZERO, |(gap, _)| gap)
     }
 
+    pub(crate) fn note_opened(&self) {
+        *self.failed_openings.lock() = None;
+    }
+
+    fn note_failed_opening(&self) {
+        let (first, now) = (self.opening_fails_since(), Instant::now());
+        *self.failed_openings.lock() = Some((first.unwrap_or(now), now));
+    }
+
+    fn opening_fails_since(&self) -> Option<Instant> {
+        self.failed_openings.lock().filter(|(_, last)| last.elapsed() < LATENESS_LASTS).map(|(first, _)| first)
+    }
+
+    /// The timeout of each step in opening a connection. It grows while none can be opened, since on a link that others
+    /// have filled a round trip takes seconds.
+    fn opening_timeout(&self) -> Duration {
+        let failing = self.opening_fails_since().map_or(Duration::ZERO, |since| since.elapsed());
+        self.timeout().max(failing.min(LONGEST_SILENCE_WHEN_LATE))
+    }
+
     fn timeout(&self) -> Duration {
-        let longest = if self.is_congested() { LONGEST_SILENCE_WHEN_CONGESTED } else { LONGEST_SILENCE_WHEN_LATE };
-        (4 * self.recent_gap().saturating_sub(PULSE_EVERY)).clamp(LONGEST_SILENCE, longest)
+        let for_gaps = 4 * self.recent_gap().saturating_sub(PULSE_EVERY);
+        match self.block_time() {
+            None => for_gaps.clamp(LONGEST_SILENCE, LONGEST_SILENCE_WHEN_LATE),
+            Some(block_time) => for_gaps.max(block_time).clamp(LONGEST_SILENCE, LONGEST_SILENCE_WHEN_CONGESTED),
+        }
     }
 }
 
@@ -99,6 +128,8 @@ pub struct Socket {
     stream: TcpStream,
     traffic: Arc<Traffic>,
     congestion: Arc<Congestion>,
+    /// It is fixed when the socket is made, or it would grow as fast as the silence.
+    opening_timeout: Duration,
     alarm: Pin<Box<Sleep>>,
     heard_at: Instant,
     overdue: bool,
@@ -108,17 +139,20 @@ pub struct Socket {
 impl Socket {
     /// Resolves a host name. The addresses are shuffled, which spreads the name's clients over them.
     pub async fn resolve(endpoint: &str, traffic: &Traffic) -> io::Result<Vec<SocketAddr>> {
-        let mut addresses: Vec<_> = timeout(traffic.timeout() + GRACE_PERIOD, lookup_host(endpoint)).await??.collect();
+        let resolved = timeout(traffic.opening_timeout() + GRACE_PERIOD, lookup_host(endpoint)).await;
+        let mut addresses: Vec<_> = resolved.inspect_err(|_| traffic.note_failed_opening())??.collect();
         addresses.shuffle(&mut rand::rng());
         Ok(addresses)
     }
 
     pub async fn connect(address: SocketAddr, congestion: Arc<Congestion>) -> io::Result<Self> {
         let traffic = congestion.traffic.clone();
-        let stream = timeout(traffic.timeout() + GRACE_PERIOD, TcpStream::connect(address)).await??;
+        let connected = timeout(traffic.opening_timeout() + GRACE_PERIOD, TcpStream::connect(address)).await;
+        let stream = connected.inspect_err(|_| traffic.note_failed_opening())??;
         stream.set_nodelay(true)?;
         Ok(Self {
             stream,
+            opening_timeout: traffic.opening_timeout(),
             traffic,
             congestion,
             alarm: Box::pin(sleep(LONGEST_SILENCE)),
@@ -138,15 +172,18 @@ impl Socket {
     fn poll_silence<T>(&mut self, context: &mut Context<'_>) -> Poll<io::Result<T>> {
         loop {
             ready!(self.alarm.as_mut().poll(context));
-            let deadline = self.heard_at + self.traffic.timeout();
+            let least = if self.congestion.has_pulse() { Duration::ZERO } else { self.opening_timeout };
+            let deadline = self.heard_at + self.traffic.timeout().max(least);
             if Instant::now() < deadline {
                 self.alarm.as_mut().reset(deadline);
                 continue;
             }
             if std::mem::replace(&mut self.overdue, true) {
                 // A link whose every gap is longer than the timeout would otherwise never be seen to have any.
-                if self.congestion.is_recent() {
+                if self.congestion.is_slow() {
                     self.traffic.note_gap(self.heard_at.elapsed());
+                } else if !self.congestion.has_pulse() {
+                    self.traffic.note_failed_opening();
                 }
                 return Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, "it has fallen silent")));
             }
@@ -218,5 +255,23 @@ mod tests {
         };
         assert!(timeout_after(1000) < Duration::from_millis(2500));
         assert!(timeout_after(1400) >= Duration::from_secs(4));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_gateway_is_given_longer_only_behind_a_link_that_has_been_seen_to_be_slow() {
+        let timeout_after = async |packets, every_ms| {
+            let congestion = Congestion::new(Arc::default(), Arc::default());
+            congestion.note_beat(0);
+            sleep(LATE).await;
+            for _ in 0..packets {
+                congestion.note_received(1400);
+                sleep(Duration::from_millis(every_ms)).await;
+            }
+            congestion.traffic.timeout()
+        };
+        assert_eq!(timeout_after(9, 1).await, LONGEST_SILENCE, "a hiccup");
+        assert_eq!(timeout_after(999, 10).await, LONGEST_SILENCE, "1 Mbit/s");
+        assert!(timeout_after(999, 44).await < Duration::from_millis(2100), "256 kbit/s");
+        assert!(timeout_after(9, 350).await > Duration::from_secs(10), "an eighth of that");
     }
 }

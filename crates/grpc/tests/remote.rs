@@ -32,6 +32,7 @@ struct Mirror {
     writes: AtomicUsize,
     /// Reads that have reserved memory for their replies. `writes_held` blocks them too.
     reads: AtomicUsize,
+    postponements: AtomicUsize,
 }
 
 /// A receipt in which every number has its longest encoding.
@@ -118,6 +119,7 @@ impl BlockApi for Mirror {
     }
 
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
+        self.postponements.fetch_add(1, SeqCst);
         Ok(oldest.next())
     }
 
@@ -437,6 +439,55 @@ async fn a_gateway_keeps_a_client_whose_bytes_are_moving() {
     };
     let outcome = tokio::time::timeout(Duration::from_secs(35), calls).await;
     assert!(outcome.is_err(), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn a_postponement_lasts_while_the_next_is_held_up_and_ends_with_its_backup() {
+    let mirror = Arc::new(Mirror::default());
+    let (endpoint, _server) = serve(&mirror).await;
+    let postponements = || mirror.postponements.load(SeqCst);
+    let far = remote(&narrow_link(endpoint.clone()).await);
+    far.postpone(Epoch(7)).await.unwrap();
+    tokio::select! {
+        biased;
+        () = sleep(Duration::from_secs(60)) => panic!("the postponement was forgotten"),
+        _ = far.write(heaviest_write(), Pace::Bulk) => panic!("the write has ended"),
+        _ = async { sleep(Duration::from_secs(1)).await; drop(far.postpone(Epoch(7)).await); std::future::pending::<()>().await } => {}
+        () = async { while postponements() < 4 { sleep(Duration::from_millis(20)).await } } => {}
+    }
+    drop(far);
+
+    let near = remote(&endpoint);
+    near.postpone(Epoch(7)).await.unwrap();
+    for _ in 0..20 {
+        let before = postponements();
+        sleep(Duration::from_secs(4)).await;
+        if postponements() == before {
+            return;
+        }
+    }
+    panic!("the postponement was never withdrawn");
+}
+
+#[tokio::test]
+async fn a_connection_is_made_in_the_end_though_a_round_trip_takes_seconds() {
+    let ((listener, endpoint), (gateway, _server)) = (listen().await, serve(&Arc::default()).await);
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let mut gateway = TcpStream::connect(&gateway).await.unwrap();
+            tokio::spawn(async move {
+                sleep(Duration::from_millis(2500)).await;
+                tokio::io::copy_bidirectional(&mut client, &mut gateway).await
+            });
+        }
+    });
+    let gateway = remote(&endpoint);
+    for _ in 0..20 {
+        if gateway.hello().await.is_ok() {
+            return;
+        }
+    }
+    panic!("every attempt was given up too soon");
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! Stores a request's body as a tree of blocks, and verifies its length, MD5 and checksums.
 
-use std::{io, time::Duration};
+use std::io;
 
 use bytes::{Bytes, BytesMut};
 use futures::{
@@ -18,21 +18,19 @@ use s3s::{
     dto::StreamingBlob,
     s3_error,
 };
-use tokio::{task::spawn_blocking, time::timeout};
+use tokio::task::spawn_blocking;
 
 use crate::{
     caller::Caller,
     checksum::{Algorithm, Checksum, ContentMd5, Hasher},
     errors::{InS3Terms, wrong_payload_hash},
-    http::Backlog,
+    http::{Backlog, STALLED},
 };
 
 /// S3's limit for one request.
 pub const MAX_BYTES: u64 = 5 << 30;
 const PIECE_BYTES: usize = 1 << 20;
 const FIRST_PIECE_BYTES: usize = 128 << 10;
-/// Each piece must arrive within this time, since a client holds memory while it sends.
-const PIECE_TIMEOUT: Duration = Duration::from_secs(120);
 /// A piece below this size is hashed in place, which is quicker than handing it to another thread.
 const HASHED_IN_PLACE_BYTES: usize = 64 << 10;
 
@@ -120,8 +118,7 @@ impl Body {
     }
 
     async fn next_piece(&mut self, most_bytes: usize, digests: &mut Digests) -> S3Result<Option<Bytes>> {
-        let piece = timeout(PIECE_TIMEOUT, self.gather(most_bytes)).await;
-        let piece = piece.map_err(|_| s3_error!(RequestTimeout, "the body came too slowly"))??;
+        let piece = self.gather(most_bytes).await?;
         if let Some(piece) = &piece {
             digests.update(piece.clone()).await?;
         }
@@ -157,6 +154,7 @@ fn bad_body(error: StdError) -> S3Error {
     match error.to_string() {
         why if why.contains("SignatureMismatch") => s3_error!(SignatureDoesNotMatch, "a chunk's signature is wrong"),
         why if why.contains("Sha256Mismatch") => wrong_payload_hash(),
+        why if why.contains(STALLED) => s3_error!(RequestTimeout, "{STALLED}"),
         why => s3_error!(IncompleteBody, "{why}"),
     }
 }

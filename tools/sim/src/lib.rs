@@ -26,6 +26,7 @@ mod rig;
 mod rights;
 mod run;
 mod scenario;
+mod slow_link;
 mod starts;
 mod transcript;
 mod user;

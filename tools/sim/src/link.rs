@@ -27,6 +27,7 @@ use crate::{
     grid::salt_of,
     history::Refusal,
     rights::{self, Right},
+    slow_link::SlowLink,
     world::{Direction, Miss, Process},
 };
 
@@ -39,6 +40,7 @@ pub struct Link {
     pub grid: Arc<Grid>,
     pub client: Arc<Process>,
     pub node: String,
+    pub slow_link: Option<Arc<SlowLink>>,
     token: Arc<Token>,
     /// What the token says that it allows.
     grant: Arc<Grant>,
@@ -55,6 +57,7 @@ impl Link {
             grid: grid.clone(),
             client: client.clone(),
             node: node.into(),
+            slow_link: None,
             token: token.clone(),
             grant,
             authenticated,
@@ -167,6 +170,12 @@ impl Link {
         }
     }
 
+    /// Takes the time that these payloads need on the client's own link.
+    async fn cross(&self, payloads: impl Iterator<Item = &Compressed>) -> Result<()> {
+        let Some(link) = &self.slow_link else { return Ok(()) };
+        link.carry(payloads).await
+    }
+
     fn expect(&self, check: Check) {
         if let Err(reason) = check {
             self.grid.world.fail(format!("{reason}, at {}", self.node));
@@ -244,12 +253,14 @@ impl BlockApi for Link {
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {
         self.grid.transcript.blocks_sent(self.grant.domain, &blocks);
         self.grid.transcript.count_sent(&blocks);
+        self.cross(blocks.iter().map(|block| &block.compressed)).await?;
         let oldest = blocks.iter().flat_map(|block| &block.children).map(|child| child.epoch).min();
-        self.call(self.needs(Role::Append), move |link, gateway| async move {
+        let bytes = blocks.iter().map(|block| block.compressed.bytes.len()).sum();
+        let writing = self.call(self.needs(Role::Append), move |link, gateway| async move {
             link.transfer(Direction::In, blocks.iter().map(|block| &block.compressed)).await;
             link.judge("write", oldest, gateway.write(blocks, pace).await)
-        })
-        .await
+        });
+        writing.await.inspect_err(|_| self.slow_link.iter().for_each(|link| link.note_refused(bytes)))
     }
 
     async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {
@@ -293,7 +304,7 @@ impl BlockApi for Link {
 
     fn link_counts(&self) -> Option<LinkCounts> {
         let counts = LinkCounts { congested_bytes: self.trickled.load(Relaxed), broken_calls: 0 };
-        self.grid.shape.replies_trickle.then_some(counts)
+        self.slow_link.as_ref().map(|link| link.counts()).or(self.grid.shape.replies_trickle.then_some(counts))
     }
 
     async fn reads_are_moving(&self) -> Result<bool> {
@@ -302,7 +313,7 @@ impl BlockApi for Link {
 
     /// Whether a block may be missing depends on the root that it is read for, so that is for the reader to judge.
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
-        self.call(self.needs(Role::Read), |link, gateway| async move {
+        let reading = self.call(self.needs(Role::Read), |link, gateway| async move {
             let blocks = gateway.read(addresses.clone()).await?;
             for (block, address) in blocks.iter().zip(addresses) {
                 let domain = link.grid.transcript.domain_of(&address).unwrap_or(Domain::SHARED);
@@ -313,8 +324,10 @@ impl BlockApi for Link {
             }
             link.send_back(&blocks).await;
             Ok(blocks)
-        })
-        .await
+        });
+        let blocks = reading.await?;
+        self.cross(blocks.iter().map(|block| &block.compressed)).await?;
+        Ok(blocks)
     }
 
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {

@@ -54,6 +54,8 @@ pub enum Theme {
     Rollbacks,
     /// Before the random run comes another, with file systems that are kept full and errors that pass.
     Shortages,
+    /// One more user, behind a link that is slow and keeps breaking. At the end, several share a far slower one.
+    SlowLinks,
 }
 
 impl Theme {
@@ -104,6 +106,7 @@ impl Plan {
         let losses = Dice::new(seed ^ 0x10_55e5);
         plan.themes.extend([Theme::FailedDrives, Theme::Rollbacks].into_iter().filter(|_| losses.chance(0.06)));
         plan.themes.extend(Dice::new(seed ^ 0x5_407a9e).chance(0.08).then_some(Theme::Shortages));
+        plan.themes.extend(Dice::new(seed ^ 0x5_1043).chance(0.1).then_some(Theme::SlowLinks));
         // These two bring many faults of their own, and keep only a few of the ordinary ones.
         if plan.has(Theme::Growth) {
             plan.faults.truncate(3);
@@ -124,6 +127,7 @@ impl Plan {
                 Theme::Registries => plan.add_careless_operator(&dice),
                 Theme::Scarcity => plan.add_scarcity(&dice),
                 Theme::FailedDrives | Theme::Rollbacks => {}
+                Theme::SlowLinks => {}
             }
         }
         plan.themes.extend(Dice::new(seed ^ 0xc0_20_3d).chance(0.08).then_some(Theme::Crowd));

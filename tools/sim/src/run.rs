@@ -34,6 +34,7 @@ use crate::{
     outage::outage,
     plan::{Plan, Theme},
     rig::Rig,
+    slow_link::{SlowLink, there_and_back},
     user::{HEALING_TIME, User, key},
     workload::Workload,
     world::{DiskFault, Marks, ProcessFault, Snapshot},
@@ -108,6 +109,9 @@ async fn run_plan(grid: &Arc<Grid>, plan: &Plan) -> Check {
     }
     check_recovery(grid).await?;
     access::check_log(&User::new(grid, "checker", TIMEOUT)).await?;
+    if plan.has(Theme::SlowLinks) {
+        there_and_back(grid).await?;
+    }
     grid.transcript.check_histories()
 }
 
@@ -120,6 +124,9 @@ async fn random_run(grid: &Arc<Grid>, plan: &Plan) -> Check {
         let issued = access::issue(&User::new(grid, "checker", TIMEOUT), token.clone()).await;
         let issued = issued.map_err(|error| format!("{token:?} was not issued: {error}"))?;
         users.push((user(&token.name).with_token(issued), activities));
+    }
+    if plan.has(Theme::SlowLinks) {
+        users.push((user("far").behind(SlowLink::draw(dice)), &plan.activities));
     }
     let nemesis = Arc::new(Nemesis::new(grid, users.iter().map(|(user, _)| user.process.name.clone()).collect()));
     let workload = Arc::new(Workload::new(dice, plan.keys));

@@ -21,6 +21,7 @@ use crate::{
     grid::{Grid, TOKEN_KEY},
     link::Link,
     rights,
+    slow_link::SlowLink,
     world::Process,
 };
 
@@ -41,12 +42,17 @@ pub struct User {
 impl User {
     /// With the first administrator's token.
     pub fn new(grid: &Arc<Grid>, name: &str, timeout: Duration) -> Self {
-        Self::on(grid, Process::new(&grid.world, name), TOKEN_KEY.sign(&Grant::founder()), timeout)
+        Self::on(grid, Process::new(&grid.world, name), TOKEN_KEY.sign(&Grant::founder()), timeout, None)
     }
 
     /// The same process with another token.
     pub fn with_token(&self, token: Token) -> Self {
-        Self::on(&self.grid, self.process.clone(), token, self.timeout)
+        Self::on(&self.grid, self.process.clone(), token, self.timeout, None)
+    }
+
+    /// The same user, whose client is behind a slow link.
+    pub(crate) fn behind(&self, link: Arc<SlowLink>) -> Self {
+        Self::on(&self.grid, self.process.clone(), (*self.token).clone(), self.timeout, Some(link))
     }
 
     /// The same user, if it writes into that domain. Otherwise one that does, with a token that the authority has made.
@@ -57,13 +63,23 @@ impl User {
         }
     }
 
-    fn on(grid: &Arc<Grid>, process: Arc<Process>, token: Token, timeout: Duration) -> Self {
+    fn on(
+        grid: &Arc<Grid>,
+        process: Arc<Process>,
+        token: Token,
+        timeout: Duration,
+        slow_link: Option<Arc<SlowLink>>,
+    ) -> Self {
         let (grant, token) = (rights::grant_of(&token), Arc::new(token));
         let (chunking, window_bytes) = (Chunking::new(256, 4), grid.shape.window_bytes);
         let options = Options { timeout, chunking, window_bytes, ..Options::default() };
         let connect = {
             let (grid, process, token) = (grid.clone(), process.clone(), token.clone());
-            move |node: &str| Ok(Arc::new(Link::new(&grid, &process, &token, node)) as Arc<dyn Gateway>)
+            move |node: &str| {
+                let mut link = Link::new(&grid, &process, &token, node);
+                link.slow_link = slow_link.clone();
+                Ok(Arc::new(link) as Arc<dyn Gateway>)
+            }
         };
         let client = Client::new(process.platform().host, grid.nodes(), connect, options);
         Self { grid: grid.clone(), process, client, token, grant, timeout }

@@ -4,7 +4,10 @@
 //! the receipts that must be renewed (R14). It also deduplicates within the stream: a repeated block is either still in
 //! the table, or already stored in the grid.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
 
 use gridvault_block::{Address, Epoch, Receipt};
 use parking_lot::Mutex;
@@ -14,6 +17,8 @@ use tokio::sync::{Notify, futures::Notified};
 pub(super) struct ReceiptTable {
     entries: Mutex<BTreeMap<Address, Entry>>,
     recorded: Notify,
+    /// See [`ReceiptTable::note_sent`].
+    sent: Mutex<Vec<Weak<Epoch>>>,
 }
 
 struct Entry {
@@ -76,7 +81,7 @@ impl ReceiptTable {
     }
 
     /// Completes at the next [`ReceiptTable::record`], even if that happens before the future is awaited.
-    pub fn next_record(&self) -> Notified<'_> {
+    fn next_record(&self) -> Notified<'_> {
         self.recorded.notified()
     }
 
@@ -104,8 +109,21 @@ impl ReceiptTable {
         self.entries.lock().get(address).is_some_and(|entry| entry.state == State::Claimed)
     }
 
+    /// The receipts in a request cannot be renewed on their way, so they count in [`Self::oldest`] for as long as the
+    /// result is kept.
+    pub fn note_sent<'a>(&self, receipts: impl IntoIterator<Item = &'a Receipt>) -> Option<Arc<Epoch>> {
+        let oldest = Arc::new(receipts.into_iter().map(|receipt| receipt.epoch).min()?);
+        let mut sent = self.sent.lock();
+        sent.retain(|epoch| epoch.strong_count() > 0);
+        sent.push(Arc::downgrade(&oldest));
+        Some(oldest)
+    }
+
     pub fn oldest(&self) -> Option<Epoch> {
-        self.entries.lock().values().filter_map(|entry| Some(entry.state.receipt()?.epoch)).min()
+        let sent = self.sent.lock().iter().filter_map(Weak::upgrade).map(|epoch| *epoch).min();
+        let held = self.entries.lock().values().filter_map(|entry| Some(entry.state.receipt()?.epoch)).min();
+        // A request whose receipts have expired can no longer be helped, and must not hide those that can.
+        sent.filter(|sent| held.is_none_or(|held| held.honours(*sent))).into_iter().chain(held).min()
     }
 
     pub fn older_than(&self, epoch: Epoch) -> Vec<Receipt> {

@@ -15,24 +15,32 @@ use crate::{
     session::{POSTPONE_EVERY, Session, check_answer_count},
 };
 
+/// While no gateway is found that hears a coordinator, only one postponement in this many looks for one. Most likely
+/// none is active, and no epoch opens.
+const SEARCH_EVERY: u64 = 4;
+
 /// Runs for the whole backup. Returns only if the backup can no longer succeed.
 pub(super) async fn keep_receipts_valid(client: &Client, receipt_table: &ReceiptTable) -> Error {
     // Renewal has a session of its own, so that its successful calls do not reset the backup's progress timeout.
     let session = Session::new(client);
     let postponed = Notify::new();
     let postponing = async {
+        let mut unheard = 0u64;
         loop {
-            let recorded = receipt_table.next_record();
-            match receipt_table.oldest() {
-                Some(oldest) => {
-                    if let Err(revoked) = session.postpone(oldest).await {
-                        return revoked;
-                    }
-                    postponed.notify_one();
-                    sleep(POSTPONE_EVERY).await;
-                }
-                None => recorded.await,
+            // This does not wait for the first receipt, by which time the link may be full of writes.
+            let oldest = receipt_table.oldest().unwrap_or_else(|| client.gateways.epoch());
+            let is_heard = match session.postpone(oldest).await {
+                Ok(is_heard) => is_heard,
+                Err(revoked) => return revoked,
+            };
+            postponed.notify_one();
+            if is_heard {
+                unheard = 0;
+            } else {
+                let is_due = unheard.is_multiple_of(SEARCH_EVERY);
+                unheard = if is_due && session.postpone_elsewhere(oldest).await { 0 } else { unheard + 1 };
             }
+            sleep(POSTPONE_EVERY).await;
         }
     };
     // Renewing runs concurrently with postponing, because postponing matters most when a renewal is slow.

@@ -85,7 +85,9 @@ impl Upload<'_> {
             let blocks = blocks[..count].to_vec();
             self.progress.sent.add(bytes as u64);
             let addresses: Vec<_> = blocks.iter().map(|block| block.address).collect();
+            let sent = self.receipt_table.note_sent(blocks.iter().flat_map(|block| &block.children));
             async move {
+                let _sent = sent;
                 let receipts = pacing.measure(&*gateway, bytes, gateway.write(blocks, pace)).await?;
                 // Other tasks wait for the receipts of exactly these blocks, and would hang if they never came.
                 match receipts.iter().map(|receipt| receipt.address).eq(addresses) {

@@ -206,6 +206,23 @@ async fn a_backup_outlives_many_epochs_while_its_input_is_idle_or_its_writes_fai
     }
 }
 
+/// Here an epoch opens every two seconds unless it is postponed, and a write takes ten.
+#[tokio::test(start_paused = true)]
+async fn the_receipts_in_a_write_are_postponed_for_until_it_has_arrived() {
+    let (grid, data) = (Grid::default(), noise("on its way", 60_000));
+    grid.state().write_time = Duration::from_secs(10);
+    let (input, backup) = open_backup(&grid, &data);
+    drop(input);
+    while !backup.is_finished() {
+        sleep(Duration::from_secs(2)).await;
+        let mut state = grid.state();
+        if state.postponed == state.epoch {
+            state.collect_garbage();
+        }
+    }
+    assert_stored_once(&grid, backup.await.unwrap(), &data).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn expired_receipts_are_replaced_if_their_blocks_are_still_there() {
     let (grid, data) = (Grid::default(), noise("asleep", 60_000));

@@ -22,6 +22,10 @@ use crate::connect::GridArgs;
 const TROUBLE_LASTS: Duration = Duration::from_secs(3);
 /// How long to wait for each unreadable backup, in a grid that is known to be in trouble.
 const WALK_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same when a backup is tried again, unless `--timeout` is given.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long the leaders may take to rule a loss out, after a scrub. If they take longer, every backup is read.
+const CHECKS_TIMEOUT: Duration = Duration::from_secs(20);
 const WALKED_AT_ONCE: usize = 32;
 const LACKS_FILES: &str = "it lacks files that could not be read when it was made";
 
@@ -100,11 +104,13 @@ async fn all(scope: &Scope) -> anyhow::Result<()> {
         });
         let status = waiting.await.context("the scrub has not finished")?;
         drop(spinner);
-        if is_in_trouble(&status) {
+        let is_done = admin_reply.is_done(&status);
+        // A scrub passes over the blocks that are known to be damaged, so it does not show that no backup needs them.
+        if is_in_trouble(&status) || (is_done && !is_loss_ruled_out(client, status.clone()).await?) {
             walk(scope).await?;
             walked = true;
         }
-        if admin_reply.is_done(&status) {
+        if is_done {
             let (scrubbed, incomplete) = (console::size(status.stored_bytes), name_incomplete(scope).await?);
             ensure!(
                 incomplete == 0,
@@ -115,6 +121,16 @@ async fn all(scope: &Scope) -> anyhow::Result<()> {
             return Ok(());
         }
     }
+}
+
+/// Waits a while for the checks that follow a failover, which are far cheaper than reading every backup.
+async fn is_loss_ruled_out(client: &Client, mut status: Status) -> anyhow::Result<bool> {
+    let began = Instant::now();
+    while !status.loss_ruled_out && status.unconfirmed_blocks == 0 && began.elapsed() < CHECKS_TIMEOUT {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        status = client.status().await?;
+    }
+    Ok(status.loss_ruled_out && !is_in_trouble(&status))
 }
 
 /// Prints the live versions that are marked as incomplete, and returns their number.
@@ -129,41 +145,77 @@ async fn name_incomplete(scope: &Scope) -> anyhow::Result<usize> {
     Ok(found)
 }
 
-/// Reads every live version, and names those that are not whole.
+/// Reads every live version, and names those that are not whole. Those of which it could not tell are named apart, since
+/// an operator deletes the others.
 async fn walk(scope: &Scope) -> anyhow::Result<()> {
-    let client = &scope.client;
-    note("Some blocks are out of reach. Reading every backup, to see which of them need those.");
-    let options = client.options();
-    let client =
-        &client.with_options(Options { timeout: options.timeout.min(WALK_TIMEOUT), window_bytes: 8 << 20, ..options });
+    note("Some blocks may be out of reach. Reading every backup, to see which of them need those.");
+    let with_timeout =
+        |timeout| scope.client.with_options(Options { timeout, window_bytes: 8 << 20, ..scope.client.options() });
+    let patience = scope.client.options().timeout;
+    let client = with_timeout(patience.min(WALK_TIMEOUT));
     let (roots, unlisted) = match client.list_all("", true).await {
         Ok(roots) => (roots, None),
         Err(error) => (client.list_reachable().await.unwrap_or_default(), Some(error)),
     };
-    let (bar, progress) = (console::bar(Some(roots.iter().map(|root| root.bytes).sum())), &Progress::default());
-    let check = async |root| match client.verify(root, progress).await {
-        Ok(()) => None,
-        // A version that was deleted meanwhile may rightly have been garbage collected.
-        Err(_) if client.look_up(&root.key, Some(root.version)).await.is_err_and(|error| error.is_not_found()) => None,
-        Err(Error::Broken(why)) => Some(format!("{}: {why}", named(root))),
-        Err(error) => Some(format!("{}: {error}", named(root))),
-    };
-    let checking = stream::iter(&roots).map(check).buffer_unordered(WALKED_AT_ONCE);
-    let checking = checking.filter_map(std::future::ready).collect::<Vec<_>>();
-    let mut broken = console::showing(bar, |bar| bar.set_position(progress.done_bytes()), checking).await;
+    let (mut broken, mut unknown) = check_all(&client, roots.iter().collect()).await;
+    // A backup may have timed out only behind the others, so it is tried again for as long as that settles any.
+    let client = with_timeout(if patience == Options::default().timeout { RETRY_TIMEOUT } else { patience });
+    let mut tried = usize::MAX;
+    while (1..tried).contains(&unknown.len()) {
+        tried = unknown.len();
+        let (more, rest) = check_all(&client, unknown.iter().map(|(root, _)| *root).collect()).await;
+        broken.extend(more);
+        unknown = rest;
+    }
+
     broken.sort();
     if !broken.is_empty() {
         print(broken.join("\n"))?;
     }
-    if let Some(error) = unlisted {
-        bail!("some backups cannot even be listed ({error}); `gridvault status` shows which nodes to bring back");
+    unknown.sort_by_key(|(root, _)| (&root.key, root.version));
+    for (root, error) in &unknown {
+        note(format_args!("Could not tell whether {} is whole, so do not remove it: {error}", named(root)));
     }
+    let backups = count(roots.len(), "backup");
+    let doubt = match (unlisted, unknown.len(), unknown.pop()) {
+        (Some(error), ..) => Some(anyhow::Error::from(error).context("some backups cannot even be listed")),
+        (None, left, last) => {
+            last.map(|(_, error)| anyhow::Error::from(error).context(format!("{left} of {backups} could not be read")))
+        }
+    };
     if broken.is_empty() {
-        return Ok(());
+        let advice = "could not tell whether every backup is whole; `gridvault status` shows which nodes to bring back";
+        return doubt.map_or(Ok(()), |doubt| Err(doubt.context(advice)));
     }
     bail!(
-        "not whole: {} of {}. Bring back the nodes that are down, or put the same data again, which heals its blocks",
+        "not whole: {} of {backups}{}. Bring back the nodes that are down, or put the same data again, which heals its \
+         blocks",
         broken.len(),
-        count(roots.len(), "backup"),
+        doubt.map_or(String::new(), |doubt| format!(", and {doubt}")),
     )
+}
+
+/// Reads `roots`. Returns a line for each that is broken, and those of which it could not tell, with the reason.
+async fn check_all<'a>(client: &Client, roots: Vec<&'a Root>) -> (Vec<String>, Vec<(&'a Root, Error)>) {
+    let bytes = roots.iter().map(|root| root.bytes).fold(0, u64::saturating_add);
+    let (bar, progress) = (console::bar(Some(bytes)), &Progress::default());
+    let check = async |root: &'a Root| {
+        let error = client.verify(root, progress).await.err()?;
+        match client.look_up(&root.key, Some(root.version)).await {
+            Ok(_) => Some((root, error)),
+            // A version that was deleted meanwhile may rightly have been garbage collected.
+            Err(gone) if gone.is_not_found() => None,
+            Err(unsure) => Some((root, unsure)),
+        }
+    };
+    let checking = stream::iter(roots).map(check).buffer_unordered(WALKED_AT_ONCE);
+    let checking = checking.filter_map(std::future::ready).collect::<Vec<_>>();
+    let (mut broken, mut unknown) = (Vec::new(), Vec::new());
+    for (root, error) in console::showing(bar, |bar| bar.set_position(progress.done_bytes()), checking).await {
+        match error {
+            Error::Broken(why) => broken.push(format!("{}: {why}", named(root))),
+            error => unknown.push((root, error)),
+        }
+    }
+    (broken, unknown)
 }

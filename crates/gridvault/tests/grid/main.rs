@@ -22,6 +22,8 @@ mod packaging;
 mod returning;
 mod s3;
 mod siege;
+mod slow_links;
 mod traps;
+mod verifying;
 mod versions;
 mod wrong_disks;

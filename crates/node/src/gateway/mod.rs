@@ -337,7 +337,8 @@ impl BlockApi for Gateway {
         if epoch.honours(oldest) {
             self.postponements.note(oldest.min(epoch));
         }
-        Ok(epoch)
+        // If this gateway is cut off, its epoch is stale, and the grid goes on without the postponement.
+        self.router.coordinators.active().map(|_| epoch).ok_or_else(Error::unheard)
     }
 
     async fn admit_read(&self, ReadIntent { stream, first, blocks }: ReadIntent) -> Result<AdmitOutcome> {

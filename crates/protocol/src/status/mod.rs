@@ -20,7 +20,7 @@ use crate::{
     SLOTS,
     map::{Holder, Map, Membership, NodeId, Supernode},
     placement::{HealthView, plan},
-    report::{Condition, Contents, NodeReport},
+    report::{Condition, Contents, NodeReport, Survey},
 };
 
 /// `reports` holds the nodes that have just answered. `rebuild_in` is from the coordinator's [`Bulletin`].
@@ -57,6 +57,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, rebuild_in: Opt
         lost_blocks: total(surveys().flatten().map(|survey| lost_blocks(survey, &health_view))),
         doubtful_blocks: total(surveys().flatten().map(|it| doubtful_blocks(it, &health_view))),
         unconfirmed_blocks,
+        loss_ruled_out: !map.loss_suspected && surveys().all(|survey| survey.is_some_and(rules_out_a_loss)),
         logical_bytes: sum(|contents| contents.logical_bytes),
         compressed_bytes: sum(|contents| contents.compressed_bytes),
         stored_bytes: total(nodes.iter().map(|node| node.used_bytes)),
@@ -86,6 +87,10 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, rebuild_in: Opt
     };
     forecast(&mut status, map, &health_view, &plan, rebuild_in);
     status
+}
+
+fn rules_out_a_loss(survey: &Survey) -> bool {
+    !survey.suspects_a_loss() && !survey.undecided && !survey.check_pending
 }
 
 /// A saturating sum. A client can describe 2^64 bytes in a few dozen blocks, so any sum here may overflow.

@@ -28,8 +28,11 @@ const MAX_CHUNK_BYTES: usize = 8 << 20;
 const SPARE_BYTES: usize = 256 << 10;
 /// The approximate memory overhead of a frame, apart from its data.
 const FRAME_BYTES: usize = 64;
-/// How long a chunk, or a whole XML document, may take to arrive.
-const BACKLOG_TIMEOUT: Duration = Duration::from_secs(120);
+/// A body may take as long as its link needs, while its memory counts against its token. But it must bring this many
+/// bytes in each such time.
+const LEAST_BYTES: usize = 4 << 10;
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(120);
+pub const STALLED: &str = "the body has stopped arriving";
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The bytes that have been read from the socket since the request's handler last consumed any.
@@ -50,6 +53,8 @@ struct State {
     backlog: Backlog,
     most_backlog_bytes: usize,
     deadline: Option<Pin<Box<Sleep>>>,
+    /// What has arrived since the deadline was set.
+    recent_bytes: usize,
     /// The client sent `Expect: 100-continue`, and sends nothing until the body is first read.
     is_held_back: bool,
     has_ended: bool,
@@ -67,6 +72,7 @@ impl Shared {
             backlog: Backlog::default(),
             most_backlog_bytes,
             deadline: None,
+            recent_bytes: 0,
             is_held_back,
             has_ended,
             read_ahead: None,
@@ -126,13 +132,17 @@ impl Body for Shared {
             return Poll::Ready(state.read_ahead.take().map(Frame::data).map(Ok));
         }
         state.is_held_back = false;
-        let deadline = state.deadline.get_or_insert_with(|| Box::pin(sleep(BACKLOG_TIMEOUT)));
-        if state.backlog.0.fetch_max(1, Relaxed) == 0 {
-            deadline.as_mut().reset(Instant::now() + BACKLOG_TIMEOUT);
+        let deadline = state.deadline.get_or_insert_with(|| Box::pin(sleep(SILENCE_TIMEOUT)));
+        if state.recent_bytes >= LEAST_BYTES {
+            state.recent_bytes = 0;
+            deadline.as_mut().reset(Instant::now() + SILENCE_TIMEOUT);
         }
         let frame = match Pin::new(&mut state.body).poll_frame(context) {
             Poll::Pending => {
-                return deadline.as_mut().poll(context).map(|()| Some(Err(io::ErrorKind::TimedOut.into())));
+                return deadline
+                    .as_mut()
+                    .poll(context)
+                    .map(|()| Some(Err(io::Error::new(io::ErrorKind::TimedOut, STALLED))));
             }
             Poll::Ready(Some(frame)) => frame.map_err(io::Error::other)?,
             Poll::Ready(None) => {
@@ -142,6 +152,7 @@ impl Body for Shared {
         };
         // `s3s` reads only the trailers inside an `aws-chunked` body, and would ignore a checksum in an HTTP trailer.
         let data = frame.data_ref().ok_or_else(|| io::Error::other("HTTP trailers are not supported"))?;
+        state.recent_bytes += data.len();
         let bytes = FRAME_BYTES + data.len();
         Poll::Ready(Some(match state.backlog.0.fetch_add(bytes, Relaxed) < state.most_backlog_bytes {
             true => Ok(frame),
@@ -157,5 +168,40 @@ impl Body for Shared {
     fn size_hint(&self) -> SizeHint {
         let state = self.0.lock();
         state.read_ahead.as_ref().map_or_else(|| state.body.size_hint(), |all| SizeHint::with_exact(all.len() as u64))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hyper::{Request, Response, server::conn::http1, service::service_fn};
+    use hyper_util::rt::TokioIo;
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    /// Whether a body of 40 pieces is taken, if they are of `bytes` each and come a minute apart.
+    async fn is_taken(bytes: usize) -> bool {
+        let ((mut client, server), taken) = (tokio::io::duplex(1 << 20), &Mutex::new(false));
+        let answer = service_fn(async |request: Request<Incoming>| {
+            let body = Shared::new(&HeaderMap::new(), request.into_body());
+            *taken.lock() = body.read_ahead(usize::MAX).await.is_ok();
+            Err::<Response<String>, _>("done")
+        });
+        let send = async {
+            client.write_all(format!("PUT / HTTP/1.1\r\ncontent-length: {}\r\n\r\n", 40 * bytes).as_bytes()).await?;
+            for _ in 0..40 {
+                sleep(Duration::from_secs(59)).await;
+                client.write_all(&vec![0; bytes]).await?;
+            }
+            io::Result::Ok(())
+        };
+        let _ = tokio::join!(http1::Builder::new().serve_connection(TokioIo::new(server), answer), send);
+        *taken.lock()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_may_take_as_long_as_a_slow_link_needs_but_may_not_drip() {
+        assert!(is_taken(4 << 10).await);
+        assert!(!is_taken(100).await);
     }
 }

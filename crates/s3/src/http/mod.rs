@@ -24,23 +24,24 @@ use s3s::{
     s3_error,
     service::S3Service,
 };
+use socket2::SockRef;
 use tokio::{
     net::{TcpListener, TcpStream},
     time::sleep,
 };
-use tokio_io_timeout::TimeoutWriter;
 
 use self::connections::Connections;
 pub use self::{
     connections::Permit,
     document::check_document,
-    incoming::{Backlog, Shared as SharedBody},
+    incoming::{Backlog, STALLED, Shared as SharedBody},
     screen::check_head,
 };
 
 /// How long a request's head may take to arrive, and so also how long an idle connection is kept.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(60);
-/// How long a client may go without reading any of a reply.
+/// How long a client may go without taking any of a reply. The kernel times that: on a slow link, a full socket may take
+/// far longer to have room for the next write.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The longest head, and the most that is read from a socket at once.
 const BUFFER_BYTES: usize = 128 << 10;
@@ -70,13 +71,12 @@ pub async fn serve(listener: TcpListener, tls: Acceptor, service: S3Service) -> 
 async fn open(socket: TcpStream, tls: Acceptor, service: S3Service, permit: Arc<Permit>) {
     // A failure only makes the connection slower.
     let _ = socket.set_nodelay(true);
+    let Ok(()) = SockRef::from(&socket).set_tcp_user_timeout(Some(WRITE_TIMEOUT)) else { return };
     let Ok(socket) = tls.accept(socket).await else { return };
-    let mut socket = TimeoutWriter::new(socket);
-    socket.set_timeout(Some(WRITE_TIMEOUT));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(BUFFER_BYTES).max_headers(256);
     let answer = service_fn(|request| answer(request, &service, permit.clone()));
-    if let Err(error) = http.serve_connection(TokioIo::new(Box::pin(socket)), answer).await {
+    if let Err(error) = http.serve_connection(TokioIo::new(socket), answer).await {
         tracing::debug!(%error, "a connection has ended");
     }
 }

@@ -181,7 +181,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         ),
         (2, WriteRequest { blocks: vec![block], bulk: true }.encode_to_vec()),
         (3, RenewRequest { receipts }.encode_to_vec()),
-        (4, PostponeRequest { oldest: 1 }.encode_to_vec()),
+        (4, PostponeRequest { oldest: 1, span: 1 }.encode_to_vec()),
         (5, ReadReply { blocks: vec![StoredBlock { children: children.clone(), compressed }] }.encode_to_vec()),
         (
             6,

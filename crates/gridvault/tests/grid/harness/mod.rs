@@ -4,6 +4,7 @@ mod command;
 mod folder;
 mod load;
 mod retrying;
+mod slow_link;
 
 use std::{
     fs::{self, File},

@@ -1,0 +1,47 @@
+//! `gridvault verify` has three answers for a backup: whole, broken, and "could not tell".
+
+use std::{thread, time::Duration};
+
+use gridvault_api::Health;
+
+use crate::harness::{Grid, MIB, Signal, copy_folder, recipe, send, wait_until};
+
+#[test]
+fn a_backup_that_cannot_be_read_in_time_is_not_called_broken() {
+    let grid = Grid::up("");
+    grid.back_up("ledger", recipe(0, 8 * MIB));
+    let nodes = grid.names("node");
+    grid.kill(&nodes[..nodes.len() - 8]);
+    wait_until("the loss is seen", || grid.status().health == Health::Unavailable);
+    let outcome = grid.run("verify --timeout 5s").exits(75);
+    assert!(outcome.stdout.is_empty() && outcome.stderr.contains("could not tell"), "{}", outcome.text());
+}
+
+/// The power fails right after an acknowledgement, and four disks lose their last writes. If the machine is so busy that
+/// the cut comes late, the blocks count as lost rather than as unconfirmed, and the answer must be the same.
+#[test]
+fn a_backup_that_needs_an_unconfirmed_block_is_not_called_whole() {
+    let grid = Grid::up("--nodes 12");
+    let four = &grid.names("node")[..4];
+    for key in ["monday", "tuesday", "wednesday"] {
+        grid.settle();
+        thread::sleep(Duration::from_secs(2));
+        grid.signal(four, Signal::SIGSTOP);
+        four.iter().for_each(|node| copy_folder(&grid.folder_of(node), &grid.path(node)));
+        grid.signal(four, Signal::SIGCONT);
+        grid.settle();
+        let pids: Vec<_> = grid.processes().into_iter().filter_map(|process| process.pid).collect();
+        grid.command(&format!("put {key}")).feed(key.as_bytes()).succeeds();
+        pids.into_iter().for_each(|pid| send(pid, Signal::SIGKILL));
+        wait_until("all are dead", || grid.processes().iter().all(|process| process.pid.is_none()));
+        four.iter().for_each(|node| copy_folder(&grid.path(node), &grid.folder_of(node)));
+        grid.start(&[grid.names("coordinator"), grid.names("node")].concat());
+        wait_until("the grid takes writes", || grid.status().writable);
+
+        // The root may be lost too, and then there is no backup to name.
+        if grid.run(&format!("get {key} --timeout 1m")).code == Some(1) {
+            assert!(String::from_utf8_lossy(&grid.run("verify").exits(1).stdout).contains(key));
+        }
+        grid.command(&format!("put {key}")).feed(key.as_bytes()).succeeds();
+    }
+}

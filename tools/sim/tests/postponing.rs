@@ -1,0 +1,38 @@
+//! R14: a running backup keeps its receipts valid, even while its input is idle and its gateway is cut off.
+
+use std::time::Duration;
+
+use gridvault_sim::{ProcessFault, Shape, SimGrid};
+
+/// Runs `fault` for 100 s in the middle of 24 backups, which must all succeed.
+fn idle_backups_outlive(seed: u64, epoch_every: Duration, fault: impl Fn(&SimGrid)) {
+    let mut shape = Shape { window_bytes: 16 << 10, ..Shape::default() };
+    (shape.settings.slots_per_node, shape.settings.epoch_every) = (2, epoch_every);
+    let grid = SimGrid::new(seed, shape);
+    let begin = |number| grid.begin_back_up(&format!("db{number}"), &grid.data(40_000), Duration::from_secs(120));
+    let backups: Vec<_> = (0..24).map(begin).collect();
+    grid.wait(Duration::from_secs(8));
+    fault(&grid);
+    grid.wait(Duration::from_secs(100));
+    grid.calm();
+    for backup in backups {
+        grid.finish(backup).unwrap();
+    }
+}
+
+#[test]
+fn an_idle_backup_leaves_a_gateway_that_is_cut_off() {
+    for (seed, epoch_seconds) in [(0, 20), (1, 1)] {
+        idle_backups_outlive(seed, Duration::from_secs(epoch_seconds), |grid| grid.isolate(&grid.nodes()[..3]));
+    }
+}
+
+#[test]
+fn an_idle_backup_leaves_a_gateway_that_misses_only_the_coordinators() {
+    idle_backups_outlive(2, Duration::from_secs(1), |grid| grid.cut(&grid.nodes()[..3], &grid.coordinators()));
+}
+
+#[test]
+fn an_idle_backup_outlives_a_time_without_a_coordinator() {
+    idle_backups_outlive(3, Duration::from_secs(1), |grid| grid.strike(&grid.coordinators(), ProcessFault::Kill));
+}
