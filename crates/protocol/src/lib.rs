@@ -24,6 +24,7 @@ pub mod detector;
 pub mod erasure;
 pub mod frame;
 mod id_map;
+pub mod leaderless;
 pub mod limits;
 pub mod lineage;
 pub mod locate;
