@@ -229,6 +229,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 201 [Other programs' files stopped deletion](201-foreign-files-stop-deletion.md)
 - 215 [Many restores at once all failed](215-many-restores-collapse.md)
 - 216 [Passing read errors were called losses](216-passing-read-errors-are-called-losses.md)
+- 223 [A restore needed a coordinator after one node failed](223-restore-needs-a-coordinator-after-one-node-fails.md)
 
 ## Old words
 

@@ -31,6 +31,7 @@ mod leader;
 mod local_map;
 mod mounts;
 mod peer;
+mod question;
 mod rpc;
 mod serve;
 mod shunned;

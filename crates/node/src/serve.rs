@@ -16,15 +16,16 @@ use gridvault_wire::{
         Write, WriteRoot,
     },
     peer::{
-        Append, AskBases, Attest, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, ConfirmAll, CopyFragments,
-        Fill, Find, IsAppending, Join, Ping, ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,
+        Append, AskBases, AtPeer, Attest, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, ConfirmAll,
+        CopyFragments, Fill, Find, IsAppending, Join, Ping, ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,
+        Testify,
     },
     reject,
     round::{Conclude, Pull, Step},
 };
 use tokio::time::timeout;
 
-use crate::{Node, gateway::probe_as_witness, peer::Peer, wait::within};
+use crate::{Node, gateway::probe_as_witness, peer::Peer, question::Question, wait::within};
 
 /// For saving a promise on one disk. Shorter than a registry rebuild's timeout, so that a node with one stalled disk
 /// still answers.
@@ -79,6 +80,11 @@ impl Service for Node {
             CheckDisk => |request| self.peer(request.0.holder)?.inventory.check_disk(request).await,
             CheckLog => |request| self.peer(request.0.holder)?.log_scrubber.clone().check_log(request).await,
             Sweep => |request| self.peer(request.0.holder)?.sweeper.sweep_soon(request).await,
+            Testify => |request| self.peer(request.shard.holder)?.witness.testify(request),
+            AtPeer<LookUp> => |request| self.answer_at_peer(request).await,
+            AtPeer<List> => |request| self.answer_at_peer(request).await,
+            AtPeer<ReadTokens> => |request| self.answer_at_peer(request).await,
+            AtPeer<ReadDomains> => |request| self.answer_at_peer(request).await,
 
             Announce => |request| self.leaders.get(request.query.leader)?.announce(request).await,
             Query => |request| self.leaders.get(request.leader)?.query(request).await,
@@ -87,8 +93,8 @@ impl Service for Node {
             Renew => |request| self.leaders.get(request.leader)?.renew(request).await,
             Locate => |request| self.leaders.get(request.leader)?.locate(request).await,
             WriteRoot => |request| self.leaders.get(request.leader)?.write_root(request).await,
-            LookUp => |request| self.leaders.get(request.leader)?.look_up(request).await,
-            List => |request| self.leaders.get(request.leader)?.list(request).await,
+            LookUp => |request| self.leaders.get(request.leader)?.answer(request).await,
+            List => |request| self.leaders.get(request.leader)?.answer(request).await,
             ListConfirmed => |request| Ok(self.leaders.list_confirmed(request)),
             AddHint => |request| self.leaders.get(request.leader)?.add_hint(request).await,
             FindHints => |request| self.leaders.get(request.leader)?.find_hints(request).await,
@@ -128,6 +134,11 @@ impl Node {
             .map(|shard| self.peer(shard.holder)?.terms.confirm(Confirm(shard)))
             .map(|it| it.is_ok())
             .collect()
+    }
+
+    async fn answer_at_peer<Q: Question>(&self, request: AtPeer<Q>) -> Result<Q::Reply, Fault> {
+        let peer = self.peers().into_iter().find(|peer| peer.store.mount == request.question.addressee().mount);
+        peer.ok_or(Fault::Misdirected)?.witness.answer(request).await
     }
 
     async fn until_revoked(&self, AwaitRevocation { grid, serial }: AwaitRevocation) -> Result<(), Fault> {

@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// What one peer says of a term. It says nothing unless the term is the latest that it knows of.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Testimony {
     /// Where the disk's log ends. For the child of a split that may be in its parent's log.
     pub last: Position,

@@ -144,6 +144,13 @@ pub enum Record {
     Unacknowledged(Vec<(Address, Location)>),
 }
 
+impl Record {
+    /// Whether the record may change what a lookup or a listing finds.
+    pub fn bears_on_lookups(&self) -> bool {
+        matches!(self, Self::Root { .. } | Self::Issue { .. })
+    }
+}
+
 /// Who made a root request, and when. It is logged with the request, so that a replay needs no clock and no map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {

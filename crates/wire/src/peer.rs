@@ -4,15 +4,17 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
-use gridvault_api::Pace;
+use gridvault_api::{Grant, Issued, Listing, Pace, Root};
 use gridvault_block::{Address, Domain};
 pub use gridvault_platform::Reach;
 use gridvault_protocol::{
     checkpoint::Checkpoint,
+    leaderless::{Newest, Standing},
     locate::BlockLocation,
     manifest::{ContainerId, Location},
     map::{Holder, Mount, Position, Supernode, Term},
@@ -25,7 +27,11 @@ pub use gridvault_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::rpc::requests;
+use crate::{
+    access::{ReadDomains, ReadTokens},
+    leader::{List, LookUp},
+    rpc::requests,
+};
 
 requests! {
     20: Join => Joined, on Append;
@@ -50,6 +56,12 @@ requests! {
     34: Ping => (), on Control;
     35: CheckDisk => Mount, on Read;
     39: AskBases => Vec<(Prefix, Option<Checkpoint>)>, on Read;
+
+    110: Testify => Testified, on Control;
+    111: AtPeer<LookUp> => Option<Root>, on Ask;
+    112: AtPeer<List> => Listing, on Ask;
+    113: AtPeer<ReadTokens> => Vec<Issued>, on Ask;
+    114: AtPeer<ReadDomains> => BTreeMap<String, Domain>, on Ask;
 }
 
 /// Asks whether a peer is still at work on its log. This travels behind the batch that the leader is waiting for, so
@@ -146,6 +158,30 @@ pub struct Attestation {
     /// Of those terms, each that this disk leads and whose survey has found no loss, with the sets of disks other than
     /// its 12 owners that hold some container.
     pub whole: BTreeMap<Prefix, Vec<Spread>>,
+}
+
+/// Polls a peer for a lookup without a leader (R7). It refuses if it knows of a later term or of another `start`, or that
+/// the caller's token has been revoked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Testify {
+    pub shard: Shard,
+    pub start: Position,
+    pub by: Arc<Grant>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Testified {
+    pub last: Position,
+    pub standing: Standing,
+    pub mount: Mount,
+}
+
+/// Has a peer answer in its leader's place, as of the batch that a poll has found. The question is addressed to the
+/// peer's own mount.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AtPeer<Q> {
+    pub newest: Newest,
+    pub question: Q,
 }
 
 /// Makes a peer carry out one step of writing a checkpoint.

@@ -14,6 +14,7 @@ mod history;
 mod hostile;
 mod inspector;
 mod large;
+mod leaderless;
 mod link;
 mod losses;
 mod nemesis;

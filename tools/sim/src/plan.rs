@@ -40,6 +40,8 @@ pub enum Theme {
     Crowd,
     /// After the random run, more than three peers fail at once, and then come back.
     Outage,
+    /// After the random run, the coordinators die, and then leaders and peers die, restart and are rolled back.
+    Leaderless,
     /// Pointer blocks with hundreds of children, and so little memory for rounds that their lists spill to disk.
     WideTrees,
     /// A careless operator: old snapshots of the registry, stray registries, and rebuilds in any order.
@@ -121,7 +123,7 @@ impl Plan {
                 Theme::Nights => plan.add_nights(&dice),
                 Theme::Tenants => plan.add_tenants(&dice),
                 Theme::Hostile => plan.add_attackers(&dice),
-                Theme::Outage | Theme::OldData | Theme::Crowd => {}
+                Theme::Outage | Theme::OldData | Theme::Crowd | Theme::Leaderless => {}
                 Theme::Shortages => {}
                 Theme::WideTrees => plan.add_wide_trees(&dice),
                 Theme::Registries => plan.add_careless_operator(&dice),
@@ -131,6 +133,8 @@ impl Plan {
             }
         }
         plan.themes.extend(Dice::new(seed ^ 0xc0_20_3d).chance(0.08).then_some(Theme::Crowd));
+        // With dice of its own, so that it takes nothing from the other themes.
+        plan.themes.extend(Dice::new(seed ^ 0x1ead_e71e55).chance(0.12).then_some(Theme::Leaderless));
         plan
     }
 

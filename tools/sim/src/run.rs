@@ -27,7 +27,9 @@ use crate::{
     Check, access,
     crowd::crowd,
     grid::{Grid, within},
-    inspector, losses,
+    inspector,
+    leaderless::without_coordinators,
+    losses,
     nemesis::{Fault, Nemesis},
     nights,
     old_data::back_up_old_data_in_an_outage,
@@ -88,6 +90,9 @@ async fn run_plan(grid: &Arc<Grid>, plan: &Plan) -> Check {
     random_run(grid, plan).await?;
     if plan.has(Theme::Tenants) {
         access::check_revocation(&User::new(grid, "checker", TIMEOUT)).await?;
+    }
+    if plan.has(Theme::Leaderless) {
+        without_coordinators(grid, &User::new(grid, "checker", TIMEOUT)).await?;
     }
     if plan.has(Theme::Outage) {
         outage(grid, &User::new(grid, "checker", TIMEOUT)).await?;

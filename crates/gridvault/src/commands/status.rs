@@ -262,8 +262,12 @@ fn advice(status: &Status) -> Option<&'static str> {
         "Some nodes that are up do not reach each other, which holds up repair. Look at the network between them."
     } else if status.collection.audit_failed {
         "An audit disagreed with the reference counts, so no block is being deleted. Keep the nodes' logs."
+    } else if status.coordinator.is_none() && status.ungoverned.is_none() && !status.writable {
+        "No coordinator is active, and backups fail until one is started: nothing else can replace a peer that has failed \
+         or restarted. Restores go on."
     } else if status.coordinator.is_none() && status.ungoverned.is_none() {
-        "No coordinator is active. Backups go on, but failover, repair and garbage collection wait until one is started."
+        "No coordinator is active. Restores go on, and so do backups until a node fails or restarts. Failover, repair and \
+         garbage collection wait until one is started."
     } else if status.nodes.iter().any(is_missed) {
         "Start the nodes that are down. One that is gone for good can be given up with `gridvault node forget NAME`."
     } else if has_failed_disks {
@@ -286,6 +290,12 @@ mod tests {
     #[test]
     fn a_small_grid_is_shown_whole() {
         assert_eq!(render(&grid(16), false).matches("node-").count(), 16);
+    }
+
+    #[test]
+    fn without_a_coordinator_backups_are_said_to_go_on_only_if_they_do() {
+        assert!(advice(&Status { writable: true, ..grid(14) }).unwrap().contains("so do backups"));
+        assert!(advice(&Status { writable: false, ..grid(14) }).unwrap().contains("backups fail"));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Executing admin commands. Those that change the map go to the active coordinator. Those about tokens, domains and
 //! the audit log go to the leaders that store them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use gridvault_api::{
@@ -20,7 +20,7 @@ use gridvault_wire::{
 };
 use tokio::time::timeout;
 
-use super::router::Router;
+use super::{leaderless::Asker, router::Router};
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(5);
 /// For storing a command's audit event in a chain. Short, since the command has already taken effect, and its reply
@@ -34,7 +34,7 @@ const LOGS_AT_ONCE: usize = 32;
 pub struct AdminCommands<'a> {
     pub host: &'a dyn Host,
     pub router: &'a Router,
-    pub grant: &'a Grant,
+    pub grant: &'a Arc<Grant>,
     pub token_key: Option<&'a TokenKey>,
 }
 
@@ -122,15 +122,15 @@ impl AdminCommands<'_> {
     }
 
     async fn tokens(&self, name: Option<&str>) -> Result<Vec<Issued>> {
-        let read =
-            || self.router.ask_leader_of(ADMIN_ADDRESS, |leader| ReadTokens { leader, name: name.map(Into::into) });
-        self.router.retries().run(read).await
+        let read = |leader| ReadTokens { leader, name: name.map(Into::into) };
+        Asker::new(self.router, self.grant).ask_about(ADMIN_ADDRESS, read).await
     }
 
     async fn domains(&self) -> Result<BTreeMap<String, DomainInfo>> {
         let readable = self.grant.readable();
-        let read = || self.router.ask_leader_of(ADMIN_ADDRESS, |leader| ReadDomains { leader, readable });
-        let (domains, map) = (self.router.retries().run(read).await?, self.router.map.current()?);
+        let read = |leader| ReadDomains { leader, readable };
+        let domains = Asker::new(self.router, self.grant).ask_about(ADMIN_ADDRESS, read).await?;
+        let map = self.router.map.current()?;
         let describe = |number| DomainInfo { number, placement: map.placement(number) };
         Ok(domains.into_iter().map(|(name, number)| (name, describe(number))).collect())
     }

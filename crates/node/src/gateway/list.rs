@@ -6,6 +6,7 @@
 //!
 //! The shares take two calls for each node, however many supernodes it has: one to confirm their terms (R7), and one to
 //! list. A supernode that this leaves out, as when its term is changing, is asked alone, and confirms its own term.
+//! If it has no leader, its peers answer.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -17,7 +18,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::leader::{List, ListConfirmed, Share};
 
-use super::{confirm::confirmed_supernodes, router::Router};
+use super::{confirm::confirmed_supernodes, leaderless::Asker, router::Router};
 
 /// How many nodes or supernodes are asked at once for shares of a page, and how many for a whole page.
 const SHARES_AT_ONCE: usize = 64;
@@ -95,13 +96,15 @@ async fn ask_remaining(
 ) -> Result<()> {
     // The first round may be long in a large grid, and counts as waiting only if this gateway may be cut off.
     let mut retries = parts.by_prefix.is_empty().then(|| router.retries());
+    let asker = Asker::new(router, grant);
     loop {
         let map = router.map.current()?;
         let unheard = map.supernodes.values().filter(|it| !parts.covers(it.prefix));
         let ask = async |supernode: &Supernode, (limit, max_bytes): (usize, usize)| {
             let request = ListRequest { limit: limit as u32, ..request.clone() };
-            let list = |leader| List { leader, by: grant.clone(), request, max_bytes: max_bytes as u32 };
-            (supernode.prefix, router.ask_leader(supernode, list).await)
+            let list =
+                |leader| List { leader, by: grant.clone(), request: request.clone(), max_bytes: max_bytes as u32 };
+            (supernode.prefix, asker.ask(&map, supernode, list).await)
         };
         let asks: Vec<_> = unheard.map(|supernode| ask(supernode, limits(supernode))).collect();
         let (mut answers, mut failure) = (stream::iter(asks).buffer_unordered(at_once), None);

@@ -4,13 +4,14 @@
 //! This is the trust boundary. `guard` checks the caller's rights, this file checks limits and receipts, and from here
 //! on nodes trust each other. `crate::admission` decides when a write may begin and `read_admission` when a read may,
 //! and `router` takes each request to the right leader. The calls that take several steps have their own files:
-//! `scatter`, `read`, `list`, `bases`, `vouch`, `status_poll` and `admin_commands`.
+//! `scatter`, `read`, `list`, `leaderless`, `bases`, `vouch`, `status_poll` and `admin_commands`.
 
 mod admin_commands;
 mod bases;
 mod confirm;
 mod fail_fast;
 mod guard;
+mod leaderless;
 mod list;
 mod meter;
 mod postponements;
@@ -45,6 +46,7 @@ use tokio_util::sync::CancellationToken;
 use self::{
     admin_commands::AdminCommands,
     fail_fast::until_out_of_reach,
+    leaderless::Asker,
     read::Reader,
     read_admission::ReadClaim,
     router::{Router, supernode_of},
@@ -396,7 +398,7 @@ impl BlockApi for Gateway {
 
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
         let look_up = |leader| LookUp { leader, by: self.grant.clone(), key: key.clone(), version };
-        let root = self.router.retries().run(|| self.router.ask_leader_of(key.address(), look_up)).await?;
+        let root = Asker::new(&self.router, &self.grant).ask_about(key.address(), look_up).await?;
         root.ok_or_else(|| match version {
             Some(version) => Error::NotFound(format!("there is no version {version} of {key}")),
             None => Error::NotFound(format!("there is no backup named {key}")),

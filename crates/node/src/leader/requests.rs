@@ -19,16 +19,14 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault,
     access::{Issue, ReadAuditEvents, ReadDomains, ReadTokens, StoreAuditEvents},
-    leader::{
-        AddHint, Admit, Announce, BlockWrite, FindHints, List, Locate, Located, LookUp, Query, Renew, Share, Write,
-        WriteRoot,
-    },
+    leader::{AddHint, Admit, Announce, BlockWrite, FindHints, Locate, Located, Query, Renew, Share, Write, WriteRoot},
 };
 
 use super::{Leader, batch::Item, chain::OPENING_TIMEOUT, sequencer::not_writable};
 use crate::{
     admission::{Claim, Stage},
     fair_queue::Flow,
+    question::Question,
     wait::within,
 };
 
@@ -252,22 +250,13 @@ impl Leader {
         }
     }
 
-    /// Returns the given version of a key, or else its newest.
-    pub async fn look_up(&self, LookUp { by, key, version, .. }: LookUp) -> Result<Option<Root>, Fault> {
-        self.map.current()?.access.admits(&by)?;
+    /// Answers a lookup or a listing, once nine peers have confirmed the term (R7).
+    pub async fn answer<Q: Question>(&self, question: Q) -> Result<Q::Reply, Fault> {
         let state = self.chain.confirmed_state().await?;
-        if version.is_none() {
-            state.roots.check_unambiguous(&by, &key)?;
-        }
-        Ok(state.roots.look_up(&by, &key, version).cloned())
+        Ok(question.answer(&state.roots, &state.tokens, &self.map.current()?.access)?)
     }
 
-    pub async fn list(&self, List { by, request, max_bytes, .. }: List) -> Result<Listing, Fault> {
-        self.map.current()?.access.admits(&by)?;
-        Ok(self.chain.confirmed_state().await?.roots.list(&by, &request, max_bytes as usize))
-    }
-
-    /// Lists for a gateway that has had the share's term confirmed (R7). After `None` it sends a [`List`] instead.
+    /// Lists for a gateway that has had the share's term confirmed (R7). After `None` it sends a `List` instead.
     pub fn list_confirmed(&self, by: &Grant, request: &ListRequest, share: Share) -> Option<Listing> {
         self.map.current().ok()?.access.admits(by).ok()?;
         let state = self.chain.snapshot().filter(|_| self.chain.supernode.term == share.term)?.state;
@@ -316,21 +305,14 @@ impl Leader {
         }
     }
 
-    pub async fn read_tokens(&self, ReadTokens { name, .. }: ReadTokens) -> Result<Vec<Issued>, Fault> {
+    pub async fn read_tokens(&self, request: ReadTokens) -> Result<Vec<Issued>, Fault> {
         self.check_keeps_tokens()?;
-        let (state, map) = (self.chain.confirmed_state().await?, self.map.current()?);
-        let told = |issued: &Issued| Issued { revoked: map.access.admits(&issued.grant).is_err(), ..issued.clone() };
-        Ok(match name {
-            Some(name) => state.tokens.named(&name).map(told).into_iter().collect(),
-            None => state.tokens.all().map(told).collect(),
-        })
+        self.answer(request).await
     }
 
     pub async fn read_domains(&self, request: ReadDomains) -> Result<BTreeMap<String, Domain>, Fault> {
         self.check_keeps_tokens()?;
-        let state = self.chain.confirmed_state().await?;
-        let seen = state.tokens.domains().filter(|(_, domain)| request.readable.sees(*domain));
-        Ok(seen.map(|(name, domain)| (name.to_owned(), domain)).collect())
+        self.answer(request).await
     }
 
     pub async fn store_audit_events(

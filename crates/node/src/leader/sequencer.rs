@@ -141,6 +141,9 @@ impl Sequencer {
     ) -> Result<Infallible, Fault> {
         let (mut closing, mut was_overdue) = (self.closing.subscribe(), false);
         let mut backlog = Backlog::default();
+        // Only the next batch shows the peers that a root was acknowledged. Until then its key cannot be looked up
+        // without this leader (R7), so that batch follows at once, even if it is empty.
+        let mut is_next_due = false;
         loop {
             let is_overdue = self.is_checkpoint_overdue();
             if !std::mem::replace(&mut was_overdue, is_overdue) && is_overdue {
@@ -158,14 +161,17 @@ impl Sequencer {
                 biased;
                 _ = closing.changed() => continue,
                 proposal = queue.next() => Some(proposal),
+                () = std::future::ready(()), if is_next_due => None,
                 () = tokio::time::sleep(IDLE), if state.index.has_tail() => None,
             };
             backlog.update(self.backlog());
             let (batch, pace, taken) = self.form_batch(&state, first, &mut queue, &mut backlog);
+            let pace = if is_next_due && taken.is_empty() { Pace::Prompt } else { pace };
             // Refusals must not make the log grow.
-            if taken.is_empty() && !state.index.has_tail() {
+            if taken.is_empty() && !state.index.has_tail() && !is_next_due {
                 continue;
             }
+            is_next_due = batch.records.iter().any(Record::bears_on_lookups);
             let mut outcomes = self.commit(&mut state, batch, pace).await?.into_iter();
             for Taken { locations, reply } in taken {
                 let applied = locations.into_iter().zip(&mut outcomes).map(|(location, outcome)| (outcome, location));

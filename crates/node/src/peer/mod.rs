@@ -28,6 +28,7 @@ mod state_reader;
 mod sweep;
 mod terms;
 mod trim;
+mod witness;
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -38,7 +39,7 @@ use gridvault_wire::{Fault, peer::Shard};
 use self::{
     checkpoints::Checkpoints, claims::Claims, fill::Filler, fragments::FragmentReader, inventory::InventoryReader,
     log_reader::LogReader, log_scrubber::LogScrubber, read_queue::ReadQueue, replica::Promise, replicas::Replicas,
-    saved_map::SavedMap, state_reader::StateReader, sweep::Sweeper, terms::Terms,
+    saved_map::SavedMap, state_reader::StateReader, sweep::Sweeper, terms::Terms, witness::Witness,
 };
 use crate::{Node, local_map::LocalMap, store::Store, tasks::Tasks};
 
@@ -64,6 +65,8 @@ pub struct Peer {
     pub log_reader: LogReader,
     /// Serves logs and checkpoints to the leaders on this disk, which call it directly.
     pub state_reader: StateReader,
+    /// Stands in for a leader that is gone. Answers `Testify` and `AtPeer`.
+    pub witness: Arc<Witness>,
     /// Serves restores and other disks' repairs. Answers `ReadFragments` and `CopyFragments`.
     pub fragment_reader: FragmentReader,
     /// Tells leaders what the disk has. Answers `TakeInventory` and `CheckDisk`.
@@ -98,6 +101,8 @@ impl Peer {
         let sweeper = Arc::new(Sweeper::new(node, &store, &replicas, &saved_map, &claims, &checks));
         let checkpoints = Arc::new(Checkpoints::new(node, &store, &replicas));
         let log_scrubber = Arc::new(LogScrubber::new(node, &store, &replicas, &checkpoints));
+        let witness = Arc::new(Witness::new(node, &store, &replicas, &reads));
+        tasks.spawn(witness.clone().keep_forgetting());
         tasks.spawn(saved_map.clone().keep_up_to_date(store.clone(), node.map.clone()));
         tasks.spawn(sweeper.clone().run());
         tasks.spawn(rewrite_own_files(store.clone(), replicas.clone(), node.map.clone()));
@@ -113,6 +118,7 @@ impl Peer {
             checkpoints,
             log_scrubber,
             sweeper,
+            witness,
             tasks,
         }))
     }

@@ -14,6 +14,7 @@ mod index;
 mod key_sizes;
 mod page;
 mod requests;
+mod root_state;
 mod roots;
 mod rows;
 mod sums;
@@ -37,6 +38,7 @@ pub use self::{
     index::{Damage, Index, index_bytes},
     key_sizes::KeySizes,
     requests::Requests,
+    root_state::RootState,
     roots::Roots,
     rows::StateRow,
     sums::{Container, Recount},

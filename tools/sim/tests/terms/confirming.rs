@@ -4,7 +4,7 @@ use gridvault_api::{Error, Grant, Listing};
 use gridvault_sim::ProcessFault;
 use gridvault_wire::leader::{ListConfirmed, Share};
 
-use crate::{depose_leader, grid, key, read};
+use crate::{depose_leader, grid, key, leave_lookups_to_leaders, read};
 
 #[test]
 fn r7_a_deposed_leader_does_not_answer_with_an_old_root() {
@@ -58,6 +58,7 @@ fn r7_nine_peers_confirm_a_term_and_eight_do_not() {
     let (leader, root) = (&grid.peers()[0], grid.back_up("monday", &grid.data(100)));
     let look_up = || grid.call(leader, async |gateway| gateway.look_up(key("monday"), None).await);
     grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    leave_lookups_to_leaders(&grid);
     (0..3).for_each(|slot| grid.fence(slot));
     assert_eq!(look_up(), Ok(root.clone()));
     assert_eq!(grid.call(leader, async |gateway| gateway.list(Default::default()).await).unwrap().roots, [root]);

@@ -10,7 +10,7 @@ use gridvault_protocol::{frame, manifest::Manifest, placement::closing_position}
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::Append;
 
-use crate::{depose_leader, grid, is_offered, key, leaf, read, write};
+use crate::{depose_leader, grid, is_offered, key, leaf, leave_lookups_to_leaders, read, write};
 
 #[test]
 fn r5_disks_that_were_rolled_back_do_not_shorten_the_log() {
@@ -59,6 +59,7 @@ fn r5_a_fence_outlasts_a_power_cut() {
     let (peers, leader) = (grid.peers(), usize::from(grid.supernode().leader));
     grid.back_up("monday", &grid.data(100));
     grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    leave_lookups_to_leaders(&grid);
     (1..5).for_each(|peer| grid.fence((leader + peer) % 12));
     grid.strike(&peers[1..5], ProcessFault::PowerOff);
     grid.revive(&peers[1..5]);

@@ -11,12 +11,13 @@ mod ending;
 mod evidence;
 mod first_look;
 mod last_copies;
+mod leaderless;
 mod rebuilding;
 mod registries;
 mod returning;
 mod slow_links;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use gridvault_api::{Error, Key, NewBlock, Pace};
@@ -25,7 +26,7 @@ use gridvault_protocol::map::Map;
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
     control::{Fence, Probe, SavedMap},
-    peer::Shard,
+    peer::{Shard, Testify},
 };
 
 fn grid() -> SimGrid {
@@ -70,6 +71,8 @@ fn read(grid: &SimGrid, gateway: &str, address: Address) -> Result<Bytes, Error>
 /// Leaves `block` on all but the last `missing` peers, in a batch that was never acknowledged, and restarts the grid.
 fn interrupt_write(grid: &SimGrid, block: &NewBlock, missing: usize) -> Vec<String> {
     let peers = grid.peers();
+    // The empty batch that follows a root must not be the one that is interrupted.
+    grid.wait(Duration::from_millis(100));
     grid.strike(&grid.coordinators(), ProcessFault::Kill);
     grid.inject_disk_fault(&peers[12 - missing..], DiskFault::Stalled);
     assert!(write(grid, &peers[0], block).is_err());
@@ -87,6 +90,11 @@ fn draft_next_term(grid: &SimGrid) -> (String, Shard, Arc<Map>) {
     map.supernodes.insert(prefix, next);
     map.version += 2;
     (node, Shard { holder, prefix, term: term.next(), slot }, Arc::new(map))
+}
+
+/// Keeps the peers from answering lookups, so that any answer is the leader's.
+fn leave_lookups_to_leaders(grid: &SimGrid) {
+    grid.hold(Leg::Request, |_, _: Testify| true);
 }
 
 /// Freezes the leader until there is another, and wakes it where no news can reach it.
