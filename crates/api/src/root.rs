@@ -312,6 +312,8 @@ pub struct ListRequest {
     pub all_versions: bool,
     /// The last root of the previous page.
     pub after: Option<(Key, Version)>,
+    /// That root's domain. Without it, a caller who sees several domains is shown its key again if the root is gone.
+    pub after_domain: Option<Domain>,
     /// At most this many roots. Zero, or anything over [`MAX_LISTED`], means that limit.
     pub limit: u32,
     /// Skip the keys of unavailable supernodes instead of failing. This shows what is left after a disaster.
@@ -319,6 +321,16 @@ pub struct ListRequest {
 }
 
 impl ListRequest {
+    /// Makes this the request for the page that follows `last`.
+    pub fn resume_after(&mut self, last: &Root) {
+        (self.after, self.after_domain) = (Some((last.key.clone(), last.version)), Some(last.domain));
+    }
+
+    /// What a listing is sorted by. Newest versions go by their domains, whose order no write can change between pages.
+    pub fn place_of<'a>(&self, root: &'a Root) -> (&'a Key, u64) {
+        (&root.key, if self.all_versions { root.version.0 } else { root.domain.0.into() })
+    }
+
     pub fn page_size(&self) -> usize {
         if self.limit == 0 { MAX_LISTED } else { MAX_LISTED.min(self.limit as usize) }
     }

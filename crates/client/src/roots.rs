@@ -111,7 +111,8 @@ impl Client {
         Session::new(self).call(|gateway| async move { gateway.bases(key.clone()).await }).await
     }
 
-    /// The newest version, or all, of each key that begins with `prefix`, in the order of keys and then of versions.
+    /// The newest version, or all, of each key that begins with `prefix`, in the order of keys. A key's newest
+    /// versions are in the order of their domains.
     pub fn list(&self, prefix: &str, all_versions: bool) -> impl Stream<Item = Result<Root>> + Send + use<> {
         self.pages(ListRequest { prefix: prefix.to_owned(), all_versions, ..ListRequest::default() })
     }
@@ -123,11 +124,11 @@ impl Client {
 
     fn pages(&self, first: ListRequest) -> impl Stream<Item = Result<Root>> + Send + use<> {
         let pages = stream::try_unfold((Session::new(self), Some(first)), |(session, request)| async move {
-            let Some(request) = request else { return Ok(None) };
+            let Some(mut request) = request else { return Ok(None) };
             let asked = &request;
             let page = session.call(|gateway| async move { gateway.list(asked.clone()).await }).await?;
             let last = page.roots.last().filter(|_| page.more);
-            let next = last.map(|last| ListRequest { after: Some((last.key.clone(), last.version)), ..request });
+            let next = last.map(|last| request.resume_after(last)).map(|()| request);
             Ok(Some((stream::iter(page.roots.into_iter().map(Ok)), (session, next))))
         });
         pages.try_flatten()

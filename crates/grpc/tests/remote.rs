@@ -273,7 +273,14 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
     same!(look_up(key, Some(Version(0))));
     same!(list(ListRequest::default()));
     let after = Some((key, Version(2)));
-    same!(list(ListRequest { prefix: "n".into(), all_versions: true, after: after.clone(), limit: 3, partial: true }));
+    same!(list(ListRequest {
+        prefix: "n".into(),
+        all_versions: true,
+        after: after.clone(),
+        after_domain: Some(Domain(0)),
+        limit: 3,
+        partial: true
+    }));
     same!(status());
     same!(execute(AdminCommand::Collect { audit: true }));
 }

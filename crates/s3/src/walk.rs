@@ -97,7 +97,7 @@ impl<'a> Walk<'a> {
         let limit = if beyond > last {
             // Skip the rest of the folder. Shorten the page if folders are large, since most of it would be thrown
             // away.
-            self.request.after = beyond.map(|key| (key, Version::default()));
+            (self.request.after, self.request.after_domain) = (beyond.map(|key| (key, Version::default())), None);
             if self.yielded == 1 { limit / 4 } else { limit * 2 }
         } else if last.is_some() && self.yielded < limit {
             limit * 4
@@ -106,7 +106,7 @@ impl<'a> Walk<'a> {
         };
         self.request.limit = limit.clamp(SHORTEST_PAGE, MAX_LISTED) as u32;
         let page = self.client.list_page(&self.request).await.s3()?;
-        self.request.after = page.roots.last().map(|root| (root.key.clone(), root.version));
+        page.roots.last().into_iter().for_each(|last| self.request.resume_after(last));
         (self.more, self.yielded) = (page.more && !page.roots.is_empty(), 0);
         self.page = page.roots.into();
         Ok(())

@@ -28,7 +28,7 @@ fn listed(grid: &Grid, flags: &str) -> Vec<String> {
 #[test]
 fn a_key_that_several_domains_have_is_listed_for_each_and_never_guessed() {
     let grid = grid_with_one_key_in_three_domains();
-    assert_eq!(listed(&grid, ""), ["default 1", "blue 3", "red 4"]);
+    assert_eq!(listed(&grid, ""), ["default 1", "red 4", "blue 3"]);
     assert!(grid.run("ls").succeeds().text().contains("(domain blue)"));
     for command in ["get", "rm", "verify", "files", "release", "lock --for 1h"] {
         for version in ["", "--version 1"] {
@@ -79,7 +79,7 @@ async fn the_api_neither_guesses_a_domain_nor_lets_a_tenant_choose_one() {
         versions.push(root.version.0);
         request.after = Some((root.key, root.version));
     }
-    assert_eq!(versions, [1, 3, 4]);
+    assert_eq!(versions, [1, 4, 3]);
 
     let within = |config: &str, domain| {
         let pass = ClientConfig::read(&grid.path(config)).unwrap().credentials().unwrap();

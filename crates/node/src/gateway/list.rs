@@ -11,7 +11,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, stream};
-use gridvault_api::{Error, Grant, Key, ListRequest, Listing, MAX_KEY_BYTES, MAX_LISTING_BYTES, Result, Root, Version};
+use gridvault_api::{Error, Grant, Key, ListRequest, Listing, MAX_KEY_BYTES, MAX_LISTING_BYTES, Result};
 use gridvault_protocol::{
     map::{NodeId, Supernode},
     prefix::Prefix,
@@ -29,11 +29,11 @@ const SPARE_BYTES: usize = 4 << 10;
 
 /// What the supernodes have answered. It holds about two pages at most, however many supernodes there are.
 struct Parts {
-    page_size: usize,
+    request: ListRequest,
     /// If a supernode splits after it has answered, its part covers its children.
     by_prefix: BTreeMap<Prefix, Listing>,
     /// Roots that sort after the horizon may have been dropped, since a whole page came before them.
-    horizon: Option<(Key, Version)>,
+    horizon: Option<(Key, u64)>,
     /// An upper bound on the size of the parts.
     bytes: usize,
 }
@@ -44,7 +44,7 @@ pub async fn list_page(router: &Router, grant: &Arc<Grant>, request: &ListReques
         return Err(Error::Invalid(format!("a prefix of {bytes} bytes is over the limit of {MAX_KEY_BYTES}")));
     }
     let size = request.page_size();
-    let mut parts = Parts::new(size);
+    let mut parts = Parts::new(request.clone());
     let share = |supernode: &Supernode| {
         let of = |whole: usize, spare| whole.min((2.0 * whole as f64 * supernode.prefix.share()) as usize + spare);
         (of(size, SPARE_ROOTS), of(MAX_LISTING_BYTES, SPARE_BYTES))
@@ -120,8 +120,8 @@ async fn ask_remaining(
 }
 
 impl Parts {
-    fn new(page_size: usize) -> Self {
-        Self { page_size, by_prefix: BTreeMap::new(), horizon: None, bytes: 0 }
+    fn new(request: ListRequest) -> Self {
+        Self { request, by_prefix: BTreeMap::new(), horizon: None, bytes: 0 }
     }
 
     fn covers(&self, prefix: Prefix) -> bool {
@@ -142,9 +142,9 @@ impl Parts {
     /// Drops the roots that lie beyond a whole page.
     fn trim(&mut self) {
         self.horizon = self.end_of_page();
-        if let Some((key, version)) = &self.horizon {
+        if let Some((key, place)) = &self.horizon {
             for part in self.by_prefix.values_mut() {
-                let kept = part.roots.partition_point(|root| sort_key(root) <= (key, *version));
+                let kept = part.roots.partition_point(|root| self.request.place_of(root) <= (key, *place));
                 if kept < part.roots.len() {
                     *part = Listing { roots: part.roots.drain(..kept).collect(), more: false };
                 }
@@ -156,30 +156,36 @@ impl Parts {
     /// Drops each part that stops before the page would, so that its supernode is asked for a whole page.
     fn drop_short_parts(&mut self) {
         let end = self.end_of_page();
-        let end = end.as_ref().map(|(key, version)| (key, *version));
-        self.by_prefix.retain(|_, part| !part.more || end.is_some() && part.roots.last().map(sort_key) >= end);
+        let end = end.as_ref().map(|(key, place)| (key, *place));
+        self.by_prefix.retain(|_, part| {
+            !part.more || end.is_some() && part.roots.last().map(|root| self.request.place_of(root)) >= end
+        });
     }
 
     /// The last root that the page can have, if enough roots have arrived to tell.
-    fn end_of_page(&self) -> Option<(Key, Version)> {
-        let mut page = self.merged();
-        let is_whole = page.roots.len() == self.page_size || page.bytes() >= MAX_LISTING_BYTES;
-        let last = page.roots.pop().filter(|_| is_whole).map(|root| (root.key, root.version));
+    fn end_of_page(&self) -> Option<(Key, u64)> {
+        let page = self.merged();
+        let is_whole = page.roots.len() == self.request.page_size() || page.bytes() >= MAX_LISTING_BYTES;
+        let last = page.roots.last().filter(|_| is_whole).map(|root| (root.key.clone(), self.request.place_of(root).1));
         last.into_iter().chain(self.horizon.clone()).min()
     }
 
     fn merged(&self) -> Listing {
         let mut roots: Vec<_> = self.by_prefix.values().flat_map(|part| &part.roots).collect();
-        roots.sort_unstable_by_key(|root| sort_key(root));
-        Listing::page_of(roots, self.page_size, MAX_LISTING_BYTES)
+        roots.sort_unstable_by_key(|root| self.request.place_of(root));
+        Listing::page_of(roots, self.request.page_size(), MAX_LISTING_BYTES)
     }
 
     fn page(&self) -> Result<Listing> {
         // If roots were deleted meanwhile, the page could now run past the end of what is known of some supernode.
-        let ends = self.by_prefix.values().filter(|part| part.more).filter_map(|part| part.roots.last().map(sort_key));
-        let cut = ends.chain(self.horizon.as_ref().map(|(key, version)| (key, *version))).min();
+        let ends = self
+            .by_prefix
+            .values()
+            .filter(|part| part.more)
+            .filter_map(|part| part.roots.last().map(|root| self.request.place_of(root)));
+        let cut = ends.chain(self.horizon.as_ref().map(|(key, place)| (key, *place))).min();
         let mut page = self.merged();
-        page.roots.retain(|root| cut.is_none_or(|cut| sort_key(root) <= cut));
+        page.roots.retain(|root| cut.is_none_or(|cut| self.request.place_of(root) <= cut));
         page.more |= cut.is_some();
         match page.roots.is_empty() && page.more {
             // The client would have no root to continue from, and would take the listing for complete.
@@ -189,12 +195,9 @@ impl Parts {
     }
 }
 
-fn sort_key(root: &Root) -> (&Key, Version) {
-    (&root.key, root.version)
-}
-
 #[cfg(test)]
 mod tests {
+    use gridvault_api::{Root, Version};
     use gridvault_block::{Address, Domain};
 
     use super::*;
@@ -215,7 +218,7 @@ mod tests {
             locked_until_ms: 0,
             held_until_ms: 0,
         };
-        let mut parts = Parts::new(1000);
+        let mut parts = Parts::new(ListRequest::default());
         for (index, prefix) in Prefix::ALL.parts(9).into_iter().enumerate() {
             let first = index * 37 % 512;
             parts.insert(prefix, Listing { roots: vec![root(first), root(first + 512)], more: index % 2 == 0 });

@@ -74,12 +74,23 @@ impl History {
         self.seen_by(by).rfind(|root| root.domain == by.domain).or_else(|| self.seen_by(by).next_back())
     }
 
-    /// The newest version in each domain that the caller sees, in the order of their versions.
+    /// The newest version in each domain that the caller sees, in the order of the domains.
     fn newest_of_each_domain(&self, by: &Grant) -> Vec<&Root> {
         let (mut domains, most) = (BTreeSet::new(), if by.readable() == by.domain { 1 } else { usize::MAX });
         let mut newest: Vec<_> = self.seen_by(by).rev().filter(|root| domains.insert(root.domain)).take(most).collect();
-        newest.reverse();
+        newest.sort_unstable_by_key(|root| root.domain);
         newest
+    }
+
+    /// The place in `request`'s listing up to which this key has been listed, given the last version that was.
+    fn listed_through(&self, by: &Grant, request: &ListRequest, version: Version) -> Option<u64> {
+        if request.all_versions {
+            return Some(version.0);
+        }
+        // A version that never existed stands for the whole key. For one that is gone, it is better to repeat than to skip.
+        let is_whole = by.readable() != Domain::ANY || !(Version(1)..=self.last).contains(&version);
+        let domain = request.after_domain.or_else(|| Some(self.version(by, version)?.domain));
+        if is_whole { Some(u64::MAX) } else { domain.map(|domain| domain.0.into()) }
     }
 
     fn version(&self, by: &Grant, version: Version) -> Option<&Root> {
@@ -122,11 +133,11 @@ impl Roots {
             .flat_map(|(key, history)| {
                 let all = request.all_versions.then(|| history.seen_by(by));
                 let newest = (!request.all_versions).then(|| history.newest_of_each_domain(by));
-                // The previous page has listed this key's only domain, even if the key has gained a version since.
-                let newest = newest.filter(|newest| newest.len() > 1 || after.is_none_or(|(last, _)| key != last));
-                all.into_iter().flatten().chain(newest.into_iter().flatten())
-            })
-            .filter(|root| after.is_none_or(|after| (&root.key, root.version) > after));
+                let last = after.filter(|(last, _)| key == *last);
+                let listed = last.and_then(|(_, version)| history.listed_through(by, request, version));
+                let roots = all.into_iter().flatten().chain(newest.into_iter().flatten());
+                roots.filter(move |root| Some(request.place_of(root).1) > listed)
+            });
         Listing::page_of(roots, request.page_size(), max_bytes)
     }
 

@@ -393,7 +393,7 @@ fn pages_of_a_listing_name_each_root_once() {
     chain.delete("b/2", 100, Deletion::Only(Version(1)));
     for (all_versions, expected) in [(true, "b/1@1 b/1@2 b/3@1 b/3@2 b/4@1"), (false, "b/1@2 b/3@2 b/4@1")] {
         for limit in 0..6 {
-            let mut request = ListRequest { prefix: "b/".into(), all_versions, after: None, limit, partial: false };
+            let mut request = ListRequest { prefix: "b/".into(), all_versions, limit, ..ListRequest::default() };
             let mut listed = Vec::new();
             loop {
                 let page = chain.state.roots.list(&Grant::founder(), &request, usize::MAX);
@@ -405,6 +405,32 @@ fn pages_of_a_listing_name_each_root_once() {
             }
             assert_eq!(listed.join(" "), expected);
         }
+    }
+}
+
+#[test]
+fn a_listing_names_a_key_once_for_each_domain_whatever_is_written_between_its_pages() {
+    let write = |chain: &mut Chain, domain, id, delete: Option<u64>| {
+        let mut request = chain.retention("db", id);
+        request.retain.iter_mut().for_each(|retention| retention.receipt.domain = Domain(domain));
+        request.delete = delete.map(|version| Deletion::Only(Version(version)));
+        request.retain = request.retain.filter(|_| delete.is_none());
+        assert!(matches!(chain.request(&request), Outcome::Rooted(_)));
+    };
+    let mut before = Chain::new();
+    (1..).zip([3, 2, 1, 1, 2, 3]).for_each(|(id, domain)| write(&mut before, domain, id, None));
+    let changes = (1..=3).map(|domain| (domain, None)).chain((1..=6).map(|version| (0, Some(version))));
+    for ((domain, delete), pages_before) in changes.flat_map(|change| [(change, 1), (change, 2)]) {
+        let (mut chain, mut request) = (before.clone(), ListRequest { limit: 1, ..ListRequest::default() });
+        let mut listed = Vec::new();
+        while let Some(root) = chain.state.roots.list(&Grant::founder(), &request, usize::MAX).roots.pop() {
+            listed.push(root.domain.0);
+            request.resume_after(&root);
+            if listed.len() == pages_before {
+                write(&mut chain, domain, 100, delete);
+            }
+        }
+        assert_eq!(listed, [1, 2, 3], "{domain}, {delete:?} after {pages_before} pages");
     }
 }
 

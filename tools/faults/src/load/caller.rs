@@ -249,7 +249,7 @@ pub async fn all_pages(tap: &Tap, prefix: &str) -> Result<Vec<Root>> {
     loop {
         let after = roots.last().map(|root| (root.key.clone(), root.version));
         let page = tap
-            .list(ListRequest { prefix: prefix.into(), all_versions: true, after, limit: 0, partial: false })
+            .list(ListRequest { prefix: prefix.into(), all_versions: true, after, ..ListRequest::default() })
             .await?;
         roots.extend(page.roots);
         if !page.more {

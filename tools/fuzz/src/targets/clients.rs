@@ -245,7 +245,16 @@ impl Enemy<'_> {
             }
             Call::List { prefix, all_versions, partial, after, limit } => {
                 let after = after.map(|(name, version)| (key(name), Version(version.get())));
-                gateway.list(ListRequest { prefix, all_versions, partial, after, limit: limit.get() as u32 }).await?;
+                gateway
+                    .list(ListRequest {
+                        prefix,
+                        all_versions,
+                        partial,
+                        after,
+                        limit: limit.get() as u32,
+                        after_domain: None,
+                    })
+                    .await?;
             }
             Call::Collect(audit) => drop(gateway.execute(AdminCommand::Collect { audit }).await?),
             Call::Scrub => drop(gateway.execute(AdminCommand::Scrub).await?),

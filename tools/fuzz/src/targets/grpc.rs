@@ -158,7 +158,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     };
     let retain = Some(Retention { receipt: Some(receipt.clone()), metadata: short.clone() });
     let delete = Some(write_root_request::Delete::Only(1));
-    let after = Some(list_request::After { key: key.clone(), version: 1 });
+    let after = Some(list_request::After { key: key.clone(), version: 1, domain: Some(0) });
     let document = |json: &str| Document { json: json.into() }.encode_to_vec();
     let status = Status { nodes: vec![Default::default()], supernodes: vec![Default::default()], ..Default::default() };
     let children = vec![Child { address: addresses[0].clone(), height: 0, subtree_bytes: 4 }];
