@@ -43,6 +43,11 @@ fn living_peers(grid: &SimGrid) -> Vec<String> {
     status.nodes.into_iter().filter(|node| node.up).map(|node| node.name).collect()
 }
 
+/// A leader that merely gets too few attestations answers with an error instead.
+fn is_reported_missing(grid: &SimGrid, gateway: &str, address: Address) -> bool {
+    grid.call(gateway, async |gateway| gateway.query(vec![address]).await) == Ok(vec![None])
+}
+
 #[test]
 fn r6_a_read_only_term_repairs_the_last_batch_of_the_term_before() {
     for shares_a_container in [false, true] {
@@ -103,7 +108,7 @@ fn r6_a_block_is_no_hit_while_four_of_its_holders_are_dead_and_its_leader_is_not
         }
         // Far less than the pause between the surveys of an idle leader.
         grid.wait(Duration::from_secs(8));
-        assert!(!is_offered(&grid, &peers[0], leaf));
+        assert!(is_reported_missing(&grid, &peers[0], leaf));
         assert!(read(&grid, &peers[0], leaf).is_err());
     }
 }
@@ -120,7 +125,7 @@ fn r6_a_leader_that_is_waiting_for_a_repair_notices_that_four_of_its_peers_have_
     let peers = grid.peers();
     grid.destroy(&peers[1..5]);
     grid.wait(Duration::from_secs(8));
-    assert!(!is_offered(&grid, &peers[0], leaf));
+    assert!(is_reported_missing(&grid, &peers[0], leaf));
 }
 
 /// Three drives fail, and a fourth before their repair has got anywhere. Their nodes stay up.
