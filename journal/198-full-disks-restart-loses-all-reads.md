@@ -15,3 +15,8 @@ code that recalled only appends.
 
 **Cost.** Such a mount reads the journal up to five times, and keeps in memory the logs' edits and the fragments that
 their containers lack. After a power cut, that can be as much as the kernel had not written back. Not measured.
+
+**Not covered.** This was tried on tmpfs, ext4, XFS and Btrfs.
+A file system that copies on write may refuse even the writes in
+place, and the disk then stays failed until there is space. On Btrfs the journal and its overflow are marked NOCOW, but
+containers are not, and the last direct write is written again too.

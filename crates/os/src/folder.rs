@@ -296,11 +296,13 @@ impl Files for Folder {
     }
 
     fn allocate(&self, name: &str, length: u64) -> io::Result<()> {
-        self.change(name, |file| {
-            // Btrfs overwrites a file in place only if it is told so while the file is empty. Others refuse the flag.
-            _ = ioctl_getflags(file).and_then(|flags| ioctl_setflags(file, flags | IFlags::NOCOW));
-            Ok(posix_fallocate(file, 0, length.try_into().map_err(io::Error::other)?)?)
-        })
+        self.prefer_in_place(name);
+        self.change(name, |file| Ok(posix_fallocate(file, 0, length.try_into().map_err(io::Error::other)?)?))
+    }
+
+    /// Btrfs overwrites a file in place only if it is told so while the file is empty. Others refuse the flag.
+    fn prefer_in_place(&self, name: &str) {
+        drop(self.change(name, |file| Ok(ioctl_setflags(file, ioctl_getflags(file)? | IFlags::NOCOW)?)));
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {

@@ -71,6 +71,9 @@ pub trait Files: Send + Sync {
         self.set_length(name, length)
     }
 
+    /// Creates a file, and asks that overwriting its bytes take no free space. It promises nothing.
+    fn prefer_in_place(&self, _name: &str) {}
+
     /// Makes the file's name, length and bytes durable (fsync). After a failure, a later success does not prove
     /// durability.
     fn sync(&self, name: &str) -> io::Result<()>;

@@ -378,6 +378,10 @@ impl Volume {
         if !name.is_set_aside() {
             self.make_room(bytes.len() as u64);
         }
+        // A mount with no space for a replay writes the end of the journal again.
+        if offset == 0 && matches!(name, FileName::Journal(_)) && self.failure().is_none() {
+            self.files.prefer_in_place(&name.to_string());
+        }
         self.change(|files| files.write(&name.to_string(), offset, bytes))?;
         self.counters.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
         self.work_bytes.fetch_add(bytes.len() as u64, Relaxed);
