@@ -19,6 +19,10 @@ folder a loss would have failed each night with a temporary folder.
 times, and at most six; what only those scans find is read again the next night. Some 60 bytes of memory for each file,
 and more during a merge. Not measured.
 
+**Attacked.** That found [255](255-backup-takes-deletions-for-moves.md),
+[256](256-backup-stores-what-an-unmounting-uncovers.md) and [257](257-backup-drops-a-folder-that-moves-twice.md). The
+figures below are from before those.
+
 **What is left.** A folder that is moved between directories during several scans in a row can hide from
 all of them.
 With one moved back and forth a hundred times a second or faster, 178 of 300 backups failed, 109 were whole, and 13 lacked

@@ -250,3 +250,7 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 | verdict | round result | storm | random run |
 | tally | reference count | story | scenario |
 | collection | garbage collection | roll call; census | status poll; fragment count |
+- 255 [A backup took deletions for moves](255-backup-takes-deletions-for-moves.md)
+- 256 [A backup stored what an unmounting uncovered](256-backup-stores-what-an-unmounting-uncovers.md)
+- 257 [A backup dropped a folder that moved twice](257-backup-drops-a-folder-that-moves-twice.md)
+- 258 [`--base-version` was ignored for small streams](258-base-version-ignored-for-small-streams.md)

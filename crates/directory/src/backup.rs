@@ -79,7 +79,7 @@ struct Backup<'a> {
 impl Backup<'_> {
     async fn scan(&self) -> Result<Inventory> {
         let (top, options) = (self.top.clone(), self.options.clone());
-        blocking(move || Ok(scan(&top, &options)?)).await
+        blocking(move || Ok(scan(&top, &options, None)?)).await
     }
 
     /// The backup whose catalog is believed when it says that a file is unchanged. Another host's will not do, even

@@ -3,15 +3,17 @@
 //! A name that is gone when its turn comes was not always deleted: it, or a directory above it, may have been renamed
 //! or unmounted. And a directory that is moved during a scan may not be listed at all. So a backup scans again if any
 //! directory has changed, and merges that scan into what it has. What it has read is dropped only for a newer entry of
-//! the same path or of the same file.
+//! the same path, or once the same file has been read under its new name.
 
 use std::{
     cmp::Ordering,
     collections::{BTreeSet, HashMap, HashSet},
+    ffi::OsStr,
     io,
     mem::take,
     os::fd::{AsFd, OwnedFd},
     path::Path,
+    time::{SystemTime, UNIX_EPOCH},
 };
 
 use rayon::prelude::*;
@@ -23,6 +25,8 @@ pub(crate) struct Inventory {
     pub catalog: Catalog,
     /// One for each entry of the catalog.
     pub seen: Vec<Seen>,
+    /// When the backup's first scan began.
+    pub began: SystemTime,
     /// The ids of the file systems whose stamps count.
     pub volumes: BTreeSet<u64>,
     pub problems: Vec<Problem>,
@@ -36,14 +40,24 @@ pub(crate) struct Seen {
     /// The mount of a directory itself, or of the directory that holds anything else.
     pub mount: u64,
     pub state: State,
+    /// A later scan found it, and it was made during the backup.
+    pub is_new: bool,
+    /// The latest scan did not find its path.
+    pub is_former: bool,
 }
 
 /// What stays the same when a file is renamed. It has a file's time of modification, since inodes are reused.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct Identity {
     pub device: u64,
-    inode: u64,
+    pub inode: u64,
     modified: Option<Time>,
+}
+
+impl Identity {
+    pub fn device_and_inode(self) -> (u64, u64) {
+        (self.device, self.inode)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,7 +78,7 @@ impl Seen {
         let (stamp, modified) = (describe_stamp(stat), Some(entry.modified).filter(|_| !entry.is_directory()));
         let identity = Identity { device: stat.st_dev as u64, inode: stamp.inode, modified };
         let state = if entry.file().is_some() { State::Unread } else { State::Kept };
-        Self { identity, changed: stamp.changed, mount, state }
+        Self { identity, changed: stamp.changed, mount, state, is_new: false, is_former: false }
     }
 }
 
@@ -77,6 +91,17 @@ pub(crate) fn mount_of(directory: impl AsFd, name: &Path) -> io::Result<u64> {
         Ok(about) if about.stx_mask & StatxFlags::MNT_ID.bits() != 0 => Ok(about.stx_mnt_id),
         _ => Ok(statat(&directory, name, flags)?.st_dev as u64),
     }
+}
+
+/// Whether `name` was made before `time`. Where that is not recorded, whether it was last modified before then.
+pub(crate) fn is_older(directory: &OwnedFd, name: &OsStr, entry: &Entry, time: SystemTime) -> bool {
+    let made = match statx(directory, name, AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT, StatxFlags::BTIME) {
+        Ok(about) if about.stx_mask & StatxFlags::BTIME.bits() != 0 => {
+            Time { seconds: about.stx_btime.tv_sec, nanoseconds: about.stx_btime.tv_nsec }
+        }
+        _ => entry.modified,
+    };
+    made.as_nanoseconds() <= time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as i128
 }
 
 impl Inventory {
@@ -119,49 +144,52 @@ impl Inventory {
 
     /// Adds a later scan. A file that has been read under its path is not read again, however it has changed.
     pub fn merge(mut self, mut later: Self) -> Self {
-        let found: HashSet<_> = later.seen.iter().map(|seen| seen.identity).collect();
-        // Each entry with whether the later scan has its path, and the depth of a directory that is one no longer.
+        // `replaced_depth` is that of an entry which is no directory, where the other scan may have found one.
         let (mut merged, mut replaced_depth) = (Vec::new(), None);
         for pair in align(&self.catalog.entries, &later.catalog.entries) {
             let old = pair.0.map(|index| (take(&mut self.catalog.entries[index]), self.seen[index]));
             let new = pair.1.map(|index| (take(&mut later.catalog.entries[index]), later.seen[index]));
             let depth = old.as_ref().or(new.as_ref()).map(|(entry, _)| entry.depth);
             replaced_depth = replaced_depth.filter(|&replaced| depth > Some(replaced));
-            match (old, new) {
-                _ if replaced_depth.is_some() => {}
-                (Some(old), Some(new)) if stands_for(&old, &new) => merged.push((old, true)),
-                (_, Some(new)) => {
-                    replaced_depth = depth.filter(|_| !new.0.is_directory());
-                    merged.push((new, true));
-                }
-                (Some(old), None) if old.0.is_directory() => merged.push((old, false)),
-                (Some(old), None) if old.1.state == State::Kept && !found.contains(&old.1.identity) => {
-                    merged.push((old, false));
-                }
-                _ => {}
-            }
+            let ((entry, seen), is_former) = match (old, new) {
+                _ if replaced_depth.is_some() => continue,
+                (Some(old), Some(new)) if stands_for(&old, &new) => (old, false),
+                (_, Some(new)) => (new, false),
+                (Some(old), None) if old.0.is_directory() || old.1.state == State::Kept => (old, true),
+                _ => continue,
+            };
+            replaced_depth = depth.filter(|_| !entry.is_directory());
+            merged.push((entry, Seen { is_former, ..seen }));
         }
-        // A directory that has gone stays only if something in it does.
-        let (mut kept, mut next_depth) = (Vec::with_capacity(merged.len()), 0);
-        for ((entry, seen), is_there) in merged.into_iter().rev() {
-            let holds_any = next_depth > entry.depth;
-            if is_there || holds_any || !entry.is_directory() {
+        let (entries, seen) = merged.into_iter().unzip();
+        self.problems.append(&mut later.problems);
+        Self { catalog: Catalog::new(entries), seen, ..self }
+    }
+
+    /// Drops the former names of files that have been read under new ones, and former directories that hold nothing.
+    pub fn without_former_names(self) -> Self {
+        let present = self.seen.iter().filter(|seen| seen.state == State::Kept && !seen.is_former);
+        let present: HashSet<_> = present.map(|seen| seen.identity).collect();
+        let (mut kept, mut next_depth) = (Vec::with_capacity(self.seen.len()), 0);
+        for (entry, seen) in self.catalog.entries.into_iter().zip(self.seen).rev() {
+            let is_needed =
+                if entry.is_directory() { next_depth > entry.depth } else { !present.contains(&seen.identity) };
+            if !seen.is_former || is_needed {
                 next_depth = entry.depth;
                 kept.push((entry, seen));
             }
         }
         let (entries, seen) = kept.into_iter().rev().unzip();
-        self.problems.append(&mut later.problems);
         Self { catalog: Catalog::new(entries), seen, ..self }
     }
 }
 
-/// Whether the earlier of two entries of one path is the one to keep.
+/// Whether the earlier of two entries of one path is the one to keep. What an unmounting has uncovered never is.
 fn stands_for((old, was): &(Entry, Seen), (new, is): &(Entry, Seen)) -> bool {
-    let inode = |seen: &Seen| (seen.identity.device, seen.identity.inode);
-    let is_same_file = old.file().is_some() && new.file().is_some() && inode(was) == inode(is);
-    let is_unmounted = old.is_directory() && new.is_directory() && was.mount != is.mount;
-    was.state != State::Gone && (is_same_file || is_unmounted)
+    let is_same_file = old.file().is_some()
+        && new.file().is_some()
+        && was.identity.device_and_inode() == is.identity.device_and_inode();
+    was.state != State::Gone && (is_same_file || was.mount != is.mount)
 }
 
 /// For each path that either list has, in the catalog's order, its index in each.

@@ -22,7 +22,7 @@ use rustix::{
 use crate::{
     Entry, File, Problem, THREADS,
     cursor::{Cursor, open},
-    inventory::State,
+    inventory::{Seen, State, mount_of},
     metadata::{Handle, describe},
     stamps::Stamps,
 };
@@ -38,11 +38,11 @@ const MAX_UNSTATED_BYTES: u64 = 16 << 20;
 /// By default, Linux breaks a lease 45 s after it has asked the holder to give it up.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// A file that is to be read. Reading updates its entry.
+/// A file that is to be read. Reading updates its entry, and what has been seen of it.
 pub(crate) struct Unread<'a> {
     pub entry: &'a mut Entry,
     pub directory: &'a Path,
-    pub state: State,
+    pub seen: Seen,
 }
 
 /// Passes the files' data to `yield_up`. The data begins at offset `place` in the stream; returns the offset of its
@@ -155,9 +155,9 @@ impl<'a, 'b> Reader<'a, 'b> {
         self.output = Output { expected_bytes: files.iter().map(Unread::bytes).sum(), ..Output::default() };
         let mut problems = Vec::new();
         for file in files.iter_mut() {
-            let outcome = self.read_file(file.directory, file.entry);
+            let outcome = self.read_file(file.directory, file.entry, &mut file.seen);
             let path = || file.directory.join(file.entry.os_name());
-            file.state = match outcome {
+            file.seen.state = match outcome {
                 Ok(is_steady) => {
                     problems.extend((!is_steady).then(|| Problem::warning(&path(), "it changed while it was read")));
                     State::Kept
@@ -173,11 +173,18 @@ impl<'a, 'b> Reader<'a, 'b> {
     }
 
     /// Reads one file. Returns false if it changed while it was read.
-    fn read_file(&mut self, directory: &Path, entry: &mut Entry) -> io::Result<bool> {
+    fn read_file(&mut self, directory: &Path, entry: &mut Entry, seen: &mut Seen) -> io::Result<bool> {
         let source = open_to_read(self.cursor.enter(directory)?, entry.os_name())?;
         let stat = fstat(&source)?;
         let mut fresh =
             Entry { depth: entry.depth, attributes: Handle::Open(&source).attributes()?, ..describe(&stat) };
+        let identity = Seen::new(&fresh, &stat, seen.mount).identity;
+        // Another file may have taken its name. But one that an unmounting has uncovered is no successor.
+        if identity.inode != seen.identity.inode && mount_of(self.cursor.enter(directory)?, "".as_ref())? != seen.mount
+        {
+            return Err(ErrorKind::NotFound.into());
+        }
+        seen.identity = identity;
         let file = fresh.file_mut().ok_or_else(|| io::Error::other("it is no longer a regular file"))?;
         let (before, scanned) = (file.clone(), entry.file().and_then(|file| file.stamp));
         // Keep no stamp if the file has changed since the scan: it may have pages that were dirtied after the sync.

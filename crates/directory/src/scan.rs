@@ -6,6 +6,7 @@ use std::{
     io::{self, ErrorKind},
     os::{fd::OwnedFd, unix::ffi::OsStrExt},
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use parking_lot::Mutex;
@@ -16,7 +17,7 @@ use crate::{
     BackupOptions, Catalog, Entry, Kind, Problem,
     catalog::MAX_DEPTH,
     cursor::{Cursor, open},
-    inventory::{Inventory, Seen, State, mount_of},
+    inventory::{Inventory, Seen, State, is_older, mount_of},
     metadata::{Handle, describe, has_proc},
     stamps::{is_from_a_clock, keeps_true_times},
 };
@@ -24,12 +25,15 @@ use crate::{
 /// A directory with more names than this is shared among threads.
 const NAMES_IN_JOB: usize = 512;
 
-pub(crate) fn scan(top: &OwnedFd, options: &BackupOptions) -> io::Result<Inventory> {
+/// `first_began` is when the backup's first scan began, unless this is that one.
+pub(crate) fn scan(top: &OwnedFd, options: &BackupOptions, first_began: Option<SystemTime>) -> io::Result<Inventory> {
+    let began = first_began.unwrap_or_else(SystemTime::now);
     let directory = Cursor::new(top).open_directory("".as_ref())?;
     let stat = fs::fstat(&directory)?;
     let entry = Entry { attributes: Handle::Open(&directory).attributes()?, ..describe(&stat) };
     let seen = Seen::new(&entry, &stat, mount_of(&directory, "".as_ref())?);
-    let scan = Scan { options, device: stat.st_dev, volumes: Mutex::default(), problems: Mutex::default() };
+    let scan =
+        Scan { options, first_began, device: stat.st_dev, volumes: Mutex::default(), problems: Mutex::default() };
 
     // For each depth, a listing of each directory of the depth above. That of a directory which has gone is `None`.
     let mut levels = Vec::new();
@@ -54,7 +58,7 @@ pub(crate) fn scan(top: &OwnedFd, options: &BackupOptions) -> io::Result<Invento
     }
     let (entries, seen) = depth_first(Found { entry, seen, is_entered: true, covered_mount: None }, levels);
     let volumes = scan.volumes.into_inner().into_values().flatten().collect();
-    Ok(Inventory { catalog: Catalog::new(entries), seen, volumes, problems: scan.problems.into_inner() })
+    Ok(Inventory { catalog: Catalog::new(entries), seen, began, volumes, problems: scan.problems.into_inner() })
 }
 
 fn depth_first(first: Found, levels: Vec<Vec<Option<Vec<Found>>>>) -> (Vec<Entry>, Vec<Seen>) {
@@ -80,6 +84,7 @@ fn depth_first(first: Found, levels: Vec<Vec<Option<Vec<Found>>>>) -> (Vec<Entry
 
 struct Scan<'a> {
     options: &'a BackupOptions,
+    first_began: Option<SystemTime>,
     /// The device of the top directory.
     device: u64,
     /// For each device, the id of its file system, if that keeps true times.
@@ -169,8 +174,9 @@ impl Scan<'_> {
             *target = fs::readlinkat(directory, name, Vec::new())?.into_bytes().into();
         }
         let own_mount = if entry.is_directory() { mount_of(directory, name.as_ref())? } else { mount };
+        let is_new = self.first_began.is_some_and(|began| !is_older(directory, name, &entry, began));
         Ok(Some(Found {
-            seen: Seen::new(&entry, &stat, own_mount),
+            seen: Seen { is_new, ..Seen::new(&entry, &stat, own_mount) },
             entry,
             is_entered: !self.options.one_file_system || stat.st_dev == self.device,
             covered_mount: Some(mount).filter(|&mount| mount != own_mount),

@@ -1,9 +1,10 @@
 //! Produces a backup's stream: reads the files, follows those that are renamed meanwhile, and appends the catalog.
 
 use std::{
-    collections::{HashMap, HashSet, hash_map},
+    collections::{HashMap, hash_map},
     io,
     os::fd::OwnedFd,
+    path::PathBuf,
     sync::Arc,
 };
 
@@ -42,6 +43,19 @@ pub(crate) struct Totals {
     pub problems: Vec<Problem>,
 }
 
+/// A file or directory whose path led nowhere when its turn came.
+#[derive(Default)]
+struct Fugitive {
+    path: PathBuf,
+    /// How often that has happened. What is deleted goes only once.
+    escapes: usize,
+    /// It counts as deleted if it is absent from this many more scans. Zero once it has been found.
+    scans_to_go: usize,
+}
+
+/// By device and inode.
+type Fugitives = HashMap<(u64, u64), Fugitive>;
+
 impl Source {
     pub fn run(mut self, mut inventory: Inventory, reused: Reused) -> Result<Totals> {
         self.sent_bytes = reused.subtrees.iter().map(|child| child.subtree.bytes).sum();
@@ -60,21 +74,17 @@ impl Source {
 
     /// Scans again if the tree has changed, and reads what has turned up.
     ///
-    /// A busy tree never stands still, so only what the first scan saw is followed to the end. One more scan finds what
-    /// a move hid from that one. What has gone counts as deleted once it is absent from a scan during which nothing
-    /// changed, or else from two in a row, or three if something has been seen to escape.
+    /// A busy tree never stands still, so only what is older than the backup is followed to the end. One more scan finds
+    /// what a move hid from the first. What has gone counts as deleted once it is absent from a scan during which nothing
+    /// changed, or else from two in a row, or three if it has been seen to move.
     fn follow_changes(&mut self, mut inventory: Inventory) -> Result<Inventory> {
-        let gone = |inventory: &Inventory| -> Vec<_> {
-            inventory.those(State::Gone).map(|it| (inventory.seen[it].identity, inventory.catalog.path(it))).collect()
-        };
-        let mut missing: HashMap<_, _> = gone(&inventory).into_iter().collect();
-        if missing.is_empty() && !inventory.is_stale(&self.top)? {
+        let mut fugitives = Fugitives::new();
+        note_escapes(&inventory, &mut fugitives, 2);
+        if fugitives.is_empty() && !inventory.is_stale(&self.top)? {
             return Ok(inventory);
         }
-        let first_seen: HashSet<_> = inventory.seen.iter().map(|seen| seen.identity).collect();
-        let (mut escaped, mut scans_to_go) = (Vec::new(), 2);
         for _ in 1..MAX_SCANS {
-            let later = scan(&self.top, &self.options)?;
+            let later = scan(&self.top, &self.options, Some(inventory.began))?;
             if later.seen.len() == 1 && rustix::fs::fstat(&self.top).map_err(io::Error::from)?.st_nlink == 0 {
                 return Err(io::Error::other("the directory itself was deleted during the backup").into());
             }
@@ -82,20 +92,24 @@ impl Source {
             inventory = inventory.merge(later);
             // These files may have been written since their file system was synced, so they get no stamps.
             self.read(&mut inventory, None)?;
-            inventory.those(State::Kept).for_each(|index| _ = missing.remove(&inventory.seen[index].identity));
-            let again = Vec::from_iter(gone(&inventory).into_iter().filter(|(it, _)| first_seen.contains(it)));
-            if !again.is_empty() {
-                missing.extend(again.iter().cloned());
-                (escaped, scans_to_go) = (again, 3);
-            } else if is_exact || missing.is_empty() || scans_to_go == 1 {
+            for fugitive in fugitives.values_mut() {
+                fugitive.scans_to_go = if is_exact { 0 } else { fugitive.scans_to_go.saturating_sub(1) };
+            }
+            note_escapes(&inventory, &mut fugitives, 3);
+            // A file is safe under a former name too. But a former directory may lack some of what it held.
+            for (entry, seen) in inventory.catalog.entries.iter().zip(&inventory.seen) {
+                if seen.state == State::Kept && !(seen.is_former && entry.is_directory()) {
+                    fugitives.entry(seen.identity.device_and_inode()).and_modify(|found| found.scans_to_go = 0);
+                }
+            }
+            inventory = inventory.without_former_names();
+            if fugitives.values().all(|fugitive| fugitive.scans_to_go == 0) {
                 return Ok(inventory);
-            } else {
-                scans_to_go -= 1;
             }
         }
-        escaped.retain(|(identity, _)| missing.contains_key(identity));
+        let lost = fugitives.values().filter(|fugitive| fugitive.escapes > 1 && fugitive.scans_to_go > 0);
         let why = "it was moved each time that it was to be read";
-        inventory.problems.extend(escaped.iter().map(|(_, path)| Problem::loss(path, why)));
+        inventory.problems.extend(lost.map(|fugitive| Problem::loss(&fugitive.path, why)));
         Ok(inventory)
     }
 
@@ -126,11 +140,15 @@ impl Source {
             directories.entry(parent).or_insert_with(|| catalog.path(parent));
         }
         let entries = catalog.entries.iter_mut().enumerate().filter(|(index, _)| indexes.binary_search(index).is_ok());
-        let unread = |((_, entry), parent)| Unread { entry, directory: &directories[parent], state: State::Unread };
+        let unread = |((index, entry), parent): ((usize, _), _)| Unread {
+            entry,
+            directory: &directories[parent],
+            seen: seen[index],
+        };
         let mut files: Vec<_> = entries.zip(&parents).map(unread).collect();
         let end = read_all(&self.top, &mut files, stamps, self.sent_bytes, problems, |pieces| self.send(Some(pieces)))?;
-        files.iter().zip(indexes).for_each(|(file, &index)| seen[index].state = file.state);
-        self.totals.read_files += files.iter().filter(|file| file.state == State::Kept).count();
+        files.iter().zip(indexes).for_each(|(file, &index)| seen[index] = file.seen);
+        self.totals.read_files += files.iter().filter(|file| file.seen.state == State::Kept).count();
         self.totals.read_bytes += end - std::mem::replace(&mut self.sent_bytes, end);
         Ok(())
     }
@@ -169,6 +187,19 @@ impl Source {
         self.send(Some(encoded.into_pieces()))?;
         self.send(None)?;
         Ok(Totals { files: kept.count() - 1, problems, ..self.totals })
+    }
+}
+
+/// Notes what has gone since the latest scan saw it, unless it was made during the backup.
+fn note_escapes(inventory: &Inventory, fugitives: &mut Fugitives, scans_to_go: usize) {
+    let gone = inventory.those(State::Gone).map(|index| (inventory.seen[index], index));
+    let gone = gone.filter(|(seen, _)| !seen.is_new && !seen.is_former);
+    // The hard links to one file escape together.
+    for (inode, index) in
+        HashMap::<_, _>::from_iter(gone.map(|(seen, index)| (seen.identity.device_and_inode(), index)))
+    {
+        let fugitive = fugitives.entry(inode).or_default();
+        *fugitive = Fugitive { path: inventory.catalog.path(index), escapes: fugitive.escapes + 1, scans_to_go };
     }
 }
 

@@ -200,6 +200,21 @@ async fn r10_a_base_that_has_a_leaf_at_two_homes_is_healed_at_both() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn r10_a_version_is_healed_by_a_stream_that_would_count_as_small() {
+    let (grid, data) = (grid_with(Placement::Grouped), noise("small", 12_000));
+    // Whether a stream is small depends on the window.
+    let narrow = grid.client();
+    let wide = narrow.with_options(Options { window_bytes: 1 << 20, ..narrow.options() });
+    let old = back_up(&narrow, "ledger", None, &data).await.root;
+    grid.state().blocks.retain(|_, (block, _)| !block.children.is_empty());
+    grid.state().suspects_a_loss = true;
+
+    let options = PutOptions { base_version: Some(old.version), heal: Some(old.clone()), ..PutOptions::default() };
+    wide.put_bytes(&ledger(), data.clone(), options).await.unwrap();
+    assert!(narrow.get_bytes(&old).await.unwrap() == data);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_base_that_is_collected_before_it_is_used_costs_only_time() {
     for placement in PLACEMENTS {
         for moment in ["read", "query", "derive"] {

@@ -5,6 +5,7 @@ use std::{
     io::{BufRead, BufReader, Write},
     os::unix::fs::FileExt,
     thread,
+    time::Duration,
 };
 
 use crate::harness::{Grid, MIB, data, recipe};
@@ -134,4 +135,55 @@ fn a_backup_whose_files_are_unmounted_or_all_deleted_replaces_nothing() {
     let (code, said) = meanwhile(&grid, "backup srv in --replace", delete);
     assert!(code == 1 && said.contains("--allow-empty"), "{said}");
     assert_eq!(contents(&grid, "srv"), "notes:1");
+}
+
+#[test]
+fn what_an_unmounting_uncovers_is_not_taken_for_the_file_that_was_there() {
+    let grid = Grid::up("--nodes 12");
+    grid.shell("mkdir -p in/disk other; echo stale >in/disk/ledger; echo good >other/ledger").succeeds();
+    let unmount = |before| meanwhile_in_a_script(&grid, before, "backup srv in --replace", "umount --lazy in/disk");
+    // After two backups the file need not be read, and so is safe.
+    let Some((code, said)) = unmount("mount --bind other in/disk; gridvault backup srv in; gridvault backup srv in")
+    else {
+        return;
+    };
+    assert_eq!((code, &*contents(&grid, "srv")), (0, "disk/ledger:good"), "{said}");
+    let (code, said) = unmount("mount --bind other in/disk; echo better >other/ledger").unwrap();
+    assert!(code == 1 && said.contains("unmounted"), "{said}");
+    assert_eq!(contents(&grid, "srv"), "disk/ledger:good");
+}
+
+/// Backs a tree up a few times while `work` takes one step after another in it. Every backup must be complete.
+fn back_up_during(grid: &Grid, steps: usize, work: impl Fn(usize)) {
+    // A wide tree takes a while to scan.
+    (0..2000).for_each(|number| fs::create_dir_all(grid.path(&format!("in/still/{number}"))).unwrap());
+    fs::write(grid.path("in/still/file"), "").unwrap();
+    thread::scope(|scope| {
+        let backups = scope.spawn(|| (0..4).for_each(|_| drop(grid.run("backup var in --replace").succeeds())));
+        for step in (0..steps).take_while(|_| !backups.is_finished()) {
+            work(step);
+            thread::sleep(Duration::from_millis(1));
+        }
+    });
+}
+
+#[test]
+fn what_is_deleted_all_through_a_backup_is_no_loss() {
+    let grid = Grid::up("--nodes 12");
+    let at = |folder: &str, number: usize| grid.path(&format!("in/{folder}/{number}"));
+    // An old tree that takes long to delete.
+    (0..3000).for_each(|number| fs::create_dir_all(at("old", number).join("deep")).unwrap());
+    back_up_during(&grid, 3000, |step| fs::remove_dir_all(at("old", step)).unwrap());
+    // Temporary folders, which get each other's inodes.
+    back_up_during(&grid, usize::MAX, |step| {
+        fs::create_dir_all(at("tmp", step + 3).join("deep")).unwrap();
+        drop(fs::remove_dir_all(at("tmp", step)));
+    });
+    // A queue whose old messages move once or twice before they go.
+    grid.shell("mkdir in/waiting in/active in/sent; cd in/waiting; seq 0 2999 | xargs touch").succeeds();
+    back_up_during(&grid, 3000, |step| {
+        fs::rename(at("waiting", step), at("active", step)).unwrap();
+        drop(fs::rename(at("active", step.wrapping_sub(10)), at("sent", step)));
+        drop(fs::remove_file(at("sent", step.wrapping_sub(10))));
+    });
 }
