@@ -254,3 +254,4 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - 256 [A backup stored what an unmounting uncovered](256-backup-stores-what-an-unmounting-uncovers.md)
 - 257 [A backup dropped a folder that moved twice](257-backup-drops-a-folder-that-moves-twice.md)
 - 258 [`--base-version` was ignored for small streams](258-base-version-ignored-for-small-streams.md)
+- 259 [An empty tree that was allowed expired the good backup](259-an-allowed-empty-tree-expires-the-good-backup.md)

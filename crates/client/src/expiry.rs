@@ -35,10 +35,12 @@ impl Policy {
     /// The order is that of writing, as far as it is known. Where dates contradict it, or lie in the future, some clock
     /// was wrong, and nothing says which. So the rules are also applied in the order of the dates, without the
     /// backups that may be dated too late, and without those that may be dated too early. What they keep is kept too.
-    pub fn judge(&self, series: &mut [Root], now_ms: u64) -> Vec<Vec<&'static str>> {
+    ///
+    /// A backup that `is_hollow`, such as a tree without files, is treated as incomplete.
+    pub fn judge(&self, series: &mut [Root], now_ms: u64, is_hollow: impl Fn(&Root) -> bool) -> Vec<Vec<&'static str>> {
         sort_as_written(series);
-        let mut reasons = self.reasons(series);
         let has_several_keys = series.iter().any(|root| root.key != series[0].key);
+        let mut reasons = self.reasons(series, has_several_keys, &is_hollow);
         // The order of one key's versions is certain, so only their periods can be in doubt.
         let policy = Self { last: if has_several_keys { self.last } else { 0 }, ..*self };
 
@@ -60,7 +62,7 @@ impl Policy {
         let mut doubtful: Vec<_> = series.iter().map(|root| has_several_keys && root.time_ms > latest_ms).collect();
         for places in [by_date, not_ahead, not_behind] {
             let roots: Vec<_> = places.iter().map(|&place| series[place].clone()).collect();
-            let kept = policy.reasons_among(&roots, has_several_keys);
+            let kept = policy.reasons(&roots, has_several_keys, &is_hollow);
             places.into_iter().zip(kept).for_each(|(place, reasons)| doubtful[place] |= !reasons.is_empty());
         }
         for (reasons, is_doubtful) in reasons.iter_mut().zip(doubtful) {
@@ -70,11 +72,12 @@ impl Policy {
     }
 
     /// For each backup of a series, oldest first, returns the names of the rules that keep it.
-    fn reasons(&self, series: &[Root]) -> Vec<Vec<&'static str>> {
-        self.reasons_among(series, series.windows(2).any(|pair| pair[0].key != pair[1].key))
-    }
-
-    fn reasons_among(&self, series: &[Root], has_several_keys: bool) -> Vec<Vec<&'static str>> {
+    fn reasons(
+        &self,
+        series: &[Root],
+        has_several_keys: bool,
+        is_hollow: impl Fn(&Root) -> bool,
+    ) -> Vec<Vec<&'static str>> {
         type Period = fn(usize, Date) -> i64;
         let rules: [(&str, usize, Period); 4] = [
             ("last", self.last, |place, _| place as i64),
@@ -93,7 +96,8 @@ impl Policy {
                 let is_among_newest = takes_a_place(&mut with_any);
                 let is_complete = !root.is_incomplete() && !root.metadata.starts_with(DELETE_MARKER);
                 let is_good = is_complete && (root.bytes > 0 || !has_several_keys);
-                let is_kept = if is_good { takes_a_place(&mut with_complete) } else { is_among_newest };
+                let is_kept =
+                    if is_good && !is_hollow(root) { takes_a_place(&mut with_complete) } else { is_among_newest };
                 if is_kept {
                     reasons[place].push(name);
                 }
@@ -158,7 +162,7 @@ mod tests {
     ) -> Vec<u64> {
         let metadata = |hour| if marked.contains(&hour) { mark.into() } else { Default::default() };
         let series: Vec<_> = hours.into_iter().map(|hour| Root { metadata: metadata(hour), ..root(hour) }).collect();
-        let judged = series.iter().zip(policy.reasons(&series));
+        let judged = series.iter().zip(policy.reasons(&series, false, |_| false));
         judged.filter(|(_, reasons)| !reasons.is_empty()).map(|(root, _)| root.version.0).collect()
     }
 
@@ -188,7 +192,7 @@ mod tests {
             root
         };
         let mut series: Vec<_> = (0..30).rev().map(night).collect();
-        let reasons = policy.judge(&mut series, root((1001 + today) * 24).time_ms);
+        let reasons = policy.judge(&mut series, root((1001 + today) * 24).time_ms, |_| false);
         series.iter().zip(reasons).filter(|(_, reasons)| !reasons.is_empty()).map(|(root, _)| root.version.0).collect()
     }
 

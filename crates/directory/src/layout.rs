@@ -13,9 +13,24 @@ const TAIL_BYTES: u64 = 64 << 10;
 /// Bounds memory, since a catalog is read whole and a few blocks can describe a stream of any length. It allows for
 /// some 100 million files.
 const MAX_CATALOG_BYTES: u64 = 8 << 30;
+/// A larger backup is taken to have files. This is room for some 400,000 directories.
+const MAX_HOLLOW_BYTES: u64 = 16 << 20;
 
 pub fn is_directory(root: &Root) -> bool {
     after_mark(root).is_some_and(|rest| rest.is_empty() || rest.starts_with(b" "))
+}
+
+/// Whether `root` is a directory's backup from which no file could be restored, as when its mounts had failed.
+pub async fn is_hollow(client: &Client, root: &Root) -> Result<bool> {
+    use gridvault_client::Error::{Broken, NotAStream};
+    if !is_directory(root) || root.bytes > MAX_HOLLOW_BYTES {
+        return Ok(false);
+    }
+    match Encoded::fetch(client, root).await {
+        Ok(encoded) => Ok(encoded.entries().map_while(Result::ok).all(|entry| entry.is_directory())),
+        Err(Error::Malformed(_) | Error::Grid(Broken(_) | NotAStream)) => Ok(true),
+        Err(error) => Err(error),
+    }
 }
 
 pub(crate) fn after_mark(root: &Root) -> Option<&[u8]> {

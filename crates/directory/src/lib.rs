@@ -30,7 +30,7 @@ pub use backup::{BackedUp, BackupOptions, back_up};
 pub use catalog::{Catalog, Encoded};
 pub use entry::{Attribute, Entry, File, Holes, Kind, Stamp, Time};
 pub use exclusions::{Exclusions, OwnStore};
-pub use layout::{MARK, is_directory};
+pub use layout::{MARK, is_directory, is_hollow};
 pub use restore::{Restored, restore};
 pub use stamps::wait_for_changes;
 

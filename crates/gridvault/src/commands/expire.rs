@@ -1,9 +1,11 @@
 //! `gridvault expire`: deletes the versions that a retention policy does not keep.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_api::{Deletion, Root, is_under, rfc3339};
-use gridvault_client::{DOUBTFUL_DATE, Policy};
+use gridvault_client::{Client, DOUBTFUL_DATE, Policy};
 use serde_json::json;
 
 use super::{
@@ -13,6 +15,7 @@ use super::{
 use crate::connect::GridArgs;
 
 const DELETED_AT_ONCE: usize = 32;
+const READ_AT_ONCE: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,7 +38,7 @@ pub struct Args {
 }
 
 /// A version is kept if any rule keeps it. A complete version is never displaced by an incomplete version, by a delete
-/// marker or, with --together, by an empty version.
+/// marker, by a directory without files or, with --together, by an empty version.
 #[derive(clap::Args)]
 #[group(required = true)]
 struct Keep {
@@ -73,7 +76,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let (mut expired, mut domains) = (Vec::new(), scope.domain_names());
     let (versions, mut doubtful) = (roots.len(), 0);
     for series in roots.chunk_by_mut(|a, b| a.domain == b.domain && (args.together || a.key == b.key)) {
-        let judged = policy.judge(series, now_ms);
+        let judged = judge(client, policy, series, now_ms).await?;
         for (root, mut reasons) in series.iter().zip(judged) {
             doubtful += usize::from(reasons == [DOUBTFUL_DATE]);
             reasons.extend(root.is_locked(now_ms).then_some("locked"));
@@ -105,6 +108,35 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         "Deleted {deleted} and kept {kept}. Garbage collection will free the space; `gridvault gc` does so now."
     ));
     Ok(())
+}
+
+/// A directory without files must displace nothing, and only its catalog tells. So before anything expires, the
+/// catalogs of the backups that are kept are read.
+async fn judge(
+    client: &Client,
+    policy: Policy,
+    series: &mut [Root],
+    now_ms: u64,
+) -> anyhow::Result<Vec<Vec<&'static str>>> {
+    let name = |root: &Root| (root.key.clone(), root.version);
+    let (mut checked, mut hollow) = (BTreeSet::new(), BTreeSet::new());
+    loop {
+        let judged = policy.judge(series, now_ms, |root| hollow.contains(&name(root)));
+        let kept = series.iter().zip(&judged).filter(|(_, reasons)| !reasons.is_empty()).map(|(root, _)| root);
+        let unchecked: Vec<_> = kept.filter(|root| checked.insert(name(root))).collect();
+        if unchecked.is_empty() || !judged.iter().any(Vec::is_empty) {
+            return Ok(judged);
+        }
+        let check = async |root: &Root| {
+            let is_hollow = gridvault_directory::is_hollow(client, root).await;
+            is_hollow.map(|it| it.then(|| name(root))).with_context(|| format!("cannot read {}", named(root)))
+        };
+        let found: Vec<_> = stream::iter(unchecked).map(check).buffered(READ_AT_ONCE).try_collect().await?;
+        if found.iter().all(Option::is_none) {
+            return Ok(judged);
+        }
+        hollow.extend(found.into_iter().flatten());
+    }
 }
 
 async fn decision_line(

@@ -272,6 +272,21 @@ fn an_empty_night_with_a_key_of_its_own_is_never_the_one_to_keep() {
 }
 
 #[test]
+fn a_tree_without_files_is_never_the_one_to_keep() {
+    let grid = Grid::up("");
+    grid.shell("mkdir -p good/data empty/data; echo 1 >good/data/ledger").succeeds();
+    for (night, tree) in (1..).zip(["good", "good", "empty", "empty", "empty"]) {
+        for key in ["srv".into(), format!("nights/{night}")] {
+            grid.run(&format!("backup {key} {tree} --allow-empty")).succeeds();
+        }
+    }
+    grid.run("expire srv --keep-last 1").succeeds();
+    assert_eq!(grid.versions("srv"), [2, 5]);
+    grid.run("expire nights --together --keep-last 1").succeeds();
+    assert_eq!([1, 2, 3, 4, 5].map(|night| grid.versions(&format!("nights/{night}")).len()), [0, 1, 0, 0, 1]);
+}
+
+#[test]
 fn a_time_that_cannot_be_does_not_cost_the_other_files() {
     let grid = Grid::up("");
     fs::create_dir_all(grid.path("in")).unwrap();

@@ -78,7 +78,7 @@ pub fn run(input: &[u8]) {
         held_until_ms: 0,
         annotation: Default::default(),
     };
-    Policy { last: 1, daily: 1, weekly: 1, monthly: 1 }.judge(&mut [root.clone()], 0);
+    Policy { last: 1, daily: 1, weekly: 1, monthly: 1 }.judge(&mut [root.clone()], 0, |_| false);
     simulate(async |world| {
         let (client, start) = (client(world, Arc::new(canned)), start % bytes.max(1));
         let (mut download, mut read) = (client.get(&root, start..u64::MAX), 0);
