@@ -32,3 +32,9 @@ scenario and random run now checks that an open term's first batch follows the m
 **Cost.** The peer protocol is 7, since an older leader cannot start from the new closing number. No file format changes.
 A rescued handover in which a fenced peer lacked the closing batch now always waits for the registry, as any failover
 does; before, it could open one write of the registry sooner. Speed: not measured; nothing is added to a write.
+
+## Attacked
+
+By reading only, and nothing was found. No code does arithmetic on a position's number any more but `next`, and the
+sequencer ends at the closing batch, so `next` never saturates. A disk notes a batch as taken only under the lock that a
+fence takes, and only while it has joined the term. A new term keeps at least 7 of the old peers.

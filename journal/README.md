@@ -255,3 +255,4 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - 257 [A backup dropped a folder that moved twice](257-backup-drops-a-folder-that-moves-twice.md)
 - 258 [`--base-version` was ignored for small streams](258-base-version-ignored-for-small-streams.md)
 - 259 [An empty tree that was allowed expired the good backup](259-an-allowed-empty-tree-expires-the-good-backup.md)
+- 263 [One block that cannot be decoded stops the repair of its container](263-one-bad-block-stops-repair.md) (open)

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use gridvault_api::NewBlock;
+use gridvault_api::{AdminCommand, NewBlock};
 use gridvault_block::Compressed;
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
-use gridvault_wire::peer::Fill;
+use gridvault_wire::peer::{CheckLog, Fill};
 
 use crate::{address_above, grid, is_offered, leaf, parent_of, receipt, write};
 
@@ -115,4 +115,26 @@ fn r10_a_recorded_loss_does_not_spread_while_no_coordinator_runs() {
     assert!(grid.status().lost_blocks > 0);
     grid.back_up("tuesday", &content);
     assert_eq!(grid.restore("tuesday"), Ok(content));
+}
+
+#[test]
+fn r10_a_recorded_loss_does_not_spread_while_other_work_holds_up_the_next_survey() {
+    let grid = grid();
+    grid.expect_losses(true);
+    let (peers, child) = (grid.peers(), new_leaf(&grid));
+    write(&grid, &peers[0], &child).unwrap();
+    let parent = parent_of(receipt(&grid, &peers[0], child.address));
+    write(&grid, &peers[0], &parent).unwrap();
+    // The first scrub closes the container.
+    grid.execute(AdminCommand::Scrub);
+    grid.settle();
+    grid.rot_containers(&peers[1..7]);
+    let slow = peers[11].clone();
+    grid.hold(Leg::Request, move |to, _: CheckLog| to == slow);
+    grid.execute(AdminCommand::Scrub);
+    grid.wait(Duration::from_secs(20));
+    assert!(!is_offered(&grid, &peers[0], child.address), "the scrub has yet to find the loss");
+    assert!(!is_offered(&grid, &peers[0], parent.address));
+    let status = grid.status();
+    assert_eq!((status.lost_blocks, status.margin.nodes), (1, 0));
 }

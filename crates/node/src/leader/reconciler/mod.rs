@@ -252,15 +252,21 @@ impl Reconciler {
         self.woken.notify_one();
     }
 
-    /// The last survey, for the leader's report, brought up to date with the strays and suspects found since.
+    /// The last survey, brought up to date with the strays, suspects and losses found since. The next survey waits for
+    /// all the tasks that are under way, which can take minutes.
     pub fn last_survey(&self) -> Option<Survey> {
         let strays = self.strays.lock().wanted();
         let has_leads = !strays.is_empty() || !self.suspects.lock().is_empty();
-        self.survey.lock().clone().map(|survey| Survey {
-            check_pending: survey.check_pending || has_leads,
-            strays,
-            ..survey
-        })
+        let mut survey = self.survey.lock().clone()?;
+        if survey.lost_blocks == 0
+            && let Some(Snapshot { state, .. }) = self.chain.snapshot()
+            && state.index.damaged().any(|(_, damage, _)| damage == Damage::Lost)
+        {
+            let recorded = self.possible_losses(&state, self.chain.in_map().as_ref().unwrap_or(&self.chain.supernode));
+            survey.lost_blocks = recorded.iter().map(|loss| loss.blocks).sum();
+            survey.possible_losses.extend(recorded);
+        }
+        Some(Survey { check_pending: survey.check_pending || has_leads, strays, ..survey })
     }
 
     /// See [`Survey::unconfirmed_blocks`].
