@@ -1,0 +1,79 @@
+//! Compaction, splits and repair must go at about the speed of the budget, however many supernodes want it (R13).
+//!
+//! Sizes are scaled down by 4,096: the containers stand for the usual 64 MiB, and 256 bytes a second for 1 MiB/s.
+
+use std::time::Duration;
+
+use gridvault_api::{AdminCommand, Health};
+use gridvault_block::Epoch;
+use gridvault_sim::{Leg, Shape, SimGrid};
+use gridvault_wire::peer::Fill;
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn shape() -> Shape {
+    let mut shape = Shape::default();
+    (shape.settings.slots_per_node, shape.settings.container_bytes) = (12, 16 << 10);
+    // No checkpoints, since those are not to scale.
+    shape.settings.checkpoint_after_bytes = 4 << 20;
+    shape
+}
+
+fn set_budget(grid: &SimGrid, bytes_per_second: u64) {
+    grid.execute(AdminCommand::SetBudget { bytes_per_second });
+    grid.wait(Duration::from_secs(2));
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn compaction_goes_at_about_the_speed_of_the_budget() {
+    const BUDGET: u64 = 512;
+    let mut shape = shape();
+    shape.settings.epoch_every = MINUTE;
+    let grid = SimGrid::new(1, shape);
+    for _ in 0..12 {
+        // At once, so that they share containers.
+        let backups = ["kept", "old"].map(|name| grid.begin_back_up(name, &grid.data(128 << 10), Duration::ZERO));
+        backups.into_iter().for_each(|backup| drop(grid.finish(backup).unwrap()));
+    }
+    grid.delete("old");
+
+    // The rounds run at full speed, and only the compaction meets the small budget.
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    let killed = Epoch(grid.epoch().0 + 5);
+    grid.wait_for_map(|map| map.collection.epoch >= killed);
+    grid.wait(Duration::from_secs(5));
+    set_budget(&grid, BUDGET);
+    grid.let_go();
+
+    // As much is live as is garbage. Each of its 12 fragments is read and written once, by one of the nodes.
+    let before = grid.status().collection.garbage_bytes;
+    let minutes = (before * 12 / 9 * 2 / grid.nodes().len() as u64 / BUDGET).div_ceil(60);
+    (0..3 * minutes).for_each(|_| grid.wait(MINUTE));
+    let percent = 100 * grid.status().collection.garbage_bytes / before;
+    assert!(
+        percent < 33,
+        "the budget allows for it all in {minutes} minutes; after three times that, {percent}% is left"
+    );
+}
+
+/// If no work is done in vain, this takes under 40 minutes.
+#[test]
+#[ignore = "a known issue"]
+fn a_node_that_dies_while_the_grid_grows_is_rebuilt() {
+    let mut shape = shape();
+    shape.settings.rebuild_after = Duration::from_secs(10);
+    let grid = SimGrid::new(1, shape);
+    (0..24).for_each(|_| drop(grid.back_up("kept", &grid.data(128 << 10))));
+    grid.settle();
+    set_budget(&grid, 1024);
+    (0..16).for_each(|_| grid.add_node());
+    grid.wait_for_map(|map| map.supernodes.len() >= 32);
+    grid.wait(Duration::from_secs(30));
+    grid.destroy(&grid.peers()[3..4]);
+    let is_healthy_a_minute_later = |_| {
+        grid.wait(MINUTE);
+        grid.status().health == Health::Healthy
+    };
+    assert!((0..80).any(is_healthy_a_minute_later), "after 80 minutes the grid is still {:?}", grid.status().health);
+}
