@@ -25,3 +25,10 @@ Three older scenarios expected full disks to fail or to hide their journals' fra
 and more for a large map. A commit makes one more `statvfs`, and a mount a few more syncs. While a disk overflows, each
 commit writes all of the overflow twice. Speed was not measured. [operations.md](../docs/operations.md#a-full-grid) says
 what still waits.
+
+**Attacked.** A replay applied the overflow without first making it durable, so a kill and then a power cut could leave
+half of a commit. It now does (`an_overflow_that_a_killed_process_left_unsynced…` in the journal's unit tests). A mount
+read the disk's id before the journal, so a new id that was only in the overflow was missed, and could turn up at a later
+restart (`a_new_id_that_is_only_in_the_overflow…`). What held: a bad sector in either copy
+(`r13_a_deletion_in_the_overflow_outlasts…`); a grid of d86f5c5 that was killed under load and then upgraded; that
+program's refusal of the new disks; and `inspect` and `recover.py` on disks that overflow.

@@ -20,3 +20,8 @@ their containers lack. After a power cut, that can be as much as the kernel had 
 A file system that copies on write may refuse even the writes in
 place, and the disk then stays failed until there is space. On Btrfs the journal and its overflow are marked NOCOW, but
 containers are not, and the last direct write is written again too.
+
+**Attacked.** A disk that started with no space and a corrupt promise counted as sound, but refused every term of that
+chain, even once it had space. It now counts as failed, and so is mounted again until it can take a new id
+(`r13_a_disk_that_starts_with_no_space_and_a_corrupt_promise…`). The older test that a failed disk's word proves no loss
+had come to expect a good read, so `a_block_is_not_called_lost_on_the_word_of_disks_that_have_failed` now guards that.

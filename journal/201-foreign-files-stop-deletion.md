@@ -16,3 +16,9 @@ report of an earlier write that was lost.
 Disks that share a file system do not count each other's ballast as free, so they can be full a sixth sooner. With
 ballast, each write makes a `statvfs`. Speed was not measured. [operations.md](../docs/operations.md#a-full-grid) says
 when there is no ballast, or too little.
+
+**Attacked.** A collection ends with a whole new checkpoint if enough of the old one is stale. The ballast had no room for
+that, so `gc` never returned, as the test above came to show. The ballast is now larger by the size of the disk's logs and
+checkpoints, up to half of the free space. Also, the ballast and the overflow could vouch for a device that answers no
+reads: on ext4, a direct read of space that has never been written does not reach the device. They no longer count
+(`space_that_is_only_set_aside…` in the journal's unit tests).

@@ -187,6 +187,8 @@ fn r13_disks_that_other_files_have_filled_are_reported_and_recover_once_those_ar
         let ledger = grid.data(5_000);
         grid.back_up("ledger", &ledger);
         grid.back_up("old", &grid.data(360_000));
+        // This takes the ballast, so that the disks have no more space than the fault leaves them.
+        grid.inject_disk_fault(&grid.nodes(), DiskFault::KeptFull);
         grid.delete("old");
         grid.wait(Duration::from_secs(3));
         let blocks = grid.status().blocks;

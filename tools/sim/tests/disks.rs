@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::AdminCommand;
+use gridvault_api::{AdminCommand, Error};
 use gridvault_protocol::state::State;
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
@@ -149,6 +149,27 @@ fn a_block_is_not_called_lost_while_its_fragments_are_in_journals_that_cannot_be
     assert_eq!(read, Ok(()));
     grid.calm();
     assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+#[test]
+fn a_block_is_not_called_lost_on_the_word_of_disks_that_have_failed() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (peers, term) = (grid.peers(), grid.supernode().term);
+    let past = grid.snapshot(&peers[1..4]);
+    let leaf = grid.first_leaf(&grid.back_up("monday", &grid.data(2_000)));
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    grid.roll_back(past);
+    grid.inject_disk_fault(&peers[1..4], DiskFault::Failing(1.0));
+    grid.revive(&peers[1..4]);
+    grid.wait_for_map(|_| grid.supernode().term > term);
+    grid.wait(Duration::from_secs(3));
+    grid.destroy(&peers[4..5]);
+    grid.wait(Duration::from_secs(3));
+    grid.forget_accepting_loss(&peers[4..5]);
+    grid.wait(Duration::from_secs(3));
+
+    let read = grid.call(&peers[0], async |gateway| gateway.read(vec![leaf]).await.map(drop));
+    assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
 }
 
 #[test]

@@ -145,3 +145,37 @@ fn r13_backups_are_deleted_and_compacted_after_another_program_has_taken_all_the
     assert_no_disk_has_failed(&grid);
     assert_eq!(grid.restore("kept"), Ok(contents[0].1.clone()));
 }
+
+#[test]
+fn r13_a_disk_that_starts_with_no_space_and_a_corrupt_promise_is_of_use_again_once_it_has_space() {
+    let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+    let (node, backups) = (&grid.peers()[1..2], [("ledger".to_owned(), grid.data(3_000))]);
+    grid.wait(A_MOMENT);
+    grid.back_up(&backups[0].0, &backups[0].1);
+    grid.lose_all_unsynced(node);
+    grid.spoil(node, "promise", 0);
+    grid.inject_disk_fault(node, DiskFault::KeptFull);
+    grid.revive(node);
+    grid.wait(A_MOMENT);
+    grid.assert_reached("a mount without a replay");
+    assert_all_restore(&grid, &backups);
+    grid.calm();
+    grid.wait_until_healthy();
+    assert_recovers(&grid, &backups);
+}
+
+#[test]
+fn r13_a_deletion_in_the_overflow_outlasts_a_bad_sector_in_either_copy() {
+    for copy in ["overflow/0", "overflow/1"] {
+        let (grid, backups) = grid_with_backups(12);
+        grid.inject_disk_fault(&grid.nodes(), DiskFault::KeptFull);
+        grid.delete(&backups[0].0);
+        grid.lose_all_unsynced(&grid.nodes());
+        grid.spoil(&grid.nodes(), copy, 0);
+        grid.revive(&grid.nodes());
+        assert_all_restore(&grid, &backups[1..]);
+        assert!(grid.restore(&backups[0].0).is_err());
+        assert_recovers(&grid, &backups[1..]);
+        assert!(grid.restore(&backups[0].0).is_err());
+    }
+}

@@ -35,8 +35,7 @@ impl Promise {
     /// Stands for a promise that cannot be read. It refuses every term.
     pub const UNKNOWN: Self = Self { term: Term(u64::MAX), fenced: true };
 
-    /// Only a disk that has failed or has no space is mounted with a corrupt promise. It then takes part in no term of
-    /// the chain.
+    /// Only a disk that has failed is mounted with a corrupt promise. It then takes part in no term of the chain.
     pub fn decode(file: &[u8]) -> Self {
         if file.is_empty() { Self::default() } else { frame::decode_either(file).unwrap_or(Self::UNKNOWN) }
     }

@@ -10,7 +10,8 @@ use super::{
 
 /// A file system with so much free space is not about to fill, and needs no ballast.
 const ROOMY_BYTES: u64 = 8 << 30;
-/// The ballast is at most `1 / N` of the disk's data, since many disks may share one file system.
+/// Besides room for a checkpoint, the ballast is at most `1 / N` of the disk's data, since many disks may share one file
+/// system.
 const SHARE_OF_DATA: u64 = 5;
 
 impl Volume {
@@ -22,13 +23,15 @@ impl Volume {
     pub(super) fn adjust_ballast(&self) {
         let _alone = self.changing_ballast.lock();
         let (bytes, free_bytes) = (self.ballast_bytes(), self.space().free_bytes);
-        let wanted = self.margin(LEFT_BY_BATCHES).min(self.used_bytes() / SHARE_OF_DATA);
+        let for_containers = self.margin(LEFT_BY_BATCHES).min(self.used_bytes() / SHARE_OF_DATA);
+        // A collection ends with a whole new checkpoint beside the old one.
+        let wanted = for_containers + self.state_bytes().min(free_bytes / 2);
         if free_bytes < ROOMY_BYTES && wanted > bytes + bytes / 8 {
             // Less than a rewrite must leave free would be of no use.
             if self.free_bytes_beyond(LEFT_BY_CONTAINERS) > wanted && !self.is_overflowing() {
                 self.allocate(FileName::Ballast, wanted);
             }
-        } else if wanted < bytes / 2 {
+        } else if for_containers + self.state_bytes() < bytes / 2 {
             self.shrink_ballast_to(wanted);
         }
     }

@@ -52,7 +52,7 @@ pub fn read_identity(volume: &Volume) -> io::Result<Option<DiskId>> {
     Ok(frame::decode_either(&bytes).ok().map(|Identity { disk, .. }| disk))
 }
 
-/// The contents of each chain's promise file, which may be corrupt only on a disk that has failed or has no space.
+/// The contents of each chain's promise file, which may be corrupt only on a disk that has failed.
 pub type Promises = BTreeMap<Prefix, Vec<u8>>;
 
 /// Returns the disk's `known` id, or gives it the `fresh` id if it has none or a promise file is corrupt. A disk that
@@ -62,6 +62,10 @@ pub type Promises = BTreeMap<Prefix, Vec<u8>>;
 pub(super) fn keep_or_renew(volume: &Volume, known: Option<DiskId>, fresh: DiskId) -> io::Result<(DiskId, Promises)> {
     let mut promises = read_promises(volume)?;
     let is_corrupt = |_: &Prefix, bytes: &mut Vec<u8>| frame::decode_either::<()>(bytes).is_err();
+    if volume.is_overflowing() && promises.iter_mut().any(|(chain, bytes)| is_corrupt(chain, bytes)) {
+        // Only a mount gives a new id, and only a disk that has failed is mounted again.
+        volume.fail(io::Error::new(io::ErrorKind::StorageFull, "it needs a new id, and has no space for one"));
+    }
     if let Some(id) = known.filter(|_| volume.failure().is_some() || volume.is_overflowing()) {
         return Ok((id, promises));
     }

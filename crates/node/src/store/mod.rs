@@ -101,6 +101,8 @@ impl Store {
                     unreplayed = do_without_replay(&volume, failure, &limits)?;
                 }
             }
+            // The journal may have had a new id.
+            let known = known.and(read_identity(&volume)?).or(known);
             let (id, promises) = identity::keep_or_renew(&volume, known, fresh)?;
             overflow::allocate(&volume, true);
             volume.adjust_ballast();

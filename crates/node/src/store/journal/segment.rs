@@ -242,7 +242,12 @@ pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
         touched.insert(edit.name());
         edit.apply(volume)
     })?;
-    for edit in Overflow::load(volume)?.edits() {
+    let overflowed = Vec::from_iter(Overflow::load(volume)?.edits());
+    if !overflowed.is_empty() {
+        // Its last commit may have missed its sync too.
+        overflow::secure(volume)?;
+    }
+    for edit in overflowed {
         touched.insert(edit.name());
         edit.apply(volume)?;
     }

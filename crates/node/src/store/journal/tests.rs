@@ -281,3 +281,42 @@ fn either_copy_of_the_overflow_will_do_and_a_replay_empties_both() {
         assert_eq!(volume.read_all(FileName::Map).unwrap(), b"new");
     }
 }
+
+#[test]
+fn an_overflow_that_a_killed_process_left_unsynced_is_made_durable_before_it_is_replayed() {
+    let folder = tempfile::tempdir().unwrap();
+    let cache = OsDisk::open(folder.path()).unwrap().files();
+    let files = Arc::new(Watched { cache, dirty: Mutex::default(), synced: Mutex::default() });
+    let volume = Volume::open(files.clone(), Arc::default()).unwrap();
+    overflow::allocate(&volume, true);
+    let frame = gridvault_protocol::frame::encode(&Edit::replace(FileName::Map, "new"));
+    volume.write(FileName::Overflow(0), 0, &frame).unwrap();
+    replay(&volume, &Limits::default()).unwrap();
+    assert!(files.synced.lock().starts_with(&frame[..4]) && volume.read_all(FileName::Map).unwrap() == b"new");
+}
+
+#[tokio::test]
+async fn a_new_id_that_is_only_in_the_overflow_counts_from_the_next_mount() {
+    let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
+    let identity = |disk: u64| gridvault_protocol::frame::encode_twice(&(6u32, disk));
+    let (volume, mut saved) = (volume_in(&folder), Overflow::default());
+    volume.write(FileName::Identity, 0, &identity(77)).unwrap();
+    overflow::allocate(&volume, true);
+    saved.add(&volume, &Edit::replace(FileName::Identity, identity(78)), false).unwrap();
+    saved.save(&volume).unwrap();
+    drop(volume);
+    let disk = OsDisk::open(folder.path()).unwrap();
+    let (store, _) = Store::open(&tasks, disk, None, Limits::default(), Arc::default()).await.unwrap();
+    assert_eq!(store.id.0, 78);
+}
+
+#[test]
+fn space_that_is_only_set_aside_does_not_show_that_the_device_answers_reads() {
+    let folder = tempfile::tempdir().unwrap();
+    let volume = volume_in(&folder);
+    overflow::allocate(&volume, true);
+    volume.allocate(FileName::Ballast, 4096);
+    assert!(!volume.answers_reads());
+    volume.write(FileName::Map, 0, b"abc").unwrap();
+    assert!(volume.answers_reads());
+}
