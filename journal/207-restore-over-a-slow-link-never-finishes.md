@@ -47,3 +47,16 @@ first after a broken connection; not measured. A frozen gateway was left after 2
 A frozen client whose socket is not full keeps its connection for ten minutes, not
 30 s, and with it any reply that waits for its HTTP/2 window.
 `PulseReply` has a new field. With an older gateway, uploads are timed as before.
+
+## Attacked
+
+- **A revoked token kept the S3 endpoint's memory.** An XML body may now trickle for a day and a half, and the grid was
+  asked about its token only at the start. So revoking a token that held three quarters of the memory freed none. Now the
+  endpoint asks every 10 s while it waits for a body, which costs a lookup. The test is
+  `test_a_revocation_ends_the_requests_whose_bodies_are_awaited`.
+- **The endpoint took its own wait for the client's silence.** If a handler waited two minutes for the grid, and the body
+  came in small frames, the request failed with `RequestTimeout`. The test is in `s3/http/incoming.rs`.
+- **The theme's check** excused any timeout once the grid had refused one write. Now the timeout must name that refusal.
+
+Read and not changed: a gRPC request that has stopped keeps its memory while other bytes arrive on its connection, but
+a revocation closes that. A write that is told `Stalled` does not time out while others keep its connection congested.

@@ -90,11 +90,11 @@ impl Body {
         // Reserve memory only once some data has arrived, so that a large Content-Length alone holds none. An
         // `aws-chunked` body reserves first, since a single chunk may need it all.
         let must_show = self.is_large() && !self.headers.contains_key("x-amz-decoded-content-length");
-        let first = if must_show { self.next_piece(FIRST_PIECE_BYTES, &mut digests).await? } else { None };
+        let first = if must_show { self.next_piece(caller, FIRST_PIECE_BYTES, &mut digests).await? } else { None };
         let (client, _reservation) = caller.memory.transfer(&caller.client, self.bytes).await?;
         let range = offset..offset.saturating_add(self.bytes);
         let rest = stream::try_unfold((&mut self, &mut digests), |(body, digests)| async {
-            let piece = body.next_piece(PIECE_BYTES, digests).await.map_err(io::Error::other)?;
+            let piece = body.next_piece(caller, PIECE_BYTES, digests).await.map_err(io::Error::other)?;
             Ok(piece.map(|piece| (piece, (body, digests))))
         });
         let pieces = stream::iter(first.map(Ok)).chain(rest);
@@ -117,8 +117,13 @@ impl Body {
         checksum.map_or(Ok(()), |checksum| checksum.check(&self.headers).and(checksum.check(&trailers)))
     }
 
-    async fn next_piece(&mut self, most_bytes: usize, digests: &mut Digests) -> S3Result<Option<Bytes>> {
-        let piece = self.gather(most_bytes).await?;
+    async fn next_piece(
+        &mut self,
+        caller: &Caller,
+        most_bytes: usize,
+        digests: &mut Digests,
+    ) -> S3Result<Option<Bytes>> {
+        let piece = caller.until_revoked(self.gather(most_bytes)).await?;
         if let Some(piece) = &piece {
             digests.update(piece.clone()).await?;
         }

@@ -13,12 +13,13 @@ use hyper::{
 };
 use parking_lot::Mutex;
 use s3s::{
-    S3Result,
+    S3ErrorCode, S3Result,
     access::{S3Access, S3AccessContext},
     auth::{S3Auth, SecretKey},
     dto::Owner,
     s3_error,
 };
+use tokio::time::sleep;
 
 use crate::{
     Connect, MAX_XML_BYTES,
@@ -35,6 +36,8 @@ const MAX_IDLE: usize = 256;
 const LANES: usize = 4;
 /// The memory reserved for a request that is not streamed: enough for a page of a listing, or a small XML body.
 const REQUEST_BYTES: u64 = 1 << 20;
+/// How often the grid is asked about a token while one of its requests waits for its body.
+const ASK_EVERY: Duration = Duration::from_secs(10);
 
 /// The sender of a request, with its clients of the grid. They all carry the token's serial number and domain, so they
 /// stop working when it is revoked.
@@ -112,6 +115,29 @@ impl Caller {
         }
     }
 
+    /// Fails if the grid refuses the token.
+    async fn ask_grid(&self) -> S3Result<()> {
+        self.records_client.look_up(&names::bucket("")?, None).await.if_found().map(drop)
+    }
+
+    /// Waits for a body that may trickle for hours, but not after its token has been revoked.
+    pub async fn until_revoked<T>(&self, reading: impl Future<Output = S3Result<T>>) -> S3Result<T> {
+        let revocation = async {
+            loop {
+                sleep(ASK_EVERY).await;
+                match self.ask_grid().await {
+                    Err(error) if *error.code() == S3ErrorCode::AccessDenied => return error,
+                    _ => {}
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            read = reading => read,
+            denied = revocation => Err(denied),
+        }
+    }
+
     /// A change that stores `record` as the metadata of a root with no data.
     pub async fn record_change(&self, key: &Key, record: &(impl Record + Sync)) -> S3Result<Change> {
         let (metadata, receipt) = (record.encode()?, self.records_client.store(key, stream::empty()).await.s3()?);
@@ -177,7 +203,7 @@ impl S3Access for Callers {
 
         if !is_streamed && document_bytes > 0 {
             // Ask the grid first. Otherwise a revoked token could still hold memory, by sending its body slowly.
-            caller.records_client.look_up(&names::bucket("")?, None).await.if_found()?;
+            caller.ask_grid().await?;
         }
 
         let extensions = request.extensions_mut();
@@ -185,8 +211,8 @@ impl S3Access for Callers {
         if !is_streamed {
             extensions.insert(Arc::new(caller.memory.reserve(REQUEST_BYTES + 4 * document_bytes).await?));
         }
-        extensions.insert(caller);
+        extensions.insert(caller.clone());
         let body = extensions.remove::<SharedBody>().ok_or_else(|| s3_error!(InternalError))?;
-        check_document(operation, body_kind, request.headers(), &body).await
+        caller.until_revoked(check_document(operation, body_kind, request.headers(), &body)).await
     }
 }

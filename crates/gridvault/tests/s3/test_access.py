@@ -180,6 +180,21 @@ class Hostile(Case):
         self.assertEqual(roots(self.bucket), [])
         self.assertEqual((chunked(b"4\r\ntext\r\n" + trailer), self.get("a")), ("200", b"text"))
 
+    def test_a_revocation_ends_the_requests_whose_bodies_are_awaited(self):
+        name, _, env = new_token("--role", "write")
+        signer = S3SigV4Auth(Credentials(env["AWS_ACCESS_KEY_ID"], env["AWS_SECRET_ACCESS_KEY"]), "s3", "us-east-1")
+        signer.payload = lambda _: "UNSIGNED-PAYLOAD"
+        url, replies = env["AWS_ENDPOINT_URL"], []
+        for method, path in [("PUT", f"/{self.bucket}/slow"), ("POST", f"/{self.bucket}?delete")]:
+            signer.add_auth(request := AWSRequest(method, url + path, {"Content-Length": str(2 * MIB)}))
+            lines = [f"{method} {path} HTTP/1.1", f"Host: {urllib.parse.urlsplit(url).netloc}", "Expect: 100-continue"]
+            lines += [f"{name}: {value}" for name, value in request.headers.items()]
+            (connection := self.open()).sendall("\r\n".join(lines + ["", ""]).encode())
+            replies.append(reply := connection.makefile("rb"))
+            self.assertEqual((reply.readline()[9:12], reply.readline()), (b"100", b"\r\n"))
+        gridvault("token", "revoke", name)
+        self.assertEqual([reply.readline()[9:12] for reply in replies], [b"403", b"403"])
+
     def test_garbage_and_dawdlers_harm_nobody(self):
         for number in range(300):
             self.open().sendall([b"", b"GET / HTTP/1.1\r\nHost", os.urandom(3000)][number % 3])

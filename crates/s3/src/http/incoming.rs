@@ -55,6 +55,8 @@ struct State {
     deadline: Option<Pin<Box<Sleep>>>,
     /// What has arrived since the deadline was set.
     recent_bytes: usize,
+    /// When the handler took the last frame, unless it has since asked for the next.
+    taken: Option<Instant>,
     /// The client sent `Expect: 100-continue`, and sends nothing until the body is first read.
     is_held_back: bool,
     has_ended: bool,
@@ -73,6 +75,7 @@ impl Shared {
             most_backlog_bytes,
             deadline: None,
             recent_bytes: 0,
+            taken: None,
             is_held_back,
             has_ended,
             read_ahead: None,
@@ -133,9 +136,14 @@ impl Body for Shared {
         }
         state.is_held_back = false;
         let deadline = state.deadline.get_or_insert_with(|| Box::pin(sleep(SILENCE_TIMEOUT)));
+        let taken = state.taken.take();
         if state.recent_bytes >= LEAST_BYTES {
             state.recent_bytes = 0;
             deadline.as_mut().reset(Instant::now() + SILENCE_TIMEOUT);
+        } else if let Some(taken) = taken {
+            // The handler may have waited for the grid, which is not the client's silence.
+            let later = deadline.deadline() + taken.elapsed();
+            deadline.as_mut().reset(later);
         }
         let frame = match Pin::new(&mut state.body).poll_frame(context) {
             Poll::Pending => {
@@ -153,6 +161,7 @@ impl Body for Shared {
         // `s3s` reads only the trailers inside an `aws-chunked` body, and would ignore a checksum in an HTTP trailer.
         let data = frame.data_ref().ok_or_else(|| io::Error::other("HTTP trailers are not supported"))?;
         state.recent_bytes += data.len();
+        state.taken = Some(Instant::now());
         let bytes = FRAME_BYTES + data.len();
         Poll::Ready(Some(match state.backlog.0.fetch_add(bytes, Relaxed) < state.most_backlog_bytes {
             true => Ok(frame),
@@ -203,5 +212,26 @@ mod tests {
     async fn a_body_may_take_as_long_as_a_slow_link_needs_but_may_not_drip() {
         assert!(is_taken(4 << 10).await);
         assert!(!is_taken(100).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_time_that_a_handler_spends_on_the_grid_is_not_its_clients_silence() {
+        let ((mut client, server), frames) = (tokio::io::duplex(1 << 20), &Mutex::new(0));
+        let answer = service_fn(async |request: Request<Incoming>| {
+            let mut body = Shared::new(&HeaderMap::new(), request.into_body());
+            while let Some(Ok(_)) = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await {
+                *frames.lock() += 1;
+                if *frames.lock() == 1 {
+                    sleep(2 * SILENCE_TIMEOUT).await;
+                }
+            }
+            Err::<Response<String>, _>("done")
+        });
+        let send = async {
+            client.write_all(b"PUT / HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n").await?;
+            client.write_all(b"1\r\na\r\n1\r\nb\r\n1\r\nc\r\n1\r\nd\r\n0\r\n\r\n").await
+        };
+        let _ = tokio::join!(http1::Builder::new().serve_connection(TokioIo::new(server), answer), send);
+        assert_eq!(*frames.lock(), 4);
     }
 }
