@@ -20,3 +20,9 @@ no connection of their own. R14 and `--postpone-at-most` are as they were.
 **Cost.** A frozen client holds up one epoch for all of `--postpone-at-most`, not 3.5 s. A backup that holds no receipt
 yet makes a call a second too. `PostponeRequest` has a new field. A renewal still takes two round trips behind three
 writes. Below about 100 kbit/s for each backup that can exceed 30 s, and `gc` then needs a longer `--postpone-at-most`.
+
+## Attacked
+
+Backups that share a connection, as at an S3 endpoint, share its postponements. One that ended withdrew them, though
+another's call was still on its way over a slow link. Now only the last call to end arranges the withdrawal. The test is
+`a_backup_that_ends_withdraws_no_postponement_of_another_on_its_connection`, in `grpc`.

@@ -39,22 +39,40 @@ pub struct Remote {
     congested_bytes: Arc<AtomicU64>,
     broken_calls: AtomicU64,
     withdrawals: Postponing,
+    /// The epoch of each postponement that is on its way.
+    postponing: Mutex<Vec<Epoch>>,
     /// The latest attempt to connect. Calls that are made while it is in progress share its outcome.
     attempt: Mutex<Arc<OnceCell<Result<Connection>>>>,
 }
 
-/// Arranges for a postponement to be withdrawn, however its call ends.
+/// Arranges for a postponement to be withdrawn, however its call ends, unless another backup's call is still on its way.
 struct Withdrawal<'a> {
-    withdrawals: &'a Postponing,
+    remote: &'a Remote,
     blocks: BlocksClient<Connection>,
     oldest: Epoch,
 }
 
+impl<'a> Withdrawal<'a> {
+    fn new(remote: &'a Remote, blocks: BlocksClient<Connection>, oldest: Epoch) -> Self {
+        let mut postponing = remote.postponing.lock();
+        postponing.push(oldest);
+        remote.withdrawals.cancel(oldest);
+        Self { remote, blocks, oldest }
+    }
+}
+
 impl Drop for Withdrawal<'_> {
     fn drop(&mut self) {
+        let mut postponing = self.remote.postponing.lock();
+        if let Some(own) = postponing.iter().position(|oldest| *oldest == self.oldest) {
+            postponing.swap_remove(own);
+        }
+        if postponing.contains(&self.oldest) {
+            return;
+        }
         let mut blocks = self.blocks.clone();
         let request = proto::PostponeRequest { oldest: self.oldest.0, span: Span::Withdrawn.into() };
-        self.withdrawals.withdraw_soon(self.oldest, async move { drop(blocks.postpone(request).await) });
+        self.remote.withdrawals.withdraw_soon(self.oldest, async move { drop(blocks.postpone(request).await) });
     }
 }
 
@@ -72,6 +90,7 @@ impl Remote {
             congested_bytes: Arc::default(),
             broken_calls: AtomicU64::new(0),
             withdrawals: Postponing::default(),
+            postponing: Mutex::default(),
             attempt: Mutex::default(),
         })
     }
@@ -186,8 +205,7 @@ impl BlockApi for Remote {
 
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
         let mut blocks = self.blocks().await?;
-        self.withdrawals.cancel(oldest);
-        let _withdrawal = Withdrawal { withdrawals: &self.withdrawals, blocks: blocks.clone(), oldest };
+        let _withdrawal = Withdrawal::new(self, blocks.clone(), oldest);
         let request = proto::PostponeRequest { oldest: oldest.0, span: Span::UntilWithdrawn.into() };
         Ok(Epoch(self.reply(blocks.postpone(request).await)?.epoch))
     }

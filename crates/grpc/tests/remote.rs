@@ -33,6 +33,8 @@ struct Mirror {
     /// Reads that have reserved memory for their replies. `writes_held` blocks them too.
     reads: AtomicUsize,
     postponements: AtomicUsize,
+    /// The postponement with this number, counting from 1, is never answered.
+    held_postponement: usize,
 }
 
 /// A receipt in which every number has its longest encoding.
@@ -119,7 +121,9 @@ impl BlockApi for Mirror {
     }
 
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
-        self.postponements.fetch_add(1, SeqCst);
+        if self.postponements.fetch_add(1, SeqCst) + 1 == self.held_postponement {
+            std::future::pending::<()>().await;
+        }
         Ok(oldest.next())
     }
 
@@ -474,6 +478,28 @@ async fn a_postponement_lasts_while_the_next_is_held_up_and_ends_with_its_backup
         }
     }
     panic!("the postponement was never withdrawn");
+}
+
+#[tokio::test]
+async fn a_backup_that_ends_withdraws_no_postponement_of_another_on_its_connection() {
+    let mirror = Arc::new(Mirror { held_postponement: 1, ..Mirror::default() });
+    let (endpoint, _server) = serve(&mirror).await;
+    let gateway = remote(&endpoint);
+    let postponed = async |times| {
+        while mirror.postponements.load(SeqCst) < times {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let another_ends = async {
+        postponed(1).await;
+        gateway.postpone(Epoch(7)).await.unwrap();
+        postponed(4).await;
+    };
+    tokio::select! {
+        () = sleep(Duration::from_secs(60)) => panic!("the postponement was withdrawn"),
+        outcome = gateway.postpone(Epoch(7)) => panic!("{outcome:?}"),
+        () = another_ends => {}
+    }
 }
 
 #[tokio::test]
