@@ -33,3 +33,6 @@ case of the seed, backups beside a crowd, and a crowd that must give up. Random 
 takes one more round trip. An idle gateway runs a token's first large read alone, and doubles from there. A disk runs 8
 small reads at once, where it ran 16. A small read waits 30 s, and not 10, for a stalled disk that it cannot do without.
 The speed of a lone restore was not measured.
+
+**Attacked,** by reading only. No wait was found without an end, and no lost wake-up in a disk's queue. The fault test's
+recording gateway did not pass `AdmitRead` and `ReadsAreMoving` on, so its restores never queued at the client. Now it does.

@@ -35,3 +35,6 @@ scenarios took a failed lookup as proof that a leader could not confirm its term
 write follows. A write to that supernode may have to wait for it. The effect on real disks was not measured. A peer that
 answers holds the supernode's roots in memory until the next map. There are new messages, in version 7 of the peer
 protocol. No file has changed.
+
+**Attacked,** by reading only: closing batches, rescues, splits, swept and rotten logs, checkpoints, the peer's cache,
+epochs replayed without the index, and revocations. Nothing was found beyond the assumptions above.

@@ -260,7 +260,7 @@ impl BlockApi for Link {
             link.transfer(Direction::In, blocks.iter().map(|block| &block.compressed)).await;
             link.judge("write", oldest, gateway.write(blocks, pace).await)
         });
-        writing.await.inspect_err(|_| self.slow_link.iter().for_each(|link| link.note_refused(bytes)))
+        writing.await.inspect_err(|why| self.slow_link.iter().for_each(|link| link.note_refused(bytes, why)))
     }
 
     async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {

@@ -27,15 +27,15 @@ pub struct SlowLink {
     began: Instant,
     free_at: Mutex<Instant>,
     counts: Mutex<LinkCounts>,
-    /// The bytes that have crossed, and that the grid has then refused.
-    refused_bytes: Mutex<u64>,
+    /// For each write that has crossed, and that the grid has then refused: its bytes, and the reason.
+    refusals: Mutex<Vec<(u64, Error)>>,
 }
 
 impl SlowLink {
     fn new(bytes_per_second: u64, breaks_every: Duration) -> Arc<Self> {
         let began = Instant::now();
-        let (counts, refused_bytes) = Default::default();
-        Arc::new(Self { bytes_per_second, breaks_every, began, free_at: began.into(), counts, refused_bytes })
+        let (counts, refusals) = Default::default();
+        Arc::new(Self { bytes_per_second, breaks_every, began, free_at: began.into(), counts, refusals })
     }
 
     /// A link for a user of a random run. It is quick enough for any activity to end soon after the run.
@@ -47,8 +47,8 @@ impl SlowLink {
         *self.counts.lock()
     }
 
-    pub fn note_refused(&self, bytes: usize) {
-        *self.refused_bytes.lock() += bytes as u64;
+    pub fn note_refused(&self, bytes: usize, why: &Error) {
+        self.refusals.lock().push((bytes as u64, why.clone()));
     }
 
     pub async fn carry(&self, payloads: impl Iterator<Item = &Compressed>) -> Result<()> {
@@ -87,10 +87,10 @@ pub async fn there_and_back(grid: &Arc<Grid>) -> Check {
         user.restore(&root).await
     };
     let outcome = try_join_all((0..clients).map(cross)).await;
-    let refused = *link.refused_bytes.lock();
-    let carried = link.counts().congested_bytes - refused;
+    let refusals = link.refusals.lock();
+    let carried = link.counts().congested_bytes - refusals.iter().map(|(bytes, _)| bytes).sum::<u64>();
     match outcome {
-        Err(gridvault_client::Error::TimedOut(_)) if refused > 0 => Ok(()),
+        Err(gridvault_client::Error::TimedOut(cause)) if refusals.iter().any(|(_, why)| *why == cause) => Ok(()),
         Err(error) => Err(format!("P1: a slow link failed a user: {error}")),
         Ok(_) if carried > 2 * bytes * 12 / 10 => Err(format!("a slow link carried {carried} bytes for 2 x {bytes}")),
         Ok(_) => Ok(()),

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Grant, GridInfo, Key, ListRequest,
-    Listing, NewBlock, Pace, Result, Root, RootRequest, Status, StoredBlock, Version, WriteIntent,
+    Listing, NewBlock, Pace, ReadIntent, Result, Root, RootRequest, Status, StoredBlock, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Epoch, Home, Receipt, Salt};
 use gridvault_grpc::Remote;
@@ -142,6 +142,14 @@ impl BlockApi for Tap {
 
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
         self.record(self.remote.postpone(oldest), |answer| Event::Epoch { answer: answer.map(|epoch| epoch.0) }).await
+    }
+
+    async fn admit_read(&self, intent: ReadIntent) -> Result<AdmitOutcome> {
+        limited(self.remote.admit_read(intent)).await
+    }
+
+    async fn reads_are_moving(&self) -> Result<bool> {
+        limited(self.remote.reads_are_moving()).await
     }
 
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
