@@ -14,5 +14,9 @@ A disk that is made the slot's owner again still deletes such containers, as R20
 **Tests.** `r20_a_leader_that_has_yet_to_survey_…` and `r20_a_leader_whose_peers_have_died_…`, in
 `tools/sim/tests/terms/evidence.rs`.
 
+The simulator checks every release against the disks (`check_release`). A block of a last batch that was never found
+whole, whether it is unconfirmed or recorded as unacknowledged, has never been rewritten, and so protects only its own
+container. The check does not take that on trust: the asking disk's own log must not place the block in a released one.
+
 **Cost.** A release for a disk that is not the owner costs a read on each holder, in place of one. `CheckDisk` answers
 with the mount, so the peer protocol is 7. Speed: not measured.

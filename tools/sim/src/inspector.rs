@@ -121,7 +121,7 @@ pub fn count_fragments(grid: &Grid) -> BTreeMap<Address, usize> {
 /// fragments on its living holders.
 pub fn check_release(
     grid: &Grid,
-    AskRelease { leader, term, holder, files, .. }: &AskRelease,
+    AskRelease { leader, term, holder, chain, files, .. }: &AskRelease,
     release: &Release,
 ) -> Check {
     let Some(map) = grid.map() else { return Ok(()) };
@@ -136,15 +136,21 @@ pub fn check_release(
     let (Some(state), live) = (living.state(supernode), transcript.reachable_from(&transcript.certainly_live())) else {
         return Ok(());
     };
-    // An unconfirmed block has never been rewritten, so no other container than its own has fragments of it.
+    // A block of a term's last batch that has never been found whole has never been rewritten either, so no other
+    // container than its own has fragments of it. The log of the disk that asks must bear that out.
+    let own_states: Vec<_> = living.at(*holder).filter_map(|disk| disk.state(*chain).ok()?).collect();
     let is_elsewhere = |address: &Address| {
-        state.index.damage(address) == Some(Damage::Unconfirmed)
-            && state.index.get(address).is_some_and(|entry| !containers.contains(&entry.location.container))
+        let mut entries = own_states.iter().chain([&state]).filter_map(|state| state.index.get(address));
+        matches!(state.index.damage(address), Some(Damage::Unconfirmed | Damage::Unacknowledged))
+            && entries.all(|entry| !containers.contains(&entry.location.container))
     };
     let mut counts = living.count_fragments(supernode).into_iter();
     match counts.find(|(address, count)| *count < QUORUM && live.contains(address) && !is_elsewhere(address)) {
         Some((address, count)) => {
-            Err(format!("R20: {holder:?} may delete {containers:?}, though {address:?} has only {count} fragments"))
+            let (damage, at) =
+                (state.index.damage(&address), state.index.get(&address).map(|it| it.location.container));
+            let block = format!("{address:?} (in {at:?}, damage {damage:?})");
+            Err(format!("R20: {holder:?} may delete {containers:?}, though {block} has only {count} fragments"))
         }
         None => Ok(()),
     }
