@@ -322,8 +322,8 @@ fn containers(grid: &SimGrid, node: &str) -> usize {
 }
 
 /// One disk leaves, and Monday's blocks are compacted into other containers. Returns that disk's node.
-fn compact_while_one_is_away(seed: u64, rebuild_after: Duration) -> (SimGrid, Vec<String>) {
-    let mut shape = Shape { nodes: 19, ..Shape::default() };
+fn compact_while_one_is_away(seed: u64, mut shape: Shape, rebuild_after: Duration) -> (SimGrid, Vec<String>) {
+    shape.nodes = 19;
     shape.settings.rebuild_after = rebuild_after;
     let grid = SimGrid::new(seed, shape);
     grid.back_up("sunday", &grid.data(60_000));
@@ -340,7 +340,11 @@ fn compact_while_one_is_away(seed: u64, rebuild_after: Duration) -> (SimGrid, Ve
 #[test]
 fn r20_a_leader_that_has_yet_to_survey_releases_no_last_copy() {
     for seed in 0..3 {
-        let (grid, old) = compact_while_one_is_away(seed, Duration::from_secs(2));
+        // Both backups lie in one container, so all of Monday's blocks are moved, wherever the batches happen to end.
+        let mut shape = Shape::default();
+        shape.settings.container_bytes = 1 << 20;
+        let (grid, old) = compact_while_one_is_away(seed, shape, Duration::from_secs(2));
+        grid.assert_reached("a rewritten container");
         let dead = grid.peers()[1..5].to_vec();
         grid.destroy(&dead);
         grid.forget_accepting_loss(&dead);
@@ -360,7 +364,7 @@ fn r20_a_leader_that_has_yet_to_survey_releases_no_last_copy() {
 #[test]
 fn r20_a_leader_whose_peers_have_died_releases_no_last_copy() {
     for is_noticed in [true, false] {
-        let (grid, old) = compact_while_one_is_away(7, 10 * A_MINUTE);
+        let (grid, old) = compact_while_one_is_away(7, Shape::default(), 10 * A_MINUTE);
         let (before, dead) = (containers(&grid, &old[0]), &grid.peers()[1..5]);
         if is_noticed {
             grid.destroy(dead);
