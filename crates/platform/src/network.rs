@@ -29,6 +29,8 @@ pub enum Lane {
     Ask,
     /// Block writes from a gateway to a leader.
     Write,
+    /// Small block writes, which must not wait on a connection behind megabytes of others.
+    SmallWrite,
     /// Writes that wait for their turn at a leader, without their payload.
     Admit,
     /// Requests for repair, compaction, checkpoints and garbage collection.

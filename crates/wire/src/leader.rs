@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use gridvault_api::{AdmitOutcome, Answer, Grant, Key, ListRequest, Listing, Pace, Root, RootRequest, Serial, Version};
 use gridvault_block::{Address, BadBlock, Compressed, Domain, Epoch, Receipt};
+use gridvault_platform::Lane;
 use gridvault_protocol::{
     erasure::Encoded,
     locate::BlockLocation,
@@ -13,11 +14,10 @@ use gridvault_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::rpc::requests;
+use crate::{Request, rpc::requests};
 
 requests! {
     40: Query => Vec<Option<Receipt>>, on Ask;
-    41: Write => Vec<Receipt>, on Write;
     42: Renew => Vec<Receipt>, on Ask;
     43: Locate => Vec<Option<Located>>, on Ask;
     44: WriteRoot => Option<Root>, on Ask;
@@ -71,6 +71,18 @@ pub struct Write {
     /// How long the gateway has taken over the leader's work, which counts towards the write's delay.
     pub at_gateway: Duration,
     pub pace: Pace,
+    /// Whether its gateway has admitted the write as a small one.
+    pub is_small: bool,
+}
+
+impl Request for Write {
+    const KIND: u8 = 41;
+    const LANE: Lane = Lane::Write;
+    type Reply = Vec<Receipt>;
+
+    fn lane(&self) -> Lane {
+        if self.is_small { Lane::SmallWrite } else { Self::LANE }
+    }
 }
 
 /// A block to be stored. The gateway has verified the signatures of its children's receipts. Whether those have expired

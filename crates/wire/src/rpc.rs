@@ -13,6 +13,11 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync {
     const KIND: u8;
     const LANE: Lane;
     type Reply: Serialize + DeserializeOwned + Send;
+
+    /// The lane that this very request takes.
+    fn lane(&self) -> Lane {
+        Self::LANE
+    }
 }
 
 /// Implements [`Request`] for each line of the form `kind: Request => Reply, on Lane;`.
@@ -76,7 +81,7 @@ pub async fn ask<R: Request>(
     request: &R,
     timeout: Duration,
 ) -> Result<R::Reply, Fault> {
-    let call = network.call(to, R::LANE, encode_request(request)?);
+    let call = network.call(to, request.lane(), encode_request(request)?);
     match tokio::time::timeout(timeout, call).await {
         Ok(Ok(reply)) => decode_reply::<R>(&reply),
         Ok(Err(unreachable)) => Err(Fault::Unreachable(unreachable.to_string())),

@@ -187,7 +187,7 @@ impl Gateway {
 
     async fn send_root(&self, request: &RootRequest) -> Result<Option<Root>> {
         let write = |leader| WriteRoot { leader, by: self.grant.clone(), request: request.clone() };
-        let (mut retries, mut in_doubt) = (self.router.retries(), false);
+        let (mut retries, mut in_doubt) = (self.router.retries().for_a_leader(), false);
         loop {
             match self.router.ask_leader_of(request.key.address(), write).await {
                 // An earlier attempt may have succeeded, and the leader may since have forgotten its request id. A
@@ -281,7 +281,7 @@ impl BlockApi for Gateway {
             return Err(Error::Invalid(why));
         }
         let timing = self.meter.begin(|served| &mut served.writes);
-        let cost = claim.cost as u32;
+        let (cost, is_small) = (claim.cost as u32, self.limits.is_small_write(claim.cost));
         let permit = self.admission.begin(claim).await?;
         let ticket = (permit.stage == Stage::Forwarding).then_some(cost);
         let (host, router, token) = (self.host.clone(), self.router.clone(), self.grant.serial);
@@ -293,7 +293,7 @@ impl BlockApi for Gateway {
             let began = Instant::now();
             let uploads = if ticket.is_some() { relieve_leader(&*host, map, uploads).await? } else { uploads };
             let at_gateway = began.elapsed();
-            let write = |leader, uploads| Write { leader, uploads, token, ticket, at_gateway, pace };
+            let write = |leader, uploads| Write { leader, uploads, token, ticket, at_gateway, pace, is_small };
             let note = |supernode, is_stored| permit.note_reply(supernode, is_stored);
             let receipts = scatter_noting(&router, &uploads, |upload| upload.address, write, note, &hung_up).await;
             permit.finish(receipts.as_ref().err());

@@ -26,6 +26,7 @@ pub struct Retries<'a> {
     /// When the first attempt began, or the request last started afresh.
     afresh: Instant,
     has_paused: bool,
+    needs_a_leader: bool,
     pause: Duration,
     map_version: u64,
 }
@@ -39,9 +40,16 @@ impl<'a> Retries<'a> {
             began: Instant::now(),
             afresh: Instant::now(),
             has_paused: false,
+            needs_a_leader: false,
             pause: FIRST_PAUSE,
             map_version,
         }
+    }
+
+    /// For a request that only a leader can answer. A gateway that hears no coordinator is cut off, or else no failover
+    /// is coming. Either way the client does better at another gateway, so such a request is retried only once.
+    pub fn for_a_leader(self) -> Self {
+        Self { needs_a_leader: true, ..self }
     }
 
     pub fn is_first(&self) -> bool {
@@ -64,12 +72,14 @@ impl<'a> Retries<'a> {
     }
 
     async fn back_off(&mut self, error: Error) -> Result<()> {
+        let is_in_vain = self.has_paused && self.needs_a_leader && self.coordinators.active().is_none();
         self.has_paused = true;
         if error == Error::Overloaded {
             sleep(self.began.elapsed().clamp(PAUSE_WHEN_BUSY, KEEP_GOING_FOR / 4)).await;
             return if self.start_afresh() { Ok(()) } else { Err(error) };
         }
-        if !matches!(error, Error::Unavailable(_)) || self.afresh.elapsed() >= self.coordinators.stretched(RETRY_FOR) {
+        let is_over = is_in_vain || self.afresh.elapsed() >= self.coordinators.stretched(RETRY_FOR);
+        if !matches!(error, Error::Unavailable(_)) || is_over {
             return Err(error);
         }
         if let Ok(map) = timeout(self.pause, self.map.newer_than(self.map_version)).await {

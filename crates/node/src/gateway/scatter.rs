@@ -78,7 +78,8 @@ pub async fn scatter_noting<'a, T: Clone, A, R: Request<Reply = Vec<A>>>(
     };
 
     let mut answers: Vec<Option<A>> = items.iter().map(|_| None).collect();
-    let mut attempts = FuturesUnordered::from_iter(divide(Vec::from_iter(0..items.len()), router.retries())?);
+    let mut attempts =
+        FuturesUnordered::from_iter(divide(Vec::from_iter(0..items.len()), router.retries().for_a_leader())?);
     let mut errors: Vec<Error> = Vec::new();
     while let Some(outcome) = attempts.next().await {
         match outcome {

@@ -7,8 +7,17 @@ use gridvault_platform::{Lane, Service};
 use tokio::sync::Semaphore;
 
 /// The lanes, in the order of their numbers on the wire.
-pub const LANES: [Lane; 8] =
-    [Lane::Control, Lane::Read, Lane::Copy, Lane::Append, Lane::Ask, Lane::Write, Lane::Background, Lane::Admit];
+pub const LANES: [Lane; 9] = [
+    Lane::Control,
+    Lane::Read,
+    Lane::Copy,
+    Lane::Append,
+    Lane::Ask,
+    Lane::Write,
+    Lane::Background,
+    Lane::Admit,
+    Lane::SmallWrite,
+];
 
 pub fn number(lane: Lane) -> usize {
     match lane {
@@ -20,6 +29,7 @@ pub fn number(lane: Lane) -> usize {
         Lane::Write => 5,
         Lane::Background => 6,
         Lane::Admit => 7,
+        Lane::SmallWrite => 8,
     }
 }
 
@@ -32,7 +42,7 @@ fn limits(lane: Lane) -> (usize, usize) {
         // Large, so that requests that wait for one stalled disk leave space for the node's other disks.
         Lane::Append => (8192, 256 << 20),
         // Twice what one leader lets wait, so that a crowded supernode leaves space for the node's other leaders.
-        Lane::Write => (16_384, 256 << 20),
+        Lane::Write | Lane::SmallWrite => (16_384, 256 << 20),
         Lane::Admit => (65_536, 64 << 20),
         Lane::Control | Lane::Ask | Lane::Background => (4096, 64 << 20),
     }
