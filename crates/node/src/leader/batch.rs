@@ -140,14 +140,14 @@ impl<'a> BatchBuilder<'a> {
         Ok(())
     }
 
-    /// Adds the item's record. Returns the location of its fragments, unless it has none or the block is a duplicate.
-    pub fn add(&mut self, item: Item) -> Option<Location> {
-        let (record, location) = match item {
+    /// Adds the item's record. Of a block, returns the address, and the fragments' location unless it is a duplicate.
+    pub fn add(&mut self, item: Item) -> Option<(Address, Option<Location>)> {
+        let (record, block) = match item {
             Item::Record(record) => (record, None),
             Item::Block { address, oldest_receipt, .. }
                 if self.reach.is_sound(self.state, &address) || !self.addresses.insert(address) =>
             {
-                (Record::Touch { address, oldest_receipt }, None)
+                (Record::Touch { address, oldest_receipt }, Some((address, None)))
             }
             Item::Block { address, shape, oldest_receipt, encoded } => {
                 let (container, offset) = match self.blocks.last() {
@@ -156,11 +156,11 @@ impl<'a> BatchBuilder<'a> {
                 };
                 let location = Location { container, offset, payload: encoded.payload };
                 self.blocks.push((location, encoded));
-                (Record::Block { address, shape, location, oldest_receipt }, Some(location))
+                (Record::Block { address, shape, location, oldest_receipt }, Some((address, Some(location))))
             }
         };
         self.records.push(record);
-        location
+        block
     }
 
     /// Chooses the container and the offset for a batch's first block. The batch's other blocks follow it there.

@@ -3,12 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use gridvault_api::{Error, Pace, Serial};
-use gridvault_protocol::limits::Limits;
+use gridvault_protocol::{limits::Limits, state::Outcome};
 use gridvault_wire::Fault;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
-use super::{batch::Item, sequencer::Applied};
+use super::batch::Item;
 use crate::fair_queue::{FairQueue, Flow};
 
 /// Items that must go into one batch together.
@@ -18,7 +18,7 @@ pub struct Proposal {
     /// `None` for the grid's own records, and for touches.
     pub token: Option<Serial>,
     pub pace: Pace,
-    pub reply: oneshot::Sender<Result<Vec<Applied>, Fault>>,
+    pub reply: oneshot::Sender<Result<Vec<Outcome>, Fault>>,
 }
 
 /// Divides a limit among tokens, by the *dynamic threshold* of shared-memory switches: a token may take more while it

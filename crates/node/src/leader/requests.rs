@@ -12,7 +12,7 @@ use gridvault_api::{
 use gridvault_block::{Address, BadBlock, Domain, Epoch, Receipt};
 use gridvault_protocol::{
     locate::{BlockLocation, pointers_among},
-    manifest::{Location, Record, Stamp},
+    manifest::{Record, Stamp},
     map::Map,
     state::{ADMIN_ADDRESS, Hint, Hints, Offer, Outcome, ShapeSummary, State},
 };
@@ -22,7 +22,12 @@ use gridvault_wire::{
     leader::{AddHint, Admit, Announce, BlockWrite, FindHints, Locate, Located, Query, Renew, Share, Write, WriteRoot},
 };
 
-use super::{Leader, batch::Item, chain::OPENING_TIMEOUT, sequencer::not_writable};
+use super::{
+    Leader,
+    batch::Item,
+    chain::OPENING_TIMEOUT,
+    sequencer::{not_writable, raced},
+};
 use crate::{
     admission::{Claim, Stage},
     fair_queue::Flow,
@@ -63,7 +68,7 @@ impl Leader {
             }
         }
         let touches = condemned.iter().map(|(_, address, _)| touch(*address, None)).collect();
-        for ((index, address, shape), (outcome, _)) in
+        for ((index, address, shape), outcome) in
             condemned.iter().zip(self.sequencer.propose(touches, None, Pace::Prompt).await?)
         {
             if let Outcome::Touched(epoch) = outcome {
@@ -143,37 +148,12 @@ impl Leader {
         };
         let (blocks, items) = verified.map_err(Error::from)?;
 
-        let mut applied = self.sequencer.propose(items, Some(token), pace).await?.into_iter();
-        let (mut receipts, mut copies) = (Vec::with_capacity(blocks.len()), Vec::new());
-        for Verified { address, shape, is_hit } in blocks {
-            let epoch = if is_hit {
-                state.epoch()
-            } else {
-                let (outcome, copy) = applied.next().ok_or(Fault::Fenced)?;
-                copies.push((address, copy));
-                touched_in(outcome)?
-            };
-            receipts.push(sign(&map, address, shape, epoch));
-        }
-        self.heal_with(copies, pace).await?;
-        Ok(receipts)
-    }
-
-    /// Makes the new copies of damaged blocks replace the old copies. This takes a second record, written once the
-    /// copies are acknowledged, so that a copy that may not be whole never replaces one that may be (R6).
-    async fn heal_with(&self, copies: Vec<(Address, Option<Location>)>, pace: Pace) -> Result<(), Fault> {
-        let state = self.chain.state().await?;
-        let mut unsound = BTreeMap::<Address, Option<Location>>::new();
-        for (address, copy) in copies.into_iter().filter(|(address, _)| !self.reach.is_sound(&state, address)) {
-            // A batch stores one copy of a block, however many uploads name it.
-            unsound.entry(address).and_modify(|stored| *stored = stored.or(copy)).or_insert(copy);
-        }
-        let heal = |(address, copy): (&Address, &Option<Location>)| {
-            Some(Item::Record(Record::Healed { address: *address, location: (*copy)? }))
+        let mut outcomes = self.sequencer.propose(items, Some(token), pace).await?.into_iter();
+        let receipt = |Verified { address, shape, is_hit }| {
+            let epoch = if is_hit { state.epoch() } else { touched_in(outcomes.next().ok_or(Fault::Fenced)?)? };
+            Ok(sign(&map, address, shape, epoch))
         };
-        let outcomes = self.sequencer.propose(unsound.iter().filter_map(heal).collect(), None, pace).await?;
-        let healed = outcomes.iter().filter(|(outcome, _)| *outcome == Outcome::Done).count() == unsound.len();
-        if healed { Ok(()) } else { Err(raced()) }
+        blocks.into_iter().map(receipt).collect()
     }
 
     /// Exchanges receipts for receipts of the current epoch, for a backup that runs long (R14).
@@ -195,9 +175,7 @@ impl Leader {
                 touched.push(receipt);
             }
         }
-        for (receipt, (outcome, _)) in
-            touched.into_iter().zip(self.sequencer.propose(touches, None, Pace::Prompt).await?)
-        {
+        for (receipt, outcome) in touched.into_iter().zip(self.sequencer.propose(touches, None, Pace::Prompt).await?) {
             *receipt = renewed(*receipt, touched_in(outcome)?);
         }
         Ok(receipts)
@@ -390,8 +368,4 @@ fn touched_in(outcome: Outcome) -> Result<Epoch, Fault> {
         Outcome::Expired => Err(Error::Expired.into()),
         _ => Err(raced()),
     }
-}
-
-fn raced() -> Fault {
-    Fault::NotNow("the block was collected or moved while it was being written".into())
 }

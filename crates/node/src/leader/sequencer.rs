@@ -6,9 +6,10 @@
 //! Only one batch is in flight, and whatever arrives meanwhile goes into the next. So every batch is built on
 //! acknowledged state, the peers' logs differ by one batch at most, and a failover leaves at most one batch in doubt.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
 use gridvault_api::{Error, Pace, Serial};
+use gridvault_block::Address;
 use gridvault_platform::Host;
 use gridvault_protocol::{
     SLOTS, invariant,
@@ -36,13 +37,11 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 /// acknowledged, so that its blocks are not in doubt after a failover (R6).
 const IDLE: Duration = Duration::from_millis(300);
 
-/// The outcome of applying an item, and the location of its fragments if any were stored.
-pub type Applied = (Outcome, Option<Location>);
-
 /// A proposal whose items are in the current batch, and which is waiting for its answer.
 struct Taken {
-    locations: Vec<Option<Location>>,
-    reply: oneshot::Sender<Result<Vec<Applied>, Fault>>,
+    /// For each item that is a block: its address, and the location of its fragments unless it is a duplicate.
+    blocks: Vec<Option<(Address, Option<Location>)>>,
+    reply: oneshot::Sender<Result<Vec<Outcome>, Fault>>,
 }
 
 /// The length of the log on the leader's own disk, and who has written it in this term.
@@ -84,7 +83,7 @@ impl Sequencer {
 
     /// Puts the items into one batch, and returns once all 12 peers have acknowledged it. After an error, the items may
     /// or may not end up in the chain.
-    pub async fn propose(&self, items: Vec<Item>, token: Option<Serial>, pace: Pace) -> Result<Vec<Applied>, Fault> {
+    pub async fn propose(&self, items: Vec<Item>, token: Option<Serial>, pace: Pace) -> Result<Vec<Outcome>, Fault> {
         if items.is_empty() {
             return Ok(Vec::new());
         }
@@ -123,7 +122,7 @@ impl Sequencer {
             _ => None,
         };
         let applied = self.propose(vec![Item::Record(record)], token, pace).await?;
-        applied.into_iter().next().map(|(outcome, _)| outcome).ok_or(Fault::Fenced)
+        applied.into_iter().next().ok_or(Fault::Fenced)
     }
 
     /// Hands the term over (R5): once the batch in flight is acknowledged, the chain ends with an empty batch at
@@ -172,12 +171,42 @@ impl Sequencer {
                 continue;
             }
             is_next_due = batch.records.iter().any(Record::bears_on_lookups);
-            let mut outcomes = self.commit(&mut state, batch, pace).await?.into_iter();
-            for Taken { locations, reply } in taken {
-                let applied = locations.into_iter().zip(&mut outcomes).map(|(location, outcome)| (outcome, location));
-                drop(reply.send(Ok(applied.collect())));
+            let outcomes = self.commit(&mut state, batch, pace).await?;
+            let blocks = taken.iter().flat_map(|taken| &taken.blocks).zip(&outcomes);
+            let stored = blocks.filter_map(|(block, outcome)| block.filter(|_| matches!(outcome, Outcome::Touched(_))));
+            let stored = stored.collect();
+            let unsound = self.heal(&mut state, stored).await?;
+            let mut outcomes = outcomes.into_iter();
+            for Taken { blocks, reply } in taken {
+                let own = outcomes.by_ref().take(blocks.len()).collect();
+                let has_raced = blocks.iter().flatten().any(|(address, _)| unsound.contains(address));
+                drop(reply.send(if has_raced { Err(raced()) } else { Ok(own) }));
             }
         }
+    }
+
+    /// Makes the new copies of damaged blocks replace the old copies, and returns the blocks that stay unsound.
+    ///
+    /// This takes a second record, written once the copies are acknowledged, so that a copy that may not be whole never
+    /// replaces one that may be (R6). Those records have the next batch to themselves: after a failover, their writers
+    /// have waited longest.
+    async fn heal(
+        &self,
+        state: &mut Arc<State>,
+        mut stored: Vec<(Address, Option<Location>)>,
+    ) -> Result<BTreeSet<Address>, Fault> {
+        stored.retain(|(address, _)| !self.reach.is_sound(state, address));
+        let mut unsound = BTreeSet::from_iter(stored.iter().map(|(address, _)| *address));
+        // A batch stores one copy of a block, however many uploads name it.
+        let copies = Vec::from_iter(stored.into_iter().filter_map(|(address, copy)| Some((address, copy?))));
+        if !copies.is_empty() {
+            let records = copies.iter().map(|&(address, location)| Record::Healed { address, location }).collect();
+            let outcomes = self.commit(state, Batch { records, fragments: None }, Pace::Prompt).await?;
+            for ((address, _), _) in copies.iter().zip(outcomes).filter(|(_, outcome)| *outcome == Outcome::Done) {
+                unsound.remove(address);
+            }
+        }
+        Ok(unsound)
     }
 
     /// Makes a batch of the waiting proposals, as many as fit.
@@ -207,9 +236,9 @@ impl Sequencer {
                 drop(reply.send(Err(fault)));
             } else {
                 backlog.shares.add(token, items.iter().map(Item::log_bytes).sum());
-                let locations = items.into_iter().map(|item| batch.add(item)).collect();
+                let blocks = items.into_iter().map(|item| batch.add(item)).collect();
                 batch.weight += weight;
-                taken.push(Taken { locations, reply });
+                taken.push(Taken { blocks, reply });
             }
             is_bulk &= pace == Pace::Bulk;
             next = if batch.is_complete(&self.limits) { None } else { queue.try_next(batch.weight) };
@@ -302,6 +331,10 @@ impl Backlog {
         }
         Ok(())
     }
+}
+
+pub fn raced() -> Fault {
+    Fault::NotNow("the block was collected or moved while it was being written".into())
 }
 
 pub fn not_writable() -> Fault {
