@@ -12,6 +12,7 @@ mod catch_up;
 mod checkpoints;
 mod claims;
 pub mod containers;
+mod failovers;
 mod fill;
 pub mod fragments;
 mod inventory;

@@ -24,6 +24,7 @@ use super::{
     MAP_TIMEOUT, STALL_TIMEOUT,
     catch_up::CatchUp,
     containers::{Checks, check_place, own_file},
+    failovers::Failovers,
     log::log_file,
     replica::{Promise, Replica, ReplicaStatus},
     replicas::Replicas,
@@ -54,6 +55,7 @@ pub struct Terms {
     checks: Arc<Checks>,
     sweeper: Arc<Sweeper>,
     catch_up: CatchUp,
+    failovers: Failovers,
 }
 
 impl Terms {
@@ -75,6 +77,7 @@ impl Terms {
             checks: checks.clone(),
             sweeper: sweeper.clone(),
             catch_up: CatchUp::new(node, store),
+            failovers: Failovers::default(),
         }
     }
 
@@ -150,6 +153,11 @@ impl Terms {
         }
         let link: Link = frame::decode(&manifest).map_err(|corrupt| Fault::Malformed(corrupt.to_string()))?;
         let replica = self.replicas.get(shard.prefix)?;
+        let large_bytes = self.map.current()?.settings.container_bytes / DIRECT_WRITE_SHARE;
+        let is_large = fragments.as_ref().is_some_and(|fragments| fragments.bytes.len() as u64 >= large_bytes);
+        if is_large {
+            self.failovers.give_way().await;
+        }
         // Time out, or the retries of a batch for a stalled disk would fill the lane that the node's other disks need.
         let _write_lock = within(STALL_TIMEOUT, "the disk", replica.write_lock.lock()).await?;
         replica.check_joined(shard.term)?;
@@ -185,12 +193,13 @@ impl Terms {
                 self.checks.note(&shard, container, scrub_pass(&self.map));
             }
             let name = own_file(&shard, container);
-            match bytes.len() as u64 >= map.settings.container_bytes / DIRECT_WRITE_SHARE {
+            match is_large {
                 true => direct_write = Some(DirectWrite { name, offset: offset.into(), bytes }),
                 false => edits.push(Edit::Write { name, offset: offset.into(), bytes }),
             }
         }
         self.store.commit_batch(edits, direct_write, pace).await?;
+        self.failovers.note_batch(shard.prefix);
         let mut status = replica.status.lock();
         status.log.push(link.position, end);
         status.taken = status.taken.max(link.position);
@@ -247,6 +256,7 @@ impl Terms {
             replica.has_rotten_end(&self.store).await?;
         }
         if replica.promise() < promise {
+            self.failovers.note_fence(prefix);
             self.store.commit(replica.edits_to_promise(promise)).await?;
             replica.status.lock().promise = promise;
             // A late fence may have brought back a chain that was swept.
