@@ -186,6 +186,11 @@ impl Admission {
         stalled.filter(|(_, refused, _)| refused.is_none() || *refused == token).map(|(prefix, ..)| prefix).collect()
     }
 
+    /// Whether the token has lately written less through this node than the mean.
+    pub fn is_light(&self, token: Serial) -> bool {
+        self.state.lock().usage[LARGE].is_light(Some(token))
+    }
+
     /// Begins a write at its gateway: at once if it has a ticket, and otherwise when its turn comes.
     pub async fn begin(self: &Arc<Self>, claim: Claim) -> Result<Permit> {
         if let Some(permit) = self.use_ticket(&claim) {

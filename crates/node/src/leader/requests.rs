@@ -143,7 +143,13 @@ impl Leader {
             true => verify_and_encode(&map, uploads, hits),
             false => {
                 let map = map.clone();
-                self.host.compute_bulk(move || verify_and_encode(&map, uploads, hits)).await
+                let verify = move || verify_and_encode(&map, uploads, hits);
+                // A light token has gone ahead at admission, and would lose that in the queue for the cores.
+                if self.admission.is_light(token) {
+                    self.host.compute(verify).await
+                } else {
+                    self.host.compute_bulk(verify).await
+                }
             }
         };
         let (blocks, items) = verified.map_err(Error::from)?;
