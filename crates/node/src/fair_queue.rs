@@ -31,6 +31,10 @@ impl<T> FairQueue<T> {
         join(join(&mut self.0, token), stream)
     }
 
+    pub fn count(&self) -> usize {
+        self.0.iter().flat_map(|(_, streams)| streams).map(|(_, items)| items.len()).sum()
+    }
+
     pub fn pop(&mut self) -> Option<T> {
         self.pop_where(|_| true, |_| true)
     }

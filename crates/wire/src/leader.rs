@@ -26,7 +26,7 @@ requests! {
     47: Suspect => (), on Control;
     48: AskRelease => Release, on Background;
     49: Announce => Vec<Answer>, on Ask;
-    55: Admit => Vec<AdmitOutcome>, on Admit;
+    55: Admit => Vec<Turn>, on Admit;
     60: AddHint => (), on Ask;
     61: FindHints => Vec<Key>, on Ask;
     62: ListConfirmed => Vec<Option<Listing>>, on Ask;
@@ -57,6 +57,14 @@ pub struct Admit {
     /// The address of the write's first block.
     pub first: Address,
     pub cost: u32,
+}
+
+/// The answer to [`Admit`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Turn {
+    pub outcome: AdmitOutcome,
+    /// How many large writes are waiting at the leader's node.
+    pub backlog: u32,
 }
 
 /// Stores blocks. The reply comes once all 12 peers have them durably (R4).

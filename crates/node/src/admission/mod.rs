@@ -69,6 +69,8 @@ pub enum Stage {
     Leader,
     /// Their gateway then only bounds how many of them it carries at once, by the largest window.
     Forwarding,
+    /// The same, and the gateway verifies and erasure codes the write, to relieve its leader.
+    Relieving,
 }
 
 /// The writes of each class have a queue and a limit of their own.
@@ -191,6 +193,11 @@ impl Admission {
         self.state.lock().usage[LARGE].is_light(Some(token))
     }
 
+    /// How many large writes wait for their turn at this node.
+    pub fn backlog(&self) -> u32 {
+        self.state.lock().waiting[LARGE].count() as u32
+    }
+
     /// Begins a write at its gateway: at once if it has a ticket, and otherwise when its turn comes.
     pub async fn begin(self: &Arc<Self>, claim: Claim) -> Result<Permit> {
         if let Some(permit) = self.use_ticket(&claim) {
@@ -306,7 +313,7 @@ impl Occupancy {
 impl State {
     fn class(&self, claim: &Claim) -> usize {
         match claim.stage {
-            Stage::Forwarding => FORWARDED,
+            Stage::Forwarding | Stage::Relieving => FORWARDED,
             _ if self.limits.is_small_write(claim.cost) => SMALL,
             _ => LARGE,
         }
@@ -397,7 +404,7 @@ impl State {
         let Some(Admitted { claim, since, .. }) = self.admitted.remove(&number) else { return };
         match failure {
             None => {
-                if claim.stage != Stage::Forwarding {
+                if self.class(&claim) != FORWARDED {
                     self.window.adjust(
                         claim.cost,
                         earlier_delay + since.elapsed(),

@@ -39,7 +39,7 @@ use gridvault_protocol::{
     manifest::Shape,
     map::{Map, Membership, Supernode},
 };
-use gridvault_wire::leader::{Admit, Announce, BlockData, BlockWrite, LookUp, Query, Renew, Write, WriteRoot};
+use gridvault_wire::leader::{Admit, Announce, BlockData, BlockWrite, LookUp, Query, Renew, Turn, Write, WriteRoot};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -158,6 +158,14 @@ impl Gateway {
         })
     }
 
+    /// Whether to code a bundle for its leader, whose node has this `backlog`. A busy grid takes as long as its slowest
+    /// node, so a gateway that is about as far behind itself takes on no more.
+    fn should_relieve(&self, map: &Map, first: &Address, backlog: u32) -> bool {
+        let is_crowded = |it: &Supernode| map.shares_led_by(it.leading_slot().owner.node) > CROWDED_LEADER;
+        map.supernode_of(first).is_some_and(is_crowded)
+            && f64::from(self.admission.backlog()) * CROWDED_LEADER <= f64::from(backlog)
+    }
+
     async fn query_unless_stalled(&self, addresses: Vec<Address>, will_write: bool) -> Result<Vec<Answer>> {
         let map = self.begin(addresses.len())?;
         let timing = self.meter.begin(|served| &mut served.queries);
@@ -258,7 +266,8 @@ impl BlockApi for Gateway {
             let (token, stream, cost) = (self.grant.serial, intent.stream, claim.cost as u32);
             let admit = |leader, _| Admit { leader, token, stream, first, cost };
             match scatter(&self.router, &[first], |first| *first, admit).await?[..] {
-                [waiting @ (AdmitOutcome::Queued | AdmitOutcome::Stalled)] => return Ok(waiting),
+                [Turn { outcome: waiting @ (AdmitOutcome::Queued | AdmitOutcome::Stalled), .. }] => return Ok(waiting),
+                [Turn { backlog, .. }] if self.should_relieve(&map, &first, backlog) => claim.stage = Stage::Relieving,
                 _ => claim.stage = Stage::Forwarding,
             }
         }
@@ -283,7 +292,7 @@ impl BlockApi for Gateway {
         let timing = self.meter.begin(|served| &mut served.writes);
         let (cost, is_small) = (claim.cost as u32, self.limits.is_small_write(claim.cost));
         let permit = self.admission.begin(claim).await?;
-        let ticket = (permit.stage == Stage::Forwarding).then_some(cost);
+        let ticket = (permit.stage != Stage::Gateway).then_some(cost);
         let (host, router, token) = (self.host.clone(), self.router.clone(), self.grant.serial);
         // Leaders cannot cancel a write, so it keeps its permit even if the client hangs up. Otherwise a client could
         // start unlimited work. But nothing is sent again for such a client, since its blocks would only be garbage.
@@ -291,7 +300,8 @@ impl BlockApi for Gateway {
         let _waiting = hung_up.clone().drop_guard();
         let write = async move {
             let began = Instant::now();
-            let uploads = if ticket.is_some() { relieve_leader(&*host, map, uploads).await? } else { uploads };
+            let uploads =
+                if permit.stage == Stage::Relieving { relieve_leader(&*host, map, uploads).await? } else { uploads };
             let at_gateway = began.elapsed();
             let write = |leader, uploads| Write { leader, uploads, token, ticket, at_gateway, pace, is_small };
             let note = |supernode, is_stored| permit.note_reply(supernode, is_stored);
@@ -442,14 +452,10 @@ impl AdminApi for Gateway {
     }
 }
 
-/// Verifies and erasure codes a bundle here if its leader's node leads much more than the others, as one does after a
+/// Verifies and erasure codes a bundle here, for a leader whose node leads much more than the others, as one does after a
 /// failover. The whole grid would otherwise wait for that node's cores. Other leaders do this work themselves, since
 /// fragments are a third more to send.
 async fn relieve_leader(host: &dyn Host, map: Arc<Map>, bundle: Vec<BlockWrite>) -> Result<Vec<BlockWrite>> {
-    let supernode = bundle.first().and_then(|first| map.supernode_of(&first.address));
-    if supernode.is_none_or(|it| map.shares_led_by(it.leading_slot().owner.node) <= CROWDED_LEADER) {
-        return Ok(bundle);
-    }
     gridvault_protocol::mark("a bundle that its gateway codes");
     let prepare = move |upload: BlockWrite| {
         upload.verify(&map)?;

@@ -6,9 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use gridvault_api::{
-    AdmitOutcome, Answer, AuditEvent, Error, Grant, Issued, Key, ListRequest, Listing, Pace, Root, Serial,
-};
+use gridvault_api::{Answer, AuditEvent, Error, Grant, Issued, Key, ListRequest, Listing, Pace, Root, Serial};
 use gridvault_block::{Address, BadBlock, Domain, Epoch, Receipt};
 use gridvault_protocol::{
     locate::{BlockLocation, pointers_among},
@@ -19,7 +17,9 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault,
     access::{Issue, ReadAuditEvents, ReadDomains, ReadTokens, StoreAuditEvents},
-    leader::{AddHint, Admit, Announce, BlockWrite, FindHints, Locate, Located, Query, Renew, Share, Write, WriteRoot},
+    leader::{
+        AddHint, Admit, Announce, BlockWrite, FindHints, Locate, Located, Query, Renew, Share, Turn, Write, WriteRoot,
+    },
 };
 
 use super::{
@@ -91,10 +91,11 @@ impl Leader {
         Ok(addresses.iter().zip(receipts).map(answer).collect())
     }
 
-    pub async fn admit(&self, Admit { token, stream, first, cost, .. }: Admit) -> Result<Vec<AdmitOutcome>, Fault> {
+    pub async fn admit(&self, Admit { token, stream, first, cost, .. }: Admit) -> Result<Vec<Turn>, Fault> {
         self.ready_for_writers().await?;
         self.sequencer.check_writable()?;
-        Ok(vec![self.admission.ask(self.claim(token, stream, Some(first), cost)).await?])
+        let outcome = self.admission.ask(self.claim(token, stream, Some(first), cost)).await?;
+        Ok(vec![Turn { outcome, backlog: self.admission.backlog() }])
     }
 
     fn claim(&self, token: Serial, stream: u64, first: Option<Address>, cost: u32) -> Claim {
