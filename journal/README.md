@@ -231,6 +231,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 216 [Passing read errors were called losses](216-passing-read-errors-are-called-losses.md)
 - 223 [A restore needed a coordinator after one node failed](223-restore-needs-a-coordinator-after-one-node-fails.md)
 - 224 [A listing skipped a backup of another domain](224-listing-skips-a-backup-of-another-domain.md)
+- 158 [overload-tests-fail-with-other-seeds](158-overload-tests-fail-with-other-seeds.md)
 
 ## Old words
 

@@ -1,0 +1,31 @@
+# overload-tests-fail-with-other-seeds
+
+*2027-01-05*. **Still open.**
+
+**How it showed.** At d86f5c5 the 23 overload tests pass with seed 1, and 3 fail with seed 2. Their runs are chaotic, so
+any change to a message acts like a new seed, and after the first fixes of this series 3 or 4 failed with seed 1 too. No
+backup fails in them: a small backup, or the whole load, takes up to 3 s longer than the test allows.
+
+**Causes and fixes.** Traces of the slowest calls showed six.
+
+| Cause | Fix |
+|---|---|
+| On hard disks, each of a failover's five commits waited behind other supernodes' bulk writes: 1.4 s in all. | After a fence, a disk begins no large batch until the next term's first, for a second at most. Failovers took 0.9 s. |
+| The record that heals a dead leader's last batch waited for one batch, and then shared another with bulk writes. | The sequencer writes those records at once, in a batch of their own. |
+| A gateway that was cut off retried for 1.7 s, waiting for a failover that it could never hear of. | Without a coordinator it retries once. |
+| A small write waited up to 4 s on a connection behind bundles. | Small writes have a lane of their own. |
+| A gateway with many clients coded so much for a crowded leader that its own supernode finished 7 s after the rest. | Leaders tell their backlog, and a gateway that is about as far behind does not relieve them. |
+| A lone client went ahead at admission, and then queued behind the crowd for the cores. | Its writes go ahead there too. |
+
+**What they gave.** A node that fails among large writes on hard disks added 2.6 s to the slowest small backup, in the
+mean of 24 runs with six seeds, and with the first fix 2.1 s. Runs over the limit fell from 7 to 1. Short of CPU, it adds
+0.6 s to the whole load in the mean of 24 runs, of which one is over the limit. The next three fixes removed the waits that
+their traces showed, but their effect on those means was lost in the noise, and that of the last was not measured apart.
+
+**What lost.** Idle gateways relieving any leader that is behind. It made the runs without a fault quicker, and those with
+one no quicker.
+
+**Tests.** `sim/tests/overload.rs`, whose limits, loads and seed are unchanged. The fixes have no tests of their own.
+
+**Cost.** Large writes to supernodes that work wait up to a second for the failover of another on the same disk. There is
+one more lane between nodes, and two fields in their messages, within version 7 of the peer protocol.
