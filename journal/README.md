@@ -175,14 +175,42 @@ code as it is.
 One entry for each bug: how it showed, its cause, the fix, its test and its cost.
 
 - 153 [Open bugs as expected failures](153-open-bugs-as-expected-failures.md)
+- 154 [s3-write-wipes-backup-history](154-s3-write-wipes-backup-history.md)
+- 155 [retried-null-delete-deletes-another](155-retried-null-delete-deletes-another.md)
+- 156 [self-copy-undoes-newer-put](156-self-copy-undoes-newer-put.md)
+- 157 [ended-upload-still-commits](157-ended-upload-still-commits.md)
+- 158 [overload-tests-fail-with-other-seeds](158-overload-tests-fail-with-other-seeds.md)
+- 160 [A handover after a rescued split cut the log](160-handover-after-rescued-split-cuts-the-log.md)
+- 161 [`node forget` trusted an old copy](161-forget-trusts-an-old-copy.md)
+- 162 [The margin trusted an old disk](162-margin-trusts-an-old-disk.md)
+- 170 [A read-only term never repaired the last batch before it](170-read-only-term-never-repairs-its-last-batch.md)
+- 171 [Backups deduplicated against dead nodes](171-backup-deduplicates-against-dead-nodes.md)
+- 172 [Failed disks hid a loss](172-failed-disks-hide-a-loss.md)
+- 173 [Dead owners made no repair urgent](173-no-urgent-repair-for-dead-owners.md)
+- 174 [Short files stopped all repair of their container](174-short-files-stop-repair.md)
+- 175 [`lost_blocks` counted blocks that could be read](175-lost-blocks-counts-too-many.md)
+- 176 [A new leader released last copies](176-new-leader-releases-last-copies.md)
+- 177 [Repair refilled one container in a loop](177-repair-refills-in-a-loop.md)
+- 185 [A backup was acknowledged on blocks that were out of reach](185-backup-acknowledged-on-unreachable-blocks.md)
+- 186 [A known loss spread while no coordinator ran](186-known-loss-spreads-without-a-coordinator.md)
+- 187 [After a power cut, backups of directories read all files](187-power-cut-makes-backups-read-all-files.md)
+- 188 [A block that was never acknowledged was called lost](188-unacknowledged-block-called-lost.md)
+- 195 [A brief lack of descriptors failed disks for good](195-brief-lack-of-descriptors-fails-disks-for-good.md)
+- 196 [After ENOSPC from a sync, a disk was remounted for ever](196-enospc-from-fsync-remounts-for-ever.md)
+- 197 [Restores stopped when other programs filled the file systems](197-restores-stop-when-file-systems-fill.md)
+- 198 [A restart on full file systems ended all reads](198-full-disks-restart-loses-all-reads.md)
+- 199 [A disk that could not be read counted as sound](199-unreadable-disk-counts-as-sound.md)
+- 200 [Drives that were not mounted became new disks](200-unmounted-drives-become-new-disks.md)
+- 201 [Other programs' files stopped deletion](201-foreign-files-stop-deletion.md)
 - 207 [restore-over-a-slow-link-never-finishes](207-restore-over-a-slow-link-never-finishes.md)
 - 208 [verify-calls-whole-backups-broken](208-verify-calls-whole-backups-broken.md)
 - 209 [verify-passes-a-broken-backup](209-verify-passes-a-broken-backup.md)
 - 210 [gc-fails-a-slow-backup](210-gc-fails-a-slow-backup.md)
 - 211 [cut-off-gateway-lets-receipts-expire](211-cut-off-gateway-lets-receipts-expire.md)
-- 160 [A handover after a rescued split cut the log](160-handover-after-rescued-split-cuts-the-log.md)
-- 195 [A brief lack of descriptors failed disks for good](195-brief-lack-of-descriptors-fails-disks-for-good.md)
-- 196 [After ENOSPC from a sync, a disk was remounted for ever](196-enospc-from-fsync-remounts-for-ever.md)
+- 215 [Many restores at once all failed](215-many-restores-collapse.md)
+- 216 [Passing read errors were called losses](216-passing-read-errors-are-called-losses.md)
+- 223 [A restore needed a coordinator after one node failed](223-restore-needs-a-coordinator-after-one-node-fails.md)
+- 224 [A listing skipped a backup of another domain](224-listing-skips-a-backup-of-another-domain.md)
 - 230 [Wrong dates expired the newest backups](230-wrong-dates-expire-the-newest.md)
 - 231 [`put` stored half of a device that had gone](231-put-stores-half-a-vanished-device.md)
 - 232 [`put` mixed two dumps](232-put-mixes-two-dumps.md)
@@ -191,25 +219,6 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 235 [Healing an old version expired the newest](235-healing-an-old-version-expires-the-newest.md)
 - 236 [A backup wrote a catalog that it refused to read](236-backup-writes-a-catalog-that-it-refuses.md)
 - 237 [A backup lost a file whose other name went](237-backup-loses-a-file-whose-other-name-goes.md)
-- 170 [A read-only term never repaired the last batch before it](170-read-only-term-never-repairs-its-last-batch.md)
-- 171 [Backups deduplicated against dead nodes](171-backup-deduplicates-against-dead-nodes.md)
-- 172 [Failed disks hid a loss](172-failed-disks-hide-a-loss.md)
-- 173 [Dead owners made no repair urgent](173-no-urgent-repair-for-dead-owners.md)
-- 174 [Short files stopped all repair of their container](174-short-files-stop-repair.md)
-- 175 [`lost_blocks` counted blocks that could be read](175-lost-blocks-counts-too-many.md)
-- 176 [A new leader released last copies](176-new-leader-releases-last-copies.md)
-- 154 [s3-write-wipes-backup-history](154-s3-write-wipes-backup-history.md)
-- 155 [retried-null-delete-deletes-another](155-retried-null-delete-deletes-another.md)
-- 156 [self-copy-undoes-newer-put](156-self-copy-undoes-newer-put.md)
-- 157 [ended-upload-still-commits](157-ended-upload-still-commits.md)
-- 185 [A backup was acknowledged on blocks that were out of reach](185-backup-acknowledged-on-unreachable-blocks.md)
-- 186 [A known loss spread while no coordinator ran](186-known-loss-spreads-without-a-coordinator.md)
-- 187 [After a power cut, backups of directories read all files](187-power-cut-makes-backups-read-all-files.md)
-- 188 [A block that was never acknowledged was called lost](188-unacknowledged-block-called-lost.md)
-- 197 [Restores stopped when other programs filled the file systems](197-restores-stop-when-file-systems-fill.md)
-- 198 [A restart on full file systems ended all reads](198-full-disks-restart-loses-all-reads.md)
-- 161 [`node forget` trusted an old copy](161-forget-trusts-an-old-copy.md)
-- 162 [The margin trusted an old disk](162-margin-trusts-an-old-disk.md)
 - 238 [A restore ignored errors at `close`](238-restore-ignores-errors-at-close.md)
 - 239 [Backups of snapshots kept stale data](239-backup-of-snapshots-keeps-stale-data.md)
 - 240 [A backup missed a direct write](240-backup-misses-a-direct-write.md)
@@ -223,15 +232,6 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 248 [Hard links multiplied the catalog](248-hard-links-multiply-the-catalog.md)
 - 249 [A user's restore lost attributes behind an ACL](249-user-restore-loses-attributes-behind-an-acl.md)
 - 250 [A backup failed on a leased file](250-backup-fails-on-a-leased-file.md)
-- 177 [Repair refilled one container in a loop](177-repair-refills-in-a-loop.md)
-- 199 [A disk that could not be read counted as sound](199-unreadable-disk-counts-as-sound.md)
-- 200 [Drives that were not mounted became new disks](200-unmounted-drives-become-new-disks.md)
-- 201 [Other programs' files stopped deletion](201-foreign-files-stop-deletion.md)
-- 215 [Many restores at once all failed](215-many-restores-collapse.md)
-- 216 [Passing read errors were called losses](216-passing-read-errors-are-called-losses.md)
-- 223 [A restore needed a coordinator after one node failed](223-restore-needs-a-coordinator-after-one-node-fails.md)
-- 224 [A listing skipped a backup of another domain](224-listing-skips-a-backup-of-another-domain.md)
-- 158 [overload-tests-fail-with-other-seeds](158-overload-tests-fail-with-other-seeds.md)
 
 ## Old words
 
