@@ -30,6 +30,11 @@ impl Usage {
 
     /// Whether the token has used less than the mean. A token that has the node to itself is not light.
     pub fn is_light(&self, token: Option<Serial>) -> bool {
-        self.by_token.get(&token).is_none_or(|used| used * self.by_token.len() < self.total)
+        self.is_under(token, 1)
+    }
+
+    /// Whether the token has used less than `1 / part` of the mean.
+    pub fn is_under(&self, token: Option<Serial>, part: usize) -> bool {
+        self.by_token.get(&token).is_none_or(|used| used * part * self.by_token.len() < self.total)
     }
 }

@@ -146,7 +146,7 @@ impl Leader {
                 let map = map.clone();
                 let verify = move || verify_and_encode(&map, uploads, hits);
                 // A light token has gone ahead at admission, and would lose that in the queue for the cores.
-                if self.admission.is_light(token) {
+                if self.admission.is_very_light(token) {
                     self.host.compute(verify).await
                 } else {
                     self.host.compute_bulk(verify).await

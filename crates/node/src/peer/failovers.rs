@@ -30,11 +30,18 @@ impl Failovers {
         self.0.send_if_modified(|ends| ends.remove(&prefix).is_some());
     }
 
+    pub fn are_under_way(&self) -> bool {
+        !are_over(&self.0.borrow())
+    }
+
     /// Waits for the failovers that are under way. Those that begin meanwhile do not lengthen the wait.
     pub async fn give_way(&self) {
         let Some(end) = self.0.borrow().values().copied().max() else { return };
         let mut ends = self.0.subscribe();
-        let is_over = |ends: &BTreeMap<_, Instant>| ends.values().all(|end| *end <= Instant::now());
-        drop(timeout_at(end, ends.wait_for(is_over)).await);
+        drop(timeout_at(end, ends.wait_for(are_over)).await);
     }
+}
+
+fn are_over(ends: &BTreeMap<Prefix, Instant>) -> bool {
+    ends.values().all(|end| *end <= Instant::now())
 }

@@ -219,7 +219,7 @@ impl Terms {
     }
 
     pub fn is_appending(&self, IsAppending(shard): IsAppending) -> Result<bool, Fault> {
-        Ok(self.replicas.get(shard.prefix)?.write_lock.try_lock().is_err())
+        Ok(self.replicas.get(shard.prefix)?.write_lock.try_lock().is_err() || self.failovers.are_under_way())
     }
 
     /// Tells a leader whether its term is still current here (R7). This needs no disk access: a fence that is still
