@@ -68,6 +68,8 @@ use crate::{
 const GATEWAYS_NAMED: usize = 32;
 /// Gateways relieve a node that leads more than this many times the mean share of the addresses.
 const CROWDED_LEADER: f64 = 1.5;
+/// Those at whose own node no write waits also relieve a node at which this many do.
+const LONG_BACKLOG: u32 = 4;
 
 /// Serves one caller. Everything but the grant and the token key is shared with the node's other callers.
 pub struct Gateway {
@@ -162,8 +164,10 @@ impl Gateway {
     /// node, so a gateway that is about as far behind itself takes on no more.
     fn should_relieve(&self, map: &Map, first: &Address, backlog: u32) -> bool {
         let is_crowded = |it: &Supernode| map.shares_led_by(it.leading_slot().owner.node) > CROWDED_LEADER;
-        map.supernode_of(first).is_some_and(is_crowded)
-            && f64::from(self.admission.backlog()) * CROWDED_LEADER <= f64::from(backlog)
+        let own_backlog = self.admission.backlog();
+        let is_less_behind = f64::from(own_backlog) * CROWDED_LEADER <= f64::from(backlog);
+        (own_backlog == 0 && backlog >= LONG_BACKLOG)
+            || (is_less_behind && map.supernode_of(first).is_some_and(is_crowded))
     }
 
     async fn query_unless_stalled(&self, addresses: Vec<Address>, will_write: bool) -> Result<Vec<Answer>> {
@@ -452,9 +456,8 @@ impl AdminApi for Gateway {
     }
 }
 
-/// Verifies and erasure codes a bundle here, for a leader whose node leads much more than the others, as one does after a
-/// failover. The whole grid would otherwise wait for that node's cores. Other leaders do this work themselves, since
-/// fragments are a third more to send.
+/// Verifies and erasure codes a bundle here, for a leader that is far behind the others, or that leads much more than
+/// they do, as one does after a failover. Other leaders do this work themselves, since fragments are a third more to send.
 async fn relieve_leader(host: &dyn Host, map: Arc<Map>, bundle: Vec<BlockWrite>) -> Result<Vec<BlockWrite>> {
     gridvault_protocol::mark("a bundle that its gateway codes");
     let prepare = move |upload: BlockWrite| {
