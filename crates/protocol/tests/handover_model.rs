@@ -4,6 +4,9 @@
 //! sees that map, the new leader opens its term when it can, and two coordinators compete to fence and end the old term
 //! at any moment, however late. Each peer, and the new leader, may act on the map from before such a rescue. One disk
 //! is rolled back at any time. The end is chosen by the real [`Ending`].
+//!
+//! Here any peer may copy the closing batch and join, which is more than a real one does. `split_model.rs` has the rule
+//! that keeps a term from opening on a closing batch which the rescue leaves out.
 
 use gridvault_protocol::{
     map::{Position, Term},
