@@ -18,7 +18,8 @@ began. And with a survey, they counted files that a new mount had listed, but no
 Remembering the last survey in the old leader would have needed no change to the map, but dies with that leader.
 
 **Tests.** The four `r8_` tests from `r8_neither_the_margin_nor_forget_counts_an_old_disk_before_it_has_been_surveyed` on,
-in `tools/sim/tests/terms/returning.rs`. The last of them shows that a split raises no alarm.
+in `tools/sim/tests/terms/returning.rs`. The last of them shows that a split raises no alarm. The simulator's theme
+`attrition` compares the margin with the disks, and harms nodes for as long as the margin allows it.
 
 **Cost.** The map's format is 5. It only adds a variant, so maps of format 4 are read, in the registry and on disks. After
 a restart the map changes once more. A restarted disk is out of the margin until it is verified, so after a power cut of

@@ -17,6 +17,7 @@ use gridvault_protocol::{
     map::{Holder, Map, Supernode},
     placement,
     state::{Damage, State},
+    status::status,
 };
 use gridvault_wire::leader::{AskRelease, Release};
 
@@ -38,18 +39,50 @@ pub fn check_fragments(grid: &Grid, blocks: &BTreeSet<Address>, harmed: usize) -
     let durable = DurableDisks::of(grid, &stored);
     let map = durable.newer_map().unwrap_or_else(|| Map::clone(&stored));
     let durable = DurableDisks { map: &map, ..durable };
-    for supernode in map.supernodes.values() {
+    let enough = check_at_least(&durable, blocks, SLOTS.saturating_sub(harmed), |_| true);
+    enough.map_err(|shortage| format!("P1, P3: with {harmed} nodes harmed, {shortage}"))
+}
+
+/// The margin is true: on the nodes that are up, each live block has 9 fragments, and one more for each node that the
+/// status says may fail. The `unsound` nodes may have harm that the grid cannot know of yet. Returns that margin.
+///
+/// The status is computed from the reports that the nodes would give at this very instant, so no fault comes between.
+pub fn check_margin(grid: &Grid, unsound: &[String]) -> Check<usize> {
+    let Some(map) = grid.map() else { return Ok(0) };
+    let running = |name: &str| grid.node(name).filter(|(process, _)| process.is_running()).map(|(_, node)| node);
+    let nodes = map.nodes.iter().filter_map(|(id, member)| Some((*id, running(&member.info.name)?)));
+    if nodes.clone().any(|(_, node)| node.map().is_some_and(|theirs| !map.covers(theirs.id()))) {
+        return Ok(0);
+    }
+    let margin = status(&map, &nodes.map(|(id, node)| (id, node.report())).collect(), None).margin.nodes as usize;
+    if margin > 0 {
+        let blocks = grid.transcript.reachable_from(&grid.transcript.certainly_live());
+        let (durable, least) = (DurableDisks::of(grid, &map), QUORUM + margin - unsound.len());
+        let enough = check_at_least(&durable, &blocks, least, |name| running(name).is_some());
+        enough.map_err(|shortage| format!("R8: the status says that {margin} more nodes may fail, but {shortage}"))?;
+    }
+    Ok(margin)
+}
+
+/// Each of `blocks` has at least so many good fragments, on as many nodes that the map names and that `counts` picks.
+fn check_at_least(
+    durable: &DurableDisks,
+    blocks: &BTreeSet<Address>,
+    least: usize,
+    counts: impl Fn(&str) -> bool,
+) -> Check {
+    for supernode in durable.map.supernodes.values() {
         let Some(state) = durable.state(supernode) else { continue };
         let blocks: Vec<_> = blocks.range(supernode.prefix.addresses()).collect();
         let locate = |address: &&Address| {
-            let entry =
-                state.index.get(address).ok_or_else(|| format!("P3: the live block {address:?} is in no index"));
+            let entry = state.index.get(address).ok_or_else(|| format!("the live block {address:?} is in no index"));
             entry.map(|entry| entry.location)
         };
         let locations = blocks.iter().map(locate).collect::<Check<Vec<_>>>()?;
         let mut found = vec![(BTreeSet::new(), BTreeSet::new()); blocks.len()];
         for (slot, holders) in (0..).zip(&supernode.slots) {
-            for (holder, disk) in holders.holders().flat_map(|it| durable.at(it).map(move |disk| (it, disk))) {
+            let holders = holders.holders().filter(|holder| counts(durable.name(*holder)));
+            for (holder, disk) in holders.flat_map(|it| durable.at(it).map(move |disk| (it, disk))) {
                 for (has, (slots, nodes)) in
                     disk.has_fragments(supernode.prefix, slot, &locations).iter().zip(&mut found)
                 {
@@ -59,13 +92,10 @@ pub fn check_fragments(grid: &Grid, blocks: &BTreeSet<Address>, harmed: usize) -
             }
         }
         for ((address, location), (slots, nodes)) in blocks.iter().zip(locations).zip(found) {
-            if slots.len().min(nodes.len()) + harmed < SLOTS {
+            if slots.len().min(nodes.len()) < least {
                 let (container, nodes) = (location.container, nodes.len());
                 tracing::error!("{supernode:?}");
-                return Err(format!(
-                    "P1: with {harmed} nodes harmed, {address:?} in {container:?} has only the fragments {slots:?}, on \
-                     {nodes} nodes"
-                ));
+                return Err(format!("{address:?} in {container:?} has only the fragments {slots:?}, on {nodes} nodes"));
             }
         }
     }

@@ -8,6 +8,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod access;
+mod attrition;
 mod crowd;
 mod grid;
 mod history;

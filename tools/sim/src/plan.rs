@@ -58,6 +58,8 @@ pub enum Theme {
     Shortages,
     /// One more user, behind a link that is slow and keeps breaking. At the end, several share a far slower one.
     SlowLinks,
+    /// The margin is checked against the disks. After the random run, nodes are harmed for as long as it allows.
+    Attrition,
 }
 
 impl Theme {
@@ -109,6 +111,7 @@ impl Plan {
         plan.themes.extend([Theme::FailedDrives, Theme::Rollbacks].into_iter().filter(|_| losses.chance(0.06)));
         plan.themes.extend(Dice::new(seed ^ 0x5_407a9e).chance(0.08).then_some(Theme::Shortages));
         plan.themes.extend(Dice::new(seed ^ 0x5_1043).chance(0.1).then_some(Theme::SlowLinks));
+        plan.themes.extend(Dice::new(seed ^ 0xa772_1710).chance(0.12).then_some(Theme::Attrition));
         // These two bring many faults of their own, and keep only a few of the ordinary ones.
         if plan.has(Theme::Growth) {
             plan.faults.truncate(3);
@@ -123,7 +126,7 @@ impl Plan {
                 Theme::Nights => plan.add_nights(&dice),
                 Theme::Tenants => plan.add_tenants(&dice),
                 Theme::Hostile => plan.add_attackers(&dice),
-                Theme::Outage | Theme::OldData | Theme::Crowd | Theme::Leaderless => {}
+                Theme::Outage | Theme::OldData | Theme::Crowd | Theme::Leaderless | Theme::Attrition => {}
                 Theme::Shortages => {}
                 Theme::WideTrees => plan.add_wide_trees(&dice),
                 Theme::Registries => plan.add_careless_operator(&dice),

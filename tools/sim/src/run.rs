@@ -25,6 +25,7 @@ use tracing::level_filters::LevelFilter;
 
 use crate::{
     Check, access,
+    attrition::attrition,
     crowd::crowd,
     grid::{Grid, within},
     inspector,
@@ -103,6 +104,9 @@ async fn run_plan(grid: &Arc<Grid>, plan: &Plan) -> Check {
     if plan.has(Theme::Crowd) {
         crowd(grid, &User::new(grid, "checker", TIMEOUT)).await?;
     }
+    if plan.has(Theme::Attrition) {
+        attrition(grid, &User::new(grid, "checker", TIMEOUT)).await?;
+    }
     if plan.disaster {
         disaster(grid, plan.has(Theme::Nights)).await?;
     }
@@ -156,6 +160,10 @@ async fn random_run(grid: &Arc<Grid>, plan: &Plan) -> Check {
     if let Some(tree) = plan.wide_tree {
         let user = User::new(grid, "wide", TIMEOUT);
         tasks.spawn(async move { drop(tree.write(&user).await) });
+    }
+    if plan.has(Theme::Attrition) {
+        let nemesis = nemesis.clone();
+        tasks.spawn(async move { nemesis.watch_margin().await });
     }
     let faults = async {
         while let Some(&fault) = dice.pick(&plan.faults) {

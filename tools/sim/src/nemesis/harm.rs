@@ -3,10 +3,11 @@
 //! They stay within P1: they harm at most 3 nodes, and then wait until the grid itself says that it is healthy again.
 //! If it says so too early, data is lost and the run fails.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use gridvault_api::{AdminCommand, Health};
 use gridvault_protocol::{QUORUM, SLOTS};
+use tokio::time::sleep;
 
 use super::{Nemesis, fault::Harm};
 use crate::{
@@ -55,6 +56,15 @@ impl Nemesis {
         let (transcript, harmed) = (&self.grid.transcript, self.budget.lock().harmed.len());
         let blocks = transcript.reachable_from(&transcript.certainly_live());
         inspector::check_fragments(&self.grid, &blocks, harmed).unwrap_or_else(|reason| self.grid.world.fail(reason));
+    }
+
+    /// Checks the margin again and again, until no more faults may begin.
+    pub async fn watch_margin(&self) {
+        while self.spent.run_until_cancelled(sleep(Duration::from_secs(4))).await.is_some() {
+            if let Err(reason) = inspector::check_margin(&self.grid, &self.unsound()) {
+                self.grid.world.fail(reason);
+            }
+        }
     }
 
     /// Nodes that count as down, though the grid may not know yet.
