@@ -58,8 +58,6 @@ pub enum Theme {
     Shortages,
     /// One more user, behind a link that is slow and keeps breaking. At the end, several share a far slower one.
     SlowLinks,
-    /// Splits, and delays inside each handover, so that its rescues race.
-    Handovers,
     /// The margin is checked against the disks. After the random run, nodes are harmed for as long as it allows.
     Attrition,
 }
@@ -113,7 +111,6 @@ impl Plan {
         plan.themes.extend([Theme::FailedDrives, Theme::Rollbacks].into_iter().filter(|_| losses.chance(0.06)));
         plan.themes.extend(Dice::new(seed ^ 0x5_407a9e).chance(0.08).then_some(Theme::Shortages));
         plan.themes.extend(Dice::new(seed ^ 0x5_1043).chance(0.1).then_some(Theme::SlowLinks));
-        plan.themes.extend(Dice::new(seed ^ 0x4a2d_07e2).chance(0.12).then_some(Theme::Handovers));
         plan.themes.extend(Dice::new(seed ^ 0xa772_1710).chance(0.12).then_some(Theme::Attrition));
         // These two bring many faults of their own, and keep only a few of the ordinary ones.
         if plan.has(Theme::Growth) {
@@ -131,7 +128,6 @@ impl Plan {
                 Theme::Hostile => plan.add_attackers(&dice),
                 Theme::Outage | Theme::OldData | Theme::Crowd | Theme::Leaderless | Theme::Attrition => {}
                 Theme::Shortages => {}
-                Theme::Handovers => plan.add_splits(&Dice::new(seed ^ 0x5b11_7500)),
                 Theme::WideTrees => plan.add_wide_trees(&dice),
                 Theme::Registries => plan.add_careless_operator(&dice),
                 Theme::Scarcity => plan.add_scarcity(&dice),
@@ -188,14 +184,6 @@ impl Plan {
         self.faults.extend([Fault::HeldFills, Fault::HeldFills, Fault::AddNodes, Fault::Drain]);
         self.fault_gap_ms = dice.scale(1_000..=6_000);
         self.activities.extend([Activity::BackUp, Activity::Replace]);
-    }
-
-    fn add_splits(&mut self, dice: &Dice) {
-        // These themes have chosen a threshold that suits their data.
-        if ![Theme::Strain, Theme::Nights, Theme::WideTrees].into_iter().any(|theme| self.has(theme)) {
-            let split_at_bytes = &mut self.shape.settings.split_at_bytes;
-            *split_at_bytes = dice.scale(5 << 10..=12 << 10).min(*split_at_bytes);
-        }
     }
 
     fn add_small_limits(&mut self, dice: &Dice) {

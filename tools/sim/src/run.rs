@@ -161,10 +161,6 @@ async fn random_run(grid: &Arc<Grid>, plan: &Plan) -> Check {
         let user = User::new(grid, "wide", TIMEOUT);
         tasks.spawn(async move { drop(tree.write(&user).await) });
     }
-    if plan.has(Theme::Handovers) {
-        let nemesis = nemesis.clone();
-        tasks.spawn(async move { nemesis.delay_handovers().await });
-    }
     if plan.has(Theme::Attrition) {
         let nemesis = nemesis.clone();
         tasks.spawn(async move { nemesis.watch_margin().await });

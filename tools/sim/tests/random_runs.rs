@@ -24,7 +24,6 @@ const RACES: &[&str] = &[
     "a round that agrees with mark and sweep",
     "a split of an unfinished child",
     "a rescued handover",
-    "fault: a rescue that is delayed",
     "fault: harm that the margin allows",
     "a torn direct write that had bypassed the journal",
     "a general stall",

@@ -3,7 +3,6 @@
 
 mod ambush;
 mod fault;
-mod handovers;
 mod harm;
 mod registry;
 

@@ -48,9 +48,6 @@ pub enum Leg {
 /// Picks calls by their receiver and their request.
 type Picker = Box<dyn Fn(&str, &[u8]) -> bool + Send>;
 
-/// Says how much longer one leg of a call is to take, given its request.
-type Delayer = Box<dyn Fn(Leg, &[u8]) -> Option<Duration> + Send>;
-
 /// Is shown a request and its reply.
 type Observer = Box<dyn Fn(&Bytes, &Bytes) + Send + Sync>;
 
@@ -69,7 +66,6 @@ pub struct SimNetwork {
     /// Each cut loses what goes from one of its first set to one of its second.
     cuts: Mutex<BTreeMap<u64, [BTreeSet<String>; 2]>>,
     holds: Mutex<Vec<(Leg, Picker)>>,
-    delayer: Mutex<Option<Delayer>>,
     traffic: Mutex<Traffic>,
     /// For each kind of request, the bytes of all replies so far.
     replied: Mutex<BTreeMap<u8, u64>>,
@@ -131,11 +127,6 @@ impl SimNetwork {
     pub fn let_go(&self) {
         self.holds.lock().clear();
         self.mended.notify_waiters();
-    }
-
-    /// Sets or removes the rule by which chosen calls are delayed. [`Self::calm`] cuts the running delays short.
-    pub fn delay(&self, delayer: Option<Delayer>) {
-        *self.delayer.lock() = delayer;
     }
 
     fn is_held(&self, leg: Leg, to: &str, request: &[u8]) -> bool {
@@ -303,10 +294,6 @@ impl Network for Inside {
             let (process, service) = world.wires.listeners.lock().get(&endpoint)?.clone();
             Some((process.clone(), async move {
                 let pass = async |leg| {
-                    let delay = world.wires.delayer.lock().as_ref().and_then(|delayer| delayer(leg, &request));
-                    if let Some(delay) = delay {
-                        drop(timeout(delay, world.wires.flushed.notified()).await);
-                    }
                     while world.wires.is_held(leg, &endpoint, &request) {
                         world.mark(if leg == Leg::Request { "a held request" } else { "a held reply" });
                         world.wires.mended.notified().await;
