@@ -191,14 +191,14 @@ fn r13_disks_that_other_files_have_filled_are_reported_and_recover_once_those_ar
         grid.inject_disk_fault(&grid.nodes(), DiskFault::KeptFull);
         grid.delete("old");
         grid.wait(Duration::from_secs(3));
-        let blocks = grid.status().blocks;
+        let (blocks, times_before) = (grid.status().blocks, grid.times_reached(mark));
         grid.inject_disk_fault(&grid.nodes(), fault);
         grid.wait(Duration::from_secs(3));
         grid.execute(AdminCommand::Collect { audit: true });
         grid.wait(Duration::from_secs(60));
         let status = grid.call(&grid.nodes()[0], async |gateway| gateway.status().await).unwrap();
         assert!(status.nodes.iter().all(|node| node.full_disks == 1 && node.failed_disks == 0));
-        grid.assert_reached(mark);
+        assert!(grid.times_reached(mark) > times_before, "the collection did not reach {mark:?}");
 
         grid.calm();
         grid.wait(Duration::from_secs(60));

@@ -231,6 +231,10 @@ impl SimGrid {
         self.grid().coordinators()
     }
 
+    pub fn times_reached(&self, mark: &str) -> u64 {
+        self.grid().world.marks().get(mark).copied().unwrap_or(0)
+    }
+
     pub fn has_reached(&self, mark: &str) -> bool {
         self.grid().world.marks().contains_key(mark)
     }
