@@ -20,8 +20,5 @@ and another with one block written before its bitmap was made anew. The server g
 request, except a read of that block, which may be any. So a client that is always right reads all blocks, and that is
 `put` without `--bitmap`. The tools do not let a client write a mark into the bitmap, since the export is read-only.
 
-A tester, on real processes, found that it is also so once the version that was marked as reused has been deleted. No fix has
-been tried. The mark would have to outlive that version, and an `append` token cannot put it on the older one.
-
-So it is if the name was used again under another key of a ring, such as one for each weekday. A clone's newer checkpoint looks just
-the same, so to doubt it would have all clones read in full each night. That has not been tried.
+A tester, on real processes, found that it was also so once the version that was marked as reused had been deleted, or if the name
+was used again under another key. See [900](900-bitmap-guesses-which-keys-are-one-disk.md).

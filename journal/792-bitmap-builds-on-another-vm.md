@@ -30,3 +30,4 @@ A third tester found that such a doubt also kept a name from being marked as reu
 Both are mended, in the same test. A ring of keys, such as one for each weekday, still believes its own key's old checkpoint if the
 name has since been used again under another key ([405](405-bitmap-made-anew-gives-a-wrong-disk.md)).
 A fourth found the same with times such as `_03-00` or `03h00`, which are not recognised. No list of patterns will end that.
+So bitmaps now use none ([900](900-bitmap-guesses-which-keys-are-one-disk.md)).

@@ -407,6 +407,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 870 [Twelve fragments were left on eleven nodes](870-twelve-fragments-on-eleven-nodes.md)
 - 850 [A move stranded the fragments in `unread-` files](850-unread-files-are-stranded-by-a-move.md)
 - 851 [A restart of all peers ended a quarantine](851-a-power-cut-ends-a-quarantine.md)
+- 900 [A bitmap guessed which keys are backups of one disk](900-bitmap-guesses-which-keys-are-one-disk.md) (partly open)
 - 570 [Unchanged data in a supernode that is down (still open)](570-unchanged-data-in-a-dead-supernode.md)
 - 530 [one-disk-stands-in-twice](530-one-disk-stands-in-twice.md)
 - 531 [a-failover-throws-coded-writes-away](531-a-failover-throws-coded-writes-away.md)

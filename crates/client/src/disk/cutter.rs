@@ -18,7 +18,7 @@ use super::{
 use crate::{Chunking, Part, Piece, chunking::Chunker, put::Leaf, session::Session, subtrees::leaves_in};
 
 /// Extents and old leaves are loaded for this many mean leaves at a time (512 MiB), which bounds their memory.
-const STEP_LEAVES: u64 = 8192;
+pub(super) const STEP_LEAVES: u64 = 8192;
 /// At most one unmarked leaf in this many is read and compared.
 const LEAVES_PER_SAMPLE: u64 = 256;
 /// Enough samples to notice, all but once in 30,000 times, a bitmap that misses a hundredth of the leaves.

@@ -4,28 +4,21 @@
 //! that moment records the bitmap's name, as its *checkpoint*. A later backup then reads what the bitmap marks, and
 //! takes the other leaves over from that *previous* version. It gives the very leaves that a full read would.
 //!
-//! This file finds the previous version, and falls back on a full read whenever that cannot be used. `cutter` decides
-//! on each leaf, and `reader` reads ahead for it.
+//! `checkpoints` finds the previous version, and this file falls back on a full read whenever that cannot be used.
+//! `cutter` decides on each leaf, and `reader` reads ahead for it.
 
+mod checkpoints;
 mod cutter;
 mod reader;
 
-use std::{io, ops::Range, pin::pin};
+use std::{io, ops::Range};
 
 use bytes::Bytes;
-use futures::{
-    StreamExt, TryStreamExt,
-    future::{BoxFuture, ready},
-    stream,
-};
+use futures::{StreamExt, TryFutureExt, future::BoxFuture, stream};
 use gridvault_api::{Key, Root, Serial};
 
 use self::cutter::Cutter;
 use crate::{Client, Error, PutOptions, Result, Stored, session::Session};
-
-/// Takes the place of the chain's depth in the metadata of a version whose checkpoint an earlier version has too. The
-/// mark is handed on for as long as the name is used, even if that version is deleted.
-const REUSED: &[u8] = b"\0reused";
 
 /// A disk whose size and content stay the same for the whole backup.
 pub trait Disk: Send + Sync {
@@ -77,10 +70,14 @@ pub struct DiskOptions {
 /// Why a disk is read in full although it has a bitmap.
 #[derive(Debug, thiserror::Error)]
 pub enum FullRead {
-    #[error("no version that this token wrote has that checkpoint")]
+    #[error(
+        "this token has not recorded that checkpoint under this key; if it did under another, name that with --base"
+    )]
     NoCheckpoint,
     #[error("that name has been given to more than one checkpoint, so it is not known when the bitmap began")]
     Reused,
+    #[error("{0} has a checkpoint of that name too, and the bitmap may have begun with that one")]
+    Rival(Key),
     #[error("the disk had {0} bytes at that checkpoint, and has another size now")]
     Resized(u64),
     #[error("the disk's backing chain is not known to be as at that checkpoint, so the bitmap may be a backing file's")]
@@ -101,31 +98,19 @@ impl Client {
         options: DiskOptions,
         on_full_read: impl FnOnce(FullRead) + Send,
     ) -> Result<Stored> {
-        let chain = options.chain_depth.map(|depth| format!("\0{depth}")).unwrap_or_default();
         let mut put = PutOptions { metadata: Bytes::new(), ..options.put.clone() };
         if let Some(name) = &options.checkpoint {
-            let is_reused = self.find_checkpoint(key, name, &options).await?.is_some();
-            let suffix = if is_reused { REUSED } else { chain.as_bytes() };
-            put.metadata = [&self.checkpoint_metadata(name)[..], suffix].concat().into();
+            put.metadata = self.announce_checkpoint(key, name, &options).await?;
         }
         if let Some(bitmap) = disk.bitmap() {
-            let found = self.find_checkpoint(key, bitmap, &options).await?;
-            let may_be_reused = found.as_ref().is_some_and(|found| found.may_be_reused);
-            on_full_read(match found.map(|found| found.root) {
-                None => FullRead::NoCheckpoint,
-                Some(_) if may_be_reused => FullRead::Reused,
-                Some(previous) if checkpoint_and_chain(&previous).1 == REUSED => FullRead::Reused,
-                Some(_) if options.checkpoint.as_deref() == Some(bitmap) => FullRead::Reused,
-                Some(previous) if previous.bytes != disk.bytes() => FullRead::Resized(previous.bytes),
-                Some(previous) if checkpoint_and_chain(&previous).1 != chain.as_bytes() => FullRead::OtherChain,
-                Some(previous) => {
-                    let put = PutOptions { base: Some(previous.key.clone()), base_version: None, ..put.clone() };
-                    match self.put_leaves_of(key, disk, Some(previous), put).await {
-                        Ok(stored) => return Ok(stored),
-                        Err(error) => reason_for_full_read(error)?,
-                    }
-                }
+            let by_bitmap = self.find_previous(key, disk, bitmap, &options).and_then(|previous| {
+                let put = PutOptions { base: Some(previous.key.clone()), base_version: None, ..put.clone() };
+                self.put_leaves_of(key, disk, Some(previous), put)
             });
+            match by_bitmap.await {
+                Ok(stored) => return Ok(stored),
+                Err(error) => on_full_read(reason_for_full_read(error)?),
+            }
             put.progress.start_again();
         }
         self.put_leaves_of(key, disk, None, put).await
@@ -147,75 +132,6 @@ impl Client {
             error => error,
         })
     }
-
-    /// The metadata of a version with this checkpoint. It states the mean size of a leaf, because leaves can be taken
-    /// over only from a version that was cut by the same rule.
-    fn checkpoint_metadata(&self, name: &str) -> Bytes {
-        format!("gridvault disk 1 {} {name}", self.options.chunking.mean_leaf_bytes()).into()
-    }
-
-    /// Finds the newest version of this disk that has the checkpoint. Other disks may have a checkpoint of that name,
-    /// and a clone may differ too little for the sample to notice. So its key must be the named base, or else `key`.
-    /// Only a key that has no version yet builds on those that differ from it in a date.
-    async fn find_checkpoint(&self, key: &Key, name: &str, options: &DiskOptions) -> Result<Option<Checkpointed>> {
-        let (metadata, salt) = (self.checkpoint_metadata(name), Session::new(self).salt().await?);
-        let key = options.put.base.as_ref().unwrap_or(key);
-        let newest = self.newest_own(key).await?;
-        let is_new_key = newest.is_none() && options.put.base.is_none();
-        let is_this_disk = |root: &Root| root.key == *key || (is_new_key && root.key.differs_only_in_date(key));
-        let is_meant = |root: &Root| {
-            checkpoint_and_chain(root).0 == metadata
-                && root.salt == salt
-                && options.token.is_none_or(|token| token == root.token)
-                && (root.key == *key || (is_new_key && root.key.may_differ_only_in_time(key)))
-        };
-        let mut latest = if is_new_key { self.bases(key).await? } else { Vec::from_iter(newest) };
-        // Another disk's backup may have taken this one's place among the bases. It still says where to list.
-        latest.retain(|root| root.key.may_differ_only_in_time(key));
-        if let Some(root) = latest.iter().max_by_key(|root| root.time_ms).filter(|it| is_meant(it) && is_this_disk(it))
-        {
-            return Ok(Some(Checkpointed { root: root.clone(), may_be_reused: false }));
-        }
-        // The bitmap began before the latest backup, if at all. A listing asks every supernode.
-        let prefixes = latest.iter().map(|root| before_the_time(key, &root.key));
-        let Some(prefix) = prefixes.min_by_key(|prefix| prefix.len()) else { return Ok(None) };
-        let (mut newest, mut others_ms) = (None::<Root>, 0);
-        let mut roots = pin!(self.list(prefix, true).try_filter(|root| ready(is_meant(root))));
-        loop {
-            match roots.try_next().await {
-                Ok(Some(root)) if !is_this_disk(&root) => others_ms = others_ms.max(root.time_ms),
-                Ok(Some(root)) if newest.as_ref().is_none_or(|it| it.key == root.key || it.time_ms < root.time_ms) => {
-                    newest = Some(root);
-                }
-                Ok(Some(_)) => {}
-                Ok(None) => {
-                    return Ok(newest.map(|root| Checkpointed { may_be_reused: others_ms > root.time_ms, root }));
-                }
-                Err(Error::Refused(_)) => return Ok(None),
-                Err(error) => return Err(error),
-            }
-        }
-    }
-}
-
-/// A version that has recorded a checkpoint.
-struct Checkpointed {
-    root: Root,
-    /// A newer one has that name too, under a key that may or may not be this disk's.
-    may_be_reused: bool,
-}
-
-/// Splits a version's metadata into its checkpoint and, from a NUL on, the depth of its backing chain.
-fn checkpoint_and_chain(root: &Root) -> (&[u8], &[u8]) {
-    let description = root.description();
-    description.split_at(description.iter().position(|&byte| byte == 0).unwrap_or(description.len()))
-}
-
-/// The start of `key`, up to the date or time in which it differs from `other`. All of it, if it does not differ.
-pub(crate) fn before_the_time<'a>(key: &'a Key, other: &Key) -> &'a str {
-    let mut pairs = key.as_str().char_indices().zip(other.as_str().chars());
-    let Some(((end, _), _)) = pairs.find(|((_, own), other)| own != other) else { return key.as_str() };
-    key.as_str()[..end].trim_end_matches(|it: char| it.is_ascii_digit() || "-_.:T".contains(it))
 }
 
 /// Returns the error itself if a full read would not help. After any of the others, no root has been written.

@@ -36,6 +36,17 @@ impl Ranges {
         found.start <= range.start && range.end <= found.end
     }
 
+    /// The parts of `range` that lie outside all of these.
+    pub fn gaps_in(&self, Range { mut start, end }: Range<u64>) -> Vec<Range<u64>> {
+        let mut gaps = Vec::new();
+        while start < end {
+            let next = self.first_ending_after(start);
+            gaps.extend((start < next.start).then(|| start..next.start.min(end)));
+            start = next.end;
+        }
+        gaps
+    }
+
     /// If there is none, returns an empty range beyond the end of any disk.
     fn first_ending_after(&self, offset: u64) -> Range<u64> {
         self.0.get(self.0.partition_point(|range| range.end <= offset)).cloned().unwrap_or(u64::MAX..u64::MAX)

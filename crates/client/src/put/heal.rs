@@ -14,7 +14,7 @@ use std::{
 
 use bytes::{Buf, Bytes};
 use futures::{StreamExt, future::join_all};
-use gridvault_api::{ListRequest, Root};
+use gridvault_api::{Key, ListRequest, Root};
 use gridvault_block::{Address, MAX_DATA_BYTES, Receipt};
 
 use super::{
@@ -25,7 +25,7 @@ use super::{
     upload::Upload,
     writer::NewLeaf,
 };
-use crate::{Client, Error, Progress, Result, disk::before_the_time, session::Session, subtrees::leaves_in};
+use crate::{Client, Error, Progress, Result, session::Session, subtrees::leaves_in};
 
 /// A backup heals at most this many versions: its own key's first, and of those the newest.
 const MAX_VERSIONS: usize = 1024;
@@ -231,4 +231,11 @@ async fn have_same_data(client: &Client, root: &Root, other: &Root) -> Result<bo
         }
     }
     Ok(true)
+}
+
+/// The start of `key`, up to the date or time in which it differs from `other`. All of it, if it does not differ.
+fn before_the_time<'a>(key: &'a Key, other: &Key) -> &'a str {
+    let mut pairs = key.as_str().char_indices().zip(other.as_str().chars());
+    let Some(((end, _), _)) = pairs.find(|((_, own), other)| own != other) else { return key.as_str() };
+    key.as_str()[..end].trim_end_matches(|it: char| it.is_ascii_digit() || "-_.:T".contains(it))
 }

@@ -161,6 +161,46 @@ async fn a_checkpoint_is_believed_only_of_the_same_disk_token_and_size() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn of_two_keys_with_one_checkpoint_the_content_tells_with_which_a_bitmap_began() {
+    let [monday, sunday] = ["vm/mon", "vm/sun"].map(|key| key.parse::<Key>().unwrap());
+    let data = [noise("head", 2_200_000), vec![7; 20_000], noise("tail", 10_000)].concat();
+    // At the start, across two steps, in a run, and at the end; each right beside a write that is marked.
+    for offset in [0, 2_097_151, 2_210_000, 2_229_997] {
+        for is_one_disk in [false, true] {
+            let (client, mut image) = (Grid::default().client(), Image::of(data.clone()));
+            image.back_up(&client, &monday, checkpoint("night")).await;
+            let mut clone = Image::of(data.clone());
+            let other = if is_one_disk { &mut image } else { &mut clone };
+            other.write(offset, b"new");
+            other.bitmap = None;
+            other.back_up(&client, &sunday, checkpoint("night")).await;
+            image.write(offset.checked_sub(CLUSTER).unwrap_or(CLUSTER), b"!");
+            let (_, full_read) = image.back_up(&client, &monday, DiskOptions::default()).await;
+            match is_one_disk {
+                true => assert!(matches!(full_read, Some(FullRead::Rival(_))), "{offset}: {full_read:?}"),
+                false => assert!(full_read.is_none(), "{offset}: {full_read:?}"),
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_disks_of_any_size_may_share_a_checkpoint() {
+    let (client, mut image) = (Grid::default().client(), Image::of(noise("disk", 100_000)));
+    image.back_up(&client, &ledger(), checkpoint("night")).await;
+    for bytes in [0, 10, 50_000, 100_000, 3_000_000] {
+        let similar = image.data.iter().copied().cycle().take(bytes).collect();
+        for (name, data) in [("other", noise("other", bytes)), ("similar", similar)] {
+            let key = format!("{name}-{bytes}").parse().unwrap();
+            Image::of(data).back_up(&client, &key, checkpoint("night")).await;
+        }
+    }
+    image.write(70_000, b"changed");
+    let (_, full_read) = image.back_up(&client, &ledger(), DiskOptions::default()).await;
+    assert!(full_read.is_none() && image.read_bytes() < 10_000, "{full_read:?}, {}", image.read_bytes());
+}
+
+#[tokio::test(start_paused = true)]
 async fn r10_a_lost_leaf_leads_to_a_full_read_that_heals_the_older_version_too() {
     for is_grouped in [false, true] {
         let (grid, mut image) = (Grid::default(), Image::of(noise("disk", 300_000)));

@@ -56,11 +56,12 @@ pub struct Args {
     #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
     #[arg(requires = "nbd", conflicts_with_all = ["file", "command"])]
     checkpoint: Option<String>,
-    /// Read only what this dirty bitmap marks, on top of the version that recorded it as its checkpoint
+    /// Read only what this dirty bitmap marks, on top of the version of KEY, or of --base, that recorded it
     // With 1% of a disk changed, in writes of 64 KiB, this read 3.9% of it, for 1/4.5 of the CPU of a full read,
     // client, server and grid together (journal 111, on a busy machine). Off by default: a bitmap that lacks writes
     // gives a wrong backup, which the client cannot always notice (journal 246 and 405). Turn it on for large disks
-    // that change little, if no bitmap is ever made anew under an old name.
+    // that change little, if no bitmap is ever made anew under an old name. It costs a listing of all versions that
+    // the token sees (journal 900).
     #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
     #[arg(requires = "nbd", conflicts_with_all = ["file", "command"])]
     bitmap: Option<String>,

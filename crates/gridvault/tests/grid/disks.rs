@@ -105,7 +105,8 @@ fn nights_of_random_writes_discards_and_resizes_all_restore_while_nodes_are_kill
 
         let (key, last) = (format!("vm/vda-2030-01-{}", 10 + night), night - 1);
         let server = Server::start(&grid, &format!("-B c{last}"));
-        let line = format!("put {key} --nbd {URI} --json --checkpoint c{night} --bitmap c{last}");
+        let base = format!("vm/vda-2030-01-{}", 10 + last);
+        let line = format!("put {key} --nbd {URI} --json --checkpoint c{night} --bitmap c{last} --base {base}");
         // The node is frozen first, so that a backup which needs it is still running when it dies.
         let victim = Vec::from_iter(victims.next().filter(|_| night % 3 == 1));
         grid.signal(&victim, Signal::SIGSTOP);
@@ -198,6 +199,7 @@ fn a_bitmap_never_builds_on_a_clone_whose_name_looks_like_a_time() {
         ("hosts/mon", "hosts/sat", false),
         ("customer-1700000001", "customer-1700000002", false),
         ("clone-2030-01-10", "clone-2030-01-11", true),
+        ("born-2030-01-10", "born-2030-01-11", false),
     ] {
         if has_own_backup {
             back_up(&grid, "", own, "--checkpoint c");
@@ -225,7 +227,8 @@ fn a_bitmap_never_builds_on_a_clone_whose_number_follows_the_time() {
         // It finds its own checkpoint, though the clone's backup is the latest.
         back_up(&grid, "", &format!("{series}/20300111{own}"), "--checkpoint c");
         back_up(&grid, "", &format!("{series}/20300112{clone}"), "");
-        assert!(!back_up(&grid, "-B c", &format!("{series}/20300112{own}"), "--bitmap c").1, "{own}");
+        let flags = format!("--bitmap c --base {series}/20300111{own}");
+        assert!(!back_up(&grid, "-B c", &format!("{series}/20300112{own}"), &flags).1, "{own}");
     }
 }
 
@@ -243,6 +246,47 @@ fn a_bitmap_is_not_believed_past_a_night_that_may_have_made_it_anew() {
         back_up(&grid, "", &key(13, usual), "--checkpoint c");
         assert!(back_up(&grid, "-B c", &key(14, usual), "--bitmap c").1, "{series}");
     }
+}
+
+/// Writes too little for the sample to notice, and makes the bitmap anew, so that it does not mark that.
+fn write_and_forget(grid: &Grid, bitmap: &str, pattern: u8) {
+    qemu_io(grid, [format!("write -P {pattern} 5M 4k")]);
+    grid.shell(&format!("qemu-img bitmap --remove --add disk.qcow2 {bitmap}")).succeeds();
+}
+
+#[test]
+fn a_name_that_was_used_again_under_any_other_key_is_not_believed() {
+    let grid = Grid::up("");
+    create_disk(&grid, 32 * MIB, 32 * MIB);
+    for (pattern, [first, second, third]) in (1..).zip([
+        ["vm/mon", "vm/sun", "vm/mon"],
+        ["daily/vm", "before-the-upgrade", "daily/vm"],
+        ["2030-01-10_03h00", "2030-01-12_03h01", "2030-01-13_03h00"],
+    ]) {
+        let name = format!("c{pattern}");
+        add_bitmap(&grid, &name);
+        back_up(&grid, "", first, &format!("--checkpoint {name}"));
+        write_and_forget(&grid, &name, pattern);
+        back_up(&grid, "", second, &format!("--checkpoint {name}"));
+        let is_full_read = |base| back_up(&grid, &format!("-B {name}"), third, &format!("--bitmap {name} {base}")).1;
+        assert!(is_full_read(String::new()) && is_full_read(format!("--base {first}")), "{third}");
+        assert!(!is_full_read(format!("--base {second}")), "{third}");
+    }
+}
+
+#[test]
+fn a_name_that_was_used_again_is_not_believed_once_that_version_is_deleted() {
+    let grid = Grid::up("");
+    create_disk(&grid, 32 * MIB, 32 * MIB);
+    let token = grid.run("token create host --role append --prefix vm").succeeds().stdout;
+    fs::write(grid.path("host.toml"), token).unwrap();
+    add_bitmap(&grid, "a");
+    back_up(&grid, "", "vm", "--checkpoint a --config host.toml");
+    assert!(!back_up(&grid, "-B a", "vm", "--bitmap a --config host.toml").1);
+    write_and_forget(&grid, "a", 1);
+    let (second, _) = back_up(&grid, "", "vm", "--checkpoint a --config host.toml");
+    grid.run(&format!("rm vm --version {}", second["version"])).succeeds();
+    assert!(back_up(&grid, "-B a", "vm", "--bitmap a --config host.toml").1);
 }
 
 #[test]
