@@ -28,6 +28,5 @@ and one small backup took 6.70 s where 6.52 s are allowed and it takes 6.33 s.
 **Still open.** Nothing is known of a container that no read or scrub has come upon. At first the quarantine was also kept
 only in memory, since a record takes 12 peers: see [851](851-a-power-cut-ends-a-quarantine.md).
 
-**Attacked.** A tester, on real processes, found one gap, which is open. A gateway that cannot reach the leader tells only the peers, and
-an idle leader hears of that with its next inventory, up to 30 s later. No fix has been tried. An attestation could name the node's
-quarantines. `tools/sim/tests/known_issues/idle_leader_hears_late_of_a_failed_read.rs` is expected to fail.
+**Attacked.** A tester, on real processes, found one gap, since closed. A gateway that cannot reach the leader tells only the peers, and
+an idle leader heard of that only with its next inventory: see [890](890-idle-leader-hears-late-of-a-failed-read.md).

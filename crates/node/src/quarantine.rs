@@ -2,6 +2,7 @@
 //!
 //! The leader keeps that rule (`leader/reconciler/quarantine.rs`). A record would take all 12 peers, so their nodes
 //! remember the containers instead, and name them in each inventory. That is how the next term's leader learns of them.
+//! They name them in each attestation too, so a leader that the reader could not reach gives no hit meanwhile.
 //! Marks on their disks (`peer/quarantine_marks.rs`) keep that memory through a restart.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};

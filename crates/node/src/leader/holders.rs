@@ -5,10 +5,13 @@ use std::{collections::BTreeSet, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridvault_protocol::{
     QUORUM, SLOTS,
-    map::{Supernode, Term},
+    map::{Holder, Supernode, Term},
     report::Spread,
 };
-use gridvault_wire::{Fault, peer::Attest};
+use gridvault_wire::{
+    Fault,
+    peer::{Attest, Attestation},
+};
 
 use super::Leader;
 use crate::attest::{self, Attested};
@@ -37,12 +40,31 @@ impl Leader {
         let mut answers: FuturesUnordered<_> = holders.into_iter().map(ask).collect();
         let mut attested = Attested::default();
         while let Some((holder, answer)) = answers.next().await {
-            answer.iter().for_each(|answer| attested.add(holder, answer.mount));
+            let Ok(answer) = answer else { continue };
+            if !self.heed_quarantines(holder, &answer) {
+                continue;
+            }
+            attested.add(holder, answer.mount);
             if spreads.iter().all(|spread| attested.can_read(spread)) {
                 return true;
             }
         }
         false
+    }
+
+    /// R10: takes over the quarantines that an owner names, since the reader may not have reached this leader. Returns
+    /// whether all are in force now. One that has just been lifted is left to the next inventory: the owner may have yet
+    /// to hear of that, and under load no quarantine would ever end.
+    fn heed_quarantines(&self, holder: Holder, Attestation { mount, quarantined, .. }: &Attestation) -> bool {
+        if quarantined.is_empty() || !attest::is_owner(&self.chain.supernode, holder, *mount) {
+            return true;
+        }
+        for &(_, container) in quarantined {
+            if !self.reach.was_just_lifted(container) && self.reach.quarantine(container) {
+                self.reconciler.wake();
+            }
+        }
+        quarantined.iter().all(|(_, container)| self.reach.is_quarantined(*container))
     }
 
     /// R10: the sets of disks, other than the 12 owners, that hold some container. `None` unless this is the leader of

@@ -27,6 +27,8 @@ pub struct Reach {
     relied_on: Mutex<BTreeSet<Spread>>,
     /// The containers in quarantine, each with the slots whose owners have not verified it since.
     quarantined: Mutex<BTreeMap<ContainerId, BTreeSet<u8>>>,
+    /// The containers whose quarantines were the last to be lifted.
+    just_lifted: Mutex<Vec<ContainerId>>,
 }
 
 impl Reach {
@@ -61,8 +63,15 @@ impl Reach {
         self.quarantined.lock().entry(container).and_modify(|unverified| unverified.retain(|it| !slots.contains(it)));
     }
 
-    pub fn lift_quarantine(&self, container: ContainerId) {
-        self.quarantined.lock().remove(&container);
+    pub fn lift_quarantines(&self, containers: &[ContainerId]) {
+        if !containers.is_empty() {
+            *self.just_lifted.lock() = containers.to_vec();
+            self.quarantined.lock().retain(|it, _| !containers.contains(it));
+        }
+    }
+
+    pub fn was_just_lifted(&self, container: ContainerId) -> bool {
+        self.just_lifted.lock().contains(&container)
     }
 
     pub fn quarantined(&self) -> BTreeMap<ContainerId, BTreeSet<u8>> {

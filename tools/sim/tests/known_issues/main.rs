@@ -3,7 +3,6 @@
 mod all_drives_are_wiped;
 mod append_into_a_bad_sector;
 mod copy_on_write_file_systems_kept_full;
-mod idle_leader_hears_late_of_a_failed_read;
 mod key_in_doubt_without_a_coordinator;
 mod leader_that_is_slow_only_to_read;
 mod overload_with_another_seed;

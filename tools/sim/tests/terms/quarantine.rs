@@ -5,7 +5,10 @@ use std::time::Duration;
 use gridvault_api::{AdminCommand, NewBlock};
 use gridvault_block::Compressed;
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
-use gridvault_wire::{leader::Unreadable, peer::Fill};
+use gridvault_wire::{
+    leader::Unreadable,
+    peer::{Fill, Quarantine},
+};
 
 use crate::{is_offered, leaf, parent_of, read, receipt, write};
 
@@ -55,6 +58,56 @@ fn r10_a_block_that_a_read_has_failed_on_is_no_hit_and_is_healed_before_repair_h
     grid.let_go();
     grid.wait(A_WHILE);
     assert_eq!(offers(&grid, &peers[7], [&child, &parent]), [true; 2]);
+}
+
+/// Has a read fail at a gateway that can tell neither the leader nor the last `untold` of the other peers.
+fn fail_a_read_behind_the_leader(grid: &SimGrid, peers: &[String], block: &NewBlock, untold: usize) {
+    let untold = [&peers[..1], &peers[12 - untold..]].concat();
+    hold_repairs(grid);
+    grid.hold(Leg::Request, |_, _: Unreadable| true);
+    grid.hold(Leg::Request, move |to, _: Quarantine| untold.iter().any(|it| it == to));
+    grid.spoil(&peers[1..5], "container", 0);
+    assert!(read(grid, &peers[6], block.address).is_err());
+}
+
+#[test]
+fn r10_an_idle_leader_that_was_not_told_of_a_failed_read_gives_no_hit() {
+    for (untold, asks_for_the_leaf) in [(0, true), (0, false), (7, true), (7, false)] {
+        let (grid, peers, child, parent) = stored_tree(14);
+        fail_a_read_behind_the_leader(&grid, &peers, &child, untold);
+        let address = if asks_for_the_leaf { child.address } else { parent.address };
+        assert_eq!(grid.call(&peers[7], async move |gateway| gateway.query(vec![address]).await), Ok(vec![None]));
+    }
+}
+
+#[test]
+fn r10_an_idle_leader_that_was_not_told_of_a_failed_read_stores_the_block_anew() {
+    let (grid, peers, child, parent) = stored_tree(14);
+    fail_a_read_behind_the_leader(&grid, &peers, &child, 0);
+    write(&grid, &peers[7], &child).unwrap();
+    assert!(read(&grid, &peers[6], child.address).is_ok());
+    grid.let_go();
+    grid.wait(A_WHILE);
+    assert_eq!(offers(&grid, &peers[7], [&child, &parent]), [true; 2]);
+}
+
+#[test]
+fn r10_no_version_is_vouched_for_that_a_read_has_failed_on_behind_the_leader() {
+    let grid = SimGrid::new(7, Shape { nodes: 14, ..Shape::default() });
+    grid.expect_losses(true);
+    let (peers, ledger) = (grid.peers(), grid.data(3000));
+    let monday = grid.back_up("monday", &ledger);
+    grid.settle();
+    grid.wait(Duration::from_secs(5));
+    let is_vouched_for = || is_offered(&grid, &peers[7], monday.address);
+    assert!(is_vouched_for());
+    hold_repairs(&grid);
+    grid.hold(Leg::Request, |_, _: Unreadable| true);
+    grid.spoil(&peers[1..5], "container", 0);
+    assert!(grid.restore("monday").is_err());
+    assert!(!is_vouched_for(), "`expire` would take it for whole");
+    grid.back_up("tuesday", &ledger);
+    assert!(grid.restore("tuesday") == Ok(ledger), "the new backup is broken too");
 }
 
 #[test]
@@ -108,6 +161,25 @@ fn r10_a_quarantine_ends_for_good_once_the_container_is_found_whole() {
     grid.strike(&peers[..1], ProcessFault::Kill);
     grid.revive(&peers[..1]);
     wait_for_writes(&grid, &peers[7]);
+    assert_eq!(offers(&grid, &peers[7], [&child, &parent]), [true; 2]);
+}
+
+#[test]
+fn r10_an_owner_that_has_yet_to_hear_that_a_quarantine_is_over_does_not_bring_it_back() {
+    let (grid, peers, child, parent) = stored_tree(12);
+    grid.isolate(&peers[9..]);
+    grid.spoil(&peers[3..4], "container", 0);
+    assert!(read(&grid, &peers[6], child.address).is_err());
+    grid.calm();
+    grid.hold(Leg::Request, |_, it: Quarantine| !it.lift.is_empty());
+    while !grid.has_reached("a held request") {
+        grid.wait(Duration::from_millis(10));
+    }
+    is_offered(&grid, &peers[7], child.address);
+    grid.let_go();
+    grid.wait(Duration::from_micros(1));
+    hold_repairs(&grid);
+    grid.wait(A_WHILE);
     assert_eq!(offers(&grid, &peers[7], [&child, &parent]), [true; 2]);
 }
 

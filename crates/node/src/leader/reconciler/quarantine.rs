@@ -52,7 +52,7 @@ impl Reconciler {
             self.suspects.lock().extend(due.map(|slot| (container, slot)));
         }
         // Lifted here first, so that a report that comes in meanwhile is not taken for an old one.
-        lift.iter().for_each(|container| self.reach.lift_quarantine(*container));
+        self.reach.lift_quarantines(&lift);
         if !impose.is_empty() || !lift.is_empty() {
             tell_peers(&self.rpc, &self.chain.supernode, impose, lift).await;
         }
