@@ -17,3 +17,4 @@ folders was wrong too, as a third showed: the coordinator may be root. The owner
 folder is empty or gone, nothing tells whose it should be, and only the guide does.
 A folder that a group may write tells nothing either. The test had an empty one of root's for a while, and lost that case with the
 rule that refused it.
+[901](901-rebuild-in-a-groups-folder.md) mends that case.

@@ -14,6 +14,10 @@ use gridvault_coordinator::{Coordinator, CoordinatorConfig};
 use gridvault_os::{EtcdRegistry, FileRegistry};
 use gridvault_platform::{Endpoint, Registry};
 use gridvault_protocol::SLOTS;
+use nix::{
+    sys::stat::{Mode, umask},
+    unistd::{Gid, setegid},
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -123,6 +127,9 @@ impl Command {
             Self::Run { file, options } => super::run(THREADS, serve(options::load(file.as_deref(), *options)?)),
             Self::Rebuild { file, nodes, force, security, registry } => {
                 let options = options::load(file.as_deref(), Options { security, registry, ..Options::default() })?;
+                if let Some(folder) = &options.registry.folder {
+                    share_new_files_with_the_group_of(folder);
+                }
                 crate::block_on(rebuild(&options, nodes, force))
             }
         }
@@ -161,6 +168,17 @@ pub async fn rebuild(options: &Options, nodes: Vec<Endpoint>, force: bool) -> an
     let map = gridvault_coordinator::rebuild(platform, options.registry.open(&security)?, nodes, force).await?;
     print(format_args!("Rebuilt the registry: {} nodes and {} supernodes.", map.nodes.len(), map.supernodes.len()))?;
     Ok(())
+}
+
+/// Any member of a group that may write the folder may be the coordinator. So that group may read what is rebuilt there,
+/// until the coordinator replaces it with a private file. It could have replaced the registry in any case.
+fn share_new_files_with_the_group_of(folder: &Path) {
+    let Some(folder) = folder.metadata().ok().filter(|it| it.mode() & 0o022 == 0o020) else { return };
+    let is_inherited = folder.mode() & 0o2000 != 0;
+    // Only root can take on a group that is not its first.
+    if is_inherited || setegid(Gid::from_raw(folder.gid())).is_ok() {
+        umask(Mode::from_bits_truncate(0o007));
+    }
 }
 
 /// New files are private, so the coordinator could not read a registry that another user has rebuilt in its folder. Its

@@ -163,6 +163,29 @@ fn five_nodes_that_are_down_are_given_up_only_on_request_and_bring_their_backups
 }
 
 #[test]
+fn what_root_rebuilds_in_a_folder_that_a_group_may_write_is_open_to_that_group_alone() {
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let grid = Grid::up("--nodes 12");
+    let coordinator = grid.names("coordinator");
+    grid.kill(&coordinator);
+    let script = format!(
+        r#"set -e; chmod 755 .
+        node=$(sed -n 's/^peer.listen = "\(.*\)"/\1/p' grid/config/node-01.toml)
+        for mode in 2775 775 755 777; do
+            install -d -g 600 -m $mode $mode
+            gridvault coordinator rebuild grid/config/{}.toml --folder $mode --node $node >&2
+            for group in 600 601; do
+                setpriv --reuid 500 --regid $group --clear-groups sh -c ": <>$mode/map.register" && echo $mode $group
+            done
+        done; true"#,
+        coordinator[0]
+    );
+    assert_eq!(String::from_utf8(grid.shell(&script).succeeds().stdout).unwrap(), "2775 600\n775 600\n");
+}
+
+#[test]
 fn a_lost_registry_is_rebuilt_from_the_nodes() {
     let grid = Grid::up("");
     let mut backups = grid.back_up_several("monday", 0);
