@@ -18,5 +18,8 @@ package's unit now has a state folder, and a local grid's nodes keep theirs insi
 **Cost.** An operator who takes a drive away for good, and wants its mount point to be a disk, must delete one file.
 
 **Still open.** A node cannot remember if it has no state folder that it can write and that lasts, nor see through a container's
-bind mount. And a folder that somebody makes inside a bare mount point is a new disk, by the rule of
-[200](200-unmounted-drives-become-new-disks.md). The expected failure does that. Unmounting the drives again brings all back.
+bind mount. A folder that somebody makes inside a bare mount point is refused since [902](902-folder-made-in-a-bare-mount-point.md),
+unless the place still looks mounted. The expected failure does that. The node then sees an empty folder on another file system in
+its drive's place, which is just what it sees after the drive has been replaced, and that must go on working. So only an operator's
+word for each new disk could end this, and a node that is started on a wiped folder would then no longer be repaired by itself.
+Unmounting the drives again brings all back.

@@ -18,7 +18,8 @@ pub fn known_grids() -> Option<PathBuf> {
     Some(base("XDG_STATE_HOME", ".local/state")?.join("gridvault/grids"))
 }
 
-/// The empty file by which a node remembers that a disk's folder is a mount point. The folder's path must be absolute.
+/// The file by which a node remembers how many levels above a disk's folder its drive is mounted. An empty one means
+/// that the folder is the mount point. The folder's path must be absolute.
 pub fn mount_point_note(folder: &Path) -> Option<PathBuf> {
     let notes = base("XDG_STATE_HOME", ".local/state")?.join("gridvault/mount-points");
     Some(notes.join(folder.strip_prefix("/").ok()?).join("mounted"))

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Four nodes, with no line in /etc/fstab, start one after another on folders that somebody has made in their bare mount
-points, and the grid repairs each in between. Then all four drives are mounted at once. The grid must recover."""
+points, and the grid repairs each in between. Then all four drives are mounted at once. The grid must recover.
+Each bare mount point still looks mounted, as it does through a container's bind mount."""
 import sys; sys.dont_write_bytecode = True
 from grid import *
 

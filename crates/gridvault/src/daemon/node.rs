@@ -152,24 +152,28 @@ fn innermost_mount_point(folder: &Path, table: &str) -> Option<PathBuf> {
     places.filter(|place| folder.starts_with(place)).max()
 }
 
-/// Refuses a folder that was a mount point when it was last a disk, and is none now. Drives are mounted in many ways that
-/// `/etc/fstab` knows nothing of.
+/// Refuses a folder whose drive was mounted when it was last a disk, and is not now. Drives are mounted in many ways that
+/// `/etc/fstab` knows nothing of. A folder inside the mount point passes unless it is empty, since its files have been moved.
 fn check_or_note_mount_point(folder: &Path, mounts: &str) -> io::Result<()> {
-    let Some(note) = folders::mount_point_note(folder) else { return Ok(()) };
-    match (innermost_mount_point(folder, mounts).as_deref() == Some(folder), note.exists()) {
-        (false, true) => Err(io::Error::new(
-            ErrorKind::NotFound,
-            format!("its drive is not mounted. If the folder is to be a disk without one, delete {}", note.display()),
-        )),
-        (true, false) => {
-            let make = || fs::create_dir_all(note.parent().unwrap_or(&note)).and_then(|()| fs::write(&note, []));
-            if let Err(error) = make() {
-                tracing::warn!(note = %note.display(), %error, "cannot note that a disk is a mount point");
-            }
-            Ok(())
-        }
-        _ => Ok(()),
+    let (Some(note), Some(mounted)) = (folders::mount_point_note(folder), innermost_mount_point(folder, mounts)) else {
+        return Ok(());
+    };
+    let levels = folder.components().count().saturating_sub(mounted.components().count());
+    let noted_levels = fs::read_to_string(&note).ok().map(|text| text.parse().unwrap_or(0));
+    if let Some(noted_levels) = noted_levels.filter(|noted| *noted < levels)
+        && (noted_levels == 0 || fs::read_dir(folder)?.next().is_none())
+    {
+        let advice =
+            format!("its drive is not mounted. If the folder is to be a disk without one, delete {}", note.display());
+        return Err(io::Error::new(ErrorKind::NotFound, advice));
     }
+    let needs_a_note = noted_levels.map_or(mounted.parent().is_some(), |noted| noted != levels);
+    let write =
+        || fs::create_dir_all(note.parent().unwrap_or(&note)).and_then(|()| fs::write(&note, levels.to_string()));
+    if needs_a_note && let Err(error) = write() {
+        tracing::warn!(note = %note.display(), %error, "cannot note where a disk's drive is mounted");
+    }
+    Ok(())
 }
 
 async fn serve(options: Options, security: Security, disks: Vec<Arc<dyn Disk>>) -> anyhow::Result<()> {

@@ -150,22 +150,39 @@ fn on_btrfs_the_journal_is_overwritten_in_place() {
     assert_eq!(String::from_utf8_lossy(&outcome.succeeds().stdout), "C\n");
 }
 
+/// Defines `starts`, which prints whether a node starts on the folder `$disk`.
+const STARTS: &str = r#"export XDG_STATE_HOME=$PWD/state
+    starts() {
+        : >said
+        gridvault node run --insecure --peer-listen 127.0.0.1:0 --gateway-listen 127.0.0.1:0 \
+            --coordinator 127.0.0.1:1 --disk $disk 2>>said &
+        while kill -0 $! 2>/dev/null && ! grep -q 'is listening' said; do sleep 0.1; done
+        kill -9 $! 2>/dev/null || true
+        wait $! || true
+        grep -q 'is listening' said && echo yes || echo no
+    }"#;
+
 #[test]
 fn a_node_remembers_that_its_disk_is_a_mount_point() {
-    let script = r#"export XDG_STATE_HOME=$PWD/state
-        starts() {
-            : >said
-            gridvault node run --insecure --peer-listen 127.0.0.1:0 --gateway-listen 127.0.0.1:0 \
-                --coordinator 127.0.0.1:1 --disk drive 2>>said &
-            while kill -0 $! 2>/dev/null && ! grep -q 'is listening' said; do sleep 0.1; done
-            kill -9 $! 2>/dev/null || true
-            wait $! || true
-            grep -q 'is listening' said && echo yes || echo no
-        }
+    let script = r#"disk=drive
         mkdir drive; mount -t tmpfs none drive; starts
         umount drive; starts; ls drive; cp said refusal
         mount -t tmpfs none drive; starts
         umount drive; rm "$(sed -n 's/.*delete //p' refusal)"; starts"#;
-    let Some(outcome) = Grid::up("").shell_with_mounts(script) else { return };
+    let Some(outcome) = Grid::up("").shell_with_mounts(&format!("{STARTS}\n{script}")) else { return };
     assert_eq!(String::from_utf8(outcome.succeeds().stdout).unwrap(), "yes\nno\nyes\nyes\n");
+}
+
+#[test]
+fn a_node_makes_no_disk_in_a_folder_that_somebody_has_made_in_its_bare_mount_point() {
+    let script = r#"disk=drive/gridvault
+        new_drive() { mount -t tmpfs none drive; mkdir $disk; }
+        mkdir drive; new_drive; starts
+        umount drive; mkdir $disk; starts; ls $disk
+        new_drive; starts
+        # The disk's files are moved off the drive for good.
+        cp -a $disk files; umount drive; mv -T files $disk; starts
+        rm -r $disk; mkdir $disk; starts"#;
+    let Some(outcome) = Grid::up("").shell_with_mounts(&format!("{STARTS}\n{script}")) else { return };
+    assert_eq!(String::from_utf8(outcome.succeeds().stdout).unwrap(), "yes\nno\nyes\nyes\nyes\n");
 }
