@@ -45,3 +45,7 @@ answer. So no rule in any of them can help. The same holds for which grid gets i
 wrong note gives an error that names it, and no wrong answer. Distrusting a grid while some of the given gateways are silent
 would miss that case, and would fail in every grid that has lost or replaced nodes. What is left is to form no grid until an
 operator says so. That changes how every grid is set up, and has not been done.
+
+A note on the coordinator's machine, that its authority has had a grid, was considered too. It is one more copy of the registry's
+existence, and is lost with the machine, or with the state folder that holds both. So the bug would stay for the usual way of
+losing a registry in a folder, while each grid that is set up anew on purpose ([569](569-all-drives-are-wiped.md)) would need a further step.

@@ -37,6 +37,15 @@ Not tried: amending every object, which would take a large bucket's `PutBucketVe
 flood the audit log; and a deadline on root requests that enabling waits out, which needs a new condition in the protocol and
 trusts the leaders' clocks.
 
+Three more ways were thought through, and not built:
+
+- **Undo it.** A deleted tree lasts two more rounds, so the deletion could look again afterwards, and write the object back under
+  a marker. But readers would see it go and come back, it would lie on top of whatever was written meanwhile, and a deletion that had
+  rightly come first would be undone too. An endpoint that dies in between leaves the bug as it is.
+- **Hide, look, then free.** Hiding is a write, with the costs of a claim.
+- **Let the request expire.** The one thing that stops all requests in flight, at every leader, is the end of their epoch (R14).
+  Enabling would have to wait for that, which takes hours, or to force epochs, which takes an administrator and hurries every running backup.
+
 **Tests.** `a_batch_of_deletions_heeds_versioning_that_is_enabled_meanwhile` in
 `crates/gridvault/tests/grid/s3/overtaken.rs`. For what is open,
 `tools/known-issues/client/s3-deletion-outlasts-the-start-of-versioning.sh`.

@@ -19,3 +19,11 @@ times and deleted.
 **Cost.** One more system call for each thing that is made during a backup, and two on an overlay. Before Linux 6.6, an
 overlay gives a handle only with `nfs_export`. There, files that keep being unpacked and deleted can make a backup incomplete,
 and a lower file that is written and also keeps moving can still be missed. No such kernel was tried.
+
+**Still open** on such a kernel. A seccomp filter that refuses the handle shows it here, within three backups:
+`tools/known-issues/client/backup-misses-a-moving-file-on-an-old-overlay.sh`.
+
+**An attempt that was undone.** Where the overlay does not tell, everything counted as old. Then none of 40 backups lacked the file.
+But ordinary nights failed, of which none had before: 38 of 40 with a queue of short-lived files, 39 with temporary folders, and 11
+with a file that is saved by a rename. Each changed every half millisecond or so. That is worse than the bug, which takes a file that is first moved
+during the backup, is written, and escapes again. A snapshot avoids both.

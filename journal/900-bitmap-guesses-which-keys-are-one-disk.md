@@ -28,7 +28,8 @@ give `--base`, and assert what they did.
 **Cost.** Dated keys without `--base` are read in full, with a warning that says so. They send and store no more. Each `--bitmap`
 lists all versions that the token sees, at 1,000 to a page, where it used to list one series. Each rival costs the pointer blocks of
 both versions up to their first difference, 512 MiB of the disk at a time, and three reads of a leaf. So N disks that share a name
-cost N² of those in a night, and the guide's recipe now gives each its own. None of that was timed. A name that is used twice leaves an
+cost N² of those in a night, and the guide's recipe now gives each its own. With 50 rivals of 32 MiB and 5,000 other
+versions, a night took 1.4 to 1.7 s and read 5 MiB (three runs, a debug build on a busy machine). Larger grids were not timed. A name that is used twice leaves an
 empty backup, which `ls` shows.
 
 **Still open.** If no `put` was told, no client can know (405). It is the same if only a `put` of another key was told, and that
