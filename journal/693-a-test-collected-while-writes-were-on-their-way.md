@@ -9,3 +9,5 @@ The failure itself did not recur.
 
 **Fix.** The test first waits until the grid is settled and has the same number of blocks twice. It still demands that one `gc`
 leaves none.
+
+**Cost.** None: only the test changed.

@@ -24,3 +24,5 @@ Not tried: to hold tasks back slot by slot. That goes to the cause, but lets scr
 
 **Test.** `tools/sim/tests/known_issues/restarts_hold_up_the_mending_of_rot.rs`, which is expected to fail. The test in `ailments.rs` is
 unchanged: the delay is the grid's, and a test that waited longer would be less strict.
+
+**Cost.** None, since nothing was changed.

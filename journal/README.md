@@ -345,6 +345,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 691 [A move outside a bind mount made root's backup of it incomplete](691-a-move-outside-a-bind-mount-fails-a-backup.md)
 - 692 [A repeated `node forget` said "No data is lost" of a node with last copies](692-repeated-forget-says-no-data-is-lost.md)
 - 693 [A test collected garbage while a dead client's writes were on their way](693-a-test-collected-while-writes-were-on-their-way.md)
+- 694 [The errors that an operator's tools drop](694-errors-that-the-tools-drop.md)
 - 730 [A backup missed what moved by a link or an exchange](730-backup-misses-a-move-by-link-or-exchange.md)
 - 770 [A backup let go of what left a moving folder during its last scan](770-backup-lets-go-of-what-leaves-a-moving-folder.md)
 - 580 [Read errors made all disks drop their logs](580-read-errors-make-all-disks-drop-their-logs.md)
