@@ -34,6 +34,5 @@ A second tester lost backups in two more. Four disks went by a saved map from be
 by the active coordinator's. And a dead node that was forgotten counted among the nine, which it no longer does. Tests:
 `r11_a_saved_map_alone_is_no_reason_…` and `r11_a_forgotten_disk_is_no_reason_…`. Nobody has attacked these two fixes.
 
-**Left.** By reading: a forgotten disk's slot counts again once it has a new owner and the loss is recorded, and a disk that can read
-neither its identity nor its journal gives both up by the looser rule for identities. A survey leaves a term's last batch out, so disks that lose power one after another could, by reading, still each give
-that batch up. A node without an identity that has a saved map asks the holders in that, however old it is.
+**Left.** The rule still let a disk delete fragments that were needed. Since [880](880-an-unread-journal-is-deleted.md) it only sets
+them aside.

@@ -116,7 +116,7 @@ class Disk:
 
     def __init__(self, folder):
         self.folder, self.edits = pathlib.Path(folder), collections.defaultdict(list)
-        for segment in sorted(self.folder.glob("journal/*"), key=lambda path: int(path.name)):
+        for segment in sorted(self.folder.glob("journal/[0-9]*"), key=lambda path: int(path.name)):
             group = []
             for kind, entry in (decode("Entry", body) for body in frames(segment.read_bytes())):
                 if kind == "Edit":

@@ -8,6 +8,7 @@ use std::{
 };
 
 use futures::future::join_all;
+use gridvault_api::Health;
 use gridvault_platform::Disk;
 use gridvault_protocol::{
     QUORUM, SLOTS,
@@ -26,6 +27,8 @@ const REMOUNT_EVERY: Duration = Duration::from_secs(2);
 /// A mount reads all the disk's logs. So the pause after one is at least this many times as long as it took.
 const PAUSE_PER_MOUNT: u32 = 4;
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// How often a disk tries to read, or to free, the segments that it has set aside. A bad sector may take seconds to fail.
+const REVIEW_EVERY: Duration = Duration::from_secs(15);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Node {
@@ -70,7 +73,7 @@ impl Node {
     /// Keeps retrying the disks that a shortage kept from being mounted, and remounts those that one has failed since.
     /// A remounted disk recovers as it would after a crash.
     pub(crate) async fn keep_remounting(self: Arc<Self>, mut left_out: Vec<Arc<dyn Disk>>) {
-        let mut pause = REMOUNT_EVERY;
+        let (mut pause, mut next_review) = (REMOUNT_EVERY, Instant::now());
         loop {
             tokio::time::sleep(pause).await;
             let began = Instant::now();
@@ -85,19 +88,26 @@ impl Node {
                     Err(_) => {}
                 }
             }
+            let is_review_due = began >= next_review;
             for (index, old) in self.peers().into_iter().enumerate() {
                 let mut bad_sectors = BadSectors::Keep;
                 if old.store.kept.is_some() {
                     if self.can_give_up(&old).await {
                         bad_sectors = BadSectors::GiveUp;
                     }
-                } else if !old.store.may_recover().await && !self.renew_if_locked_out(&old).await {
+                } else if !(old.store.may_recover().await
+                    || self.renew_if_locked_out(&old).await
+                    || is_review_due && self.review_unread_segments(&old).await)
+                {
                     continue;
                 }
                 old.unmount().await;
                 if let Ok(Some(peer)) = self.mount(old.store.disk.clone(), bad_sectors).await {
                     self.peers.write()[index] = peer;
                 }
+            }
+            if is_review_due {
+                next_review = Instant::now() + REVIEW_EVERY;
             }
             pause = (PAUSE_PER_MOUNT * began.elapsed()).clamp(REMOUNT_EVERY, LONGEST_PAUSE);
         }
@@ -114,12 +124,26 @@ impl Node {
             return Ok(Some(peer));
         }
         peer.unmount().await;
-        if self.can_give_up(&peer).await { mount(BadSectors::GiveUp).await.map(Some) } else { Ok(None) }
+        if self.can_give_up(&peer).await { mount(BadSectors::GiveUpIfNameless).await.map(Some) } else { Ok(None) }
     }
 
-    /// R11: whether, in each supernode that the disk may hold fragments of, 9 slots have all that was acknowledged. A slot
-    /// has that if all its holders work, and a survey has seen its owner since that was mounted: it may have given a part
-    /// up too.
+    /// R11: frees the segments that a disk has set aside once every block of the grid has 12 fragments without them. Until
+    /// then, returns whether the disk has stopped, to be mounted again and read more of them.
+    async fn review_unread_segments(&self, disk: &Peer) -> bool {
+        if !disk.store.has_unread_segments() {
+            return false;
+        }
+        let status = self.gateway().status().await;
+        if status.is_ok_and(|status| status.health == Health::Healthy && status.loss_ruled_out) {
+            // A failure is remembered by the volume.
+            drop(disk.store.free_unread_segments().await);
+        }
+        disk.store.stop_if_more_can_be_read().await
+    }
+
+    /// R11: whether, in each supernode that the disk may hold fragments of, 9 slots have the log and have caught up. A slot
+    /// counts if all its holders work, and a survey has seen its owner since that was mounted: it may have given a part
+    /// up too. That does not show that no fragment of the disk is needed, so those are only set aside.
     async fn can_give_up(&self, disk: &Peer) -> bool {
         let is_nameless = disk.store.kept == Some(Kept::Identity);
         // The saved map may be old, since its news lie in the journal. And only a node that has mounted a disk is sent one.

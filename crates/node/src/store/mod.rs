@@ -40,7 +40,7 @@ pub use self::{
     volume::{Counters, MAX_WHOLE_BYTES, Reservation, Volume, copy_of},
 };
 use self::{
-    journal::{Journal, Request, Unreplayed, overflow},
+    journal::{Journal, Request, Unreplayed, overflow, unread},
     space::is_lack_of_space,
     timing::Timer,
 };
@@ -57,8 +57,10 @@ const SYNC_EVERY_BYTES: u64 = 16 << 20;
 pub enum BadSectors {
     /// The disk opens as failed, and changes nothing, since the errors may pass (R11).
     Keep,
-    /// The disk gets a new id, or is rolled back to the part of its journal that can be read (R8).
+    /// The disk gets a new id, or is rolled back to the part of its journal that can be read (R8). The rest is set aside.
     GiveUp,
+    /// The same if the disk still cannot read its identity. Under its old id, it has yet to be allowed a rollback.
+    GiveUpIfNameless,
 }
 
 /// What a disk could not read, and has failed in order to [keep](BadSectors::Keep).
@@ -76,6 +78,7 @@ pub struct Store {
     pub disk: Arc<dyn Disk>,
     pub limits: Limits,
     pub kept: Option<Kept>,
+    obstacles: unread::Obstacles,
     host: Arc<dyn Host>,
     capacity_bytes: u64,
     journal: mpsc::Sender<Request>,
@@ -109,20 +112,25 @@ impl Store {
                 identity::refuse_foreign_folder(&volume, &files.list()?)?;
             }
             let kept = match bad_sectors {
-                BadSectors::Keep => keep_what_is_unread(&volume, known, &limits)?,
                 BadSectors::GiveUp => None,
+                BadSectors::GiveUpIfNameless if known.is_none() => None,
+                _ => keep_what_is_unread(&volume, known, &limits)?,
             };
             let recovered =
                 volume.drafts().try_for_each(|draft| volume.remove(draft)).and_then(|()| replay(&volume, &limits));
-            let mut unreplayed = Unreplayed::default();
+            let recovered = recovered.and_then(|()| unread::take_back(&volume, &limits));
+            let (mut unreplayed, mut obstacles) = Default::default();
             match volume.failure().map(copy_of) {
-                None => recovered?,
+                None => obstacles = recovered?,
                 Some(failure) => {
                     files.reopen();
                     let unreadable = volume.unreadable;
                     volume = Volume::open(files.clone(), counters)?;
                     volume.unreadable = unreadable;
                     unreplayed = do_without_replay(&volume, failure, &limits)?;
+                    if volume.is_overflowing() {
+                        obstacles = unread::untried(&volume);
+                    }
                 }
             }
             // The journal may have had a new id.
@@ -133,9 +141,9 @@ impl Store {
             if kept.is_none() && !volume.is_overflowing() && !volume.takes_commits(FileName::Draft(fresh.0)) {
                 volume.overflow_if_possible();
             }
-            io::Result::Ok((Mutex::new(generation::load(&volume)?), volume, id, promises, unreplayed, kept))
+            io::Result::Ok((Mutex::new(generation::load(&volume)?), volume, id, promises, unreplayed, kept, obstacles))
         };
-        let (generation, volume, id, promises, unreplayed, kept) = disk.run(recover).await?;
+        let (generation, volume, id, promises, unreplayed, kept, obstacles) = disk.run(recover).await?;
 
         let (journal, requests) = mpsc::channel(MAX_WAITING_COMMITS);
         let capacity_bytes = capacity_bytes.unwrap_or(volume.space().total_bytes);
@@ -148,6 +156,7 @@ impl Store {
             disk,
             limits,
             kept,
+            obstacles,
             host,
             capacity_bytes,
             journal,

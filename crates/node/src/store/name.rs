@@ -22,6 +22,8 @@ pub enum FileName {
     Overflow(u8),
     /// Space that the disk gives up when other programs have taken all the rest.
     Ballast,
+    /// A segment that could not be read to its end, with a serial number. It may have fragments that no container has.
+    UnreadSegment(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -68,7 +70,10 @@ impl FileName {
             ["ballast"] => Self::Ballast,
             ["map"] => Self::Map,
             ["generation"] => Self::Generation,
-            ["journal", number] => Self::Journal(number.parse().ok()?),
+            ["journal", file] => match file.strip_prefix("unread-") {
+                Some(serial) => Self::UnreadSegment(serial.parse().ok()?),
+                None => Self::Journal(file.parse().ok()?),
+            },
             ["overflow", copy] => Self::Overflow(copy.parse().ok()?),
             ["drafts", number] => Self::Draft(number.parse().ok()?),
             ["chains", chain, file] => Self::Chain(chain.strip_prefix('p')?.parse().ok()?, ChainFile::parse(file)?),
@@ -113,6 +118,7 @@ impl fmt::Display for FileName {
             Self::Map => write!(f, "map"),
             Self::Generation => write!(f, "generation"),
             Self::Journal(number) => write!(f, "journal/{number}"),
+            Self::UnreadSegment(serial) => write!(f, "journal/unread-{serial}"),
             Self::Overflow(copy) => write!(f, "overflow/{copy}"),
             Self::Draft(number) => write!(f, "drafts/{number}"),
             Self::Chain(chain, ChainFile::Promise) => write!(f, "chains/p{chain}/promise"),

@@ -132,6 +132,10 @@ impl Volume {
         self.sizes.lock().lengths.keys().copied().collect()
     }
 
+    pub(super) fn names_from(&self, first: FileName) -> Vec<FileName> {
+        self.sizes.lock().lengths.range(first..).map(|(name, _)| *name).collect()
+    }
+
     /// Up to `count` of the files whose names and lengths pass `test`. A disk may have millions of others.
     pub(super) fn first_names(&self, count: usize, test: impl Fn(FileName, u64) -> bool) -> Vec<FileName> {
         let sizes = self.sizes.lock();

@@ -21,6 +21,7 @@ mod registries;
 mod returning;
 mod slow_links;
 mod sparing;
+mod unread_journals;
 mod unreadable_logs;
 mod unreadable_pages;
 

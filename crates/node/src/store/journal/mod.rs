@@ -20,6 +20,7 @@ mod segment;
 mod sync_times;
 #[cfg(test)]
 mod tests;
+pub(super) mod unread;
 
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 

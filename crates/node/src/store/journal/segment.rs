@@ -13,8 +13,11 @@ use gridvault_protocol::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::overflow::{self, Overflow};
-use crate::store::{DirectWrite, Edit, FileName, Volume};
+use super::{
+    overflow::{self, Overflow},
+    unread,
+};
+use crate::store::{DirectWrite, Edit, FileName, Salvaged, Volume};
 
 /// The most bytes that a frame takes besides the file data in it.
 const FRAME_OVERHEAD_BYTES: usize = frame::HEADER_BYTES + 64;
@@ -23,7 +26,7 @@ const FILES_FLUSHED_TOGETHER: usize = 32;
 
 /// One frame of the journal.
 #[derive(Serialize, Deserialize)]
-enum Entry {
+pub(super) enum Entry {
     Edit(Edit),
     Bypassed(Bypassed),
     /// Ends a group: all the commits that shared a sync. A group without its end is ignored.
@@ -55,7 +58,7 @@ pub fn encode_group(edits: &[Edit], direct_writes: &[DirectWrite], limits: &Limi
     group
 }
 
-fn read_frames(
+pub(super) fn read_frames(
     volume: &Volume,
     segment: FileName,
     length: u64,
@@ -67,7 +70,7 @@ fn read_frames(
 
 /// The journal's record of a direct write: where the bytes went, and their checksum.
 #[derive(Serialize, Deserialize)]
-struct Bypassed {
+pub(super) struct Bypassed {
     name: FileName,
     offset: u64,
     length: u32,
@@ -85,7 +88,11 @@ impl Bypassed {
         let Some(length) = volume.length(self.name).filter(|length| *length > self.offset) else { return Ok(()) };
         // The write may have been acknowledged, so a read error that may pass must not count as a tear (R11).
         let there = (length - self.offset).min(self.length.into()) as usize;
-        let bytes = volume.salvage(self.name, self.offset, there)?.bytes;
+        let Salvaged { bytes, has_bad_sectors } = volume.salvage(self.name, self.offset, there)?;
+        if has_bad_sectors {
+            // It stays, as in any other container. No new mount counts before its newest fragments are verified (R8).
+            return Ok(());
+        }
         if xxh3_64(&bytes) == self.checksum {
             // Write the bytes again. After a failed sync they may be only in the page cache, marked as clean, where no
             // later sync would find them.
@@ -119,6 +126,23 @@ impl Committed {
     /// Whether a segment has more than its complete groups.
     fn has_loose_end(&self, volume: &Volume) -> bool {
         self.ends.iter().any(|&(segment, end)| volume.length(segment) != Some(end))
+    }
+
+    /// The segments that go on in bad sectors.
+    fn cut_short(&self, volume: &Volume) -> Vec<FileName> {
+        let is_cut_short =
+            |&&(segment, end): &_| volume.length(segment) != Some(end) && volume.has_bad_sectors(segment);
+        self.ends.iter().filter(is_cut_short).map(|(segment, _)| *segment).collect()
+    }
+
+    /// Syncs the `touched` files, and empties the journal. A segment that has not been read to its end is kept (R11).
+    fn retire(&self, volume: &Volume, touched: &BTreeSet<FileName>) -> io::Result<()> {
+        let cut_short = self.cut_short(volume);
+        flush(volume, touched, &[])?;
+        self.ends.iter().try_for_each(|&(segment, _)| match cut_short.contains(&segment) {
+            true => unread::set_aside(volume, segment),
+            false => volume.remove(segment),
+        })
     }
 
     fn scan(&mut self, volume: &Volume, segment: FileName, limits: &Limits) -> io::Result<()> {
@@ -166,16 +190,15 @@ fn segments_of(volume: &Volume) -> Vec<FileName> {
     volume.names().into_iter().filter(|name| matches!(name, FileName::Journal(_))).collect()
 }
 
-/// Whether a replay would give up what lies in bad sectors: commits, or a direct write that would seem torn.
+/// Whether bad sectors hide commits from a replay, or whether the last direct write is torn.
 pub fn has_unread_part(volume: &Volume, limits: &Limits) -> io::Result<bool> {
-    let Committed { ends, last_bypassed, .. } = Committed::of(volume, limits)?;
-    for Bypassed { name, offset, length, .. } in last_bypassed {
+    let committed = Committed::of(volume, limits)?;
+    for &Bypassed { name, offset, length, .. } in &committed.last_bypassed {
         if volume.length(name) > Some(offset) && volume.salvage(name, offset, length as usize)?.has_bad_sectors {
             return Ok(true);
         }
     }
-    let is_cut_short = |(segment, end)| volume.length(segment) != Some(end) && volume.has_bad_sectors(segment);
-    Ok(ends.into_iter().any(is_cut_short) || overflow::is_unread(volume)?)
+    Ok(!committed.cut_short(volume).is_empty() || overflow::is_unread(volume)?)
 }
 
 /// What a mount has left in the journal, if it could not replay it.
@@ -234,18 +257,18 @@ pub fn secure(volume: &Volume, limits: &Limits) -> io::Result<()> {
 pub fn catch_up(volume: &Volume, touched: &BTreeSet<FileName>, limits: &Limits) -> io::Result<()> {
     // Fragments that the overlay has left out may be only in the page cache, after a failed sync.
     let rewrite = |edit: Edit| if edit.name().is_container() { edit.apply(volume) } else { Ok(()) };
-    Committed::of(volume, limits)?.for_each_edit(volume, limits, rewrite)?;
+    let committed = Committed::of(volume, limits)?;
+    committed.for_each_edit(volume, limits, rewrite)?;
     volume.write_overlay()?;
-    flush(volume, touched, &segments_of(volume))?;
+    committed.retire(volume, touched)?;
     overflow::clear(volume)
 }
 
 /// Applies what a crash left in the journal and its overflow, and empties both. Only one frame is held in memory at a
 /// time, so the journal is read twice: the first pass finds out which groups are complete.
 pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
-    let segments = segments_of(volume);
     let mut committed = Committed::default();
-    for &segment in &segments {
+    for segment in segments_of(volume) {
         // A killed process may have left frames unsynced. Without this sync, a power cut during the replay could leave
         // a group half applied.
         volume.sync(segment)?;
@@ -270,12 +293,12 @@ pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
     if committed.has_loose_end(volume) {
         touched.extend(volume.names());
     }
-    let last_bypassed = committed.last_bypassed;
+    let last_bypassed = &committed.last_bypassed;
     last_bypassed.iter().try_for_each(|direct_write| direct_write.cut_off_if_torn(volume))?;
     touched.extend(
         last_bypassed.iter().map(|direct_write| direct_write.name).filter(|name| volume.length(*name).is_some()),
     );
-    flush(volume, &touched, &segments)?;
+    committed.retire(volume, &touched)?;
     // Even if it seems empty, which after a failed sync it may be only in the page cache.
     overflow::clear(volume)
 }

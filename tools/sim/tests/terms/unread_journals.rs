@@ -1,0 +1,136 @@
+//! R11: a disk that goes on without a part of its journal keeps that part, and takes its fragments back once it can.
+
+use std::time::Duration;
+
+use gridvault_block::{Address, Compressed};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
+use gridvault_wire::peer::Fill;
+
+use crate::{leaf, read, write};
+
+const A_WHILE: Duration = Duration::from_secs(30);
+const SET_ASIDE: &str = "a segment of the journal that is set aside";
+const FREED: &str = "a segment that was set aside and is freed";
+
+fn grid_of(nodes: usize) -> (SimGrid, Vec<String>) {
+    let mut shape = Shape { nodes, ..Shape::default() };
+    // So that no fragment bypasses the journal, and only an idle disk flushes it.
+    (shape.settings.container_bytes, shape.limits.segment_bytes) = (1 << 20, 16 << 20);
+    let grid = SimGrid::new(7, shape);
+    grid.expect_losses(true);
+    grid.wait(A_WHILE);
+    let peers = grid.peers();
+    (grid, peers)
+}
+
+/// Unless the leader survives, the block is unconfirmed in the next term, and no slot needs it to count as caught up.
+fn write_last_batch(grid: &SimGrid) -> Address {
+    let data = grid.data(100);
+    let block = leaf(&data, Compressed::raw(data.clone()));
+    write(grid, &grid.peers()[6], &block).unwrap();
+    block.address
+}
+
+fn restart_without_journals(grid: &SimGrid, nodes: &[String]) {
+    grid.lose_all_unsynced(nodes);
+    grid.inject_disk_fault(nodes, DiskFault::FilesUnreadable("journal/"));
+    grid.revive(nodes);
+}
+
+fn failed_disks(grid: &SimGrid) -> u32 {
+    grid.status().nodes.iter().filter(|node| node.up).map(|node| node.failed_disks).sum()
+}
+
+#[test]
+fn r11_journals_are_not_lost_once_a_forgotten_disk_has_a_successor() {
+    let (grid, peers) = grid_of(16);
+    let block = write_last_batch(&grid);
+    restart_without_journals(&grid, &peers[1..4]);
+    grid.destroy(&peers[..1]);
+    grid.wait(A_WHILE);
+    assert_eq!(failed_disks(&grid), 3);
+    grid.forget_accepting_loss(&peers[..1]);
+    grid.wait(4 * A_WHILE);
+    assert_eq!(failed_disks(&grid), 0);
+    grid.calm();
+    grid.wait(4 * A_WHILE);
+    assert_eq!(read(&grid, &peers[6], block).map(drop), Ok(()));
+    grid.assert_reached(SET_ASIDE);
+}
+
+#[test]
+fn r11_a_disk_that_gets_a_new_id_does_not_lose_its_journal_with_the_old_one() {
+    let (grid, peers) = grid_of(12);
+    let ledger = grid.data(100);
+    grid.back_up("monday", &ledger);
+    grid.lose_all_unsynced(&peers[1..5]);
+    grid.destroy(&peers[1..2]);
+    grid.spoil(&peers[2..5], "identity", 0);
+    restart_without_journals(&grid, &peers[2..5]);
+    grid.wait(A_WHILE);
+    grid.forget_accepting_loss(&peers[1..2]);
+    grid.add_node();
+    grid.wait(A_WHILE);
+    grid.forget_accepting_loss(&peers[2..5]);
+    grid.wait(A_WHILE);
+    grid.calm();
+    grid.wait(4 * A_WHILE);
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+    grid.assert_reached(SET_ASIDE);
+}
+
+#[test]
+fn r11_disks_that_lose_power_one_after_another_do_not_each_lose_the_last_batch_of_a_term() {
+    let (grid, peers) = grid_of(16);
+    let (block, term) = (write_last_batch(&grid), grid.supernode().term);
+    grid.hold(Leg::Request, move |_, fill: Fill| fill.container.term == term);
+    for nodes in [&peers[..3], &peers[3..4]] {
+        restart_without_journals(&grid, nodes);
+        // Backups go on, so that no journal is idle and is flushed.
+        for _ in 0..100 {
+            grid.back_up("tuesday", &grid.data(100));
+            grid.wait(Duration::from_millis(200));
+        }
+        assert_eq!(failed_disks(&grid), 0);
+    }
+    assert_eq!(grid.holders_of(block).len(), 8);
+    grid.let_go();
+    grid.calm();
+    grid.wait(4 * A_WHILE);
+    assert_eq!(read(&grid, &peers[6], block).map(drop), Ok(()));
+    assert_eq!(grid.settle().margin.nodes, 3);
+}
+
+#[test]
+fn r11_a_journal_that_was_set_aside_makes_up_for_a_disk_that_dies_before_the_repair() {
+    for restarts in [false, true] {
+        let (grid, peers) = grid_of(12);
+        let ledger = grid.data(100);
+        grid.back_up("monday", &ledger);
+        grid.hold(Leg::Request, |_, _: Fill| true);
+        restart_without_journals(&grid, &peers[1..4]);
+        grid.wait(2 * A_WHILE);
+        assert_eq!(failed_disks(&grid), 0);
+        grid.destroy(&peers[4..5]);
+        if restarts {
+            grid.strike(&peers[1..4], ProcessFault::PowerOff);
+            grid.revive(&peers[1..4]);
+        }
+        grid.wait(2 * A_WHILE);
+        assert!(!grid.has_reached(FREED));
+        grid.let_go();
+        grid.calm();
+        grid.wait(2 * A_WHILE);
+        assert_eq!(grid.restore("monday"), Ok(ledger));
+    }
+}
+
+#[test]
+fn r11_a_journal_that_is_never_read_again_is_freed_once_the_grid_is_healthy() {
+    let (grid, peers) = grid_of(12);
+    grid.back_up("monday", &grid.data(100));
+    restart_without_journals(&grid, &peers[1..2]);
+    grid.wait(2 * A_WHILE);
+    assert_eq!([SET_ASIDE, FREED].map(|mark| grid.times_reached(mark)), [1, 1]);
+    assert_eq!(grid.bytes_of(&peers[1], "journal"), 0);
+}
