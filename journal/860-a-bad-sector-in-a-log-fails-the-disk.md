@@ -22,6 +22,5 @@ fault, since they would meet what is left.
 
 **Cost.** None while writes succeed. No format changes.
 
-**Left.** An append or a cut inside a bad page that never passes, and is not cached, fails the disk for good
-(`tools/sim/tests/known_issues/append_into_a_bad_sector.rs`). That holds for logs, the saved map and containers. A mount could
-give the page up by the rule of [783](783-journals-unreadable-at-a-mount.md). That has not been tried.
+**Left.** An append or a cut inside a bad page that never passed still failed the disk for good, until
+[882](882-a-bad-sector-at-the-end-of-a-file-fails-the-disk.md).

@@ -99,7 +99,10 @@ impl Node {
                     || self.renew_if_locked_out(&old).await
                     || is_review_due && self.review_unread_segments(&old).await)
                 {
-                    continue;
+                    match old.store.blocked_file().await {
+                        Some(file) if self.can_give_up(&old).await => bad_sectors = BadSectors::Unblock(file),
+                        _ => continue,
+                    }
                 }
                 old.unmount().await;
                 if let Ok(Some(peer)) = self.mount(old.store.disk.clone(), bad_sectors).await {

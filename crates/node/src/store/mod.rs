@@ -6,6 +6,7 @@
 
 mod bad_sectors;
 mod ballast;
+mod blocked;
 mod edit;
 mod generation;
 mod identity;
@@ -61,6 +62,8 @@ pub enum BadSectors {
     GiveUp,
     /// The same if the disk still cannot read its identity. Under its old id, it has yet to be allowed a rollback.
     GiveUpIfNameless,
+    /// Like `GiveUp`, and this file is first replaced by what can be read of it, since a bad sector has blocked a change.
+    Unblock(FileName),
 }
 
 /// What a disk could not read, and has failed in order to [keep](BadSectors::Keep).
@@ -112,10 +115,14 @@ impl Store {
                 identity::refuse_foreign_folder(&volume, &files.list()?)?;
             }
             let kept = match bad_sectors {
-                BadSectors::GiveUp => None,
+                BadSectors::GiveUp | BadSectors::Unblock(_) => None,
                 BadSectors::GiveUpIfNameless if known.is_none() => None,
                 _ => keep_what_is_unread(&volume, known, &limits)?,
             };
+            if let BadSectors::Unblock(file) = bad_sectors {
+                // If it fails, the disk is failed or blocked as before.
+                drop(blocked::unblock(&volume, file, &limits));
+            }
             let recovered =
                 volume.drafts().try_for_each(|draft| volume.remove(draft)).and_then(|()| replay(&volume, &limits));
             let recovered = recovered.and_then(|()| unread::take_back(&volume, &limits));
@@ -124,9 +131,9 @@ impl Store {
                 None => obstacles = recovered?,
                 Some(failure) => {
                     files.reopen();
-                    let unreadable = volume.unreadable;
+                    let (unreadable, blocked) = (volume.unreadable, volume.blocked);
                     volume = Volume::open(files.clone(), counters)?;
-                    volume.unreadable = unreadable;
+                    (volume.unreadable, volume.blocked) = (unreadable, blocked);
                     unreplayed = do_without_replay(&volume, failure, &limits)?;
                     if volume.is_overflowing() {
                         obstacles = unread::untried(&volume);

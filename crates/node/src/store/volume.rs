@@ -64,6 +64,8 @@ pub struct Volume {
     failure: OnceLock<io::Error>,
     /// If the disk has failed because it could not read a file back, or a page that it had to change: that file.
     pub(super) unreadable: OnceLock<FileName>,
+    /// In the second case, that file again.
+    pub(super) blocked: OnceLock<FileName>,
 }
 
 /// Space set aside for a write. Keep it until the write is done and the free space has been measured again.
@@ -121,6 +123,7 @@ impl Volume {
             is_overflowing,
             failure,
             unreadable,
+            blocked: OnceLock::new(),
         })
     }
 
@@ -483,10 +486,12 @@ impl Volume {
         Ok(())
     }
 
-    /// Notes that the disk is about to fail only because a file cannot be read. It is mounted again once that passes.
+    /// Notes that the disk is about to fail only because a file cannot be read. It is mounted again once that passes, or
+    /// once it may go on without the page.
     fn blame_unreadable(&self, name: FileName, error: io::Error) -> io::Error {
         gridvault_protocol::mark("a change that an unreadable page blocks");
         self.unreadable.get_or_init(|| name);
+        self.blocked.get_or_init(|| name);
         io::Error::other(format!("it cannot change {name}, since it cannot read a part of it: {error}"))
     }
 

@@ -1,7 +1,6 @@
 //! Scenarios that show the README's known issues, and so are expected to fail. `scripts/check/known-issues` runs them.
 
 mod all_drives_are_wiped;
-mod append_into_a_bad_sector;
 mod copy_on_write_file_systems_kept_full;
 mod key_in_doubt_without_a_coordinator;
 mod leader_that_is_slow_only_to_read;

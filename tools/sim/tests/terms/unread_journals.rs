@@ -122,6 +122,7 @@ fn r11_a_journal_that_was_set_aside_makes_up_for_a_disk_that_dies_before_the_rep
         grid.calm();
         grid.wait(2 * A_WHILE);
         assert_eq!(grid.restore("monday"), Ok(ledger));
+        grid.assert_reached("fragments that come back from a segment that was set aside");
     }
 }
 
@@ -131,6 +132,26 @@ fn r11_a_journal_that_is_never_read_again_is_freed_once_the_grid_is_healthy() {
     grid.back_up("monday", &grid.data(100));
     restart_without_journals(&grid, &peers[1..2]);
     grid.wait(2 * A_WHILE);
-    assert_eq!([SET_ASIDE, FREED].map(|mark| grid.times_reached(mark)), [1, 1]);
+    grid.assert_reached(FREED);
     assert_eq!(grid.bytes_of(&peers[1], "journal"), 0);
+}
+
+#[test]
+fn r11_a_direct_write_that_cannot_be_read_is_not_cut_off_though_nine_others_have_theirs() {
+    let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+    let peers = grid.peers();
+    grid.expect_losses(true);
+    grid.inject_disk_fault(&peers, DiskFault::Quick);
+    grid.back_up("monday", &grid.data(5_000));
+    let block = write_last_batch(&grid);
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    grid.strike(&peers[1..4], ProcessFault::Kill);
+    grid.inject_disk_fault(&peers[1..4], DiskFault::ContainersUnreadableFrom(0));
+    grid.revive(&peers[1..4]);
+    grid.wait(A_WHILE);
+    grid.assert_reached("a mount that keeps what it could not read");
+    assert_eq!(failed_disks(&grid), 0);
+    grid.destroy(&peers[4..5]);
+    grid.calm();
+    assert_eq!(read(&grid, &peers[6], block).map(drop), Ok(()));
 }

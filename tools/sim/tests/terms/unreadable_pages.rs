@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gridvault_api::AdminCommand;
-use gridvault_sim::{DiskFault, ProcessFault, Shape, SimGrid};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
+use gridvault_wire::peer::Fill;
 
 const A_WHILE: Duration = Duration::from_secs(30);
+const REPLACED: &str = "a file that is replaced because it cannot be changed";
 
 /// Twelve nodes, so that backups need every disk.
 fn grid_with_a_backup() -> (SimGrid, Vec<String>, Bytes) {
@@ -59,4 +61,45 @@ fn r11_disks_that_cannot_append_to_their_logs_keep_them_and_return_when_the_erro
         grid.unspoil(&peers);
         assert_works(&grid, ledger, if restarts { "with a restart" } else { "with no restart" });
     }
+}
+
+#[test]
+fn a_bad_sector_at_the_end_of_a_file_that_grows_is_mended() {
+    for (file, restarts) in [("/log", false), ("/log", true), ("container", false), ("overflow/0", true)] {
+        let (grid, peers, ledger) = grid_with_a_backup();
+        (0..64).for_each(|sector| grid.spoil(&peers[1..4], file, 512 * sector));
+        drop(grid.try_back_up("tuesday", &grid.data(100)));
+        if restarts {
+            grid.strike(&peers[1..4], ProcessFault::PowerOff);
+            grid.revive(&peers[1..4]);
+        }
+        grid.wait(A_WHILE);
+        assert_works(&grid, ledger, file);
+        grid.assert_reached(REPLACED);
+    }
+}
+
+#[test]
+fn r11_no_file_is_replaced_while_four_disks_cannot_append_to_theirs() {
+    let (grid, peers, ledger) = grid_with_a_backup();
+    (0..64).for_each(|sector| grid.spoil(&peers[1..5], "/log", 512 * sector));
+    drop(grid.try_back_up("tuesday", &grid.data(100)));
+    grid.wait(A_WHILE);
+    assert!(!grid.has_reached(REPLACED));
+    grid.unspoil(&peers);
+    assert_works(&grid, ledger, "after the errors have passed");
+}
+
+#[test]
+fn r11_a_container_that_is_replaced_to_be_appended_to_gives_its_fragments_back() {
+    let (grid, peers, ledger) = grid_with_a_backup();
+    grid.expect_losses(true);
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    grid.spoil(&peers[1..4], "container", 0);
+    drop(grid.try_back_up("tuesday", &grid.data(100)));
+    grid.wait(A_WHILE);
+    assert_eq!(grid.times_reached(REPLACED), 3);
+    grid.destroy(&peers[4..5]);
+    grid.unspoil(&peers[1..4]);
+    assert_eq!(grid.restore("monday"), Ok(ledger));
 }
