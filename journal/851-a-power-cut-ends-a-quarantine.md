@@ -18,4 +18,4 @@ costs only another check.
 changed. Older programs ignore the file, so the format's number stays.
 
 **Left.** One mark on one owner is enough. There is none if all 12 disks have no room at all or have failed, or if all lose power
-while they still need more than that half second.
+while they still need more than that half second. See [881](881-full-disks-cannot-note-a-failed-read.md).

@@ -406,6 +406,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 830 [The grid vouched for blocks that a read had just failed on](830-grid-vouches-for-what-a-read-found-lost.md)
 - 890 [An idle leader heard late of a failed read](890-idle-leader-hears-late-of-a-failed-read.md)
 - 880 [A disk deleted a journal that it could not read, and that was still needed](880-an-unread-journal-is-deleted.md)
+- 881 [Full disks could not note a failed read](881-full-disks-cannot-note-a-failed-read.md)
 - 882 [A bad sector at the end of a file failed the disk for good](882-a-bad-sector-at-the-end-of-a-file-fails-the-disk.md)
 - 860 [A bad sector in a log failed the whole disk](860-a-bad-sector-in-a-log-fails-the-disk.md)
 - 870 [Twelve fragments were left on eleven nodes](870-twelve-fragments-on-eleven-nodes.md)

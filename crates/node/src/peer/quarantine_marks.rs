@@ -12,7 +12,7 @@ use tokio::sync::Mutex;
 use super::STALL_TIMEOUT;
 use crate::{
     quarantine::Quarantines,
-    store::{ChainFile, FileName, Store},
+    store::{ChainFile, Edit, FileName, Store},
     wait::within,
 };
 
@@ -59,7 +59,11 @@ impl QuarantineMarks {
 
     async fn create(&self, mark: FileName) -> Result<(), Fault> {
         // A write that finds no room would fail the disk.
-        let _reservation = self.store.reserve_for_container(1, |room| room.compaction).await?;
+        let Ok(_reservation) = self.store.reserve_for_container(1, |room| room.compaction).await else {
+            // The journal may use more of the reserve, and has its overflow.
+            let _reservation = self.store.reserve_for_log_commit(1, false)?;
+            return self.store.commit(vec![Edit::SetLength { name: mark, length: 0 }]).await;
+        };
         let draft = self.store.draft();
         self.store.run(move |volume| volume.write(draft, 0, &[]).and_then(|()| volume.install(draft, mark))).await
     }

@@ -2,6 +2,7 @@
 
 mod all_drives_are_wiped;
 mod copy_on_write_file_systems_kept_full;
+mod failed_read_that_no_disk_can_note;
 mod key_in_doubt_without_a_coordinator;
 mod leader_that_is_slow_only_to_read;
 mod overload_with_another_seed;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridvault_api::{AdminCommand, NewBlock};
 use gridvault_block::Compressed;
-use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
     leader::Unreadable,
     peer::{Fill, Quarantine},
@@ -236,4 +236,26 @@ fn r10_no_backup_relies_on_a_block_that_a_read_failed_on_before_a_power_cut() {
 
     grid.back_up("tuesday", &ledger);
     assert!(grid.restore("tuesday") == Ok(ledger), "the new backup is broken too");
+}
+
+#[test]
+fn r10_a_quarantine_outlasts_a_power_cut_though_all_file_systems_were_full() {
+    let (grid, peers, child, parent) = stored_tree(12);
+    hold_repairs(&grid);
+    grid.spoil(&peers[1..5], "container", 0);
+    grid.inject_disk_fault(&peers, DiskFault::KeptFull);
+    grid.wait(A_WHILE);
+    assert!(read(&grid, &peers[6], child.address).is_err());
+    grid.lose_all_unsynced(&peers);
+    grid.calm();
+    hold_repairs(&grid);
+    wait_for_writes(&grid, &peers[7]);
+    assert_eq!(offers(&grid, &peers[7], [&child, &parent]), [false; 2]);
+
+    write(&grid, &peers[7], &child).unwrap();
+    grid.let_go();
+    grid.wait(A_WHILE);
+    assert_eq!(offers(&grid, &peers[7], [&child, &parent]), [true; 2]);
+    let mut files = peers.iter().flat_map(|peer| grid.chain_files(peer, grid.supernode().prefix));
+    assert!(!files.any(|file| file.starts_with("quarantine-")));
 }
