@@ -155,3 +155,32 @@ fn r11_a_direct_write_that_cannot_be_read_is_not_cut_off_though_nine_others_have
     grid.calm();
     assert_eq!(read(&grid, &peers[6], block).map(drop), Ok(()));
 }
+
+#[test]
+fn r11_fragments_that_were_set_aside_come_back_after_a_split() {
+    let mut shape = Shape { nodes: 12, ..Shape::default() };
+    (shape.settings.container_bytes, shape.settings.split_at_bytes) = (1 << 20, 150_000);
+    shape.limits.segment_bytes = 16 << 20;
+    let grid = SimGrid::new(7, shape);
+    grid.expect_losses(true);
+    let (peers, ledger) = (grid.peers(), grid.data(5_000));
+    grid.back_up("sunday", &grid.data(20_000));
+    grid.wait(A_WHILE);
+    grid.back_up("monday", &ledger);
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    // Backups go on, so that no journal is idle and is flushed.
+    while grid.map().supernodes.len() == 1 {
+        grid.back_up("tuesday", &grid.data(10_000));
+        grid.wait(Duration::from_millis(200));
+    }
+    restart_without_journals(&grid, &peers[1..4]);
+    grid.wait(A_WHILE);
+    grid.assert_reached(SET_ASIDE);
+    grid.destroy(&peers[4..5]);
+    grid.let_go();
+    grid.wait(2 * A_WHILE);
+    assert!(grid.status().lost_blocks > 0);
+    grid.calm();
+    grid.wait(2 * A_WHILE);
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
