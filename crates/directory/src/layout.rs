@@ -62,14 +62,14 @@ impl Encoded {
             return Err(Error::NotADirectory);
         }
         let tail_start = root.bytes.saturating_sub(TAIL_BYTES);
-        let tail = client.get(root, tail_start..root.bytes).read_to_end().await?;
+        let tail = client.get_in_memory(root, tail_start..root.bytes).await?;
         let (tail, footer) = tail.split_last_chunk().ok_or(Error::Malformed("it has no footer"))?;
         let footer = u128::from_le_bytes(*footer);
         let (entries_start, places_start, end) = (footer as u64, (footer >> 64) as u64, root.bytes - FOOTER_BYTES);
         if !(entries_start..=end).contains(&places_start) || end - entries_start > MAX_CATALOG_BYTES {
             return Err(Error::Malformed("its footer is impossible"));
         }
-        let mut entries = client.get(root, entries_start.min(tail_start)..tail_start).read_to_end().await?;
+        let mut entries = client.get_in_memory(root, entries_start.min(tail_start)..tail_start).await?;
         entries.extend(&tail[entries_start.saturating_sub(tail_start) as usize..]);
         let places = entries.split_off((places_start - entries_start) as usize);
         Ok(Self { entries, places, contents_bytes: entries_start })

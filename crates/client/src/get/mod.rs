@@ -6,6 +6,7 @@
 //! cores.
 
 pub(crate) mod fetch;
+mod in_memory;
 pub(crate) mod queue;
 mod verify;
 

@@ -279,6 +279,23 @@ fn pointer(children: &[(Address, u8, u64)]) -> Block {
 }
 
 #[tokio::test(start_paused = true)]
+async fn any_range_of_a_stream_that_repeats_its_blocks_is_read_into_memory() {
+    let grid = Grid::default();
+    let [x, y] = ["x", "abc"].map(|data| (grid.plant(Block::leaf(data)), 0, data.len() as u64));
+    let low = (grid.plant(pointer(&[x, y, x])), 1, 5);
+    let middle = (grid.plant(pointer(&[low, y, low])), 2, 13);
+    let root = root_of(grid.plant(pointer(&[middle, x, low, middle, y])), 35);
+    let (client, whole) = (grid.client(), b"xabcxabcxabcxxxabcxxabcxabcxabcxabc");
+    for (start, end) in (0..=35).flat_map(|start| (start..=36).map(move |end| (start, end))) {
+        let read = client.get_in_memory(&root, start as u64..end as u64).await.unwrap();
+        assert_eq!(read, whole[start..end.min(35)], "{start}..{end}");
+    }
+    assert_eq!(client.get_in_memory(&root_of(y.0, 3), 1..9).await.unwrap(), b"bc");
+    let misdescribed = root_of(grid.plant(pointer(&[x, y, (x.0, 0, 2)])), 6);
+    assert!(matches!(client.get_in_memory(&misdescribed, 0..6).await, Err(Error::Broken(_))));
+}
+
+#[tokio::test(start_paused = true)]
 async fn children_may_differ_in_height() {
     let grid = Grid::default();
     let leaf = grid.plant(Block::leaf("ab"));
