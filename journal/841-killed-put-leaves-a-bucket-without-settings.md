@@ -20,4 +20,4 @@ first test there holds back a deletion's last step, which it now knows by the to
 
 **Cost.** One empty root stays for each deleted bucket that had versioning, until its name is used again. It counts towards
 the quota of the token that deleted the bucket, and `ListBuckets` passes over it. An older endpoint calls it garbled. Old records
-are read as before. A bucket that a late write has left so cannot be used through S3 until the grid takes a write.
+are read as before. Readers too had to wait for a write, until [921](921-tombstone-makes-s3-reads-need-a-write.md).

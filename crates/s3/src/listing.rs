@@ -145,7 +145,7 @@ async fn page(caller: &Caller, bucket: &str, query: &Query, after: &str, owner: 
         }
     }
     if last.is_none() {
-        bucket::settings(caller, bucket).await?;
+        bucket::view(caller, bucket).await?;
     }
     Ok(page)
 }
@@ -301,7 +301,7 @@ pub async fn versions(caller: &Caller, input: ListObjectVersionsInput) -> S3Resu
         }
     }
     if page.last.is_none() {
-        bucket::settings(caller, &input.bucket).await?;
+        bucket::view(caller, &input.bucket).await?;
     }
     let (next_key, next_version) = page.last.filter(|_| page.is_truncated).unzip();
     let (prefix, delimiter, max_keys, encoding_type) = query.echo();

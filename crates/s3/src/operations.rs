@@ -27,7 +27,7 @@ fn done<T: Default>((): ()) -> S3Response<T> {
 
 /// The reply for a bucket configuration that S3 offers and Gridvault never has, such as CORS.
 async fn never_set<T>(caller: &Caller, bucket: &str, code: S3ErrorCode) -> Reply<T> {
-    bucket::settings(caller, bucket).await?;
+    bucket::view(caller, bucket).await?;
     Err(S3Error::new(code))
 }
 
@@ -52,12 +52,12 @@ impl S3 for Operations {
     }
 
     async fn head_bucket(&self, request: S3Request<HeadBucketInput>) -> Reply<HeadBucketOutput> {
-        bucket::settings(&*caller(&request)?, &request.input.bucket).await?;
+        bucket::view(&*caller(&request)?, &request.input.bucket).await?;
         Ok(S3Response::new(HeadBucketOutput { bucket_region: Some(REGION.into()), ..Default::default() }))
     }
 
     async fn get_bucket_location(&self, request: S3Request<GetBucketLocationInput>) -> Reply<GetBucketLocationOutput> {
-        bucket::settings(&*caller(&request)?, &request.input.bucket).await.map(drop).map(done)
+        bucket::view(&*caller(&request)?, &request.input.bucket).await.map(drop).map(done)
     }
 
     async fn get_bucket_versioning(
@@ -76,7 +76,7 @@ impl S3 for Operations {
 
     async fn get_bucket_acl(&self, request: S3Request<GetBucketAclInput>) -> Reply<GetBucketAclOutput> {
         let caller = caller(&request)?;
-        bucket::settings(&caller, &request.input.bucket).await?;
+        bucket::view(&caller, &request.input.bucket).await?;
         Ok(S3Response::new(GetBucketAclOutput { grants: private(&caller), owner: Some(caller.owner()) }))
     }
 

@@ -6,7 +6,7 @@ use gridvault_api::Role;
 use s3s::{S3Result, dto::*, path::check_bucket_name, s3_error};
 
 use super::{
-    Closing, Deleted, Recorded, Settings, Stage, Versioning, configure, edit, first_key, remove, replace, settings,
+    Closing, Deleted, Recorded, Settings, Stage, Versioning, configure, edit, first_key, remove, replace, view,
 };
 use crate::{
     REGION,
@@ -116,7 +116,7 @@ pub async fn set_versioning(caller: &Caller, input: PutBucketVersioningInput) ->
 }
 
 pub async fn versioning(caller: &Caller, bucket: &str) -> S3Result<GetBucketVersioningOutput> {
-    let status = match settings(caller, bucket).await?.versioning {
+    let status = match view(caller, bucket).await?.versioning {
         Versioning::Never => None,
         Versioning::Enabled => Some(BucketVersioningStatus::ENABLED),
         Versioning::Suspended => Some(BucketVersioningStatus::SUSPENDED),

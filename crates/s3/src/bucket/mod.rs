@@ -6,7 +6,8 @@
 //! the record ([`keep`]). At least one of them sees the other.
 //!
 //! A write that comes too late for that makes the bucket again through its key, and its endpoint may die right then. So
-//! such a bucket leaves its settings behind as [`Deleted`], and whoever finds that write's key puts them back ([`find`]).
+//! such a bucket leaves its settings behind as [`Deleted`], and the next writer to find that write's key puts them back
+//! ([`settle`]). A reader only works out what that will give ([`view`]), so that it does not depend on a write.
 
 pub mod manage;
 
@@ -111,8 +112,14 @@ pub enum Versioning {
     Suspended,
 }
 
-/// Reads a bucket's settings. They are never cached: a stale copy could let a write delete a version that must be kept.
+/// Reads a bucket's settings for a write. They are never cached: a stale copy could let a write delete a version that must
+/// be kept.
 pub async fn settings(caller: &Caller, bucket: &str) -> S3Result<Settings> {
+    settle(caller, bucket).await?.0.ok_or_else(|| s3_error!(NoSuchBucket))
+}
+
+/// The same for a request that adds and deletes no version. It writes nothing.
+pub async fn view(caller: &Caller, bucket: &str) -> S3Result<Settings> {
     find(caller, bucket).await?.0.ok_or_else(|| s3_error!(NoSuchBucket))
 }
 
@@ -121,26 +128,33 @@ pub async fn recorded_settings(caller: &Caller, bucket: &str) -> S3Result<Option
     Ok(Recorded::look_up(caller, bucket).await?.map(|recorded| recorded.settings))
 }
 
-/// A bucket's settings if it exists, and the version of its record if it has one.
+/// A bucket's settings if it exists, and its record if it has one.
 ///
-/// Every write comes here first, and none is given a deleted bucket. So an S3 object beside a [`Deleted`] record is from a
+/// No write is given a deleted bucket, or one whose record says so. So an S3 object beside a [`Deleted`] record is from a
 /// write that began before the deletion. Any other key has made the bucket anew, and it inherits nothing.
-async fn find(caller: &Caller, bucket: &str) -> S3Result<(Option<Settings>, Option<Version>)> {
+async fn find(caller: &Caller, bucket: &str) -> S3Result<(Option<Settings>, Option<Recorded>)> {
     caller.may_see_bucket(bucket)?;
+    let recorded = Recorded::look_up(caller, bucket).await?;
+    let settings = match &recorded {
+        Some(recorded) if recorded.stage != Stage::Deleted => Some(recorded.settings.clone()),
+        deleted => first_key(caller, bucket).await?.map(|root| match deleted {
+            Some(deleted) if Description::of(&root).is_some() => deleted.settings.again(),
+            _ => Settings { created_ms: root.time_ms, ..Settings::default() },
+        }),
+    };
+    Ok((settings, recorded))
+}
+
+/// Like [`find`], but first does away with the [`Deleted`] record of a bucket that exists. Every write comes here first.
+async fn settle(caller: &Caller, bucket: &str) -> S3Result<(Option<Settings>, Option<Version>)> {
     for _ in 0..MAX_ATTEMPTS {
-        let Some(Recorded { settings, version, stage }) = Recorded::look_up(caller, bucket).await? else {
-            let first = first_key(caller, bucket).await?;
-            return Ok((first.map(|root| Settings { created_ms: root.time_ms, ..Settings::default() }), None));
-        };
-        if stage != Stage::Deleted {
-            return Ok((Some(settings), Some(version)));
-        }
-        match first_key(caller, bucket).await? {
-            None => return Ok((None, Some(version))),
-            Some(root) if Description::of(&root).is_some() => {
-                replace(caller, bucket, Some(version), &settings.again()).await?
-            }
-            Some(_) => remove(caller, bucket, version).await?,
+        match find(caller, bucket).await? {
+            (Some(settings), Some(Recorded { version, stage: Stage::Deleted, .. })) => match settings.protect_nothing()
+            {
+                true => remove(caller, bucket, version).await?,
+                false => replace(caller, bucket, Some(version), &settings).await?,
+            },
+            (settings, recorded) => return Ok((settings, recorded.map(|it| it.version))),
         };
     }
     Err(conflict())
@@ -156,7 +170,7 @@ async fn first_key(caller: &Caller, bucket: &str) -> S3Result<Option<Root>> {
 /// Creates or changes a bucket's settings atomically, by compare-and-swap.
 async fn edit(caller: &Caller, bucket: &str, edit: impl Fn(Option<Settings>) -> S3Result<Settings>) -> S3Result<()> {
     for _ in 0..MAX_ATTEMPTS {
-        let (old, version) = find(caller, bucket).await?;
+        let (old, version) = settle(caller, bucket).await?;
         let new = edit(old.clone())?;
         if version.is_some() && old.as_ref() == Some(&new) {
             return Ok(());

@@ -16,7 +16,7 @@ use crate::{
 };
 
 pub async fn uploads(caller: &Caller, input: ListMultipartUploadsInput) -> S3Result<ListMultipartUploadsOutput> {
-    bucket::settings(caller, &input.bucket).await?;
+    bucket::view(caller, &input.bucket).await?;
     let asked = (input.prefix, input.delimiter);
     let query = Query::new(caller, &input.bucket, asked, input.max_uploads, input.encoding_type)?;
     let marker = input.key_marker.unwrap_or_default();

@@ -118,7 +118,7 @@ impl Object {
 
 /// Finds an object, and fails unless its bucket has Object Lock.
 pub async fn lockable(caller: &Caller, bucket: &str, name: &str, version_id: Option<&str>) -> S3Result<Object> {
-    check_enabled(&bucket::settings(caller, bucket).await?)?;
+    check_enabled(&bucket::view(caller, bucket).await?)?;
     Object::find(caller, bucket, name, version_id).await
 }
 
@@ -210,7 +210,7 @@ pub async fn configure(caller: &Caller, input: PutObjectLockConfigurationInput) 
 }
 
 pub async fn configuration(caller: &Caller, bucket: &str) -> S3Result<ObjectLockConfiguration> {
-    let settings = bucket::settings(caller, bucket).await?;
+    let settings = bucket::view(caller, bucket).await?;
     if !settings.has_object_lock {
         return Err(s3_error!(ObjectLockConfigurationNotFoundError));
     }

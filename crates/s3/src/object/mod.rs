@@ -78,7 +78,7 @@ impl Object {
             Some(marker) if marker.description.is_delete_marker => Err(marker.refusal_of_a_marker(version_id)),
             Some(object) => Ok(object),
             None => {
-                bucket::settings(caller, bucket).await?;
+                bucket::view(caller, bucket).await?;
                 Err(if version_id.is_some() { s3_error!(NoSuchVersion) } else { s3_error!(NoSuchKey) })
             }
         }

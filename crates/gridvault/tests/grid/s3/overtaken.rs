@@ -193,6 +193,33 @@ fn a_deleted_bucket_is_gone_and_one_that_is_made_anew_inherits_nothing() {
 }
 
 #[test]
+fn a_bucket_that_a_key_has_made_again_is_read_while_the_grid_takes_no_write() {
+    let grid = Grid::up("--nodes 12");
+    let [implied, late] = ["implied", "late"].map(|bucket| Shell::new(&grid).with("B", bucket));
+    let delete = format!("aws s3api create-bucket --bucket $B --object-lock-enabled-for-bucket; {DELETE_BUCKET}");
+    implied.run(&format!("{delete}; echo backup | gridvault put $B/a"));
+    late.run("aws s3api create-bucket --bucket $B --object-lock-enabled-for-bucket");
+    let read = r#"export AWS_MAX_ATTEMPTS=1
+        for call in head-bucket get-bucket-location get-bucket-acl list-multipart-uploads; do aws s3api $call --bucket $B; done
+        for call in list-objects-v2 list-object-versions; do aws s3api $call --bucket $B --prefix locks/; done
+        grep -q NoSuchKey <(aws s3api get-object --bucket $B --key absent out 2>&1)
+        grep -q NoSuchCORS <(aws s3api get-bucket-cors --bucket $B 2>&1)"#;
+    let node = grid.processes().into_iter().rfind(|process| process.role == "node").unwrap();
+    let meanwhile = format!(
+        r#"kill -9 {}
+           for B in implied late; do {read}; done
+           test -z "$(aws s3api get-bucket-versioning --bucket implied)"
+           grep -q Enabled <(aws s3api get-bucket-versioning --bucket late)
+           grep -q Enabled <(aws s3api get-object-lock-configuration --bucket late)
+           grep -q NoSuchObjectLock <(aws s3api get-object-retention --bucket late --key a 2>&1)
+           gridvault local start {} --dir grid"#,
+        node.pid.unwrap(),
+        node.name
+    );
+    overtake_in_turn(&late, PUT, |_| true, &[DELETE_BUCKET, &meanwhile]);
+}
+
+#[test]
 fn a_deletion_aborts_no_upload_of_a_bucket_that_has_been_made_again() {
     let grid = Grid::up("");
     let shell = Shell::new(&grid).with("B", "again");
