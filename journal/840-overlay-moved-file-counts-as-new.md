@@ -27,3 +27,5 @@ and a lower file that is written and also keeps moving can still be missed. No s
 But ordinary nights failed, of which none had before: 38 of 40 with a queue of short-lived files, 39 with temporary folders, and 11
 with a file that is saved by a rename. Each changed every half millisecond or so. That is worse than the bug, which takes a file that is first moved
 during the backup, is written, and escapes again. A snapshot avoids both.
+
+A file with a second hard link needed more: see [922](922-overlay-hard-linked-file-counts-as-new.md).

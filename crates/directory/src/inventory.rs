@@ -16,7 +16,7 @@ use std::{
     time::SystemTime,
 };
 
-use gridvault_os::is_from_a_lower_layer;
+use gridvault_os::{is_from_a_lower_layer, is_on_an_overlay};
 use rayon::prelude::*;
 use rustix::fs::{AtFlags, Stat, StatxFlags, statat, statx};
 
@@ -45,6 +45,8 @@ pub(crate) struct Seen {
     pub is_new: bool,
     /// The latest scan did not find its path.
     pub is_former: bool,
+    /// See [`is_untraceable`].
+    pub is_untraceable: bool,
 }
 
 /// What stays the same when a file is renamed. It has a file's time of modification, since inodes are reused.
@@ -79,7 +81,7 @@ impl Seen {
         let (stamp, modified) = (describe_stamp(stat), Some(entry.modified).filter(|_| !entry.is_directory()));
         let identity = Identity { device: stat.st_dev as u64, inode: stamp.inode, modified };
         let state = if entry.file().is_some() { State::Unread } else { State::Kept };
-        Self { identity, changed: stamp.changed, mount, state, is_new: false, is_former: false }
+        Self { identity, changed: stamp.changed, mount, state, is_new: false, is_former: false, is_untraceable: false }
     }
 }
 
@@ -96,7 +98,7 @@ pub(crate) fn mount_of(directory: impl AsFd, name: &Path) -> io::Result<u64> {
 
 /// Whether `name`, or `directory` itself if the name is empty, was made before `time`. Where that is not recorded,
 /// whether it was last modified before then. On an overlay, what comes from a lower layer is old whenever it was copied up.
-pub(crate) fn is_older(directory: &OwnedFd, name: &OsStr, entry: &Entry, time: SystemTime) -> bool {
+fn is_older(directory: &OwnedFd, name: &OsStr, entry: &Entry, time: SystemTime) -> bool {
     let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::EMPTY_PATH;
     let made = match statx(directory, name, flags, StatxFlags::BTIME) {
         Ok(about) if about.stx_mask & StatxFlags::BTIME.bits() != 0 => {
@@ -105,6 +107,28 @@ pub(crate) fn is_older(directory: &OwnedFd, name: &OsStr, entry: &Entry, time: S
         _ => entry.modified,
     };
     made <= Time::of(time) || is_from_a_lower_layer(directory, name).unwrap_or(entry.modified <= Time::of(time))
+}
+
+/// Whether it is a hard link in a lower layer of an overlay. Any change or move makes a copy that looks like a new file.
+pub(crate) fn is_untraceable(directory: &OwnedFd, name: &OsStr, entry: &Entry) -> bool {
+    entry.link.is_some() && is_from_a_lower_layer(directory, name) != Some(false)
+}
+
+/// Tells what a backup must follow to the end: all that is older than it, or may be a copy of something that is.
+#[derive(Clone, Copy)]
+pub(crate) struct Age {
+    pub began: SystemTime,
+    /// From when on no [untraceable](is_untraceable) file was out of the backup's sight. Any file that an overlay got
+    /// before then may be a copy of one.
+    pub all_traced: Option<SystemTime>,
+}
+
+impl Age {
+    pub fn is_old(self, directory: &OwnedFd, name: &OsStr, entry: &Entry) -> bool {
+        let may_be_a_copy = || !entry.is_directory() && is_on_an_overlay(directory);
+        is_older(directory, name, entry, self.began)
+            || may_be_a_copy() && self.all_traced.is_none_or(|time| is_older(directory, name, entry, time))
+    }
 }
 
 impl Inventory {
@@ -116,6 +140,12 @@ impl Inventory {
     /// The device and inode of each entry that is to be stored.
     pub fn kept(&self) -> impl Iterator<Item = (u64, u64)> {
         self.those(State::Kept).map(|index| self.seen[index].identity.device_and_inode())
+    }
+
+    /// The device, inode and path of each [untraceable](is_untraceable) file that has not been given up.
+    pub fn untraceable(&self) -> impl Iterator<Item = ((u64, u64), PathBuf)> {
+        let seen = self.seen.iter().enumerate().filter(|(_, seen)| seen.is_untraceable && seen.state != State::Failed);
+        seen.map(|(index, seen)| (seen.identity.device_and_inode(), self.catalog.path(index)))
     }
 
     pub fn fail(&mut self, index: usize, why: &str) {

@@ -37,7 +37,7 @@ use rustix::fs::{
 use crate::{
     BackupOptions, Stamp, Time,
     cursor::{Cursor, open},
-    inventory::is_older,
+    inventory::{Age, is_untraceable},
     metadata::{describe, describe_stamp, has_proc, in_proc},
     scan::names_in,
     stamps::{is_from_a_clock, is_in_tick},
@@ -65,8 +65,7 @@ pub(crate) struct Moves {
     inotify: Option<OwnedFd>,
     /// Half of the user's watches. Other programs need some too.
     max_watches: usize,
-    /// When the backup began.
-    began: SystemTime,
+    pub age: Age,
     log: Mutex<Log>,
 }
 
@@ -88,6 +87,7 @@ struct Log {
     /// Where something has arrived or been made. A link is made too, and may become a file's only one.
     unsearched: HashSet<Place>,
     has_overflowed: bool,
+    untraceable: HashMap<Inode, PathBuf>,
 }
 
 struct Watched {
@@ -97,12 +97,12 @@ struct Watched {
 }
 
 impl Moves {
-    pub fn new(began: SystemTime) -> Self {
+    pub fn new(age: Age) -> Self {
         let limits = WATCH_LIMITS.iter().filter_map(|path| fs::read_to_string(path).ok()?.trim().parse().ok());
         Self {
             inotify: inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok(),
             max_watches: limits.min().unwrap_or(8192) / 2,
-            began,
+            age,
             log: Mutex::default(),
         }
     }
@@ -122,7 +122,7 @@ impl Moves {
 
     /// Call this before the directory is listed.
     pub fn watch(&self, directory: &OwnedFd, stat: &Stat, path: &Path) {
-        let is_old = is_older(directory, "".as_ref(), &describe(stat), self.began);
+        let is_old = self.age.is_old(directory, "".as_ref(), &describe(stat));
         let log = &mut *self.log.lock();
         if log.file_systems.len() < MAX_FILE_SYSTEMS {
             let watch = || Renames::watch(directory).ok().filter(|_| has_proc());
@@ -133,7 +133,7 @@ impl Moves {
 
     /// Half of the watches are kept for directories that have changed during the backup, and so are likely to again.
     fn add_watch(&self, log: &mut Log, directory: &OwnedFd, stat: &Stat, watched: Watched) {
-        let (stamp, began) = (describe_stamp(stat), Time::of(self.began));
+        let (stamp, began) = (describe_stamp(stat), Time::of(self.age.began));
         let is_busy =
             if is_from_a_clock(stamp) { stamp.changed >= began } else { stamp.changed.seconds >= began.seconds };
         let limit = if is_busy || !watched.is_old { self.max_watches } else { self.max_watches / 2 };
@@ -175,6 +175,11 @@ impl Moves {
         let is_all = (has_caught_up || heard.len() == file_systems.len() && heard.len() < MAX_FILE_SYSTEMS)
             && unwatched.iter().all(|(path, device, stamp)| heard.contains(device) || is_unchanged(path, *stamp));
         Ok(Moved { things: search.things, is_all })
+    }
+
+    /// The [untraceable](is_untraceable) files that [`Self::moved`] has come across.
+    pub fn into_untraceable(self) -> HashMap<Inode, PathBuf> {
+        self.log.into_inner().untraceable
     }
 
     /// Notes all places that are to be searched. A move away calls no search off: an exchange is reported as two moves,
@@ -264,7 +269,7 @@ impl Search<'_> {
         if whole.parent().is_none() {
             // It is outside this mount, or the kernel has dropped its name from its cache and it may be anywhere.
             let stat = fstat(thing)?;
-            if stat.st_nlink > 0 && is_older(thing, "".as_ref(), &describe(&stat), self.moves.began) {
+            if stat.st_nlink > 0 && self.moves.age.is_old(thing, "".as_ref(), &describe(&stat)) {
                 self.things.entry(inode_of(&stat)).or_default();
             }
         } else if let Some(path) = whole.strip_prefix(top).ok().filter(|path| path.parent().is_some())
@@ -291,7 +296,10 @@ impl Search<'_> {
         if self.options.exclusions.excludes("".as_ref(), path, entry.is_directory()) {
             return None;
         }
-        let is_old = is_older(thing, "".as_ref(), &entry, self.moves.began);
+        if is_untraceable(thing, "".as_ref(), &entry) {
+            self.log.untraceable.insert(inode, path.into());
+        }
+        let is_old = self.moves.age.is_old(thing, "".as_ref(), &entry);
         if is_old && self.things.insert(inode, path.into()).is_some() {
             self.repeats += 1;
         }

@@ -18,7 +18,7 @@ use crate::{
     BackupOptions, Catalog, Entry, Kind, Problem,
     catalog::MAX_DEPTH,
     cursor::{Cursor, open},
-    inventory::{Inventory, Seen, State, is_older, mount_of},
+    inventory::{Inventory, Seen, State, is_untraceable, mount_of},
     metadata::{Handle, describe, describe_stamp, has_proc},
     moves::Moves,
     stamps::{is_from_a_clock, keeps_true_times, with_extents},
@@ -29,26 +29,14 @@ const NAMES_IN_JOB: usize = 512;
 /// A name that is listed this many times, and is absent right after each, does not just come and go.
 const MAX_LISTINGS: usize = 8;
 
-/// Any scan but a backup's first is given the time when that began, and what is to watch the directories.
-pub(crate) fn scan(
-    top: &OwnedFd,
-    options: &BackupOptions,
-    again: Option<(SystemTime, &Moves)>,
-) -> io::Result<Inventory> {
-    let (first_began, moves) = again.unzip();
-    let began = first_began.unwrap_or_else(SystemTime::now);
+/// Any scan but a backup's first is given what is to watch the directories.
+pub(crate) fn scan(top: &OwnedFd, options: &BackupOptions, moves: Option<&Moves>) -> io::Result<Inventory> {
+    let began = moves.map_or_else(SystemTime::now, |moves| moves.age.began);
     let directory = Cursor::new(top).open_directory("".as_ref())?;
     let stat = fs::fstat(&directory)?;
     let entry = Entry { attributes: Handle::Open(&directory).attributes()?, ..describe(&stat) };
     let seen = Seen::new(&entry, &stat, mount_of(&directory, "".as_ref())?);
-    let scan = Scan {
-        options,
-        first_began,
-        moves,
-        device: stat.st_dev,
-        volumes: Mutex::default(),
-        problems: Mutex::default(),
-    };
+    let scan = Scan { options, moves, device: stat.st_dev, volumes: Mutex::default(), problems: Mutex::default() };
 
     // For each depth, a listing of each directory of the depth above. That of a directory which has gone is `None`.
     let mut levels = Vec::new();
@@ -99,7 +87,6 @@ fn depth_first(first: Found, levels: Vec<Vec<Option<Vec<Found>>>>) -> (Vec<Entry
 
 struct Scan<'a> {
     options: &'a BackupOptions,
-    first_began: Option<SystemTime>,
     moves: Option<&'a Moves>,
     /// The device of the top directory.
     device: u64,
@@ -188,9 +175,10 @@ impl Scan<'_> {
             *target = fs::readlinkat(directory, name, Vec::new())?.into_bytes().into();
         }
         let own_mount = if entry.is_directory() { mount_of(directory, name.as_ref())? } else { mount };
-        let is_new = self.first_began.is_some_and(|began| !is_older(directory, name, &entry, began));
+        let is_new = self.moves.is_some_and(|moves| !moves.age.is_old(directory, name, &entry));
+        let is_untraceable = is_untraceable(directory, name, &entry);
         Ok(Some(Found {
-            seen: Seen { is_new, ..Seen::new(&entry, &stat, own_mount) },
+            seen: Seen { is_new, is_untraceable, ..Seen::new(&entry, &stat, own_mount) },
             entry,
             is_entered: !self.options.one_file_system || stat.st_dev == self.device,
             covered_mount: Some(mount).filter(|&mount| mount != own_mount),

@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 
 use crate::{
     BackupOptions, Encoded, Entry, Error, Problem, Result,
-    inventory::{Inventory, State},
+    inventory::{Age, Inventory, State},
     moves::{Inode, Moved, Moves, wait_for_reports_along},
     read::{Unread, read_all},
     reuse::Reused,
@@ -83,6 +83,9 @@ impl Source {
     /// What escapes for the first time in the last scan is let go. An earlier scan that saw all moves has either kept
     /// each thing that was in the tree, or counted an escape. So this one was deleted or brought in from outside, unless
     /// it was once kept.
+    ///
+    /// An untraceable file of an overlay escapes as a copy that looks new. So all of an overlay's files count as old until
+    /// a scan has seen all moves, and again whenever such a file is out of sight.
     fn follow_changes(&mut self, mut inventory: Inventory) -> Result<Inventory> {
         let mut fugitives = Fugitives::new();
         note_escapes(&inventory, HashMap::new(), &mut fugitives, 2);
@@ -91,9 +94,10 @@ impl Source {
         }
         let (mut is_certain, mut has_seen_all_before) = (false, false);
         let (mut once_kept, mut kept_and_moved) = (HashSet::new(), HashSet::new());
+        let mut age = Age { began: inventory.began, all_traced: None };
         for scans in 2..=MAX_SCANS {
             once_kept.extend(inventory.kept());
-            let moves = Moves::new(inventory.began);
+            let (moves, mut untraceable) = (Moves::new(age), HashMap::<_, _>::from_iter(inventory.untraceable()));
             let is_exact;
             (inventory, is_exact) = moves.listen_during(|| self.scan_again(inventory, &moves))??;
             for fugitive in fugitives.values_mut() {
@@ -111,6 +115,16 @@ impl Source {
                 if still.contains(&inode) || (seen.state == State::Kept && !entry.is_directory()) {
                     fugitives.entry(inode).and_modify(|found| found.scans_to_go = 0);
                 }
+            }
+            untraceable.extend(inventory.untraceable().chain(moves.into_untraceable()));
+            inventory.kept().for_each(|inode| _ = untraceable.remove(&inode));
+            age.all_traced = age.all_traced.or(is_all.then(SystemTime::now));
+            for (inode, path) in untraceable.into_iter().filter(|_| !is_exact) {
+                // Its copy needs a scan that sees it move, and one more.
+                let Fugitive { scans_to_go, .. } = fugitives.remove(&inode).unwrap_or_default();
+                fugitives.insert(inode, Fugitive { path, escapes: 2, scans_to_go: scans_to_go.max(2) });
+                age.all_traced = None;
+                has_seen_all_before &= scans + 1 >= MAX_SCANS;
             }
             inventory = inventory.without_former_names();
             if is_certain && fugitives.values().all(|fugitive| fugitive.scans_to_go == 0) {
@@ -137,7 +151,7 @@ impl Source {
     /// Adds a scan, and reads what it has found. Also returns whether no name came or went meanwhile.
     fn scan_again(&mut self, inventory: Inventory, moves: &Moves) -> Result<(Inventory, bool)> {
         let scanned = SystemTime::now();
-        let later = scan(&self.top, &self.options, Some((inventory.began, moves)))?;
+        let later = scan(&self.top, &self.options, Some(moves))?;
         if later.seen.len() == 1 && rustix::fs::fstat(&self.top).map_err(io::Error::from)?.st_nlink == 0 {
             return Err(io::Error::other("the directory itself was deleted during the backup").into());
         }

@@ -2,6 +2,8 @@
 //!
 //! The first change to a file of a lower layer, even a rename, copies it to the upper one. It then has the birth time of
 //! that copy, and `statx` cannot tell it from a new file. But the handle that identifies it stays that of the original.
+//!
+//! Unless the original has a second hard link: the copy is then a file of its own, and nothing tells where it came from.
 
 use std::{
     ffi::OsStr,
@@ -29,11 +31,15 @@ struct Handle {
     bytes: [u8; MAX_HANDLE_BYTES],
 }
 
+pub fn is_on_an_overlay(thing: impl AsFd) -> bool {
+    fstatfs(thing).is_ok_and(|about| about.f_type as u32 == OVERLAY)
+}
+
 /// Whether `name`, or `directory` itself if the name is empty, comes from a lower layer of an overlay, copied up or not.
 /// `None` for an overlay that does not tell.
 #[allow(unsafe_code)]
 pub fn is_from_a_lower_layer(directory: impl AsFd, name: &OsStr) -> Option<bool> {
-    if !fstatfs(&directory).is_ok_and(|about| about.f_type as u32 == OVERLAY) {
+    if !is_on_an_overlay(&directory) {
         return Some(false);
     }
     let (mut handle, mut mount) = (Handle { length: MAX_HANDLE_BYTES as _, kind: 0, bytes: [0; _] }, 0 as libc::c_int);

@@ -23,7 +23,7 @@ mod writers;
 pub use disk::OsDisk;
 pub use extents::{hash_extents, is_btrfs_snapshot};
 pub use host::{OsHost, allow_many_open_files, cores, peak_memory_bytes, uptime};
-pub use layers::is_from_a_lower_layer;
+pub use layers::{is_from_a_lower_layer, is_on_an_overlay};
 pub use pieces::{check_written, holes, piece_at, pieces};
 pub use registry::{EtcdRegistry, FileRegistry};
 pub use renames::Renames;

@@ -225,7 +225,8 @@ fn such_a_write_is_backed_up_from_an_overlay() {
 }
 
 /// A script that backs a new overlay up on 20 nights. Once a backup has begun to scan, Python's `step(n)` is called again
-/// and again. It prints each outcome that occurred: `incomplete`, `whole`, or `lacking` the lower layer's file.
+/// and again. It prints each outcome that occurred: `incomplete`, `whole`, or `lacking` the lower layer's file,
+/// which is a `ledger` or an empty `first`.
 fn nights_on_an_overlay(step: &str) -> String {
     let script = r#"
 def is_scanning(backup):
@@ -240,14 +241,15 @@ for night in range(20):
     for n in itertools.takewhile(lambda _: backup.poll() is None, itertools.count()):
         step(n)
         time.sleep(0.0005)
-    has_it = b"ledger" in subprocess.run(["gridvault", "files", f"night{night}"], capture_output=True).stdout
+    listed = subprocess.run(["gridvault", "files", f"night{night}", "--json"], capture_output=True).stdout.splitlines()
+    has_it = any(b"ledger" in line or b"first" in line and json.loads(line)["bytes"] == 0 for line in listed)
     outcomes.add("incomplete" if backup.returncode else "whole" if has_it else "lacking")
     subprocess.check_call(["umount", "in"])
 "#;
     format!(
         "new_ext4 disk; mkdir -p in disk/lower/{{a,z/z/z,wide/{{1..300}}}}; touch disk/lower/{{a/ledger0,log}}
 /usr/bin/python3 - <<'END'
-import glob, itertools, os, shutil, subprocess, time{step}{script}print(*outcomes, sep='\\n', file=open('outcomes', 'w'))
+import glob, itertools, json, os, shutil, subprocess, time{step}{script}print(*outcomes, sep='\\n', file=open('outcomes', 'w'))
 END"
     )
 }
@@ -260,6 +262,38 @@ at = lambda n: f"in/{['a', 'z/z/z'][n % 2]}/ledger{n}"
 def step(n):
     os.rename(at(n), at(n + 1))
     os.utime(at(n + 1))"#;
+    assert_prints(&format!("{}\ngrep lacking outcomes || echo never", nights_on_an_overlay(step)), "never");
+}
+
+/// Its copy is a file of its own. Once the kernel has dropped it from its cache, nothing tells where it came from.
+#[test]
+fn a_lower_file_with_a_second_link_that_keeps_moving_is_stored_or_named_as_missing() {
+    let step = r#"
+os.link("disk/lower/a/ledger0", "disk/outside")
+at = lambda n: f"in/{['a', 'z/z/z'][n % 2]}/ledger{n}"
+def step(n):
+    os.rename(at(n), at(n + 1))
+    os.utime(at(n + 1))
+    if n == 0: subprocess.check_call("mount -o remount in", shell=True)"#;
+    assert_prints(&format!("{}\ngrep lacking outcomes || echo never", nights_on_an_overlay(step)), "never");
+}
+
+/// It has been read by the time that it begins to move. But what was read is dropped, since another file takes its name.
+#[test]
+fn such_a_link_is_not_lost_if_it_begins_to_move_in_a_later_scan() {
+    let step = r#"
+os.rename("disk/lower/a/ledger0", "disk/lower/z/z/z/first")
+os.link("disk/lower/z/z/z/first", "disk/outside")
+at = lambda n: f"in/{['a', 'z/z/z'][n % 2]}/ledger{n}"
+def is_watching():
+    try: return any("inotify" in os.readlink(it) for it in glob.glob(f"/proc/{backup.pid}/fd/*"))
+    except OSError: return False
+def step(n):
+    if n > 0: return os.rename(at(n), at(n + 1))
+    while backup.poll() is None and not is_watching(): os.utime("in/z")
+    os.rename("in/z/z/z/first", at(1))
+    open("in/z/z/z/first", "w").write("another")
+    subprocess.check_call("mount -o remount in", shell=True)"#;
     assert_prints(&format!("{}\ngrep lacking outcomes || echo never", nights_on_an_overlay(step)), "never");
 }
 
