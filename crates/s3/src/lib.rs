@@ -27,7 +27,7 @@ use std::{
     time::Duration,
 };
 
-use gridvault_api::{Grant, Root, Token, TokenKey};
+use gridvault_api::{Grant, Key, Root, Token, TokenKey};
 use gridvault_client::Client;
 use gridvault_tls::Acceptor;
 use s3s::{
@@ -91,4 +91,10 @@ impl Endpoint {
 /// Whether this version is an S3 delete marker, as opposed to an empty backup.
 pub fn is_delete_marker(root: &Root) -> bool {
     root.bytes == 0 && Description::of(root).is_some_and(|description| description.is_delete_marker)
+}
+
+/// The object and the id of the open multipart upload that `root` belongs to, if it does to any.
+pub fn upload_of(root: &Root) -> Option<(Key, String)> {
+    let of_part = || names::UploadName::of_part(&root.key).map(|(upload, _)| upload);
+    names::UploadName::of_record(&root.key).or_else(of_part).map(|upload| (upload.object, upload.id))
 }

@@ -165,7 +165,9 @@ async fn forget(client: &Client, name: String, accept_data_loss: bool) -> anyhow
         )),
         ForgetCost { unreadable_supernodes, .. } => note(format_args!(
             "Gave up {what}. Some blocks of {} may be unreadable; `gridvault verify` names the backups affected. \
-             Keep the disks: if they ever work again, in any node, the grid repairs those blocks from them.",
+             Keep the disks: if they ever work again, in any node, the grid repairs those blocks from them. \
+             But if `coordinator rebuild --force` has passed over them, never give them to a node before you have \
+             copied them: the grid would delete their newer backups.",
             supernodes(unreadable_supernodes)
         )),
     }

@@ -1,6 +1,6 @@
 //! `gridvault log`: prints the audit log of deletions, locks and admin commands.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::bail;
 use gridvault_api::{Act, AdminCommand, AdminReply, AuditEvent, AuditEventId, rfc3339};
@@ -9,6 +9,7 @@ use serde_json::json;
 use super::{
     console::{count, print, shown, size},
     target::DomainArg,
+    token::config_of,
 };
 use crate::{connect::GridArgs, units::parse_duration};
 
@@ -24,12 +25,16 @@ pub struct Args {
     // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
     #[arg(long)]
     json: bool,
+    /// Authenticate with the certificate authority in this folder, when no administrator's token is left
+    // Off by default, for the reasons at `token revoke` (journal 363 and 445).
+    #[arg(long, value_name = "FOLDER")]
+    authority: Option<PathBuf>,
     #[command(flatten)]
     domain: DomainArg,
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let scope = args.domain.connect(grid).await?;
+    let scope = args.domain.connect_with(grid, config_of(grid, args.authority)?).await?;
     let (client, mut domains) = (&scope.unconfined, scope.domain_names());
     let mut after = AuditEventId::default();
     if let Some(since) = args.since {

@@ -1,6 +1,6 @@
 //! Resolves which backup a command refers to: the `--domain` and `--version` options.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::bail;
 use gridvault_api::{DEFAULT_DOMAIN, Error, Key, Role, Root, Version};
@@ -10,6 +10,8 @@ use gridvault_grpc::{ClientConfig, Traffic};
 
 use super::{console::named, domain};
 use crate::connect::GridArgs;
+
+const NAMING_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct DomainArg {
@@ -36,7 +38,11 @@ pub struct Scope {
 
 impl DomainArg {
     pub async fn connect(&self, grid: &GridArgs) -> anyhow::Result<Scope> {
-        let (config, traffic) = (grid.config()?, Arc::<Traffic>::default());
+        self.connect_with(grid, grid.config()?).await
+    }
+
+    pub async fn connect_with(&self, grid: &GridArgs, config: ClientConfig) -> anyhow::Result<Scope> {
+        let traffic = Arc::<Traffic>::default();
         let unconfined = grid.client_with(&config, traffic.clone())?;
         let sees_all_domains = config.grant().is_none_or(|grant| grant.role == Role::Admin);
         let scope = Scope { config, client: unconfined.clone(), unconfined, traffic, domain: None, sees_all_domains };
@@ -106,6 +112,14 @@ impl DomainNames<'_> {
     pub async fn suffix(&mut self, domain: Domain) -> anyhow::Result<String> {
         let is_obvious = domain == Domain::SHARED || !self.scope.sees_all_domains;
         Ok(if is_obvious { String::new() } else { format!("  (domain {})", self.of(domain).await?) })
+    }
+
+    /// The same, for a report that must neither fail nor wait long if the grid is in no state to name its domains.
+    pub async fn suffix_or_number(&mut self, domain: Domain) -> String {
+        if let Ok(Ok(suffix)) = tokio::time::timeout(NAMING_TIMEOUT, self.suffix(domain)).await {
+            return suffix;
+        }
+        format!("  (domain {})", self.known.entry(domain).or_insert_with(|| format!("#{}", domain.0)))
     }
 }
 

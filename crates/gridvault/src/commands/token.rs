@@ -44,6 +44,10 @@ pub enum Command {
         // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
         #[arg(long)]
         json: bool,
+        /// Authenticate with the certificate authority in this folder, when no administrator's token is left
+        // Off by default, for the reasons at `token revoke` (journal 363 and 445).
+        #[arg(long, value_name = "FOLDER")]
+        authority: Option<PathBuf>,
     },
 }
 
@@ -92,8 +96,9 @@ pub async fn run(grid: &GridArgs, command: Command) -> anyhow::Result<()> {
             execute_by_name(&client, command).await.with_context(|| format!("cannot revoke {name}"))?;
             note(format_args!("Revoked {name}"));
         }
-        Command::List { json } => {
-            let AdminReply::Tokens(tokens) = grid.client()?.execute(AdminCommand::ListTokens).await? else {
+        Command::List { json, authority } => {
+            let client = grid.client_with(&config_of(grid, authority)?, Arc::default())?;
+            let AdminReply::Tokens(tokens) = client.execute(AdminCommand::ListTokens).await? else {
                 bail!("the grid did not answer with its tokens");
             };
             if !json {
@@ -106,7 +111,7 @@ pub async fn run(grid: &GridArgs, command: Command) -> anyhow::Result<()> {
 }
 
 /// The client's configuration, or with an `authority` only its gateways.
-fn config_of(grid: &GridArgs, authority: Option<PathBuf>) -> anyhow::Result<ClientConfig> {
+pub(super) fn config_of(grid: &GridArgs, authority: Option<PathBuf>) -> anyhow::Result<ClientConfig> {
     let config = grid.config()?;
     let Some(folder) = authority else { return Ok(config) };
     Ok(authority::config(&Authority::open(&folder)?, &Grant::authority(), config.gateways))

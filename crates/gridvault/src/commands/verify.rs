@@ -14,7 +14,7 @@ use gridvault_protocol::QUORUM;
 
 use super::{
     backup::report_missing,
-    console::{self, count, named, note, pace, print},
+    console::{self, count, named, note, pace, print, shown},
     target::{DomainArg, Scope, parse_version},
 };
 use crate::connect::GridArgs;
@@ -27,8 +27,14 @@ const WALK_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long the leaders may take to rule a loss out, after a scrub. If they take longer, every backup is read.
 const CHECKS_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a drive that has been mounted is given to get its slots back. It took up to 3 s on a busy machine.
+const DRIVES_RETURN_WITHIN: Duration = Duration::from_secs(8);
 const WALKED_AT_ONCE: usize = 32;
 const LACKS_FILES: &str = "it lacks files that could not be read when it was made";
+
+type Broken<'a> = Vec<(&'a Root, String)>;
+/// The backups of which it could not be told whether they are whole.
+type Unknown<'a> = Vec<(&'a Root, Error)>;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -183,23 +189,19 @@ async fn walk(scope: &Scope) -> anyhow::Result<()> {
         Err(error) => (client.list_reachable().await.unwrap_or_default(), Some(error)),
     };
     let (mut broken, mut unknown) = check_all(&client, roots.iter().collect()).await;
-    // A backup may have timed out only behind the others, so it is tried again for as long as that settles any.
     let client = with_timeout(if patience == Options::default().timeout { RETRY_TIMEOUT } else { patience });
-    let mut tried = usize::MAX;
-    while (1..tried).contains(&unknown.len()) {
-        tried = unknown.len();
-        let (more, rest) = check_all(&client, unknown.iter().map(|(root, _)| *root).collect()).await;
-        broken.extend(more);
-        unknown = rest;
-    }
+    retry(&client, &mut broken, &mut unknown).await;
+    confirm(&client, &mut broken, &mut unknown).await;
 
-    broken.sort();
-    if !broken.is_empty() {
-        print(broken.join("\n"))?;
+    let mut domains = scope.domain_names();
+    broken.sort_by_key(|(root, _)| (&root.key, root.version));
+    for (root, why) in &broken {
+        print(format_args!("{}: {why}{}", subject(root), domains.suffix_or_number(root.domain).await))?;
     }
     unknown.sort_by_key(|(root, _)| (&root.key, root.version));
     for (root, error) in &unknown {
-        note(format_args!("Could not tell whether {} is whole, so do not remove it: {error}", named(root)));
+        let whose = domains.suffix_or_number(root.domain).await;
+        note(format_args!("Could not tell whether {} is whole, so do not remove it: {error}{whose}", subject(root)));
     }
     let backups = count(roots.len(), "backup");
     let doubt = match (unlisted, unknown.len(), unknown.pop()) {
@@ -220,8 +222,52 @@ async fn walk(scope: &Scope) -> anyhow::Result<()> {
     )
 }
 
-/// Reads `roots`. Returns a line for each that is broken, and those of which it could not tell, with the reason.
-async fn check_all<'a>(client: &Client, roots: Vec<&'a Root>) -> (Vec<String>, Vec<(&'a Root, Error)>) {
+/// A backup may have timed out only behind the others, so it is tried again for as long as that settles any.
+async fn retry<'a>(client: &Client, broken: &mut Broken<'a>, unknown: &mut Unknown<'a>) {
+    let mut tried = usize::MAX;
+    while (1..tried).contains(&unknown.len()) {
+        tried = unknown.len();
+        let (more, rest) = check_all(client, unknown.iter().map(|(root, _)| *root).collect()).await;
+        broken.extend(more);
+        *unknown = rest;
+    }
+}
+
+/// A drive that was given up and has come back is read only once a coordinator has given it its slots again. So a backup
+/// counts as broken only while a coordinator is at work, and once a pause has made none of them whole.
+async fn confirm<'a>(client: &Client, broken: &mut Broken<'a>, unknown: &mut Unknown<'a>) {
+    let mut suspected = usize::MAX;
+    while (1..suspected).contains(&broken.len()) {
+        suspected = broken.len();
+        if tokio::time::timeout(RETRY_TIMEOUT, until_governed(client)).await.is_err() {
+            let doubt = |why| format!("{why}, but no coordinator is at work to take in any drive that has come back");
+            let doubts = broken.drain(..).map(|(root, why)| (root, api::Error::Unavailable(doubt(why))));
+            return unknown.extend(doubts.map(|(root, error)| (root, Error::TimedOut(error))));
+        }
+        tokio::time::sleep(DRIVES_RETURN_WITHIN).await;
+        let (still, mut rest) = check_all(client, broken.iter().map(|(root, _)| *root).collect()).await;
+        *broken = still;
+        retry(client, broken, &mut rest).await;
+        unknown.extend(rest);
+    }
+}
+
+async fn until_governed(client: &Client) {
+    while !client.status().await.is_ok_and(|status| status.coordinator.is_some() && status.ungoverned.is_none()) {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
+
+/// An upload's roots have keys that `ls` hides. They go when the upload is aborted.
+fn subject(root: &Root) -> String {
+    match gridvault_s3::upload_of(root) {
+        Some((object, id)) => format!("a part of the open S3 upload {id} of {}", shown(&object)),
+        None => named(root),
+    }
+}
+
+/// Reads `roots`. Returns those that are broken, and those of which it could not tell, each with the reason.
+async fn check_all<'a>(client: &Client, roots: Vec<&'a Root>) -> (Broken<'a>, Unknown<'a>) {
     let bytes = roots.iter().map(|root| root.bytes).fold(0, u64::saturating_add);
     let (bar, progress) = (console::bar(Some(bytes)), &Progress::default());
     let check = async |root: &'a Root| {
@@ -238,7 +284,7 @@ async fn check_all<'a>(client: &Client, roots: Vec<&'a Root>) -> (Vec<String>, V
     let (mut broken, mut unknown) = (Vec::new(), Vec::new());
     for (root, error) in console::showing(bar, |bar| bar.set_position(progress.done_bytes()), checking).await {
         match error {
-            Error::Broken(why) => broken.push(format!("{}: {why}", named(root))),
+            Error::Broken(why) => broken.push((root, why)),
             error => unknown.push((root, error)),
         }
     }

@@ -528,3 +528,35 @@ async fn a_full_grid_keeps_its_reserve_and_tells_no_domain_of_another() {
     grid.run("gc").succeeds();
     grid.assert_restores(&[grid.back_up("afterwards", recipe(2, 16 * MIB))]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_planted_directory_of_endless_repetitions_stops_neither_expire_nor_verify() {
+    let grid = Grid::up("");
+    for _ in 0..3 {
+        grid.command("put db").feed(&b"some bytes"[..]).succeeds();
+    }
+    let (hostile, salt) = (grid.token("hostile", "--role append --prefix planted"), grid.salt().await);
+    let mut top = hostile.write(block(salt, "\0", &[]), Pace::Prompt).await.unwrap()[0];
+    for children in [1; 24].into_iter().chain([1024, 1024, 16]) {
+        top = hostile.write(block(salt, "", &vec![top; children]), Pace::Prompt).await.unwrap()[0];
+    }
+    for _ in 0..2 {
+        let retain = Some(Retention { receipt: top, metadata: gridvault_directory::MARK.into() });
+        hostile.write_root(RootRequest { retain, ..retention("planted", top) }).await.unwrap();
+    }
+    grid.command("expire --keep-last 1").argument("").run().succeeds();
+    assert_eq!(grid.versions("db"), [3]);
+    assert!(grid.run("verify planted").exits(1).text().contains("malformed"));
+}
+
+#[test]
+fn the_authority_finds_the_heir_of_a_thief_without_a_token() {
+    let grid = Grid::up("");
+    grid.token("stolen", "--role admin");
+    grid.run_as("stolen", "token create heir --role admin").succeeds();
+    grid.run_as("stolen", "token revoke admin").succeeds();
+    for line in ["token list", "log --by stolen"] {
+        grid.run(line).exits(77);
+        assert!(grid.run(&format!("{line} --authority grid/authority")).succeeds().text().contains("heir"), "{line}");
+    }
+}

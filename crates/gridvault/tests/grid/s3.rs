@@ -33,7 +33,7 @@ use nix::{
 use tempfile::NamedTempFile;
 use tokio::runtime::Runtime;
 
-use crate::harness::{Grid, MIB, data, logged_address, recipe, wait_until};
+use crate::harness::{Grid, MIB, data, logged_address, recipe, rot, wait_until};
 
 /// A shell in the grid's folder, with `s3.env` and what each tool needs to make use of it.
 #[derive(Clone)]
@@ -814,4 +814,23 @@ fn a_list_of_etags_is_refused_and_not_taken_for_one() {
                grep -q NotImplemented <(aws s3api get-object --bucket lists --key a $condition "\"x\", $etag" out 2>&1)
            done"#,
     );
+}
+
+#[test]
+fn verify_names_the_domain_of_a_broken_backup_and_the_upload_of_a_broken_part() {
+    let grid = Grid::up("--nodes 12 --slots-per-node 1");
+    grid.token("acme", "--role write --domain acme");
+    let shell = Shell::new(&grid);
+    let id = shell.run(
+        "head -c 8M /dev/urandom >part; gridvault put db --config acme.toml <part >&2; aws s3 mb s3://open >&2
+         id=$(aws s3api create-multipart-upload --bucket open --key a --query UploadId --output text)
+         aws s3api upload-part --bucket open --key a --upload-id $id --part-number 1 --body part >&2; echo -n $id",
+    );
+    grid.local("down").succeeds();
+    grid.up_again();
+    grid.settle();
+    grid.names("node")[..4].iter().for_each(|node| rot(&grid.folder_of(node).join("disk-1/chains"), 200_000, 1000));
+    let report = grid.run("verify").exits(1).text();
+    let is_of_acme = |line: &str| line.contains("db version 1") && line.ends_with("(domain acme)");
+    assert!(report.lines().any(is_of_acme) && report.contains(&format!("S3 upload {id} of open/a")), "{report}");
 }

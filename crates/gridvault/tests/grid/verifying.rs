@@ -97,3 +97,23 @@ fn a_backup_that_needs_an_unconfirmed_block_is_not_called_whole() {
         grid.command(&format!("put {key}")).feed(key.as_bytes()).succeeds();
     }
 }
+
+#[test]
+fn a_backup_whose_drives_have_come_back_is_not_called_broken() {
+    let grid = Grid::up("--nodes 16 --slots-per-node 1");
+    grid.back_up("ledger", recipe(0, 8 * MIB));
+    let (four, coordinators) = (&grid.peers_of_the_fullest_supernode()[..4], grid.names("coordinator"));
+    grid.kill(four);
+    for node in four {
+        let forget = format!("node forget {node} --accept-data-loss");
+        wait_until("the node is given up", || grid.run(&forget).code == Some(0));
+    }
+    wait_until("the loss is known", || grid.status().lost_blocks > 0 && grid.status().writable);
+    assert!(grid.run("verify").exits(1).stdout.starts_with(b"ledger"));
+
+    grid.kill(&coordinators);
+    grid.start(four);
+    wait_until("the coordinators are missed", || grid.status().coordinator.is_none());
+    let outcome = grid.run("verify --timeout 20s").exits(75);
+    assert!(outcome.stdout.is_empty(), "{}", outcome.text());
+}
