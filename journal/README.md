@@ -400,6 +400,13 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 794 [A deletion ignored versioning that was enabled meanwhile (partly open)](794-delete-ignores-new-versioning.md)
 - 840 [On an overlay, an old file that kept moving was left out silently](840-overlay-moved-file-counts-as-new.md)
 - 841 [A late put whose endpoint was killed brought its bucket back without settings](841-killed-put-leaves-a-bucket-without-settings.md)
+- 920 [A planted directory of 28 blocks stopped `expire` for every domain](920-planted-directory-stops-expire.md)
+- 921 [A deleted bucket's tombstone made S3 reads wait for a write](921-tombstone-makes-s3-reads-need-a-write.md)
+- 922 [On an overlay, a hard-linked file that kept moving was still left out silently](922-overlay-hard-linked-file-counts-as-new.md)
+- 923 [`verify` named broken backups without their domain, and uploads by a hidden key](923-verify-names-what-rm-cannot-take.md)
+- 924 [The authority could not find a thief who had changed his name](924-authority-cannot-list-the-thief.md)
+- 925 [`verify` called backups broken whose drives had come back](925-verify-condemns-what-returned-drives-hold.md)
+- 926 [After `rebuild --force` and `forget`, returning nodes lose their newer backups (still open)](926-forced-rebuild-and-forget-destroy-returning-disks.md)
 - 820 [With under 12 nodes up, a loss by rot was never counted](820-loss-is-not-counted-under-12-nodes.md)
 - 821 [A drain never ended once superseded owners had barred every spare node](821-drain-never-ends-while-blocks-are-lost.md)
 - 822 [Peers that had restarted were taken for gone](822-restarts-raise-a-false-alarm.md)
