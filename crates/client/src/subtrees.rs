@@ -56,6 +56,17 @@ pub(crate) async fn leaves_in(
     range: Range<u64>,
     max_leaves: usize,
 ) -> Result<Vec<Part>> {
+    leaves_within(session, root, range, max_leaves, usize::MAX).await
+}
+
+/// Like [`leaves_in`], but also gives up on a range that has more than `max_pointers` pointer blocks.
+pub(crate) async fn leaves_within(
+    session: &Session,
+    root: &Root,
+    range: Range<u64>,
+    max_leaves: usize,
+    mut max_pointers: usize,
+) -> Result<Vec<Part>> {
     let (mut unread, mut leaves) = (session.client.subtrees_for_ranges(root, &[range]).await?, Vec::new());
     loop {
         leaves.extend(unread.extract_if(.., |part| part.is_leaf()));
@@ -67,6 +78,7 @@ pub(crate) async fn leaves_in(
             leaves.sort_by_key(|leaf| leaf.offset);
             return Ok(leaves);
         }
+        max_pointers = max_pointers.checked_sub(pointers.len()).ok_or(Error::NotAStream)?;
         for (pointer, block) in pointers.iter().zip(read(session, root.salt, &wanted(&pointers)).await?) {
             unread.extend(pointer.children(&block)?);
         }

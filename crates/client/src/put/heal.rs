@@ -25,7 +25,11 @@ use super::{
     upload::Upload,
     writer::NewLeaf,
 };
-use crate::{Client, Error, Progress, Result, session::Session, subtrees::leaves_in};
+use crate::{
+    Client, Error, Progress, Result,
+    session::Session,
+    subtrees::{leaves_in, leaves_within},
+};
 
 /// A backup heals at most this many versions: its own key's first, and of those the newest.
 const MAX_VERSIONS: usize = 1024;
@@ -34,6 +38,8 @@ const MAX_LISTED: usize = 1 << 16;
 const VERSIONS_AT_ONCE: usize = 16;
 /// A part of a version with more leaves than this was cut by another program, and has none that a batch has.
 const MAX_LEAVES: usize = 1 << 16;
+/// Nor has one with more pointer blocks than this. A planted tree can have dozens of them for each leaf.
+const MAX_POINTERS: usize = MAX_LEAVES / 16;
 /// [`Client::mend`] looks at this many mean leaves at a time.
 const STEP_LEAVES: u64 = 4096;
 
@@ -118,7 +124,7 @@ impl<'a> Healer<'a> {
         if range.start >= root.bytes {
             return Ok(Vec::new());
         }
-        let leaves = leaves_in(self.upload.session, root, range, MAX_LEAVES).await?;
+        let leaves = leaves_within(self.upload.session, root, range, MAX_LEAVES, MAX_POINTERS).await?;
         Ok(leaves.into_iter().map(|leaf| leaf.child.address).collect())
     }
 

@@ -248,6 +248,25 @@ async fn r10_a_version_is_healed_by_a_stream_that_would_count_as_small() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_planted_version_of_endless_pointer_blocks_does_not_hold_up_a_backup_during_a_loss() {
+    let grid = grid_with(Placement::Grouped);
+    let mut top = (grid.plant(Block::leaf("sixteen bytes...")), 0, 16);
+    for children in [1; 24].into_iter().chain([1024, 1024]) {
+        top = (grid.plant(crate::pointer(&vec![top; children])), top.1 + 1, top.2 * children as u64);
+    }
+    let planted = Child { address: top.0, subtree: Subtree { height: top.1, bytes: top.2 } };
+    let pieces = stream::iter([Ok(Piece::Stored(planted))]);
+    grid.state().blocks.get_mut(&planted.address).unwrap().1 = planted.subtree;
+    grid.client_number(1).put_pieces(&ledger(), pieces, PutOptions::default()).await.unwrap();
+
+    grid.state().suspects_a_loss = true;
+    grid.state().tells_of_a_loss = true;
+    grid.client().put_bytes(&ledger(), noise("honest", 500_000), PutOptions::default()).await.unwrap();
+    let reads = grid.state().calls.iter().filter(|call| **call == "read").count();
+    assert!(reads < 300, "{reads} reads");
+}
+
+#[tokio::test(start_paused = true)]
 async fn r6_a_client_that_began_before_the_loss_heals_with_a_small_stream() {
     let (grid, data) = (grid_with(Placement::Grouped), noise("small", 12_000));
     let narrow = grid.client();
