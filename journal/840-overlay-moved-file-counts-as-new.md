@@ -20,7 +20,8 @@ times and deleted.
 overlay gives a handle only with `nfs_export`. There, files that keep being unpacked and deleted can make a backup incomplete,
 and a lower file that is written and also keeps moving can still be missed. No such kernel was tried.
 
-**Still open** on such a kernel. A seccomp filter that refuses the handle shows it here, within three backups:
+**Still open** on such a kernel, though since [922](922-overlay-hard-linked-file-counts-as-new.md) only for a file that first moves after the second scan,
+and whose name is taken or whose folder had moved. A seccomp filter that refuses the handle shows it here, within three backups:
 `tools/known-issues/client/backup-misses-a-moving-file-on-an-old-overlay.sh`.
 
 **An attempt that was undone.** Where the overlay does not tell, everything counted as old. Then none of 40 backups lacked the file.

@@ -166,8 +166,8 @@ async fn forget(client: &Client, name: String, accept_data_loss: bool) -> anyhow
         ForgetCost { unreadable_supernodes, .. } => note(format_args!(
             "Gave up {what}. Some blocks of {} may be unreadable; `gridvault verify` names the backups affected. \
              Keep the disks: if they ever work again, in any node, the grid repairs those blocks from them. \
-             But if `coordinator rebuild --force` has passed over them, never give them to a node before you have \
-             copied them: the grid would delete their newer backups.",
+             But if the grid has gone back in time, by a forced rebuild or an old copy of a disk or of the registry, \
+             copy them before any node starts on them: it would delete their newer backups.",
             supernodes(unreadable_supernodes)
         )),
     }

@@ -297,6 +297,23 @@ def step(n):
     assert_prints(&format!("{}\ngrep lacking outcomes || echo never", nights_on_an_overlay(step)), "never");
 }
 
+/// Before Linux 6.6 an overlay gives no handles. A seccomp filter imitates that.
+#[test]
+fn a_lower_file_that_is_written_and_keeps_moving_is_not_lost_where_an_overlay_gives_no_handles() {
+    let step = r#"
+import ctypes, struct
+name_to_handle_at = {"x86_64": 303, "aarch64": 264}[os.uname().machine]
+# Load the call's number; if it is that one, fail with EINVAL; else allow it.
+rules = [(0x20, 0, 0, 0), (0x15, 0, 1, name_to_handle_at), (6, 0, 0, 0x50000 | 22), (6, 0, 0, 0x7FFF0000)]
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule in rules))
+assert ctypes.CDLL(None).prctl(22, ctypes.c_ulong(2), struct.pack("HP", len(rules), ctypes.addressof(code))) == 0
+at = lambda n: f"in/{['a', 'z/z/z'][n % 2]}/ledger{n}"
+def step(n):
+    os.rename(at(n), at(n + 1))
+    print("more", file=open(at(n + 1), "a"))"#;
+    assert_prints(&format!("{}\ngrep lacking outcomes || echo never", nights_on_an_overlay(step)), "never");
+}
+
 #[test]
 fn an_ordinary_night_on_an_overlay_is_complete() {
     let step = r#"
