@@ -23,3 +23,8 @@ that full owners got no stand-ins. Superseded owners now count for neither.
 stands in for that supernode only as a last resort (R12). Speed: not measured.
 
 **What stays.** R20 is unchanged, so such a move frees no space. It only sends new backups elsewhere.
+
+`known_issues::lost_blocks_keep_disks_full` shows that, and is expected to fail: a full grid of 12 nodes that has lost blocks
+still refuses backups three minutes after 12 more have joined. Without the loss it takes them, and its old disks are half empty.
+No fix has been tried. One would let a superseded owner delete the containers that have no damaged block. But the state does not say
+where a lost block used to lie, so a wrong choice there deletes a last copy, whereas the cost of keeping all is only room.

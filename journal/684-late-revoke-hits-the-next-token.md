@@ -11,5 +11,4 @@ revoked the token through another, and a new token was made under that name. The
 
 **Cost.** One more call, which lists the tokens.
 
-**Left.** By reading, a late copy of `budget` or `domain set` can undo a later one in the same way. The audit log shows it. No
-fix has been tried: it needs a number on each command that the coordinator remembers.
+**A sibling.** A late copy of `budget` or `domain set` undid a later one in the same way: see [891](891-late-setting-undoes-a-later-one.md).

@@ -416,6 +416,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 880 [A disk deleted a journal that it could not read, and that was still needed](880-an-unread-journal-is-deleted.md)
 - 881 [Full disks could not note a failed read](881-full-disks-cannot-note-a-failed-read.md)
 - 882 [A bad sector at the end of a file failed the disk for good](882-a-bad-sector-at-the-end-of-a-file-fails-the-disk.md)
+- 891 [A late copy of a setting undid a later one](891-late-setting-undoes-a-later-one.md)
 - 860 [A bad sector in a log failed the whole disk](860-a-bad-sector-in-a-log-fails-the-disk.md)
 - 870 [Twelve fragments were left on eleven nodes](870-twelve-fragments-on-eleven-nodes.md)
 - 850 [A move stranded the fragments in `unread-` files](850-unread-files-are-stranded-by-a-move.md)

@@ -79,6 +79,49 @@ pub enum AdminCommand {
         number: Option<Domain>,
         placement: Placement,
     },
+    /// Changes a setting, but unlike [`Self::SetBudget`] and [`Self::SetPlacement`] it undoes no later change if it is
+    /// delivered late. Unless `ticket` is the one that is valid now, nothing changes, and the reply is that ticket.
+    Set {
+        setting: Setting,
+        ticket: Option<u64>,
+    },
+}
+
+/// What [`AdminCommand::Set`] changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Setting {
+    Budget {
+        bytes_per_second: u64,
+    },
+    Placement {
+        domain: String,
+        /// Filled in by the gateway, from the domain's name.
+        #[serde(default)]
+        number: Option<Domain>,
+        placement: Placement,
+    },
+}
+
+impl AdminCommand {
+    /// The setting that the command changes.
+    pub fn setting(&self) -> Option<Setting> {
+        match self.clone() {
+            Self::SetBudget { bytes_per_second } => Some(Setting::Budget { bytes_per_second }),
+            Self::SetPlacement { domain, number, placement } => Some(Setting::Placement { domain, number, placement }),
+            Self::Set { setting, .. } => Some(setting),
+            _ => None,
+        }
+    }
+
+    /// The command as it is carried out and logged.
+    pub fn without_ticket(self) -> Self {
+        let Self::Set { setting, .. } = self else { return self };
+        match setting {
+            Setting::Budget { bytes_per_second } => Self::SetBudget { bytes_per_second },
+            Setting::Placement { domain, number, placement } => Self::SetPlacement { domain, number, placement },
+        }
+    }
 }
 
 /// One domain in the reply to [`AdminCommand::ListDomains`].
@@ -94,15 +137,23 @@ pub struct DomainInfo {
 #[serde(rename_all = "snake_case")]
 pub enum AdminReply {
     Done,
-    Collected { epoch: Epoch },
-    Scrubbed { pass: u64 },
-    Drained { node: String },
+    Collected {
+        epoch: Epoch,
+    },
+    Scrubbed {
+        pass: u64,
+    },
+    Drained {
+        node: String,
+    },
     Forgotten(ForgetCost),
     Previewed(Preview),
     Token(Token),
     Tokens(Vec<Issued>),
     AuditEvents(Vec<AuditEvent>),
     Domains(BTreeMap<String, DomainInfo>),
+    /// For [`AdminCommand::Set`]. It is valid until any setting changes, or another coordinator takes over.
+    Ticket(u64),
 }
 
 /// The result of [`AdminCommand::Preview`].
@@ -136,7 +187,7 @@ impl AdminReply {
             | Self::Token(_)
             | Self::Tokens(_)
             | Self::AuditEvents(_) => true,
-            Self::Domains(_) => true,
+            Self::Domains(_) | Self::Ticket(_) => true,
             Self::Collected { epoch } => status.collection.compacted >= *epoch,
             Self::Scrubbed { pass } => status.scrubbed >= *pass,
             // A gateway that finds no quorum for some supernode may have an old map, in which the node holds nothing.

@@ -18,7 +18,7 @@ mod token;
 mod write_order;
 
 pub use access::{DEFAULT_DOMAIN, Gate, Grant, OpenGate, Role, Serial};
-pub use admin::{AdminApi, AdminCommand, AdminReply, DomainInfo, ForgetCost, Preview};
+pub use admin::{AdminApi, AdminCommand, AdminReply, DomainInfo, ForgetCost, Preview, Setting};
 pub use audit_event::{Act, AuditEvent, AuditEventId, MAX_AUDIT_EVENTS};
 pub use blocks::{
     AdmitOutcome, Answer, BlockApi, GridInfo, IsAwaited, LARGE_READ_BLOCKS, LinkCounts, MAX_ADDRESSES, MAX_BASES,

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use gridvault_api::{self as api, AdminCommand, AdminReply, Gateway, Serial, Status};
+use gridvault_api::{self as api, AdminCommand, AdminReply, Gateway, Serial, Setting, Status};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -44,7 +44,26 @@ impl Client {
         if let AdminCommand::RevokeToken { name, serial: serial @ None } = &mut command {
             *serial = Some(self.serial_of(name).await?);
         }
-        self.send(&command).await
+        match command.setting() {
+            Some(setting) => self.set(&setting).await,
+            None => self.send(&command).await,
+        }
+    }
+
+    /// Takes a ticket first, so that a copy of the request that is delivered late undoes no later setting.
+    async fn set(&self, setting: &Setting) -> Result<AdminReply> {
+        let attempt = |gateway: Arc<dyn Gateway>| async move {
+            let set = |ticket| gateway.execute(AdminCommand::Set { setting: setting.clone(), ticket });
+            let reply = match set(None).await? {
+                AdminReply::Ticket(ticket) => set(Some(ticket)).await?,
+                reply => reply,
+            };
+            match reply {
+                AdminReply::Ticket(_) => Err(api::Error::Unavailable("another command has changed a setting".into())),
+                reply => Ok(reply),
+            }
+        };
+        Session::new(self).call(attempt).await
     }
 
     async fn send(&self, command: &AdminCommand) -> Result<AdminReply> {
@@ -107,7 +126,7 @@ fn progress_marks(admin_reply: &AdminReply, status: &Status) -> Vec<u64> {
         | AdminReply::Token(_)
         | AdminReply::Tokens(_)
         | AdminReply::AuditEvents(_) => Vec::new(),
-        AdminReply::Domains(_) => Vec::new(),
+        AdminReply::Domains(_) | AdminReply::Ticket(_) => Vec::new(),
         AdminReply::Collected { epoch } if status.epoch <= *epoch => {
             vec![status.epoch.0, collection.round_results.into(), collection.garbage_bytes, status.pending_bytes]
         }

@@ -41,6 +41,9 @@ pub struct PendingCommands {
     waiting: Vec<(Instant, Submit, Reply)>,
     /// The one check that is under way. Each `node forget` waits for a check that began after it had arrived.
     device_check: Option<oneshot::Receiver<DeviceCheck>>,
+    /// What [`AdminCommand::Set`] must name. Each change of a setting uses it up. It is kept only in memory: to forget
+    /// it costs a retry.
+    ticket: Option<u64>,
 }
 
 impl PendingCommands {
@@ -58,11 +61,19 @@ impl PendingCommands {
     pub fn draft(&mut self, shared: &Arc<Shared>, map: &mut Map, watch: &Watch, now_ms: u64) -> Vec<(Reply, Answer)> {
         let device_check = self.device_check.as_mut().and_then(|check| check.try_recv().ok());
         let mut answers = Vec::new();
-        for (at, submitted, reply) in std::mem::take(&mut self.waiting) {
+        for (at, mut submitted, reply) in std::mem::take(&mut self.waiting) {
             // The gateway has checked the token too, but may not have heard of its revocation.
             if let Some(Err(revoked)) = submitted.audit_event.as_ref().map(|it| map.access.admits_author_of(it)) {
                 answers.push((reply, Err(revoked)));
                 continue;
+            }
+            if let AdminCommand::Set { ticket, .. } = submitted.command {
+                let valid = *self.ticket.get_or_insert_with(|| shared.coordinator.platform.host.random());
+                if ticket != Some(valid) {
+                    _ = reply.send(Ok(AdminReply::Ticket(valid)));
+                    continue;
+                }
+                submitted.command = submitted.command.without_ticket();
             }
             let device_check = device_check.as_ref().filter(|check| check.began >= at);
             if matches!(submitted.command, AdminCommand::Forget { .. }) && device_check.is_none() {
@@ -77,6 +88,7 @@ impl PendingCommands {
                 }
                 Ok(admin_reply) => {
                     *map = changed;
+                    self.ticket.take_if(|_| submitted.command.setting().is_some());
                     if let Some(audit_event) = submitted.audit_event {
                         Arc::make_mut(&mut map.access).audit_events.push(*audit_event);
                     }
@@ -165,7 +177,7 @@ fn apply_command(
         | AdminCommand::CreateToken(_)
         | AdminCommand::ListTokens
         | AdminCommand::ReadLog { .. } => AdminReply::Done,
-        AdminCommand::ListDomains => AdminReply::Done,
+        AdminCommand::ListDomains | AdminCommand::Set { .. } => AdminReply::Done,
         AdminCommand::SetBudget { bytes_per_second } => {
             map.settings.budget_bytes_per_second = *bytes_per_second;
             AdminReply::Done

@@ -13,7 +13,7 @@ use futures::{
 };
 use gridvault_api::{
     Act, AdminCommand, AdminReply, AuditEvent, AuditEventId, DomainInfo, Error, Grant, Issued, ListRequest,
-    MAX_AUDIT_EVENTS, NewToken, Placement, Result, Serial, TokenKey,
+    MAX_AUDIT_EVENTS, NewToken, Result, Serial, Setting, TokenKey,
 };
 use gridvault_block::Domain;
 use gridvault_platform::Host;
@@ -70,7 +70,16 @@ impl AdminCommands<'_> {
                 self.router.retries().run(|| self.audit_events(after)).await.map(AdminReply::AuditEvents)
             }
             AdminCommand::RevokeToken { name, serial } => return self.revoke_token(name, serial).await,
-            AdminCommand::SetPlacement { domain, placement, .. } => return self.set_placement(domain, placement).await,
+            AdminCommand::SetPlacement { domain, placement, .. } => {
+                let number = Some(self.number_of(&domain).await?);
+                return self.submit_audited(AdminCommand::SetPlacement { domain, number, placement }).await;
+            }
+            AdminCommand::Set { mut setting, ticket } => {
+                if let Setting::Placement { domain, number, .. } = &mut setting {
+                    *number = Some(self.number_of(domain).await?);
+                }
+                return self.submit_audited(AdminCommand::Set { setting, ticket }).await;
+            }
             command @ AdminCommand::Preview { .. } => {
                 // A preview is not logged. Its event only names the caller, and needs no date.
                 return self.submit(self.audit_event_at(0, command.clone()), command).await;
@@ -131,8 +140,12 @@ impl AdminCommands<'_> {
     /// The command and its audit event enter the map together. The event is then stored in a chain, so that gateways with
     /// an older map show it too. If that fails, the coordinator will store it.
     async fn submit_audited(&self, command: AdminCommand) -> Result<AdminReply> {
-        let audit_event = self.audit_event(command.clone()).await?;
+        let audit_event = self.audit_event(command.clone().without_ticket()).await?;
         let reply = self.submit(audit_event.clone(), command).await?;
+        // Nothing has changed, so there is nothing to log.
+        if let AdminReply::Ticket(_) = reply {
+            return Ok(reply);
+        }
         let audit_events = vec![audit_event];
         let _ = timeout(
             AUDIT_TIMEOUT,
@@ -243,14 +256,11 @@ impl AdminCommands<'_> {
         Ok(domains.into_iter().map(|(name, number)| (name, describe(number))).collect())
     }
 
-    async fn set_placement(&self, domain: String, placement: Placement) -> Result<AdminReply> {
-        NewToken::check_name(&domain)?;
-        let Some(&DomainInfo { number, .. }) = self.domains().await?.get(&domain) else {
-            return Err(Error::NotFound(format!(
-                "there is no domain named {domain}; `token create --domain` makes one"
-            )));
-        };
-        self.submit_audited(AdminCommand::SetPlacement { domain, number: Some(number), placement }).await
+    async fn number_of(&self, domain: &str) -> Result<Domain> {
+        NewToken::check_name(domain)?;
+        let unknown =
+            || Error::NotFound(format!("there is no domain named {domain}; `token create --domain` makes one"));
+        self.domains().await?.get(domain).map(|info| info.number).ok_or_else(unknown)
     }
 
     /// One page of the audit log, merged from the map and from every supernode.

@@ -5,6 +5,7 @@ mod copy_on_write_file_systems_kept_full;
 mod failed_read_that_no_disk_can_note;
 mod key_in_doubt_without_a_coordinator;
 mod leader_that_is_slow_only_to_read;
+mod lost_blocks_keep_disks_full;
 mod overload_with_another_seed;
 mod power_cut_undoes_a_setting;
 mod restarts_hold_up_the_mending_of_rot;
