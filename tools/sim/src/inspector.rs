@@ -64,12 +64,13 @@ pub fn check_margin(grid: &Grid, unsound: &[String]) -> Check<usize> {
     Ok(margin)
 }
 
-/// What counts for a block without data, which is read from the log and needs no fragment (R6).
+/// What counts for an unconfirmed block without data. It is read from the log, and gets its fragments only when its
+/// batch is checked (R6). Of any other block, with data or without, only the fragments count.
 #[derive(Clone, Copy, PartialEq)]
 enum Dataless {
     /// Only its fragments, as for any other block.
     InFragments,
-    /// Those, and the log of each slot's owner that has the block in its own state.
+    /// Or else the logs, which must then be enough by themselves: those of owners that have it in their own states.
     InLogs,
 }
 
@@ -101,18 +102,14 @@ fn check_at_least(
                 }
             }
         }
-        for ((address, location), (mut slots, mut nodes)) in blocks.iter().zip(locations).zip(found) {
-            let is_in_logs = dataless == Dataless::InLogs && location.payload.fragments_needed() == 0;
-            if is_in_logs && slots.len().min(nodes.len()) < least {
-                for (slot, owner) in (0..).zip(supernode.slots.iter().map(|slot| slot.owner)) {
-                    let mut states = durable.at(owner).filter_map(|disk| disk.state(supernode.prefix).ok()?);
-                    if counts(durable.name(owner)) && states.any(|state| state.index.get(address).is_some()) {
-                        slots.insert(slot);
-                        nodes.insert(owner.node);
-                    }
-                }
-            }
-            if slots.len().min(nodes.len()) < least {
+        for ((address, location), (slots, nodes)) in blocks.iter().zip(locations).zip(found) {
+            let is_in_enough_logs = || {
+                dataless == Dataless::InLogs
+                    && location.payload.fragments_needed() == 0
+                    && state.index.damage(address) == Some(Damage::Unconfirmed)
+                    && durable.logs_with(supernode, address).filter(|name| counts(name)).count() >= least
+            };
+            if slots.len().min(nodes.len()) < least && !is_in_enough_logs() {
                 let (container, nodes) = (location.container, nodes.len());
                 tracing::error!("{supernode:?}");
                 return Err(format!("{address:?} in {container:?} has only the fragments {slots:?}, on {nodes} nodes"));
@@ -246,6 +243,15 @@ impl<'a> DurableDisks<'a> {
             }
         }
         addresses.into_iter().zip(found.iter().map(BTreeSet::len)).collect()
+    }
+
+    /// The names of the supernode's owners whose own logs have the block.
+    fn logs_with(&self, supernode: &Supernode, address: &Address) -> impl Iterator<Item = &'a str> {
+        let has_it = |owner: &Holder| {
+            let mut states = self.at(*owner).filter_map(|disk| disk.state(supernode.prefix).ok()?);
+            states.any(|state| state.index.get(address).is_some())
+        };
+        supernode.slots.iter().map(|slot| slot.owner).filter(has_it).map(|owner| self.name(owner))
     }
 
     /// R8: the map that the disks go by, if the registry's is not that, because it is old or one of several.

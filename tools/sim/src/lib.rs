@@ -45,7 +45,7 @@ pub use grid::Shape;
 pub use large::{Stage, run_large};
 pub use nemesis::growth_steps;
 pub use plan::Theme;
-pub use run::{Outcome, run_full_disks, run_handovers, run_seed, run_seeds};
+pub use run::{Outcome, run_full_disks, run_seed, run_seeds, run_theme};
 pub use scenario::{Measured, Past, Readers, SimGrid, Writers};
 pub use wide::WideTree;
 pub use world::{DiskFault, Hardware, Leg, Marks, ProcessFault};

@@ -3,7 +3,7 @@
 use std::{num::NonZero, ops::Range, process::ExitCode, time::Instant};
 
 use clap::Parser;
-use gridvault_sim::{Outcome, Theme, run_full_disks, run_handovers, run_large, run_seed, run_seeds};
+use gridvault_sim::{Outcome, Theme, run_large, run_seeds, run_theme};
 use tracing::level_filters::LevelFilter;
 
 /// Puts simulated grids through random runs of faults, and checks that they keep their promises.
@@ -12,7 +12,7 @@ struct Args {
     /// Run these seeds, from A up to but not including B
     #[arg(long, value_name = "A..B", value_parser = parse_seeds, default_value = "0..1000")]
     seeds: Range<u64>,
-    /// Skip the seeds whose plans lack this theme
+    /// Skip the seeds whose plans lack this theme. It is an error if that leaves none
     // Off by default, so that a run covers all themes. Set it to spend the time on the one that a change touches: 414
     // of 2,000 seeds had `nights` (journal 089).
     #[arg(long)]
@@ -36,7 +36,7 @@ struct Args {
     /// Instead of a random run, take a grid of so many nodes through its life, and print the messages of each stage
     // Off by default, since it replaces the random run. Set it to count the messages of a large grid (journal 045). It
     // has no gain to measure.
-    #[arg(long, requires = "seed", value_parser = clap::value_parser!(u16).range(18..))]
+    #[arg(long, requires = "seed", conflicts_with = "theme", value_parser = clap::value_parser!(u16).range(18..))]
     nodes: Option<u16>,
     /// Slots for each node of the grid of --nodes. A full grid of 240 nodes has about 200
     #[arg(long, requires = "nodes", default_value_t = 12)]
@@ -54,7 +54,7 @@ fn main() -> ExitCode {
     let (mut seeds, mut failed, mut virtual_seconds, mut marks) = (0, 0, 0, gridvault_sim::Marks::new());
     // Two builds give the same hash exactly if every message and every write came at the same time in both.
     let mut trace = 0;
-    let mut tally = |outcome: Outcome| {
+    let tally = |outcome: Outcome| {
         trace ^= outcome.trace_hash;
         if let Err(reason) = outcome.result {
             println!("seed {} failed: {reason}", outcome.seed);
@@ -66,10 +66,12 @@ fn main() -> ExitCode {
     };
     let jobs = args.jobs.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     match args.seed {
-        Some(seed) if args.theme == Some(Theme::FullDisks) => tally(run_full_disks(seed, log)),
-        Some(seed) if args.theme == Some(Theme::Handovers) => tally(run_handovers(seed, log)),
-        Some(seed) => tally(run_seed(seed, log)),
+        Some(seed) => run_theme(seed, args.theme, log).into_iter().for_each(tally),
         None => run_seeds(args.seeds, args.theme, jobs, tally),
+    }
+    if seeds == 0 && args.theme.is_some() {
+        eprintln!("error: nothing was run, since no seed that was asked for has this theme; try a range of --seeds");
+        return ExitCode::from(2);
     }
     if args.marks {
         marks.iter().for_each(|(mark, seeds)| println!("{seeds:>7}  {mark}"));

@@ -65,9 +65,13 @@ pub fn run_seed(seed: u64, log: LevelFilter) -> Outcome {
     run(seed, Plan::of(seed), log)
 }
 
-/// Runs [`Theme::Handovers`], which has a plan of its own.
-pub fn run_handovers(seed: u64, log: LevelFilter) -> Outcome {
-    run(seed, Plan::of_handovers(seed), log)
+/// Returns `None` if the seed's plan lacks the theme. Some themes have runs of their own, which any seed can make.
+pub fn run_theme(seed: u64, theme: Option<Theme>, log: LevelFilter) -> Option<Outcome> {
+    match theme {
+        Some(Theme::FullDisks) => Some(run_full_disks(seed, log)),
+        Some(Theme::Handovers) => Some(run(seed, Plan::of_handovers(seed), log)),
+        theme => theme.is_none_or(|theme| Plan::of(seed).has(theme)).then(|| run_seed(seed, log)),
+    }
 }
 
 fn run(seed: u64, plan: Plan, log: LevelFilter) -> Outcome {
@@ -95,19 +99,14 @@ pub fn run_full_disks(seed: u64, log: LevelFilter) -> Outcome {
 /// Hands each outcome to `report` as it comes, on the calling thread. With a `theme`, skips the seeds that lack it.
 #[expect(clippy::disallowed_methods, reason = "each thread runs whole seeds, which share nothing")]
 pub fn run_seeds(seeds: Range<u64>, theme: Option<Theme>, threads: usize, report: impl FnMut(Outcome)) {
-    let (run, theme): (fn(u64, LevelFilter) -> Outcome, _) = match theme {
-        Some(Theme::FullDisks) => (run_full_disks, None),
-        Some(Theme::Handovers) => (run_handovers, None),
-        theme => (run_seed, theme),
-    };
     let next = AtomicU64::new(seeds.start);
     let (finished, outcomes) = std::sync::mpsc::sync_channel(threads);
     std::thread::scope(|scope| {
         for finished in vec![finished; threads] {
             let mine = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
             let mine = mine.take_while(|seed| *seed < seeds.end);
-            let mut mine = mine.filter(move |seed| theme.is_none_or(|theme| Plan::of(*seed).has(theme)));
-            scope.spawn(move || mine.try_for_each(|seed| finished.send(run(seed, LevelFilter::OFF)).ok()));
+            let mut mine = mine.filter_map(move |seed| run_theme(seed, theme, LevelFilter::OFF));
+            scope.spawn(move || mine.try_for_each(|outcome| finished.send(outcome).ok()));
         }
         outcomes.into_iter().for_each(report);
     });

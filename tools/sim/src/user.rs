@@ -27,6 +27,8 @@ use crate::{
 
 /// How long a grid without faults may take to heal, or to carry out an admin command.
 pub const HEALING_TIME: Duration = Duration::from_secs(300);
+/// The slowest message of a random run, and a heartbeat's interval.
+const OLDEST_REPORT: Duration = Duration::from_millis(8_600);
 const RETRY_EVERY: Duration = Duration::from_millis(300);
 
 #[derive(Clone)]
@@ -201,10 +203,12 @@ impl User {
         let losses = || self.grid.registries_lost();
         let deadline = Instant::now() + HEALING_TIME;
         loop {
-            let before = losses();
+            let (before, asked) = (losses(), self.grid.world.now());
             let admin_reply = match self.client.execute(command.clone()).await {
                 Ok(admin_reply) => admin_reply,
-                Err(Error::Refused(why)) if must_wait(&self.grid, &command, &why) && Instant::now() < deadline => {
+                Err(Error::Refused(why))
+                    if must_wait(&self.grid, &command, asked, &why) && Instant::now() < deadline =>
+                {
                     sleep(Duration::from_secs(1)).await;
                     continue;
                 }
@@ -266,12 +270,12 @@ impl User {
 }
 
 /// A drain is rightly refused until the grid has heard of the node that makes up the number. It may be refused for room
-/// only in a run in which a fault has taken space.
-fn must_wait(grid: &Grid, command: &AdminCommand, why: &api::Error) -> bool {
+/// only while a fault takes space, and until the news of that fault's end must have arrived.
+fn must_wait(grid: &Grid, command: &AdminCommand, asked: Duration, why: &api::Error) -> bool {
     let AdminCommand::Drain { node } = command else { return false };
     let is = |refusal: Refusal| *why == api::Error::Invalid(refusal.to_string());
     is(Refusal::TooFewLeft(node.clone()))
-        || is(Refusal::NoRoomLeft(node.clone())) && grid.world.marks().contains_key(crate::DiskFault::LACK_OF_SPACE)
+        || is(Refusal::NoRoomLeft(node.clone())) && grid.world.has_lacked_space(asked.saturating_sub(OLDEST_REPORT))
 }
 
 fn knows_of(map: &Map, admin_reply: &AdminReply) -> bool {

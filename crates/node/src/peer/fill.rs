@@ -592,12 +592,14 @@ impl Filler {
 
     /// Gives `old` a second name, which outlasts its replacement.
     async fn keep_as_unread(&self, shard: &Shard, container: ContainerId, old: FileName) -> Result<(), Fault> {
-        gridvault_protocol::mark("a file that is kept for what could not be read");
         let earlier = unread_files(&self.store.volume, own_file(shard, container));
         let kept = ChainFile::Unread(container, shard.slot, earlier.last().map_or(0, |(_, serial)| serial + 1));
         let draft = self.store.draft();
         match self.store.run(move |volume| volume.link(old, draft)).await {
-            Ok(()) => self.store.install(draft, FileName::Chain(shard.prefix, kept)).await,
+            Ok(()) => {
+                gridvault_protocol::mark("a file that is kept for what could not be read");
+                self.store.install(draft, FileName::Chain(shard.prefix, kept)).await
+            }
             Err(fault) => self.store.remove(draft).await.and(Err(fault)),
         }
     }

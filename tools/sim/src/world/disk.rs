@@ -68,8 +68,9 @@ pub enum DiskFault {
 }
 
 impl DiskFault {
-    /// The mark of each fault that takes a disk's space.
-    pub(crate) const LACK_OF_SPACE: &str = "fault: a file system lacks space";
+    fn takes_space(self) -> bool {
+        matches!(self, Self::Crowded(_) | Self::KeptFull | Self::KeptFullCopyOnWrite | Self::Overcommitted)
+    }
 }
 
 #[derive(Clone, Default)]
@@ -114,9 +115,11 @@ impl SimDisk {
         if state.fault != fault {
             tracing::info!("{} is {fault:?}", self.label);
         }
-        if matches!(fault, Some(DiskFault::Crowded(_) | DiskFault::KeptFull | DiskFault::Overcommitted)) {
-            self.world.mark(DiskFault::LACK_OF_SPACE);
+        let mut shortages = self.world.shortages.lock();
+        if state.fault.is_some_and(DiskFault::takes_space) {
+            (shortages.lasting, shortages.last_ended) = (shortages.lasting - 1, Some(self.world.now()));
         }
+        shortages.lasting += usize::from(fault.is_some_and(DiskFault::takes_space));
         state.fault = fault;
         state.foreign_bytes = match fault {
             Some(DiskFault::Crowded(left)) => self.capacity_bytes.saturating_sub(state.used_bytes() + left),
@@ -442,17 +445,20 @@ impl Files for Mounted {
         })
     }
 
-    /// A copy, which takes the time of a hard link. Like a hard link, that of a container shares its bad sectors.
+    /// A copy, which takes the time of a hard link, and fails as a copy does. But a hard link reads nothing, so half of
+    /// the links of a container that cannot be read succeed, and share its bad sectors.
     fn link(&self, from: &str, to: &str) -> io::Result<()> {
         self.charge(1, 0);
-        if has_fragments(from) {
-            return self.change("link", to, |state, _| {
-                let file = state.files.get(from).ok_or(io::ErrorKind::NotFound)?.clone();
-                state.files.insert(to.to_owned(), file);
-                Ok(())
-            });
+        let length = self.disk.state.lock().files.get(from).map_or(0, File::length);
+        let bytes = self.read(from, 0, length as usize);
+        if !has_fragments(from) || (bytes.is_err() && self.disk.world.dice.chance(0.5)) {
+            return self.put(to, 0, &bytes?);
         }
-        self.put(to, 0, &self.read(from, 0, u32::MAX as usize)?)
+        self.change("link", to, |state, _| {
+            let file = state.files.get(from).ok_or(io::ErrorKind::NotFound)?.clone();
+            *self.grow(state, to, length)? = file;
+            Ok(())
+        })
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

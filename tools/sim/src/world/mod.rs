@@ -50,6 +50,14 @@ pub struct World {
     bytes_coded: Mutex<u64>,
     steps: Mutex<Steps>,
     clocks: Mutex<Clocks>,
+    shortages: Mutex<Shortages>,
+}
+
+/// The faults that take a disk's space.
+#[derive(Default)]
+struct Shortages {
+    lasting: usize,
+    last_ended: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -100,6 +108,7 @@ impl World {
             bytes_coded: Mutex::default(),
             steps: Mutex::default(),
             clocks: Mutex::default(),
+            shortages: Mutex::default(),
         })
     }
 
@@ -121,6 +130,12 @@ impl World {
     /// The processes whose clocks have been wrong at any time so far.
     pub fn wrong_clocks(&self) -> BTreeSet<String> {
         self.clocks.lock().ever_wrong.clone()
+    }
+
+    /// Whether a fault has held space of any disk at some time from `since` until now.
+    pub fn has_lacked_space(&self, since: Duration) -> bool {
+        let shortages = self.shortages.lock();
+        shortages.lasting > 0 || shortages.last_ended.is_some_and(|ended| ended >= since)
     }
 
     /// Adds an event and its time to the hash by which two runs are compared.

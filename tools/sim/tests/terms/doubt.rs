@@ -232,6 +232,28 @@ fn r8_a_mount_that_lacks_an_unconfirmed_batch_is_in_no_margin_of_the_next_term()
 }
 
 #[test]
+fn r8_an_unconfirmed_block_without_data_has_the_margin_of_its_logs() {
+    let grid = grid();
+    let (peers, data) = (grid.peers(), grid.data(50_000));
+    // It fills its container, so its parent begins another.
+    let child = leaf(&data, Compressed::raw(data.clone()));
+    write(&grid, &peers[11], &child).unwrap();
+    let block = parent_of(receipt(&grid, &peers[11], child.address));
+    let past = grid.snapshot(&peers[..3]);
+    write(&grid, &peers[11], &block).unwrap();
+    grid.roll_back(past);
+    grid.hold(Leg::Request, |_, fill: Fill| fill.wanted.iter().any(|it| it.from.payload.fragments_needed() == 0));
+    grid.revive(&peers[..3]);
+    grid.wait(Duration::from_secs(20));
+    grid.assert_reached("an unconfirmed batch");
+    assert_eq!((grid.holders_of(block.address).len(), grid.status().margin.nodes), (9, 3));
+
+    grid.destroy(&peers[3..6]);
+    grid.wait(Duration::from_secs(5));
+    assert_eq!(read(&grid, &peers[11], block.address), Ok(Bytes::new()));
+}
+
+#[test]
 fn r6_a_batch_stays_in_the_margin_while_a_peer_that_is_up_does_not_answer_the_survey() {
     let grid = grid();
     let (peers, data) = (grid.peers(), grid.data(500));
