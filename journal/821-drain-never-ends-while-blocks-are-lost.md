@@ -12,8 +12,8 @@ of which it is the absent owner. R12 is there so that no node has the only copie
 all been copied. Moves that only level the load still avoid it.
 
 **Tests.** `r12_a_drain_takes_a_superseded_owner…` and `r12_a_superseded_owner_stands_in…`, in
-`tools/sim/tests/terms/lost_blocks.rs`. `r12_a_dead_node_is_rebuilt…` passed before, too. The random runs keep too many spare
-nodes to get here.
+`tools/sim/tests/terms/lost_blocks.rs`. `r12_a_dead_node_is_rebuilt…` passed before, too. The ordinary random runs keep too many
+spare nodes to get here. The theme `bad-pages` finds the bug in 9 of its first 12 seeds.
 
 **Cost.** Such a node has two slots' files until the loss is healed or collected. As a peer it gets the current log in place
 of its old one (R20).

@@ -31,4 +31,4 @@ that file, which stays while its container has damaged blocks (R20).
 a read of a lost block tries the bad sectors again. An older program takes several copies for one corrupt fragment, as it did
 the zeros. A previous owner reads its bad sectors once more in each scrub.
 
-**Left.** The random runs do not move slots while such errors last.
+**Random runs.** The theme `bad-pages` moves slots while such errors last. It finds each cause in one of its first 12 seeds.

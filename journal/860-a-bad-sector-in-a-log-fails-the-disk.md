@@ -17,8 +17,9 @@ overwritten in the same way. The simulator's bad sectors took any write.
 - Any other change still fails the disk, since the rest of the page may be among the last copies. But the node now mounts
   the disk again once the file can be read.
 
-**Tests.** `tools/sim/tests/terms/unreadable_pages.rs`, with the new fault `ReadsBeforeWriting`. The random runs lack that
-fault, since they would meet what is left.
+**Tests.** `tools/sim/tests/terms/unreadable_pages.rs`, with the new fault `ReadsBeforeWriting`. The ordinary random runs lack
+that fault, since they would meet what is left. The theme `bad-pages` has it, with errors that pass, and finds the disk that stays
+failed in 4 of its first 12 seeds.
 
 **Cost.** None while writes succeed. No format changes.
 

@@ -9,6 +9,7 @@
 
 mod access;
 mod attrition;
+mod bad_pages;
 mod crowd;
 mod full;
 mod grid;

@@ -78,6 +78,8 @@ pub enum Theme {
     HungRounds,
     /// At the end, a second grid of small disks is filled, and then loses nodes, is drained, grows and collects.
     FullDisks,
+    /// In no ordinary plan. If asked for, twelve nodes write into pages that cannot be read, and are drained meanwhile.
+    BadPages,
 }
 
 impl Theme {
@@ -147,7 +149,7 @@ impl Plan {
                 Theme::Tenants => plan.add_tenants(&dice),
                 Theme::Hostile => plan.add_attackers(&dice),
                 Theme::Outage | Theme::OldData | Theme::Crowd | Theme::Leaderless | Theme::Attrition => {}
-                Theme::FullDisks | Theme::Handovers => {}
+                Theme::FullDisks | Theme::Handovers | Theme::BadPages => {}
                 Theme::Greed | Theme::ReadErrors | Theme::HungRounds => {}
                 Theme::Shortages | Theme::Thief => {}
                 Theme::WideTrees => plan.add_wide_trees(&dice),

@@ -26,9 +26,10 @@ use tracing::level_filters::LevelFilter;
 use crate::{
     Check, access,
     attrition::attrition,
+    bad_pages,
     crowd::crowd,
     full,
-    grid::{Grid, within},
+    grid::{Grid, Shape, within},
     hanging::collect_while_a_disk_hangs,
     inspector,
     leaderless::without_coordinators,
@@ -69,6 +70,7 @@ pub fn run_seed(seed: u64, log: LevelFilter) -> Outcome {
 pub fn run_theme(seed: u64, theme: Option<Theme>, log: LevelFilter) -> Option<Outcome> {
     match theme {
         Some(Theme::FullDisks) => Some(run_full_disks(seed, log)),
+        Some(Theme::BadPages) => Some(run_script(seed, bad_pages::shape(seed), log, bad_pages::live_with_bad_pages)),
         Some(Theme::Handovers) => Some(run(seed, Plan::of_handovers(seed), log)),
         theme => theme.is_none_or(|theme| Plan::of(seed).has(theme)).then(|| run_seed(seed, log)),
     }
@@ -90,8 +92,12 @@ fn run(seed: u64, plan: Plan, log: LevelFilter) -> Outcome {
 
 /// Runs only the second grid of [`Theme::FullDisks`], whether or not the seed's plan has that theme.
 pub fn run_full_disks(seed: u64, log: LevelFilter) -> Outcome {
-    let rig = Rig::new(seed, full::shape(seed), log);
-    let result = rig.run(full::fill_and_disturb(&rig.grid));
+    run_script(seed, full::shape(seed), log, full::fill_and_disturb)
+}
+
+fn run_script(seed: u64, shape: Shape, log: LevelFilter, script: impl AsyncFnOnce(&Arc<Grid>) -> Check) -> Outcome {
+    let rig = Rig::new(seed, shape, log);
+    let result = rig.run(script(&rig.grid));
     let (virtual_time, trace_hash) = rig.progress();
     Outcome { seed, result, marks: rig.grid.world.marks(), virtual_time, trace_hash }
 }

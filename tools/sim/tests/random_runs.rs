@@ -120,6 +120,13 @@ fn r5_rescues_that_race_agree_on_where_a_term_starts() {
 }
 
 #[test]
+fn r20_all_comes_back_that_bad_pages_had_only_hidden() {
+    run_seeds(0..12, Some(Theme::BadPages), 4, |outcome| {
+        assert_eq!(outcome.result, Ok(()), "replay with `gridvault-sim --theme bad-pages --seed {}`", outcome.seed);
+    });
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..8 {
         // Another thread has other hash keys, and has not run the seeds before.
