@@ -1,7 +1,7 @@
 # 910. Three checks of the simulator had become less strict
 
 **How it showed.** A review of the code found it, in the history of `tools/sim/src`. Each excuse had a true case behind it, and
-covered far more than that case. None hid a bug in the seeds 0 to 999.
+covered far more than that case. With the checks restored, one seed showed [911](911-a-slow-mount-keeps-a-disk-failed.md).
 
 | Check | The case in which the first check was wrong | It then let through | Now |
 |---|---|---|---|

@@ -73,9 +73,15 @@ impl Node {
     /// Keeps retrying the disks that a shortage kept from being mounted, and remounts those that one has failed since.
     /// A remounted disk recovers as it would after a crash.
     pub(crate) async fn keep_remounting(self: Arc<Self>, mut left_out: Vec<Arc<dyn Disk>>) {
-        let (mut pause, mut next_review) = (REMOUNT_EVERY, Instant::now());
+        let (mut pause, mut next_review, mut has_given_up) = (REMOUNT_EVERY, Instant::now(), false);
         loop {
-            tokio::time::sleep(pause).await;
+            let due = Instant::now() + pause;
+            tokio::time::sleep(REMOUNT_EVERY).await;
+            // The pause bounds the work of mounts that fail again, so it need not delay the one that gives up.
+            while Instant::now() < due && (has_given_up || !self.can_any_give_up().await) {
+                tokio::time::sleep_until(due.min(Instant::now() + REMOUNT_EVERY)).await;
+            }
+            has_given_up = false;
             let began = Instant::now();
             for disk in std::mem::take(&mut left_out) {
                 match self.mount(disk.clone(), BadSectors::Keep).await {
@@ -93,7 +99,7 @@ impl Node {
                 let mut bad_sectors = BadSectors::Keep;
                 if old.store.kept.is_some() {
                     if self.can_give_up(&old).await {
-                        bad_sectors = BadSectors::GiveUp;
+                        (bad_sectors, has_given_up) = (BadSectors::GiveUp, true);
                     }
                 } else if !(old.store.may_recover().await
                     || self.renew_if_locked_out(&old).await
@@ -128,6 +134,12 @@ impl Node {
         }
         peer.unmount().await;
         if self.can_give_up(&peer).await { mount(BadSectors::GiveUpIfNameless).await.map(Some) } else { Ok(None) }
+    }
+
+    async fn can_any_give_up(&self) -> bool {
+        let peers = self.peers();
+        let waiting = peers.iter().filter(|peer| peer.store.kept.is_some());
+        join_all(waiting.map(|peer| self.can_give_up(peer))).await.contains(&true)
     }
 
     /// R11: frees the segments that a disk has set aside once every block of the grid has 12 fragments without them. Until

@@ -276,6 +276,22 @@ fn r11_a_journal_that_only_seems_to_have_bad_sectors_at_a_mount_is_not_given_up(
 }
 
 #[test]
+fn a_slow_mount_does_not_keep_a_disk_failed_that_may_give_its_bad_sectors_up() {
+    let (grid, peers, _) = grid_with_blocks(1);
+    // Without a coordinator it may not.
+    grid.strike(&[grid.coordinators(), peers[1..2].to_vec()].concat(), ProcessFault::Kill);
+    grid.spoil(&peers[1..2], "/promise", 0);
+    grid.revive(&peers[1..2]);
+    grid.wait(Duration::from_secs(1));
+    grid.assert_reached("a mount that keeps what it could not read");
+    grid.inject_disk_fault(&peers[1..2], DiskFault::Stalled);
+    grid.wait(A_WHILE);
+    grid.calm();
+    grid.wait(A_WHILE / 2);
+    assert_eq!(grid.status().nodes.iter().map(|node| node.failed_disks).sum::<u32>(), 0);
+}
+
+#[test]
 fn r11_a_stand_in_is_no_reason_to_give_a_journal_up() {
     for first_returns in [true, false] {
         let mut shape = Shape { nodes: 16, ..Shape::default() };
