@@ -18,7 +18,7 @@ overwritten in the same way. The simulator's bad sectors took any write.
   the disk again once the file can be read.
 
 **Tests.** `tools/sim/tests/terms/unreadable_pages.rs`, with the new fault `ReadsBeforeWriting`. The ordinary random runs lack
-that fault, since they would meet what is left. The theme `bad-pages` has it, with errors that pass, and finds the disk that stays
+that fault, since they would have met what was left. The theme `bad-pages` has it, with errors that pass, and finds the disk that stays
 failed in 4 of its first 12 seeds.
 
 **Cost.** None while writes succeed. No format changes.

@@ -426,6 +426,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 901 [A rebuild in a group's folder locked the coordinator out](901-rebuild-in-a-groups-folder.md) (partly open)
 - 902 [A folder that was made in a bare mount point became a new disk](902-folder-made-in-a-bare-mount-point.md)
 - 910 [Three checks of the simulator had become less strict](910-three-checks-had-become-less-strict.md)
+- 911 [A slow mount kept a disk failed for half a minute](911-a-slow-mount-keeps-a-disk-failed.md)
+- 912 [The checks before a release made sound disks seem slow, and the grid never settled](912-releases-make-sound-disks-seem-slow.md)
 - 570 [Unchanged data in a supernode that is down (still open)](570-unchanged-data-in-a-dead-supernode.md)
 - 530 [one-disk-stands-in-twice](530-one-disk-stands-in-twice.md)
 - 531 [a-failover-throws-coded-writes-away](531-a-failover-throws-coded-writes-away.md)

@@ -6,7 +6,10 @@ use bytes::Bytes;
 use gridvault_api::{AdminCommand, Health, NewBlock, Pace};
 use gridvault_block::Compressed;
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
-use gridvault_wire::peer::{Fill, TakeInventory};
+use gridvault_wire::{
+    leader::AskRelease,
+    peer::{CheckDisk, Fill, TakeInventory},
+};
 
 use crate::{address_above, grid, interrupt_write, is_offered, leaf, parent_of, read, receipt, write};
 
@@ -27,6 +30,24 @@ fn r6_an_adopted_block_is_no_hit_until_it_is_whole() {
         grid.wait(Duration::from_secs(5));
         assert_eq!(read(&grid, &peers[11], block.address), Ok(data), "with {missing} fragments missing at first");
     }
+}
+
+#[test]
+fn r20_no_disk_is_probed_for_the_release_of_a_file_that_stays_in_any_case() {
+    let grid = grid();
+    let data = grid.data(500);
+    let peers = interrupt_write(&grid, &leaf(&data, Compressed::raw(data.clone())), 4);
+    grid.settle();
+    grid.carry_out(AdminCommand::Drain { node: peers[1].clone() });
+    assert_eq!(grid.settle().unconfirmed_blocks, 1);
+    let probes_and_releases = || (grid.bytes_replied::<CheckDisk>(), grid.bytes_replied::<AskRelease>());
+    let before = probes_and_releases();
+    // The drained disk asks again with each new map.
+    grid.carry_out(AdminCommand::SetBudget { bytes_per_second: 1 << 20 });
+    grid.wait(Duration::from_secs(5));
+    let after = probes_and_releases();
+    assert!(after.1 > before.1);
+    assert_eq!(after.0, before.0);
 }
 
 #[test]

@@ -46,12 +46,16 @@ impl Reconciler {
         // its slot (R20). So check now that they still work, if that is all that keeps it from deleting a file.
         let hangs_on_it = |survey: &Survey| {
             let Some(snapshot) = self.chain.snapshot() else { return false };
+            // A disk that keeps last copies asks again with each new map, and each check costs every holder a seek.
+            let damaged = damaged_containers(&snapshot.state);
             let is_spare = |&(id, slot): &(ContainerId, u8)| match supernode.slots.get(usize::from(slot)) {
-                Some(it) if !it.names(holder.disk) => survey.caught_up[usize::from(slot)] && !survey.check_pending,
+                Some(it) if !it.names(holder.disk) => {
+                    survey.caught_up[usize::from(slot)] && !survey.check_pending && !damaged.contains(&id)
+                }
                 Some(it) => it.owner.disk != holder.disk && !snapshot.state.index.containers().contains_key(&id),
                 None => false,
             };
-            !survey.is_short_of_fragments() && files.iter().any(is_spare)
+            !has_lost_blocks(survey, &snapshot.state) && files.iter().any(is_spare)
         };
         let working = match self.last_survey().filter(hangs_on_it) {
             Some(survey) => self.check_disks(&supernode, &survey).await,
@@ -70,9 +74,8 @@ impl Reconciler {
             pinned: &pinned,
             state: &state,
             caught_up: std::array::from_fn(|slot| survey.caught_up[slot] && owner_works[slot] && !survey.check_pending),
-            damaged: &state.index.damaged().map(|(_, _, entry)| entry.location.container).collect(),
-            has_lost_blocks: survey.is_short_of_fragments()
-                || state.index.damaged().any(|(_, it, _)| it == Damage::Lost),
+            damaged: &damaged_containers(&state),
+            has_lost_blocks: has_lost_blocks(&survey, &state),
             // What has been written since the survey is on the owners.
             has_ruled_out_losses: owner_works.iter().filter(|works| **works).count() >= QUORUM
                 && survey.spreads.iter().all(is_in_reach)
@@ -146,4 +149,12 @@ impl Reconciler {
         join_all(sweeps).await;
         unswept
     }
+}
+
+fn damaged_containers(state: &State) -> BTreeSet<ContainerId> {
+    state.index.damaged().map(|(_, _, entry)| entry.location.container).collect()
+}
+
+fn has_lost_blocks(survey: &Survey, state: &State) -> bool {
+    survey.is_short_of_fragments() || state.index.damaged().any(|(_, damage, _)| damage == Damage::Lost)
 }
