@@ -13,7 +13,7 @@ covered far more than that case. With the checks restored, one seed showed [911]
 theme leaves no seed to run.
 
 **Tests.** `r8_an_unconfirmed_block_without_data_has_the_margin_of_its_logs`, in `tools/sim/tests/terms/doubt.rs`, is the first
-case. The scenarios of `bad_sectors.rs` now meet links that fail, and are unchanged. The mark that they count has moved behind
-the link, where a file is really kept.
+case. The scenarios of `bad_sectors.rs` and `unreadable_pages.rs` now meet links that fail, and are unchanged. The two marks
+that they count have moved behind the link, where a file is really kept.
 
 **Cost.** None.

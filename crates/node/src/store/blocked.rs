@@ -30,14 +30,15 @@ fn is_copied(file: FileName) -> bool {
 
 /// Runs before the replay, which deletes any drafts that this leaves.
 pub(super) fn unblock(volume: &Volume, file: FileName, limits: &Limits) -> io::Result<()> {
-    gridvault_protocol::mark("a file that is replaced because it cannot be changed");
     match file {
         // The other copy has all that was committed, and this one is allocated anew.
         FileName::Overflow(_) => volume.remove(file),
         _ if is_copied(file) => replace_by_copy(volume, file, limits),
         // The replay sets a segment aside.
         _ => Ok(()),
-    }
+    }?;
+    gridvault_protocol::mark("a file that is replaced because it cannot be changed");
+    Ok(())
 }
 
 fn replace_by_copy(volume: &Volume, file: FileName, limits: &Limits) -> io::Result<()> {
