@@ -478,8 +478,10 @@ impl Volume {
     pub fn set_length(&self, name: FileName, length: u64) -> io::Result<()> {
         check_length(name, length)?;
         self.write_tail(name)?;
+        // A cut that fails may have shortened the file all the same, so that nothing is left to read at `length`.
+        let edges = [length.saturating_sub(1), length];
         self.change(|files| match files.set_length(&name.to_string(), length) {
-            Err(error) if self.is_blocked_at(name, &[length], &error) => Err(self.blame_unreadable(name, error)),
+            Err(error) if self.is_blocked_at(name, &edges, &error) => Err(self.blame_unreadable(name, error)),
             outcome => outcome,
         })?;
         self.sizes.lock().resize(name, |_| Some(length));

@@ -415,7 +415,12 @@ impl Files for Mounted {
 
     fn set_length(&self, name: &str, length: u64) -> io::Result<()> {
         self.change("set_length", name, |state, _| {
-            state.read_page_at(name, length)?;
+            // As ext4 does, a cut shortens the file before it reads the page whose tail it must clear.
+            state.read_page_at(name, length).inspect_err(|_| {
+                if let Some(file) = state.files.get_mut(name).filter(|file| length < file.length()) {
+                    file.set_length(length);
+                }
+            })?;
             self.grow(state, name, length).map(|file| file.set_length(length))
         })
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gridvault_api::AdminCommand;
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
-use gridvault_wire::peer::Fill;
+use gridvault_wire::peer::{Append, Fill};
 
 const A_WHILE: Duration = Duration::from_secs(30);
 const REPLACED: &str = "a file that is replaced because it cannot be changed";
@@ -44,6 +44,37 @@ fn a_bad_sector_in_a_file_that_is_written_afresh_fails_no_disk() {
         assert_works(&grid, ledger, file);
         grid.assert_reached("a file that is replaced because it cannot be overwritten");
     }
+}
+
+/// So many disks have bad sectors where the next term must cut their logs.
+fn grid_with_blocked_cuts(disks: usize) -> (SimGrid, Vec<String>, Bytes) {
+    let (grid, peers, ledger) = grid_with_a_backup();
+    let last = peers[11].clone();
+    grid.hold(Leg::Request, move |to, _: Append| to == last);
+    let backup = grid.begin_back_up("tuesday", &grid.data(100), Duration::ZERO);
+    grid.wait(Duration::from_millis(500));
+    (0..64).for_each(|sector| grid.spoil(&peers[1..=disks], "/log", 512 * sector));
+    // The next term cuts off the batch that this peer lacks.
+    grid.strike(&peers[11..], ProcessFault::Kill);
+    grid.let_go();
+    grid.revive(&peers[11..]);
+    drop(grid.finish(backup));
+    (grid, peers, ledger)
+}
+
+#[test]
+fn r11_disks_that_cannot_cut_their_logs_return_when_the_errors_pass() {
+    let (grid, peers, ledger) = grid_with_blocked_cuts(5);
+    grid.unspoil(&peers);
+    assert_works(&grid, ledger, "after the errors have passed");
+    grid.assert_reached("a change that an unreadable page blocks");
+}
+
+#[test]
+fn a_bad_sector_in_which_a_log_is_cut_is_mended() {
+    let (grid, _, ledger) = grid_with_blocked_cuts(2);
+    assert_works(&grid, ledger, "with errors that last");
+    grid.assert_reached(REPLACED);
 }
 
 #[test]
