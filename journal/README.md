@@ -428,6 +428,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 910 [Three checks of the simulator had become less strict](910-three-checks-had-become-less-strict.md)
 - 911 [A slow mount kept a disk failed for half a minute](911-a-slow-mount-keeps-a-disk-failed.md)
 - 912 [The checks before a release made sound disks seem slow, and the grid never settled](912-releases-make-sound-disks-seem-slow.md)
+- 935 [A hung or full disk got no stand-in while a slot moved](935-a-hung-or-full-disk-gets-no-stand-in-during-a-move.md)
+- 936 [A disk that failed to cut a log was never mounted again](936-a-failed-cut-is-never-remounted.md)
 - 570 [Unchanged data in a supernode that is down (still open)](570-unchanged-data-in-a-dead-supernode.md)
 - 530 [one-disk-stands-in-twice](530-one-disk-stands-in-twice.md)
 - 531 [a-failover-throws-coded-writes-away](531-a-failover-throws-coded-writes-away.md)

@@ -284,6 +284,13 @@ impl Layout {
         self.vacancy(&without, index)
     }
 
+    /// R12: like [`Self::vacancy`], but admits all previous owners of other slots. For when writes need one of them.
+    pub(super) fn vacancy_beside_owners(&self, supernode: &Supernode, index: usize) -> Vacancy {
+        let mut without = supernode.clone();
+        without.slots.iter_mut().for_each(|slot| slot.retain_previous_owners(|_| false));
+        self.vacancy(&without, index)
+    }
+
     pub(super) fn vacancy_beside(&self, nodes: impl Iterator<Item = NodeId>) -> Vacancy {
         let barred: BTreeSet<_> = nodes.collect();
         Vacancy { neighbours: barred.iter().filter_map(|node| self.places.get(node).copied()).collect(), barred }

@@ -70,6 +70,7 @@ pub fn successor(
         }
     }
     draft.fill_up_with_previous_owners(supernode);
+    draft.unblock_with_previous_owners(supernode);
     if draft.next == *supernode && health_view.all_serve(&supernode.slots) {
         draft.grant_planned_change();
     }
@@ -339,15 +340,45 @@ impl Draft<'_> {
                 draft.find_stand_in(index, &self.layout.vacancy_beside(others));
             }
         }
-        if draft.next == self.next || (0..SLOTS).any(|index| draft.is_down(index)) {
+        if draft.next != self.next && !(0..SLOTS).any(|index| draft.is_down(index)) {
+            self.accept_previous_owners(draft.next);
+        }
+    }
+
+    /// The same exception for owners that are up, and yet block writes as a dead one does.
+    fn unblock_with_previous_owners(&mut self, ended: &Supernode) {
+        if !(0..SLOTS).any(|index| self.blocks_writes(index)) {
             return;
         }
+        let mut draft = Draft { next: self.next.clone(), ..*self };
+        for index in 0..SLOTS {
+            if draft.blocks_writes(index) && draft.may_replace(ended, index) {
+                draft.relieve(index, &[|it, index| it.layout.vacancy_beside_owners(&it.next, index)]);
+            }
+            if draft.blocks_writes(index) || draft.is_down(index) {
+                return;
+            }
+        }
+        self.accept_previous_owners(draft.next);
+    }
+
+    fn accept_previous_owners(&mut self, next: Supernode) {
+        self.next = next;
         // An absent owner that has taken another slot will not come back to its own.
-        let owners = draft.next.slots.each_ref().map(|slot| slot.owner.node);
-        for (slot, own) in draft.next.slots.iter_mut().zip(owners) {
+        let owners = self.next.slots.each_ref().map(|slot| slot.owner.node);
+        for (slot, own) in self.next.slots.iter_mut().zip(owners) {
             slot.absent_owner.take_if(|absent| absent.node != own && owners.contains(&absent.node));
         }
-        self.next = draft.next;
+    }
+
+    fn blocks_writes(&self, index: usize) -> bool {
+        self.health_view.disk(self.next.slots[index].owner).is_some_and(|disk| disk.full || self.is_unreached(index))
+    }
+
+    /// Whether the slot's owner is not merely slow, but hangs or is cut off.
+    fn is_unreached(&self, index: usize) -> bool {
+        let is_cut_off = self.health_view.cut_off.contains(&self.next.slots[index].owner.node);
+        self.is_slow(index) && (is_cut_off || self.cause.hung.contains(&(index as u8)))
     }
 
     fn is_down(&self, index: usize) -> bool {
@@ -410,6 +441,11 @@ impl Draft<'_> {
     }
 
     fn replace_if_slow_or_full(&mut self, index: usize) {
+        self.relieve(index, &[|it, index| it.layout.vacancy(&it.next, index), Self::last_vacancy]);
+    }
+
+    /// Gives an owner that is slow or full a stand-in, by the first of the `vacancies` that admits a fit one.
+    fn relieve(&mut self, index: usize, vacancies: &[fn(&Self, usize) -> Vacancy]) {
         let slot = &self.next.slots[index];
         let Some(report) = self.health_view.disk(slot.owner) else { return };
         let slow = self.is_slow(index);
@@ -426,9 +462,7 @@ impl Draft<'_> {
         let behind = (0..SLOTS).filter(is_behind).count();
         // Keep a slow owner if 3 slots are already behind, since no redundancy is left. One that is unreachable or
         // hangs is replaced regardless: it would block all writes, and it keeps what it has as a previous owner.
-        let is_cut_off = self.health_view.cut_off.contains(&slot.owner.node);
-        let is_unreached = slow && (is_cut_off || self.cause.hung.contains(&(index as u8)));
-        if behind >= SLOTS - QUORUM && !is_behind(&index) && !is_unreached {
+        if behind >= SLOTS - QUORUM && !is_behind(&index) && !self.is_unreached(index) {
             return;
         }
         let bytes = self.health_view.slot_bytes(self.next.prefix);
@@ -448,7 +482,7 @@ impl Draft<'_> {
             true => layout.choose(&vacancy, prefix, rank),
             false => layout.choose_among(roomy(), &vacancy, prefix, rank),
         };
-        if let Some(to) = choose(layout.vacancy(&self.next, index)).or_else(|| choose(self.last_vacancy(index))) {
+        if let Some(to) = vacancies.iter().find_map(|vacancy| choose(vacancy(self, index))) {
             self.stand_in(index, to, true);
         }
     }

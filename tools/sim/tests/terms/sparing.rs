@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use gridvault_api::AdminCommand;
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::Fill;
@@ -145,4 +146,70 @@ fn two_nodes_that_stand_in_for_each_other_do_not_wait_for_each_other() {
     grid.let_go();
     grid.wait_until_healthy();
     grid.watch_fragments(Duration::from_millis(100));
+}
+
+/// The faults with which a disk stays up, and yet takes no backup.
+const BLOCKING_FAULTS: [DiskFault; 2] = [DiskFault::Stalled, DiskFault::Crowded(0)];
+
+/// Thirteen nodes, and a slot on its way from the fourth peer to the only spare node. Also returns the first peers, that
+/// node, and the backup.
+fn grid_with_a_slow_move() -> (SimGrid, Vec<String>, String, Bytes) {
+    let mut shape = Shape { nodes: 13, ..Shape::default() };
+    shape.settings.rebuild_after = Duration::from_secs(5);
+    let grid = SimGrid::new(7, shape);
+    let ledger = grid.data(20_000);
+    grid.back_up("monday", &ledger);
+    grid.settle();
+    let peers = grid.peers();
+    let newcomer = grid.nodes().into_iter().find(|node| !peers.contains(node)).unwrap();
+    let target = newcomer.clone();
+    grid.hold(Leg::Request, move |to, _: Fill| to == target);
+    grid.strike(&peers[3..4], ProcessFault::PowerOff);
+    grid.wait_for_map(|_| !grid.peers().contains(&peers[3]));
+    grid.wait(Duration::from_secs(20));
+    grid.revive(&peers[3..4]);
+    grid.wait(Duration::from_secs(60));
+    assert_eq!(grid.peers()[3], newcomer);
+    (grid, peers, newcomer, ledger)
+}
+
+/// Backs up while `ailing` has the fault, and gives repair time to do harm. Then three nodes must still be spared.
+fn assert_goes_on_without(grid: &SimGrid, ailing: &[String], fault: DiskFault, ledger: &Bytes, lost: &[String]) {
+    grid.inject_disk_fault(ailing, fault);
+    grid.wait(Duration::from_secs(3));
+    let tuesday = grid.data(20_000);
+    grid.back_up("tuesday", &tuesday);
+    assert!(!grid.peers().contains(&ailing[0]), "{fault:?}");
+    grid.wait(Duration::from_secs(120));
+
+    grid.strike(lost, ProcessFault::PowerOff);
+    grid.calm();
+    assert_eq!((grid.restore("monday"), grid.restore("tuesday")), (Ok(ledger.clone()), Ok(tuesday)), "{fault:?}");
+    grid.revive(lost);
+    grid.wait_until_healthy();
+    grid.watch_fragments(Duration::from_millis(100));
+}
+
+#[test]
+fn r12_a_previous_owner_stands_in_for_a_disk_that_hangs_or_is_full() {
+    for fault in BLOCKING_FAULTS {
+        for ailing in [0, 6] {
+            let (grid, peers, _, ledger) = grid_with_a_slow_move();
+            assert_goes_on_without(&grid, &peers[ailing..=ailing], fault, &ledger, &peers[2..5]);
+        }
+    }
+}
+
+#[test]
+fn r12_two_moves_do_not_wait_for_ever_behind_a_disk_that_hangs_or_is_full() {
+    for fault in BLOCKING_FAULTS {
+        let (grid, peers, newcomer, ledger) = grid_with_a_slow_move();
+        grid.strike(&peers[6..7], ProcessFault::PowerOff);
+        grid.back_up("sunday", &grid.data(2_000));
+        grid.wait(Duration::from_secs(20));
+        grid.revive(&peers[6..7]);
+        grid.wait(Duration::from_secs(60));
+        assert_eq!(grid.peers()[6], peers[3]);
+        assert_goes_on_without(&grid, &[newcomer], fault, &ledger, &peers[2..5]);
+    }
 }

@@ -363,3 +363,28 @@ fn r12_a_previous_owner_stays_while_its_successor_has_yet_to_pass_on_another_slo
     grid.release(true);
     assert!(grid.first().slots.iter().all(|slot| slot.previous_owners.is_empty()));
 }
+
+#[test]
+fn r12_a_previous_owner_takes_a_second_slot_only_if_that_lets_writes_go_on() {
+    for (slow, hung, full, is_taken) in
+        [(1, 0, 0, false), (1, 1, 0, true), (0, 0, 1, true), (2, 2, 0, false), (0, 0, 2, false), (1, 1, 1, false)]
+    {
+        let mut grid = Grid::new(alike(0..13));
+        let (first, followers) = (grid.first(), followers(&grid));
+        let is_spare = |node: &NodeId| first.slots.iter().all(|slot| slot.owner.node != *node);
+        let spare = grid.up.keys().copied().find(is_spare).unwrap();
+        let spare = Holder { node: spare, disk: grid.disk(spare).id };
+        let (left, previous_owner) = followers[10];
+        let slots = &mut grid.map.supernodes.get_mut(&first.prefix).unwrap().slots;
+        succession::transfer_slot(&mut slots[usize::from(left)], spare);
+        followers[5..5 + full].iter().for_each(|(_, node)| grid.disk(*node).full = true);
+        let [slow, hung] = [slow, hung].map(|count| Vec::from_iter(followers[..count].iter().map(|it| it.0)));
+        let cause = Cause { slow, hung, ..Cause::default() };
+
+        let mut health_view = grid.health_view();
+        // As the detector does with every disk that it finds slow.
+        health_view.on_probation.extend(cause.slow.iter().map(|index| first.slots[usize::from(*index)].owner));
+        let next = successor(&grid.map, &health_view, &Layout::new(&grid.map, &health_view), &grid.first(), &cause);
+        assert_eq!(next.slots.iter().any(|slot| slot.owner.node == previous_owner), is_taken, "{cause:?}, {full} full");
+    }
+}
