@@ -14,7 +14,11 @@ and is open to it. The mode is set as the file is made, so root changes no file 
 **Cost.** Until the coordinator next writes the map, the group can read it, and with it the key that signs receipts. It could
 already replace it.
 
-**Still open.** The folder may be missing, or writable by anybody or through an ACL. Or it is not set-group-ID, and its group is not
+**Attacked.** A tester, on real processes, found that a folder with an ACL passed too, since its mode shows the ACL's mask. A group
+that could not write the folder could then read and overwrite the map. Folders with an ACL or the sticky bit are now left out, and
+the test has both.
+
+**Still open.** The folder may be missing or sticky, or writable by anybody or through an ACL. Or it is not set-group-ID, and its group is not
 the first of a user other than root. The secrets of the map must not be opened to all, nor to the group of some folder further up. And to
 refuse would stop a coordinator's own user, who looks just the same. The guide says whom to run the command as. An empty folder
 that only root may write is no such case: no other user's coordinator could use it. The expected failure is

@@ -15,3 +15,7 @@ empty notes of before mean what they did.
 
 **Cost.** A note for each disk that is not on the root file system. An operator who takes a drive away for good, and wants a new disk
 in the same folder without one, must delete the file that the error names.
+
+**Attacked.** A tester, on real processes, found that a full file system or a power cut left the note empty. That has the old meaning,
+so the node then refused a disk that was mounted. The note is now synced and renamed into place. The test is
+`a_note_of_a_mount_point_that_could_not_be_written_refuses_no_disk`.

@@ -173,7 +173,9 @@ pub async fn rebuild(options: &Options, nodes: Vec<Endpoint>, force: bool) -> an
 /// Any member of a group that may write the folder may be the coordinator. So that group may read what is rebuilt there,
 /// until the coordinator replaces it with a private file. It could have replaced the registry in any case.
 fn share_new_files_with_the_group_of(folder: &Path) {
-    let Some(folder) = folder.metadata().ok().filter(|it| it.mode() & 0o022 == 0o020) else { return };
+    // With an ACL, the mode does not tell what the group may do. With the sticky bit, it could not replace the file.
+    let has_acl = rustix::fs::getxattr(folder, "system.posix_acl_access", &mut [0u8; 0]).is_ok();
+    let Some(folder) = folder.metadata().ok().filter(|it| it.mode() & 0o1022 == 0o020 && !has_acl) else { return };
     let is_inherited = folder.mode() & 0o2000 != 0;
     // Only root can take on a group that is not its first.
     if is_inherited || setegid(Gid::from_raw(folder.gid())).is_ok() {

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
 };
@@ -168,11 +168,20 @@ fn check_or_note_mount_point(folder: &Path, mounts: &str) -> io::Result<()> {
         return Err(io::Error::new(ErrorKind::NotFound, advice));
     }
     let needs_a_note = noted_levels.map_or(mounted.parent().is_some(), |noted| noted != levels);
-    let write =
-        || fs::create_dir_all(note.parent().unwrap_or(&note)).and_then(|()| fs::write(&note, levels.to_string()));
-    if needs_a_note && let Err(error) = write() {
+    if needs_a_note && let Err(error) = write_note(&note, levels) {
         tracing::warn!(note = %note.display(), %error, "cannot note where a disk's drive is mounted");
     }
+    Ok(())
+}
+
+/// All or nothing, since an empty note has a meaning.
+fn write_note(note: &Path, levels: usize) -> io::Result<()> {
+    let folder = note.parent().unwrap_or(note);
+    fs::create_dir_all(folder)?;
+    let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+    write!(draft, "{levels}")?;
+    draft.as_file().sync_all()?;
+    draft.persist(note)?;
     Ok(())
 }
 

@@ -173,8 +173,9 @@ fn what_root_rebuilds_in_a_folder_that_a_group_may_write_is_open_to_that_group_a
     let script = format!(
         r#"set -e; chmod 755 .
         node=$(sed -n 's/^peer.listen = "\(.*\)"/\1/p' grid/config/node-01.toml)
-        for mode in 2775 775 755 777; do
+        for mode in 2775 775 755 777 1775 750; do
             install -d -g 600 -m $mode $mode
+            if [ $mode = 750 ]; then setfacl -m u:501:rwx $mode; fi
             gridvault coordinator rebuild grid/config/{}.toml --folder $mode --node $node >&2
             for group in 600 601; do
                 setpriv --reuid 500 --regid $group --clear-groups sh -c ": <>$mode/map.register" && echo $mode $group

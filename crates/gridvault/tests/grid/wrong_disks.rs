@@ -174,6 +174,16 @@ fn a_node_remembers_that_its_disk_is_a_mount_point() {
 }
 
 #[test]
+fn a_note_of_a_mount_point_that_could_not_be_written_refuses_no_disk() {
+    let script = r#"disk=drive/gridvault
+        mkdir drive state; mount -t tmpfs none drive; mkdir $disk
+        mount -t tmpfs -o size=4k none state; head -c 4096 /dev/zero >state/filler
+        starts; rm state/filler; starts"#;
+    let Some(outcome) = Grid::up("").shell_with_mounts(&format!("{STARTS}\n{script}")) else { return };
+    assert_eq!(String::from_utf8(outcome.succeeds().stdout).unwrap(), "yes\nyes\n");
+}
+
+#[test]
 fn a_node_makes_no_disk_in_a_folder_that_somebody_has_made_in_its_bare_mount_point() {
     let script = r#"disk=drive/gridvault
         new_drive() { mount -t tmpfs none drive; mkdir $disk; }
