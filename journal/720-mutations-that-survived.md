@@ -13,3 +13,12 @@ change had only led the test around the patched line. Each is caught again. No t
 | `r20-a-slow-previous-owner-is-never-copied` | The test lets all held requests go at once, and some retry among them is young enough. | `r20_a_drain_waits_for_a_disk_that_is_slow_every_time` |
 | `r20-an-unused-copy-asks-for-releases` | While a loss is suspected, as in the test, a copy of a disk now gets an id of its own. | `r20_a_copy_of_a_disk_that_is_not_in_use_keeps_what_is_released_for_the_original` |
 | `a-node-that-cannot-call-gets-its-slots-back` (2027-01-06) | The nodes of the test miss calls of their own, and so need not be asked to make any. | The patch is rewritten to end the probation. The old one is kept as `a-stuck-node-is-not-asked-to-call`, with the new test `a_node_that_was_stuck_is_asked_to_call_others`. |
+| `r13-a-fill-without-room-fetches-fragments` (2027-01-06) | The test's disks find room for the last batches before it begins to count what is fetched. | `r13_a_disk_that_has_no_room_to_check_a_last_batch_fetches_nothing` |
+| `r13-repair-takes-the-room-of-compaction` (2027-01-06) | The test asks only whether deleting frees space, and what repair happens to leave is enough for that. | `r13_no_repair_takes_the_room_of_compaction_however_urgent_it_is` |
+| `r18-a-round-waits-for-a-disk-that-hangs` (2027-01-06) | A disk that runs no job at all, as in the test, is now found even while it is idle. | `r18_a_disk_whose_writes_hang_is_found_while_a_round_commits_nothing` |
+| `r18-a-slow-sender-fails-every-pull` (2027-01-06) | The repeated pulls take all the threads of the test's disk, so it is found slow, and a new leader ends the round. | `r18_a_round_ends_though_no_pull_is_answered_in_its_first_timeout` |
+
+One of these tests found a small gap, which is left open. A fill checks for room by the container's acknowledged length. If
+a term's unconfirmed last batch is all that its container holds, that length is 0, so a disk with no room fetches the batch
+at each try, and only then refuses it. That wastes traffic until there is room, and harms no data. To see it, leave the
+backup out of `grid_with_spares` in `tools/sim/tests/full.rs`.

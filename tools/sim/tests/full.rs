@@ -129,6 +129,66 @@ fn r13_a_full_grid_that_has_no_room_to_check_its_last_batches_can_still_free_spa
     }
 }
 
+/// One supernode with one open container, and as many spare nodes as it is to lose peers.
+fn grid_with_spares(seed: u64, spares: usize) -> (SimGrid, Vec<String>) {
+    let mut shape = Shape { nodes: 12 + spares, disk_bytes: 8 * DISK_BYTES, ..Shape::default() };
+    (shape.settings.container_bytes, shape.settings.rebuild_after) = (512 << 10, Duration::from_secs(2));
+    let grid = SimGrid::new(seed, shape);
+    grid.back_up("monday", &grid.data(20_000));
+    grid.settle();
+    let peers = grid.peers();
+    let spares = Vec::from_iter(grid.nodes().into_iter().filter(|node| !peers.contains(node)));
+    (grid, spares)
+}
+
+/// Once the spares have slots, leaves them only the room that is for compaction. Then lets the held fills go.
+fn crowd_the_stand_ins(grid: &SimGrid, spares: &[String]) {
+    grid.wait(A_WHILE);
+    assert!(spares.iter().all(|spare| grid.peers().contains(spare)));
+    grid.inject_disk_fault(spares, DiskFault::Crowded(8 * DISK_BYTES / 22));
+    grid.wait(Duration::from_secs(5));
+    grid.let_go();
+    grid.wait(A_WHILE);
+}
+
+#[test]
+fn r13_no_repair_takes_the_room_of_compaction_however_urgent_it_is() {
+    for (seed, lost) in [(1, 2), (2, 2), (1, 3), (2, 3)] {
+        let (grid, spares) = grid_with_spares(seed, lost);
+        grid.hold(Leg::Request, |_, _: Fill| true);
+        grid.destroy(&grid.peers()[1..=lost]);
+        crowd_the_stand_ins(&grid, &spares);
+        let most_repaired = || spares.iter().map(|spare| grid.bytes_of(spare, "container")).max().unwrap();
+        assert!(most_repaired() < 1_000, "repair has taken {} bytes with {lost} peers lost", most_repaired());
+        assert_eq!(grid.status().obstacle, Some(Obstacle::Room));
+        grid.calm();
+        grid.settle();
+        assert!(most_repaired() > 1_000);
+    }
+}
+
+#[test]
+fn r13_a_disk_that_has_no_room_to_check_a_last_batch_fetches_nothing() {
+    for seed in 1..=2 {
+        let (grid, spares) = grid_with_spares(seed, 1);
+        let (peers, blocks) = (grid.peers(), Vec::from_iter((0..20).map(|_| leaf(grid.data(90)))));
+        grid.call(&peers[0], async |gateway| gateway.write(blocks, Pace::Prompt).await).unwrap();
+        // No leader is left that saw its last batch acknowledged.
+        grid.strike(&grid.nodes(), ProcessFault::PowerOff);
+        grid.destroy(&peers[..1]);
+        grid.hold(Leg::Request, |_, _: Fill| true);
+        grid.revive(&grid.nodes());
+        crowd_the_stand_ins(&grid, &spares);
+        let refusals = || grid.times_reached("a container that has no room");
+        let (refused, copied) = (refusals(), grid.bytes_replied::<CopyFragments>());
+        grid.wait(2 * A_WHILE);
+        assert!(refusals() > refused, "the leader was to keep asking");
+        assert_eq!(grid.bytes_replied::<CopyFragments>() - copied, 0, "fragments are fetched that have no room");
+        grid.calm();
+        grid.settle();
+    }
+}
+
 #[test]
 fn r14_receipts_are_renewed_while_the_disks_are_full() {
     let mut shape = small_disks(12);

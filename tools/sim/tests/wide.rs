@@ -103,6 +103,47 @@ fn r18_a_round_ends_though_a_sender_takes_long_over_each_pull() {
 }
 
 #[test]
+fn r18_a_round_ends_though_no_pull_is_answered_in_its_first_timeout() {
+    let grid = SimGrid::new(7, Shape::default());
+    grid.back_up("monday", &grid.data(5_000));
+    let (hold, epoch) = (|| grid.hold(Leg::Request, |_, _: Pull| true), grid.epoch());
+    hold();
+    grid.execute(AdminCommand::Collect { audit: false });
+    // Pulls are let go only when all have waited for so long, so no retry is ever lucky.
+    let has_ended_later = |_| {
+        let held = grid.times_reached("a held request");
+        grid.wait(Duration::from_secs(7));
+        if grid.times_reached("a held request") == held {
+            grid.let_go();
+            grid.wait(Duration::from_millis(1));
+            hold();
+        }
+        grid.epoch() > epoch.next()
+    };
+    assert!((0..200).any(has_ended_later));
+    grid.assert_reached("a held request");
+}
+
+/// An idle disk is asked for its free space each second, but this one still tells that.
+#[test]
+fn r18_a_disk_whose_writes_hang_is_found_while_a_round_commits_nothing() {
+    let grid = grid_with_queues();
+    grid.write_tree(SAME_CHILDREN).unwrap();
+    grid.settle();
+    let (leader, epoch) = (&grid.peers()[..1], grid.epoch());
+    grid.hold(Leg::Request, |_, _: Pull| true);
+    grid.execute(AdminCommand::Collect { audit: false });
+    grid.wait(Duration::from_secs(12));
+    grid.assert_reached("a held request");
+    assert_eq!(grid.peers()[0], leader[0]);
+    grid.inject_disk_fault(leader, DiskFault::Slower(1_000_000));
+    grid.wait(Duration::from_secs(30));
+    assert!(!grid.peers().contains(&leader[0]));
+    grid.let_go();
+    grid.wait_for_map(|map| map.collection.epoch > epoch.next());
+}
+
+#[test]
 fn r18_an_audit_ends_however_long_its_comparison_takes() {
     let grid = grid_with_queues();
     grid.write_tree(SAME_CHILDREN).unwrap();
