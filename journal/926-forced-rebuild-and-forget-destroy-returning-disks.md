@@ -1,4 +1,4 @@
-# 926. After `rebuild --force` and `forget`, returning nodes lose their newer backups (still open)
+# 926. After `rebuild --force` and `forget`, returning nodes lose their newer backups (see 940)
 
 **How it showed.** A tester, on real processes, stopped three or four nodes and went on with backups. Then the other 12 and the registry
 seemed lost. It was rebuilt by force from the stale nodes, and the 12 were given up with `--accept-data-loss`. When they returned
@@ -13,7 +13,7 @@ called whole backups broken, and nothing was deleted within a minute.
 ended, and may be confirmed. Both branches have then continued one supernode, which R8 assumes cannot happen. The forced one has the
 higher terms, so its leaders release the other's containers as unknown to them.
 
-**No fix was built.** A node cannot tell this fork from the ordinary return of a drive that was given up, since a confirmed map lists no
+**No fix was built at first.** [940](940-returning-disks-set-cut-off-backups-aside.md) has the one that followed. A node cannot tell this fork from the ordinary return of a drive that was given up, since a confirmed map lists no
 ancestors. A cure needs three things: a map that records for good where each term was ended with under 9 answers; a node that
 sets a disk aside whose log goes beyond that end; and a `rebuild` that refuses to merge such tips. That is a new format of the map and a change to R8. It was
 found too late to be tried in the random runs, and a mistake in it would keep ordinary returning drives out. Refusing the `forget` would leave no way

@@ -406,7 +406,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 923 [`verify` named broken backups without their domain, and uploads by a hidden key](923-verify-names-what-rm-cannot-take.md)
 - 924 [The authority could not find a thief who had changed his name](924-authority-cannot-list-the-thief.md)
 - 925 [`verify` called backups broken whose drives had come back](925-verify-condemns-what-returned-drives-hold.md)
-- 926 [After `rebuild --force` and `forget`, returning nodes lose their newer backups (still open)](926-forced-rebuild-and-forget-destroy-returning-disks.md)
+- 926 [After `rebuild --force` and `forget`, returning nodes lose their newer backups (see 940)](926-forced-rebuild-and-forget-destroy-returning-disks.md)
 - 927 [While a loss was suspected, planted versions held up a key's backups](927-planted-tree-stalls-backups-during-a-loss.md)
 - 928 [A full grid that had lost three nodes did not use those that were added (still open)](928-full-grid-ignores-added-nodes.md)
 - 820 [With under 12 nodes up, a loss by rot was never counted](820-loss-is-not-counted-under-12-nodes.md)
@@ -430,6 +430,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 912 [The checks before a release made sound disks seem slow, and the grid never settled](912-releases-make-sound-disks-seem-slow.md)
 - 935 [A hung or full disk got no stand-in while a slot moved](935-a-hung-or-full-disk-gets-no-stand-in-during-a-move.md)
 - 936 [A disk that failed to cut a log was never mounted again](936-a-failed-cut-is-never-remounted.md)
+- 940 [Returning disks were swept of the backups that the grid had gone on without (partly open)](940-returning-disks-set-cut-off-backups-aside.md)
 - 570 [Unchanged data in a supernode that is down (still open)](570-unchanged-data-in-a-dead-supernode.md)
 - 530 [one-disk-stands-in-twice](530-one-disk-stands-in-twice.md)
 - 531 [a-failover-throws-coded-writes-away](531-a-failover-throws-coded-writes-away.md)

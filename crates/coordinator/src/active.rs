@@ -15,7 +15,7 @@ use gridvault_api::{AdminCommand, RegistryFault};
 use gridvault_block::Epoch;
 use gridvault_protocol::{
     QUORUM,
-    map::{Map, NodeId, Position, Settings, Supernode},
+    map::{Map, NodeId, Settings, Supernode},
     placement::{self, HealthView, Losses},
     status::{Bulletin, Outage},
 };
@@ -48,7 +48,7 @@ const MAX_EVENTS: usize = 1024;
 
 pub enum Event {
     /// An attempt to end a term has finished. The position is where the term ends, or `None` if the attempt failed.
-    Ended(Box<Supernode>, Option<Position>),
+    Ended(Box<Supernode>, Option<terms::End>),
     /// The garbage collection round of this epoch has finished.
     Concluded(Epoch, Outcome),
     /// An admin command has arrived.

@@ -80,7 +80,7 @@ impl Position {
 
 /// One version of the cluster map.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
+#[serde(remote = "Self", from = "StoredMap", into = "StoredMap")]
 pub struct Map {
     pub grid: GridId,
     /// Rises with every change.
@@ -93,17 +93,101 @@ pub struct Map {
     pub settings: Settings,
     /// Like `supernodes`, a persistent map: it shares unchanged entries with earlier versions, so copies and
     /// comparisons cost only as much as has changed.
-    #[serde(deserialize_with = "crate::state::read_map")]
     pub nodes: OrdMap<NodeId, Member>,
     /// The supernodes' prefixes cover every address exactly once.
-    #[serde(deserialize_with = "crate::state::read_map")]
     pub supernodes: OrdMap<Prefix, Supernode>,
     pub collection: Collection,
     pub scrub: Scrub,
     /// Some block may be lost. While this is set, queries report every pointer block as missing, so that clients check
     /// the leaves and upload what is gone (R10).
     pub loss_suspected: bool,
+    /// These stay for good, since a disk may return at any time.
+    pub cuts: Vec<Cut>,
     pub access: Arc<Access>,
+}
+
+/// The record of a term that was ended with under 9 answers, because an operator had given the other disks up. Those may
+/// have acknowledged batches, or whole later terms, that the grid has gone on without (R20).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    pub prefix: Prefix,
+    /// Up to here, every acknowledged batch has been kept.
+    pub after: Position,
+}
+
+impl Cut {
+    /// Whether what a disk has written to `chain` at `position` may have been cut off. Only a disk that has not yet
+    /// saved a map with this cut may ask: one that has may have joined the terms that follow it.
+    pub fn may_drop(&self, chain: Prefix, position: Position) -> bool {
+        self.prefix.overlaps(chain) && position > self.after
+    }
+}
+
+/// A map as it is encoded.
+#[derive(Serialize, Deserialize)]
+struct StoredMap {
+    grid: GridId,
+    version: u64,
+    lineage: Lineage,
+    receipt_key: ReceiptKey,
+    salt: Salt,
+    settings: Settings,
+    #[serde(deserialize_with = "crate::state::read_map")]
+    nodes: OrdMap<NodeId, Member>,
+    #[serde(deserialize_with = "crate::state::read_map")]
+    supernodes: OrdMap<Prefix, Supernode>,
+    collection: Collection,
+    scrub: Scrub,
+    loss: StoredLoss,
+    access: Arc<Access>,
+}
+
+/// The first two variants are encoded as a `bool` is, so a map without cuts is as earlier releases wrote it.
+#[derive(Serialize, Deserialize)]
+enum StoredLoss {
+    Unsuspected,
+    Suspected,
+    WithCuts { suspected: bool, cuts: Vec<Cut> },
+}
+
+impl From<Map> for StoredMap {
+    fn from(map: Map) -> Self {
+        let Map { grid, version, lineage, receipt_key, salt, settings, nodes, supernodes, .. } = map;
+        let Map { collection, scrub, loss_suspected, cuts, access, .. } = map;
+        let loss = match loss_suspected {
+            suspected if !cuts.is_empty() => StoredLoss::WithCuts { suspected, cuts },
+            true => StoredLoss::Suspected,
+            false => StoredLoss::Unsuspected,
+        };
+        Self { grid, version, lineage, receipt_key, salt, settings, nodes, supernodes, collection, scrub, loss, access }
+    }
+}
+
+impl From<StoredMap> for Map {
+    fn from(map: StoredMap) -> Self {
+        let StoredMap { grid, version, lineage, receipt_key, salt, settings, nodes, supernodes, .. } = map;
+        let StoredMap { collection, scrub, loss, access, .. } = map;
+        let (loss_suspected, cuts) = match loss {
+            StoredLoss::Unsuspected => (false, Vec::new()),
+            StoredLoss::Suspected => (true, Vec::new()),
+            StoredLoss::WithCuts { suspected, cuts } => (suspected, cuts),
+        };
+        Self {
+            grid,
+            version,
+            lineage,
+            receipt_key,
+            salt,
+            settings,
+            nodes,
+            supernodes,
+            collection,
+            scrub,
+            loss_suspected,
+            cuts,
+            access,
+        }
+    }
 }
 
 impl Serialize for Map {
@@ -197,6 +281,7 @@ impl Map {
             collection,
             scrub,
             lineage: self.lineage.clone(),
+            cuts: self.cuts.clone(),
             access: self.access.clone(),
             receipt_key: self.receipt_key.clone(),
             ..*self
@@ -208,6 +293,12 @@ impl Map {
         let follows =
             |descendant: &&Supernode| descendant.predecessor.as_ref().is_some_and(|before| before.term == term);
         self.descendants(prefix).find(follows).map(|descendant| descendant.start)
+    }
+
+    pub fn add_cut(&mut self, cut: Cut) {
+        if !self.cuts.contains(&cut) {
+            self.cuts.push(cut);
+        }
     }
 
     /// Where `node` listens for its peers.

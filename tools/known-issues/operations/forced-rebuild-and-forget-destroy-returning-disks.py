@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Three nodes of 15 are down while backups go on. Then the other 12 and the registry seem lost, so the registry is rebuilt
-by force from the three, and the 12 are given up. When those return undamaged, their newer backups are deleted."""
+by force from the three, and the 12 are given up. When those return undamaged, the grid does not take their newer
+backups in. Only the recovery tool can read them, from the folders that the disks set aside."""
 import os, sys, time
 sys.dont_write_bytecode = True
 from grid import *

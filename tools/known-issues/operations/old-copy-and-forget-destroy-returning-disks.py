@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """All 12 nodes seem lost. One is started on an old copy of its disk, and the other 11 are given up. When those return
-undamaged, the backups that are newer than the copy are deleted from them."""
+undamaged, the grid does not take in the backups that are newer than the copy. Only the recovery tool can read them,
+from the folders that the disks set aside."""
 import sys, time
 sys.dont_write_bytecode = True
 from grid import *

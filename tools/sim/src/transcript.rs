@@ -26,6 +26,8 @@ const MAX_WRONG_CLOCKS: usize = 4;
 pub struct Transcript(Mutex<Records>);
 
 struct Records {
+    /// Keys that an operator has made the grid go on without. Their histories are not checked.
+    cut_off: BTreeSet<Key>,
     world: Arc<World>,
     now: Tick,
     backups: BTreeMap<Bytes, Backup>,
@@ -67,6 +69,7 @@ impl Transcript {
         let (now, backups, requests, reads, blocks, leaf_bytes_sent, revoked, beyond_the_promise) = Default::default();
         let world = world.clone();
         Self(Mutex::new(Records {
+            cut_off: BTreeSet::new(),
             world,
             now,
             backups,
@@ -251,13 +254,17 @@ impl Transcript {
         reached
     }
 
+    pub fn expect_cut_off(&self, key: Key) {
+        self.0.lock().cut_off.insert(key);
+    }
+
     pub fn check_histories(&self) -> Check {
         let keys = self.keys();
         let records = self.0.lock();
         if let Some((tag, _)) = records.backups.iter().find(|(_, backup)| backup.denied && backup.root.is_some()) {
             return Err(format!("P2: {tag:?} has a root, though its client said that none was written"));
         }
-        keys.iter().try_for_each(|key| {
+        keys.difference(&records.cut_off).try_for_each(|key| {
             let history = records.history(key);
             if is_linearizable(&history) {
                 return Ok(());

@@ -8,13 +8,14 @@ use std::time::Duration;
 use gridvault_protocol::{
     QUORUM, SLOTS,
     detector::timeouts::STUCK,
-    map::{Holder, Map, Position, Slot, Supernode, Term},
+    map::{Cut, Holder, Map, Position, Slot, Supernode, Term},
     placement::{self, Cause, Ending, HealthView, Layout, PlannedChange},
     prefix::Prefix,
     report::Condition,
 };
 use tokio::time::Instant;
 
+use super::End;
 use crate::watch::Watch;
 
 /// After an outage, the first 9 peers to return wait this long for the others before taking stand-ins.
@@ -35,6 +36,8 @@ pub struct Failover {
     /// Why the term is ending. Like `complaint`, it is set when an attempt begins.
     pub cause: Cause,
     pub complaint: bool,
+    /// To be recorded together with the end.
+    pub cut: Option<Cut>,
     /// The number of consecutive earlier terms that ended in a complaint.
     streak: u32,
     failed_attempts: u32,
@@ -87,6 +90,7 @@ impl Failover {
             stage: Stage::Running,
             cause: Cause::default(),
             complaint: false,
+            cut: None,
             failed_attempts: 0,
             rejoin_deadline: None,
             troubled_since: None,
@@ -148,7 +152,9 @@ impl Failover {
         Some(Due { supernode: supernode.clone(), cause, complaint, offenders, hand_over, can_wait })
     }
 
-    pub fn attempted(&mut self, supernode: &Supernode, end: Option<Position>) {
+    pub fn attempted(&mut self, supernode: &Supernode, end: Option<End>) {
+        self.cut = end.and_then(|end| end.cut);
+        let end = end.map(|end| end.position);
         self.failed_attempts += u32::from(end.is_none());
         self.stage = match (end, &supernode.predecessor) {
             (None, _) => Stage::RetryAt(Instant::now() + backoff(RETRY_BACKOFF, self.failed_attempts)),

@@ -6,7 +6,7 @@ use std::{ops::ControlFlow, time::Duration};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use gridvault_protocol::{
     SLOTS,
-    map::{Holder, Map, Position, Slot, Supernode},
+    map::{Cut, Holder, Map, Position, Slot, Supernode},
     placement::{Ending, Fenced, HealthView},
 };
 use gridvault_wire::{
@@ -24,11 +24,18 @@ const ADOPT_TIMEOUT: Duration = Duration::from_secs(20);
 /// timeout: it knows whether the last batch was acknowledged, whose blocks may otherwise have to be reexamined (R6).
 const GRACE: Duration = Duration::from_millis(100);
 
+/// Where a term has ended, and whether that may have cut off acknowledged batches.
+#[derive(Clone, Copy)]
+pub struct End {
+    pub position: Position,
+    pub cut: Option<Cut>,
+}
+
 /// Ends a term, and returns its end once that is durable on a quorum. `None` if the attempt fails. The `slow` slots are
 /// fenced too, but not waited for.
 ///
 /// If a handover is unfinished, it is the supernode's predecessor that is ended.
-pub async fn end(shared: &Shared, supernode: &Supernode, slow: &[u8]) -> Option<Position> {
+pub async fn end(shared: &Shared, supernode: &Supernode, slow: &[u8]) -> Option<End> {
     let predecessor = supernode.predecessor.as_ref().map(|before| before.supernode());
     let (ended, map) = (predecessor.as_ref().unwrap_or(supernode), shared.map());
     let health_view = shared.watch.lock().health_view_on(&map, ended);
@@ -38,10 +45,11 @@ pub async fn end(shared: &Shared, supernode: &Supernode, slow: &[u8]) -> Option<
     // If the next term has written a batch, all its peers had joined it, so they hold the closing batch.
     let has_closed = |last: Position| predecessor.is_some() && last.term > ended.term;
     if attempt.fence(slow, has_closed).await.is_break() {
-        return Some(supernode.start);
+        return Some(End { position: supernode.start, cut: None });
     }
     let end = ending.end(&attempt.answers())?;
-    attempt.adopt(end).await.then_some(end)
+    let cut = ending.cut(&map, ended, &attempt.answers());
+    attempt.adopt(end).await.then_some(End { position: end, cut })
 }
 
 struct Attempt<'a> {

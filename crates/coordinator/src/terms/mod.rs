@@ -21,9 +21,9 @@ mod fencing;
 
 use std::{collections::BTreeMap, time::Duration};
 
-pub use fencing::end;
+pub use fencing::{End, end};
 use gridvault_protocol::{
-    map::{Holder, Map, Position, Supernode},
+    map::{Holder, Map, Supernode},
     placement::{self, Cause, HealthView, Layout, PlannedChange},
     prefix::Prefix,
 };
@@ -59,9 +59,13 @@ impl Terms {
                 Stage::Running | Stage::Ending | Stage::RetryAt(_) => {}
                 _ if !may_change() => {}
                 Stage::Ended(end) => {
+                    failover.cut.into_iter().for_each(|cut| map.add_cut(cut));
                     placement::end_term(map, health_view, &mut layout, (prefix, failover.term), end, &failover.cause)
                 }
-                Stage::Rescued(predecessor, end) => placement::rescue_handover(map, predecessor, end),
+                Stage::Rescued(predecessor, end) => {
+                    failover.cut.into_iter().for_each(|cut| map.add_cut(cut));
+                    placement::rescue_handover(map, predecessor, end)
+                }
                 Stage::HandOver => match map.supernodes.get(&prefix).filter(|now| now.term == failover.term).cloned() {
                     Some(now) if placement::may_hand_over(health_view, &now) => {
                         placement::hand_over(map, health_view, &mut layout, &now, &failover.cause);
@@ -167,7 +171,7 @@ impl Terms {
 
     /// Takes the result of [`end`]. If the supernode had a predecessor when the attempt began, `end` is the
     /// predecessor's.
-    pub fn attempted(&mut self, supernode: &Supernode, end: Option<Position>) {
+    pub fn attempted(&mut self, supernode: &Supernode, end: Option<End>) {
         if let Some(failover) =
             self.failovers.get_mut(&supernode.prefix).filter(|failover| failover.term == supernode.term)
         {

@@ -14,11 +14,12 @@ use gridvault_protocol::{
 use gridvault_wire::{Fault, peer::Shard};
 use tokio::sync::{Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use super::{MAP_TIMEOUT, has_reached, supernode_of};
+use super::{MAP_TIMEOUT, cuts::Cuts, has_reached, supernode_of};
 use crate::{Node, local_map::LocalMap, wait::within};
 
 pub(super) struct Claims {
     map: Arc<LocalMap>,
+    cuts: Arc<Cuts>,
     deletions: RwLock<()>,
     /// Held by the one deletion that may queue for `deletions`. All of a disk's chains are swept at once, and a claim
     /// would otherwise wait for a sync in each, which is longer than a leader waits for an inventory.
@@ -26,16 +27,27 @@ pub(super) struct Claims {
 }
 
 impl Claims {
-    pub(super) fn new(node: &Node) -> Self {
-        Self { map: node.map.clone(), deletions: RwLock::default(), next_deletion: Mutex::default() }
+    pub(super) fn new(node: &Node, cuts: &Arc<Cuts>) -> Self {
+        Self {
+            map: node.map.clone(),
+            cuts: cuts.clone(),
+            deletions: RwLock::default(),
+            next_deletion: Mutex::default(),
+        }
     }
 
     /// Returns the shard's supernode, once this node's map has caught up with the shard's term. From then on, no
     /// release from an earlier term is acted on.
     pub async fn claim(&self, shard: &Shard) -> Result<Supernode, Fault> {
         let map = within(MAP_TIMEOUT, "the map", self.map.wait_until(|map| has_reached(map, shard))).await?;
+        self.heed_cuts(&map).await?;
         drop(self.deletions.read().await);
         supernode_of(&map, shard).cloned()
+    }
+
+    /// Succeeds once the leaders that `map` names may have this disk's files deleted or replaced (R20).
+    pub async fn heed_cuts(&self, map: &Map) -> Result<(), Fault> {
+        within(MAP_TIMEOUT, "the disk to set its files aside", self.cuts.heed(map)).await
     }
 
     /// Makes deletions wait until the guard is dropped. Its holder must not claim meanwhile.

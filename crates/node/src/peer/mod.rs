@@ -12,6 +12,7 @@ mod catch_up;
 mod checkpoints;
 mod claims;
 pub mod containers;
+mod cuts;
 mod failovers;
 mod fill;
 pub mod fragments;
@@ -41,10 +42,10 @@ use gridvault_protocol::map::{Map, Supernode};
 use gridvault_wire::{Fault, peer::Shard};
 
 use self::{
-    checkpoints::Checkpoints, claims::Claims, fill::Filler, fragments::FragmentReader, inventory::InventoryReader,
-    log_reader::LogReader, log_scrubber::LogScrubber, quarantine_marks::QuarantineMarks, read_queue::ReadQueue,
-    replica::Promise, replicas::Replicas, saved_map::SavedMap, state_reader::StateReader, sweep::Sweeper, terms::Terms,
-    witness::Witness,
+    checkpoints::Checkpoints, claims::Claims, cuts::Cuts, fill::Filler, fragments::FragmentReader,
+    inventory::InventoryReader, log_reader::LogReader, log_scrubber::LogScrubber, quarantine_marks::QuarantineMarks,
+    read_queue::ReadQueue, replica::Promise, replicas::Replicas, saved_map::SavedMap, state_reader::StateReader,
+    sweep::Sweeper, terms::Terms, witness::Witness,
 };
 use crate::{
     Node,
@@ -115,13 +116,15 @@ impl Peer {
         }
         node.map.recover(map.clone(), store.promised_generation().await);
 
-        let (reads, claims, checks) = (Arc::new(ReadQueue::new(&store)), Arc::new(Claims::new(node)), Arc::default());
+        let cuts = Arc::new(Cuts::new(node, &store, &replicas, map.as_deref()));
+        let claims = Arc::new(Claims::new(node, &cuts));
+        let (reads, checks) = (Arc::new(ReadQueue::new(&store)), Arc::default());
         let sweeper = Arc::new(Sweeper::new(node, &store, &replicas, &saved_map, &claims, &checks));
         let checkpoints = Arc::new(Checkpoints::new(node, &store, &replicas));
         let log_scrubber = Arc::new(LogScrubber::new(node, &store, &replicas, &checkpoints));
         let witness = Arc::new(Witness::new(node, &store, &replicas, &reads));
         tasks.spawn(witness.clone().keep_forgetting());
-        tasks.spawn(saved_map.clone().keep_up_to_date(store.clone(), node.map.clone()));
+        tasks.spawn(saved_map.clone().keep_up_to_date(store.clone(), node.map.clone(), cuts));
         tasks.spawn(sweeper.clone().run());
         tasks.spawn(rewrite_own_files(store.clone(), replicas.clone(), node.map.clone()));
         Ok(Arc::new(Self {

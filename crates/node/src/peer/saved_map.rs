@@ -9,7 +9,7 @@ use gridvault_protocol::{delta::MapDelta, frame, limits::MAX_MAP_BYTES, map::Map
 use gridvault_wire::peer::Shard;
 use tokio::sync::watch;
 
-use super::has_reached;
+use super::{cuts::Cuts, has_reached};
 use crate::{
     local_map::LocalMap,
     store::{Edit, FileName, MAX_WHOLE_BYTES, Store, Volume},
@@ -64,11 +64,12 @@ impl SavedMap {
     }
 
     /// Saves the node's map whenever it changes, until the disk fails.
-    pub(super) async fn keep_up_to_date(self: Arc<Self>, store: Arc<Store>, local_map: Arc<LocalMap>) {
+    pub(super) async fn keep_up_to_date(self: Arc<Self>, store: Arc<Store>, local_map: Arc<LocalMap>, cuts: Arc<Cuts>) {
         let mut file: Option<File> = None;
         loop {
             let saved = self.0.borrow().as_ref().map_or(0, |map| map.version);
             let map = local_map.newer_than(saved).await;
+            cuts.heed(&map).await;
             let changed = file.and_then(|file| Some((file.bytes, file.delta_to(&map)?, file.whole_bytes)));
             let (offset, frame, whole_bytes) = changed.unwrap_or_else(|| {
                 let frame = frame::encode(&map);

@@ -167,6 +167,7 @@ impl Sweeper {
     /// released until the map changes or a leader asks for a sweep.
     async fn sweep(&self, map: &Map, holder: Holder, chain: Prefix) -> Result<Swept, Fault> {
         let not_now = |why: &str| Fault::NotNow(why.into());
+        self.claims.heed_cuts(map).await?;
         // Wait for any late batch of a term that this map has ended. No further batch of such a term will be taken.
         drop(self.replicas.get_or_create(chain).write_lock.lock().await);
         let files = self.store.volume.containers_of(chain);

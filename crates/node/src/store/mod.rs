@@ -13,6 +13,7 @@ mod identity;
 mod journal;
 mod name;
 mod overlay;
+mod set_aside;
 mod space;
 mod spill;
 mod tails;

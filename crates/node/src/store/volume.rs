@@ -255,7 +255,7 @@ impl Volume {
         Ok(bytes)
     }
 
-    fn patch(&self, name: FileName) -> Option<Arc<Patch>> {
+    pub(super) fn patch(&self, name: FileName) -> Option<Arc<Patch>> {
         self.sizes.lock().overlay.get(name)
     }
 
@@ -416,7 +416,7 @@ impl Volume {
     }
 
     /// Passes the file's tail on to the file system. After a failure the tail stays, and can still be read.
-    fn write_tail(&self, name: FileName) -> io::Result<()> {
+    pub(super) fn write_tail(&self, name: FileName) -> io::Result<()> {
         if self.sizes.lock().tails.get(name).is_none() {
             return Ok(());
         }
@@ -575,7 +575,7 @@ impl Volume {
 
     /// Runs a change, unless an earlier change has failed. After a failed fsync the kernel may drop the dirty pages and
     /// report the next fsync as a success, so nothing is ever retried.
-    fn change(&self, change: impl FnOnce(&dyn Files) -> io::Result<()>) -> io::Result<()> {
+    pub(super) fn change(&self, change: impl FnOnce(&dyn Files) -> io::Result<()>) -> io::Result<()> {
         if self.failure().is_none()
             && let Err(error) = change(&*self.files)
         {

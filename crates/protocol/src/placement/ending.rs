@@ -7,7 +7,7 @@
 use super::closing_position;
 use crate::{
     MIN_OTHER_LOGS, QUORUM,
-    map::{Map, Position, Supernode, Term},
+    map::{Cut, Map, Position, Supernode, Term},
 };
 
 /// A disk's answer to a fence.
@@ -59,6 +59,23 @@ impl Ending {
         let left_out = lasts().max().filter(|last| self.may_leave_out(*last, answers));
         let longest = lasts().filter(|last| Some(*last) != left_out).max();
         enough.then(|| longest.map_or(self.start, |longest| self.without_unacknowledged(longest, answers)))
+    }
+
+    /// What the map must record if `supernode`'s term ends on these answers. Too few of them may all be from old copies
+    /// of disks, or from disks that another registry has long replaced (R20).
+    pub fn cut(&self, map: &Map, supernode: &Supernode, answers: &[Fenced]) -> Option<Cut> {
+        // A term that lacks a peer takes no batches. Any number of them may follow a cut, and add nothing to it.
+        let is_read_only = supernode.slots.iter().any(|slot| slot.mount.is_none());
+        let is_last = |cut: &Cut| cut.prefix.covers(supernode.prefix) && cut.after.term >= self.start.term;
+        if answers.len() >= self.quorum || (is_read_only && map.cuts.iter().any(is_last)) {
+            return None;
+        }
+        let after = match whole(answers).any(|answer| answer.same_mount) {
+            // That disk has every batch that this term has acknowledged.
+            true => closing_position(self.term),
+            false => answers.iter().map(|it| it.last).fold(Position { term: self.term, number: 0 }, Position::max),
+        };
+        Some(Cut { prefix: supernode.prefix, after })
     }
 
     /// Whether the term may end without what some disks could not read. The others must outnumber the disks that may

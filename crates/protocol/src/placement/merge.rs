@@ -3,7 +3,7 @@
 //! Usually one map descends from all the others. But after a split brain, two coordinators on two registries can each
 //! have ended the terms of different supernodes. No term can have continued in both branches, because a coordinator
 //! names a successor only once 9 of the term's peers are bound to its generation. So for each supernode the highest
-//! term wins.
+//! term wins. The exception is a branch in which an operator has given disks up: see [`crate::map::Cut`].
 
 use std::{cmp::Reverse, sync::Arc};
 
@@ -39,6 +39,7 @@ pub fn merge(tips: &[Arc<Map>], held: &[MapId]) -> Option<Map> {
         map.collection.epoch = map.collection.epoch.max(other.collection.epoch);
         map.collection.audit_failed |= other.collection.audit_failed;
         Arc::make_mut(&mut map.access).merge(&other.access);
+        other.cuts.iter().for_each(|cut| map.add_cut(*cut));
     }
     Some(map)
 }

@@ -6,6 +6,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use gridvault_api::{self as api, Gateway, Root};
 use gridvault_block::{Address, Receipt};
 use gridvault_node::{FragmentCount, inspect::Inspector};
+use gridvault_platform::Files;
 use gridvault_protocol::{
     map::{Map, Supernode},
     prefix::Prefix,
@@ -90,6 +91,20 @@ impl SimGrid {
         let disks = disks.map(|disk| self.act(|_| Inspector::open(disk.durable_copy())).expect("a copy can be read"));
         let disks: Vec<_> = disks.collect();
         self.act(|_| FragmentCount::take(&disks)).expect("the disks have a map")
+    }
+
+    /// The same for the first folder that each disk has set aside, and how many there are. `None` if there is none.
+    pub fn inspect_set_aside(&self) -> Option<(usize, FragmentCount)> {
+        let disks = self.nodes().into_iter().flat_map(|node| self.act(|grid| grid.disks(&node)));
+        let open = |files: Arc<dyn Files>| {
+            let paths = Vec::from_iter(files.list().ok()?.into_iter().map(|(path, _)| path));
+            let (kept, others): (Vec<_>, _) = paths.iter().partition(|path| path.starts_with("set-aside/1/"));
+            others.iter().try_for_each(|path| files.remove(path)).ok()?;
+            kept.iter().try_for_each(|path| files.rename(path, &path["set-aside/1/".len()..])).ok()?;
+            Inspector::open(files).ok().filter(|_| !kept.is_empty())
+        };
+        let disks: Vec<_> = disks.filter_map(|disk| self.act(|_| open(disk.durable_copy()))).collect();
+        (!disks.is_empty()).then(|| (disks.len(), self.act(|_| FragmentCount::take(&disks)).expect("they have a map")))
     }
 
     /// The names of the files that a node's first disk has for a chain.

@@ -107,6 +107,11 @@ impl SimGrid {
         self.grid().world.wires.bytes_replied(R::KIND)
     }
 
+    /// The grid may forget this key, since all disks that know of it are given up.
+    pub fn expect_cut_off(&self, name: &str) {
+        self.grid().transcript.expect_cut_off(key(name));
+    }
+
     /// While this is set, a backup that has lost blocks does not end the scenario.
     pub fn expect_losses(&self, expected: bool) {
         self.grid().transcript.set_beyond_the_promise(expected);

@@ -6,6 +6,7 @@ mod bad_sectors;
 mod broken_links;
 mod confirming;
 mod copying;
+mod cuts;
 mod deriving;
 mod doubt;
 mod ending;
