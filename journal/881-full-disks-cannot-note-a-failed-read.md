@@ -13,6 +13,9 @@ its first quarter, so they crowd out no promise.
 
 **Cost.** The disks' format is 9, since the journal can now name such a file. Disks with room do as before.
 
+**Attacked.** A tester, on real processes, left between 1/2048 and 1/1024 of each file system free. A log has no room then, and the
+overflow has not begun, so no mark was made. A mark now begins the overflow. The test is `r10_a_quarantine_outlasts_a_power_cut_however_little…`.
+
 **Still open.** If no disk can write before all 12 nodes restart, the peers have nowhere to keep the news
 (`tools/sim/tests/known_issues/failed_read_that_no_disk_can_note.rs`). Their disks are then exactly as if nobody had read, and the
 grid knows as little as of any rot that it has not come upon. They could only give no hit after a power cut until they had

@@ -61,7 +61,7 @@ impl QuarantineMarks {
         // A write that finds no room would fail the disk.
         let Ok(_reservation) = self.store.reserve_for_container(1, |room| room.compaction).await else {
             // The journal may use more of the reserve, and has its overflow.
-            let _reservation = self.store.reserve_for_log_commit(1, false)?;
+            let _reservation = self.store.reserve_for_log_commit(1, true)?;
             return self.store.commit(vec![Edit::SetLength { name: mark, length: 0 }]).await;
         };
         let draft = self.store.draft();

@@ -240,10 +240,23 @@ fn r10_no_backup_relies_on_a_block_that_a_read_failed_on_before_a_power_cut() {
 
 #[test]
 fn r10_a_quarantine_outlasts_a_power_cut_though_all_file_systems_were_full() {
+    assert_a_quarantine_outlasts_a_power_cut(DiskFault::KeptFull);
+}
+
+/// With a little room, a disk refuses writes to logs, and does not overflow yet.
+#[test]
+fn r10_a_quarantine_outlasts_a_power_cut_however_little_room_was_left() {
+    let capacity_bytes = Shape::default().disk_bytes;
+    for share in [700, 1500, 3000] {
+        assert_a_quarantine_outlasts_a_power_cut(DiskFault::Crowded(capacity_bytes / share));
+    }
+}
+
+fn assert_a_quarantine_outlasts_a_power_cut(shortage: DiskFault) {
     let (grid, peers, child, parent) = stored_tree(12);
     hold_repairs(&grid);
     grid.spoil(&peers[1..5], "container", 0);
-    grid.inject_disk_fault(&peers, DiskFault::KeptFull);
+    grid.inject_disk_fault(&peers, shortage);
     grid.wait(A_WHILE);
     assert!(read(&grid, &peers[6], child.address).is_err());
     grid.lose_all_unsynced(&peers);
