@@ -7,7 +7,7 @@ a checkpoint's name had been used again: under another key of a ring, at a time 
 **Cause.** Patterns in the keys decided both what to build on and where to look for a second use of the name. One set of keys
 is too wide for the first as soon as it is wide enough for the second. And the mark of a second use was part of the new version.
 
-**Fix.** No pattern counts any more (`crates/client/src/disk/checkpoints.rs`).
+**Fix.** No pattern says any more what to build on (`crates/client/src/disk/checkpoints.rs`).
 
 - A bitmap builds on the key itself, or on `--base`.
 - Every other version in sight that has the name is a rival, whatever its key, time, size or token. A disk equals the version
@@ -32,7 +32,24 @@ cost N² of those in a night, and the guide's recipe now gives each its own. Wit
 versions, a night took 1.4 to 1.7 s and read 5 MiB (three runs, a debug build on a busy machine). Larger grids were not timed. A name that is used twice leaves an
 empty backup, which `ls` shows.
 
-**Still open.** If no `put` was told, no client can know (405). It is the same if only a `put` of another key was told, and that
+**What a tester then broke,** on real processes, each time with 4 KiB wrong and exit 0.
+
+- *A regression.* Each Sunday makes the bitmap `week` anew, under a dated key. The third Sunday's `put` fails, and Monday built
+  on the second. Before this fix that version was marked as reused, since the first Sunday had the name. The mark is back: for a name
+  that the base has had, or a key that differs only in a date. So is the doubt of a base past which a key that may differ only in a time has
+  the name. A wrong guess here costs only a full read. `a_bitmap_is_not_believed_past_a_night_that_may_have_made_it_anew` should have
+  noticed, but gave no `--base`, and so read everything for that reason. It now asserts both ways, and that a name used once is believed.
+  See also `a_name_that_a_dated_series_or_a_base_has_had_before_is_not_believed`.
+- The note was stored only once the export was open. Now it comes first
+  (`a_name_that_was_used_again_is_not_believed_though_that_export_could_not_be_opened`).
+- `expire --together --trust-dates` took the note for a backup, and deleted it before a locked version that it was about. Now `expire`
+  leaves notes alone (`a_name_that_was_used_again_is_not_believed_once_that_version_has_expired`).
+
+That costs each `--checkpoint` a listing of all versions that the token sees, and a second look at its own key. It was not timed. A note
+stays until `rm` deletes it.
+
+**Still open.** If no `put` was told, no client can know (405). It is the same if the one that was told could not reach the grid,
+or ended before it had stored the note. And if only a `put` of another key was told, and that
 failed, or its version has been deleted or is out of the token's sight. The grid then holds nothing of it. A note of every
 checkpoint, kept for ever, would not help without the content: it could not tell that disk from its siblings, which rightly have
 the same name.

@@ -1,9 +1,9 @@
 //! Finds the version with which a dirty bitmap began, and doubts it if the bitmap may have begun with another.
 //!
 //! A bitmap has only a name, and nothing says which keys are backups of one disk: `vm/mon` and `vm/sun` may be, and
-//! `vms/jan` and `vms/may` may not. So no key's pattern counts here. The *previous* version is under the very key that
-//! the caller names. Any other version with that checkpoint is a *rival*: a backup of another disk, or of this one when
-//! its bitmap was made anew. The disk's content tells which.
+//! `vms/jan` and `vms/may` may not. So a key's pattern is only ever a reason for doubt. The *previous* version is under
+//! the very key that the caller names. Any other version with that checkpoint is a *rival*: a backup of another disk, or
+//! of this one when its bitmap was made anew. The disk's content tells which.
 
 use std::{future::ready, io, ops::Range};
 
@@ -18,22 +18,35 @@ use crate::{Client, Error, PutOptions, Result, session::Session, subtrees::leave
 const DISK: &str = "gridvault disk 1 ";
 /// Takes the place of the chain's depth in the metadata of a version whose checkpoint an earlier version has too.
 const REUSED: &str = "\0reused";
+/// What comes between a key and a checkpoint's name, in the key of a note that it has had that name twice.
+const NOTE: &str = "/.reused-checkpoint/";
 /// Equal bytes may be cut into different leaves. After so many such ranges, a full read is taken to be the cheaper way.
 const MAX_COMPARED: usize = 1024;
 
 impl Client {
-    /// Returns the metadata for a new version of `key` with this checkpoint. If the key has had that name before, first
-    /// notes so under a key of its own, since the new version may never be written, or be deleted before the old one.
-    pub(super) async fn announce_checkpoint(&self, key: &Key, name: &str, options: &DiskOptions) -> Result<Bytes> {
+    /// If `key` has had this checkpoint before, notes so under a key of its own, since the new version may never be
+    /// written, or be deleted before the old one. [`Self::put_disk`] does so too. Call this before whatever may fail on
+    /// the way there, such as opening the disk.
+    pub async fn note_if_reused(&self, key: &Key, name: &str) -> Result<()> {
         let may_have_it = self.newest_own(key).await?.is_some();
         if !may_have_it || !self.with_checkpoint(key.as_str(), name).await?.iter().any(|root| root.key == *key) {
-            return Ok([self.checkpoint_metadata(name), chain_suffix(options)].concat().into());
+            return Ok(());
         }
         let note = note_of_reuse(key, name).map_err(Error::Refused)?;
         if self.newest_own(&note).await?.is_none() {
             self.put_bytes(&note, Bytes::new(), PutOptions::default()).await?;
         }
-        Ok((self.checkpoint_metadata(name) + REUSED).into())
+        Ok(())
+    }
+
+    /// Returns the metadata for a new version of `key` with this checkpoint. If the key, its base or its dated series has
+    /// had that name before, the bitmap may be made anew once more, for a backup that fails. So the metadata says so.
+    pub(super) async fn announce_checkpoint(&self, key: &Key, name: &str, options: &DiskOptions) -> Result<Bytes> {
+        self.note_if_reused(key, name).await?;
+        let is_akin = |root: &Root| root.key.differs_only_in_date(key) || options.put.base.as_ref() == Some(&root.key);
+        let is_reused = self.with_checkpoint("", name).await?.iter().any(is_akin);
+        let suffix = if is_reused { REUSED.into() } else { chain_suffix(options) };
+        Ok((self.checkpoint_metadata(name) + &suffix).into())
     }
 
     /// Returns the version on top of which `disk` may be read by its bitmap. If there is none, the error is an
@@ -45,6 +58,7 @@ impl Client {
         bitmap: &str,
         options: &DiskOptions,
     ) -> Result<Root> {
+        let has_other_base = options.put.base.as_ref().is_some_and(|base| base != key);
         let (key, metadata) = (options.put.base.as_ref().unwrap_or(key), self.checkpoint_metadata(bitmap));
         let mut rivals = self.with_checkpoint("", bitmap).await?;
         let is_meant = |root: &Root| {
@@ -59,7 +73,14 @@ impl Client {
             Ok(note) => self.newest_own(&note).await?.is_some(),
             Err(_) => false,
         };
-        if is_noted || chain == REUSED.as_bytes() || options.checkpoint.as_deref() == Some(bitmap) {
+        let is_later_night = |rival: &Root| {
+            has_other_base
+                && rival.time_ms > previous.time_ms
+                && rival.key != *key
+                && rival.key.may_differ_only_in_time(key)
+        };
+        let is_reused = is_noted || chain == REUSED.as_bytes() || rivals.iter().any(is_later_night);
+        if is_reused || options.checkpoint.as_deref() == Some(bitmap) {
             return Err(full_read(FullRead::Reused));
         } else if previous.bytes != disk.bytes() {
             return Err(full_read(FullRead::Resized(previous.bytes)));
@@ -143,7 +164,13 @@ fn full_read(reason: FullRead) -> Error {
 
 /// The key whose existence says that `key` has had the checkpoint twice. A token that may write one may write the other.
 fn note_of_reuse(key: &Key, name: &str) -> gridvault_api::Result<Key> {
-    format!("{key}/.reused-checkpoint/{name}").parse()
+    format!("{key}{NOTE}{name}").parse()
+}
+
+/// Whether this is no backup, but a note that a checkpoint's name was used twice. It must outlive the versions with that
+/// checkpoint.
+pub fn is_note_of_reuse(root: &Root) -> bool {
+    root.bytes == 0 && root.key.as_str().contains(NOTE)
 }
 
 fn chain_suffix(options: &DiskOptions) -> String {

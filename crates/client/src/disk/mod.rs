@@ -17,6 +17,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, future::BoxFuture, stream};
 use gridvault_api::{Key, Root, Serial};
 
+pub use self::checkpoints::is_note_of_reuse;
 use self::cutter::Cutter;
 use crate::{Client, Error, PutOptions, Result, Stored, session::Session};
 

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_api::{Deletion, Key, Root, Version, is_under, rfc3339};
 use gridvault_block::Domain;
-use gridvault_client::{Client, DOUBTFUL_DATE, Error, Policy, Progress, UNKNOWN_ORDER, keep_hidden};
+use gridvault_client::{Client, DOUBTFUL_DATE, Error, Policy, Progress, UNKNOWN_ORDER, is_note_of_reuse, keep_hidden};
 use serde_json::json;
 
 use super::{
@@ -79,7 +79,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     ensure!(policy != Policy::default(), "this policy would keep nothing; if that is meant, use `gridvault rm`");
 
     let mut roots = client.list_all(&args.prefix, true).await?;
-    roots.retain(|root| !root.key.is_reserved());
+    roots.retain(|root| !root.key.is_reserved() && !is_note_of_reuse(root));
     if let Some(other) = roots.iter().find(|root| !is_under(root.key.as_str(), &args.prefix)) {
         note(format_args!("Leaving keys such as {} alone: they are not under {}/", shown(&other.key), args.prefix));
     }

@@ -171,6 +171,9 @@ async fn put_export(
     uri: &str,
     mut options: DiskOptions,
 ) -> anyhow::Result<(Stored, u64)> {
+    if let Some(name) = &args.checkpoint {
+        client.note_if_reused(&args.key, name).await.with_context(|| format!("cannot store {}", shown(&args.key)))?;
+    }
     let connecting = Export::connect(uri, args.bitmap.as_deref(), client.options().timeout);
     let mut export = connecting.await.with_context(|| format!("cannot open {uri}"))?;
     let is_offered = export.bitmap() == args.bitmap.as_deref();

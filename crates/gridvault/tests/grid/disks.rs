@@ -239,12 +239,16 @@ fn a_bitmap_is_not_believed_past_a_night_that_may_have_made_it_anew() {
     add_bitmap(&grid, "c");
     for (series, usual, late) in [("a/203001", "-030000", "-030001"), ("b/2030-01-", "_0300", "_0301")] {
         let key = |day: u32, time: &str| format!("{series}{day}{time}");
+        let on_top_of = |day| format!("--bitmap c --base {}", key(day, usual));
         back_up(&grid, "", &key(10, usual), "--checkpoint c");
+        assert!(!back_up(&grid, "-B c", &key(11, usual), &on_top_of(10)).1, "{series}");
         back_up(&grid, "", &key(11, late), "--checkpoint c");
         assert!(back_up(&grid, "-B c", &key(12, usual), "--bitmap c").1, "{series}");
+        assert!(back_up(&grid, "-B c", &key(12, usual), &on_top_of(10)).1, "{series}");
         // The name is still known to have been used twice.
         back_up(&grid, "", &key(13, usual), "--checkpoint c");
         assert!(back_up(&grid, "-B c", &key(14, usual), "--bitmap c").1, "{series}");
+        assert!(back_up(&grid, "-B c", &key(14, usual), &on_top_of(13)).1, "{series}");
     }
 }
 
@@ -287,6 +291,47 @@ fn a_name_that_was_used_again_is_not_believed_once_that_version_is_deleted() {
     let (second, _) = back_up(&grid, "", "vm", "--checkpoint a --config host.toml");
     grid.run(&format!("rm vm --version {}", second["version"])).succeeds();
     assert!(back_up(&grid, "-B a", "vm", "--bitmap a --config host.toml").1);
+}
+
+#[test]
+fn a_name_that_a_dated_series_or_a_base_has_had_before_is_not_believed() {
+    let grid = Grid::up("");
+    create_disk(&grid, 32 * MIB, 32 * MIB);
+    for (pattern, [first, second, third, base]) in
+        (1..).zip([["vm/2030-01-06", "vm/2030-01-13", "vm/2030-01-21", ""], ["one", "two", "three", "--base one"]])
+    {
+        let name = format!("c{pattern}");
+        add_bitmap(&grid, &name);
+        back_up(&grid, "", first, &format!("--checkpoint {name}"));
+        back_up(&grid, "", second, &format!("--checkpoint {name} {base}"));
+        // The bitmap is made anew for a backup that fails.
+        write_and_forget(&grid, &name, pattern);
+        assert!(back_up(&grid, &format!("-B {name}"), third, &format!("--bitmap {name} --base {second}")).1, "{third}");
+    }
+}
+
+#[test]
+fn a_name_that_was_used_again_is_not_believed_though_that_export_could_not_be_opened() {
+    let grid = Grid::up("");
+    create_disk(&grid, 32 * MIB, 32 * MIB);
+    add_bitmap(&grid, "a");
+    back_up(&grid, "", "vm", "--checkpoint a");
+    write_and_forget(&grid, "a", 1);
+    grid.run(&format!("put vm --nbd {URI} --checkpoint a")).exits(1);
+    assert!(back_up(&grid, "-B a", "vm", "--bitmap a").1);
+}
+
+#[test]
+fn a_name_that_was_used_again_is_not_believed_once_that_version_has_expired() {
+    let grid = Grid::up("");
+    create_disk(&grid, 32 * MIB, 32 * MIB);
+    add_bitmap(&grid, "a");
+    back_up(&grid, "", "vm", "--checkpoint a --lock-for 1d");
+    write_and_forget(&grid, "a", 1);
+    back_up(&grid, "", "vm", "--checkpoint a");
+    back_up(&grid, "", "vm", "--checkpoint b");
+    grid.run("expire vm --together --trust-dates --keep-last 1").succeeds();
+    assert!(back_up(&grid, "-B a", "vm", "--bitmap a").1);
 }
 
 #[test]
