@@ -17,6 +17,7 @@ change had only led the test around the patched line. Each is caught again. No t
 | `r13-repair-takes-the-room-of-compaction` (2027-01-06) | The test asks only whether deleting frees space, and what repair happens to leave is enough for that. | `r13_no_repair_takes_the_room_of_compaction_however_urgent_it_is` |
 | `r18-a-round-waits-for-a-disk-that-hangs` (2027-01-06) | A disk that runs no job at all, as in the test, is now found even while it is idle. | `r18_a_disk_whose_writes_hang_is_found_while_a_round_commits_nothing` |
 | `r18-a-slow-sender-fails-every-pull` (2027-01-06) | The repeated pulls take all the threads of the test's disk, so it is found slow, and a new leader ends the round. | `r18_a_round_ends_though_no_pull_is_answered_in_its_first_timeout` |
+| `r19-a-trim-is-one-frame-of-the-journal` (2027-01-06) | It did not, but its 1,000 random runs took more than 20 minutes on a busy machine. | `r19_a_power_cut_at_any_moment_of_a_long_trim_costs_no_disk_its_log`, which takes a second |
 
 One of these tests found a small gap, which is left open. A fill checks for room by the container's acknowledged length. If
 a term's unconfirmed last batch is all that its container holds, that length is 0, so a disk with no room fetches the batch
