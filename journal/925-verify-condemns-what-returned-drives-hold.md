@@ -9,8 +9,11 @@ given it its slots again.
 **Fix.** The `verify` of a whole grid calls a backup broken only while a coordinator is at work. Otherwise it could not tell, and exits with 75.
 It also reads the broken ones again after 8 s, and goes on so for as long as that makes any whole.
 
+The same kind of test then had it name 6 of 6 whole backups, when the coordinator died just before: it counts as at work until its last heartbeat
+expires. So `verify` asks again after the pause, and begins anew if there is none.
+
 **Test.** `a_backup_whose_drives_have_come_back_is_not_called_broken` in `crates/gridvault/tests/grid/verifying.rs`, for the
-coordinator. The pause has no test.
+coordinator, both before and after it is missed. The pause has no test.
 
 **Cost.** A `verify` that finds a loss takes 8 s longer, and reads the broken backups twice. Without a coordinator it waits 30 s for one, and
 prints no list.

@@ -245,6 +245,11 @@ async fn confirm<'a>(client: &Client, broken: &mut Broken<'a>, unknown: &mut Unk
             return unknown.extend(doubts.map(|(root, error)| (root, Error::TimedOut(error))));
         }
         tokio::time::sleep(DRIVES_RETURN_WITHIN).await;
+        // A coordinator that had just died still seemed to be at work, and so the pause does not count.
+        if !is_governed(client).await {
+            suspected = usize::MAX;
+            continue;
+        }
         let (still, mut rest) = check_all(client, broken.iter().map(|(root, _)| *root).collect()).await;
         *broken = still;
         retry(client, broken, &mut rest).await;
@@ -252,8 +257,12 @@ async fn confirm<'a>(client: &Client, broken: &mut Broken<'a>, unknown: &mut Unk
     }
 }
 
+async fn is_governed(client: &Client) -> bool {
+    client.status().await.is_ok_and(|status| status.coordinator.is_some() && status.ungoverned.is_none())
+}
+
 async fn until_governed(client: &Client) {
-    while !client.status().await.is_ok_and(|status| status.coordinator.is_some() && status.ungoverned.is_none()) {
+    while !is_governed(client).await {
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
 }

@@ -113,7 +113,14 @@ fn a_backup_whose_drives_have_come_back_is_not_called_broken() {
 
     grid.kill(&coordinators);
     grid.start(four);
-    wait_until("the coordinators are missed", || grid.status().coordinator.is_none());
-    let outcome = grid.run("verify --timeout 20s").exits(75);
-    assert!(outcome.stdout.is_empty(), "{}", outcome.text());
+    let cannot_tell = || {
+        let outcome = grid.run("verify --timeout 20s").exits(75);
+        assert!(outcome.stdout.is_empty(), "{}", outcome.text());
+    };
+    std::thread::scope(|scope| {
+        // This one begins while a coordinator still seems to be at work.
+        scope.spawn(cannot_tell);
+        wait_until("the coordinators are missed", || grid.status().coordinator.is_none());
+        cannot_tell();
+    });
 }
