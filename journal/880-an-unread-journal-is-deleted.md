@@ -23,6 +23,10 @@ takes a fourth failure.
 grid is healthy, and the node asks for the status every 15 s. Errors that pass before then cost one more mount, and so a term.
 Older nodes ignore the file, so the format's number stays. An older `recover.py` stops at its name.
 
-**Left.** `inspect` and `recover.py` do not look into such a file, so a node must mount the disk first. Fragments that lie behind a
+**Attacked.** A tester, on real processes, let the errors pass but for the last page of each segment. The node waited for all the
+rest of the file to read, so the blocks before that page stayed "lost" until a restart. Now one more frame is enough. The test is
+`r11_the_fragments_before_a_sector_that_stays_bad…`.
+
+**Left.** Where a container's bad sector was in the way, all the rest of that file must read, or the node be restarted. `inspect` and `recover.py` do not look into such a file, so a node must mount the disk first. Fragments that lie behind a
 sector that never reads again are not taken back. A node without an identity that has a saved map asks the holders in that,
 however old it is; a new id destroys no fragment.

@@ -127,6 +127,23 @@ fn r11_a_journal_that_was_set_aside_makes_up_for_a_disk_that_dies_before_the_rep
 }
 
 #[test]
+fn r11_the_fragments_before_a_sector_that_stays_bad_come_back_without_a_restart() {
+    let (grid, peers) = grid_of(12);
+    let ledger = grid.data(100);
+    grid.back_up("monday", &ledger);
+    let written = peers[1..4].iter().map(|peer| grid.bytes_of(peer, "journal")).max().unwrap();
+    grid.back_up("tuesday", &grid.data(2_000));
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    restart_without_journals(&grid, &peers[1..4]);
+    grid.wait(2 * A_WHILE);
+    grid.destroy(&peers[4..5]);
+    grid.spoil(&peers[1..4], "journal/unread", written + 512);
+    grid.calm();
+    grid.wait(2 * A_WHILE);
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+#[test]
 fn r11_a_journal_that_is_never_read_again_is_freed_once_the_grid_is_healthy() {
     let (grid, peers) = grid_of(12);
     grid.back_up("monday", &grid.data(100));

@@ -20,7 +20,7 @@ use super::{
 use crate::store::{DirectWrite, Edit, FileName, Salvaged, Volume};
 
 /// The most bytes that a frame takes besides the file data in it.
-const FRAME_OVERHEAD_BYTES: usize = frame::HEADER_BYTES + 64;
+pub(super) const FRAME_OVERHEAD_BYTES: usize = frame::HEADER_BYTES + 64;
 /// A flush syncs so many files at once. More would keep commits waiting for longer on a hard disk.
 const FILES_FLUSHED_TOGETHER: usize = 32;
 

@@ -8,12 +8,13 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    ops::Range,
 };
 
-use gridvault_protocol::{limits::Limits, prefix::Prefix};
+use gridvault_protocol::{frame, limits::Limits, prefix::Prefix};
 use gridvault_wire::Fault;
 
-use super::segment::{Entry, flush, read_frames};
+use super::segment::{Entry, FRAME_OVERHEAD_BYTES, flush, read_frames};
 use crate::store::{ChainFile, Edit, FileName, Store, Volume};
 
 /// The files that have kept a mount from copying all such fragments, each with the offset at which its reads stopped.
@@ -90,6 +91,14 @@ fn lacks(volume: &Volume, file: FileName, offset: u64, bytes: &[u8]) -> io::Resu
     Ok(volume.read(file, offset - before as u64, before + bytes.len())?.get(before..) != Some(bytes))
 }
 
+/// In a segment, one more frame is enough: a sector further on may stay bad for good.
+fn can_get_further(volume: &Volume, file: FileName, rest: Range<u64>, piece_bytes: usize) -> bool {
+    let read = |offset, length| volume.read(file, offset, length);
+    let mut frames = frame::Reader::new(read, rest.clone(), 0, piece_bytes + FRAME_OVERHEAD_BYTES);
+    (matches!(file, FileName::UnreadSegment(_)) && matches!(frames.take::<Entry>(), Ok(Some(_))))
+        || rest.step_by(piece_bytes).all(|offset| read(offset, piece_bytes).is_ok())
+}
+
 impl Store {
     pub fn has_unread_segments(&self) -> bool {
         !segments_of(&self.volume).is_empty()
@@ -100,8 +109,7 @@ impl Store {
         let (obstacles, piece_bytes) = (self.obstacles.clone(), self.limits.piece_bytes);
         let look = move |volume: &Volume| {
             let is_readable = |(&file, &from): (&FileName, &u64)| {
-                let pieces = |length| (from..length).step_by(piece_bytes);
-                volume.length(file).is_some_and(|it| pieces(it).all(|at| volume.read(file, at, piece_bytes).is_ok()))
+                volume.length(file).is_some_and(|length| can_get_further(volume, file, from..length, piece_bytes))
             };
             let has_passed = !volume.is_overflowing() && obstacles.iter().any(is_readable);
             if has_passed {
