@@ -17,3 +17,5 @@ case. The scenarios of `bad_sectors.rs` and `unreadable_pages.rs` now meet links
 that they count have moved behind the link, where a file is really kept.
 
 **Cost.** None.
+
+**Reviewed.** A review found that a node with two slots had come to count as two logs. It counts once again.

@@ -7,7 +7,8 @@ failed reads for some seconds, while a new term cut off a batch. The disks staye
 shortens the file first, and only then fails to read the page. So that read met the end of the file, and no error. The
 simulator's failed cut left the file as it was.
 
-**Fix.** The node also reads the byte before. The simulator's failed cut shortens the file.
+**Fix.** The node also reads the byte before. The simulator's failed cut shortens the file on half of its disks. On the others it
+leaves the length, as XFS does: a review found that this case had gone.
 
 **Tests.** `r11_disks_that_cannot_cut_their_logs…` in `tools/sim/tests/terms/unreadable_pages.rs`, and the mutation
 `r11-a-blocked-cut-fails-the-disk-for-good`.

@@ -251,7 +251,9 @@ impl<'a> DurableDisks<'a> {
             let mut states = self.at(*owner).filter_map(|disk| disk.state(supernode.prefix).ok()?);
             states.any(|state| state.index.get(address).is_some())
         };
-        supernode.slots.iter().map(|slot| slot.owner).filter(has_it).map(|owner| self.name(owner))
+        // A node that owns two slots counts once.
+        let owners = supernode.slots.iter().map(|slot| slot.owner).filter(has_it);
+        BTreeSet::from_iter(owners.map(|owner| self.name(owner))).into_iter()
     }
 
     /// R8: the map that the disks go by, if the registry's is not that, because it is old or one of several.
