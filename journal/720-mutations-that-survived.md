@@ -18,8 +18,12 @@ change had only led the test around the patched line. Each is caught again. No t
 | `r18-a-round-waits-for-a-disk-that-hangs` (2027-01-06) | A disk that runs no job at all, as in the test, is now found even while it is idle. | `r18_a_disk_whose_writes_hang_is_found_while_a_round_commits_nothing` |
 | `r18-a-slow-sender-fails-every-pull` (2027-01-06) | The repeated pulls take all the threads of the test's disk, so it is found slow, and a new leader ends the round. | `r18_a_round_ends_though_no_pull_is_answered_in_its_first_timeout` |
 | `r19-a-trim-is-one-frame-of-the-journal` (2027-01-06) | It did not, but its 1,000 random runs took more than 20 minutes on a busy machine. | `r19_a_power_cut_at_any_moment_of_a_long_trim_costs_no_disk_its_log`, which takes a second |
+| `a-partial-partition-is-a-general-stall` (2027-01-06) | The peers beyond the partition are found stuck and replaced a few seconds later, and the test looks only at the end. | `each_trouble_gets_its_verdict` |
+| `r13-a-full-stand-in-keeps-its-slot` (2027-01-06) | The patch turned the condition around, and so gave the slot back too early instead of never. | The patch is rewritten to keep the slot. The old one is kept as `r13-a-full-stand-in-that-can-join-loses-its-slot`, with the new test `r13_a_stand_in_gives_its_slot_back_to_a_full_disk_only_if_it_has_no_room_to_join`. |
+| `r13-a-full-disk-keeps-its-gaps` (2027-01-06) | The test's repair is urgent, and a full disk takes an urgent repair in any case. | `r13_a_full_owner_is_given_no_ordinary_repair_but_that_of_a_file_with_a_gap` |
+| `r20-count-a-copy-of-the-disk` (2027-01-06) | A supernode that has too few fragments now counts whichever disks are given up, so the refusal stood. | The patch is rewritten to skip the refusal. The old one is kept as `r20-a-copy-of-the-disk-hides-the-cost`, with the new test `r20_giving_a_node_up_is_said_to_cost_its_fragments_though_another_has_a_copy_of_its_disk`. |
 
-One of these tests found a small gap, which is left open. A fill checks for room by the container's acknowledged length. If
+The test of fills without room found a small flaw, which is left open. A fill checks for room by the container's length. If
 a term's unconfirmed last batch is all that its container holds, that length is 0, so a disk with no room fetches the batch
 at each try, and only then refuses it. That wastes traffic until there is room, and harms no data. To see it, leave the
 backup out of `grid_with_spares` in `tools/sim/tests/full.rs`.

@@ -116,3 +116,20 @@ fn r13_a_full_owner_that_lacks_the_checkpoint_lacks_room() {
         tasks(&[12], change);
     }
 }
+
+#[test]
+fn r13_a_full_owner_is_given_no_ordinary_repair_but_that_of_a_file_with_a_gap() {
+    for has_gap in [false, true] {
+        let change = |planner: &mut TaskPlanner| {
+            let (mut holdings, container) = (planner.holdings.clone(), container(1, 0));
+            let owner = holdings[5].owner.as_mut().unwrap();
+            owner.spare_bytes = 0;
+            owner.containers.insert(container, Held { length: FRAGMENT, has_gap, ..Held::default() });
+            let findings = compare(planner.state, planner.supernode, &holdings);
+            let tasks = TaskPlanner { holdings: &holdings, findings: &findings, ..*planner }.tasks();
+            let fill = MaintenanceTask::Fill { container, slots: vec![5], urgency: Urgency::Normal, up_to: None };
+            assert_eq!(tasks.list, Vec::from_iter(has_gap.then_some(fill)));
+        };
+        tasks(&[12], change);
+    }
+}

@@ -1,5 +1,7 @@
 //! Placement after failures: stand-ins, hand-backs, previous owners and suspected loss.
 
+use std::time::Duration;
+
 use gridvault_api::Health;
 
 use super::*;
@@ -311,6 +313,18 @@ fn giving_a_node_up_is_said_to_cost_only_its_own_fragments_in_a_term_that_nobody
 }
 
 #[test]
+fn r20_giving_a_node_up_is_said_to_cost_its_fragments_though_another_has_a_copy_of_its_disk() {
+    let mut grid = Grid::new(alike(0..12));
+    let [(_, dead), (_, other), ..] = followers(&grid)[..] else { panic!("a supernode has 12 peers") };
+    let report = grid.kill(dead);
+    grid.up.get_mut(&other).unwrap().disks.push(report.disks[0]);
+    let health_view = grid.health_view();
+    assert!(health_view.has_spare(report.disks[0].id));
+    let cost = forget(&mut grid.map, &health_view, &report.info.name, false);
+    assert_eq!(cost.map(|cost| cost.fewest_fragments), Ok(11));
+}
+
+#[test]
 fn a_term_that_few_peers_have_joined_yet_is_not_reported_as_a_loss() {
     let mut grid = Grid::new(alike(0..12));
     for survey in grid.up.values_mut().flat_map(|node| &mut node.leading).flat_map(|chain| &mut chain.survey) {
@@ -386,5 +400,28 @@ fn r12_a_previous_owner_takes_a_second_slot_only_if_that_lets_writes_go_on() {
         health_view.on_probation.extend(cause.slow.iter().map(|index| first.slots[usize::from(*index)].owner));
         let next = successor(&grid.map, &health_view, &Layout::new(&grid.map, &health_view), &grid.first(), &cause);
         assert_eq!(next.slots.iter().any(|slot| slot.owner.node == previous_owner), is_taken, "{cause:?}, {full} full");
+    }
+}
+
+#[test]
+fn r13_a_stand_in_gives_its_slot_back_to_a_full_disk_only_if_it_has_no_room_to_join() {
+    for (is_full, has_joined, waited_ms, is_given_back) in
+        [(true, false, 2000, true), (true, false, 0, false), (true, true, 2000, false), (false, false, 2000, false)]
+    {
+        let mut grid = Grid::new(alike(0..13));
+        let (prefix, (index, node)) = (grid.first().prefix, followers(&grid)[0]);
+        let owner = |grid: &Grid| grid.first().slots[usize::from(index)].owner.node;
+        let report = grid.kill(node);
+        grid.fail_over();
+        grid.restart(node, report);
+        grid.work();
+        let stand_in = owner(&grid);
+        (grid.disk(node).full, grid.disk(stand_in).full) = (true, is_full);
+        let chain = grid.up.values_mut().flat_map(|node| &mut node.leading).find(|it| it.prefix == prefix).unwrap();
+        chain.awaited.push((index, Duration::from_millis(waited_ms)));
+        chain.survey.as_mut().unwrap().unjoined.extend((!has_joined).then_some(index));
+
+        grid.fail_over();
+        assert_eq!(owner(&grid) == node, is_given_back, "full: {is_full}, joined: {has_joined}, after {waited_ms} ms");
     }
 }
