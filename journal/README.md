@@ -408,7 +408,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 925 [`verify` called backups broken whose drives had come back](925-verify-condemns-what-returned-drives-hold.md)
 - 926 [After `rebuild --force` and `forget`, returning nodes lose their newer backups (see 940)](926-forced-rebuild-and-forget-destroy-returning-disks.md)
 - 927 [While a loss was suspected, planted versions held up a key's backups](927-planted-tree-stalls-backups-during-a-loss.md)
-- 928 [A full grid that had lost three nodes did not use those that were added (still open)](928-full-grid-ignores-added-nodes.md)
+- 928 [A full grid that had lost three nodes did not use those that were added (partly open)](928-full-grid-ignores-added-nodes.md)
 - 820 [With under 12 nodes up, a loss by rot was never counted](820-loss-is-not-counted-under-12-nodes.md)
 - 821 [A drain never ended once superseded owners had barred every spare node](821-drain-never-ends-while-blocks-are-lost.md)
 - 822 [Peers that had restarted were taken for gone](822-restarts-raise-a-false-alarm.md)

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A grid of 14 nodes is full. Three die, are given up, and are replaced. Repair lacks room, so six more are added. The
-grid should then become healthy, and take a backup. It shows in only some runs."""
+grid should then become healthy, and take a backup. In most runs it waits for `--rebuild-after` first."""
 import sys, time
 sys.dont_write_bytecode = True
 from grid import *

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gridvault_api::{AdminCommand, NewBlock, Obstacle, Pace, Placement, Status};
+use gridvault_api::{AdminCommand, Health, NewBlock, Obstacle, Pace, Placement, Status};
 use gridvault_block::{Block, Compressed, Salt};
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid, run_full_disks};
 use gridvault_wire::peer::{CopyFragments, Fill};
@@ -241,6 +241,47 @@ fn r13_a_full_grid_splits_and_spreads_onto_new_nodes() {
         grid.wait_for_map(|map| map.supernodes.len() > supernodes);
         grid.settle();
         grid.back_up("afterwards", &grid.data(20_000));
+    }
+}
+
+/// Three nodes of a full grid have died, and have been replaced. It would wait an hour for an absent owner.
+fn full_grid_with_three_nodes_replaced(seed: u64) -> (SimGrid, Backups) {
+    let mut shape = small_disks(14);
+    shape.settings.rebuild_after = Duration::from_secs(3600);
+    let grid = SimGrid::new(seed, shape);
+    let backups = fill(&grid, |_| false);
+    let dead = &grid.nodes()[..3];
+    grid.destroy(dead);
+    grid.wait(Duration::from_secs(3));
+    grid.forget(dead);
+    // Their slots are rebuilt on the other disks, until those are full.
+    grid.wait(A_WHILE);
+    (0..3).for_each(|_| grid.add_node());
+    grid.wait(A_WHILE);
+    (grid, backups)
+}
+
+#[test]
+fn r13_a_repair_that_lacks_room_goes_on_once_nodes_are_added() {
+    for seed in [5, 6, 1] {
+        let (grid, backups) = full_grid_with_three_nodes_replaced(seed);
+        (0..6).for_each(|_| grid.add_node());
+        grid.wait(2 * A_WHILE);
+        assert_eq!(grid.status().health, Health::Healthy, "seed {seed}");
+        grid.back_up("afterwards", &grid.data(20_000));
+        backups.into_iter().for_each(|(name, content)| assert_eq!(grid.restore(&name), Ok(content)));
+    }
+}
+
+#[test]
+fn r13_a_full_grid_whose_dead_nodes_were_only_replaced_comes_to_rest() {
+    for seed in [5, 6, 1] {
+        let (grid, backups) = full_grid_with_three_nodes_replaced(seed);
+        grid.wait(3 * A_WHILE);
+        let before = terms(&grid);
+        grid.wait(A_WHILE);
+        assert_eq!(terms(&grid), before, "seed {seed}");
+        assert_deleting_frees_space(&grid, &backups, 2);
     }
 }
 

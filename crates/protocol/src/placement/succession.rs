@@ -452,10 +452,12 @@ impl Draft<'_> {
         if !slow && !report.full {
             return;
         }
-        // Stand-ins cannot relieve this many nearly full disks, and would block the balancer, which can.
+        // Stand-ins cannot relieve this many nearly full disks, and would block the balancer, which can. But the
+        // balancer waits for slots that are being filled, and on a full disk that never ends.
+        let is_stranded = !slow && self.is_being_filled(index);
         let tight = |disk: &&DiskReport| disk.used_bytes as f64 >= NEARLY_FULL * disk.capacity_bytes as f64;
         let owners = self.next.slots.iter().filter_map(|slot| self.health_view.disk(slot.owner));
-        if !slow && owners.filter(tight).count() > SLOTS - QUORUM && self.layout.is_rebalancing {
+        if !slow && !is_stranded && owners.filter(tight).count() > SLOTS - QUORUM && self.layout.is_rebalancing {
             return;
         }
         let is_behind = |at: &usize| self.health_view.may_lack_fragments(&self.next, *at);
@@ -483,8 +485,25 @@ impl Draft<'_> {
             false => layout.choose_among(roomy(), &vacancy, prefix, rank),
         };
         if let Some(to) = vacancies.iter().find_map(|vacancy| choose(vacancy(self, index))) {
-            self.stand_in(index, to, true);
+            // While an owner is expected back, its slot is not rebuilt, and no other slot of the supernode moves.
+            self.stand_in(index, to, slow || !(is_stranded || self.needs_moves_to_write()));
         }
+    }
+
+    /// Whether the slot is its owner's to keep, and has yet to be moved to it or rebuilt on it.
+    fn is_being_filled(&self, index: usize) -> bool {
+        let slot = &self.next.slots[index];
+        slot.absent_owner.is_none()
+            && slot.owner == self.ended.slots[index].owner
+            && self.health_view.is_moving(self.ended, index)
+            && !self.health_view.may_have_lost_blocks(self.map, self.ended)
+    }
+
+    /// Whether more owners are full than can have stand-ins at once.
+    fn needs_moves_to_write(&self) -> bool {
+        let owners = self.ended.slots.iter().filter_map(|slot| self.health_view.disk(slot.owner));
+        owners.filter(|disk| disk.full).count() > SLOTS - QUORUM
+            && !self.health_view.may_have_lost_blocks(self.map, self.ended)
     }
 
     fn stand_in(&mut self, index: usize, to: Holder, expected_back: bool) {

@@ -105,6 +105,24 @@ fn a_full_disk_is_relieved_only_by_one_with_real_room() {
 }
 
 #[test]
+fn r13_a_slot_that_is_stuck_on_a_full_disk_goes_to_an_added_node_for_good() {
+    let mut grid = Grid::new(alike(0..16));
+    grid.compressed_bytes = 16 * TB * 9 / 10 * 9 / 12;
+    grid.work();
+    let (index, node) = followers(&grid)[0];
+    let (index, prefix) = (usize::from(index), grid.first().prefix);
+    grid.kill(node);
+    grid.fail_over();
+    grid.map.supernodes[&prefix].slots[index].absent_owner = None;
+    let owner = grid.first().slots[index].owner;
+    grid.disk(owner.node).full = true;
+    grid.add(alike(16..18));
+    grid.fail_over();
+    let slot = &grid.first().slots[index];
+    assert!(slot.owner.node >= NodeId(16) && slot.absent_owner.is_none() && slot.previous_owners.contains(&owner));
+}
+
+#[test]
 fn a_previous_owner_is_kept_until_a_survey_of_this_term_finds_its_slot_whole() {
     let mut grid = Grid::new(alike(0..16));
     let (index, node) = followers(&grid)[0];
