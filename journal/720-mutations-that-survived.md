@@ -22,6 +22,8 @@ change had only led the test around the patched line. Each is caught again. No t
 | `r13-a-full-stand-in-keeps-its-slot` (2027-01-06) | The patch turned the condition around, and so gave the slot back too early instead of never. | The patch is rewritten to keep the slot. The old one is kept as `r13-a-full-stand-in-that-can-join-loses-its-slot`, with the new test `r13_a_stand_in_gives_its_slot_back_to_a_full_disk_only_if_it_has_no_room_to_join`. |
 | `r13-a-full-disk-keeps-its-gaps` (2027-01-06) | The test's repair is urgent, and a full disk takes an urgent repair in any case. | `r13_a_full_owner_is_given_no_ordinary_repair_but_that_of_a_file_with_a_gap` |
 | `r20-count-a-copy-of-the-disk` (2027-01-06) | A supernode that has too few fragments now counts whichever disks are given up, so the refusal stood. | The patch is rewritten to skip the refusal. The old one is kept as `r20-a-copy-of-the-disk-hides-the-cost`, with the new test `r20_giving_a_node_up_is_said_to_cost_its_fragments_though_another_has_a_copy_of_its_disk`. |
+| `r20-superseded-owners-count-as-behind` (2027-01-06) | The test's disk hangs, and such a disk is now replaced even while three slots are behind. | `r20_three_previous_owners_keep_a_slow_owner_in_its_slot_unless_they_are_superseded` |
+| `r8-old-survey-vouches-for-a-new-mount` (2027-01-06) | The test remounts owners, whose logs then stop counting too. | `r8_fragments_that_a_previous_owner_has_shown_do_not_count_under_its_next_mount` |
 
 The test of fills without room found a small flaw, which is left open. A fill checks for room by the container's length. If
 a term's unconfirmed last batch is all that its container holds, that length is 0, so a disk with no room fetches the batch

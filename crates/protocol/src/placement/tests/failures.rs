@@ -17,6 +17,19 @@ fn followers(grid: &Grid) -> Vec<(u8, NodeId)> {
     (0..).zip(first.slots.iter().map(|slot| slot.owner.node)).filter(|(index, _)| *index != first.leader).collect()
 }
 
+/// The disks of the nodes that own none of the first supernode's slots.
+fn spares(grid: &Grid) -> Vec<Holder> {
+    let first = grid.first();
+    let others = grid.up.iter().filter(|(node, _)| first.slots.iter().all(|slot| slot.owner.node != **node));
+    others.map(|(&node, report)| Holder { node, disk: report.disks[0].id }).collect()
+}
+
+fn first_survey(grid: &mut Grid) -> &mut Survey {
+    let prefix = grid.first().prefix;
+    let chain = grid.up.values_mut().flat_map(|node| &mut node.leading).find(|chain| chain.prefix == prefix);
+    chain.and_then(|chain| chain.survey.as_mut()).unwrap()
+}
+
 #[test]
 fn a_node_that_comes_back_gets_its_slots_back_and_nothing_else_moves() {
     let mut grid = Grid::new(alike(0..24));
@@ -441,5 +454,34 @@ fn r13_a_stand_in_gives_its_slot_back_to_a_full_disk_only_if_it_has_no_room_to_j
 
         grid.fail_over();
         assert_eq!(owner(&grid) == node, is_given_back, "full: {is_full}, joined: {has_joined}, after {waited_ms} ms");
+    }
+}
+
+#[test]
+fn r8_fragments_that_a_previous_owner_has_shown_do_not_count_under_its_next_mount() {
+    let mut grid = Grid::new(alike(0..13));
+    let (first, index) = (grid.first(), usize::from(followers(&grid)[0].0));
+    let previous_owner = spares(&grid)[0];
+    grid.map.supernodes.get_mut(&first.prefix).unwrap().slots[index].previous_owners.push(previous_owner);
+    let mount = grid.disk(previous_owner.node).mount;
+    first_survey(&mut grid).spreads[0][index] = Some((previous_owner, mount));
+    assert_eq!(grid.status().supernodes[0].fragments, 12);
+    grid.disk(previous_owner.node).mount.0 += 1;
+    assert_eq!(grid.status().supernodes[0].fragments, 11);
+}
+
+#[test]
+fn r20_three_previous_owners_keep_a_slow_owner_in_its_slot_unless_they_are_superseded() {
+    for are_superseded in [false, true] {
+        let mut grid = Grid::new(alike(0..20));
+        let (prefix, followers) = (grid.first().prefix, followers(&grid));
+        for (&(index, _), previous_owner) in followers[..3].iter().zip(spares(&grid)) {
+            let slots = &mut grid.map.supernodes.get_mut(&prefix).unwrap().slots;
+            slots[usize::from(index)].previous_owners.push(previous_owner);
+            first_survey(&mut grid).superseded.extend(are_superseded.then_some((index, previous_owner)));
+        }
+        let (index, slow) = followers[3];
+        grid.end_terms([(prefix, Cause { slow: vec![index], ..Cause::default() })]);
+        assert_eq!(grid.first().slots[usize::from(index)].owner.node != slow, are_superseded);
     }
 }
