@@ -17,10 +17,16 @@ acknowledged one, and that disk must still heal lost blocks. This way a false al
 `r20-a-returning-disk-sets-nothing-aside`. On real processes, the tester's three cases that destroyed backups now end with
 `recover.py` giving all ten back, byte for byte. The random runs have no fault that takes a grid back in time.
 
-**Cost.** A map without cuts is encoded as before. A cut takes some 15 bytes in every later map and delta, for good, and programs from
+**Cost.** A map without cuts is encoded as before. A cut takes some 25 bytes in every later map and delta, for good, and programs from
 before this change cannot decode such a map. A disk that sets its files aside makes a link and a sync for each, and takes part in no new
 term meanwhile. The space stays in use until the operator deletes the folder. If links or copies fail, so does the disk. A disk whose saved
 map has rotted knows of no cut, and so, in a grid that has one, sets its files aside needlessly.
+
+**Attacked.** A tester, on real processes, had both sides of a grid cut the same term at the same place. The returning disks took the
+other side's cut for their own, and were swept. So they were if the stale side knew an earlier cut, and so recorded none for a term that
+was read-only. A cut now names its author, and only that author's read-only terms add none. The test is `r20_disks_keep_their_later_backups_though…`,
+for the first case. The tester also found that a node kept the folder's files open, so that deleting it freed no space. They are closed
+now, which only the tester's script has checked.
 
 **Still open.**
 

@@ -258,6 +258,10 @@ impl Files for Folder {
         *self.sync_failure.lock() = None;
     }
 
+    fn close(&self, name: &str) {
+        drop(self.open.take(name));
+    }
+
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
         self.check_root()?;
         let _names = self.names.read();

@@ -50,6 +50,9 @@ pub trait Files: Send + Sync {
     /// Drops the file from the cache, so that the next reads show what the device holds. It may sync the file first.
     fn evict(&self, _name: &str) {}
 
+    /// Lets go of a file that has been synced, and that nobody is using.
+    fn close(&self, _name: &str) {}
+
     /// Reads many byte ranges, in whatever way suits the disk, and sets the `outcome` of each. The ranges of a file
     /// must be sorted by offset. Returns the number of device reads, which excludes cache hits.
     fn read_scattered(&self, files: &mut [(String, Vec<Stretch>)], _reach: Reach) -> usize {

@@ -113,6 +113,8 @@ pub struct Cut {
     pub prefix: Prefix,
     /// Up to here, every acknowledged batch has been kept.
     pub after: Position,
+    /// The author of the map that recorded it. Two branches of a grid may cut at the same place, and go different ways.
+    pub author: u64,
 }
 
 impl Cut {

@@ -45,7 +45,10 @@ impl Volume {
             kept.chunks(16).try_for_each(|paths| files.sync_together(paths))?;
             let identity = format!("{folder}/{}", FileName::Identity);
             self.keep_as(files, FileName::Identity, &identity)?;
-            files.sync_if_there(&identity)
+            files.sync_if_there(&identity)?;
+            // Otherwise the operator would free no space by deleting the folder.
+            kept.iter().chain([&identity]).for_each(|path| files.close(path));
+            Ok(())
         })?;
         self.measure_space();
         Ok(folder)

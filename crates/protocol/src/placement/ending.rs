@@ -66,7 +66,11 @@ impl Ending {
     pub fn cut(&self, map: &Map, supernode: &Supernode, answers: &[Fenced]) -> Option<Cut> {
         // A term that lacks a peer takes no batches. Any number of them may follow a cut, and add nothing to it.
         let is_read_only = supernode.slots.iter().any(|slot| slot.mount.is_none());
-        let is_last = |cut: &Cut| cut.prefix.covers(supernode.prefix) && cut.after.term >= self.start.term;
+        // But another branch may know an earlier author's cut too, and have gone on from this term.
+        let author = map.lineage.author;
+        let is_last = |cut: &Cut| {
+            cut.author == author && cut.prefix.covers(supernode.prefix) && cut.after.term >= self.start.term
+        };
         if answers.len() >= self.quorum || (is_read_only && map.cuts.iter().any(is_last)) {
             return None;
         }
@@ -75,7 +79,7 @@ impl Ending {
             true => closing_position(self.term),
             false => answers.iter().map(|it| it.last).fold(Position { term: self.term, number: 0 }, Position::max),
         };
-        Some(Cut { prefix: supernode.prefix, after })
+        Some(Cut { prefix: supernode.prefix, after, author })
     }
 
     /// Whether the term may end without what some disks could not read. The others must outnumber the disks that may

@@ -82,6 +82,37 @@ fn r20_disks_that_a_forced_rebuild_passed_over_keep_the_backups_of_their_later_t
 }
 
 #[test]
+fn r20_disks_keep_their_later_backups_though_both_sides_have_cut_the_same_term() {
+    let (grid, early) = grid_of(12);
+    let peers = grid.peers();
+    let (first, stale) = peers.split_at(8);
+    grid.expect_losses(true);
+    grid.strike(&peers, ProcessFault::PowerOff);
+    grid.revive(first);
+    grid.wait(A_WHILE);
+    grid.forget_accepting_loss(stale);
+    stale.iter().for_each(|_| grid.add_node());
+    grid.wait(A_WHILE);
+    grid.expect_cut_off("monday");
+    let monday = grid.data(20_000);
+    grid.back_up("monday", &monday);
+    grid.wait(A_WHILE);
+
+    let others = grid.peers();
+    grid.strike(&others, ProcessFault::PowerOff);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    grid.lose_registry();
+    grid.revive(stale);
+    grid.wait(Duration::from_secs(1));
+    grid.finish(grid.begin_forced_rebuild()).unwrap();
+    grid.revive(&grid.coordinators());
+    go_on_without(&grid, first);
+    grid.settle();
+    assert_eq!(grid.read(&early), Ok(()));
+    assert_eq!(grid.inspect_set_aside().map(|(folders, kept)| (folders, kept.roots)), Some((8, 2)));
+}
+
+#[test]
 fn r20_disks_that_return_with_nothing_more_than_the_grid_has_set_nothing_aside() {
     for do_all_restart in [false, true] {
         let (grid, early) = grid_of(12);
