@@ -20,4 +20,5 @@ owner that names it does not count then, so a query may have to be retried.
 the protocol's version stays: older programs ignore the field.
 
 **Left.** A gateway that can tell neither the leader nor four owners, within half a second, has cut itself off from nearly all
-the supernode. What it could not read is then found by the next read or scrub, like any rot that nobody has met.
+the supernode. What it could not read is then found by the next read or scrub, like any rot that nobody has met. Until then a new backup
+can rely on it. The expected failure is `tools/sim/tests/known_issues/failed_read_that_no_peer_hears_of.rs`.

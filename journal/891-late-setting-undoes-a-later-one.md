@@ -14,4 +14,5 @@ changed, and a coordinator that takes over refuses all old requests.
 
 **Cost.** One more call for each of these commands, and a retry if two race. An older gateway or coordinator refuses the new command.
 
-**Left.** The public API still takes `set_budget` and `set_placement`, without that protection. The `.proto` says so.
+**Left.** The public API still takes `set_budget` and `set_placement`, without that protection. The `.proto` says so. The expected
+failure is `tools/sim/tests/known_issues/late_setting_through_the_api.rs`.

@@ -7,7 +7,7 @@ called all whole, although one version was still listed whose blocks were gone. 
 
 The same tester then found it with the registry intact. The one survivor of 12 ran on an old copy of its disk, and the other 11 were given up.
 When they returned, all that was newer than the copy was deleted from them. With an old copy of the registry in the place of `--force`, `verify`
-called whole backups broken, and nothing was deleted within a minute.
+called whole backups broken, and nothing was deleted within a minute. That case is still open ([945](945-old-registry-copy-makes-a-second-grid.md)).
 
 **Cause.** A term that is ended with under 9 real answers may lose acknowledged batches, and nothing records that. Disks that are given up count as fenced, and as bound to the coordinator. So the forced branch continues a term that had long been
 ended, and may be confirmed. Both branches have then continued one supernode, which R8 assumes cannot happen. The forced one has the
@@ -23,3 +23,5 @@ The guide and `node forget` no longer promise that such drives are safe, and say
 
 **Test.** `tools/known-issues/operations/forced-rebuild-and-forget-destroy-returning-disks.py` and
 `old-copy-and-forget-destroy-returning-disks.py` beside it, which are expected to fail.
+
+**Cost.** None here. 940 has that of its fix.

@@ -431,6 +431,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 935 [A hung or full disk got no stand-in while a slot moved](935-a-hung-or-full-disk-gets-no-stand-in-during-a-move.md)
 - 936 [A disk that failed to cut a log was never mounted again](936-a-failed-cut-is-never-remounted.md)
 - 940 [Returning disks were swept of the backups that the grid had gone on without (partly open)](940-returning-disks-set-cut-off-backups-aside.md)
+- 945 [After an old copy of the registry, returning nodes answer as a second grid (still open)](945-old-registry-copy-makes-a-second-grid.md)
+- 946 [Returning disks keep the chains of a later split (still open)](946-returning-disks-keep-chains-of-a-later-split.md)
 - 570 [Unchanged data in a supernode that is down (still open)](570-unchanged-data-in-a-dead-supernode.md)
 - 530 [one-disk-stands-in-twice](530-one-disk-stands-in-twice.md)
 - 531 [a-failover-throws-coded-writes-away](531-a-failover-throws-coded-writes-away.md)

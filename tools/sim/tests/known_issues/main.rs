@@ -3,7 +3,9 @@
 mod all_drives_are_wiped;
 mod copy_on_write_file_systems_kept_full;
 mod failed_read_that_no_disk_can_note;
+mod failed_read_that_no_peer_hears_of;
 mod key_in_doubt_without_a_coordinator;
+mod late_setting_through_the_api;
 mod leader_that_is_slow_only_to_read;
 mod lost_blocks_keep_disks_full;
 mod overload_with_another_seed;
