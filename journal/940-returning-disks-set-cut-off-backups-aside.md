@@ -36,5 +36,5 @@ now, which only the tester's script has checked.
 - If the returning side has the higher terms, a later `rebuild` prefers it. What the stale side has acknowledged meanwhile is then not set
   aside, since its disks know the cut. This comes from reading the code, and has no test.
 - A disk sets nothing aside until its node accepts a map with the cut. After an old copy of the registry it may never do so, though the
-  documents at first promised that, and `node forget` still does ([945](945-old-registry-copy-makes-a-second-grid.md)). So the guide again says to copy such disks first.
+  documents at first promised that, and so did `node forget` ([945](945-old-registry-copy-makes-a-second-grid.md)). So the guide again says to copy such disks first.
 - The chains of supernodes that split on the returning side stay, and the grid does not settle ([946](946-returning-disks-keep-chains-of-a-later-split.md)).

@@ -16,8 +16,7 @@ Nothing was deleted in either case. Nobody went on to the `rebuild` that would f
 the returning nodes never accept the map with the cut, and nine of them still confirm their own term.
 
 **No fix was tried.** It was found too late for a change to the rules for generations to be tested. The README, the guide and 940 no longer promise
-that files are set aside here, and the guide says to copy the disks first. That is a warning, and no fix. The message of `node forget` still
-makes that promise.
+that files are set aside here, and the guide and `node forget` say to copy the disks first. That is a warning, and no fix.
 
 **Tests.** `tools/known-issues/operations/old-registry-copy-makes-a-second-grid.py` and `old-registry-copy-makes-verify-condemn.py` beside it,
 which are expected to fail. The `put` that cannot be read back has no test.

@@ -167,8 +167,7 @@ async fn forget(client: &Client, name: String, accept_data_loss: bool) -> anyhow
             "Gave up {what}. Some blocks of {} may be unreadable; `gridvault verify` names the backups affected. \
              Keep the disks: if they ever work again, in any node, the grid repairs those blocks from them. \
              But if the grid has gone back in time, by a forced rebuild or an old copy of a disk or of the registry, \
-             it will not list their newer backups. Each such disk keeps those in its folder `set-aside`, for the \
-             recovery tool.",
+             copy them before any node starts on them: it will not list their newer backups, and may delete them.",
             supernodes(unreadable_supernodes)
         )),
     }
