@@ -27,5 +27,5 @@ change had only led the test around the patched line. Each is caught again. No t
 
 The test of fills without room found a small flaw, which is left open. A fill checks for room by the container's length. If
 a term's unconfirmed last batch is all that its container holds, that length is 0, so a disk with no room fetches the batch
-at each try, and only then refuses it. That wastes traffic until there is room, and harms no data. To see it, leave the
-backup out of `grid_with_spares` in `tools/sim/tests/full.rs`.
+at each try, and only then refuses it. That wastes traffic until there is room, and harms no data. See
+[952](952-a-last-batch-is-fetched-without-room.md).

@@ -224,7 +224,7 @@ fn a_bitmap_never_builds_on_a_clone_whose_number_follows_the_time() {
         back_up(&grid, "", &format!("{series}/20300110{clone}"), "--checkpoint c");
         grid.shell("cp template.qcow2 disk.qcow2").succeeds();
         assert!(back_up(&grid, "-B c", &format!("{series}/20300110{own}"), "--bitmap c").1, "{own}");
-        // It finds its own checkpoint, though the clone's backup is the latest.
+        // It builds on the backup that `--base` names, though the clone's is the latest.
         back_up(&grid, "", &format!("{series}/20300111{own}"), "--checkpoint c");
         back_up(&grid, "", &format!("{series}/20300112{clone}"), "");
         let flags = format!("--bitmap c --base {series}/20300111{own}");
