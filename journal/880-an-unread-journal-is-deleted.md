@@ -28,5 +28,6 @@ rest of the file to read, so the blocks before that page stayed "lost" until a r
 `r11_the_fragments_before_a_sector_that_stays_bad…`.
 
 **Left.** Where a container's bad sector was in the way, all the rest of that file must read, or the node be restarted. `inspect` and `recover.py` do not look into such a file, so a node must mount the disk first. Fragments that lie behind a
-sector that never reads again are not taken back. A node without an identity that has a saved map asks the holders in that,
+sector that never reads again are not taken back (the expected failure is `tools/sim/tests/known_issues/fragments_behind_a_bad_sector.rs`).
+A node without an identity that has a saved map asks the holders in that,
 however old it is; a new id destroys no fragment.

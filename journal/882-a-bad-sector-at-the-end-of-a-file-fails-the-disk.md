@@ -17,4 +17,5 @@ reaches the same code for the saved map or a segment.
 **Cost.** None while writes succeed. No format changes. The disk is failed for some seconds.
 
 **Left.** It stays failed, until the errors pass, while four or more disks of a supernode are like that or down, while no
-coordinator runs, and if it has no room for the copy.
+coordinator runs, and if it has no room for the copy. The first has an expected failure,
+`tools/sim/tests/known_issues/four_disks_that_cannot_append.rs`.

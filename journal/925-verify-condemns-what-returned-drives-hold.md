@@ -19,4 +19,5 @@ coordinator, both before and after it is missed. The pause has no test.
 prints no list.
 
 **Left.** The pause is a guess, and a drive that takes longer to mount or to be taken in is still missed. `verify KEY` and `get` say what
-can be read at that moment. The cure would be a gateway that knows of drives which have yet to be taken in.
+can be read at that moment. The cure would be a gateway that knows of drives which have yet to be taken in. The expected failure, for `verify KEY`, is
+`tools/known-issues/operations/verify-of-a-key-condemns-what-returned-drives-hold.py`.

@@ -13,4 +13,5 @@ blocks. Once four nodes were lost, a `put` of 64 MiB to that key had not ended a
 
 The same tester found two sentences of `docs/security.md` about the audit log too strong, and they are corrected. Nor can the tombstone of
 [841](841-killed-put-leaves-a-bucket-without-settings.md) tell an S3 object from a root whose writer has forged that metadata. Such a key brings
-the bucket's old settings back, with any default retention. That is still open: no fix was tried, and it has no test.
+the bucket's old settings back, with any default retention. That is still open: no fix was tried. The expected failure is
+`tools/known-issues/client/forged-s3-metadata-revives-a-bucket.sh`.

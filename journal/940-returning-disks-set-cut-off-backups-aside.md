@@ -32,9 +32,12 @@ now, which only the tester's script has checked.
 
 - The grid does not take those backups in, and neither `status` nor `verify` mentions them. The two scripts of 926 ask for them with
   `get`, and so are still expected to fail.
-- Such a backup may have blocks in a supernode that was not cut. On disks that set nothing aside, garbage collection may free those.
+- Such a backup may have blocks in a supernode that was not cut. On disks that set nothing aside, garbage collection may free those. The
+  expected failure is `tools/sim/tests/known_issues/set_aside_backup_loses_blocks_elsewhere.rs`.
 - If the returning side has the higher terms, a later `rebuild` prefers it. What the stale side has acknowledged meanwhile is then not set
-  aside, since its disks know the cut. This comes from reading the code, and has no test.
+  aside, since its disks know the cut. A review of the code found this, and the simulator confirms it after an old copy of the registry:
+  the stale side's disks are emptied, and the grid says that it is healthy. The expected failure is
+  `tools/sim/tests/known_issues/rebuild_prefers_the_side_that_returns.rs`.
 - A disk sets nothing aside until its node accepts a map with the cut. After an old copy of the registry it may never do so, though the
   documents at first promised that, and so did `node forget` ([945](945-old-registry-copy-makes-a-second-grid.md)). So the guide again says to copy such disks first.
 - The chains of supernodes that split on the returning side stay, and the grid does not settle ([946](946-returning-disks-keep-chains-of-a-later-split.md)).
