@@ -1,6 +1,7 @@
 //! Scenarios that show the README's known issues, and so are expected to fail. `scripts/check/known-issues` runs them.
 
 mod all_drives_are_wiped;
+mod collection_stops_after_going_back_in_time;
 mod copy_on_write_file_systems_kept_full;
 mod failed_read_that_no_disk_can_note;
 mod failed_read_that_no_peer_hears_of;
