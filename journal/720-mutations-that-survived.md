@@ -29,3 +29,7 @@ The test of fills without room found a small flaw, which is left open. A fill ch
 a term's unconfirmed last batch is all that its container holds, that length is 0, so a disk with no room fetches the batch
 at each try, and only then refuses it. That wastes traffic until there is room, and harms no data. See
 [952](952-a-last-batch-is-fetched-without-room.md).
+
+`a-hard-link-that-is-out-of-sight-is-let-go` survived too, since its test moved the link while all of an overlay's files still counted as
+old. It is caught by `such_a_link_is_not_lost_if_it_begins_to_move_once…`. That also showed that the overlay tests' script could stumble
+over the line of a missing file, which has no size. Such a line now counts as no file.

@@ -39,7 +39,7 @@ for night in range(40):
         print("more", file=open(at(n), "a"))
         time.sleep(0.0005)
     files = lambda: subprocess.check_output([program, "files", f"night{night}", "--json"]).splitlines()
-    is_it = lambda line: b"ledger" in line or b"first" in line and json.loads(line)["bytes"] == 0
+    is_it = lambda line: b"ledger" in line or b"first" in line and json.loads(line).get("bytes") == 0
     if backup.returncode == 0 and not any(map(is_it, files())):
         print(f"backup {night + 1} exited 0 without the file")
         sys.exit(1)

@@ -242,7 +242,7 @@ for night in range(20):
         step(n)
         time.sleep(0.0005)
     listed = subprocess.run(["gridvault", "files", f"night{night}", "--json"], capture_output=True).stdout.splitlines()
-    has_it = any(b"ledger" in line or b"first" in line and json.loads(line)["bytes"] == 0 for line in listed)
+    has_it = any(b"ledger" in line or b"first" in line and json.loads(line).get("bytes") == 0 for line in listed)
     outcomes.add("incomplete" if backup.returncode else "whole" if has_it else "lacking")
     subprocess.check_call(["umount", "in"])
 "#;
@@ -293,6 +293,31 @@ def step(n):
     while backup.poll() is None and not is_watching(): os.utime("in/z")
     os.rename("in/z/z/z/first", at(1))
     open("in/z/z/z/first", "w").write("another")
+    subprocess.check_call("mount -o remount in", shell=True)"#;
+    assert_prints(&format!("{}\ngrep lacking outcomes || echo never", nights_on_an_overlay(step)), "never");
+}
+
+/// A queue keeps the scans going, and the link stays put until one of them has seen all moves.
+#[test]
+fn such_a_link_is_not_lost_if_it_begins_to_move_once_new_files_are_no_longer_followed() {
+    let step = r#"
+os.rename("disk/lower/a/ledger0", "disk/lower/first")
+os.link("disk/lower/first", "disk/outside")
+at = lambda n: f"in/{['a', 'z/z/z'][n % 2]}/ledger{n}"
+jobs = itertools.count()
+def churn():
+    open(f"in/job{night}-{(job := next(jobs))}", "w").close()
+    if os.path.exists(old := f"in/job{night}-{job - 5}"): os.unlink(old)
+    time.sleep(0.0005)
+def is_watching():
+    try: return any("inotify" in os.readlink(it) for it in glob.glob(f"/proc/{backup.pid}/fd/*"))
+    except OSError: return False
+def step(n):
+    if n > 0: return os.rename(at(n), at(n + 1))
+    while backup.poll() is None and not is_watching(): churn()
+    for _ in range(10 * night): churn()
+    os.rename("in/first", at(1))
+    open("in/first", "w").write("another")
     subprocess.check_call("mount -o remount in", shell=True)"#;
     assert_prints(&format!("{}\ngrep lacking outcomes || echo never", nights_on_an_overlay(step)), "never");
 }
