@@ -10,7 +10,7 @@ owners that are down.
 **Fix.** It is also made for an owner that hangs, is cut off or is full, if no such owner and no dead one is then left. The
 stand-in must be as fit as any other for such a disk. The old owner stays a previous owner, and the order of fills and the rule
 of 870 apply as before, so each block keeps its fragments on 12 nodes. An owner that is merely slow stays. So does a full one
-while three other slots are behind, which is an open bug ([950](950-a-full-disk-stops-backups-while-three-slots-catch-up.md)).
+while three other slots are behind, which has been mended since ([950](950-a-full-disk-stops-backups-while-three-slots-catch-up.md)).
 
 **Tests.** `r12_a_previous_owner_stands_in_for_a_disk_that_hangs_or_is_full` and `r12_two_moves_do_not_wait_for_ever…` in
 `tools/sim/tests/terms/sparing.rs`, which also restore without three nodes; `r12_a_previous_owner_takes_a_second_slot_only…`;

@@ -434,7 +434,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 945 [After an old copy of the registry, returning nodes answer as a second grid (still open)](945-old-registry-copy-makes-a-second-grid.md)
 - 946 [Returning disks keep the chains of a later split (still open)](946-returning-disks-keep-chains-of-a-later-split.md)
 - 947 [Garbage collection stops after one supernode has gone back in time (still open)](947-collection-stops-after-going-back-in-time.md)
-- 950 [One full disk stops all backups while three other slots catch up (still open)](950-a-full-disk-stops-backups-while-three-slots-catch-up.md)
+- 950 [One full disk stops all backups while three other slots catch up](950-a-full-disk-stops-backups-while-three-slots-catch-up.md)
 - 951 [A hung disk stops all backups while the only spare is on probation (still open)](951-a-hung-disk-waits-for-the-spares-probation.md)
 - 952 [A disk with no room fetches a last batch at each try (still open)](952-a-last-batch-is-fetched-without-room.md)
 - 570 [Unchanged data in a supernode that is down (still open)](570-unchanged-data-in-a-dead-supernode.md)

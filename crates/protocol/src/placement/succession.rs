@@ -463,8 +463,10 @@ impl Draft<'_> {
         let is_behind = |at: &usize| self.health_view.may_lack_fragments(&self.next, *at);
         let behind = (0..SLOTS).filter(is_behind).count();
         // Keep a slow owner if 3 slots are already behind, since no redundancy is left. One that is unreachable or
-        // hangs is replaced regardless: it would block all writes, and it keeps what it has as a previous owner.
-        if behind >= SLOTS - QUORUM && !is_behind(&index) && !self.is_unreached(index) {
+        // hangs is replaced regardless: it would block all writes, and it keeps what it has as a previous owner. So is
+        // one of a few that are full.
+        let is_in_the_way = self.is_unreached(index) || (report.full && !self.are_many_full());
+        if behind >= SLOTS - QUORUM && !is_behind(&index) && !is_in_the_way {
             return;
         }
         let bytes = self.health_view.slot_bytes(self.next.prefix);
@@ -500,10 +502,13 @@ impl Draft<'_> {
     }
 
     /// Whether more owners are full than can have stand-ins at once.
-    fn needs_moves_to_write(&self) -> bool {
+    fn are_many_full(&self) -> bool {
         let owners = self.ended.slots.iter().filter_map(|slot| self.health_view.disk(slot.owner));
         owners.filter(|disk| disk.full).count() > SLOTS - QUORUM
-            && !self.health_view.may_have_lost_blocks(self.map, self.ended)
+    }
+
+    fn needs_moves_to_write(&self) -> bool {
+        self.are_many_full() && !self.health_view.may_have_lost_blocks(self.map, self.ended)
     }
 
     fn stand_in(&mut self, index: usize, to: Holder, expected_back: bool) {

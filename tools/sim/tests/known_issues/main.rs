@@ -7,7 +7,6 @@ mod failed_read_that_no_disk_can_note;
 mod failed_read_that_no_peer_hears_of;
 mod four_disks_that_cannot_append;
 mod fragments_behind_a_bad_sector;
-mod full_disk_while_three_slots_catch_up;
 mod hung_disk_and_a_spare_on_probation;
 mod key_in_doubt_without_a_coordinator;
 mod last_batch_is_fetched_without_room;

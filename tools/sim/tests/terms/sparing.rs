@@ -213,3 +213,29 @@ fn r12_two_moves_do_not_wait_for_ever_behind_a_disk_that_hangs_or_is_full() {
         assert_goes_on_without(&grid, &[newcomer], fault, &ledger, &peers[2..5]);
     }
 }
+
+/// Nodes restart one at a time, and have yet to fetch what they missed. Then another program fills a further disk.
+fn back_up_beside_a_full_disk(restarts: usize) -> Result<(), String> {
+    let grid = SimGrid::new(7, Shape { nodes: 13, ..Shape::default() });
+    grid.back_up("monday", &grid.data(20_000));
+    grid.settle();
+    let peers = grid.peers();
+    // As if there were hours of catching up to do.
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    for node in peers[1..=restarts].chunks(1) {
+        grid.strike(node, ProcessFault::Kill);
+        grid.back_up(&format!("without {}", node[0]), &grid.data(20_000));
+        grid.revive(node);
+        grid.wait(Duration::from_secs(20));
+        assert_eq!(grid.peers(), peers, "the node was to get its slot back");
+    }
+    grid.inject_disk_fault(&peers[8..9], DiskFault::KeptFull);
+    grid.wait(Duration::from_secs(60));
+    grid.try_back_up("tuesday", &grid.data(20_000)).map(drop).map_err(|error| error.to_string())
+}
+
+#[test]
+fn backups_go_on_though_a_disk_is_full_while_three_slots_catch_up() {
+    assert_eq!(back_up_beside_a_full_disk(2), Ok(()), "even while only two slots catch up");
+    assert_eq!(back_up_beside_a_full_disk(3), Ok(()));
+}
