@@ -437,6 +437,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 950 [One full disk stops all backups while three other slots catch up](950-a-full-disk-stops-backups-while-three-slots-catch-up.md)
 - 951 [A hung disk stops all backups while the only spare is on probation (still open)](951-a-hung-disk-waits-for-the-spares-probation.md)
 - 952 [A disk with no room fetches a last batch at each try (still open)](952-a-last-batch-is-fetched-without-room.md)
+- 953 [A grid of slow machines did not settle (still open)](953-a-slow-grid-does-not-settle.md)
 - 570 [Unchanged data in a supernode that is down (still open)](570-unchanged-data-in-a-dead-supernode.md)
 - 530 [one-disk-stands-in-twice](530-one-disk-stands-in-twice.md)
 - 531 [a-failover-throws-coded-writes-away](531-a-failover-throws-coded-writes-away.md)

@@ -19,4 +19,5 @@ mod rebuild_prefers_the_side_that_returns;
 mod restarts_hold_up_the_mending_of_rot;
 mod restores_at_a_lossy_gateway;
 mod set_aside_backup_loses_blocks_elsewhere;
+mod slow_grid_that_does_not_settle;
 mod unchanged_data_in_a_dead_supernode;
