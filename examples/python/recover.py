@@ -205,7 +205,7 @@ class Grid:
         self.roots, self.children, self.locations = set(), {}, collections.defaultdict(list)
         self.containers = collections.defaultdict(list)
         for disk in map(Disk, folders):
-            if any(identity["format"] not in (5, 6, 7, 8, 9) for identity in disk.decode("identity", "Identity")):
+            if any(identity["format"] not in (5, 6, 7, 8, 9, 10) for identity in disk.decode("identity", "Identity")):
                 sys.exit(f"{disk.folder} is of another format")
             # Recovery needs neither file. They are decoded only to check that their documented layouts are right.
             disk.decode("map", "Map", "MapDelta"), disk.decode("generation", "Generation")

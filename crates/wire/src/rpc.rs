@@ -7,7 +7,7 @@ use gridvault_platform::{Lane, MAX_MESSAGE_BYTES, Network};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The version of the peer protocol. Raise it with every change to a message that an older process would misread.
-pub const VERSION: u8 = 9;
+pub const VERSION: u8 = 10;
 
 pub trait Request: Serialize + DeserializeOwned + Send + Sync {
     const KIND: u8;
