@@ -1,4 +1,4 @@
-"""Runs the reproductions that the README's "Known issues" links to. Start it through scripts/check/known-issues.
+"""Runs the reproductions that docs/known-issues.md links to. Start it through scripts/check/known-issues.
 
 A script here exits with 1 while its bug is there, 0 once it is gone, and 2 if it could not set up. A scenario in the
 simulator's `known_issues` is an ignored test, which fails while its bug is there.
@@ -23,8 +23,8 @@ CONFINED = ["unshare", "--net", "--pid", "--fork", "--mount-proc", "--kill-child
 
 
 def listed():
-    section = re.search(r"^## Known issues\n(.*?)^## ", Path("README.md").read_text(), re.MULTILINE | re.DOTALL)[1]
-    return [Path(link) for link in re.findall(rf"\]\(((?:{SCRIPTS}|{SCENARIOS})/[^)]+\.(?:sh|py|rs))\)", section)]
+    page = Path("docs/known-issues.md").read_text()
+    return [Path(link) for link in re.findall(rf"\]\(\.\./((?:{SCRIPTS}|{SCENARIOS})/[^)]+\.(?:sh|py|rs))\)", page)]
 
 
 def build():
@@ -67,7 +67,7 @@ def report(case):
 cases = listed()
 present = {path for top in (SCRIPTS, SCENARIOS) for path in top.rglob("*.*") if path.suffix in (".sh", ".py", ".rs")}
 if unlisted := sorted(str(path) for path in present - set(cases) if path.name not in SHARED_CODE):
-    sys.exit(f"The README's known issues lack {', '.join(unlisted)}")
+    sys.exit(f"docs/known-issues.md lacks {', '.join(unlisted)}")
 names = {name.replace("_", "-") for name in sys.argv[1:]}
 if unknown := names - {case.stem.replace("_", "-") for case in cases}:
     sys.exit(f"There is no known issue named {', '.join(sorted(unknown))}")

@@ -4,10 +4,11 @@ use std::{fs, path::Path, process::Command};
 
 #[test]
 fn a_real_grid_keeps_its_promises_under_load_and_faults() {
-    // Cargo builds only this package's own program for its tests.
+    // Cargo builds only this package's own program for its tests. Building `gridvault` for its own tests gives the very
+    // program that they may be running now, and not one with other features in its place.
     let checker = Path::new(env!("CARGO_BIN_EXE_gridvault-faults"));
     let mut build = Command::new(env!("CARGO"));
-    build.args(["build", "--quiet", "--workspace", "--bin", "gridvault"]);
+    build.args(["build", "--quiet", "--workspace", "--test", "grid"]);
     build.args(checker.parent().is_some_and(|folder| folder.ends_with("release")).then_some("--release"));
     assert!(build.status().unwrap().success());
 

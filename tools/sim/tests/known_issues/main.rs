@@ -1,4 +1,4 @@
-//! Scenarios that show the README's known issues, and so are expected to fail. `scripts/check/known-issues` runs them.
+//! Scenarios that show the bugs of docs/known-issues.md, and so are expected to fail. `scripts/check/known-issues` runs them.
 
 mod all_drives_are_wiped;
 mod collection_stops_after_going_back_in_time;

@@ -32,7 +32,7 @@ pub const MIB: u64 = 1 << 20;
 const BINARY: &str = env!("CARGO_BIN_EXE_gridvault");
 /// Only there to turn a hang into a failure. No test is about speed.
 pub const TIMEOUT: Duration = Duration::from_secs(300);
-const CORES_FOR_A_GRID: usize = 8;
+const CORES_FOR_A_GRID: usize = 4;
 
 /// Streams with different numbers have nothing in common.
 pub fn recipe(client: u64, bytes: u64) -> Recipe {
