@@ -38,7 +38,7 @@ nights, so it was not kept.
 
 ## What is still worse
 
-These are from the second series, at 2018640. [performance.md](../docs/performance.md#before-and-after-bases-and-bundles)
+These are from the second series, at 2018640. [performance.md](1154-performance-up-to-0.1.0.md#before-and-after-bases-and-bundles)
 has a later one, at 182b6408.
 
 - Later nights cost the clients a tenth more CPU.

@@ -4,7 +4,7 @@ One file for each decision: the problem, the options with their numbers and comm
 Entries are numbered in the order in which they were written, and grouped here by subject. An entry tells of the code as
 it was then, in [the words of the time](#old-words); a figure that names no commit is as of the one that added it. If a
 decision was later overturned, a note under the entry's heading says what replaced it. [docs/](../docs) tells of the
-code as it is.
+code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bugs are still open.
 
 ## Workload and baseline
 
@@ -87,6 +87,7 @@ code as it is.
 - 137 [What lookups wait behind](137-what-lookups-wait-behind.md)
 - 103 [Removing the beat](103-removing-the-beat.md)
 - 143 [The grid's cost in a later night](143-the-grids-cost-in-a-later-night.md)
+- 1154 [Performance, as measured up to 0.1.0](1154-performance-up-to-0.1.0.md)
 
 ## Scale
 
@@ -109,6 +110,7 @@ code as it is.
 - 131 [Where a failover's seconds went](131-where-a-failovers-seconds-went.md)
 - 132 [A slightly smaller detector](132-a-smaller-detector.md)
 - 133 [Failures under load, on separate machines](133-failures-on-separate-machines.md)
+- 1155 [Scale, as measured up to 0.1.0](1155-scale-up-to-0.1.0.md)
 
 ## Access, operation and clients
 
@@ -131,6 +133,8 @@ code as it is.
 - 075 [Bounding the idempotency records of refused requests](075-idempotency-records.md)
 - 081 [Denial of service through retention locks](081-denial-of-service-through-locks.md)
 - 086 [What an `append` token may protect](086-what-an-append-token-may-protect.md)
+- 1151 [One block format for deltas and secrets: the packed leaf](1151-the-packed-leaf.md)
+- 1152 [The changes from 61067e5 to 0.1.0](1152-changes-before-0.1.0.md)
 
 ## Testing
 
@@ -154,6 +158,7 @@ code as it is.
 - 085 [Evidence about unconfirmed blocks](085-evidence-about-unconfirmed-blocks.md)
 - 105 [Queues in the simulator](105-queues-in-the-simulator.md)
 - 106 [Overload on separate machines, and a cheaper flush](106-overload-on-separate-machines.md)
+- 1153 [Runs of the fault tests up to 0.1.0](1153-runs-of-the-fault-tests-before-0.1.0.md)
 
 ## Code review and terminology
 
@@ -170,17 +175,43 @@ code as it is.
 - 112 [libnbd, loaded at run time](112-libnbd-loaded-at-run-time.md)
 - 113 [Leaving the page cache alone](113-leaving-the-page-cache-alone.md)
 
-## Bugs found at d86f5c5
+## Bugs: terms, failover and the registry
 
-One entry for each bug: how it showed, its cause, the fix, its test and its cost.
-
-- 153 [Open bugs as expected failures](153-open-bugs-as-expected-failures.md)
-- 154 [s3-write-wipes-backup-history](154-s3-write-wipes-backup-history.md)
-- 155 [retried-null-delete-deletes-another](155-retried-null-delete-deletes-another.md)
-- 156 [self-copy-undoes-newer-put](156-self-copy-undoes-newer-put.md)
-- 157 [ended-upload-still-commits](157-ended-upload-still-commits.md)
-- 158 [overload-tests-fail-with-other-seeds](158-overload-tests-fail-with-other-seeds.md)
 - 160 [A handover after a rescued split cut the log](160-handover-after-rescued-split-cuts-the-log.md)
+- 300 [large-writes-crowd-out-small-backups-after-a-failover](300-large-writes-crowd-out-small-backups-after-a-failover.md)
+- 360 [A second grid answered for the first](360-second-grid-answers-for-the-first.md)
+- 365 [A full etcd stopped the coordinators in silence](365-full-etcd-stops-the-coordinators-in-silence.md)
+- 425 [A coordinator that missed three nodes stopped all backups](425-coordinator-that-misses-three-nodes-stops-all-backups.md)
+- 426 [With 12 nodes up, the only spare one was barred](426-spare-node-is-barred.md)
+- 531 [a-failover-throws-coded-writes-away](531-a-failover-throws-coded-writes-away.md)
+- 532 [a-busy-gateway-codes-for-everyone](532-a-busy-gateway-codes-for-everyone.md)
+- 560 [A node that returned behind a broken link did not rejoin](560-node-returns-behind-a-broken-link.md)
+- 561 [A failover dropped a peer that only the coordinator missed](561-failover-drops-a-peer-that-only-the-coordinator-misses.md)
+- 562 [A stranger answered a dead node's pings](562-stranger-answers-a-dead-nodes-pings.md)
+- 566 [A node that passed only small packets stalled writes again and again](566-small-packets-stall-writes-after-each-probation.md)
+- 567 [A write to a stalled grid never timed out](567-stalled-write-never-times-out.md)
+- 568 [A disk that is slow only to read](568-disk-that-is-slow-only-to-read.md)
+- 569 [A grid whose drives are all wiped takes no backup again](569-all-drives-are-wiped.md)
+- 603 [Nodes that could not call stalled writes again and again](603-nodes-that-cannot-call-stall-writes-again.md)
+- 682 [A node that could not call deposed one leader after another](682-a-node-that-cannot-call-deposes-leaders.md)
+- 690 [A rebuild by root left a registry that the coordinator could not read](690-rebuild-as-root-locks-the-coordinator-out.md)
+- 721 [A power cut and a lost registry can undo a setting](721-power-cut-undoes-a-setting.md)
+- 813 [A hung disk was not replaced while three slots were behind](813-hung-disk-is-never-replaced.md)
+- 870 [Twelve fragments were left on eleven nodes](870-twelve-fragments-on-eleven-nodes.md)
+- 891 [A late copy of a setting undid a later one](891-late-setting-undoes-a-later-one.md)
+- 901 [A rebuild in a group's folder locked the coordinator out](901-rebuild-in-a-groups-folder.md)
+- 926 [After `rebuild --force` and `forget`, returning nodes lose their newer backups (see 940)](926-forced-rebuild-and-forget-destroy-returning-disks.md)
+- 935 [A hung or full disk got no stand-in while a slot moved](935-a-hung-or-full-disk-gets-no-stand-in-during-a-move.md)
+- 940 [Returning disks were swept of the backups that the grid had gone on without](940-returning-disks-set-cut-off-backups-aside.md)
+- 945 [After an old copy of the registry, returning nodes answer as a second grid](945-old-registry-copy-makes-a-second-grid.md)
+- 946 [Returning disks keep the chains of a later split](946-returning-disks-keep-chains-of-a-later-split.md)
+- 947 [Garbage collection stops after one supernode has gone back in time](947-collection-stops-after-going-back-in-time.md)
+- 950 [One full disk stops all backups while three other slots catch up](950-a-full-disk-stops-backups-while-three-slots-catch-up.md)
+- 951 [A hung disk stops all backups while the only spare is on probation](951-a-hung-disk-waits-for-the-spares-probation.md)
+- 953 [A grid of slow machines did not settle](953-a-slow-grid-does-not-settle.md)
+
+## Bugs: losses, and what the grid vouches for
+
 - 161 [`node forget` trusted an old copy](161-forget-trusts-an-old-copy.md)
 - 162 [The margin trusted an old disk](162-margin-trusts-an-old-disk.md)
 - 170 [A read-only term never repaired the last batch before it](170-read-only-term-never-repairs-its-last-batch.md)
@@ -195,28 +226,129 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 186 [A known loss spread while no coordinator ran](186-known-loss-spreads-without-a-coordinator.md)
 - 187 [After a power cut, backups of directories read all files](187-power-cut-makes-backups-read-all-files.md)
 - 188 [A block that was never acknowledged was called lost](188-unacknowledged-block-called-lost.md)
+- 199 [A disk that could not be read counted as sound](199-unreadable-disk-counts-as-sound.md)
+- 263 [One block that cannot be decoded stops the repair of its container](263-one-bad-block-stops-repair.md)
+- 375 [One block that could not be decoded stopped repair](375-one-bad-block-stops-repair.md)
+- 406 [The same data did not heal an older version](406-same-data-does-not-heal.md)
+- 407 [Incremental versions of a directory could not be healed](407-directory-versions-cannot-be-healed.md)
+- 460 [Two stand-ins waited for each other](460-stand-ins-wait-for-each-other.md)
+- 475 [A disk that hung stopped the repair of the others](475-a-hung-disk-stops-the-repair-of-others.md)
+- 476 [A read error that passed cost the fragments behind a gap](476-a-read-error-costs-the-fragments-behind-a-gap.md)
+- 477 [A drain left a lost last batch behind, or never began](477-a-drain-and-a-lost-last-batch.md)
+- 525 [The margin was too high before a last batch was checked](525-margin-too-high-before-a-last-batch-is-checked.md)
+- 530 [one-disk-stands-in-twice](530-one-disk-stands-in-twice.md)
+- 570 [Unchanged data in a supernode that is down](570-unchanged-data-in-a-dead-supernode.md)
+- 582 [A late answer hid a last batch from the margin](582-late-answer-hides-a-last-batch-from-the-margin.md)
+- 583 [A previous owner was superseded after a fill that stopped short](583-superseded-after-a-fill-that-stopped-short.md)
+- 585 [A last batch that was passed over counted as checked](585-last-batch-passed-over-counts-as-checked.md)
+- 700 [Bad sectors of lost blocks kept the grid moving](700-bad-sectors-of-lost-blocks-keep-the-grid-moving.md)
+- 712 [Drives that died while idle stayed in the margin](712-idle-dead-drives-stay-in-the-margin.md)
+- 760 [The status said that a grid took writes, while a disk hung](760-status-hides-a-disk-that-hangs.md)
+- 810 [Idle drives that hung, were full or were emptied stayed in the margin](810-forget-counts-drives-that-do-not-answer.md)
+- 814 [A write that was never acknowledged stays lost](814-failed-write-stays-lost.md)
+- 815 [A node that keeps restarting holds up the mending of rot on other disks (open)](815-restarts-hold-up-the-mending-of-rot.md)
+- 820 [With under 12 nodes up, a loss by rot was never counted](820-loss-is-not-counted-under-12-nodes.md)
+- 821 [A drain never ended once superseded owners had barred every spare node](821-drain-never-ends-while-blocks-are-lost.md)
+- 822 [Peers that had restarted were taken for gone](822-restarts-raise-a-false-alarm.md)
+- 830 [The grid vouched for blocks that a read had just failed on](830-grid-vouches-for-what-a-read-found-lost.md)
+- 851 [A restart of all peers ended a quarantine](851-a-power-cut-ends-a-quarantine.md)
+- 881 [Full disks could not note a failed read](881-full-disks-cannot-note-a-failed-read.md)
+- 890 [An idle leader heard late of a failed read](890-idle-leader-hears-late-of-a-failed-read.md)
+- 912 [The checks before a release made sound disks seem slow, and the grid never settled](912-releases-make-sound-disks-seem-slow.md)
+
+## Bugs: disks and their files
+
 - 195 [A brief lack of descriptors failed disks for good](195-brief-lack-of-descriptors-fails-disks-for-good.md)
 - 196 [After ENOSPC from a sync, a disk was remounted for ever](196-enospc-from-fsync-remounts-for-ever.md)
 - 197 [Restores stopped when other programs filled the file systems](197-restores-stop-when-file-systems-fill.md)
 - 198 [A restart on full file systems ended all reads](198-full-disks-restart-loses-all-reads.md)
-- 199 [A disk that could not be read counted as sound](199-unreadable-disk-counts-as-sound.md)
 - 200 [Drives that were not mounted became new disks](200-unmounted-drives-become-new-disks.md)
 - 201 [Other programs' files stopped deletion](201-foreign-files-stop-deletion.md)
-- 207 [restore-over-a-slow-link-never-finishes](207-restore-over-a-slow-link-never-finishes.md)
-- 208 [verify-calls-whole-backups-broken](208-verify-calls-whole-backups-broken.md)
-- 209 [verify-passes-a-broken-backup](209-verify-passes-a-broken-backup.md)
+- 216 [Passing read errors were called losses](216-passing-read-errors-are-called-losses.md)
+- 390 [A bare mount point became a new disk](390-bare-mount-point-becomes-a-new-disk.md)
+- 544 [Bad sectors were proven anew at each look](544-bad-sectors-are-proven-at-each-look.md)
+- 545 [Disks failed when their inodes ran out](545-disks-fail-when-inodes-run-out.md)
+- 546 [Bare mount points, one after another](546-bare-mount-points-one-after-another.md)
+- 563 [Restarts kept a scrub from ending](563-restarts-keep-a-scrub-from-ending.md)
+- 564 [A slow bad sector stalled a drain](564-slow-bad-sector-stalls-a-drain.md)
+- 565 [A disk that hung in a seal held up repair](565-hanging-seal-holds-up-repair.md)
+- 580 [Read errors made all disks drop their logs](580-read-errors-make-all-disks-drop-their-logs.md)
+- 581 [A read error at a restart cut off acknowledged fragments](581-read-error-at-a-restart-cuts-off-fragments.md)
+- 584 [Two old suspicions: the margin's failed restores, and rot on XFS](584-two-old-suspicions.md)
+- 710 [Disks dropped their logs on the word of stale ones](710-stale-logs-count-as-copies.md)
+- 711 [A leader that was deposed while it dropped its log kept offering it](711-a-dropped-log-is-still-offered.md)
+- 780 [Read errors that passed made nodes overwrite good fragments with zeros](780-read-errors-on-btrfs-destroy-fragments.md)
+- 781 [A scrub read the page cache, and not the device](781-scrub-reads-the-page-cache.md)
+- 782 [Logs that only seemed to have bad sectors were given up](782-logs-unreadable-at-a-mount.md)
+- 783 [A mount gave up a journal that only seemed to have bad sectors](783-journals-unreadable-at-a-mount.md)
+- 784 [A trim dropped a log without asking the other disks](784-a-trim-drops-a-log-without-asking.md)
+- 850 [A move stranded the fragments in `unread-` files](850-unread-files-are-stranded-by-a-move.md)
+- 860 [A bad sector in a log failed the whole disk](860-a-bad-sector-in-a-log-fails-the-disk.md)
+- 880 [A disk deleted a journal that it could not read, and that was still needed](880-an-unread-journal-is-deleted.md)
+- 882 [A bad sector at the end of a file failed the disk for good](882-a-bad-sector-at-the-end-of-a-file-fails-the-disk.md)
+- 902 [A folder that was made in a bare mount point became a new disk](902-folder-made-in-a-bare-mount-point.md)
+- 911 [A slow mount kept a disk failed for half a minute](911-a-slow-mount-keeps-a-disk-failed.md)
+- 936 [A disk that failed to cut a log was never mounted again](936-a-failed-cut-is-never-remounted.md)
+
+## Bugs: garbage collection, growth and full grids
+
 - 210 [gc-fails-a-slow-backup](210-gc-fails-a-slow-backup.md)
 - 211 [cut-off-gateway-lets-receipts-expire](211-cut-off-gateway-lets-receipts-expire.md)
+- 376 [A slow audit stopped garbage collection for good](376-slow-audit-stops-collection-for-good.md)
+- 377 [Rewrites crowded each other out](377-rewrites-crowd-each-other-out.md)
+- 378 [One lost block stopped drains and growth](378-one-lost-block-stops-drains-and-growth.md)
+- 379 [Lost blocks stopped a split](379-lost-blocks-stop-a-split.md)
+- 380 [The time-outs of background work, at 20 TB a node](380-time-outs-at-full-size.md)
+- 391 [A drain without room said nothing](391-drain-without-room-says-nothing.md)
+- 392 [Repair took the room that compaction needs](392-full-grid-cannot-collect-after-two-nodes-die.md)
+- 393 [Compaction in a full grid never finished](393-full-grid-compaction-livelocks.md)
+- 394 [Moves refilled disks that had been relieved](394-moves-refill-full-disks.md)
+- 395 [Compaction filled Btrfs until the disks failed](395-compaction-fills-btrfs-and-fails-all-disks.md)
+- 505 [A full grid left containers with no fragment to spare](505-full-grid-leaves-no-fragment-to-spare.md)
+- 515 [A nearly full grid split again and again to level its disks](515-nearly-full-grid-keeps-splitting.md)
+- 516 [A checkpoint that had no room was no obstacle](516-checkpoint-without-room-says-nothing.md)
+- 517 [A full grid had no room for its logs](517-full-grid-has-no-room-for-logs.md)
+- 540 [A full disk did not complete a file with a gap](540-full-disk-keeps-its-gaps.md)
+- 541 [A check that had no room fetched fragments for ever](541-check-without-room-fetches-for-ever.md)
+- 542 [Renewals on a full disk](542-renewals-on-a-full-disk.md)
+- 543 [Lost blocks stopped rebalancing](543-lost-blocks-stop-rebalancing.md)
+- 547 [Tiny file systems fail for a moment](547-tiny-file-systems-fail-for-a-moment.md)
+- 601 [Deletions kept a new term from writing, and receipts expired meanwhile](601-deletions-keep-a-new-term-from-writing.md)
+- 602 [`gc` waited without end for a disk that hung](602-gc-waits-for-a-disk-that-hangs.md)
+- 811 [Compaction used the last inodes](811-compaction-uses-the-last-inodes.md)
+- 928 [A full grid that had lost three nodes did not use those that were added](928-full-grid-ignores-added-nodes.md)
+- 952 [A disk with no room fetches a last batch at each try](952-a-last-batch-is-fetched-without-room.md)
+
+## Bugs: restores and lookups
+
+- 207 [restore-over-a-slow-link-never-finishes](207-restore-over-a-slow-link-never-finishes.md)
 - 215 [Many restores at once all failed](215-many-restores-collapse.md)
-- 216 [Passing read errors were called losses](216-passing-read-errors-are-called-losses.md)
 - 223 [A restore needed a coordinator after one node failed](223-restore-needs-a-coordinator-after-one-node-fails.md)
 - 224 [A listing skipped a backup of another domain](224-listing-skips-a-backup-of-another-domain.md)
+- 604 [A restore stays at a gateway that loses packets](604-a-restore-stays-at-a-gateway-that-loses-packets.md)
+- 688 [`get KEY /dev/fd/3` left its caller with nothing](688-get-replaces-an-open-file.md)
+- 812 [Old disks stopped restores without a leader](812-old-disks-stop-leaderless-restores.md)
+
+## Bugs: streams, virtual disks and retention
+
 - 230 [Wrong dates expired the newest backups](230-wrong-dates-expire-the-newest.md)
 - 231 [`put` stored half of a device that had gone](231-put-stores-half-a-vanished-device.md)
 - 232 [`put` mixed two dumps](232-put-mixes-two-dumps.md)
-- 233 [A backup dropped a folder that was renamed](233-backup-drops-a-renamed-folder.md)
 - 234 [A failed mount expired the good backup](234-failed-mount-expires-the-good-backup.md)
 - 235 [Healing an old version expired the newest](235-healing-an-old-version-expires-the-newest.md)
+- 246 [The bitmap of a backing file gave a wrong disk](246-bitmap-of-a-backing-file-gives-a-wrong-disk.md)
+- 258 [`--base-version` was ignored for small streams](258-base-version-ignored-for-small-streams.md)
+- 259 [An empty tree that was allowed expired the good backup](259-an-allowed-empty-tree-expires-the-good-backup.md)
+- 405 [A bitmap that was made anew gave a wrong disk](405-bitmap-made-anew-gives-a-wrong-disk.md)
+- 663 [`expire` deleted a whole version for one that had lost blocks](663-expire-keeps-a-broken-version-for-a-whole-one.md)
+- 665 [Healing a version that was whole failed](665-healing-a-whole-version-fails.md)
+- 683 [`expire` took no news of a loss for good news](683-expire-takes-no-news-for-good-news.md)
+- 792 [A bitmap built on another machine's backup, whose number followed the time](792-bitmap-builds-on-another-vm.md)
+- 900 [A bitmap guessed which keys are backups of one disk](900-bitmap-guesses-which-keys-are-one-disk.md)
+
+## Bugs: directories
+
+- 233 [A backup dropped a folder that was renamed](233-backup-drops-a-renamed-folder.md)
 - 236 [A backup wrote a catalog that it refused to read](236-backup-writes-a-catalog-that-it-refuses.md)
 - 237 [A backup lost a file whose other name went](237-backup-loses-a-file-whose-other-name-goes.md)
 - 238 [A restore ignored errors at `close`](238-restore-ignores-errors-at-close.md)
@@ -227,7 +359,6 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 243 [A backup confused hard links](243-backup-confuses-hard-links.md)
 - 244 [A backup silently dropped content and ACLs](244-backup-silently-drops-content-and-acls.md)
 - 245 [`--exclude` left out the wrong files](245-exclude-leaves-out-the-wrong-files.md)
-- 246 [The bitmap of a backing file gave a wrong disk](246-bitmap-of-a-backing-file-gives-a-wrong-disk.md)
 - 247 [A restore opened private files to others](247-restore-opens-private-files-to-others.md)
 - 248 [Hard links multiplied the catalog](248-hard-links-multiply-the-catalog.md)
 - 249 [A user's restore lost attributes behind an ACL](249-user-restore-loses-attributes-behind-an-acl.md)
@@ -235,10 +366,22 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 255 [A backup took deletions for moves](255-backup-takes-deletions-for-moves.md)
 - 256 [A backup stored what an unmounting uncovered](256-backup-stores-what-an-unmounting-uncovers.md)
 - 257 [A backup dropped a folder that moved twice](257-backup-drops-a-folder-that-moves-twice.md)
-- 258 [`--base-version` was ignored for small streams](258-base-version-ignored-for-small-streams.md)
-- 259 [An empty tree that was allowed expired the good backup](259-an-allowed-empty-tree-expires-the-good-backup.md)
-- 263 [One block that cannot be decoded stops the repair of its container](263-one-bad-block-stops-repair.md) (mended in 375)
-- 300 [large-writes-crowd-out-small-backups-after-a-failover](300-large-writes-crowd-out-small-backups-after-a-failover.md)
+- 660 [A backup dropped a name that could not be looked up](660-backup-drops-a-name-that-cannot-be-looked-up.md)
+- 661 [A backup missed a move that changed no directory's time](661-backup-misses-a-move-within-one-tick.md)
+- 662 [A restore merged names that differ in case](662-restore-merges-names-that-differ-in-case.md)
+- 689 [A directory's backup could not be healed from what the recovery tool had read](689-recovered-directory-cannot-be-healed.md)
+- 691 [A move outside a bind mount made root's backup of it incomplete](691-a-move-outside-a-bind-mount-fails-a-backup.md)
+- 730 [A backup missed what moved by a link or an exchange](730-backup-misses-a-move-by-link-or-exchange.md)
+- 770 [A backup let go of what left a moving folder during its last scan](770-backup-lets-go-of-what-leaves-a-moving-folder.md)
+- 840 [On an overlay, an old file that kept moving was left out silently](840-overlay-moved-file-counts-as-new.md)
+- 922 [On an overlay, a hard-linked file that kept moving was still left out silently](922-overlay-hard-linked-file-counts-as-new.md)
+
+## Bugs: S3
+
+- 154 [s3-write-wipes-backup-history](154-s3-write-wipes-backup-history.md)
+- 155 [retried-null-delete-deletes-another](155-retried-null-delete-deletes-another.md)
+- 156 [self-copy-undoes-newer-put](156-self-copy-undoes-newer-put.md)
+- 157 [ended-upload-still-commits](157-ended-upload-still-commits.md)
 - 310 [Wrong dates expired the newest S3 objects](310-wrong-dates-expire-the-newest-object.md)
 - 311 [An endpoint's fast clock swept live uploads away](311-fast-clock-sweeps-live-uploads.md)
 - 312 [An endpoint's clock decided retention](312-endpoint-clock-decides-retention.md)
@@ -258,190 +401,80 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - 336 [burst-of-copies-deadlocks](336-burst-of-copies-deadlocks.md)
 - 337 [small-requests-wait-behind-large](337-small-requests-wait-behind-large.md)
 - 338 [S3's races in the fault test](338-s3-races-in-the-fault-test.md)
-- 345 [A waiting call buffered without limit](345-waiting-call-buffers-without-limit.md)
-- 346 [Half-sent frames took memory](346-half-sent-frames-take-memory.md)
-- 347 [Error replies exhausted memory](347-error-replies-exhaust-memory.md)
-- 348 [Reads of pointer blocks exhausted a leader](348-reads-of-pointer-blocks-exhaust-a-leader.md)
-- 349 [Slow zstd stalled every backup](349-slow-zstd-stalls-every-backup.md)
-- 350 [A planted block defeated the documented readers](350-planted-block-defeats-documented-readers.md)
-- 351 [A planted tree made `verify` endless](351-planted-tree-makes-verify-endless.md)
-- 352 [Queries filled the reserve](352-queries-fill-the-reserve.md)
-- 353 [A hostile base multiplied reads](353-hostile-base-multiplies-reads.md)
-- 360 [A second grid answered for the first](360-second-grid-answers-for-the-first.md)
+- 430 [Deleted objects displaced live ones in `expire`](430-deleted-objects-displace-live-ones.md)
+- 640 [S3, attacked over TLS and with virtual-hosted names](640-s3-attacked-over-tls-and-virtual-hosts.md)
+- 641 [A forged object took backups along](641-forged-object-takes-backups-along.md)
+- 642 [S3 served another grid's token](642-s3-serves-another-grids-token.md)
+- 645 [An S3 endpoint's connections were outside its memory](645-s3-connections-outside-memory.md)
+- 685 [After a collection, a retried completion completed an upload again](685-upload-completes-twice.md)
+- 686 [A retried completion did not find its version under a newer one](686-retried-completion-misses-its-version.md)
+- 687 [A list of ETags was taken for one](687-a-list-of-etags-is-taken-for-one.md)
+- 740 [An `append` token took the id `null`](740-append-token-takes-the-id-null.md)
+- 741 [A request under an unknown name deleted from another bucket](741-unknown-host-deletes-from-another-bucket.md)
+- 790 [`DeleteBucket` stripped the versioning of a bucket that was no longer empty](790-delete-bucket-strips-versioning.md)
+- 791 [Tags got 404 for a key that was there, and a copy undid them](791-tagging-races.md)
+- 794 [A deletion ignored versioning that was enabled meanwhile](794-delete-ignores-new-versioning.md)
+- 841 [A late put whose endpoint was killed brought its bucket back without settings](841-killed-put-leaves-a-bucket-without-settings.md)
+- 921 [A deleted bucket's tombstone made S3 reads wait for a write](921-tombstone-makes-s3-reads-need-a-write.md)
+- 927 [While a loss was suspected, planted versions held up a key's backups](927-planted-tree-stalls-backups-during-a-loss.md)
+
+## Bugs: tokens and hostile clients
+
+- 345 [waiting-call-buffers-without-limit](345-waiting-call-buffers-without-limit.md)
+- 346 [half-sent-frames-take-memory](346-half-sent-frames-take-memory.md)
+- 347 [error-replies-exhaust-memory](347-error-replies-exhaust-memory.md)
+- 348 [reads-of-pointer-blocks-exhaust-a-leader](348-reads-of-pointer-blocks-exhaust-a-leader.md)
+- 349 [slow-zstd-stalls-every-backup](349-slow-zstd-stalls-every-backup.md)
+- 350 [planted-block-defeats-documented-readers](350-planted-block-defeats-documented-readers.md)
+- 351 [planted-tree-makes-verify-endless](351-planted-tree-makes-verify-endless.md)
+- 352 [queries-fill-the-reserve](352-queries-fill-the-reserve.md)
+- 353 [hostile-base-multiplies-reads](353-hostile-base-multiplies-reads.md)
 - 361 [A revoked administrator made a new token](361-revoked-administrator-makes-a-new-token.md)
 - 362 [The audit log gave away the secrets of tokens](362-audit-log-gives-away-secrets-of-tokens.md)
 - 363 [A stolen administrator revoked future tokens](363-stolen-administrator-revokes-future-tokens.md)
 - 364 [An admin command escaped the audit log](364-admin-command-escapes-the-audit-log.md)
-- 365 [A full etcd stopped the coordinators in silence](365-full-etcd-stops-the-coordinators-in-silence.md)
 - 366 [A full table of tokens was full for ever](366-full-token-table-is-full-for-ever.md)
-- 375 [One block that could not be decoded stopped repair](375-one-bad-block-stops-repair.md)
-- 376 [A slow audit stopped garbage collection for good](376-slow-audit-stops-collection-for-good.md)
-- 377 [Rewrites crowded each other out](377-rewrites-crowd-each-other-out.md)
-- 378 [One lost block stopped drains and growth](378-one-lost-block-stops-drains-and-growth.md)
-- 379 [Lost blocks stopped a split](379-lost-blocks-stop-a-split.md)
-- 380 [The time-outs of background work, at 20 TB a node](380-time-outs-at-full-size.md)
-- 390 [A bare mount point became a new disk](390-bare-mount-point-becomes-a-new-disk.md)
-- 391 [A drain without room said nothing](391-drain-without-room-says-nothing.md)
-- 392 [Repair took the room that compaction needs](392-full-grid-cannot-collect-after-two-nodes-die.md)
-- 393 [Compaction in a full grid never finished](393-full-grid-compaction-livelocks.md)
-- 394 [Moves refilled disks that had been relieved](394-moves-refill-full-disks.md)
-- 395 [Compaction filled Btrfs until the disks failed](395-compaction-fills-btrfs-and-fails-all-disks.md)
-- 405 [A bitmap that was made anew gave a wrong disk](405-bitmap-made-anew-gives-a-wrong-disk.md) (partly open)
-- 406 [The same data did not heal an older version](406-same-data-does-not-heal.md)
-- 407 [Incremental versions of a directory could not be healed](407-directory-versions-cannot-be-healed.md) (partly open)
+- 445 [A stolen administrator held off its own revocation](445-stolen-administrator-holds-off-its-revocation.md)
+- 446 [A revoked token kept a gateway's memory](446-revoked-token-keeps-a-gateways-memory.md)
+- 447 [A thief made administrators faster than they were revoked](447-thief-makes-administrators-faster-than-they-are-revoked.md)
+- 448 [Previews starved the coordinator](448-previews-starve-the-coordinator.md)
+- 620 [One wrong clock hid admin commands, and let a thief make administrators](620-wrong-clock-hides-admin-commands.md)
+- 621 [A revocation was acknowledged before any node had saved it](621-power-cut-undoes-a-revocation.md)
+- 643 [The monitoring port took another grid's token](643-monitoring-takes-another-grids-token.md)
+- 644 [idle-connections-keep-buffers](644-idle-connections-keep-buffers.md)
+- 646 [Hanging up ended the charge of a root request or a command](646-hanging-up-ends-a-root-requests-charge.md)
+- 647 [A leader had no limit of its own on reads](647-a-leader-has-no-limit-on-reads.md)
+- 684 [A late copy of `token revoke` revoked the next token of that name](684-late-revoke-hits-the-next-token.md)
+- 920 [A planted directory of 28 blocks stopped `expire` for every domain](920-planted-directory-stops-expire.md)
+- 924 [The authority could not find a thief who had changed his name](924-authority-cannot-list-the-thief.md)
+
+## Bugs: the operator's tools
+
+- 208 [verify-calls-whole-backups-broken](208-verify-calls-whole-backups-broken.md)
+- 209 [verify-passes-a-broken-backup](209-verify-passes-a-broken-backup.md)
 - 420 [`inspect` passed a grid with lost blocks](420-inspect-passes-a-grid-with-lost-blocks.md)
 - 421 [`inspect` believed the shortest log](421-inspect-believes-the-shortest-log.md)
 - 422 [`inspect` reported losses after a power cut](422-inspect-reports-losses-after-a-power-cut.md)
 - 423 [`inspect` took a lack of descriptors for losses](423-inspect-runs-out-of-descriptors.md)
 - 424 [`node roll` went on before a node had restarted](424-roll-goes-on-before-a-node-has-restarted.md)
-- 425 [A coordinator that missed three nodes stopped all backups](425-coordinator-that-misses-three-nodes-stops-all-backups.md)
-- 426 [With 12 nodes up, the only spare one was barred](426-spare-node-is-barred.md)
-- 430 [Deleted objects displaced live ones in `expire`](430-deleted-objects-displace-live-ones.md)
-- 445 [A stolen administrator held off its own revocation](445-stolen-administrator-holds-off-its-revocation.md)
-- 446 [A revoked token kept a gateway's memory](446-revoked-token-keeps-a-gateways-memory.md)
-- 447 [A thief made administrators faster than they were revoked](447-thief-makes-administrators-faster-than-they-are-revoked.md)
-- 448 [Previews starved the coordinator](448-previews-starve-the-coordinator.md)
-- 460 [Two stand-ins waited for each other](460-stand-ins-wait-for-each-other.md)
 - 461 [Defaults that passed for answers](461-defaults-that-passed-for-answers.md)
-- 475 [A disk that hung stopped the repair of the others](475-a-hung-disk-stops-the-repair-of-others.md)
-- 476 [A read error that passed cost the fragments behind a gap](476-a-read-error-costs-the-fragments-behind-a-gap.md)
-- 477 [A drain left a lost last batch behind, or never began](477-a-drain-and-a-lost-last-batch.md)
-- 505 [A full grid left containers with no fragment to spare](505-full-grid-leaves-no-fragment-to-spare.md)
-- 515 [A nearly full grid split again and again to level its disks](515-nearly-full-grid-keeps-splitting.md)
-- 516 [A checkpoint that had no room was no obstacle](516-checkpoint-without-room-says-nothing.md)
-- 517 [A full grid had no room for its logs](517-full-grid-has-no-room-for-logs.md)
-- 540 [A full disk did not complete a file with a gap](540-full-disk-keeps-its-gaps.md)
-- 541 [A check that had no room fetched fragments for ever](541-check-without-room-fetches-for-ever.md)
-- 542 [Renewals on a full disk (no bug)](542-renewals-on-a-full-disk.md)
-- 543 [Lost blocks stopped rebalancing](543-lost-blocks-stop-rebalancing.md)
-- 544 [Bad sectors were proven anew at each look](544-bad-sectors-are-proven-at-each-look.md)
-- 545 [Disks failed when their inodes ran out](545-disks-fail-when-inodes-run-out.md)
-- 546 [Bare mount points, one after another](546-bare-mount-points-one-after-another.md)
-- 547 [Tiny file systems fail for a moment (still open)](547-tiny-file-systems-fail-for-a-moment.md)
-- 525 [The margin was too high before a last batch was checked](525-margin-too-high-before-a-last-batch-is-checked.md)
-- 660 [A backup dropped a name that could not be looked up](660-backup-drops-a-name-that-cannot-be-looked-up.md)
-- 661 [A backup missed a move that changed no directory's time](661-backup-misses-a-move-within-one-tick.md)
-- 662 [A restore merged names that differ in case](662-restore-merges-names-that-differ-in-case.md)
-- 663 [`expire` deleted a whole version for one that had lost blocks](663-expire-keeps-a-broken-version-for-a-whole-one.md)
 - 664 [`verify` waited for ever on rot that was out of reach](664-verify-waits-for-ever-on-rot.md)
-- 665 [Healing a version that was whole failed](665-healing-a-whole-version-fails.md)
+- 692 [A repeated `node forget` said "No data is lost" of a node with last copies](692-repeated-forget-says-no-data-is-lost.md)
+- 694 [The errors that an operator's tools drop](694-errors-that-the-tools-drop.md)
+- 793 [The Python example restored a delete marker, and stored half an input](793-python-example-wrong-answers.md)
+- 923 [`verify` named broken backups without their domain, and uploads by a hidden key](923-verify-names-what-rm-cannot-take.md)
+- 925 [`verify` called backups broken whose drives had come back](925-verify-condemns-what-returned-drives-hold.md)
+
+## Bugs: the tests themselves
+
+- 153 [Open bugs as expected failures](153-open-bugs-as-expected-failures.md)
+- 158 [overload-tests-fail-with-other-seeds](158-overload-tests-fail-with-other-seeds.md)
 - 600 [Checks that had been weakened are restored](600-checks-that-were-weakened.md)
-- 601 [Deletions kept a new term from writing, and receipts expired meanwhile](601-deletions-keep-a-new-term-from-writing.md)
-- 602 [`gc` waited without end for a disk that hung](602-gc-waits-for-a-disk-that-hangs.md)
-- 603 [Nodes that could not call stalled writes again and again](603-nodes-that-cannot-call-stall-writes-again.md)
-- 604 [A restore stays at a gateway that loses packets](604-a-restore-stays-at-a-gateway-that-loses-packets.md)
-- 760 [The status said that a grid took writes, while a disk hung](760-status-hides-a-disk-that-hangs.md)
 - 680 [A test of four losses could miss the data](680-a-test-of-four-losses-could-miss-the-data.md)
 - 681 [Tests picked ports that were still held](681-tests-picked-ports-that-were-still-held.md)
-- 682 [A node that could not call deposed one leader after another](682-a-node-that-cannot-call-deposes-leaders.md)
-- 683 [`expire` took no news of a loss for good news](683-expire-takes-no-news-for-good-news.md)
-- 684 [A late copy of `token revoke` revoked the next token of that name](684-late-revoke-hits-the-next-token.md)
-- 685 [After a collection, a retried completion completed an upload again](685-upload-completes-twice.md)
-- 686 [A retried completion did not find its version under a newer one](686-retried-completion-misses-its-version.md)
-- 687 [A list of ETags was taken for one](687-a-list-of-etags-is-taken-for-one.md)
-- 688 [`get KEY /dev/fd/3` left its caller with nothing](688-get-replaces-an-open-file.md)
-- 689 [A directory's backup could not be healed from what the recovery tool had read](689-recovered-directory-cannot-be-healed.md)
-- 690 [A rebuild by root left a registry that the coordinator could not read](690-rebuild-as-root-locks-the-coordinator-out.md)
-- 691 [A move outside a bind mount made root's backup of it incomplete](691-a-move-outside-a-bind-mount-fails-a-backup.md)
-- 692 [A repeated `node forget` said "No data is lost" of a node with last copies](692-repeated-forget-says-no-data-is-lost.md)
 - 693 [A test collected garbage while a dead client's writes were on their way](693-a-test-collected-while-writes-were-on-their-way.md)
-- 694 [The errors that an operator's tools drop](694-errors-that-the-tools-drop.md)
-- 730 [A backup missed what moved by a link or an exchange](730-backup-misses-a-move-by-link-or-exchange.md)
-- 770 [A backup let go of what left a moving folder during its last scan](770-backup-lets-go-of-what-leaves-a-moving-folder.md)
-- 580 [Read errors made all disks drop their logs](580-read-errors-make-all-disks-drop-their-logs.md)
-- 581 [A read error at a restart cut off acknowledged fragments](581-read-error-at-a-restart-cuts-off-fragments.md)
-- 582 [A late answer hid a last batch from the margin](582-late-answer-hides-a-last-batch-from-the-margin.md)
-- 583 [A previous owner was superseded after a fill that stopped short](583-superseded-after-a-fill-that-stopped-short.md)
-- 584 [Two old suspicions: the margin's failed restores, and rot on XFS](584-two-old-suspicions.md)
-- 585 [A last batch that was passed over counted as checked](585-last-batch-passed-over-counts-as-checked.md)
-- 710 [Disks dropped their logs on the word of stale ones](710-stale-logs-count-as-copies.md)
-- 711 [A leader that was deposed while it dropped its log kept offering it](711-a-dropped-log-is-still-offered.md)
-- 712 [Drives that died while idle stayed in the margin](712-idle-dead-drives-stay-in-the-margin.md)
-- 780 [Read errors that passed made nodes overwrite good fragments with zeros](780-read-errors-on-btrfs-destroy-fragments.md)
-- 781 [A scrub read the page cache, and not the device](781-scrub-reads-the-page-cache.md)
-- 782 [Logs that only seemed to have bad sectors were given up](782-logs-unreadable-at-a-mount.md)
-- 783 [A mount gave up a journal that only seemed to have bad sectors](783-journals-unreadable-at-a-mount.md)
-- 784 [A trim dropped a log without asking the other disks](784-a-trim-drops-a-log-without-asking.md)
-- 810 [Idle drives that hung, were full or were emptied stayed in the margin](810-forget-counts-drives-that-do-not-answer.md)
-- 811 [Compaction used the last inodes](811-compaction-uses-the-last-inodes.md)
-- 812 [Old disks stopped restores without a leader](812-old-disks-stop-leaderless-restores.md)
-- 813 [A hung disk was not replaced while three slots were behind](813-hung-disk-is-never-replaced.md)
-- 814 [A write that was never acknowledged stays lost](814-failed-write-stays-lost.md)
-- 815 [A node that keeps restarting holds up the mending of rot on other disks](815-restarts-hold-up-the-mending-of-rot.md)
-- 560 [A node that returned behind a broken link did not rejoin](560-node-returns-behind-a-broken-link.md)
-- 561 [A failover dropped a peer that only the coordinator missed](561-failover-drops-a-peer-that-only-the-coordinator-misses.md)
-- 562 [A stranger answered a dead node's pings](562-stranger-answers-a-dead-nodes-pings.md)
-- 563 [Restarts kept a scrub from ending](563-restarts-keep-a-scrub-from-ending.md)
-- 564 [A slow bad sector stalled a drain](564-slow-bad-sector-stalls-a-drain.md)
-- 565 [A disk that hung in a seal held up repair](565-hanging-seal-holds-up-repair.md)
-- 566 [A node that passed only small packets stalled writes again and again](566-small-packets-stall-writes-after-each-probation.md)
-- 567 [A write to a stalled grid never timed out](567-stalled-write-never-times-out.md)
-- 568 [A disk that is slow only to read (still open)](568-disk-that-is-slow-only-to-read.md)
-- 569 [A grid whose drives are all wiped takes no backup again (still open)](569-all-drives-are-wiped.md)
-- 700 [Bad sectors of lost blocks kept the grid moving](700-bad-sectors-of-lost-blocks-keep-the-grid-moving.md)
-- 620 [One wrong clock hid admin commands, and let a thief make administrators](620-wrong-clock-hides-admin-commands.md)
-- 621 [A revocation was acknowledged before any node had saved it](621-power-cut-undoes-a-revocation.md)
 - 720 [Mutations that no test caught any more](720-mutations-that-survived.md)
-- 721 [A power cut and a lost registry can undo a setting](721-power-cut-undoes-a-setting.md)
-- 640 [S3, attacked over TLS and with virtual-hosted names](640-s3-attacked-over-tls-and-virtual-hosts.md)
-- 641 [A forged object took backups along](641-forged-object-takes-backups-along.md)
-- 642 [S3 served another grid's token](642-s3-serves-another-grids-token.md)
-- 643 [The monitoring port took another grid's token](643-monitoring-takes-another-grids-token.md)
-- 644 [idle-connections-keep-buffers](644-idle-connections-keep-buffers.md)
-- 645 [An S3 endpoint's connections were outside its memory](645-s3-connections-outside-memory.md)
-- 646 [Hanging up ended the charge of a root request or a command](646-hanging-up-ends-a-root-requests-charge.md)
-- 647 [A leader had no limit of its own on reads](647-a-leader-has-no-limit-on-reads.md)
-- 740 [An `append` token took the id `null`](740-append-token-takes-the-id-null.md)
-- 741 [A request under an unknown name deleted from another bucket](741-unknown-host-deletes-from-another-bucket.md)
-- 790 [`DeleteBucket` stripped the versioning of a bucket that was no longer empty](790-delete-bucket-strips-versioning.md)
-- 791 [Tags got 404 for a key that was there, and a copy undid them](791-tagging-races.md)
-- 792 [A bitmap built on another machine's backup, whose number followed the time](792-bitmap-builds-on-another-vm.md)
-- 793 [The Python example restored a delete marker, and stored half an input](793-python-example-wrong-answers.md)
-- 794 [A deletion ignored versioning that was enabled meanwhile (partly open)](794-delete-ignores-new-versioning.md)
-- 840 [On an overlay, an old file that kept moving was left out silently](840-overlay-moved-file-counts-as-new.md)
-- 841 [A late put whose endpoint was killed brought its bucket back without settings](841-killed-put-leaves-a-bucket-without-settings.md)
-- 920 [A planted directory of 28 blocks stopped `expire` for every domain](920-planted-directory-stops-expire.md)
-- 921 [A deleted bucket's tombstone made S3 reads wait for a write](921-tombstone-makes-s3-reads-need-a-write.md)
-- 922 [On an overlay, a hard-linked file that kept moving was still left out silently](922-overlay-hard-linked-file-counts-as-new.md)
-- 923 [`verify` named broken backups without their domain, and uploads by a hidden key](923-verify-names-what-rm-cannot-take.md)
-- 924 [The authority could not find a thief who had changed his name](924-authority-cannot-list-the-thief.md)
-- 925 [`verify` called backups broken whose drives had come back](925-verify-condemns-what-returned-drives-hold.md)
-- 926 [After `rebuild --force` and `forget`, returning nodes lose their newer backups (see 940)](926-forced-rebuild-and-forget-destroy-returning-disks.md)
-- 927 [While a loss was suspected, planted versions held up a key's backups](927-planted-tree-stalls-backups-during-a-loss.md)
-- 928 [A full grid that had lost three nodes did not use those that were added (partly open)](928-full-grid-ignores-added-nodes.md)
-- 820 [With under 12 nodes up, a loss by rot was never counted](820-loss-is-not-counted-under-12-nodes.md)
-- 821 [A drain never ended once superseded owners had barred every spare node](821-drain-never-ends-while-blocks-are-lost.md)
-- 822 [Peers that had restarted were taken for gone](822-restarts-raise-a-false-alarm.md)
-- 830 [The grid vouched for blocks that a read had just failed on](830-grid-vouches-for-what-a-read-found-lost.md)
-- 890 [An idle leader heard late of a failed read](890-idle-leader-hears-late-of-a-failed-read.md)
-- 880 [A disk deleted a journal that it could not read, and that was still needed](880-an-unread-journal-is-deleted.md)
-- 881 [Full disks could not note a failed read](881-full-disks-cannot-note-a-failed-read.md)
-- 882 [A bad sector at the end of a file failed the disk for good](882-a-bad-sector-at-the-end-of-a-file-fails-the-disk.md)
-- 891 [A late copy of a setting undid a later one](891-late-setting-undoes-a-later-one.md)
-- 860 [A bad sector in a log failed the whole disk](860-a-bad-sector-in-a-log-fails-the-disk.md)
-- 870 [Twelve fragments were left on eleven nodes](870-twelve-fragments-on-eleven-nodes.md)
-- 850 [A move stranded the fragments in `unread-` files](850-unread-files-are-stranded-by-a-move.md)
-- 851 [A restart of all peers ended a quarantine](851-a-power-cut-ends-a-quarantine.md)
-- 900 [A bitmap guessed which keys are backups of one disk](900-bitmap-guesses-which-keys-are-one-disk.md) (partly open)
-- 901 [A rebuild in a group's folder locked the coordinator out](901-rebuild-in-a-groups-folder.md) (partly open)
-- 902 [A folder that was made in a bare mount point became a new disk](902-folder-made-in-a-bare-mount-point.md)
 - 910 [Three checks of the simulator had become less strict](910-three-checks-had-become-less-strict.md)
-- 911 [A slow mount kept a disk failed for half a minute](911-a-slow-mount-keeps-a-disk-failed.md)
-- 912 [The checks before a release made sound disks seem slow, and the grid never settled](912-releases-make-sound-disks-seem-slow.md)
-- 935 [A hung or full disk got no stand-in while a slot moved](935-a-hung-or-full-disk-gets-no-stand-in-during-a-move.md)
-- 936 [A disk that failed to cut a log was never mounted again](936-a-failed-cut-is-never-remounted.md)
-- 940 [Returning disks were swept of the backups that the grid had gone on without (partly open)](940-returning-disks-set-cut-off-backups-aside.md)
-- 945 [After an old copy of the registry, returning nodes answer as a second grid (still open)](945-old-registry-copy-makes-a-second-grid.md)
-- 946 [Returning disks keep the chains of a later split (still open)](946-returning-disks-keep-chains-of-a-later-split.md)
-- 947 [Garbage collection stops after one supernode has gone back in time (still open)](947-collection-stops-after-going-back-in-time.md)
-- 950 [One full disk stops all backups while three other slots catch up](950-a-full-disk-stops-backups-while-three-slots-catch-up.md)
-- 951 [A hung disk stops all backups while the only spare is on probation (still open)](951-a-hung-disk-waits-for-the-spares-probation.md)
-- 952 [A disk with no room fetches a last batch at each try (still open)](952-a-last-batch-is-fetched-without-room.md)
-- 953 [A grid of slow machines did not settle (still open)](953-a-slow-grid-does-not-settle.md)
-- 570 [Unchanged data in a supernode that is down (still open)](570-unchanged-data-in-a-dead-supernode.md)
-- 530 [one-disk-stands-in-twice](530-one-disk-stands-in-twice.md)
-- 531 [a-failover-throws-coded-writes-away](531-a-failover-throws-coded-writes-away.md)
-- 532 [a-busy-gateway-codes-for-everyone](532-a-busy-gateway-codes-for-everyone.md)
 
 ## Old words
 
