@@ -20,6 +20,7 @@ mod interface;
 mod monitoring;
 mod nights;
 mod odd_files;
+mod old_releases;
 mod packaging;
 mod power_cuts;
 mod returning;
