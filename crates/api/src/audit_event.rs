@@ -47,6 +47,8 @@ pub enum Act {
     Ordered(AdminCommand),
     /// A version's annotation has been replaced.
     Annotated { key: Key, domain: Domain, version: Version },
+    /// A supernode's log was full, and has lost this many events in all. The id and the token are those of the latest.
+    Dropped { events: u64 },
 }
 
 impl Act {
@@ -57,7 +59,7 @@ impl Act {
             | Self::Locked { key, .. }
             | Self::Held { key, .. }
             | Self::Annotated { key, .. } => Some(key),
-            Self::Ordered(_) => None,
+            Self::Ordered(_) | Self::Dropped { .. } => None,
         }
     }
 
@@ -70,7 +72,7 @@ impl Act {
             | Self::Held { domain, .. }
             | Self::Annotated { domain, .. } => Some(*domain),
             Self::Ordered(AdminCommand::SetPlacement { number, .. }) => *number,
-            Self::Ordered(_) => None,
+            Self::Ordered(_) | Self::Dropped { .. } => None,
         }
     }
 }

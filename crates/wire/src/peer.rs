@@ -290,6 +290,8 @@ pub struct ReadFragments {
     pub reach: Reach,
     /// How long ago the read that needs these fragments began. A busy disk serves the oldest first.
     pub waited: Duration,
+    /// The token of the client that reads, if one does. Its gateway may not have heard that it is revoked.
+    pub token: Option<gridvault_api::Serial>,
 }
 
 /// Where one fragment lies on a disk.

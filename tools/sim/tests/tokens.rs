@@ -87,6 +87,26 @@ fn a_revoked_administrator_is_not_obeyed_at_a_node_that_has_not_heard_of_it() {
 }
 
 #[test]
+fn a_revoked_token_reads_no_data_at_a_node_that_has_not_heard_of_it() {
+    for is_leader in [false, true] {
+        let grid = SimGrid::new(7, Shape::default());
+        let leaf = grid.first_leaf(&grid.back_up("ledger", &grid.data(3000)));
+        let (thief, honest) = (create(&grid, "stolen", Role::Read), create(&grid, "honest", Role::Read));
+        let node = if is_leader { grid.peers().remove(0) } else { spares(&grid).remove(1) };
+        let read = |by: &Grant| grid.call_as(&node, by.clone(), async |gateway| gateway.read(vec![leaf]).await);
+        let stored = read(&thief).unwrap();
+        let uninformed = node.clone();
+        grid.hold_maps(move |to, _| to == uninformed);
+        grid.cut(&spares(&grid)[..1], std::slice::from_ref(&node));
+        order(&grid, &Grant::founder(), revocation(&thief)).unwrap();
+
+        // Retryable, so the gateway itself knew of no revocation, and took the refusals for no loss.
+        assert!(read(&thief).is_err_and(|error| error.is_retryable()));
+        assert_eq!(read(&honest), Ok(stored));
+    }
+}
+
+#[test]
 fn a_revocation_is_not_acknowledged_while_nine_of_the_peers_that_keep_the_tokens_may_not_know_of_it() {
     let grid = SimGrid::new(7, Shape::default());
     let (thief, silent) = (create(&grid, "stolen", Role::Admin), grid.peers().split_off(3));

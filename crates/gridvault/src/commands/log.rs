@@ -48,10 +48,11 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         };
         let Some(last) = audit_events.last() else { return Ok(()) };
         after = last.id;
-        for AuditEvent { id, by, serial, act } in
-            audit_events.iter().filter(|audit_event| args.by.as_ref().is_none_or(|by| *by == audit_event.by))
-        {
-            if scope.domain.is_some_and(|chosen| act.domain() != Some(chosen)) {
+        for AuditEvent { id, by, serial, act } in &audit_events {
+            let is_chosen = args.by.as_ref().is_none_or(|chosen| chosen == by)
+                && scope.domain.is_none_or(|chosen| act.domain() == Some(chosen));
+            // What was dropped may have been anybody's.
+            if !is_chosen && !matches!(act, Act::Dropped { .. }) {
                 continue;
             }
             let (time, whose) = (rfc3339(id.time_ms), domains.suffix(act.domain().unwrap_or_default()).await?);
@@ -84,6 +85,9 @@ fn describe(act: &Act) -> String {
             format!("held {} version {version} until {}", shown(key), rfc3339(*until_ms))
         }
         Act::Annotated { key, version, .. } => format!("changed the annotation of {} version {version}", shown(key)),
+        Act::Dropped { events } => {
+            format!("filled a supernode's log, which has dropped {} up to this one", count(*events as usize, "event"))
+        }
         Act::Ordered(AdminCommand::CreateToken(token)) => format!("created the {} token {}", token.role, token.name),
         Act::Ordered(AdminCommand::RevokeToken { name, .. }) => format!("revoked the token {}", name.escape_debug()),
         Act::Ordered(AdminCommand::SetPlacement { placement, .. }) => format!("chose {placement} placement"),

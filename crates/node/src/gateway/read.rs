@@ -247,7 +247,8 @@ impl Reader<'_> {
             }
             let share = |indexes: &[usize]| indexes.iter().copied().filter_map(copy).collect();
             let shares: Vec<_> = groups.iter().map(|(supernode, indexes)| (*supernode, share(indexes))).collect();
-            let gathered = self.block_reader.gather_many(&shares, Purpose::Client(reach), self.progress).await;
+            let gathered =
+                self.block_reader.gather_many(&shares, Purpose::Client(reach, self.grant.serial), self.progress).await;
             let indexes: Vec<_> = groups.into_iter().flat_map(|(_, indexes)| indexes).collect();
             for (index, gathered) in indexes.into_iter().zip(gathered) {
                 if gathered.as_ref().is_err_and(|shortfall| shortfall.has_bad_slot) {
@@ -315,7 +316,10 @@ impl Reader<'_> {
         let in_doubt = |shortfall: &Shortfall| shortfall.might_be_met(|shard| !map.is_forgotten(shard.holder));
         if !in_doubt(shortfall) {
             // Read again, since a fragment that was moving between two holders could have been missed at both.
-            let again = self.block_reader.gather(supernode, &place.copies, Purpose::Client(Reach::Exact)).await;
+            let again = self
+                .block_reader
+                .gather(supernode, &place.copies, Purpose::Client(Reach::Exact, self.grant.serial))
+                .await;
             if again.iter().all(|gathered| gathered.as_ref().is_err_and(|shortfall| !in_doubt(shortfall))) {
                 match self.locate_at_leader(supernode, &[address], true).await {
                     Ok(now) if now == [Located { term: supernode.term, location: place.clone() }] => {

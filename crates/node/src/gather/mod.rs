@@ -15,6 +15,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use gridvault_api::Serial;
 use gridvault_block::Compressed;
 use gridvault_platform::Host;
 use gridvault_protocol::{
@@ -61,7 +62,8 @@ impl Progress {
 
 #[derive(Clone, Copy)]
 pub enum Purpose {
-    Client(Reach),
+    /// For the holder of this token.
+    Client(Reach, Serial),
     Background(Urgency),
 }
 
@@ -79,9 +81,9 @@ impl Purpose {
     fn hedge_after(self, usual: Option<Duration>) -> Duration {
         match (self, usual) {
             // In a restore this means that all the disks have long queues, so asking more disks would not help.
-            (Self::Client(Reach::Around), None) => 5 * LONGEST_WAIT,
+            (Self::Client(Reach::Around, _), None) => 5 * LONGEST_WAIT,
             (_, None) => LONGEST_WAIT,
-            (Self::Client(_), Some(usual)) => Duration::from_millis(100) + 3 * usual,
+            (Self::Client(..), Some(usual)) => Duration::from_millis(100) + 3 * usual,
             (Self::Background(_), Some(usual)) => LONGEST_WAIT + usual,
         }
     }
@@ -153,7 +155,7 @@ impl BlockReader {
     }
 
     async fn copy(&self, holder: Holder, spans: Vec<FragmentSpan>, urgency: Urgency) -> Result<FragmentsRead, Fault> {
-        let request = ReadFragments { holder, spans, reach: Reach::Exact, waited: Duration::ZERO };
+        let request = ReadFragments { holder, spans, reach: Reach::Exact, waited: Duration::ZERO, token: None };
         self.rpc.ask(holder.node, &CopyFragments(request, urgency), Duration::from_secs(20)).await
     }
 
@@ -179,7 +181,7 @@ impl BlockReader {
     async fn until_given_up(&self, holder: Holder, purpose: Purpose, is_peer: bool) -> Fault {
         match purpose {
             // The client may do better at another gateway.
-            Purpose::Client(_) => self.rpc.until_silent(holder.node).await,
+            Purpose::Client(..) => self.rpc.until_silent(holder.node).await,
             // A holder that is no peer may be dead for good, and a repair that waits for it holds up other repairs.
             Purpose::Background(_) if !is_peer => self.rpc.until_silent(holder.node).await,
             Purpose::Background(_) => std::future::pending().await,
@@ -214,9 +216,9 @@ impl BlockReader {
                 calls.push(async move {
                     let read = async {
                         match purpose {
-                            Purpose::Client(reach) => {
-                                self.read(ReadFragments { holder, spans, reach, waited: began.elapsed() }, progress)
-                                    .await
+                            Purpose::Client(reach, token) => {
+                                let (waited, token) = (began.elapsed(), Some(token));
+                                self.read(ReadFragments { holder, spans, reach, waited, token }, progress).await
                             }
                             Purpose::Background(urgency) => self.copy(holder, spans, urgency).await,
                         }
@@ -247,7 +249,7 @@ impl BlockReader {
                     timer.forget(holder);
                     let is_only_busy = matches!(
                         (purpose, failure),
-                        (Purpose::Client(_), Err(Fault::NotNow(_) | Fault::Queued { .. }))
+                        (Purpose::Client(..), Err(Fault::NotNow(_) | Fault::Queued { .. }))
                     );
                     if is_only_busy { &self.slow_holders } else { &self.rpc.shunned }.add(holder.node);
                     asked.iter().for_each(|it| gatherings[it.share].fail(it.source, it.block));
@@ -280,9 +282,9 @@ impl BlockReader {
         let blocks = gatherings.into_iter().map(Gathering::finish).collect::<Vec<_>>().into_iter().flatten();
         match purpose {
             // A restore decodes megabytes at a time, and is limited by the gateway's thread, so decode on another.
-            Purpose::Client(Reach::Around) => self.host.compute(|| blocks.collect()).await,
+            Purpose::Client(Reach::Around, _) => self.host.compute(|| blocks.collect()).await,
             Purpose::Background(_) => self.host.compute_bulk(|| blocks.collect()).await,
-            Purpose::Client(_) => blocks.collect(),
+            Purpose::Client(..) => blocks.collect(),
         }
     }
 

@@ -206,6 +206,9 @@ impl FragmentReader {
     }
 
     pub async fn read_fragments(&self, request: ReadFragments) -> Result<FragmentsRead, Fault> {
+        if request.token.is_some_and(|token| self.map.current().is_ok_and(|map| map.access.revoked.contains(&token))) {
+            return Err(Fault::NotNow("the reader's token has been revoked".into()));
+        }
         let turns = if request.reach == Reach::Around { &self.restores } else { &self.small_reads };
         let _turn = turns.take(request.waited).await?;
         self.read(request, None).await

@@ -2,7 +2,8 @@
 //!
 //! A deletion and its audit event come from the same record, so there is never one without the other. The log is
 //! bounded by size: when it is full, the token that takes up most of it loses its oldest event. So nobody can flush out
-//! another token's events by flooding the log.
+//! another token's events by flooding the log. Nor can a token hide that it has flushed out its own: one event, which is
+//! never dropped, counts those that were.
 
 use gridvault_api::{Act, AdminCommand, AuditEvent, AuditEventId, MAX_AUDIT_EVENTS, Serial};
 use imbl::OrdMap;
@@ -16,6 +17,10 @@ const MAX_BYTES: u64 = 8 << 20;
 /// A token, and whether the event concerns a key. Admin commands are accounted apart from the far more numerous
 /// deletions.
 type Account = (Serial, bool);
+
+/// Where the count of dropped events lies. It is charged to no account, and sorts after all their events.
+const DROPPED: (Account, AuditEventId) =
+    ((Serial(u32::MAX), true), AuditEventId { time_ms: u64::MAX, nonce: u64::MAX });
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AuditEvents {
@@ -53,18 +58,33 @@ impl AuditEvents {
     fn evict(&mut self) -> Option<()> {
         let (&fullest, &charged) = self.account_bytes.iter().max_by_key(|(_, bytes)| **bytes)?;
         let (&oldest, _) = self.audit_events.get_next(&(fullest, AuditEventId::default()))?;
-        let bytes = weight(&self.audit_events.remove(&oldest)?);
+        let dropped = self.audit_events.remove(&oldest)?;
+        let bytes = weight(&dropped);
+        self.count_dropped(dropped);
         self.account_bytes.insert(fullest, charged.saturating_sub(bytes));
         self.bytes = self.bytes.saturating_sub(bytes);
         Some(())
     }
 
+    fn count_dropped(&mut self, dropped: AuditEvent) {
+        let (latest, before) = match self.audit_events.remove(&DROPPED) {
+            Some(count @ AuditEvent { act: Act::Dropped { events }, .. }) => {
+                (std::cmp::max_by_key(count, dropped, |it| it.id), events)
+            }
+            _ => (dropped, 0),
+        };
+        self.audit_events.insert(DROPPED, AuditEvent { act: Act::Dropped { events: before + 1 }, ..latest });
+    }
+
+    /// Both children of a split keep the count of dropped events, since nobody knows whose they were.
     pub(super) fn narrow(&mut self, prefix: Prefix) {
+        let dropped = self.audit_events.remove(&DROPPED);
         let ours = |audit_event: &AuditEvent| {
             prefix.contains(&audit_event.act.key().map_or(ADMIN_ADDRESS, |key| key.address()))
         };
         let kept = filtered(&std::mem::take(self).audit_events, |_, audit_event| ours(audit_event));
         kept.into_iter().for_each(|(_, audit_event)| self.add(audit_event));
+        self.audit_events.extend(dropped.map(|count| (DROPPED, count)));
     }
 }
 
@@ -84,7 +104,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_flood_of_deletions_flushes_out_only_its_own() {
+    fn a_flood_of_deletions_flushes_out_only_its_own_and_the_log_says_so() {
         let audit_event = |serial, time_ms| {
             let act =
                 Act::Thwarted { key: "k".repeat(2000).parse().unwrap(), domain: Domain::SHARED, version: Version(1) };
@@ -95,5 +115,15 @@ mod tests {
         (2..10_000).for_each(|time_ms| audit_events.add(audit_event(2, time_ms)));
         let page = audit_events.page(AuditEventId::default());
         assert!(audit_events.bytes <= MAX_BYTES && page[0] == audit_event(1, 1) && page[1].id.time_ms > 5000);
+        // The flood began at 2, and is whole from the event after the count.
+        let latest = page[1].id.time_ms;
+        let count = AuditEvent { act: Act::Dropped { events: latest - 1 }, ..audit_event(2, latest) };
+        assert_eq!(page[1..3], [count.clone(), audit_event(2, latest + 1)]);
+
+        for child in Prefix::ALL.children().unwrap() {
+            let mut narrowed = audit_events.clone();
+            narrowed.narrow(child);
+            assert!(narrowed.page(AuditEventId::default()).contains(&count));
+        }
     }
 }
