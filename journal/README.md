@@ -447,6 +447,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 684 [A late copy of `token revoke` revoked the next token of that name](684-late-revoke-hits-the-next-token.md)
 - 920 [A planted directory of 28 blocks stopped `expire` for every domain](920-planted-directory-stops-expire.md)
 - 924 [The authority could not find a thief who had changed his name](924-authority-cannot-list-the-thief.md)
+- 1156 [A revoked token read at a node that was cut off, and a thief could empty its own log](1156-what-a-stolen-token-could-still-do.md)
 
 ## Bugs: the operator's tools
 
