@@ -169,9 +169,9 @@ pub async fn digests_of(
     client: &Client,
     root: &Root,
     range: std::ops::Range<u64>,
-    algorithm: Algorithm,
+    algorithm: Option<Algorithm>,
 ) -> S3Result<([u8; 16], Option<Checksum>)> {
-    let (mut download, mut digests) = (client.get(root, range), Digests::new(Some(algorithm)));
+    let (mut download, mut digests) = (client.get(root, range), Digests::new(algorithm));
     while let Some(piece) = download.next().await.s3()? {
         digests.update(piece).await?;
     }

@@ -27,7 +27,7 @@ use s3s::{
 use crate::{
     Connect, MAX_XML_BYTES,
     errors::InS3Terms,
-    http::{Head, Permit, SharedBody, check_document, check_head},
+    http::{Head, Permit, SharedBody, Verified, check_document, check_head, check_host_is_no_bucket},
     memory::{Memory, RequestMemory},
     record::Record,
     revocation::Watcher,
@@ -55,6 +55,8 @@ pub struct Caller {
     pub records_client: Client,
     /// The client, with an administrator's role, that amends tags and holds. Use it only after [`Caller::may`].
     pub amend_client: Client,
+    /// The client that sees all keys of the domain. Use it only to learn whether a bucket exists.
+    pub domain_client: Client,
     pub memory: Memory,
     watcher: Arc<Watcher>,
     connect: ConnectAs,
@@ -74,6 +76,7 @@ impl Caller {
             legal_hold_client: connect(&Grant { role, longest_lock: None, ..grant.clone() }),
             records_client: client(Role::Write, RESERVED_KEYS),
             amend_client: client(Role::Admin, ""),
+            domain_client: client(Role::Read, ""),
             grant: grant.clone(),
             memory,
             watcher,
@@ -167,12 +170,13 @@ pub struct Callers {
     connect: Arc<Connect>,
     grid: Arc<OnceLock<u64>>,
     memory: Memory,
+    has_dns_name: bool,
     by_access_key: Mutex<BTreeMap<String, Vec<Arc<Caller>>>>,
 }
 
 impl Callers {
-    pub fn new(key: TokenKey, connect: Connect, grid: Arc<OnceLock<u64>>, memory: Memory) -> Self {
-        Self { key, connect: connect.into(), grid, memory, by_access_key: Mutex::default() }
+    pub fn new(key: TokenKey, connect: Connect, grid: Arc<OnceLock<u64>>, memory: Memory, has_dns_name: bool) -> Self {
+        Self { key, connect: connect.into(), grid, memory, has_dns_name, by_access_key: Mutex::default() }
     }
 
     fn connect_to(&self, grid: Option<u64>) -> ConnectAs {
@@ -205,23 +209,25 @@ impl Callers {
 #[async_trait]
 impl S3Access for Callers {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
-        let head: Arc<Head> = extension(request)?;
-        let credentials = request.credentials().ok_or_else(|| s3_error!(AccessDenied, "the request is not signed"))?;
+        let (head, sent): (Arc<Head>, Arc<Verified>) = (extension(request)?, extension(request)?);
         let operation = &*request.s3_op().name().to_owned();
-        let body_kind = check_head(operation, &head, request.headers())?;
-        let caller = self.caller(&credentials.access_key)?;
+        let body_kind = check_head(operation, &head, &sent.headers)?;
+        let caller = self.caller(&sent.access_key)?;
         caller.grant.require(Role::Read, "use S3").map_err(|why| s3_error!(AccessDenied, "{why}"))?;
-        caller.check_expected_owner(request.headers())?;
+        caller.check_expected_owner(&sent.headers)?;
 
         // Until the grid has accepted the token, the request gets no connection, no memory and none of its body.
         let watch = caller.watcher.watch(&caller.records_client);
         watch.check().await?;
         extension::<Arc<Permit>>(request)?.take(caller.grant.serial, &watch)?;
         let (memory, body): (RequestMemory, SharedBody) = (extension(request)?, extension(request)?);
-        caller.until_revoked(caller.reserve_for(operation, request.headers(), &memory)).await?;
+        caller.until_revoked(caller.reserve_for(operation, &sent.headers, &memory)).await?;
+        if !self.has_dns_name {
+            check_host_is_no_bucket(&caller, &sent.headers, request.s3_path()).await?;
+        }
         body.accept();
         request.extensions_mut().insert(caller.clone());
-        caller.until_revoked(check_document(operation, body_kind, request.headers(), &body)).await
+        caller.until_revoked(check_document(operation, body_kind, &sent.headers, &body)).await
     }
 }
 

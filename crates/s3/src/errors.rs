@@ -33,7 +33,11 @@ pub fn from_grid(error: Error) -> S3Error {
 }
 
 pub fn conflict() -> S3Error {
-    unlisted("ConditionalRequestConflict", StatusCode::CONFLICT, "others keep changing this key; try again")
+    conflict_for("others keep changing this key; try again")
+}
+
+pub fn conflict_for(why: &str) -> S3Error {
+    unlisted("ConditionalRequestConflict", StatusCode::CONFLICT, why)
 }
 
 pub fn wrong_payload_hash() -> S3Error {

@@ -74,15 +74,21 @@ impl Endpoint {
         let sweeper = (self.connect)(self.token_key.sign(&Grant::authority()));
         let mut config = S3Config::default();
         config.xml_max_body_size = MAX_XML_BYTES;
-        let mut service = S3ServiceBuilder::new(operations::Operations);
-        service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
-        service.set_auth(Secrets(self.token_key.clone()));
-        service.set_access(Callers::new(self.token_key, self.connect, self.grid, Memory::new(self.memory_bytes)));
-        if let Some(name) = self.dns_name {
-            service.set_host(http::BucketsAsHosts(name));
-        }
+        let config = Arc::new(StaticConfigProvider::new(Arc::new(config)));
+        let [mut verifying, mut parsing] = [(); 2].map(|()| {
+            let mut service = S3ServiceBuilder::new(operations::Operations);
+            service.set_config(config.clone());
+            service.set_auth(Secrets(self.token_key.clone()));
+            if let Some(name) = &self.dns_name {
+                service.set_host(http::BucketsAsHosts(name.clone()));
+            }
+            service
+        });
+        let (memory, has_dns_name) = (Memory::new(self.memory_bytes), self.dns_name.is_some());
+        parsing.set_access(Callers::new(self.token_key, self.connect, self.grid, memory, has_dns_name));
+        verifying.set_route(http::Relay(parsing.build()));
         tokio::select! {
-            never = http::serve(listener, self.tls, service.build(), self.memory_bytes) => never,
+            never = http::serve(listener, self.tls, verifying.build(), self.memory_bytes) => never,
             never = multipart::sweep::sweep_for_ever(sweeper, self.abandon_after) => never,
         }
     }

@@ -144,9 +144,7 @@ async fn page(caller: &Caller, bucket: &str, query: &Query, after: &str, owner: 
             }
         }
     }
-    if last.is_none() {
-        bucket::view(caller, bucket).await?;
-    }
+    bucket::confirm(caller, bucket, last.is_some()).await?;
     Ok(page)
 }
 
@@ -300,9 +298,7 @@ pub async fn versions(caller: &Caller, input: ListObjectVersionsInput) -> S3Resu
             }
         }
     }
-    if page.last.is_none() {
-        bucket::view(caller, &input.bucket).await?;
-    }
+    bucket::confirm(caller, &input.bucket, page.last.is_some()).await?;
     let (next_key, next_version) = page.last.filter(|_| page.is_truncated).unzip();
     let (prefix, delimiter, max_keys, encoding_type) = query.echo();
     Ok(ListObjectVersionsOutput {

@@ -8,6 +8,7 @@ use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, dto::*, s3_
 use crate::{
     REGION, bucket,
     caller::Caller,
+    http::as_sent,
     listing, multipart,
     object::{Object, copy, delete, lock, read, write},
 };
@@ -27,7 +28,7 @@ fn done<T: Default>((): ()) -> S3Response<T> {
 
 /// The reply for a bucket configuration that S3 offers and Gridvault never has, such as CORS.
 async fn never_set<T>(caller: &Caller, bucket: &str, code: S3ErrorCode) -> Reply<T> {
-    bucket::view(caller, bucket).await?;
+    bucket::settings(caller, bucket).await?;
     Err(S3Error::new(code))
 }
 
@@ -52,12 +53,12 @@ impl S3 for Operations {
     }
 
     async fn head_bucket(&self, request: S3Request<HeadBucketInput>) -> Reply<HeadBucketOutput> {
-        bucket::view(&*caller(&request)?, &request.input.bucket).await?;
+        bucket::settings(&*caller(&request)?, &request.input.bucket).await?;
         Ok(S3Response::new(HeadBucketOutput { bucket_region: Some(REGION.into()), ..Default::default() }))
     }
 
     async fn get_bucket_location(&self, request: S3Request<GetBucketLocationInput>) -> Reply<GetBucketLocationOutput> {
-        bucket::view(&*caller(&request)?, &request.input.bucket).await.map(drop).map(done)
+        bucket::settings(&*caller(&request)?, &request.input.bucket).await.map(drop).map(done)
     }
 
     async fn get_bucket_versioning(
@@ -76,7 +77,7 @@ impl S3 for Operations {
 
     async fn get_bucket_acl(&self, request: S3Request<GetBucketAclInput>) -> Reply<GetBucketAclOutput> {
         let caller = caller(&request)?;
-        bucket::view(&caller, &request.input.bucket).await?;
+        bucket::settings(&caller, &request.input.bucket).await?;
         Ok(S3Response::new(GetBucketAclOutput { grants: private(&caller), owner: Some(caller.owner()) }))
     }
 
@@ -123,11 +124,11 @@ impl S3 for Operations {
     }
 
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
-        write::put(&*caller(&request)?, request).await
+        write::put(&*caller(&request)?, as_sent(request)?).await
     }
 
     async fn copy_object(&self, request: S3Request<CopyObjectInput>) -> Reply<CopyObjectOutput> {
-        copy::copy(&*caller(&request)?, request).await.map(S3Response::new)
+        copy::copy(&*caller(&request)?, as_sent(request)?).await.map(S3Response::new)
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
@@ -165,7 +166,7 @@ impl S3 for Operations {
         let object = Object::find(&caller, &input.bucket, &input.key, input.version_id.as_deref()).await?;
         Ok(S3Response::new(GetObjectTaggingOutput {
             tag_set: object.description.tag_set(),
-            version_id: object.numbered(),
+            version_id: object.stated_id(),
         }))
     }
 
@@ -241,11 +242,11 @@ impl S3 for Operations {
         &self,
         request: S3Request<CreateMultipartUploadInput>,
     ) -> Reply<CreateMultipartUploadOutput> {
-        multipart::create(&*caller(&request)?, request).await.map(S3Response::new)
+        multipart::create(&*caller(&request)?, as_sent(request)?).await.map(S3Response::new)
     }
 
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Reply<UploadPartOutput> {
-        multipart::parts::upload(&*caller(&request)?, request).await
+        multipart::parts::upload(&*caller(&request)?, as_sent(request)?).await
     }
 
     async fn upload_part_copy(&self, request: S3Request<UploadPartCopyInput>) -> Reply<UploadPartCopyOutput> {

@@ -58,6 +58,7 @@ impl<'a> Shell<'a> {
         let shell = Self { grid, variables: lines.map(|(name, value)| (name.into(), value.into())).collect() };
         shell
             .with("PATH", "/usr/bin:/bin")
+            .with("AWS_EC2_METADATA_DISABLED", "true")
             .with("HOME", grid.path(""))
             .with("GRIDVAULT", env!("CARGO_BIN_EXE_gridvault"))
             .with("GRIDVAULT_CONFIG", grid.path("grid/client.toml"))

@@ -105,6 +105,13 @@ class Signatures(Raw):
             method, target, headers = self.sign("GET", f"/a?{parameter}=x%26versionId%3D{version}", signer=HmacV1QueryAuth)
             self.assertEqual(self.ask(method, target.replace("%26versionId%3D", "&versionId="), headers), "AccessDenied")
 
+    def test_a_version_2_link_gains_no_header(self):
+        self.put("a", b"text")
+        method, target, headers = self.sign("GET", "/a?response-content-disposition=x%26response-content-type%3Da", signer=HmacV1QueryAuth)
+        both = lambda target: target.replace("%26response-content-type%3D", "&response-content-type=")
+        self.assertEqual(self.ask(method, both(target), headers), "AccessDenied")
+        self.assertEqual(self.ask(*self.sign("GET", both(target.split("&AWS")[0]), signer=S3SigV4QueryAuth)), b"text")
+
     def test_no_header_has_two_readings(self):
         form = "multipart/form-data; boundary=b"
         self.assertEqual(self.ask("POST", f"/{self.bucket}", [("Host", "h"), ("Content-Type", form)]), "NotImplemented")

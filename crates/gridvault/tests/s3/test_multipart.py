@@ -3,6 +3,7 @@ import hashlib
 import io
 import json
 import os
+import tempfile
 import zlib
 
 from common import MIB, Case, connect, gridvault, new_token, roots
@@ -124,15 +125,39 @@ class Multipart(Case):
             reply = self.call("upload_part_copy", key, UploadId=upload, PartNumber=number, CopySource=source, **more)
             return {"PartNumber": number, "ETag": reply["CopyPartResult"]["ETag"]}
 
-        self.put("0", os.urandom(8 * MIB))
-        for level in range(1, 5):
-            upload = self.begin(str(level))
-            self.complete(str(level), upload, [copy(str(level - 1), str(level), upload, at + 1) for at in range(6)])
+        with tempfile.NamedTemporaryFile() as sparse:
+            sparse.truncate(6 << 30)
+            gridvault("put", f"{self.bucket}/4", sparse.name)
         upload = self.begin("a")
         copy("4", "a", upload, CopySourceRange=f"bytes=1-{5 << 30}")
         for more in [{}, {"CopySourceRange": f"bytes=0-{5 << 30}"}]:
             with self.refused("EntityTooLarge"):
                 copy("4", "a", upload, **more)
+
+    def test_the_etag_of_a_copied_part_is_its_md5(self):
+        data = os.urandom(MIB)
+        self.put("object", data)
+        gridvault("put", f"{self.bucket}/backup", data=data)
+        upload = self.begin("a")
+        for source in ["object", "backup"]:
+            for more, part in [({}, data), ({"CopySourceRange": "bytes=5-99999"}, data[5:100000])]:
+                reply = self.call("upload_part_copy", "a", UploadId=upload, PartNumber=1, CopySource=f"{self.bucket}/{source}", **more)
+                self.assertEqual(reply["CopyPartResult"]["ETag"], f'"{hashlib.md5(part).hexdigest()}"')
+
+    def test_a_conditional_completion_is_refused_if_the_object_has_changed_since_the_upload_began(self):
+        for header, change in [("If-None-Match", lambda: self.call("delete_object", "a")), ("If-Match", lambda: self.put("a", b"old"))]:
+            etag = self.put("a", b"old")["ETag"]
+            condition = {header: etag if header == "If-Match" else "*"}
+            upload = self.begin("a")
+            parts = [self.send("a", upload, 1, b"new")]
+            change()
+            before = roots(self.bucket)
+            with self.refused("ConditionalRequestConflict"):
+                self.complete("a", upload, parts, Headers=condition)
+            self.assertEqual(roots(self.bucket), before)
+            upload = self.begin("a")
+            self.complete("a", upload, [self.send("a", upload, 1, b"new")], Headers=condition)
+            self.assertEqual(self.get("a"), b"new")
 
     def test_uploads_are_listed_and_aborted(self):
         uploads = sorted((key, self.begin(key)) for key in ["a", "a", "a/b", "c"])

@@ -4,6 +4,7 @@ import os
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 
 from common import MIB, Case, ClientError, gridvault, roots
 
@@ -72,6 +73,30 @@ class Objects(Case):
         self.assertEqual((reply["ResponseMetadata"]["HTTPStatusCode"], reply["ContentRange"]), (206, f"bytes 1-2/{MIB}"))
         with self.refused("InvalidRange"):
             self.get("a", Range=f"bytes={MIB}-")
+        self.assertEqual(self.get("a", Range="bytes=1-0"), data)
+        for more, status in [({}, 200), ({"PartNumber": 1}, 206), ({"Range": "bytes=1-2"}, 206)]:
+            self.assertEqual(self.call("head_object", "a", **more)["ResponseMetadata"]["HTTPStatusCode"], status)
+
+    def test_headers_that_are_not_ascii_are_kept(self):
+        given = {"ContentDisposition": 'attachment; filename="résumé.pdf"', "CacheControl": "ü", "ContentLanguage": "日本語"}
+        self.put("put", b"text", ChecksumAlgorithm="CRC32", **given)
+        self.copy("put", "copied", MetadataDirective="REPLACE", **given)
+        upload = self.call("create_multipart_upload", "joined", **given)["UploadId"]
+        part = {"PartNumber": 1, "ETag": self.call("upload_part", "joined", UploadId=upload, PartNumber=1)["ETag"]}
+        self.call("complete_multipart_upload", "joined", UploadId=upload, MultipartUpload={"Parts": [part]})
+        for key in ["put", "copied", "joined"]:
+            head = self.call("head_object", key)
+            # Python reads every header as Latin-1.
+            self.assertEqual({name: head[name].encode("latin-1").decode() for name in given}, given)
+
+    def test_a_null_version_is_named_once_its_bucket_has_versioning(self):
+        self.put("a")
+        self.assertNotIn("VersionId", self.call("get_object", "a"))
+        for status in ["Enabled", "Suspended"]:
+            self.keep_versions(status)
+            for operation in ["get_object", "head_object", "get_object_tagging"]:
+                self.assertEqual(self.call(operation, "a")["VersionId"], "null")
+            self.assertEqual(self.copy("a", "b")["CopySourceVersionId"], "null")
 
     def test_headers_and_tags_are_kept_and_copied(self):
         given = {"ContentType": "text/plain", "CacheControl": "no-cache", "ContentEncoding": "gzip", "Metadata": {"a": "b c"}}
@@ -117,6 +142,8 @@ class Objects(Case):
         for code, condition in [("304", {"IfNoneMatch": etag}), ("304", {"IfModifiedSince": modified}), ("PreconditionFailed", {"IfMatch": '"0"'})]:
             with self.refused(code):
                 self.get("a", **condition)
+        self.assertEqual(self.get("a", IfModifiedSince=modified + timedelta(days=1)), b"text")
+        self.copy("a", "b", CopySourceIfModifiedSince=modified + timedelta(days=1))
 
     def test_of_writers_that_race_on_a_condition_exactly_one_wins(self):
         def attempt(body, headers):

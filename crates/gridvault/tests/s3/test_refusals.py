@@ -8,11 +8,12 @@ import re
 import urllib.parse
 import zlib
 from datetime import datetime, timedelta, timezone
+from unittest import mock
 
 from botocore.auth import HmacV1QueryAuth, S3SigV4Auth, S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
-from common import Case, gridvault
+from common import Case, connect, gridvault, new_token
 
 TOMORROW = (datetime.now(timezone.utc) + timedelta(days=1)).strftime("%Y-%m-%dT%H:%M:%SZ")
 LOCK = {"x-amz-object-lock-mode": "COMPLIANCE", "x-amz-object-lock-retain-until-date": TOMORROW}
@@ -44,7 +45,7 @@ class ByHand(Case):
         url = urllib.parse.urlsplit(request.url + appended)
         connection = http.client.HTTPConnection(url.netloc, timeout=120)
         self.addCleanup(connection.close)
-        connection.putrequest(method, f"{url.path}?{url.query}")
+        connection.putrequest(method, f"{url.path}?{url.query}", skip_host="Host" in headers)
         # Version 2 has moved its headers into the query.
         for name, value in [*(request.headers.items() if signer != "v2" else []), *unsigned, ("Content-Length", len(body))]:
             connection.putheader(name, value)
@@ -108,12 +109,53 @@ class Unknown(ByHand):
         with self.refused("NoSuchKey"):
             self.get("b&")
 
+    def test_extras_that_s3_ignores_are_ignored(self):
+        directive = {"x-amz-metadata-directive": "REPLACE"}
+        requests = [("PUT /b", b"text", directive), ("POST /b?uploads=", b"", directive), ("GET ?list-type=2&metadata=true",)]
+        requests += [("PUT /c?x-purpose=Snapshot", b"text"), ("GET /a?x-purpose=Snapshot",), ("GET ?prefix=a&x-purpose=Snapshot",)]
+        self.assertEqual([self.send(*request) for request in requests], ["OK"] * len(requests))
+        self.assertEqual((self.get("b"), self.get("c")), (b"text", b"text"))
+
+    def test_an_empty_rule_removes_no_default_retention(self):
+        rule = {"DefaultRetention": {"Mode": "GOVERNANCE", "Days": 1}}
+        self.call("put_object_lock_configuration", ObjectLockConfiguration={"ObjectLockEnabled": "Enabled", "Rule": rule})
+        document = b"<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule/></ObjectLockConfiguration>"
+        self.assert_refused("MalformedXML", [("PUT ?object-lock", document)])
+        self.assertEqual(self.send("PUT ?object-lock", document.replace(b"<Rule/>", b"")), "OK")
+        self.assertNotIn("Rule", self.call("get_object_lock_configuration")["ObjectLockConfiguration"])
+
     def test_the_expected_owner_is_checked(self):
         owner = self.call("get_bucket_acl")["Owner"]["ID"]
         wrong = {"x-amz-expected-bucket-owner": "111122223333"}
         source = {"x-amz-copy-source": f"{self.bucket}/a", "x-amz-source-expected-bucket-owner": "111122223333"}
         self.assert_refused("AccessDenied", [("PUT /a", b"", wrong), ("DELETE /a", b"", wrong), ("GET ", b"", wrong), ("PUT /b", b"", source)])
         self.copy("a", "b", ExpectedBucketOwner=owner, ExpectedSourceBucketOwner=owner)
+
+
+class Names(ByHand):
+    def test_a_plus_in_the_source_of_a_copy_is_a_space(self):
+        self.put("a b", b"space")
+        self.put("a+b", b"plus")
+        for spelt, data in [("a+b", b"space"), ("a%20b", b"space"), ("a%2Bb", b"plus")]:
+            source, upload = {"x-amz-copy-source": f"{self.bucket}/{spelt}"}, self.call("create_multipart_upload", "c")["UploadId"]
+            self.assertEqual((self.send("PUT /c", b"", source), self.get("c")), ("OK", data))
+            self.assertEqual(self.send(f"PUT /c?partNumber=1&uploadId={upload}", b"", source), "OK")
+            self.assertEqual(self.call("list_parts", "c", UploadId=upload)["Parts"][0]["Size"], len(data))
+
+    def test_a_host_that_begins_with_another_bucket_is_refused(self):
+        made, implied, foreign = (f"{name}-{self.bucket}" for name in ["made", "implied", "foreign"])
+        self.s3.create_bucket(Bucket=made)
+        gridvault("put", f"{implied}/a", data=b"backup")
+        connect(new_token("--role", "write", "--domain", foreign)[2]).create_bucket(Bucket=foreign)
+        narrow = new_token("--role", "write", "--domain", "default", "--prefix", f"{self.bucket}/")[2]
+        hosts = [f"{made}.s3.example.net", f"{implied}.s3.example.net:7413", f"{made.upper()}.localhost."]
+        requests = [(line, b"", {"Host": host}) for host in hosts for line in ["PUT /a", "DELETE /a", "GET /a"]]
+        self.assert_refused("InvalidRequest", requests)
+        with mock.patch.dict(os.environ, narrow):
+            self.assert_refused("InvalidRequest", requests)
+        self.s3.create_bucket(Bucket="127")
+        for host in [f"{self.bucket}.example.net", f"{foreign}.example.net", "backup.example.net", "s3.example.net", made, "127.0.0.1"]:
+            self.assertEqual(self.send("GET /a", b"", {"Host": host}), "OK", host)
 
 
 class Presigned(ByHand):

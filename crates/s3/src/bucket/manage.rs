@@ -1,12 +1,12 @@
 //! Bucket operations: create, list and delete, and turning versioning on and off.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridvault_api::Role;
 use s3s::{S3Result, dto::*, path::check_bucket_name, s3_error};
 
 use super::{
-    Closing, Deleted, Recorded, Settings, Stage, Versioning, configure, edit, first_key, remove, replace, view,
+    Closing, Deleted, Recorded, Settings, Stage, Versioning, configure, edit, first_key, remove, replace, settings,
 };
 use crate::{
     REGION,
@@ -40,7 +40,8 @@ pub async fn delete(caller: &Caller, bucket: &str) -> S3Result<()> {
     caller.may(Role::Write, &format!("{bucket}/"))?;
     for _ in 0..MAX_ATTEMPTS {
         let recorded = Recorded::look_up(caller, bucket).await?;
-        if first_key(caller, bucket).await?.is_some() {
+        let is_gone = recorded.as_ref().is_some_and(|recorded| recorded.stage == Stage::Deleted);
+        if !is_gone && first_key(&caller.client, format!("{bucket}/")).await?.is_some() {
             return Err(s3_error!(BucketNotEmpty));
         }
         let Recorded { settings, version, stage } = recorded.ok_or_else(|| s3_error!(NoSuchBucket))?;
@@ -61,7 +62,7 @@ pub async fn delete(caller: &Caller, bucket: &str) -> S3Result<()> {
 pub async fn list(caller: &Caller, input: ListBucketsInput) -> S3Result<ListBucketsOutput> {
     let most = input.max_buckets.map_or(MAX_LISTED, |most| (most.max(1) as usize).min(MAX_LISTED));
     let (prefix, after) = (input.prefix.as_deref().unwrap_or_default(), input.continuation_token.unwrap_or_default());
-    let mut found = BTreeMap::new();
+    let (mut found, mut deleted) = (BTreeMap::new(), BTreeSet::new());
     let mut add = |name: &str, created: Timestamp| {
         if name.starts_with(prefix) && *name > *after && check_bucket_name(name) && caller.may_see_bucket(name).is_ok()
         {
@@ -74,15 +75,17 @@ pub async fn list(caller: &Caller, input: ListBucketsInput) -> S3Result<ListBuck
     let own = caller.grant.prefix.split('/').next().unwrap_or_default();
     let mut records = Walk::new(&caller.records_client, format!("{}{own}", names::BUCKETS), "", usize::MAX);
     while let Some(Entry::Root(record)) = records.next().await? {
-        let created = match Recorded::of(&record) {
-            Some(Recorded { stage: Stage::Deleted, .. }) => continue,
-            recorded => recorded.map_or(modified(&record), |it| timestamp(it.settings.created_ms)),
-        };
-        add(record.key.as_str().trim_start_matches(names::BUCKETS), created);
+        let name = record.key.as_str().trim_start_matches(names::BUCKETS);
+        match Recorded::of(&record) {
+            Some(Recorded { stage: Stage::Deleted, .. }) => _ = deleted.insert(name.to_owned()),
+            recorded => add(name, recorded.map_or(modified(&record), |it| timestamp(it.settings.created_ms))),
+        }
     }
     let mut folders = Walk::new(&caller.client, caller.grant.prefix.clone(), "/", 1);
     while let Some(entry) = folders.next().await? {
-        entry.key().split_once('/').into_iter().for_each(|(name, _)| add(name, timestamp(0)));
+        if let Some((name, _)) = entry.key().split_once('/').filter(|(name, _)| !deleted.contains(*name)) {
+            add(name, timestamp(0));
+        }
     }
     let is_truncated = found.len() > most && found.pop_last().is_some();
     let continuation_token = found.keys().next_back().filter(|_| is_truncated).cloned();
@@ -116,7 +119,7 @@ pub async fn set_versioning(caller: &Caller, input: PutBucketVersioningInput) ->
 }
 
 pub async fn versioning(caller: &Caller, bucket: &str) -> S3Result<GetBucketVersioningOutput> {
-    let status = match view(caller, bucket).await?.versioning {
+    let status = match settings(caller, bucket).await?.versioning {
         Versioning::Never => None,
         Versioning::Enabled => Some(BucketVersioningStatus::ENABLED),
         Versioning::Suspended => Some(BucketVersioningStatus::SUSPENDED),

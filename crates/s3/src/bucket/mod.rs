@@ -1,18 +1,18 @@
-//! Buckets and their settings. A bucket exists if it has a record, or if any key begins with its name and a slash.
+//! Buckets and their settings. A bucket's record says whether it exists. Without one, it does if any key begins with its
+//! name and a slash.
 //!
 //! A bucket's record and its objects are different keys, so no one step can find it empty and delete it. Yet a version
 //! that outlived the settings of its bucket would be freed by the next write. So each side acts first, and then looks at
 //! the other: a deletion marks the record as [`Closing`] and then looks for keys, and a write commits and then looks at
 //! the record ([`keep`]). At least one of them sees the other.
 //!
-//! A write that comes too late for that makes the bucket again through its key, and its endpoint may die right then. So
-//! such a bucket leaves its settings behind as [`Deleted`], and the next writer to find that write's key puts them back
-//! ([`settle`]). A reader only works out what that will give ([`view`]), so that it does not depend on a write.
+//! A write that comes too late for that is not acknowledged, but its key is there. So a bucket with versioning leaves a
+//! tombstone, [`Deleted`], and no key brings it back: only `CreateBucket` does, with none of the old settings.
 
 pub mod manage;
 
 use gridvault_api::{Condition, Deletion, Role, Root, Version};
-use gridvault_client::Change;
+use gridvault_client::{Change, Client};
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +20,7 @@ use crate::{
     caller::Caller,
     errors::{InS3Terms, MAX_ATTEMPTS, conflict},
     names,
-    object::description::Description,
-    record::{Record, now_ms},
+    record::Record,
     retention::DefaultLock,
     walk::{Entry, Walk},
 };
@@ -46,11 +45,6 @@ impl Settings {
     fn protect_nothing(&self) -> bool {
         self.versioning == Versioning::Never
     }
-
-    /// The same settings, for a later bucket of this name.
-    fn again(&self) -> Self {
-        Self { created_ms: now_ms().max(self.created_ms + 1), ..self.clone() }
-    }
 }
 
 impl Record for Settings {
@@ -65,7 +59,7 @@ impl Record for Closing {
     const MAGIC: &[u8; 4] = b"gvx\x01";
 }
 
-/// What a bucket with versioning leaves behind. The bucket does not exist, unless it has a key.
+/// What a bucket with versioning leaves behind. The bucket does not exist, whatever keys there are.
 #[derive(Serialize, Deserialize)]
 struct Deleted(Settings);
 
@@ -112,56 +106,44 @@ pub enum Versioning {
     Suspended,
 }
 
-/// Reads a bucket's settings for a write. They are never cached: a stale copy could let a write delete a version that must
-/// be kept.
+/// Reads a bucket's settings. They are never cached: a stale copy could let a write delete a version that must be kept.
 pub async fn settings(caller: &Caller, bucket: &str) -> S3Result<Settings> {
-    settle(caller, bucket).await?.0.ok_or_else(|| s3_error!(NoSuchBucket))
-}
-
-/// The same for a request that adds and deletes no version. It writes nothing.
-pub async fn view(caller: &Caller, bucket: &str) -> S3Result<Settings> {
     find(caller, bucket).await?.0.ok_or_else(|| s3_error!(NoSuchBucket))
 }
 
-/// Spares a listing to whoever need not know whether a bucket without a record exists.
-pub async fn recorded_settings(caller: &Caller, bucket: &str) -> S3Result<Option<Settings>> {
-    Ok(Recorded::look_up(caller, bucket).await?.map(|recorded| recorded.settings))
-}
-
-/// A bucket's settings if it exists, and its record if it has one.
-///
-/// No write is given a deleted bucket, or one whose record says so. So an S3 object beside a [`Deleted`] record is from a
-/// write that began before the deletion. Any other key has made the bucket anew, and it inherits nothing.
-async fn find(caller: &Caller, bucket: &str) -> S3Result<(Option<Settings>, Option<Recorded>)> {
-    caller.may_see_bucket(bucket)?;
-    let recorded = Recorded::look_up(caller, bucket).await?;
-    let settings = match &recorded {
-        Some(recorded) if recorded.stage != Stage::Deleted => Some(recorded.settings.clone()),
-        deleted => first_key(caller, bucket).await?.map(|root| match deleted {
-            Some(deleted) if Description::of(&root).is_some() => deleted.settings.again(),
-            _ => Settings { created_ms: root.time_ms, ..Settings::default() },
-        }),
-    };
-    Ok((settings, recorded))
-}
-
-/// Like [`find`], but first does away with the [`Deleted`] record of a bucket that exists. Every write comes here first.
-async fn settle(caller: &Caller, bucket: &str) -> S3Result<(Option<Settings>, Option<Version>)> {
-    for _ in 0..MAX_ATTEMPTS {
-        match find(caller, bucket).await? {
-            (Some(settings), Some(Recorded { version, stage: Stage::Deleted, .. })) => match settings.protect_nothing()
-            {
-                true => remove(caller, bucket, version).await?,
-                false => replace(caller, bucket, Some(version), &settings).await?,
-            },
-            (settings, recorded) => return Ok((settings, recorded.map(|it| it.version))),
-        };
+/// The versioning of a bucket in which a key has been seen. Unlike [`settings`], this never needs a listing.
+pub async fn versioning(caller: &Caller, bucket: &str) -> S3Result<Versioning> {
+    match Recorded::look_up(caller, bucket).await? {
+        Some(Recorded { stage: Stage::Deleted, .. }) => Err(s3_error!(NoSuchBucket)),
+        recorded => Ok(recorded.map_or(Versioning::Never, |recorded| recorded.settings.versioning)),
     }
-    Err(conflict())
 }
 
-async fn first_key(caller: &Caller, bucket: &str) -> S3Result<Option<Root>> {
-    match Walk::new(&caller.client, caller.narrowed(format!("{bucket}/")), "", 1).next().await? {
+/// Fails unless the bucket exists, given whether a listing has just shown a key of it.
+pub async fn confirm(caller: &Caller, bucket: &str, has_a_key: bool) -> S3Result<()> {
+    if has_a_key { versioning(caller, bucket).await.map(drop) } else { settings(caller, bucket).await.map(drop) }
+}
+
+/// Whether the caller's domain has this bucket, even if the caller may see none of it.
+pub async fn exists(caller: &Caller, bucket: &str) -> S3Result<bool> {
+    match Recorded::look_up(caller, bucket).await? {
+        Some(recorded) => Ok(recorded.stage != Stage::Deleted),
+        None => Ok(first_key(&caller.domain_client, format!("{bucket}/")).await?.is_some()),
+    }
+}
+
+/// A bucket's settings if it exists, and its record's version if it has one.
+async fn find(caller: &Caller, bucket: &str) -> S3Result<(Option<Settings>, Option<Version>)> {
+    caller.may_see_bucket(bucket)?;
+    if let Some(Recorded { settings, version, stage }) = Recorded::look_up(caller, bucket).await? {
+        return Ok(((stage != Stage::Deleted).then_some(settings), Some(version)));
+    }
+    let key = first_key(&caller.client, caller.narrowed(format!("{bucket}/"))).await?;
+    Ok((key.map(|root| Settings { created_ms: root.time_ms, ..Settings::default() }), None))
+}
+
+async fn first_key(client: &Client, prefix: String) -> S3Result<Option<Root>> {
+    match Walk::new(client, prefix, "", 1).next().await? {
         Some(Entry::Root(root)) => Ok(Some(root)),
         _ => Ok(None),
     }
@@ -170,7 +152,7 @@ async fn first_key(caller: &Caller, bucket: &str) -> S3Result<Option<Root>> {
 /// Creates or changes a bucket's settings atomically, by compare-and-swap.
 async fn edit(caller: &Caller, bucket: &str, edit: impl Fn(Option<Settings>) -> S3Result<Settings>) -> S3Result<()> {
     for _ in 0..MAX_ATTEMPTS {
-        let (old, version) = settle(caller, bucket).await?;
+        let (old, version) = find(caller, bucket).await?;
         let new = edit(old.clone())?;
         if version.is_some() && old.as_ref() == Some(&new) {
             return Ok(());
@@ -209,28 +191,15 @@ pub async fn keep(caller: &Caller, bucket: &str, settings: &Settings) -> S3Resul
         return Ok(());
     }
     for _ in 0..MAX_ATTEMPTS {
-        let recorded = match Recorded::look_up(caller, bucket).await? {
-            Some(recorded) if recorded.stage != Stage::Deleted => recorded,
-            // The version's key has made the bucket again. A retry is not to find it unprotected.
-            gone => {
-                let (last, version) = gone.map(|it| (it.settings, it.version)).unzip();
-                replace(caller, bucket, version, &last.as_ref().unwrap_or(settings).again()).await?;
-                break;
-            }
-        };
-        if recorded.settings.created_ms != settings.created_ms {
-            break;
-        }
+        let is_that_bucket =
+            |it: &Recorded| it.stage != Stage::Deleted && it.settings.created_ms == settings.created_ms;
+        let Some(recorded) = Recorded::look_up(caller, bucket).await?.filter(is_that_bucket) else { break };
         if recorded.stage == Stage::Open || replace(caller, bucket, Some(recorded.version), &recorded.settings).await? {
             return Ok(());
         }
     }
     // The one error which says that a write may have happened.
     Err(s3_error!(ServiceUnavailable, "the bucket was deleted during this write, so its version may not be kept"))
-}
-
-pub async fn exists(caller: &Caller, bucket: &str) -> S3Result<bool> {
-    Ok(find(caller, bucket).await?.0.is_some())
 }
 
 pub async fn configure(caller: &Caller, bucket: &str, set: impl Fn(&mut Settings) -> S3Result<()>) -> S3Result<()> {

@@ -41,7 +41,8 @@ impl Allowed {
 
             "ListObjects" => ("prefix delimiter encoding-type max-keys marker", &[LISTING], Empty),
             "ListObjectsV2" => (
-                "list-type prefix delimiter encoding-type max-keys start-after continuation-token fetch-owner",
+                // `metadata` asks MinIO for more than S3 lists. S3 ignores it, and clients cope.
+                "list-type prefix delimiter encoding-type max-keys start-after continuation-token fetch-owner metadata",
                 &[LISTING],
                 Empty,
             ),
@@ -86,7 +87,8 @@ impl Allowed {
     }
 
     pub fn has_parameter(&self, name: &str) -> bool {
-        lists(self.parameters, name)
+        // S3 keeps parameters that begin with `x-` for its access log, and ignores them.
+        name.starts_with("x-") || lists(self.parameters, name)
     }
 
     pub fn has_header(&self, name: &str) -> bool {
@@ -108,15 +110,15 @@ const EVERY_REQUEST: [&str; 3] = [
     "x-amz-user-agent x-amz-api-version x-amz-te x-amz-request-payer",
 ];
 const NEW_BUCKET: &str = "x-amz-bucket-object-lock-enabled x-amz-acl x-amz-object-ownership x-amz-bucket-namespace";
+/// The directive means something only to a copy, but s3fs sends it with every upload.
 const NEW_OBJECT: &str = "x-amz-meta-* x-amz-tagging x-amz-website-redirect-location x-amz-acl x-amz-storage-class
-    x-amz-object-lock-mode x-amz-object-lock-retain-until-date x-amz-object-lock-legal-hold";
+    x-amz-object-lock-mode x-amz-object-lock-retain-until-date x-amz-object-lock-legal-hold x-amz-metadata-directive";
 const WRITE_CONDITIONS: &str = "if-match if-none-match";
 const CHECKSUM_CHOICE: &str = "x-amz-checksum-algorithm x-amz-checksum-type";
 const CHUNKED: &str = "x-amz-decoded-content-length x-amz-trailer";
 const COPY_SOURCE: &str = "x-amz-copy-source x-amz-source-expected-bucket-owner x-amz-copy-source-if-match
     x-amz-copy-source-if-none-match x-amz-copy-source-if-modified-since x-amz-copy-source-if-unmodified-since";
-const COPY_OPTIONS: &str =
-    "x-amz-metadata-directive x-amz-tagging-directive x-amz-object-annotation-directive x-amz-checksum-algorithm";
+const COPY_OPTIONS: &str = "x-amz-tagging-directive x-amz-object-annotation-directive x-amz-checksum-algorithm";
 const READ: &str = "range if-match if-none-match if-modified-since if-unmodified-since x-amz-checksum-mode";
 const ATTRIBUTES: &str = "x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker";
 const LISTING: &str = "x-amz-optional-object-attributes";

@@ -3,9 +3,11 @@
 mod allowed;
 mod connections;
 mod document;
+mod hosts;
 mod incoming;
 mod screen;
 mod signature;
+mod verified;
 mod xml_reply;
 
 use std::{convert::Infallible, panic::AssertUnwindSafe, sync::Arc, time::Duration};
@@ -20,12 +22,7 @@ use hyper::{
     service::service_fn,
 };
 use hyper_util::rt::{TokioIo, TokioTimer};
-use s3s::{
-    Body, S3Result,
-    host::{S3Host, VirtualHost},
-    s3_error,
-    service::S3Service,
-};
+use s3s::{Body, s3_error, service::S3Service};
 use socket2::SockRef;
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -36,8 +33,10 @@ use self::connections::Connections;
 pub use self::{
     connections::Permit,
     document::check_document,
+    hosts::{BucketsAsHosts, check_host_is_no_bucket},
     incoming::{Backlog, STALLED, Shared as SharedBody},
     screen::{Head, check_head},
+    verified::{Relay, Verified, as_sent},
 };
 use crate::memory::RequestMemory;
 
@@ -136,21 +135,4 @@ fn counted(mut response: Response<Body>, memory: RequestMemory) -> Option<Respon
         }
     }
     Some(response)
-}
-
-/// Virtual-hosted-style addressing: a host `BUCKET.NAME` names a bucket, and `NAME` is the endpoint itself. So is an
-/// address, or a name without a dot, since no bucket can be part of those.
-pub struct BucketsAsHosts(pub String);
-
-impl S3Host for BucketsAsHosts {
-    fn parse_host_header<'a>(&'a self, host: &'a str) -> S3Result<VirtualHost<'a>> {
-        // Compare as DNS does. If a spelling were missed, the first folder of its key would be taken for the bucket.
-        let [host, own] = [host, &self.0]
-            .map(|name| name.split(':').next().unwrap_or_default().trim_end_matches('.').to_ascii_lowercase());
-        let bucket = host.strip_suffix(&own).and_then(|rest| rest.strip_suffix('.')).map(str::to_owned);
-        if bucket.is_none() && host != own && host.contains('.') {
-            return Err(s3_error!(InvalidRequest, "this host may hold a bucket's name; use {own}, or an address"));
-        }
-        Ok(bucket.into_iter().fold(VirtualHost::new(&self.0), VirtualHost::with_bucket))
-    }
 }

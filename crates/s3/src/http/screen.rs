@@ -8,7 +8,7 @@ use hyper::{
     header::{CONTENT_TYPE, HeaderName, HeaderValue},
     http::request::Parts,
 };
-use s3s::{S3Result, s3_error};
+use s3s::{S3Error, S3Result, s3_error};
 
 use super::{
     allowed::{Allowed, Body, is_allowed_value, is_screened_header, lists},
@@ -35,6 +35,18 @@ const MAX_FIELD_BYTES: usize = 16 << 10;
 pub struct Head {
     query: Query,
     signature: Signature,
+}
+
+impl Head {
+    /// The request's target, with only the parameters that say what it asks for.
+    pub fn without_signature(&self, uri: &Uri) -> S3Result<Uri> {
+        let query = serde_urlencoded::to_string(Vec::from_iter(self.parameters())).map_err(S3Error::internal_error)?;
+        format!("{}?{query}", uri.path()).trim_end_matches('?').parse().map_err(|_| s3_error!(InvalidURI))
+    }
+
+    fn parameters(&self) -> impl Iterator<Item = (&String, &String)> {
+        self.query.parameters.iter().filter(|(name, _)| !lists(self.signature.parameters(), name))
+    }
 }
 
 struct Query {
@@ -70,7 +82,8 @@ pub fn prepare(head: &mut Parts) -> S3Result<Head> {
     let query = Query::parse(&head.uri)?;
     check_headers_are_unambiguous(&head.headers)?;
     for (name, value) in &query.headers {
-        let (Ok(header), Ok(value)) = (HeaderName::try_from(name), HeaderValue::try_from(value.trim())) else {
+        let (Ok(header), Ok(value)) = (HeaderName::try_from(name), HeaderValue::from_bytes(value.trim().as_bytes()))
+        else {
             return Err(s3_error!(InvalidArgument, "the parameter {name:?} is not a valid header"));
         };
         if head.headers.get_all(&header).iter().any(|sent| *sent != value) {
@@ -146,7 +159,7 @@ fn check_headers_are_signed(head: &Head, headers: &HeaderMap) -> S3Result<()> {
 }
 
 fn check_parameters(operation: &str, allowed: &Allowed, head: &Head) -> S3Result<()> {
-    for (name, value) in head.query.parameters.iter().filter(|(name, _)| !lists(head.signature.parameters(), name)) {
+    for (name, value) in head.parameters() {
         let is_allowed = match name.as_str() {
             // Some SDKs name the operation that they mean.
             "x-id" => value == operation,

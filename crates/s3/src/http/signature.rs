@@ -34,7 +34,7 @@ impl Signature {
             (None, None, None) => Err(s3_error!(AccessDenied, "the request is not signed")),
             (Some(_), None, None) => {
                 check_nothing_is_folded(parameters)?;
-                check_no_version_is_unfolded(parameters).map(|()| Self::V2InQuery)
+                check_nothing_is_unfolded(parameters).map(|()| Self::V2InQuery)
             }
             (None, Some(_), None) => {
                 signed_headers(parameter("X-Amz-SignedHeaders").unwrap_or_default(), headers).map(Self::V4InQuery)
@@ -106,14 +106,16 @@ fn check_nothing_is_folded(parameters: &BTreeMap<String, String>) -> S3Result<()
     }
 }
 
-/// The reverse: whoever chose a file's name could have `x&versionId=1` signed, and then take it apart. The result is the
-/// very link that would be made for that version, so neither is accepted.
-fn check_no_version_is_unfolded(parameters: &BTreeMap<String, String>) -> S3Result<()> {
-    match parameters.keys().find(|name| name.starts_with("response-") && parameters.contains_key("versionId")) {
-        Some(name) => Err(s3_error!(
+/// The reverse: whoever chose a file's name could have `x&versionId=1` or `x&response-content-type=text/html` signed, and
+/// then take it apart. The result is the very link that would be made for those, so neither is accepted.
+fn check_nothing_is_unfolded(parameters: &BTreeMap<String, String>) -> S3Result<()> {
+    let mut signed =
+        parameters.keys().filter(|name| lists(V2_SIGNED, name)).skip_while(|name| !lists("response-*", name));
+    match (signed.next(), signed.next()) {
+        (Some(name), Some(next)) => Err(s3_error!(
             AccessDenied,
-            "version 2 cannot sign both {name:.100} and versionId; use AWS4-HMAC-SHA256 (s3v4 in boto3)"
+            "version 2 cannot sign both {name:.100} and {next:.100}; use AWS4-HMAC-SHA256 (s3v4 in boto3)"
         )),
-        None => Ok(()),
+        _ => Ok(()),
     }
 }

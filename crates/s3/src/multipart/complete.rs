@@ -15,7 +15,7 @@ use s3s::{
 
 use super::{
     PARTS_AT_ONCE, Upload, delete, discard_parts,
-    fate::{Claimant, Fate, Recorded},
+    fate::{BeganOn, Claimant, Fate, Recorded, State},
     parts::{MAX_PARTS, Part},
 };
 use crate::{
@@ -63,7 +63,7 @@ async fn complete_once(caller: &Caller, request: &S3Request<CompleteMultipartUpl
     let S3Request { input, headers, .. } = request;
     let name = UploadName::new(&input.bucket, &input.key, &input.upload_id)?;
     // A retry succeeds only if the object was completed from this upload, and from these same parts.
-    let is_it = |Object { description, root }: &Object| {
+    let is_it = |Object { description, root, .. }: &Object| {
         description.upload.as_ref() == Some(&name.id)
             && description.etag == etag_of(chosen(input))
             && check_claims(input, headers, root.bytes, description.checksum.as_ref()).is_ok()
@@ -94,7 +94,7 @@ async fn complete_once(caller: &Caller, request: &S3Request<CompleteMultipartUpl
             }
         }
         let claimant = Claimant::new(&recorded);
-        let error = match join(caller, request, &name, &recorded.upload).await {
+        let error = match join(caller, request, &name, &recorded.state).await {
             Ok((draft, receipt, parts)) => {
                 match draft.commit_announced(caller, &bucket, receipt, |request| claimant.claim(caller, request)).await
                 {
@@ -132,7 +132,7 @@ async fn join(
     caller: &Caller,
     request: &S3Request<CompleteMultipartUploadInput>,
     name: &UploadName,
-    upload: &Upload,
+    State { upload, began_on, .. }: &State,
 ) -> S3Result<(Draft, Receipt, Vec<Root>)> {
     let S3Request { input, headers, extensions, .. } = request;
     let client = extensions.get::<RequestMemory>().ok_or_else(|| s3_error!(InternalError))?.fit(&caller.client);
@@ -147,7 +147,11 @@ async fn join(
     description.upload = Some(name.id.clone());
     description.set_parts(&sizes);
 
-    let (key, condition) = (name.object.clone(), WriteCondition::given(headers)?);
+    let condition = match (WriteCondition::given(headers)?, began_on) {
+        (condition @ WriteCondition::Anything, _) | (condition, BeganOn::NotRecorded) => condition,
+        (condition, BeganOn::Object(version)) => WriteCondition::AndStill(condition.into(), *version),
+    };
+    let key = name.object.clone();
     let roots: Vec<_> = parts.into_iter().map(|(_, root)| root).collect();
     let stretches = roots.iter().map(|root| (root.clone(), 0..root.bytes));
     let receipt = client.splice(&key, stretches.collect()).await.s3()?;

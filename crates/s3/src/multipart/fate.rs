@@ -20,11 +20,37 @@ use crate::{
     record::Record,
 };
 
-/// The record of an upload that somebody has tried to complete.
+/// An upload's record.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct State {
+    pub upload: Upload,
+    /// The token that began the upload. A claimed request is sent by the token that wrote this record.
+    owner: Serial,
+    claim: Option<RequestName>,
+    pub began_on: BeganOn,
+}
+
+/// The key's object when an upload began.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum BeganOn {
+    NotRecorded,
+    Object(Option<Version>),
+}
+
+impl State {
+    pub fn new(caller: &Caller, upload: Upload, object: Option<Version>) -> Self {
+        Self { upload, owner: caller.grant.serial, claim: None, began_on: BeganOn::Object(object) }
+    }
+}
+
+impl Record for State {
+    const MAGIC: &[u8; 4] = b"gvu\x02";
+}
+
+/// The first format of a record with a claim. One without is a bare [`Upload`]. Both are only read.
 #[derive(Serialize, Deserialize)]
 struct Claimed {
     upload: Upload,
-    /// The token that began the upload. The request is sent by the token that wrote this record.
     owner: Serial,
     request: RequestName,
 }
@@ -48,26 +74,25 @@ impl Fate {
     }
 }
 
-/// An upload's record, claimed or not.
+/// An upload's record, with the root that holds it.
 pub struct Recorded {
-    pub upload: Upload,
+    pub state: State,
     pub root: Root,
-    owner: Serial,
-    claim: Option<RequestName>,
 }
 
 impl Recorded {
     pub fn of(root: Root) -> Option<Self> {
-        match Claimed::of(&root) {
-            Some(Claimed { upload, owner, request }) => Some(Self { upload, root, owner, claim: Some(request) }),
-            None => Some(Self { upload: Upload::of(&root)?, owner: root.token, root, claim: None }),
-        }
+        let old = |upload, owner, claim| State { upload, owner, claim, began_on: BeganOn::NotRecorded };
+        let state = State::of(&root)
+            .or_else(|| Claimed::of(&root).map(|it| old(it.upload, it.owner, Some(it.request))))
+            .or_else(|| Upload::of(&root).map(|upload| old(upload, root.token, None)))?;
+        Some(Self { state, root })
     }
 
     pub async fn look_up(caller: &Caller, name: &UploadName) -> S3Result<Option<Self>> {
         caller.may(Role::Append, name.object.as_str())?;
         let found = caller.records_client.look_up(&name.record()?, None).await.if_found()?.and_then(Self::of);
-        if found.as_ref().is_some_and(|found| found.owner != caller.grant.serial) {
+        if found.as_ref().is_some_and(|found| found.state.owner != caller.grant.serial) {
             // Another token's upload needs the write role: aborting it, or completing it with fewer parts, destroys
             // data.
             caller.may(Role::Write, name.object.as_str())?;
@@ -80,7 +105,7 @@ impl Recorded {
     }
 
     pub async fn settle(&self, caller: &Caller, name: &UploadName) -> S3Result<Fate> {
-        let Some(request) = self.claim else { return Ok(Fate::Open) };
+        let Some(request) = self.state.claim else { return Ok(Fate::Open) };
         match caller.client_with_the_ids_of(self.root.token).cancel(&name.object, request).await {
             // The grid has forgotten the request, or revoked its token. It accepts the request no more either.
             Err(Error::Refused(why))
@@ -95,18 +120,16 @@ impl Recorded {
         }
     }
 
-    /// Takes back a claim whose request has failed, so that the upload stays open when the grid forgets that request. Only
-    /// its owner can, since a record without a claim belongs to the token that wrote it.
+    /// Takes back a claim whose request has failed, so that the upload stays open when the grid forgets that request.
     pub async fn reopen(&self, caller: &Caller, name: &UploadName) -> S3Result<()> {
-        let may_reopen = self.claim.is_some() && self.owner == caller.grant.serial;
-        if may_reopen && matches!(self.settle(caller, name).await?, Fate::Open) {
-            self.replace(caller, self.root.version, &self.upload).await?;
+        if self.state.claim.is_some() && matches!(self.settle(caller, name).await?, Fate::Open) {
+            self.replace(caller, self.root.version, &State { claim: None, ..self.state.clone() }).await?;
         }
         Ok(())
     }
 
     /// Replaces the record, unless it is no longer at `version`. Returns its new version.
-    async fn replace(&self, caller: &Caller, version: Version, record: &(impl Record + Sync)) -> S3Result<Version> {
+    async fn replace(&self, caller: &Caller, version: Version, record: &State) -> S3Result<Version> {
         let change = Change {
             delete: Some(Deletion::Through(version)),
             only_if: Some(Condition::Newest(version)),
@@ -134,7 +157,7 @@ impl<'a> Claimant<'a> {
 
     /// Fails if somebody else has claimed or ended the upload. Any request that was claimed before must have failed.
     pub async fn claim(&self, caller: &Caller, request: RequestName) -> S3Result<()> {
-        let claimed = Claimed { upload: self.recorded.upload.clone(), owner: self.recorded.owner, request };
+        let claimed = State { claim: Some(request), ..self.recorded.state.clone() };
         *self.version.lock() = self.recorded.replace(caller, self.version(), &claimed).await?;
         Ok(())
     }

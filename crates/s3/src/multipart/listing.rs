@@ -3,7 +3,10 @@
 use gridvault_api::{Role, Version};
 use s3s::{S3Result, dto, dto::*};
 
-use super::{fate::Recorded, parts::Part};
+use super::{
+    fate::{Recorded, State},
+    parts::Part,
+};
 use crate::{
     bucket,
     caller::Caller,
@@ -16,7 +19,7 @@ use crate::{
 };
 
 pub async fn uploads(caller: &Caller, input: ListMultipartUploadsInput) -> S3Result<ListMultipartUploadsOutput> {
-    bucket::view(caller, &input.bucket).await?;
+    bucket::settings(caller, &input.bucket).await?;
     let asked = (input.prefix, input.delimiter);
     let query = Query::new(caller, &input.bucket, asked, input.max_uploads, input.encoding_type)?;
     let marker = input.key_marker.unwrap_or_default();
@@ -45,7 +48,7 @@ pub async fn uploads(caller: &Caller, input: ListMultipartUploadsInput) -> S3Res
                 continue;
             }
         };
-        let (Some(name), Some(Recorded { upload, root, .. })) =
+        let (Some(name), Some(Recorded { state: State { upload, .. }, root })) =
             (UploadName::of_record(&record.key), Recorded::of(record))
         else {
             continue;
@@ -84,7 +87,7 @@ pub async fn uploads(caller: &Caller, input: ListMultipartUploadsInput) -> S3Res
 
 pub async fn parts(caller: &Caller, input: ListPartsInput) -> S3Result<ListPartsOutput> {
     let name = UploadName::new(&input.bucket, &input.key, &input.upload_id)?;
-    let upload = Recorded::find(caller, &name).await?.upload;
+    let upload = Recorded::find(caller, &name).await?.state.upload;
     let most = input.max_parts.unwrap_or(i32::MAX).clamp(0, 1000);
     let after = name.part(input.part_number_marker.unwrap_or(0).clamp(0, u16::MAX.into()) as u16)?;
     let mut walk =

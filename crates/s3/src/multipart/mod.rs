@@ -14,20 +14,20 @@ use gridvault_client::{Change, Client};
 use s3s::{S3Request, S3Result, dto::*, s3_error};
 use serde::{Deserialize, Serialize};
 
-use self::fate::{Fate, Recorded};
+use self::fate::{Fate, Recorded, State};
 use crate::{
     bucket,
     caller::Caller,
     checksum::Algorithm,
     errors::{InS3Terms, MAX_ATTEMPTS, conflict},
     names::{self, UploadName},
-    object::{description::Description, lock::Protection, write::Draft},
+    object::{Object, description::Description, lock::Protection, write::Draft},
     record::{Record, now_ms},
 };
 
 const PARTS_AT_ONCE: usize = 64;
 
-/// The first record of an upload: the object's metadata and lock, as given when the upload began.
+/// The object's metadata and lock, as given when the upload began.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Upload {
     description: Description,
@@ -62,16 +62,18 @@ pub async fn create(
         (Some(ChecksumType::FULL_OBJECT), Some(algorithm)) if algorithm.crc().is_some() => false,
         _ => return Err(s3_error!(InvalidRequest, "that type of checksum does not go with that algorithm")),
     };
-    let (upload, name) =
-        (Upload { description, protection, algorithm, is_composite }, UploadName::fresh(key, now_ms()));
+    let object = Object::look_up(caller, &key, None).await?.filter(|object| !object.description.is_delete_marker);
+    let upload = Upload { description, protection, algorithm, is_composite };
+    let (state, name) =
+        (State::new(caller, upload, object.map(|it| it.root.version)), UploadName::fresh(key, now_ms()));
     let record = name.record()?;
-    caller.records_client.change(&record, caller.record_change(&record, &upload).await?).await.s3()?;
+    caller.records_client.change(&record, caller.record_change(&record, &state).await?).await.s3()?;
     Ok(CreateMultipartUploadOutput {
         bucket: Some(input.bucket),
         key: Some(input.key),
         upload_id: Some(name.id),
         checksum_algorithm: algorithm.map(Algorithm::name),
-        checksum_type: upload.checksum_type(),
+        checksum_type: state.upload.checksum_type(),
         ..Default::default()
     })
 }

@@ -70,7 +70,7 @@ pub async fn upload(
     let input = &request.input;
     let name = UploadName::new(&input.bucket, &input.key, &input.upload_id)?;
     let (key, mut body) = (key_of(&name, input.part_number)?, Body::of(&request, frames, input.content_length)?);
-    let upload = Recorded::find(caller, &name).await?.upload;
+    let upload = Recorded::find(caller, &name).await?.state.upload;
     check_type(&request.headers, upload.checksum_type())?;
     body.algorithm = match (upload.algorithm, body.algorithm) {
         (Some(wanted), Some(sent)) if wanted != sent => {
@@ -87,31 +87,30 @@ pub async fn upload(
     Ok(S3Response::with_headers(UploadPartOutput { e_tag: Some(part.etag()), ..Default::default() }, headers))
 }
 
-/// Copies a range as a part. All of its data is read only if the upload needs a checksum.
+/// Copies a range as a part. Its data is read, for the MD5 and the checksum, unless those are known.
 pub async fn copy(caller: &Caller, input: UploadPartCopyInput) -> S3Result<UploadPartCopyOutput> {
     let name = UploadName::new(&input.bucket, &input.key, &input.upload_id)?;
     let key = key_of(&name, input.part_number)?;
-    let (Recorded { upload, .. }, source) =
-        futures::try_join!(Recorded::find(caller, &name), source_of!(caller, input))?;
+    let (recorded, source) = futures::try_join!(Recorded::find(caller, &name), source_of!(caller, input))?;
     let range = input.copy_source_range.map_or(Ok(0..source.root.bytes), |it| within(&it, source.root.bytes))?;
     if range.end - range.start > MAX_BYTES {
         return Err(s3_error!(EntityTooLarge, "a part has at most 5 GiB"));
     }
 
     let (client, _reservation) = caller.memory.transfer(&caller.client, range.end - range.start).await?;
-    let digests = match upload.algorithm {
-        Some(algorithm) => Some(digests_of(&client, &source.root, range.clone(), algorithm).await?),
-        None => None,
+    let etag = source.description.etag;
+    let (md5, checksum) = match recorded.state.upload.algorithm {
+        None if etag.parts == 0 && range == (0..source.root.bytes) => (etag.bytes, None),
+        algorithm => digests_of(&client, &source.root, range.clone(), algorithm).await?,
     };
     let receipt = client.splice(&key, vec![(source.root.clone(), range)]).await.s3()?;
-    let (md5, checksum) = digests.unwrap_or((Digest::standing_for(receipt.address), None));
     let part = Part { md5, checksum };
     let root = part.retain(caller, &key, receipt).await?;
     let result =
         CopyPartResult { e_tag: Some(part.etag()), last_modified: Some(modified(&root)), ..Default::default() };
     Ok(UploadPartCopyOutput {
         copy_part_result: Some(with_checksum!(result, part.checksum.as_ref())),
-        copy_source_version_id: source.numbered(),
+        copy_source_version_id: source.stated_id(),
         ..Default::default()
     })
 }

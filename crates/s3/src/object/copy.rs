@@ -99,7 +99,7 @@ async fn try_to_copy(caller: &Caller, request: &S3Request<CopyObjectInput>) -> S
     let all = 0..source.root.bytes;
     let (client, _reservation) = caller.memory.transfer(&caller.client, all.end).await?;
     if let Some(algorithm) = algorithm.filter(|&it| new.checksum.as_ref().is_none_or(|old| old.algorithm != it)) {
-        let (md5, checksum) = digests_of(&client, &source.root, all.clone(), algorithm).await?;
+        let (md5, checksum) = digests_of(&client, &source.root, all.clone(), Some(algorithm)).await?;
         (new.etag, new.checksum, new.parts) = (Digest { bytes: md5, parts: 0 }, checksum, Vec::new());
     }
     let receipt = client.splice(&draft.key, vec![(source.root.clone(), all)]).await.s3()?;
@@ -114,7 +114,7 @@ async fn try_to_copy(caller: &Caller, request: &S3Request<CopyObjectInput>) -> S
     };
     Ok(CopyObjectOutput {
         copy_object_result: Some(with_checksum!(result, checksum)),
-        copy_source_version_id: source.numbered(),
+        copy_source_version_id: source.stated_id(),
         version_id: copy.numbered(),
         ..Default::default()
     })

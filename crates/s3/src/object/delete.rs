@@ -104,9 +104,9 @@ impl DeleteRequest {
             let Some(object) = found else { return Ok(None) };
             // Versioning may have been enabled since the request began, in which case this version must be kept.
             if self.version_id.is_none()
-                && let Some(now) = bucket::recorded_settings(caller, names::bucket_of(key)).await?
-                && now.versioning != Versioning::Never
+                && bucket::versioning(caller, names::bucket_of(key)).await? != Versioning::Never
             {
+                let now = bucket::settings(caller, names::bucket_of(key)).await?;
                 return self.hide(caller, key, &now).await.map(Some);
             }
             let version = object.root.version;
@@ -133,7 +133,7 @@ impl DeleteRequest {
     }
 
     /// Lifts a hold that is nothing but a retention in governance mode. The grid does so only if it deletes the version.
-    fn bypass(&self, caller: &Caller, Object { root, description }: &Object) -> Option<Amendment> {
+    fn bypass(&self, caller: &Caller, Object { root, description, .. }: &Object) -> Option<Amendment> {
         let is_governed =
             !description.holds.is_legal() && (1..=description.holds.until_ms()).contains(&root.held_until_ms);
         let may_bypass = self.bypasses_governance && caller.grant.role == Role::Admin && self.version_id.is_some();

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::{checksum::Checksum, record::Record, retention::Holds};
 
 /// The headers that are stored and returned unchanged, in addition to `x-amz-meta-*`.
-const KEPT_HEADERS: [&str; 7] = [
+pub const KEPT_HEADERS: [&str; 7] = [
     "cache-control",
     "content-disposition",
     "content-encoding",

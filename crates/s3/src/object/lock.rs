@@ -118,7 +118,7 @@ impl Object {
 
 /// Finds an object, and fails unless its bucket has Object Lock.
 pub async fn lockable(caller: &Caller, bucket: &str, name: &str, version_id: Option<&str>) -> S3Result<Object> {
-    check_enabled(&bucket::view(caller, bucket).await?)?;
+    check_enabled(&bucket::settings(caller, bucket).await?)?;
     Object::find(caller, bucket, name, version_id).await
 }
 
@@ -196,7 +196,8 @@ pub async fn configure(caller: &Caller, input: PutObjectLockConfigurationInput) 
     if object_lock_enabled.is_none_or(|it| it.as_str() != ObjectLockEnabled::ENABLED) {
         return Err(s3_error!(MalformedXML, "Object Lock can only be Enabled"));
     }
-    let default_lock = rule.and_then(|rule| rule.default_retention).map(DefaultLock::given).transpose()?;
+    let empty = || s3_error!(MalformedXML, "a rule needs a DefaultRetention; to remove the default, send no rule");
+    let default_lock = rule.map(|rule| DefaultLock::given(rule.default_retention.ok_or_else(empty)?)).transpose()?;
     // Other tokens' writes will apply the default, so without this check it would bypass the caller's own limit.
     caller.may_lock_for(default_lock.map_or(0, |lock| lock.days() * DAY_MS))?;
     let set = |settings: &mut Settings| {
@@ -210,7 +211,7 @@ pub async fn configure(caller: &Caller, input: PutObjectLockConfigurationInput) 
 }
 
 pub async fn configuration(caller: &Caller, bucket: &str) -> S3Result<ObjectLockConfiguration> {
-    let settings = bucket::view(caller, bucket).await?;
+    let settings = bucket::settings(caller, bucket).await?;
     if !settings.has_object_lock {
         return Err(s3_error!(ObjectLockConfigurationNotFoundError));
     }

@@ -19,7 +19,7 @@ use s3s::{
 
 use self::description::{Annotation, Description};
 use crate::{
-    bucket,
+    bucket::{self, Versioning},
     caller::Caller,
     errors::{InS3Terms, MAX_ATTEMPTS, conflict},
     names,
@@ -33,6 +33,8 @@ pub const NULL: &str = "null";
 pub struct Object {
     pub root: Root,
     pub description: Description,
+    /// Whether its bucket is known to have versioning, enabled or suspended.
+    is_among_versions: bool,
 }
 
 impl From<Root> for Object {
@@ -46,7 +48,7 @@ impl From<Root> for Object {
         if description.holds.until_ms() > root.held_until_ms {
             description.holds = Default::default();
         }
-        Self { description, root }
+        Self { description, root, is_among_versions: false }
     }
 }
 
@@ -74,11 +76,15 @@ impl Object {
 
     /// Like [`Self::look_up`], but a missing object or a delete marker is the error that S3 gives for it.
     pub async fn find(caller: &Caller, bucket: &str, name: &str, version_id: Option<&str>) -> S3Result<Self> {
-        match Self::look_up(caller, &names::object(bucket, name)?, version_id).await? {
+        let key = names::object(bucket, name)?;
+        let (found, versioning) =
+            futures::join!(Self::look_up(caller, &key, version_id), bucket::versioning(caller, bucket));
+        let (found, versioning) = (found?, versioning?);
+        match found {
             Some(marker) if marker.description.is_delete_marker => Err(marker.refusal_of_a_marker(version_id)),
-            Some(object) => Ok(object),
+            Some(object) => Ok(Self { is_among_versions: versioning != Versioning::Never, ..object }),
             None => {
-                bucket::view(caller, bucket).await?;
+                bucket::settings(caller, bucket).await?;
                 Err(if version_id.is_some() { s3_error!(NoSuchVersion) } else { s3_error!(NoSuchKey) })
             }
         }
@@ -99,7 +105,12 @@ impl Object {
         self.numbered().unwrap_or_else(|| NULL.into())
     }
 
-    /// The version id for a reply, which leaves it out for a null version.
+    /// The version id in a reply about an object that was found. It names a null version only if the bucket has versioning.
+    pub fn stated_id(&self) -> Option<String> {
+        if self.is_among_versions { Some(self.version_id()) } else { self.numbered() }
+    }
+
+    /// The version id in the reply to a write, which leaves it out for a null version.
     pub fn numbered(&self) -> Option<String> {
         (!self.description.is_null()).then(|| self.root.version.to_string())
     }

@@ -11,7 +11,7 @@ use crate::{
     caller::Caller,
     checksum::Checksum,
     errors::{InS3Terms, unlisted},
-    record::{milliseconds, modified},
+    record::{milliseconds, modified, now_ms},
 };
 
 /// HTTP's conditions on a read.
@@ -25,13 +25,15 @@ pub struct Preconditions {
 impl Preconditions {
     pub fn check(&self, object: &Object) -> S3Result<()> {
         let is_newer = |since: &Timestamp| object.root.time_ms / 1000 > milliseconds(since) / 1000;
+        // The client cannot have seen the object at such a time, so its copy may be older than it believes.
+        let is_to_come = |since: &Timestamp| milliseconds(since) > now_ms().max(object.root.time_ms);
         let has_changed = match &self.if_match {
             Some(etag) => !object.matches(etag),
             None => self.if_unmodified_since.as_ref().is_some_and(is_newer),
         };
         let is_known = match &self.if_none_match {
             Some(etag) => object.matches(etag),
-            None => self.if_modified_since.as_ref().is_some_and(|since| !is_newer(since)),
+            None => self.if_modified_since.as_ref().is_some_and(|since| !is_newer(since) && !is_to_come(since)),
         };
         if has_changed {
             return Err(s3_error!(PreconditionFailed));
@@ -69,7 +71,7 @@ macro_rules! answer {
             content_range: part.as_ref().map(|part| format!("bytes {}-{}/{bytes}", part.start, part.end - 1)),
             e_tag: Some(object.etag()),
             last_modified: Some(modified(&object.root)),
-            version_id: input.version_id.or(object.numbered()),
+            version_id: input.version_id.or(object.stated_id()),
             parts_count: has_parts.then_some(object.description.etag.parts.into()),
             object_lock_mode: mode.map(|mode| mode.as_str().to_owned().into()),
             object_lock_retain_until_date: retain_until_date,
@@ -162,7 +164,7 @@ pub async fn attributes(caller: &Caller, input: GetObjectAttributesInput) -> S3R
         storage_class: asked(ObjectAttributes::STORAGE_CLASS)
             .then(|| StorageClass::from_static(StorageClass::STANDARD)),
         last_modified: Some(modified(&object.root)),
-        version_id: object.numbered(),
+        version_id: object.stated_id(),
         ..Default::default()
     })
 }

@@ -21,7 +21,7 @@ use crate::{
     bucket::{self, Settings, Versioning},
     caller::Caller,
     checksum::check_type,
-    errors::{InS3Terms, MAX_ATTEMPTS, conflict},
+    errors::{InS3Terms, MAX_ATTEMPTS, conflict, conflict_for},
     names,
     record::Record,
 };
@@ -33,6 +33,8 @@ pub enum WriteCondition {
     Anything,
     Nothing,
     Matching(ETagCondition),
+    /// That condition, and the key's object is still this version, or still absent.
+    AndStill(Box<Self>, Option<Version>),
 }
 
 impl WriteCondition {
@@ -52,6 +54,12 @@ impl WriteCondition {
             (Self::Anything, _) | (Self::Nothing, None) => Ok(()),
             (Self::Matching(_), None) => Err(s3_error!(NoSuchKey)),
             (Self::Matching(etag), Some(object)) if object.matches(etag) => Ok(()),
+            (Self::AndStill(condition, version), object) => {
+                condition.check(object)?;
+                let changed =
+                    || conflict_for("the object has been written or deleted since the upload began; begin anew");
+                (object.map(|object| object.root.version) == *version).then_some(()).ok_or_else(changed)
+            }
             _ => Err(s3_error!(PreconditionFailed)),
         }
     }
@@ -100,7 +108,8 @@ impl Draft {
         let mut may_delete = caller.grant.role >= Role::Write;
         for attempt in 0..MAX_ATTEMPTS {
             // First assume that the key is new, as most are. A wrong guess only costs a conflict and a retry.
-            let is_known = self.on_top_of.is_some() || matches!(self.condition, WriteCondition::Matching(_));
+            let is_known = self.on_top_of.is_some()
+                || !matches!(self.condition, WriteCondition::Anything | WriteCondition::Nothing);
             let newest = if attempt > 0 || is_known { Object::look_up(caller, &self.key, None).await? } else { None };
             let version = newest.as_ref().map(|object| object.root.version);
             if self.on_top_of.as_ref().is_some_and(|(expected, _)| Some(*expected) != version) {
@@ -208,8 +217,8 @@ pub async fn set_tags(
         let object = Object::find(caller, bucket, name, version_id).await?;
         // A newer version may be a copy of this one, which has taken the old tags along.
         let only_if = version_id.is_none().then_some(Condition::Newest(object.root.version));
-        if let Some(tagged) = object.try_to_amend(caller, only_if, edit).await? {
-            return Ok(tagged.numbered());
+        if object.try_to_amend(caller, only_if, edit).await?.is_some() {
+            return Ok(object.stated_id());
         }
     }
     Err(conflict())

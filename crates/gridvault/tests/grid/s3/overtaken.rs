@@ -90,11 +90,6 @@ impl AdminApi for Stalling {
 
 /// Runs `slow` until it stalls, then all of `quick`, and then the rest of `slow`, whose output it returns.
 fn overtake(shell: &Shell, slow: &str, stalls_at: fn(&RootRequest) -> bool, quick: &str) -> String {
-    overtake_in_turn(shell, slow, stalls_at, &[quick])
-}
-
-/// Like [`overtake`], but `slow` stalls once for each of `rivals`.
-fn overtake_in_turn(shell: &Shell, slow: &str, stalls_at: fn(&RootRequest) -> bool, rivals: &[&str]) -> String {
     let (runtime, gate) = (Runtime::new().unwrap(), Arc::new(Semaphore::new(0)));
     let config = ClientConfig::read(&shell.grid.path("grid/client.toml")).unwrap();
     let (host, (ended, has_stalled)) = (runtime.block_on(async { OsHost::current() }), mpsc::channel());
@@ -112,15 +107,10 @@ fn overtake_in_turn(shell: &Shell, slow: &str, stalls_at: fn(&RootRequest) -> bo
     let stalling = shell.clone().with("AWS_ENDPOINT_URL", url).with("AWS_MAX_ATTEMPTS", "1");
     thread::scope(|scope| {
         let slow = scope.spawn(|| (stalling.run(&format!("{slow} 2>&1 || true")), ended.send(false)).0);
-        for (turn, quick) in rivals.iter().enumerate() {
-            gate.add_permits(turn.min(1));
-            assert!(has_stalled.recv().unwrap(), "it never stalled: {}", slow.join().unwrap());
-            if scope.spawn(|| shell.run(quick)).join().is_err() {
-                gate.close();
-                panic!("this failed: {quick}");
-            }
-        }
+        assert!(has_stalled.recv().unwrap(), "it never stalled: {}", slow.join().unwrap());
+        let overtaken = scope.spawn(|| shell.run(quick)).join();
         gate.close();
+        assert!(overtaken.is_ok(), "this failed: {quick}");
         slow.join().unwrap()
     })
 }
@@ -153,7 +143,7 @@ fn a_bucket_that_gets_a_version_while_it_is_being_deleted_stays_as_it_was() {
 }
 
 #[test]
-fn a_write_that_outlasts_its_bucket_is_not_acknowledged_and_leaves_it_protected() {
+fn a_write_that_outlasts_its_bucket_is_not_acknowledged_and_nor_is_its_retry() {
     let grid = Grid::up("");
     for (bucket, then) in [("gone", ":"), ("another", "aws s3 mb s3://$B")] {
         let shell = Shell::new(&grid).with("B", bucket);
@@ -161,62 +151,72 @@ fn a_write_that_outlasts_its_bucket_is_not_acknowledged_and_leaves_it_protected(
         let answer = overtake(&shell, PUT, is_of_an_object, &format!("{DELETE_BUCKET}; {then}"));
         assert!(answer.contains("ServiceUnavailable"), "{bucket}: {answer}");
     }
-    Shell::new(&grid).with("B", "gone").run(&format!("{PUT}; aws s3api get-object-lock-configuration --bucket $B"));
+    let shell = Shell::new(&grid).with("B", "gone");
+    shell.run(&format!("for retry in 1 2; do grep NoSuchBucket <({PUT} 2>&1); done"));
+    assert_eq!(grid.versions("gone/a"), [1]);
+    shell.run(&format!("aws s3api create-bucket --bucket $B --object-lock-enabled-for-bucket; {PUT}"));
     assert_eq!(grid.versions("gone/a"), [1, 2]);
 }
 
-/// The late write's endpoint stalls once it has committed, which to all others is as if it had died.
+/// Any client of the block API can write a key with the metadata of an S3 object.
 #[test]
-fn the_key_of_a_late_write_brings_the_settings_back_without_its_endpoint() {
+fn no_key_brings_a_deleted_bucket_back_and_one_that_is_made_anew_inherits_nothing() {
     let grid = Grid::up("");
-    let shell = Shell::new(&grid).with("B", "late");
-    shell.run("aws s3api create-bucket --bucket $B --object-lock-enabled-for-bucket");
-    let retry = format!("{PUT}; {PUT}; aws s3api get-object-lock-configuration --bucket $B");
-    let answer = overtake_in_turn(&shell, PUT, |_| true, &[DELETE_BUCKET, &retry]);
-    assert!(answer.contains("ServiceUnavailable"), "{answer}");
-    assert_eq!(grid.versions("late/a"), [1, 2, 3]);
-}
-
-#[test]
-fn a_deleted_bucket_is_gone_and_one_that_is_made_anew_inherits_nothing() {
-    let grid = Grid::up("");
-    for (bucket, make) in [("made", "aws s3 mb s3://$B"), ("implied", "echo backup | gridvault put $B/z")] {
+    Shell::new(&grid).with("B", "model").run(&format!("aws s3 mb s3://$B; {PUT}"));
+    let runtime = Runtime::new().unwrap();
+    for bucket in ["empty", "honest", "forged"] {
         let shell = Shell::new(&grid).with("B", bucket);
-        shell.run(&format!("aws s3api create-bucket --bucket $B --object-lock-enabled-for-bucket; {DELETE_BUCKET}"));
-        assert!(!shell.run("aws s3 ls").contains(bucket));
-        for call in [PUT, DELETE_BUCKET] {
-            assert!(shell.run(&format!("{call} 2>&1 || true")).contains("NoSuchBucket"), "{call}");
+        shell.run(&format!(
+            "aws s3api create-bucket --bucket $B --object-lock-enabled-for-bucket
+             aws s3api put-object-lock-configuration --bucket $B --object-lock-configuration \\
+                 'ObjectLockEnabled=Enabled,Rule={{DefaultRetention={{Mode=COMPLIANCE,Days=30}}}}'
+             {DELETE_BUCKET}"
+        ));
+        match bucket {
+            "honest" => drop(shell.run("echo backup | gridvault put $B/planted")),
+            "forged" => runtime.block_on(async {
+                let gateway = grid.gateway();
+                let model = gateway.look_up("model/a".parse().unwrap(), None).await.unwrap();
+                let receipt = gateway.query(vec![model.address]).await.unwrap()[0].unwrap();
+                let blank =
+                    RootRequest::blank(api::RequestId([1; 16]), receipt.epoch, "forged/planted".parse().unwrap());
+                let retain = Some(api::Retention { receipt, metadata: model.metadata });
+                gateway.write_root(RootRequest { retain, ..blank }).await.unwrap();
+            }),
+            _ => {}
         }
-        shell.run(&format!("{make}; {PUT}; {PUT}"));
-        assert_eq!(grid.versions(&format!("{bucket}/a")), [2]);
+        assert!(!shell.run("aws s3 ls").contains(bucket));
+        for call in [PUT, DELETE_BUCKET, "aws s3 ls s3://$B", "aws s3api get-object --bucket $B --key planted out"] {
+            assert!(shell.run(&format!("{call} 2>&1 || true")).contains("NoSuchBucket"), "{bucket}: {call}");
+        }
+        shell.run(&format!("aws s3 mb s3://$B; {PUT}; {PUT}"));
+        assert_eq!(grid.versions(&format!("{bucket}/a")), [2], "{bucket} has a lock, or versioning");
+        assert_eq!(shell.run("aws s3 ls s3://$B").contains("planted"), bucket != "empty");
     }
 }
 
 #[test]
-fn a_bucket_that_a_key_has_made_again_is_read_while_the_grid_takes_no_write() {
+fn a_bucket_is_read_while_the_grid_takes_no_write() {
     let grid = Grid::up("--nodes 12");
-    let [implied, late] = ["implied", "late"].map(|bucket| Shell::new(&grid).with("B", bucket));
-    let delete = format!("aws s3api create-bucket --bucket $B --object-lock-enabled-for-bucket; {DELETE_BUCKET}");
-    implied.run(&format!("{delete}; echo backup | gridvault put $B/a"));
-    late.run("aws s3api create-bucket --bucket $B --object-lock-enabled-for-bucket");
-    let read = r#"export AWS_MAX_ATTEMPTS=1
-        for call in head-bucket get-bucket-location get-bucket-acl list-multipart-uploads; do aws s3api $call --bucket $B; done
-        for call in list-objects-v2 list-object-versions; do aws s3api $call --bucket $B --prefix locks/; done
-        grep -q NoSuchKey <(aws s3api get-object --bucket $B --key absent out 2>&1)
-        grep -q NoSuchCORS <(aws s3api get-bucket-cors --bucket $B 2>&1)"#;
+    let shell = Shell::new(&grid);
+    shell.run(&format!(
+        "for B in deleted again; do aws s3api create-bucket --bucket $B --object-lock-enabled-for-bucket; {DELETE_BUCKET}; done
+         for B in deleted again implied; do echo backup | gridvault put $B/a; done; aws s3 mb s3://again"
+    ));
     let node = grid.processes().into_iter().rfind(|process| process.role == "node").unwrap();
-    let meanwhile = format!(
-        r#"kill -9 {}
-           for B in implied late; do {read}; done
-           test -z "$(aws s3api get-bucket-versioning --bucket implied)"
-           grep -q Enabled <(aws s3api get-bucket-versioning --bucket late)
-           grep -q Enabled <(aws s3api get-object-lock-configuration --bucket late)
-           grep -q NoSuchObjectLock <(aws s3api get-object-retention --bucket late --key a 2>&1)
-           gridvault local start {} --dir grid"#,
-        node.pid.unwrap(),
-        node.name
+    grid.kill(&[node.name]);
+    shell.run(
+        r#"export AWS_MAX_ATTEMPTS=1
+        for B in again implied; do
+            for call in head-bucket get-bucket-location get-bucket-acl list-multipart-uploads; do aws s3api $call --bucket $B; done
+            for call in list-objects-v2 list-object-versions; do aws s3api $call --bucket $B --prefix locks/; done
+            grep -q NoSuchKey <(aws s3api get-object --bucket $B --key absent out 2>&1)
+            grep -q NoSuchCORS <(aws s3api get-bucket-cors --bucket $B 2>&1)
+            test -z "$(aws s3api get-bucket-versioning --bucket $B)"
+            aws s3api get-object --bucket $B --key a out
+        done
+        grep -q NoSuchBucket <(aws s3api get-object --bucket deleted --key a out 2>&1)"#,
     );
-    overtake_in_turn(&late, PUT, |_| true, &[DELETE_BUCKET, &meanwhile]);
 }
 
 #[test]
