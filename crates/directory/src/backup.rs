@@ -9,7 +9,7 @@ use gridvault_client::{Client, Mended, PutOptions, Stored};
 use tokio::sync::mpsc;
 
 use crate::{
-    Encoded, Error, Exclusions, OwnStore, Problem, Result, blocking,
+    Encoded, Error, Exclusions, OwnStore, Problem, Result, Severity, blocking,
     cursor::open_top,
     inventory::Inventory,
     mend::mend,
@@ -42,6 +42,10 @@ pub struct BackupOptions {
     /// Off by default, since it reads every file each night (journal 042). Set it where a file can change while its
     /// times do not (journal 239). Its gain and its cost were not measured.
     pub read_all: bool,
+    /// Only warn of extended attributes that cannot be read.
+    ///
+    /// Off by default, since an ACL is among them. Set it for a share that never gives them (journal 1100).
+    pub allow_missing_attributes: bool,
     /// Reuse data only from a backup that this token wrote. Otherwise an attacker who forged one backup could choose
     /// the content of unchanged files in all later backups, long after being revoked.
     ///
@@ -50,7 +54,14 @@ pub struct BackupOptions {
     pub token: Option<Serial>,
 }
 
-/// The result of an acknowledged backup. If any problem is a loss, the root is marked as incomplete.
+impl BackupOptions {
+    pub(crate) fn missing_attributes(&self, path: &Path, why: io::Error) -> Problem {
+        let severity = if self.allow_missing_attributes { Severity::Warning } else { Severity::Gap };
+        Problem::new(severity, path, format_args!("it is stored, but its attributes cannot all be read: {why}"))
+    }
+}
+
+/// The result of an acknowledged backup. Its problems say whether it is complete, and has replaced others.
 #[derive(Debug)]
 pub struct BackedUp {
     pub stored: Stored,

@@ -12,7 +12,7 @@ use std::{
     sync::Arc,
 };
 
-use crate::{Attribute, Entry, Error, File, Holes, Problem, Result, entry::LinkIdentity};
+use crate::{Attribute, Entry, Error, File, Holes, Problem, Result, entry::LinkIdentity, escaped};
 
 /// Bounds the work of finding an entry's directory.
 pub(crate) const MAX_DEPTH: u16 = 2048;
@@ -95,14 +95,16 @@ impl Catalog {
         ancestors.iter().rev().map(|&index| self.entries[index].os_name()).collect()
     }
 
-    /// The indexes of what `path` names and of all that lies under it.
+    /// The indexes of what `path` names and of all that lies under it. A name may also be given as it is [`escaped`].
     pub fn find(&self, path: &Path) -> Result<Range<usize>> {
         let absent = || self.missing(path).pop().map_or_else(|| Error::NoSuchPath(path.into()), Error::Missing);
         let mut found = 0..self.entries.len();
         for step in steps(path) {
             let (parent, name) = (found.start, step.as_os_str().as_bytes());
-            let is_meant = |&index: &usize| self.parents[index] == parent && *self.entries[index].name == *name;
-            let start = (parent + 1..found.end).find(is_meant).ok_or_else(absent)?;
+            let children = || (parent + 1..found.end).filter(|&index| self.parents[index] == parent);
+            let as_listed = || children().find(|&index| escaped(&self.entries[index].name).as_bytes() == name);
+            let start =
+                children().find(|&index| *self.entries[index].name == *name).or_else(as_listed).ok_or_else(absent)?;
             let end = (start + 1..found.end).find(|&index| self.entries[index].depth <= self.entries[start].depth);
             found = start..end.unwrap_or(found.end);
         }

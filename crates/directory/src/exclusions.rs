@@ -1,10 +1,26 @@
 //! What a backup leaves out: patterns as in `.gitignore`, and the grid's own data directory.
+//!
+//! Git takes any text for a pattern, and much that people write then matches nothing. Here such a pattern gets the
+//! meaning that its writer can only have had in mind, or is refused.
 
-use std::{fmt::Debug, path::Path};
+use std::{
+    collections::HashMap,
+    fmt::Debug,
+    fs,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
 
 use crate::{Error, Result};
+
+/// The largest list of patterns. It holds some 30,000.
+pub const MAX_LIST_BYTES: usize = 1 << 20;
 
 /// Recognises a directory in which the grid that takes the backup keeps its own data. To store that would make the grid
 /// grow by its own size with each backup.
@@ -13,34 +29,164 @@ pub trait OwnStore: Debug + Send + Sync {
     fn is_at(&self, path: &Path, names: &[Box<[u8]>]) -> bool;
 }
 
+/// A pattern as its user wrote it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Pattern {
+    pub text: String,
+    /// The name of the list that it is in, and its line. `None` if it was typed as an argument.
+    pub line: Option<(Arc<str>, usize)>,
+}
+
+impl Pattern {
+    pub fn typed(text: &str) -> Self {
+        Self { text: text.into(), line: None }
+    }
+
+    /// The patterns of a list in UTF-8, or in UTF-16 with a byte order mark.
+    pub fn list(name: &str, bytes: &[u8]) -> Result<Vec<Self>> {
+        if bytes.len() > MAX_LIST_BYTES {
+            return Err(Error::Pattern(name.into(), "a list of patterns may have at most 1 MiB".into()));
+        }
+        let (name, (text, ..)) = (Arc::<str>::from(name), encoding_rs::UTF_8.decode(bytes));
+        // Among line feeds a carriage return is a character, as in the name that macOS gives a folder's icon.
+        let lines = text.split(if text.contains('\n') { '\n' } else { '\r' }).zip(1..);
+        let patterns = lines.filter(|(text, _)| !text.trim_start().starts_with('#'));
+        Ok(patterns.map(|(text, line)| Self { text: text.into(), line: Some((name.clone(), line)) }).collect())
+    }
+
+    /// The pattern in the library's syntax, or why it is refused. `None` if it is blank.
+    fn translate(&self, top: &Path) -> Result<Option<String>, String> {
+        let text = trim(&self.text);
+        let (negation, body) = text.split_at(usize::from(text.starts_with('!')));
+        if body.is_empty() {
+            return Ok(None);
+        } else if let Some(why) = misunderstanding(body) {
+            return Err(why.into());
+        }
+        let path = self.without_top(body, top)?;
+        let steps = Vec::from_iter(path.split('/').filter(|step| !matches!(*step, "" | ".")));
+        if steps.contains(&"..") {
+            return Err("`..` matches nothing; write the path from the directory down".into());
+        }
+        let start = match path.trim_end_matches('/').contains('/') {
+            true => "/",
+            false if path.starts_with('#') => "\\",
+            false => "",
+        };
+        let end = if path.ends_with('/') { "/" } else { "" };
+        Ok(Some(escape_braces(&format!("{negation}{start}{}{end}", steps.join("/")))))
+    }
+
+    /// A shell completes a path from the current directory or from the root, and not from the backup's top.
+    fn without_top<'a>(&self, path: &'a str, top: &Path) -> Result<&'a str, String> {
+        let Some((prefix, rest)) = split_at_top(path, top) else { return Ok(path) };
+        let is_in_tree = || top.join(prefix.trim_start_matches('/')).is_dir();
+        match self.line.is_none() && prefix.starts_with('/') {
+            _ if prefix.split('/').any(|step| step == "..") => Ok(rest),
+            true if is_in_tree() => Err(format!(
+                "{prefix:?} is both the directory's own path and a folder in it; write {rest:?} or \".{path}\""
+            )),
+            true => Ok(rest),
+            false if is_in_tree() => Ok(path),
+            false => {
+                Err(format!("a pattern's path begins inside the directory, and {prefix:?} is not; write {rest:?}"))
+            }
+        }
+    }
+}
+
+impl std::fmt::Display for Pattern {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "the pattern {:?}", trim(&self.text))?;
+        self.line.iter().try_for_each(|(list, line)| write!(formatter, " in line {line} of {list}"))
+    }
+}
+
+/// Drops the blanks around a pattern, except a last one that is escaped.
+fn trim(text: &str) -> &str {
+    let text = text.trim_start();
+    let end = text.trim_end().len();
+    let is_escaped = text[..end].bytes().rev().take_while(|&byte| byte == b'\\').count() % 2 == 1;
+    &text[..end + usize::from(is_escaped && text[end..].starts_with(' '))]
+}
+
+/// Recognises the syntax of other programs, which here would match nothing.
+fn misunderstanding(pattern: &str) -> Option<&'static str> {
+    let escapes_a_letter = |part: &str| part.split('\\').skip(1).any(|rest| rest.starts_with(char::is_alphanumeric));
+    let is_quoted = |quote| pattern.len() > 1 && pattern.starts_with(quote) && pattern.ends_with(quote);
+    Some(match pattern.split_once('/') {
+        _ if pattern.contains(['\0', char::REPLACEMENT_CHARACTER]) => "it is not in UTF-8; save the list as UTF-8",
+        Some(("~" | "$HOME" | "${HOME}", _)) => "the home directory is not filled in; write its path",
+        _ if pattern.split(r"\\").any(escapes_a_letter) => r"write / between folders, and \\ for a backslash in a name",
+        _ if is_quoted('"') || is_quoted('\'') => r"a pattern takes no quotes; write \ before one that is in a name",
+        _ if pattern.starts_with("- ") || pattern.starts_with("+ ") => {
+            r"rsync's `- ` and `+ ` are not known here; write \ before one that is in a name"
+        }
+        _ if pattern.contains(" # ") || pattern.contains("\t#") => {
+            r"a comment needs a line of its own; write \# for a # that is in a name"
+        }
+        _ => return None,
+    })
+}
+
+/// If a part of `path` leads to `top` from the current directory, that part and the rest.
+fn split_at_top<'a>(path: &'a str, top: &Path) -> Option<(&'a str, &'a str)> {
+    // Nothing in the tree is looked up, since it may be excluded because it hangs.
+    let start = fs::canonicalize(if path.starts_with('/') { "/" } else { "." }).ok()?;
+    if start.starts_with(fs::canonicalize(top).ok()?) && !path.starts_with("../") {
+        return None;
+    }
+    let identity = |path: &Path| fs::metadata(path).ok().map(|about| (about.dev(), about.ino()));
+    let splits =
+        path.trim_end_matches('/').match_indices('/').filter(|&(at, _)| at > 0).map(|(at, _)| path.split_at(at));
+    let mut found = splits.map_while(|split| Some((identity(split.0.as_ref())?, split)));
+    let top = identity(top)?;
+    found.find(|&(identity, _)| identity == top).map(|(_, split)| split)
+}
+
 /// The patterns of the paths that a backup leaves out.
 #[derive(Clone, Debug, Default)]
-pub struct Exclusions(Option<Gitignore>);
+pub struct Exclusions(Option<Arc<Rules>>);
+
+#[derive(Debug)]
+struct Rules {
+    matcher: Gitignore,
+    /// Each pattern that is not blank, and its translation.
+    patterns: Vec<(Pattern, String)>,
+    /// For each translation, whether it has matched a name.
+    has_matched: HashMap<String, AtomicBool>,
+}
 
 impl Exclusions {
-    /// Each of `lines` is as in a `.gitignore` file in `top`. So are `patterns`, but they may also begin with the path of
-    /// `top`, as a shell completes them.
-    pub fn new<'a>(top: &Path, lines: impl IntoIterator<Item = &'a str>, patterns: &[String]) -> Result<Self> {
-        let top = std::path::absolute(top)?;
-        let prefix = top.to_string_lossy();
-        let prefix = prefix.trim_end_matches('/');
-        let mut builder = GitignoreBuilder::new(".");
-        for line in lines {
-            builder.add_line(None, &escape_braces(line))?;
+    /// The patterns are as in a `.gitignore` file in `top`, so the last that matches decides.
+    pub fn new(top: &Path, written: impl IntoIterator<Item = Pattern>) -> Result<Self> {
+        let (mut builder, mut patterns) = (GitignoreBuilder::new("."), Vec::new());
+        for pattern in written {
+            let refuse = |why: String| Error::Pattern(pattern.to_string(), why);
+            let Some(line) = pattern.translate(top).map_err(refuse)? else { continue };
+            builder.add_line(None, &line).map_err(|error| refuse(error.to_string()))?;
+            patterns.push((pattern, line));
         }
-        for pattern in patterns {
-            let (negation, rest) = pattern.split_at(usize::from(pattern.starts_with('!')));
-            let under_top = rest.strip_prefix(prefix).filter(|rest| rest.starts_with('/') && !prefix.is_empty());
-            if under_top.is_some() && top.join(prefix.trim_start_matches('/')).is_dir() {
-                return Err(Error::AmbiguousPattern(pattern.clone()));
-            }
-            builder.add_line(None, &escape_braces(&format!("{negation}{}", under_top.unwrap_or(rest))))?;
-        }
-        Ok(Self(Some(builder.build()?).filter(|patterns| !patterns.is_empty())))
+        let matcher = builder.build().map_err(|error| Error::Pattern("the patterns".into(), error.to_string()))?;
+        let has_matched = patterns.iter().map(|(_, line)| (line.clone(), false.into())).collect();
+        Ok(Self((!patterns.is_empty()).then(|| Arc::new(Rules { matcher, patterns, has_matched }))))
     }
 
     pub(crate) fn excludes(&self, directory: &Path, name: &Path, is_directory: bool) -> bool {
-        self.0.as_ref().is_some_and(|patterns| patterns.matched(directory.join(name), is_directory).is_ignore())
+        let Some(rules) = &self.0 else { return false };
+        let verdict = rules.matcher.matched(directory.join(name), is_directory);
+        if let Some(has_matched) = verdict.inner().and_then(|glob| rules.has_matched.get(glob.original())) {
+            has_matched.store(true, Relaxed);
+        }
+        verdict.is_ignore()
+    }
+
+    /// The patterns that have left nothing out so far, apart from those with a `!`.
+    pub fn unused(&self) -> impl Iterator<Item = &Pattern> {
+        self.0.iter().flat_map(|rules| {
+            let is_unused = |line: &String| !line.starts_with('!') && !rules.has_matched[line].load(Relaxed);
+            rules.patterns.iter().filter(move |(_, line)| is_unused(line)).map(|(pattern, _)| pattern)
+        })
     }
 }
 
@@ -63,3 +209,6 @@ fn escape_braces(line: &str) -> String {
     }
     escaped
 }
+
+#[cfg(test)]
+mod tests;

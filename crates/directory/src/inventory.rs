@@ -16,11 +16,14 @@ use std::{
     time::SystemTime,
 };
 
-use gridvault_os::{is_from_a_lower_layer, is_on_an_overlay};
+use gridvault_os::{FileSystem, is_from_a_lower_layer};
 use rayon::prelude::*;
 use rustix::fs::{AtFlags, Stat, StatxFlags, statat, statx};
 
-use crate::{Catalog, Entry, Problem, Stamp, Time, cursor::Cursor, metadata::describe_stamp, stamps::is_settled_by};
+use crate::{
+    Catalog, Entry, Problem, Stamp, Time, boundary::Glimpse, cursor::Cursor, metadata::describe_stamp,
+    stamps::is_settled_by,
+};
 
 pub(crate) struct Inventory {
     pub catalog: Catalog,
@@ -34,7 +37,7 @@ pub(crate) struct Inventory {
 }
 
 /// What a scan saw of an entry, beyond what is stored.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Seen {
     pub identity: Identity,
     pub changed: Time,
@@ -47,10 +50,12 @@ pub(crate) struct Seen {
     pub is_former: bool,
     /// See [`is_untraceable`].
     pub is_untraceable: bool,
+    /// A directory of another file system, which is stored empty and never touched.
+    pub is_beyond: bool,
 }
 
 /// What stays the same when a file is renamed. It has a file's time of modification, since inodes are reused.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Identity {
     pub device: u64,
     pub inode: u64,
@@ -63,10 +68,11 @@ impl Identity {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum State {
     /// A regular file whose data is not in the stream yet.
     Unread,
+    #[default]
     Kept,
     /// Its path led nowhere when it was to be read or listed.
     Gone,
@@ -81,7 +87,12 @@ impl Seen {
         let (stamp, modified) = (describe_stamp(stat), Some(entry.modified).filter(|_| !entry.is_directory()));
         let identity = Identity { device: stat.st_dev as u64, inode: stamp.inode, modified };
         let state = if entry.file().is_some() { State::Unread } else { State::Kept };
-        Self { identity, changed: stamp.changed, mount, state, is_new: false, is_former: false, is_untraceable: false }
+        Self { identity, changed: stamp.changed, mount, state, ..Self::default() }
+    }
+
+    pub fn beyond(glimpse: &Glimpse) -> Self {
+        let identity = Identity { device: glimpse.device(), inode: glimpse.0.stx_ino, modified: None };
+        Self { identity, mount: glimpse.mount().unwrap_or(identity.device), is_beyond: true, ..Self::default() }
     }
 }
 
@@ -125,7 +136,7 @@ pub(crate) struct Age {
 
 impl Age {
     pub fn is_old(self, directory: &OwnedFd, name: &OsStr, entry: &Entry) -> bool {
-        let may_be_a_copy = || !entry.is_directory() && is_on_an_overlay(directory);
+        let may_be_a_copy = || !entry.is_directory() && FileSystem::of(directory) == FileSystem::Overlay;
         is_older(directory, name, entry, self.began)
             || may_be_a_copy() && self.all_traced.is_none_or(|time| is_older(directory, name, entry, time))
     }
@@ -193,8 +204,10 @@ impl Inventory {
             let is_same = |now: Stamp| (now.inode, now.changed) == (identity.inode, changed);
             (!now.is_ok_and(|now| is_same(now) && is_settled_by(now, scanned))).then_some(path)
         };
-        let is_directory = |&index: &usize| self.catalog.entries[index].is_directory() && !self.seen[index].is_former;
-        let directories = (0..self.seen.len()).into_par_iter().filter(is_directory);
+        let is_listed = |&index: &usize| {
+            self.catalog.entries[index].is_directory() && !self.seen[index].is_former && !self.seen[index].is_beyond
+        };
+        let directories = (0..self.seen.len()).into_par_iter().filter(is_listed);
         directories.map_init(|| Cursor::new(top), if_changed).flatten_iter()
     }
 

@@ -4,6 +4,7 @@
 //! and offsets. No other crate knows about files, modes or owners.
 
 mod backup;
+mod boundary;
 mod catalog;
 mod cursor;
 mod entry;
@@ -14,7 +15,9 @@ mod links;
 mod mend;
 mod metadata;
 mod moves;
+mod names;
 mod privacy;
+mod privileges;
 mod read;
 mod restore;
 mod reuse;
@@ -33,8 +36,10 @@ use std::{
 pub use backup::{BackedUp, BackupOptions, back_up};
 pub use catalog::{Catalog, Encoded};
 pub use entry::{Attribute, Entry, File, Holes, Kind, Stamp, Time};
-pub use exclusions::{Exclusions, OwnStore};
+pub use exclusions::{Exclusions, MAX_LIST_BYTES, OwnStore, Pattern};
 pub use layout::{MARK, is_directory, is_hollow};
+pub use names::escaped;
+pub use privileges::Privileges;
 pub use restore::{Restored, restore};
 pub use stamps::wait_for_changes;
 
@@ -60,12 +65,18 @@ pub enum Error {
     Empty,
     #[error("there is nothing to store: {0}")]
     AllLeftOut(Problem),
-    #[error("the pattern {0:?} may or may not begin with the directory's own path; --exclude-from never takes it to")]
-    AmbiguousPattern(String),
+    #[error(
+        "{0:?} is in the way of what was asked for, and is no directory, so nothing is restored; move it, or restore to another place"
+    )]
+    InTheWay(PathBuf),
+    #[error(
+        "another token wrote it, and it holds set-id programs, capabilities or devices ({1}, such as {0:?}), so nothing is restored; pass `--set-id keep` if you trust its writer with this machine, or `--set-id drop`"
+    )]
+    Privileged(PathBuf, usize),
     #[error("{0:?} lets in users whom its original kept out, so nothing is restored; name a new directory instead")]
     TooOpen(PathBuf),
-    #[error("bad pattern: {0}")]
-    Pattern(#[from] ignore::Error),
+    #[error("cannot use {0}: {1}")]
+    Pattern(String, String),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -77,17 +88,37 @@ pub struct Problem {
     /// The path, relative to the top directory.
     pub path: PathBuf,
     pub what: String,
-    /// True if the file, or part of it, was left out. Otherwise the problem is only a warning.
-    pub is_loss: bool,
+    pub severity: Severity,
+}
+
+/// What a problem means for a backup. Each grade includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Severity {
+    Warning,
+    /// The command fails, and the version replaces no other.
+    Doubt,
+    /// The version is incomplete, though no file's content is known to be lacking.
+    Gap,
+    /// A file is left out. A backup that was to replace others is not stored.
+    Loss,
 }
 
 impl Problem {
+    fn new(severity: Severity, path: &Path, what: impl ToString) -> Self {
+        Self { path: Path::new(".").join(path), what: what.to_string(), severity }
+    }
+
     fn loss(path: &Path, what: impl ToString) -> Self {
-        Self { path: Path::new(".").join(path), what: what.to_string(), is_loss: true }
+        Self::new(Severity::Loss, path, what)
     }
 
     fn warning(path: &Path, what: impl ToString) -> Self {
-        Self { is_loss: false, ..Self::loss(path, what) }
+        Self::new(Severity::Warning, path, what)
+    }
+
+    /// Whether the version is incomplete for it, and lists it as missing.
+    pub fn is_missing(&self) -> bool {
+        self.severity >= Severity::Gap
     }
 }
 

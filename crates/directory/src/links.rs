@@ -5,15 +5,12 @@
 
 use std::{collections::HashMap, io, os::fd::OwnedFd, time::SystemTime};
 
+use gridvault_os::FileSystem;
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, StatxFlags, fstatfs, statx};
+use rustix::fs::{AtFlags, StatxFlags, statx};
 
 use crate::{Entry, Stamp, Time, entry::LinkIdentity, moves::Inode, stamps::is_in_tick};
 
-/// The magic numbers of ext2 to ext4, XFS, btrfs, ZFS, F2FS, overlays and tmpfs, where no two files have the same device
-/// and inode at once. Under FUSE or NFS they may.
-const WITH_TRUE_INODES: [u32; 7] =
-    [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0xf2f5_2010, 0x794c_7630, 0x0102_1994];
 /// Where inodes prove nothing, each name of a file that keeps changing looks like another file. Only so many are read.
 const MAX_CHANGED_NAMES: usize = 16;
 
@@ -59,7 +56,7 @@ impl Links {
 
 /// When the file was made, if that tells it from all others with its device and inode.
 fn birth(file: &OwnedFd, (_, inode): Inode) -> Option<Time> {
-    fstatfs(file).ok().filter(|about| WITH_TRUE_INODES.contains(&(about.f_type as u32)))?;
+    FileSystem::of(file).keeps_true_inodes().then_some(())?;
     let about = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::BTIME).ok()?;
     let made = Time { seconds: about.stx_btime.tv_sec, nanoseconds: about.stx_btime.tv_nsec };
     let has_time = about.stx_mask & StatxFlags::BTIME.bits() != 0;

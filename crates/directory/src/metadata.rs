@@ -16,7 +16,7 @@ use crate::{Attribute, Entry, File, Kind, Stamp, Time};
 
 /// Linux's limit for one attribute's value, and for the list of all names.
 const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
-const SET_ID: u16 = 0o6000;
+pub(crate) const SET_ID: u16 = 0o6000;
 pub(crate) const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
 const DEFAULT_ACL: &[u8] = b"system.posix_acl_default";
 
@@ -75,9 +75,17 @@ pub(crate) fn has_proc() -> bool {
 }
 
 impl Handle<'_> {
-    pub fn attributes(self) -> io::Result<Arc<[Attribute]>> {
+    /// The attributes that can be read, and why any other cannot.
+    pub fn attributes(self) -> (Arc<[Attribute]>, Option<io::Error>) {
+        let mut attributes = Vec::new();
+        let failure = self.read_attributes(&mut attributes).err();
+        attributes.sort_by(|a, b| a.name.cmp(&b.name));
+        (if attributes.is_empty() { Arc::default() } else { attributes.into() }, failure)
+    }
+
+    fn read_attributes(self, attributes: &mut Vec<Attribute>) -> io::Result<()> {
         if matches!(self, Self::Located(_)) && !has_proc() {
-            return Err(io::Error::other("its attributes cannot be read, since /proc is not mounted"));
+            return Err(io::Error::other("/proc is not mounted"));
         }
         let list = |into: &mut [u8]| match self {
             Self::Open(file) => fs::flistxattr(file, into),
@@ -85,9 +93,9 @@ impl Handle<'_> {
         };
         // A quick test, since nearly all files have no attributes. If there are any, a buffer of one byte is too small.
         if let Ok(0) | Err(Errno::NOTSUP | Errno::NOENT) = list(&mut [0]) {
-            return Ok(Arc::default());
+            return Ok(());
         }
-        let (mut buffer, mut attributes) = (vec![0; MAX_ATTRIBUTE_BYTES], Vec::new());
+        let (mut buffer, mut outcome) = (vec![0; MAX_ATTRIBUTE_BYTES], Ok(()));
         let length = list(&mut buffer)?;
         let names = buffer[..length].to_vec();
         for name in names.split(|&byte| byte == 0).filter(|name| !name.is_empty()) {
@@ -95,12 +103,13 @@ impl Handle<'_> {
                 Self::Open(file) => fs::fgetxattr(file, name, &mut buffer[..]),
                 Self::Located(file) => fs::getxattr(in_proc(file), name, &mut buffer[..]),
             };
-            if length != Err(Errno::NODATA) {
-                attributes.push(Attribute { name: name.into(), value: buffer[..length?].into() });
+            match length {
+                Ok(length) => attributes.push(Attribute { name: name.into(), value: buffer[..length].into() }),
+                Err(Errno::NODATA) => {}
+                Err(error) => outcome = Err(error.into()),
             }
         }
-        attributes.sort_by(|a, b| a.name.cmp(&b.name));
-        Ok(attributes.into())
+        outcome
     }
 
     /// Sets an attribute, or for `None` makes sure that there is none.

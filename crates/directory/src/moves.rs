@@ -36,6 +36,7 @@ use rustix::fs::{
 
 use crate::{
     BackupOptions, Stamp, Time,
+    boundary::Boundary,
     cursor::{Cursor, open},
     inventory::{Age, is_untraceable},
     metadata::{describe, describe_stamp, has_proc, in_proc},
@@ -153,8 +154,9 @@ impl Moves {
     pub fn moved(&self, top: &OwnedFd, options: &BackupOptions) -> io::Result<Moved> {
         let log = &mut *self.log.lock();
         self.read_events(log);
-        let device = inode_of(&fstat(top)?).0;
-        let mut search = Search { moves: self, log, options, device, things: HashMap::new(), repeats: 0, is_all: true };
+        let boundary = options.one_file_system.then(|| Boundary::of(top)).transpose()?;
+        let mut search =
+            Search { moves: self, log, options, boundary, things: HashMap::new(), repeats: 0, is_all: true };
         for _ in 0..MAX_STEPS {
             search.step(top);
             if search.log.unsearched.is_empty() || search.log.has_overflowed || search.repeats > MAX_REPEATS {
@@ -222,8 +224,7 @@ struct Search<'a> {
     moves: &'a Moves,
     log: &'a mut Log,
     options: &'a BackupOptions,
-    /// The device of the top directory.
-    device: u64,
+    boundary: Option<Boundary>,
     things: HashMap<Inode, PathBuf>,
     repeats: usize,
     is_all: bool,
@@ -303,7 +304,7 @@ impl Search<'_> {
         if is_old && self.things.insert(inode, path.into()).is_some() {
             self.repeats += 1;
         }
-        if !entry.is_directory() || self.options.one_file_system && inode.0 != self.device {
+        if !entry.is_directory() || self.boundary.is_some_and(|it| it.beyond(thing, "".as_ref()).is_some()) {
             return None;
         }
         self.is_all &= levels > 0;

@@ -37,12 +37,14 @@ impl Target {
                 // It is going to be made, with its original's mode.
                 Err(_) => break,
             };
-            let attributes = directory.as_ref().map(|it| Handle::Open(it).attributes()).transpose()?;
+            let (attributes, failure) = directory.as_ref().map(|it| Handle::Open(it).attributes()).unwrap_or_default();
             let stat = Cursor::new(&self.top).stat(&path)?;
-            let existing = Entry { attributes: attributes.unwrap_or_default(), ..describe(&stat) };
+            let existing = Entry { attributes, ..describe(&stat) };
             if existing.mode & ENTER == 0 {
                 break;
             }
+            // An ACL that cannot be read may let in anybody who has the group's rights, so it matches no original's.
+            let existing = Entry { group: if failure.is_some() { u32::MAX } else { existing.group }, ..existing };
             if lets_in_no_more(&existing, &self.catalog.entries()[index]) {
                 continue;
             }

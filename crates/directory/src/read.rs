@@ -20,7 +20,7 @@ use rustix::{
 };
 
 use crate::{
-    Entry, File, Problem, THREADS,
+    BackupOptions, Entry, File, Problem, THREADS,
     cursor::{Cursor, open},
     inventory::{Seen, State, mount_of},
     links::Links,
@@ -54,6 +54,7 @@ pub(crate) struct Unread<'a> {
 /// end. Without `stamps`, no file keeps its stamp.
 pub(crate) fn read_all(
     top: &OwnedFd,
+    options: &BackupOptions,
     files: &mut [Unread],
     stamps: Option<&Stamps>,
     mut place: u64,
@@ -68,7 +69,8 @@ pub(crate) fn read_all(
         let mut readers = Vec::new();
         for share in shares.into_iter().filter(|share| !share.is_empty()) {
             let (sender, receiver) = sync_channel(0);
-            let mut reader = Reader { cursor: Cursor::new(top), stamps, links, sender, output: Output::default() };
+            let mut reader =
+                Reader { cursor: Cursor::new(top), options, stamps, links, sender, output: Output::default() };
             thread::Builder::new()
                 .spawn_scoped(scope, move || share.into_iter().try_for_each(|batch| reader.read_batch(batch)))?;
             readers.push(receiver);
@@ -138,6 +140,7 @@ struct Done<'a, 'b> {
 
 struct Reader<'a, 'b> {
     cursor: Cursor<'a>,
+    options: &'a BackupOptions,
     stamps: Option<&'a Stamps>,
     links: &'a Links,
     sender: SyncSender<Message<'a, 'b>>,
@@ -153,16 +156,16 @@ struct Output {
     buffer: Vec<u8>,
     filled: usize,
     cuts: Vec<usize>,
+    problems: Vec<Problem>,
 }
 
 impl<'a, 'b> Reader<'a, 'b> {
     /// Fails only if the receiver has gone. Errors on single files are reported as problems.
     fn read_batch(&mut self, files: &'a mut [Unread<'b>]) -> io::Result<()> {
         self.output = Output { expected_bytes: files.iter().map(Unread::bytes).sum(), ..Output::default() };
-        let mut problems = Vec::new();
         for file in files.iter_mut() {
             let outcome = self.read_file(file);
-            let path = || file.directory.join(file.entry.os_name());
+            let (path, problems) = (|| file.directory.join(file.entry.os_name()), &mut self.output.problems);
             file.seen.state = match outcome {
                 Ok(_) if file.link_to.is_some() => State::Unread,
                 Ok(is_steady) => {
@@ -176,6 +179,7 @@ impl<'a, 'b> Reader<'a, 'b> {
                 }
             };
         }
+        let problems = std::mem::take(&mut self.output.problems);
         self.send(Some(Done { files, bytes: self.output.bytes, problems }))
     }
 
@@ -183,8 +187,8 @@ impl<'a, 'b> Reader<'a, 'b> {
     fn read_file(&mut self, Unread { index, link_to, entry, directory, seen }: &mut Unread) -> io::Result<bool> {
         let source = open_to_read(self.cursor.enter(directory)?, entry.os_name())?;
         let stat = fstat(&source)?;
-        let mut fresh =
-            Entry { depth: entry.depth, attributes: Handle::Open(&source).attributes()?, ..describe(&stat) };
+        let (attributes, failure) = Handle::Open(&source).attributes();
+        let mut fresh = Entry { depth: entry.depth, attributes, ..describe(&stat) };
         let identity = Seen::new(&fresh, &stat, seen.mount).identity;
         // Another file may have taken its name. But one that an unmounting has uncovered is no successor.
         let is_another = identity.inode != seen.identity.inode;
@@ -211,7 +215,10 @@ impl<'a, 'b> Reader<'a, 'b> {
             self.read_unstated(&source, file)?;
         }
         let is_steady = describe(&fstat(source.file())?).file() == Some(&before);
-        file.stamp = file.stamp.filter(|_| is_steady);
+        file.stamp = file.stamp.filter(|_| is_steady && failure.is_none());
+        self.output
+            .problems
+            .extend(failure.map(|why| self.options.missing_attributes(&directory.join(entry.os_name()), why)));
         **entry = Entry { name: std::mem::take(&mut entry.name), ..fresh };
         Ok(is_steady)
     }

@@ -23,7 +23,7 @@ use rustix::{
 };
 
 use crate::{
-    Encoded, Kind, Problem, Result, Time, blocking,
+    Catalog, Encoded, Error, Kind, Privileges, Problem, Result, Time, blocking,
     cursor::{Cursor, open, open_top},
     metadata::Handle,
     scan::names_in,
@@ -44,20 +44,24 @@ pub struct Restored {
 ///
 /// Whatever has the name of a restored file is replaced. All else that is in `target` stays. If `target` exists, it
 /// keeps its own owner, mode and attributes: it may be a shared directory such as `/tmp`. But it must not let in
-/// users whom the backup's top kept out.
+/// users whom the backup's top kept out. All that is restored is durable when this returns.
 pub async fn restore(
     client: &Client,
     root: &Root,
     target: &Path,
     path: &Path,
+    privileges: Privileges,
     written: Arc<AtomicU64>,
 ) -> Result<Restored> {
     let encoded = Encoded::fetch(client, root).await?;
     let (client, root, target, path) = (client.clone(), root.clone(), target.to_owned(), path.to_owned());
     blocking(move || {
-        let catalog = encoded.decode()?;
+        let mut catalog = encoded.decode()?;
         drop(encoded);
-        let (chosen, missing) = (catalog.find(&path)?, catalog.missing(&path));
+        let chosen = catalog.find(&path)?;
+        let missing = catalog.missing(&catalog.path(chosen.start));
+        privileges.apply(&mut catalog, chosen.clone())?;
+        check_the_way(&catalog, &target, chosen.start)?;
         target.parent().map(fs::create_dir_all).transpose()?;
         let kept_mode = fs::metadata(&target).ok().map(|existing| Mode::from_raw_mode(existing.mode()));
         // A new target gets the mode of the backup's top at the end, and is private until then.
@@ -69,6 +73,7 @@ pub async fn restore(
             written,
             problems: Mutex::default(),
             failed: Mutex::default(),
+            file_systems: Mutex::default(),
         };
         destination.keep_private(&target, chosen.start)?;
         destination.restore(&client, &root, chosen.clone())?;
@@ -79,6 +84,21 @@ pub async fn restore(
     .await
 }
 
+/// What lies above the chosen path is not being restored, so it is never replaced.
+fn check_the_way(catalog: &Catalog, target: &Path, chosen: usize) -> Result<()> {
+    let Ok(top) = open_top(target) else { return Ok(()) };
+    let mut cursor = Cursor::new(&top);
+    for index in Vec::from_iter(catalog.ancestors(chosen).skip(1)).into_iter().rev() {
+        match cursor.enter(&catalog.path(index)) {
+            Ok(_) => {}
+            Err(error) if error.kind() == io::ErrorKind::NotFound => break,
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Err(error.into()),
+            Err(_) => return Err(Error::InTheWay(target.join(catalog.path(index)))),
+        }
+    }
+    Ok(())
+}
+
 impl Target {
     fn restore(&self, client: &Client, root: &Root, chosen: std::ops::Range<usize>) -> Result<()> {
         let (entries, mut cursor) = (self.catalog.entries(), Cursor::new(&self.top));
@@ -86,8 +106,12 @@ impl Target {
         // Create the missing parents of the chosen path. Those that exist are left as they are.
         let above: Vec<_> = self.catalog.ancestors(chosen.start).skip(1).collect();
         for index in above.into_iter().rev() {
-            if cursor.enter(&self.catalog.path(index)).is_err() || (index == 0 && self.kept_mode.is_none()) {
+            let is_absent =
+                cursor.enter(&self.catalog.path(index)).is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
+            if is_absent || (index == 0 && self.kept_mode.is_none()) {
                 directories.push(index);
+            } else {
+                self.will_write_in(cursor.open_directory(&self.catalog.path(index)));
             }
         }
         let mut by_directory = Vec::from_iter(chosen.clone().skip(1));
@@ -113,6 +137,10 @@ impl Target {
         };
         levels.clone().for_each(|level| in_parallel(level, Self::make_directory));
         write_files(self, client, root, files)?;
+        if !links.is_empty() {
+            // A link may replace a file, so its data must be durable first.
+            self.sync()?;
+        }
         others.into_iter().for_each(|index| self.note(index, self.make_other(&mut cursor, index)));
         let mut source = Cursor::new(&self.top);
         for (index, first) in links {
@@ -122,7 +150,7 @@ impl Target {
             self.note_merged_names(&mut cursor, names);
         }
         levels.rev().for_each(|level| in_parallel(level, Self::finish_directory));
-        Ok(())
+        Ok(self.sync()?)
     }
 
     /// A file system that ignores case, or normalizes names, may have let one of a directory's entries replace another.
@@ -163,6 +191,7 @@ impl Target {
         }
         match open(above, name, OFlags::RDONLY | OFlags::DIRECTORY) {
             Ok(there) => {
+                self.will_write_in(there.try_clone());
                 // Ignore a failure: another user's directory may be writable all the same.
                 // Its files must not be open meanwhile to those whom its own mode is going to keep out.
                 let allowed = if index == 0 { Mode::all() } else { Mode::from_raw_mode((entry.mode | 0o7000).into()) };
@@ -173,7 +202,10 @@ impl Target {
                 unlinkat(above, name, AtFlags::empty())?;
                 Ok(mkdirat(above, name, Mode::RWXU)?)
             }
-            Err(error) => Err(error.into()),
+            Err(error) => {
+                self.will_write_in(Err(error.into()));
+                Err(error.into())
+            }
         }
     }
 

@@ -9,19 +9,20 @@ use std::{
     time::SystemTime,
 };
 
-use gridvault_os::is_btrfs_snapshot;
+use gridvault_os::{FileSystem, is_btrfs_snapshot, is_btrfs_stub};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::fs::{self, AtFlags, Dir, OFlags};
 
 use crate::{
-    BackupOptions, Catalog, Entry, Kind, Problem,
+    BackupOptions, Catalog, Entry, Kind, Problem, Time,
+    boundary::{Boundary, Glimpse},
     catalog::MAX_DEPTH,
     cursor::{Cursor, open},
     inventory::{Inventory, Seen, State, is_untraceable, mount_of},
     metadata::{Handle, describe, describe_stamp, has_proc},
     moves::Moves,
-    stamps::{is_from_a_clock, keeps_true_times, with_extents},
+    stamps::{is_from_a_clock, with_extents},
 };
 
 /// A directory with more names than this is shared among threads.
@@ -34,9 +35,12 @@ pub(crate) fn scan(top: &OwnedFd, options: &BackupOptions, moves: Option<&Moves>
     let began = moves.map_or_else(SystemTime::now, |moves| moves.age.began);
     let directory = Cursor::new(top).open_directory("".as_ref())?;
     let stat = fs::fstat(&directory)?;
-    let entry = Entry { attributes: Handle::Open(&directory).attributes()?, ..describe(&stat) };
+    let (attributes, failure) = Handle::Open(&directory).attributes();
+    let problems = Mutex::new(Vec::from_iter(failure.map(|why| options.missing_attributes("".as_ref(), why))));
+    let entry = Entry { attributes, ..describe(&stat) };
     let seen = Seen::new(&entry, &stat, mount_of(&directory, "".as_ref())?);
-    let scan = Scan { options, moves, device: stat.st_dev, volumes: Mutex::default(), problems: Mutex::default() };
+    let boundary = options.one_file_system.then(|| Boundary::of(top)).transpose()?;
+    let scan = Scan { options, moves, boundary, volumes: Mutex::default(), problems };
 
     // For each depth, a listing of each directory of the depth above. That of a directory which has gone is `None`.
     let mut levels = Vec::new();
@@ -52,14 +56,14 @@ pub(crate) fn scan(top: &OwnedFd, options: &BackupOptions, moves: Option<&Moves>
         for (above, listing) in unlisted.iter().zip(&listings) {
             deeper.extend(listing.iter().flatten().filter(|found| found.entry.is_directory()).map(|found| Unlisted {
                 path: above.path.join(found.entry.os_name()),
-                is_entered: found.is_entered,
+                is_entered: !found.seen.is_beyond,
                 covered_mount: found.covered_mount,
             }));
         }
         levels.push(listings);
         unlisted = deeper;
     }
-    let (entries, seen) = depth_first(Found { entry, seen, is_entered: true, covered_mount: None }, levels);
+    let (entries, seen) = depth_first(Found { entry, seen, covered_mount: None }, levels);
     let volumes = scan.volumes.into_inner().into_values().flatten().collect();
     Ok(Inventory { catalog: Catalog::new(entries), seen, began, volumes, problems: scan.problems.into_inner() })
 }
@@ -88,8 +92,7 @@ fn depth_first(first: Found, levels: Vec<Vec<Option<Vec<Found>>>>) -> (Vec<Entry
 struct Scan<'a> {
     options: &'a BackupOptions,
     moves: Option<&'a Moves>,
-    /// The device of the top directory.
-    device: u64,
+    boundary: Option<Boundary>,
     /// For each device, the id of its file system, if that keeps true times.
     volumes: Mutex<HashMap<u64, Option<u64>>>,
     problems: Mutex<Vec<Problem>>,
@@ -98,10 +101,17 @@ struct Scan<'a> {
 struct Found {
     entry: Entry,
     seen: Seen,
-    /// If false, a directory is stored as if it were empty.
-    is_entered: bool,
     /// For a mount point, the mount that would show there if its own went away.
     covered_mount: Option<u64>,
+}
+
+impl Found {
+    fn beyond(glimpse: &Glimpse) -> Self {
+        let fs::Statx { stx_mode, stx_uid: user, stx_gid: group, stx_mtime, .. } = glimpse.0;
+        let modified = Time { seconds: stx_mtime.tv_sec, nanoseconds: stx_mtime.tv_nsec };
+        let entry = Entry { mode: stx_mode & 0o7777, user, group, modified, ..Entry::default() };
+        Self { entry, seen: Seen::beyond(glimpse), covered_mount: None }
+    }
 }
 
 /// A directory that has been [`Found`], and is to be listed.
@@ -120,7 +130,11 @@ impl Scan<'_> {
         if Some(mount) == *covered_mount {
             return Err(ErrorKind::NotFound.into());
         }
-        let volume = || keeps_true_times(&directory).then(|| fs::fstatvfs(&directory).map_or(0, |about| about.f_fsid));
+        let volume = || {
+            FileSystem::of(&directory)
+                .keeps_true_times()
+                .then(|| fs::fstatvfs(&directory).map_or(0, |about| about.f_fsid))
+        };
         let stat = fs::fstat(&directory)?;
         self.moves.inspect(|moves| moves.watch(&directory, &stat, path));
         let has_true_times = self.volumes.lock().entry(stat.st_dev).or_insert_with(volume).is_some();
@@ -129,9 +143,11 @@ impl Scan<'_> {
             return Err(io::Error::other(format!("it lies more than {MAX_DEPTH} directories deep")));
         }
         if self.options.own_store.as_ref().is_some_and(|store| store.is_at(path, &names)) {
-            let why = "what it holds is left out, since it is the grid that this backup goes to";
-            self.problems.lock().push(Problem::warning(path, why));
+            self.leave_empty(path, "it is the grid that this backup goes to");
             return Ok(Vec::new());
+        }
+        if is_btrfs_stub(&directory, describe_stamp(&stat).inode) {
+            self.leave_empty(path, "it is a nested subvolume, which a snapshot does not include");
         }
         let look = |name: &[u8]| self.look_at(&directory, mount, path, OsStr::from_bytes(name));
         let mut outcomes: Vec<_> = names.par_iter().with_min_len(NAMES_IN_JOB).map(|name| look(name)).collect();
@@ -154,22 +170,29 @@ impl Scan<'_> {
     }
 
     fn look_at(&self, directory: &OwnedFd, mount: u64, path: &Path, name: &OsStr) -> io::Result<Option<Found>> {
+        // What is left out may be a mount that hangs, so it is not asked anything.
+        let excludes = |is_directory| self.options.exclusions.excludes(path, name.as_ref(), is_directory);
+        if excludes(true) && (excludes(false) || Glimpse::of(directory, name).is_ok_and(|it| it.is_some())) {
+            return Ok(None);
+        }
+        if let Some(glimpse) = self.boundary.and_then(|boundary| boundary.beyond(directory, name)) {
+            self.leave_empty(&path.join(name), "it is another file system, or a snapshot");
+            return Ok(Some(Found::beyond(&glimpse)));
+        }
         let stat = fs::statat(directory, name, AtFlags::SYMLINK_NOFOLLOW);
         let entry = stat.as_ref().map(describe).map_err(|&error| error);
-        if self.options.exclusions.excludes(path, name.as_ref(), entry.as_ref().is_ok_and(Entry::is_directory)) {
+        if excludes(entry.as_ref().is_ok_and(Entry::is_directory)) {
             return Ok(None);
         }
         let (mut entry, stat) = (entry?, stat?);
         // A regular file's attributes are read later, with its data.
         if entry.file().is_none() {
-            let attributes = match entry.is_directory() && !has_proc() {
+            let failure;
+            (entry.attributes, failure) = match entry.is_directory() && !has_proc() {
                 true => Handle::Open(&open(directory, name, OFlags::RDONLY | OFlags::DIRECTORY)?).attributes(),
                 false => Handle::Located(&open(directory, name, OFlags::PATH)?).attributes(),
             };
-            match attributes {
-                Ok(attributes) => entry.attributes = attributes,
-                Err(error) => self.problems.lock().push(Problem::loss(&path.join(name), error)),
-            }
+            self.problems.lock().extend(failure.map(|why| self.options.missing_attributes(&path.join(name), why)));
         }
         if let Kind::Symlink(target) = &mut entry.kind {
             *target = fs::readlinkat(directory, name, Vec::new())?.into_bytes().into();
@@ -180,9 +203,12 @@ impl Scan<'_> {
         Ok(Some(Found {
             seen: Seen { is_new, is_untraceable, ..Seen::new(&entry, &stat, own_mount) },
             entry,
-            is_entered: !self.options.one_file_system || stat.st_dev == self.device,
             covered_mount: Some(mount).filter(|&mount| mount != own_mount),
         }))
+    }
+
+    fn leave_empty(&self, path: &Path, why: &str) {
+        self.problems.lock().push(Problem::warning(path, format_args!("what it holds is left out, since {why}")));
     }
 
     /// Records an error as a loss, unless the name has gone. That has changed its directory, so another scan follows.

@@ -13,7 +13,7 @@ use gridvault_client::Piece;
 use tokio::sync::mpsc;
 
 use crate::{
-    BackupOptions, Encoded, Entry, Error, Problem, Result,
+    BackupOptions, Encoded, Entry, Error, Problem, Result, Severity,
     inventory::{Age, Inventory, State},
     moves::{Inode, Moved, Moves, wait_for_reports_along},
     read::{Unread, read_all},
@@ -195,7 +195,9 @@ impl Source {
             seen: seen[index],
         };
         let mut files: Vec<_> = entries.zip(&parents).map(unread).collect();
-        let end = read_all(&self.top, &mut files, stamps, self.sent_bytes, problems, |pieces| self.send(Some(pieces)))?;
+        let end = read_all(&self.top, &self.options, &mut files, stamps, self.sent_bytes, problems, |pieces| {
+            self.send(Some(pieces))
+        })?;
         files.iter().zip(indexes).for_each(|(file, &index)| seen[index] = file.seen);
         self.totals.read_files += files.iter().filter(|file| file.seen.state == State::Kept).count();
         self.totals.read_bytes += end - std::mem::replace(&mut self.sent_bytes, end);
@@ -225,19 +227,20 @@ impl Source {
             index == 0 || seen[index].state == State::Kept || holds_any
         };
         let kept = (0..seen.len()).filter(|&index| is_kept(index)).map(|index| &catalog.entries[index]);
-        let losses = problems.iter().filter(|problem| problem.is_loss);
-        match losses.clone().next() {
+        let missing = problems.iter().filter(|problem| problem.is_missing());
+        let loss = problems.iter().find(|problem| problem.severity == Severity::Loss);
+        match loss {
             Some(loss) if self.options.put.replace => return Err(Error::Incomplete(loss.clone())),
-            Some(_) => self.send(Some(vec![Piece::Omission]))?,
             // A tree of mount points whose mounts have failed has nothing but directories.
             None if self.options.put.refuse_empty && kept.clone().all(Entry::is_directory) => {
                 return Err(problems.first().cloned().map_or(Error::Empty, Error::AllLeftOut));
             }
-            None => {}
+            _ => {}
         }
+        self.send(Some(Vec::from_iter(missing.clone().next().map(|_| Piece::Omission))))?;
 
         let mut encoded = Encoded::new(kept.clone(), self.sent_bytes);
-        losses.for_each(|loss| encoded.add_missing(loss));
+        missing.for_each(|problem| encoded.add_missing(problem));
         encoded.check()?;
         self.send(Some(encoded.into_pieces()))?;
         self.send(None)?;

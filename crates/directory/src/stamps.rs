@@ -16,9 +16,9 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use gridvault_os::{has_late_writes, hash_extents, uptime};
+use gridvault_os::{FileSystem, has_late_writes, hash_extents, uptime};
 use parking_lot::Mutex;
-use rustix::fs::{OFlags, SeekFrom, fstat, fstatfs, seek, syncfs};
+use rustix::fs::{OFlags, SeekFrom, fstat, seek, syncfs};
 
 use crate::{Stamp, Time, cursor::open, metadata::describe_stamp};
 
@@ -26,11 +26,6 @@ use crate::{Stamp, Time, cursor::open, metadata::describe_stamp};
 const TICK: Duration = Duration::from_millis(20);
 /// The tick on file systems that store only whole seconds.
 const COARSE_TICK: Duration = Duration::from_secs(2);
-/// The magic numbers of the file systems that are known to move a ctime with every change: ext2 to ext4, XFS, btrfs,
-/// ZFS, F2FS, bcachefs, overlays, NFS and CephFS. Not so tmpfs, whose pages are never clean; FAT, which has no ctime; an
-/// image such as squashfs, whose builder sets it; or FUSE, where it is whatever the program says.
-const WITH_TRUE_TIMES: [u32; 9] =
-    [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0xf2f5_2010, 0xca45_1a4e, 0x794c_7630, 0x6969, 0x00c3_6400];
 
 pub(crate) struct Stamps {
     /// For each device, when its `syncfs` began. `None` if its pages cannot be cleaned.
@@ -56,10 +51,6 @@ impl Stamps {
         let may_land_later = has_late_writes(file).unwrap_or(scanned.changed >= self.booted);
         cleaned.is_some_and(|when| !is_in_tick(scanned, when)) && !may_land_later
     }
-}
-
-pub(crate) fn keeps_true_times(file: &OwnedFd) -> bool {
-    fstatfs(file).is_ok_and(|about| WITH_TRUE_TIMES.contains(&(about.f_type as u32)))
 }
 
 /// The stamp of a file in a snapshot of btrfs. It changes even if one write has been under way since an earlier snapshot.
@@ -96,7 +87,7 @@ pub fn wait_for_changes(file: impl AsFd) -> io::Result<()> {
 /// error that a database needed to see.
 fn clean_pages(file: &OwnedFd) -> Option<SystemTime> {
     let began = SystemTime::now();
-    (keeps_true_times(file) && syncfs(file).is_ok()).then_some(began)
+    (FileSystem::of(file).keeps_true_times() && syncfs(file).is_ok()).then_some(began)
 }
 
 /// Waits for a `write` in progress. On ext4 and btrfs a read can overtake it, but `SEEK_DATA` cannot.

@@ -1,16 +1,17 @@
 //! The directory that a restore writes into, and the errors that have occurred there.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     ffi::OsStr,
     io,
     os::fd::{BorrowedFd, OwnedFd},
     sync::{Arc, atomic::AtomicU64},
 };
 
+use gridvault_os::FileSystem;
 use parking_lot::Mutex;
 use rustix::{
-    fs::{AtFlags, CWD, Mode, OFlags, linkat, renameat, unlinkat},
+    fs::{AtFlags, CWD, Mode, OFlags, fstat, fsync, linkat, renameat, statat, sync, syncfs, unlinkat},
     io::Errno,
 };
 
@@ -28,6 +29,8 @@ pub(crate) struct Target {
     pub written: Arc<AtomicU64>,
     pub problems: Mutex<Vec<Problem>>,
     pub failed: Mutex<HashSet<usize>>,
+    /// A directory on each device that is written to. `None` stands for those that could not be opened.
+    pub file_systems: Mutex<HashMap<Option<u64>, Option<OwnedFd>>>,
 }
 
 impl Target {
@@ -44,6 +47,27 @@ impl Target {
         }
     }
 
+    /// Call this for each directory that existed, before anything is written in it. A sync reports only the errors
+    /// that have occurred since its descriptor was opened.
+    #[allow(clippy::unnecessary_cast)]
+    pub fn will_write_in(&self, directory: io::Result<OwnedFd>) {
+        let (device, directory) = directory.ok().and_then(|it| Some((fstat(&it).ok()?.st_dev as u64, it))).unzip();
+        self.file_systems.lock().entry(device).or_insert(directory);
+    }
+
+    /// Makes all that has been written durable.
+    pub fn sync(&self) -> io::Result<()> {
+        for directory in self.file_systems.lock().values() {
+            match directory {
+                Some(directory) => {
+                    syncfs(directory).map_err(|why| io::Error::other(format!("cannot sync it: {why}")))?
+                }
+                None => sync(),
+            }
+        }
+        Ok(())
+    }
+
     pub fn locate<'a>(&'a self, cursor: &'a mut Cursor, index: usize) -> io::Result<(BorrowedFd<'a>, &'a Entry)> {
         Ok((cursor.enter(&self.catalog.path(self.catalog.parent(index)))?, &self.catalog.entries()[index]))
     }
@@ -56,6 +80,16 @@ pub(crate) fn replace_file(
     name: &OsStr,
     fill: impl FnOnce(OwnedFd) -> io::Result<OwnedFd>,
 ) -> io::Result<()> {
+    // An old file must outlast a power cut until the new one does. And only `fsync` reaches every kind of server.
+    let must_sync = statat(directory, name, AtFlags::SYMLINK_NOFOLLOW).is_ok() || !FileSystem::of(directory).is_local();
+    let fill = |empty| {
+        let complete = fill(empty)?;
+        match must_sync.then(|| fsync(&complete)) {
+            // `EINVAL` is the answer of a file system that cannot sync.
+            None | Some(Ok(()) | Err(Errno::INVAL)) => Ok(complete),
+            Some(Err(error)) => Err(io::Error::from(error)),
+        }
+    };
     // Without `/proc`, an ordinary user cannot give an open file a name.
     let unnamed = has_proc().then(|| open(directory, ".".as_ref(), OFlags::WRONLY | OFlags::TMPFILE));
     let Some(Ok(unnamed)) = unnamed else {

@@ -7,13 +7,16 @@ use std::{
 };
 
 use nix::{errno::Errno, libc};
-use rustix::fs::{IFlags, fstatfs, ioctl_getflags};
+use rustix::fs::{IFlags, ioctl_getflags};
 
-const BTRFS: u32 = 0x9123_683e;
+use crate::FileSystem;
+
 const BTRFS_IOC_GET_SUBVOL_INFO: u32 = 0x81f8_943c;
 /// The size of `btrfs_ioctl_get_subvol_info_args` in words, and the first word of its `parent_uuid`.
 const SUBVOLUME_WORDS: usize = 63;
 const PARENT_WORD: usize = 39;
+/// The kernel's `BTRFS_EMPTY_SUBVOL_DIR_OBJECTID`.
+const STUB_INODE: u64 = 2;
 
 const FS_IOC_FIEMAP: u32 = 0xc020_660b;
 const EXTENTS_AT_ONCE: usize = 64;
@@ -51,10 +54,15 @@ struct Extent {
 #[allow(unsafe_code)]
 pub fn is_btrfs_snapshot(directory: &OwnedFd) -> bool {
     let mut about = [0u64; SUBVOLUME_WORDS];
-    fstatfs(directory).is_ok_and(|about| about.f_type as u32 == BTRFS)
+    FileSystem::of(directory) == FileSystem::Btrfs
         // SAFETY: the descriptor is open, and btrfs writes no more than the size of `about`.
         && unsafe { libc::ioctl(directory.as_raw_fd(), BTRFS_IOC_GET_SUBVOL_INFO as _, about.as_mut_ptr()) } == 0
         && about[PARENT_WORD..][..2] != [0, 0]
+}
+
+/// Whether a directory with this inode is the empty one that a snapshot has in place of a nested subvolume.
+pub fn is_btrfs_stub(directory: &OwnedFd, inode: u64) -> bool {
+    inode == STUB_INODE && FileSystem::of(directory) == FileSystem::Btrfs
 }
 
 /// Hashes what is sure to differ in another snapshot if any data has landed in between. Fails if nothing is.

@@ -11,9 +11,9 @@ use std::{
 };
 
 use nix::{NixPath, libc};
-use rustix::fs::fstatfs;
 
-pub(crate) const OVERLAY: u32 = 0x794c_7630;
+use crate::FileSystem;
+
 /// Asks for a handle that only identifies a file. Overlays give one since Linux 6.6.
 const AT_HANDLE_FID: libc::c_int = 0x200;
 const MAX_HANDLE_BYTES: usize = 128;
@@ -31,15 +31,11 @@ struct Handle {
     bytes: [u8; MAX_HANDLE_BYTES],
 }
 
-pub fn is_on_an_overlay(thing: impl AsFd) -> bool {
-    fstatfs(thing).is_ok_and(|about| about.f_type as u32 == OVERLAY)
-}
-
 /// Whether `name`, or `directory` itself if the name is empty, comes from a lower layer of an overlay, copied up or not.
 /// `None` for an overlay that does not tell.
 #[allow(unsafe_code)]
 pub fn is_from_a_lower_layer(directory: impl AsFd, name: &OsStr) -> Option<bool> {
-    if !is_on_an_overlay(&directory) {
+    if FileSystem::of(&directory) != FileSystem::Overlay {
         return Some(false);
     }
     let (mut handle, mut mount) = (Handle { length: MAX_HANDLE_BYTES as _, kind: 0, bytes: [0; _] }, 0 as libc::c_int);

@@ -5,6 +5,7 @@
 
 mod disk;
 mod extents;
+mod file_system;
 mod folder;
 mod host;
 mod layers;
@@ -21,9 +22,10 @@ mod uncached;
 mod writers;
 
 pub use disk::OsDisk;
-pub use extents::{hash_extents, is_btrfs_snapshot};
+pub use extents::{hash_extents, is_btrfs_snapshot, is_btrfs_stub};
+pub use file_system::FileSystem;
 pub use host::{OsHost, allow_many_open_files, cores, peak_memory_bytes, uptime};
-pub use layers::{is_from_a_lower_layer, is_on_an_overlay};
+pub use layers::is_from_a_lower_layer;
 pub use pieces::{check_written, holes, piece_at, pieces};
 pub use registry::{EtcdRegistry, FileRegistry};
 pub use renames::Renames;

@@ -3,27 +3,22 @@
 use std::os::fd::{AsFd, AsRawFd};
 
 use nix::{errno::Errno, libc};
-use rustix::fs::fstatfs;
 
-use crate::layers::OVERLAY;
+use crate::FileSystem;
 
-/// The magic numbers of ext2 to ext4, XFS, btrfs, ZFS, F2FS and bcachefs. Only this kernel writes to them, and it moves
-/// a file's times at the first write through any new descriptor or mapping.
-const LOCAL: [u32; 6] = [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0xf2f5_2010, 0xca45_1a4e];
 const F_SETSIG: libc::c_int = 10;
 
 /// Whether a regular file is open or mapped for writing, or has a write in flight. If not, its content cannot change
 /// unless its times do. `None` on any other file system, and unless the caller is root or owns the file.
 pub fn has_writers(file: impl AsFd) -> Option<bool> {
-    fstatfs(&file).ok().filter(|about| LOCAL.contains(&(about.f_type as u32)))?;
-    is_open_for_writing(file)
+    FileSystem::of(&file).is_native().then(|| is_open_for_writing(file))?
 }
 
 /// Whether a write may be in flight that has already moved the file's times. `None` if the kernel does not tell. Over a
 /// network, the server moves them as the data lands.
 pub fn has_late_writes(file: impl AsFd) -> Option<bool> {
-    let kind = fstatfs(&file).ok()?.f_type as u32;
-    if LOCAL.contains(&kind) || kind == OVERLAY { is_open_for_writing(file) } else { Some(false) }
+    let kind = FileSystem::of(&file);
+    if kind.is_native() || kind == FileSystem::Overlay { is_open_for_writing(file) } else { Some(false) }
 }
 
 /// The kernel grants a read lease only if there is no writer. The lease is given up at once.

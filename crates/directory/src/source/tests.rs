@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use super::*;
-use crate::{Exclusions, OwnStore, cursor::open_top};
+use crate::{Exclusions, OwnStore, Pattern, cursor::open_top};
 
 struct Tree(TempDir);
 
@@ -35,7 +35,7 @@ impl Tree {
     fn back_up(self, change: fn(&Tree, usize, &str)) -> (Vec<PathBuf>, Vec<PathBuf>) {
         let top = Arc::new(open_top(self.0.path()).unwrap());
         let meddler = Meddler { tree: self, scans: Mutex::new(0), change };
-        let exclusions = Exclusions::new("/".as_ref(), ["/outside"], &[]).unwrap();
+        let exclusions = Exclusions::new("/".as_ref(), [Pattern::typed("/outside")]).unwrap();
         let options = BackupOptions { own_store: Some(Arc::new(meddler)), exclusions, ..BackupOptions::default() };
         let mut inventory = scan(&top, &options, None).unwrap();
         let (sender, _receiver) = mpsc::channel(1000);
@@ -43,7 +43,7 @@ impl Tree {
         source.read(&mut inventory, None).unwrap();
         let inventory = source.follow_changes(inventory).unwrap();
         let kept = inventory.those(State::Kept).map(|index| inventory.catalog.path(index)).collect();
-        (kept, inventory.problems.into_iter().filter(|it| it.is_loss).map(|it| it.path).collect())
+        (kept, inventory.problems.into_iter().filter(Problem::is_missing).map(|it| it.path).collect())
     }
 }
 

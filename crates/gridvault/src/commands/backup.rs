@@ -1,10 +1,10 @@
 //! `gridvault backup`: stores a directory as a new version of a key.
 
-use std::{fs, path::PathBuf, sync::Arc, time::Instant};
+use std::{fs::File, io::Read, path::PathBuf, sync::Arc, time::Instant};
 
 use anyhow::{Context, ensure};
 use gridvault_api::Key;
-use gridvault_directory::{BackedUp, BackupOptions, Exclusions, Problem};
+use gridvault_directory::{BackedUp, BackupOptions, Exclusions, MAX_LIST_BYTES, Pattern, Problem, Severity};
 
 use super::{
     console::{self, count, named, note, size},
@@ -27,10 +27,10 @@ pub struct Args {
     // the time and space of files that can be made again (journal 245). The gain was not measured.
     #[arg(long, value_name = "PATTERN")]
     exclude: Vec<String>,
-    /// Read patterns from this file, exactly as if it were a .gitignore in DIR
+    /// Read patterns from this file, as if it were a .gitignore in DIR
     #[arg(long, value_name = "FILE", alias = "exclude-file")]
     exclude_from: Vec<PathBuf>,
-    /// Do not enter other file systems
+    /// Store other file systems, and snapshots of btrfs, as empty directories
     // Off by default, since it leaves out the data under every mount point. Turn it on for a tree such as `/`, to keep
     // /proc and network mounts out. Nothing was measured, and there is no journal entry.
     #[arg(long, short = 'x')]
@@ -42,6 +42,10 @@ pub struct Args {
     // Its gain and its cost were not measured.
     #[arg(long)]
     read_all: bool,
+    /// Only warn of extended attributes that cannot be read [default: the version is incomplete]
+    // Off by default, since an ACL is among them. Turn it on for a share that never gives them (journal 1100).
+    #[arg(long)]
+    allow_missing_attributes: bool,
     #[command(flatten)]
     version: VersionArgs,
     /// Print a JSON summary: the fields of `put --json`, and files, read_files, read_bytes, failed_files and incomplete
@@ -56,12 +60,14 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let Scope { config, client, traffic, .. } = args.domain.connect(grid).await?;
     let put = args.version.options(&client, &config, &args.key).await?;
     let (progress, done) = (put.progress.clone(), done(&put));
+    let exclusions = exclusions(&args)?;
     let options = BackupOptions {
         put,
-        exclusions: exclusions(&args)?,
+        exclusions: exclusions.clone(),
         own_store: Some(Arc::new(OwnFolder { top: args.dir.clone(), config: config.clone() })),
         one_file_system: args.one_file_system,
         read_all: args.read_all,
+        allow_missing_attributes: args.allow_missing_attributes,
         token: config.grant().map(|grant| grant.serial),
     };
 
@@ -72,6 +78,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
             .await
             .with_context(|| format!("cannot store {} as {}", args.dir.display(), console::shown(&args.key)))?;
 
+    report_unused(&exclusions);
     let (root, sent_bytes, failed_files) = (&stored.root, traffic.sent_bytes(), report(&problems));
     note(format_args!(
         "{done} {}: {} with {} in {:.1} s; read {read_files} with {}, {} new, {} sent{}",
@@ -93,17 +100,34 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     }
     ensure!(
         failed_files == 0,
-        "{} is stored, but lacks {} that could not be read",
+        "{} is stored and replaces no other, but has {}",
         named(root),
-        count(failed_files, "file")
+        count(failed_files, "error")
     );
     Ok(())
 }
 
 fn exclusions(args: &Args) -> anyhow::Result<Exclusions> {
-    let read = |path: &PathBuf| fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
-    let lists = args.exclude_from.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
-    Ok(Exclusions::new(&args.dir, lists.iter().flat_map(|list| list.lines()), &args.exclude)?)
+    let mut patterns = Vec::new();
+    for path in &args.exclude_from {
+        let mut list = Vec::new();
+        let reading = File::open(path).and_then(|file| file.take(MAX_LIST_BYTES as u64 + 1).read_to_end(&mut list));
+        reading.with_context(|| format!("cannot read {}", path.display()))?;
+        patterns.extend(Pattern::list(&path.to_string_lossy(), &list)?);
+    }
+    patterns.extend(args.exclude.iter().map(|text| Pattern::typed(text)));
+    Ok(Exclusions::new(&args.dir, patterns)?)
+}
+
+/// Lists are often made for many trees, so all their idle patterns get one line.
+fn report_unused(exclusions: &Exclusions) {
+    let (listed, typed): (Vec<_>, Vec<_>) = exclusions.unused().partition(|pattern| pattern.line.is_some());
+    typed.iter().for_each(|pattern| note(format_args!("warning: {pattern} left nothing out")));
+    match listed[..] {
+        [] => {}
+        [only] => note(format_args!("warning: {only} left nothing out")),
+        [first, ..] => note(format_args!("warning: {first}, and {} more, left nothing out", listed.len() - 1)),
+    }
 }
 
 /// Names what a backup could not read when it was made.
@@ -114,14 +138,15 @@ pub fn report_missing(missing: &[Problem]) {
     }
 }
 
-/// Prints errors and then warnings. Returns the number of errors, each of which is a file that was not copied.
+/// Prints errors and then warnings. Returns the number of errors.
 pub fn report(problems: &[Problem]) -> usize {
-    let (losses, warnings): (Vec<_>, Vec<_>) = problems.iter().partition(|problem| problem.is_loss);
-    for problem in losses.iter().chain(&warnings).take(MAX_PROBLEMS_SHOWN) {
-        note(format_args!("{}: {problem}", if problem.is_loss { "error" } else { "warning" }));
+    let is_error = |problem: &&Problem| problem.severity > Severity::Warning;
+    let (errors, warnings): (Vec<_>, Vec<_>) = problems.iter().partition(is_error);
+    for problem in errors.iter().chain(&warnings).take(MAX_PROBLEMS_SHOWN) {
+        note(format_args!("{}: {problem}", if is_error(problem) { "error" } else { "warning" }));
     }
     if let Some(more @ 1..) = problems.len().checked_sub(MAX_PROBLEMS_SHOWN) {
         note(format_args!("and {more} more"));
     }
-    losses.len()
+    errors.len()
 }

@@ -41,7 +41,8 @@ pub fn keep_stdout_private() {
 
 /// Prints a line that is not part of the result to stderr. A failure to write is ignored.
 pub fn note(line: impl Display) {
-    let _ = writeln!(io::stderr(), "{line}");
+    // In one call, so that commands which share a log do not mix their lines.
+    let _ = io::stderr().write_all(format!("{line}\n").as_bytes());
 }
 
 /// Says what the command is waiting for: first after a few seconds, and then less and less often.

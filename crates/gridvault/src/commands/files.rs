@@ -1,11 +1,12 @@
 //! `gridvault files`: lists the files in a backup of a directory.
 
-use std::{fmt::Write, os::unix::ffi::OsStrExt, path::PathBuf};
+use std::{os::unix::ffi::OsStrExt, path::PathBuf};
 
 use anyhow::Context;
-use gridvault_api::{Key, Version, rfc3339};
-use gridvault_directory::{Encoded, Entry, Kind, Problem};
-use serde_json::json;
+use gridvault_api::{Key, Version};
+use gridvault_directory::{Encoded, Entry, Kind, Problem, escaped};
+use serde_json::{Value, json};
+use time::UtcDateTime;
 
 use super::{
     console::{named, note, print},
@@ -25,7 +26,8 @@ pub struct Args {
     #[arg(long, value_name = "V", value_parser = parse_version)]
     version: Option<Version>,
     /// Print one JSON object a line, with path, type, bytes, mode, user, group, time (RFC 3339) and target. A file that
-    /// the backup could not read has only path, error and the type `missing`
+    /// the backup could not read has only path, error and the type `missing`. A name that is not UTF-8 is escaped, and
+    /// path_hex or target_hex has the bytes
     // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
     #[arg(long)]
     json: bool,
@@ -40,8 +42,9 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let cannot_list = || format!("cannot list {}", named(&root));
     let catalog = Encoded::fetch(client, &root).await.and_then(|encoded| encoded.decode()).with_context(cannot_list)?;
     let path = args.path.unwrap_or_default();
-    let (chosen, missing) = (catalog.find(&path).with_context(cannot_list)?, catalog.missing(&path));
-    let line = |index| line(&shown(catalog.path(index).as_os_str().as_bytes()), &catalog.entries()[index], args.json);
+    let chosen = catalog.find(&path).with_context(cannot_list)?;
+    let missing = catalog.missing(&catalog.path(chosen.start));
+    let line = |index| line(catalog.path(index).as_os_str().as_bytes(), &catalog.entries()[index], args.json);
     for start in (chosen.start.max(1)..chosen.end).step_by(LINES_AT_ONCE) {
         if !print((start..chosen.end).take(LINES_AT_ONCE).map(line).collect::<Vec<_>>().join("\n"))? {
             break;
@@ -59,14 +62,14 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
 }
 
 fn missing_line(Problem { path, what, .. }: &Problem, as_json: bool) -> String {
-    let path = shown(path.strip_prefix(".").unwrap_or(path).as_os_str().as_bytes());
+    let path = path.strip_prefix(".").unwrap_or(path).as_os_str().as_bytes();
     match as_json {
-        true => json!({"path": path, "type": "missing", "error": what}).to_string(),
-        false => format!("? {:51}  {path} ({what})", "missing"),
+        true => json_line(json!({"type": "missing", "error": what}), [("path", Some(path))]),
+        false => format!("? {:51}  {} ({what})", "missing", escaped(path)),
     }
 }
 
-fn line(path: &str, entry: &Entry, as_json: bool) -> String {
+fn line(path: &[u8], entry: &Entry, as_json: bool) -> String {
     let (letter, kind) = match entry.kind {
         Kind::Directory => ('d', "directory"),
         Kind::File(_) => ('-', "file"),
@@ -76,30 +79,38 @@ fn line(path: &str, entry: &Entry, as_json: bool) -> String {
         Kind::CharacterDevice(..) => ('c', "character-device"),
         Kind::BlockDevice(..) => ('b', "block-device"),
     };
-    let target = if let Kind::Symlink(target) = &entry.kind { Some(shown(target)) } else { None };
+    let target = if let Kind::Symlink(target) = &entry.kind { Some(&target[..]) } else { None };
     let (Entry { mode, user, group, .. }, bytes) = (entry, entry.file().map_or(0, |file| file.bytes));
-    let time = rfc3339((entry.modified.seconds.max(0) as u64).saturating_mul(1000));
+    let time = date(entry.modified.seconds);
     if as_json {
         let mode = format!("{mode:04o}");
-        return json!({
-            "path": path, "type": kind, "bytes": bytes, "mode": mode, "user": user, "group": group, "time": time,
-            "target": target,
-        })
-        .to_string();
+        let fields = json!({"type": kind, "bytes": bytes, "mode": mode, "user": user, "group": group, "time": time});
+        return json_line(fields, [("path", Some(path)), ("target", target)]);
     }
-    let target = target.map(|target| format!(" -> {target}")).unwrap_or_default();
+    let (path, target) = (escaped(path), target.map(|target| format!(" -> {}", escaped(target))).unwrap_or_default());
     format!("{letter} {mode:04o} {user:>5} {group:>5} {bytes:>12}  {time}  {path}{target}")
 }
 
-/// Escapes a file name. It may hold any bytes, and must not be able to control the terminal or to look like another
-/// name.
-fn shown(name: &[u8]) -> String {
-    let mut shown = String::new();
-    for chunk in name.utf8_chunks() {
-        for c in chunk.valid().chars() {
-            if c.is_control() || c == '\\' { shown.extend(c.escape_default()) } else { shown.push(c) }
+/// Adds paths to a JSON object. Only a name that JSON cannot hold is escaped, and `restore` takes that too.
+fn json_line<const N: usize>(mut object: Value, paths: [(&str, Option<&[u8]>); N]) -> String {
+    let as_text = |name: &[u8]| str::from_utf8(name).map_or_else(|_| escaped(name), str::to_owned);
+    for (field, path) in paths {
+        object[field] = path.map(|path| Vec::from_iter(path.split(|&byte| byte == b'/').map(as_text)).join("/")).into();
+        if let Some(path) = path.filter(|path| str::from_utf8(path).is_err()) {
+            object[format!("{field}_hex")] = String::from_iter(path.iter().map(|byte| format!("{byte:02x}"))).into();
         }
-        let _ = write!(shown, "{}", chunk.invalid().escape_ascii());
     }
-    shown
+    // JSON allows some control characters as they are, but they must not reach a terminal.
+    let harmless = |c: char| if c.is_control() { format!("\\u{:04x}", u32::from(c)) } else { c.into() };
+    let line = object.to_string();
+    if line.contains(char::is_control) { line.chars().map(harmless).collect() } else { line }
+}
+
+/// In RFC 3339, or as `@SECONDS` outside the years that it can express.
+fn date(seconds: i64) -> String {
+    let Some(time) = UtcDateTime::from_unix_timestamp(seconds).ok().filter(|time| time.year() >= 0) else {
+        return format!("@{seconds}");
+    };
+    let ((year, month, day), (hour, minute, second)) = (time.to_calendar_date(), time.as_hms());
+    format!("{year:04}-{:02}-{day:02}T{hour:02}:{minute:02}:{second:02}Z", u8::from(month))
 }

@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use gridvault_api::{Key, Version};
+use gridvault_directory::Privileges;
 
 use super::{
     backup::{report, report_missing},
@@ -31,18 +32,40 @@ pub struct Args {
     /// This version rather than the newest
     #[arg(long, value_name = "V", value_parser = parse_version)]
     version: Option<Version>,
+    /// What to do with set-id programs, capabilities and devices [default: keep them if this token wrote the version,
+    /// and else restore nothing]
+    #[arg(long, value_name = "WHAT")]
+    set_id: Option<SetId>,
     #[command(flatten)]
     domain: DomainArg,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum SetId {
+    /// Restore them. Whoever wrote the version can then take this machine over
+    Keep,
+    /// Restore programs without their privileges, and devices as empty files
+    Drop,
+}
+
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
+    ensure!(
+        args.dir.as_os_str() != "-",
+        "a directory cannot be restored to stdout; write ./- for a directory of that name"
+    );
     let scope = args.domain.connect(grid).await?;
     let client = &scope.client;
     let (started, written) = (Instant::now(), Arc::<AtomicU64>::default());
     let root = scope.look_up(&args.key, args.version).await?;
     let bar = console::bar(args.path.is_none().then_some(root.bytes));
     let path = args.path.unwrap_or_default();
-    let restoring = gridvault_directory::restore(client, &root, &args.dir, &path, written.clone());
+    let privileges = match args.set_id {
+        Some(SetId::Keep) => Privileges::Keep,
+        Some(SetId::Drop) => Privileges::Drop,
+        None if scope.config.grant().is_none_or(|grant| grant.serial == root.token) => Privileges::Keep,
+        None => Privileges::Refuse,
+    };
+    let restoring = gridvault_directory::restore(client, &root, &args.dir, &path, privileges, written.clone());
     let restored = console::showing(bar, |bar| bar.set_position(written.load(Relaxed)), restoring)
         .await
         .with_context(|| format!("cannot restore {} to {}", named(&root), args.dir.display()))?;

@@ -355,14 +355,14 @@ fn a_restore_writes_nothing_outside_its_directory() {
     // Traps that lie in wait in the directory.
     ["in/folder/victim", "in/soft", "in/hard"].into_iter().for_each(|name| write(grid.path(name), "from the backup"));
     grid.run("backup honest in").succeeds();
-    for path in ["", "folder/victim"] {
+    for (path, code, content) in [("folder/victim", 1, "untouched"), ("", 0, "from the backup")] {
         let _ = fs::remove_dir_all(grid.path("out"));
         fs::create_dir(grid.path("out")).unwrap();
         symlink("../outside", grid.path("out/folder")).unwrap();
         symlink("../outside/victim", grid.path("out/soft")).unwrap();
         fs::hard_link(grid.path("outside/victim"), grid.path("out/hard")).unwrap();
-        grid.run(&format!("restore honest out {path}")).succeeds();
-        assert_eq!(fs::read(grid.path("out/folder/victim")).unwrap(), b"from the backup");
+        grid.run(&format!("restore honest out {path}")).exits(code);
+        assert_eq!(fs::read_to_string(grid.path("out/folder/victim")).unwrap(), content);
     }
 
     // Catalogs that no backup would write.

@@ -6,7 +6,7 @@ use crate::harness::{Grid, MIB};
 
 /// Runs a script with mounts of its own, and compares what it prints.
 #[track_caller]
-fn assert_prints(script: &str, expected: &str) {
+pub fn assert_prints(script: &str, expected: &str) {
     let grid = Grid::up("--nodes 12");
     let helpers = r#"
         read_files() { gridvault backup "$@" --json | grep -oP '"read_files":\K\d+'; }
@@ -21,7 +21,7 @@ fn assert_prints(script: &str, expected: &str) {
 }
 
 /// A script that shows the folder `real` as `view`, through FUSE. `quirks` are the methods of a subclass of `Plain`.
-fn through_fuse(quirks: &str) -> String {
+pub fn through_fuse(quirks: &str) -> String {
     let server = r#"
 import errno, os, fusepy
 real = os.path.abspath("real")

@@ -1,0 +1,55 @@
+//! Where a backup that keeps to one file system stops.
+
+use std::{ffi::OsStr, io, os::fd::OwnedFd};
+
+use gridvault_os::is_btrfs_snapshot;
+use rustix::fs::{AtFlags, FileType, OFlags, Statx, StatxFlags, makedev, statx};
+
+use crate::cursor::open;
+
+/// The device and the mount of the backup's top.
+#[derive(Clone, Copy)]
+pub(crate) struct Boundary {
+    device: u64,
+    mount: Option<u64>,
+}
+
+/// What the kernel already knows of a directory. Its file system is not asked, so one that hangs holds nothing up.
+pub(crate) struct Glimpse(pub Statx);
+
+impl Glimpse {
+    /// `None` if `name` is no directory. An empty name is `directory` itself.
+    pub fn of(directory: &OwnedFd, name: &OsStr) -> io::Result<Option<Self>> {
+        let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let about = statx(directory, name, flags, StatxFlags::BASIC_STATS | StatxFlags::MNT_ID)?;
+        Ok(FileType::from_raw_mode(about.stx_mode.into()).is_dir().then_some(Self(about)))
+    }
+
+    pub fn device(&self) -> u64 {
+        makedev(self.0.stx_dev_major, self.0.stx_dev_minor)
+    }
+
+    /// `None` before Linux 5.8.
+    pub fn mount(&self) -> Option<u64> {
+        (self.0.stx_mask & StatxFlags::MNT_ID.bits() != 0).then_some(self.0.stx_mnt_id)
+    }
+}
+
+impl Boundary {
+    pub fn of(top: &OwnedFd) -> io::Result<Self> {
+        let top = Glimpse::of(top, "".as_ref())?.ok_or(io::ErrorKind::NotADirectory)?;
+        Ok(Self { device: top.device(), mount: top.mount() })
+    }
+
+    /// If `name` is a directory beyond the boundary, what is known of it. A subvolume of btrfs has a device of its own,
+    /// but is part of the file system. A snapshot is beyond, since each would be a further copy of the whole tree.
+    pub fn beyond(self, directory: &OwnedFd, name: &OsStr) -> Option<Glimpse> {
+        let glimpse = Glimpse::of(directory, name).ok()??;
+        let is_snapshot = || {
+            let name = if name.is_empty() { ".".as_ref() } else { name };
+            open(directory, name, OFlags::RDONLY | OFlags::DIRECTORY).is_ok_and(|it| is_btrfs_snapshot(&it))
+        };
+        let is_same_mount = self.mount.is_some() && glimpse.mount() == self.mount;
+        (glimpse.device() != self.device && (!is_same_mount || is_snapshot())).then_some(glimpse)
+    }
+}

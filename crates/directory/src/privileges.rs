@@ -1,0 +1,55 @@
+//! Keeps whoever wrote a backup from gaining the rights of whoever restores it.
+//!
+//! Any token that may write a key can make up a catalog. A set-id program, a capability or a device in it would let its
+//! maker take over the machine, wherever it is restored to.
+
+use std::ops::Range;
+
+use rustix::process::geteuid;
+
+use crate::{Catalog, Entry, Error, Kind, Result, metadata::SET_ID};
+
+const CAPABILITIES: &[u8] = b"security.capability";
+
+/// What a restore does with set-id programs, capabilities and devices.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Privileges {
+    /// Restore nothing if there are any.
+    #[default]
+    Refuse,
+    Keep,
+    /// Restore programs without them, and a device as an empty file.
+    Drop,
+}
+
+impl Privileges {
+    pub(crate) fn apply(self, catalog: &mut Catalog, chosen: Range<usize>) -> Result<()> {
+        let privileged = Vec::from_iter(chosen.filter(|&index| is_privileged(&catalog.entries[index])));
+        match (self, privileged.first()) {
+            (Self::Refuse, Some(&first)) => return Err(Error::Privileged(catalog.path(first), privileged.len())),
+            (Self::Drop, _) => privileged.into_iter().for_each(|index| disarm(&mut catalog.entries[index])),
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+fn is_device(entry: &Entry) -> bool {
+    matches!(entry.kind, Kind::CharacterDevice(..) | Kind::BlockDevice(..))
+}
+
+/// An ordinary user's restore keeps the set-id bits only of that user's own files.
+fn is_privileged(entry: &Entry) -> bool {
+    let is_set_id = entry.file().is_some() && entry.mode & SET_ID != 0;
+    is_device(entry)
+        || entry.attributes.iter().any(|attribute| attribute.name == CAPABILITIES)
+        || is_set_id && (geteuid().is_root() || geteuid().as_raw() == entry.user)
+}
+
+fn disarm(entry: &mut Entry) {
+    entry.mode &= !SET_ID;
+    entry.attributes = entry.attributes.iter().filter(|attribute| attribute.name != CAPABILITIES).cloned().collect();
+    if is_device(entry) {
+        entry.kind = Kind::File(Default::default());
+    }
+}

@@ -1,0 +1,67 @@
+//! A backup of a directory leaves out what its user meant it to, and names all else that it leaves out.
+
+use crate::odd_files::{assert_prints, through_fuse};
+
+#[test]
+fn an_exclusion_means_what_its_writer_meant_or_is_refused() {
+    let script = r#"
+        top=$PWD; mkdir -p real/secret real/#recycle other; ln -s real link; touch real/{file,secret/x,#recycle/x}
+        printf '\xef\xbb\xbfsecret/\r\n' >bom; printf '# Schl\xfcssel\nsecret/\n' >latin1; echo "$top/real/secret" >absolute
+        try() {
+            if (cd $1; gridvault backup try "${@:2}" 2>$top/said); then gridvault files try | grep -oP '\S+(?=/x$)'
+            else grep -oP 'write \S+' said; fi
+        }
+        try . real --exclude-from bom; try . real --exclude-from latin1
+        try real . --exclude ./secret; try link . --exclude "$top/link/secret"
+        try other ../real --exclude "$top/real/secret"; try other ../real --exclude ../real/secret/
+        try . real --exclude '#recycle'
+        try . real --exclude real/secret; try . real --exclude-from absolute
+        try . real --exclude secert >&2; grep -c 'warning: .*secert.* left nothing out' said
+        gridvault backup try real --exclude-from /dev/zero 2>&1 | grep -o 'at most 1 MiB'"#;
+    let expected = r#"secret write "/secret" write "/secret" 1 at most 1 MiB"#;
+    assert_prints(script, &("#recycle ".repeat(6) + expected));
+}
+
+#[test]
+fn a_mount_that_hangs_does_not_hold_up_a_backup_that_leaves_it_out() {
+    let script = r#"
+        mkdir -p in/nas remote; echo data >in/file
+        bindfs -f -o attr_timeout=0 remote in/nas & server=$!; trap "kill -9 $server" EXIT
+        until mountpoint -q in/nas; do kill -0 $server; sleep 0.1; done; kill -STOP $server
+        for flags in '--exclude /nas' '--exclude nas/' "--exclude $PWD/in/nas" -x; do
+            timeout -s KILL 120 gridvault backup home in $flags; gridvault files home | wc -l
+        done"#;
+    assert_prints(script, "1 1 1 2");
+}
+
+#[test]
+fn one_file_system_takes_in_subvolumes_and_names_what_it_stores_empty() {
+    let script = r#"
+        truncate -s 200M image; mkfs.btrfs -q image >&2; mkdir disk; mount -o loop image disk
+        btrfs -q subvolume create disk/live; btrfs -q subvolume create disk/live/machines; mkdir disk/live/tmp
+        mount -t tmpfs none disk/live/tmp; touch disk/live/{file,machines/x,tmp/x}
+        btrfs -q subvolume snapshot -r disk/live disk/live/night
+        for source in 'disk/live -x' disk/live/night; do
+            gridvault backup tree $source 2>said; grep -oP '^warning: "\./\K\w+(?=.*left out)' said
+            gridvault files tree | grep -o '\S*/\S*' || echo none
+        done"#;
+    assert_prints(script, "night tmp machines/x machines none");
+}
+
+const WITHOUT_ATTRIBUTES: &str = r#"
+    def listxattr(self, path):
+        if "get" not in os.path.basename(path): raise fusepy.FuseOSError(errno.EIO)
+        return ["user.bad", "user.good"]
+    def getxattr(self, path, name, position=0):
+        if name != "user.good": raise fusepy.FuseOSError(errno.EACCES if name == "user.bad" else errno.ENODATA)
+        return b"good""#;
+
+#[test]
+fn attributes_that_cannot_be_read_cost_no_content() {
+    let script = r#"
+        echo 1 >real/list; echo 2 >real/get
+        gridvault backup share view || echo $?; gridvault files share | grep -c 'missing.*attributes'
+        gridvault restore share out || echo $?; cat out/{list,get}; getfattr --only-values -n user.good out/get; echo
+        gridvault backup share view --allow-missing-attributes --replace; restored share list"#;
+    assert_prints(&(through_fuse(WITHOUT_ATTRIBUTES) + script), "1 3 1 1 2 good 1");
+}

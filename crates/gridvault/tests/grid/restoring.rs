@@ -1,0 +1,75 @@
+//! A restore of a directory finds what `files` lists, harms nothing else, and lasts.
+
+use std::{ffi::OsStr, fs, os::unix::ffi::OsStrExt};
+
+use crate::{harness::Grid, odd_files::assert_prints};
+
+#[test]
+fn a_restore_of_one_path_replaces_nothing_above_it() {
+    let script = r#"
+        mkdir -p home/alice/docs home/logs large; echo a >home/alice/docs/a; touch home/alice/docs/b home/logs/monday
+        gridvault backup home home
+        mv home/alice large; ln -s ../large/alice home/alice; rm -r home/alice/docs/a home/logs; echo only >home/logs
+        for path in alice/docs/a logs/monday; do
+            gridvault restore home home $path 2>said || grep -o '"home/[a-z]*" is in the way' said
+        done
+        ls home/alice/docs; cat home/logs
+        gridvault restore home large alice/docs/a; cat home/alice/docs/a
+        gridvault restore home - || echo $?; test ! -e ./-"#;
+    assert_prints(script, r#""home/alice" is in the way "home/logs" is in the way b only a 1"#);
+}
+
+#[test]
+fn every_listed_path_can_be_restored_and_every_date_is_the_files() {
+    let grid = Grid::up("--nodes 12");
+    let names = [&br"my\x2ddisk"[..], b"new\nline", b"latin \xfc\\", "\u{9b}control".as_bytes()].map(OsStr::from_bytes);
+    fs::create_dir_all(grid.path(r"in/a\b")).unwrap();
+    names.iter().for_each(|name| fs::write(grid.path(r"in/a\b").join(name), name.as_bytes()).unwrap());
+    grid.shell("touch -d '1965-03-01 UTC' in/*/*; gridvault backup odd in").succeeds();
+
+    let (as_json, as_text) = (grid.run("files odd --json"), grid.run("files odd").succeeds().text());
+    assert!(!as_json.text().contains('\u{9b}'));
+    let listed = &as_json.json_lines()[1..];
+    assert!(listed.iter().all(|file| file["time"] == "1965-03-01T00:00:00Z"), "{listed:?}");
+    assert_eq!([&listed[0]["path_hex"], &listed[1]["path"]], ["615c622f6c6174696e20fc5c", r"a\b/my\x2ddisk"]);
+    let from_json = Vec::from_iter(listed.iter().map(|file| file["path"].as_str().unwrap()));
+    let from_text = Vec::from_iter(as_text.lines().skip(1).map(|line| line.split_once("Z  ").unwrap().1));
+    for (out, paths) in [("json", from_json), ("text", from_text)] {
+        paths.iter().for_each(|path| drop(grid.command(&format!("restore odd {out}")).argument(path).run().succeeds()));
+        for name in names {
+            assert_eq!(fs::read(grid.path(out).join(r"a\b").join(name)).unwrap(), name.as_bytes());
+        }
+    }
+}
+
+/// A copy of the image is what a power cut would leave.
+#[test]
+fn what_a_restore_has_written_outlasts_a_power_cut() {
+    let script = r#"
+        mkdir -p in/deep disk cut; echo new | tee in/{old,deep/fresh} >&2; ln in/deep/fresh in/link; gridvault backup home in
+        mkfs.ext4 -q image 16M >&2; mount -o loop,noauto_da_alloc,commit=600 image disk; echo old | tee disk/{old,link} >&2; sync -f disk
+        strace -f -o calls -e trace=fsync,syncfs,renameat,renameat2 gridvault restore home disk
+        cp image copy; mount -o loop copy cut; cat cut/{old,deep/fresh,link}
+        grep -oP '^\d+ +\K(fsync|syncfs|rename)' calls"#;
+    assert_prints(script, "new new new fsync rename syncfs rename syncfs");
+}
+
+#[test]
+fn another_tokens_backup_gains_no_privilege_unless_its_writer_is_trusted() {
+    let script = r#"
+        gridvault token create web --role append --prefix web --domain default --out web.toml
+        plant() {
+            rm -rf in; mkdir in; echo 1 >in/file; eval "$1"; gridvault --config web.toml backup web in
+            gridvault restore web out 2>said || grep -c -e '--set-id keep' said; test ! -e out
+        }
+        plant 'mknod in/disk b 7 0'; plant 'touch in/x; chmod g+s in/x'
+        powers='setfattr -n security.capability -v 0sAQAAAoAAAAAAAAAAAAAAAAAAAAA='
+        plant "touch in/x; $powers in/x"
+        plant "mknod in/disk b 7 0; install -m 4755 in/file in/x; $powers in/x"
+        gridvault restore web one file; cat one/file
+        look() { stat -c %a $1/x; test -b $1/disk && echo device; getfattr -m capa $1/x | grep -c security || :; }
+        gridvault restore web plain --set-id drop; look plain
+        gridvault restore web trusted --set-id keep; look trusted
+        gridvault --config web.toml restore web own; look own"#;
+    assert_prints(script, "1 1 1 1 1 755 0 4755 device 1 4755 device 1");
+}

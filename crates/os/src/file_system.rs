@@ -1,0 +1,63 @@
+//! What each kind of file system is known to guarantee. Nothing is assumed of one that is not named here.
+
+use std::os::fd::AsFd;
+
+use rustix::fs::fstatfs;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum FileSystem {
+    /// ext2 to ext4.
+    Ext,
+    F2fs,
+    Bcachefs,
+    Xfs,
+    Btrfs,
+    Zfs,
+    Overlay,
+    /// tmpfs and ramfs, whose pages are never clean.
+    Memory,
+    /// FAT, exFAT and the kernel's NTFS, which have no true ctime.
+    Foreign,
+    /// NFS and CephFS.
+    Network,
+    /// Such as SMB, FUSE and squashfs, whose times are whatever a program says.
+    Unknown,
+}
+
+impl FileSystem {
+    pub fn of(thing: impl AsFd) -> Self {
+        match fstatfs(thing).map_or(0, |about| about.f_type as u32) {
+            0xef53 => Self::Ext,
+            0xf2f5_2010 => Self::F2fs,
+            0xca45_1a4e => Self::Bcachefs,
+            0x5846_5342 => Self::Xfs,
+            0x9123_683e => Self::Btrfs,
+            0x2fc1_2fc1 => Self::Zfs,
+            0x794c_7630 => Self::Overlay,
+            0x0102_1994 | 0x8584_58f6 => Self::Memory,
+            0x4d44 | 0x2011_bab0 | 0x7366_746e => Self::Foreign,
+            0x6969 | 0x00c3_6400 => Self::Network,
+            _ => Self::Unknown,
+        }
+    }
+
+    /// Whether every change goes through this kernel, which can therefore tell of it.
+    pub fn is_local(self) -> bool {
+        !matches!(self, Self::Network | Self::Unknown)
+    }
+
+    /// Whether it is local, and moves a file's times at the first write through any new descriptor or mapping.
+    pub fn is_native(self) -> bool {
+        matches!(self, Self::Ext | Self::F2fs | Self::Bcachefs | Self::Xfs | Self::Btrfs | Self::Zfs)
+    }
+
+    /// Whether a file's ctime moves with every change, once its pages are clean.
+    pub fn keeps_true_times(self) -> bool {
+        self.is_native() || matches!(self, Self::Overlay | Self::Network)
+    }
+
+    /// Whether no two files have the same device and inode at once. In the snapshots of bcachefs they do.
+    pub fn keeps_true_inodes(self) -> bool {
+        self.is_native() && self != Self::Bcachefs || matches!(self, Self::Overlay | Self::Memory)
+    }
+}
