@@ -160,6 +160,7 @@ fn node(number: u64, disks: u64) -> NodeReport {
         usage,
         served,
         pinged: Vec::new(),
+        unnoted: Default::default(),
         governance: Default::default(),
     }
 }

@@ -15,6 +15,7 @@ use gridvault_api::{AdminCommand, RegistryFault};
 use gridvault_block::Epoch;
 use gridvault_protocol::{
     QUORUM,
+    health::FailedReads,
     map::{Map, NodeId, Settings, Supernode},
     placement::{self, HealthView, Losses},
     status::{Bulletin, Outage},
@@ -272,6 +273,8 @@ impl Active {
         self.losses.review(&map, &health_view);
         self.terms.draft(&mut map, &health_view, &watch);
         map.loss_suspected = self.losses.review(&map, &health_view);
+        let unnoted = watch.reports.values().map(|report| &report.unnoted);
+        map.failed_reads = FailedReads::next(&map, |supernode| health_view.survey(supernode), unnoted);
         let is_blind = is_blind(&map, &health_view);
         // Another coordinator may reach the owners that this one has been unable to replace.
         let misses_alone = watch.misses_alone(&map);

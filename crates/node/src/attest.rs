@@ -29,14 +29,11 @@ impl Node {
             return Err(Fault::Fenced);
         }
         let mount = peer.store.mount;
-        let quarantined =
-            terms.iter().flat_map(|&(prefix, _)| self.quarantines.of(prefix).into_iter().map(move |it| (prefix, it)));
-        let quarantined = quarantined.collect();
         let whole = terms.into_iter().filter_map(|(prefix, term)| {
             let leader = self.leaders.get(gridvault_protocol::map::Leader { prefix, mount }).ok()?;
             Some((prefix, leader.spreads_if_whole(term)?))
         });
-        Ok(Attestation { mount, whole: whole.collect(), quarantined })
+        Ok(Attestation { mount, whole: whole.collect() })
     }
 }
 
@@ -67,9 +64,4 @@ impl Attested {
 /// Where the containers of the supernode's present term lie, which may be newer than any survey.
 pub fn owners(supernode: &Supernode) -> Spread {
     supernode.slots.each_ref().map(|slot| Some((slot.owner, slot.mount?)))
-}
-
-/// Only an owner's word on a quarantine counts, since nobody tells other disks when that is over.
-pub fn is_owner(supernode: &Supernode, holder: Holder, mount: Mount) -> bool {
-    owners(supernode).contains(&Some((holder, mount)))
 }

@@ -31,7 +31,6 @@ mod leader;
 mod local_map;
 mod mounts;
 mod peer;
-mod quarantine;
 mod question;
 mod rpc;
 mod serve;
@@ -50,6 +49,7 @@ use std::{
 use gridvault_api::{Gate, Grant, TokenKey, Usage};
 use gridvault_platform::{Disk, Endpoint, Host, Platform};
 use gridvault_protocol::{
+    health::Unnoted,
     limits::Limits,
     map::{Holder, Map, NodeInfo},
     report::{Governance, NodeReport},
@@ -57,7 +57,7 @@ use gridvault_protocol::{
     trend::{Sample, Span},
 };
 use gridvault_wire::{Fault, control::ReadTrend};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::{
     admission::Admission,
@@ -69,7 +69,6 @@ use crate::{
     leader::Leaders,
     local_map::LocalMap,
     peer::Peer,
-    quarantine::Quarantines,
     rpc::Rpc,
     store::Counters,
     unsent::Unsent,
@@ -102,7 +101,8 @@ pub struct Node {
 
     /// A peer for each mounted disk.
     peers: RwLock<Vec<Arc<Peer>>>,
-    quarantines: Quarantines,
+    /// The failed reads that this node's gateway and leaders know of, until the map has them.
+    unnoted: Arc<Mutex<Unnoted>>,
     counters: Arc<Counters>,
     spill_memory: Arc<Memory>,
 
@@ -143,7 +143,7 @@ impl Node {
             spill_memory: Arc::default(),
             leaders: Leaders::default(),
             expected: Arc::default(),
-            quarantines: Quarantines::default(),
+            unnoted: Arc::default(),
             unsent: Unsent::default(),
             postponements: Arc::default(),
             voucher: Arc::default(),
@@ -196,10 +196,17 @@ impl Node {
         let mut version = 0;
         loop {
             let map = self.map.newer_than(version).await;
+            self.unnoted.lock().follow(&map);
             self.leaders.follow(&self, &map, &self.peers());
             self.admission.note_leading(self.leaders.shares(&map));
             version = map.version;
         }
+    }
+
+    fn unnoted(&self) -> Unnoted {
+        let (map, mut unnoted) = (self.map(), self.unnoted.lock());
+        map.iter().for_each(|map| unnoted.follow(map));
+        unnoted.clone()
     }
 
     /// What this node tells a coordinator or a status poll about itself.
@@ -218,6 +225,7 @@ impl Node {
             sweep_due: peers.iter().any(|peer| peer.sweeper.is_due()),
             served: self.meter.served(),
             pinged: self.rpc.report(),
+            unnoted: self.unnoted(),
             usage: Usage {
                 cpu_ms: process.cpu_ms,
                 peak_memory_bytes: process.peak_memory_bytes,

@@ -20,8 +20,8 @@ use gridvault_wire::{
     },
     peer::{
         Append, AskBases, AtPeer, Attest, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, ConfirmAll,
-        CopyFragments, Fill, Find, Inventory, IsAppending, Join, Ping, Quarantine, ReadFragments, ReadLog, ReadRun,
-        Sweep, TakeInventory, Testify,
+        CopyFragments, Fill, Find, IsAppending, Join, Ping, ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,
+        Testify,
     },
     reject,
     round::{Conclude, Pull, Step},
@@ -80,8 +80,7 @@ impl Service for Node {
             Find => |request| self.peer(request.holder)?.log_reader.find(request).await,
             ReadFragments => |request| self.peer(request.holder)?.fragment_reader.read_fragments(request).await,
             CopyFragments => |request| self.peer(request.0.holder)?.fragment_reader.copy_fragments(request).await,
-            TakeInventory => |request| self.take_inventory(request).await,
-            Quarantine => |request| self.quarantine(request).await,
+            TakeInventory => |request| self.peer(request.0.holder)?.inventory.take_inventory(request).await,
             Fill => |request| self.peer(request.shard.holder)?.filler.fill(request).await,
             CheckDisk => |request| self.peer(request.0.holder)?.inventory.check_disk(request).await,
             CheckLog => |request| self.peer(request.0.holder)?.log_scrubber.clone().check_log(request).await,
@@ -123,19 +122,6 @@ impl Service for Node {
 }
 
 impl Node {
-    async fn quarantine(&self, request: Quarantine) -> Result<(), Fault> {
-        self.quarantines.apply(&request);
-        let peers = self.peers();
-        let saves = peers.iter().map(|peer| peer.quarantine_marks.save(&request, &self.quarantines));
-        join_all(saves).await.into_iter().collect()
-    }
-
-    async fn take_inventory(&self, request: TakeInventory) -> Result<Inventory, Fault> {
-        let TakeInventory(shard) = request;
-        let inventory = self.peer(shard.holder)?.inventory.take_inventory(request).await?;
-        Ok(Inventory { quarantined: self.quarantines.of(shard.prefix), ..inventory })
-    }
-
     fn answer_probe(&self, Probe { coordinator, map, latency, suspects, slow_disks, bulletin }: Probe) -> NodeReport {
         if let Some(map) = map {
             self.map.offer(map);

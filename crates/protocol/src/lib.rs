@@ -9,8 +9,8 @@
 //! - **A failover.** Nodes [`report`] to the coordinator, whose [`detector`] finds what has failed. [`placement`]
 //!   decides where the failed term ends and which disks form the next. [`lineage`] prevents split brain between
 //!   coordinators.
-//! - **Repair.** A leader takes a [`survey`] of its disks, plans [`maintenance`] from it, and finally [`release`]s the
-//!   files that are no longer needed.
+//! - **Repair.** A leader takes a [`survey`] of its disks, which tells it the [`health`] of each container. It plans
+//!   [`maintenance`] from that, and finally [`release`]s the files that are no longer needed.
 //! - **Garbage collection.** Once an epoch, a [`round`] updates the reference counts. The [`state`] drops the blocks
 //!   that have been unreferenced for long enough.
 
@@ -23,6 +23,7 @@ pub mod delta;
 pub mod detector;
 pub mod erasure;
 pub mod frame;
+pub mod health;
 mod id_map;
 pub mod leaderless;
 pub mod limits;

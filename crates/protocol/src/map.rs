@@ -10,7 +10,7 @@ use gridvault_block::{Address, Domain, Epoch, ReceiptKey, Salt};
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{SLOTS, access::Access, invariant, lineage::Lineage, prefix::Prefix};
+use crate::{SLOTS, access::Access, health::FailedReads, invariant, lineage::Lineage, prefix::Prefix};
 
 /// Each generation (one run of a coordinator) starts its map versions and its new terms at a fresh multiple of this
 /// number. Another registry may have handed out the numbers in between, and a term must never have two leaders. See
@@ -101,6 +101,7 @@ pub struct Map {
     /// Some block may be lost. While this is set, queries report every pointer block as missing, so that clients check
     /// the leaves and upload what is gone (R10).
     pub loss_suspected: bool,
+    pub failed_reads: FailedReads,
     /// These stay for good, since a disk may return at any time.
     pub cuts: Vec<Cut>,
     pub access: Arc<Access>,
@@ -150,13 +151,15 @@ enum StoredLoss {
     Unsuspected,
     Suspected,
     WithCuts { suspected: bool, cuts: Vec<Cut> },
+    WithFailedReads { suspected: bool, cuts: Vec<Cut>, failed_reads: FailedReads },
 }
 
 impl From<Map> for StoredMap {
     fn from(map: Map) -> Self {
         let Map { grid, version, lineage, receipt_key, salt, settings, nodes, supernodes, .. } = map;
-        let Map { collection, scrub, loss_suspected, cuts, access, .. } = map;
+        let Map { collection, scrub, loss_suspected, failed_reads, cuts, access, .. } = map;
         let loss = match loss_suspected {
+            suspected if !failed_reads.is_empty() => StoredLoss::WithFailedReads { suspected, cuts, failed_reads },
             suspected if !cuts.is_empty() => StoredLoss::WithCuts { suspected, cuts },
             true => StoredLoss::Suspected,
             false => StoredLoss::Unsuspected,
@@ -169,10 +172,11 @@ impl From<StoredMap> for Map {
     fn from(map: StoredMap) -> Self {
         let StoredMap { grid, version, lineage, receipt_key, salt, settings, nodes, supernodes, .. } = map;
         let StoredMap { collection, scrub, loss, access, .. } = map;
-        let (loss_suspected, cuts) = match loss {
-            StoredLoss::Unsuspected => (false, Vec::new()),
-            StoredLoss::Suspected => (true, Vec::new()),
-            StoredLoss::WithCuts { suspected, cuts } => (suspected, cuts),
+        let (loss_suspected, cuts, failed_reads) = match loss {
+            StoredLoss::Unsuspected => (false, Vec::new(), FailedReads::default()),
+            StoredLoss::Suspected => (true, Vec::new(), FailedReads::default()),
+            StoredLoss::WithCuts { suspected, cuts } => (suspected, cuts, FailedReads::default()),
+            StoredLoss::WithFailedReads { suspected, cuts, failed_reads } => (suspected, cuts, failed_reads),
         };
         Self {
             grid,
@@ -186,6 +190,7 @@ impl From<StoredMap> for Map {
             collection,
             scrub,
             loss_suspected,
+            failed_reads,
             cuts,
             access,
         }
@@ -283,6 +288,7 @@ impl Map {
             collection,
             scrub,
             lineage: self.lineage.clone(),
+            failed_reads: self.failed_reads.clone(),
             cuts: self.cuts.clone(),
             access: self.access.clone(),
             receipt_key: self.receipt_key.clone(),
@@ -382,6 +388,11 @@ impl Predecessor {
 impl Supernode {
     pub fn leading_slot(&self) -> &Slot {
         &self.slots[usize::from(self.leader) % SLOTS]
+    }
+
+    /// Every owner and previous owner, each with its slot.
+    pub fn holders(&self) -> impl Iterator<Item = (u8, Holder)> {
+        (0..).zip(&self.slots).flat_map(|(index, slot)| slot.holders().map(move |holder| (index, holder)))
     }
 
     /// The leader's node, and how to address the leader in a request. `None` if the leader's disk is not in the term.

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     QUORUM, SLOTS,
+    health::Unnoted,
     lineage::Acceptor,
+    manifest::ContainerId,
     map::{DiskId, GridId, Holder, Map, Membership, Mount, NodeId, NodeInfo, Term},
     prefix::Prefix,
     served::Served,
@@ -36,6 +38,8 @@ pub struct NodeReport {
     pub served: Served,
     /// The nodes that are late with this node's pings, and the suspects that answer them.
     pub pinged: Vec<Pinged>,
+    /// The failed reads that the coordinator is to note in the map (R10).
+    pub unnoted: Unnoted,
 }
 
 /// Which coordinators' maps a node would accept (R8), and whether it has been told that none can govern it.
@@ -83,6 +87,7 @@ impl NodeReport {
         (&self.info, self.map, self.leading.len()) != (&before.info, before.map, before.leading.len())
             || self.governance != before.governance
             || self.pinged != before.pinged
+            || self.unnoted != before.unnoted
             || !self.disks.iter().map(disk).eq(before.disks.iter().map(disk))
             || !self.leading.iter().zip(&before.leading).all(same_chain)
     }
@@ -233,6 +238,10 @@ pub struct Survey {
     pub check_pending: bool,
     /// Some block of a term's last batch may have been acknowledged, though nobody has yet been able to tell.
     pub undecided: bool,
+    /// A read has failed in some container, and repair has yet to check it (R10).
+    pub has_quarantine: bool,
+    /// The notes of [`Map::failed_reads`] that may leave the map.
+    pub cleared: Vec<(ContainerId, u64)>,
     /// Compaction is due or under way, or its sources are still to be deleted.
     pub rewriting: bool,
     /// Some repair or rewrite does not fit on its owners, and no rewrite of this supernode is about to change that.

@@ -60,13 +60,11 @@ pub struct Inventory {
     pub log_bytes: u64,
     /// The size of the checkpoint that the log follows.
     pub checkpoint: Weight,
-    /// The supernode's containers in which, as far as the disk's node knows, a read has failed since their last check.
-    pub quarantined: BTreeSet<ContainerId>,
 }
 
 impl Inventory {
     pub fn empty(mount: Mount) -> Self {
-        let (containers, checkpoint, quarantined) = Default::default();
+        let (containers, checkpoint) = Default::default();
         Self {
             mount,
             disk: DiskState::Working,
@@ -77,7 +75,6 @@ impl Inventory {
             log_checked: None,
             log_bytes: 0,
             checkpoint,
-            quarantined,
         }
     }
 
@@ -342,16 +339,9 @@ impl Finding {
 /// This reads no index entry, so it takes every block to lie at the end of its container. If a finding then has a
 /// shortage, [`compare_blocks`] says how much of that is true.
 pub fn compare(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<Finding> {
-    let mut damaged = BTreeMap::<ContainerId, u32>::new();
-    state.index.damaged().for_each(|(_, _, entry)| *damaged.entry(entry.location.container).or_default() += 1);
-
     let mut findings = Vec::new();
     let mut newer_bytes = 0;
-    for (&id, &container) in state.index.containers().iter().rev() {
-        let sound_blocks = container.blocks.saturating_sub(damaged.get(&id).copied().unwrap_or(0));
-        if sound_blocks == 0 {
-            continue;
-        }
+    for (id, (container, sound_blocks)) in undamaged_blocks(state).into_iter().rev() {
         let sampled = newer_bytes < SAMPLE_BYTES;
         newer_bytes += u64::from(container.length).max(u64::from(container.blocks) * MIN_FRAGMENT_COST);
         let (owners, spread) = ([Possession::Lacks; SLOTS], [None; SLOTS]);
@@ -360,6 +350,14 @@ pub fn compare(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS
         findings.push(finding);
     }
     findings
+}
+
+/// The containers that have undamaged blocks, each with their number.
+pub(crate) fn undamaged_blocks(state: &State) -> BTreeMap<ContainerId, (Container, u32)> {
+    let mut damaged = BTreeMap::<ContainerId, u32>::new();
+    state.index.damaged().for_each(|(_, _, entry)| *damaged.entry(entry.location.container).or_default() += 1);
+    let count = |(&id, &it): (_, &Container)| (id, (it, it.blocks.saturating_sub(*damaged.get(&id).unwrap_or(&0))));
+    state.index.containers().iter().map(count).filter(|(_, (_, blocks))| *blocks > 0).collect()
 }
 
 /// Judges the findings that have a shortage again, block by block. This takes a pass over the whole index.
@@ -406,14 +404,14 @@ fn unconfirmed_batches(
 
 /// The working disks that have each batch of unconfirmed blocks. Such a batch may have been acknowledged, so it counts
 /// in the margin like any other. It is left out only if it cannot be read, since it then most likely never was (R6).
-pub fn unconfirmed_spreads(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<Spread> {
+pub(crate) fn unconfirmed_spreads(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<Spread> {
     unconfirmed_batches(state, supernode, holdings).into_iter().filter_map(|(_, spread)| spread).collect()
 }
 
 /// The blocks that are presumed lost, though their batch never reached nine slots: every witness has answered this
 /// survey, and too few files are long enough. A file that is long enough counts even if it cannot be read, so bit rot
 /// in the disks that have come back ends no alarm (R6).
-pub fn never_complete(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> BTreeSet<Address> {
+pub(crate) fn never_complete(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> BTreeSet<Address> {
     let is_heard = |&(slot, disk): &(u8, DiskId)| {
         let slot = holdings.iter().zip(&supernode.slots).nth(slot.into());
         slot.is_some_and(|(holdings, slot)| {
@@ -430,7 +428,7 @@ pub fn never_complete(state: &State, supernode: &Supernode, holdings: &[Holdings
 
 /// The witnesses that a survey cannot ask, since their slots no longer name them. Only those of blocks whose witnesses
 /// are all in the grid again are of use.
-pub fn witnesses_to_recall(state: &State, supernode: &Supernode, map: &Map) -> BTreeSet<(u8, Holder)> {
+pub(crate) fn witnesses_to_recall(state: &State, supernode: &Supernode, map: &Map) -> BTreeSet<(u8, Holder)> {
     let all: BTreeSet<_> = state.index.presumed_lost().map(|(_, _, witnesses)| witnesses).collect();
     let find = |&(slot, disk): &(u8, DiskId)| Some((slot, map.holder_of(disk)?));
     let back = all.into_iter().filter_map(|witnesses| witnesses.iter().map(find).collect::<Option<Vec<_>>>());
@@ -499,7 +497,7 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
 
 /// See [`Survey::superseded`]. `copied` names the previous owners that a fill in this term has asked for all that a file
 /// with holes lacks, each with the offset at which that fill stopped.
-pub fn superseded(
+pub(crate) fn superseded(
     state: &State,
     supernode: &Supernode,
     holdings: &[Holdings; SLOTS],

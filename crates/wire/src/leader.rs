@@ -7,8 +7,9 @@ use gridvault_block::{Address, BadBlock, Codec, Compressed, Domain, Epoch, Recei
 use gridvault_platform::Lane;
 use gridvault_protocol::{
     erasure::Encoded,
+    health::FailedRead,
     locate::BlockLocation,
-    manifest::{ContainerId, Location, Shape},
+    manifest::{ContainerId, Shape},
     map::{Holder, Leader, Map, Mount, Term},
     prefix::Prefix,
 };
@@ -30,7 +31,7 @@ requests! {
     60: AddHint => (), on Ask;
     61: FindHints => Vec<Key>, on Ask;
     62: ListConfirmed => Vec<Option<Listing>>, on Ask;
-    63: Unreadable => (), on Control;
+    63: Unreadable => bool, on Control;
 }
 
 /// The deduplication query: returns a receipt for each block that is stored.
@@ -238,11 +239,12 @@ pub struct Suspect {
     pub files: Vec<(ContainerId, u8)>,
 }
 
-/// A reader reports copies of blocks that it could not decode, and not only because holders were silent (R10).
+/// A reader reports copies of blocks that it could not decode, and not only because holders were silent (R10). The
+/// reply says whether the grid has taken them all in, so that a client may be told of a loss.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Unreadable {
     pub leader: Leader,
-    pub copies: Vec<(Address, Location)>,
+    pub reads: Vec<FailedRead>,
 }
 
 /// A disk asks the leader which of its files it may delete. R11: no disk deletes a file without a leader's release.

@@ -26,7 +26,7 @@ pub use gridvault_protocol::{
     maintenance::Urgency,
     survey::{Held, Inventory},
 };
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     access::{ReadDomains, ReadTokens},
@@ -40,7 +40,6 @@ requests! {
     22: Confirm => (), on Control;
     36: ConfirmAll => Vec<bool>, on Ask;
     70: Attest => Attestation, on Control;
-    71: Quarantine => (), on Control;
     38: IsAppending => bool, on Append;
 
     24: Compare => Comparison, on Read;
@@ -165,22 +164,6 @@ pub struct Attestation {
     /// Of those terms, each that this disk leads and whose survey has found no loss, with the sets of disks other than
     /// its 12 owners that hold some container.
     pub whole: BTreeMap<Prefix, Vec<Spread>>,
-    /// What the disk's node has in [`Quarantine`] in those supernodes. Nearly always empty, and then left out.
-    #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "empty_if_left_out")]
-    pub quarantined: Vec<(Prefix, ContainerId)>,
-}
-
-/// Works only for the last field of a message, since the encoding has no names.
-fn empty_if_left_out<'de, D: Deserializer<'de>, T: Deserialize<'de>>(rest: D) -> Result<Vec<T>, D::Error> {
-    Ok(Vec::deserialize(rest).unwrap_or_default())
-}
-
-/// Changes the containers that a peer's node names in [`Inventory::quarantined`] and [`Attestation::quarantined`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Quarantine {
-    pub prefix: Prefix,
-    pub impose: Vec<ContainerId>,
-    pub lift: Vec<ContainerId>,
 }
 
 /// Polls a peer for a lookup without a leader (R7). It refuses if it knows of a later term or of another `start`, or that

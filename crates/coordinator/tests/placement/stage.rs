@@ -210,6 +210,7 @@ impl Script {
             usage: Default::default(),
             served: Default::default(),
             pinged: Vec::new(),
+            unnoted: Default::default(),
         }
     }
 

@@ -97,6 +97,7 @@ impl Gateway {
                 coordinators: node.coordinators.clone(),
                 rpc: node.rpc.clone(),
                 meter: node.meter.clone(),
+                unnoted: node.unnoted.clone(),
                 leader_calls: Arc::default(),
             },
             block_reader: node.block_reader.clone(),

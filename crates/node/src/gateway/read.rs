@@ -1,6 +1,6 @@
 //! A client's read: locate the blocks, at their leaders or else at any peer, and then gather nine fragments of each.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_api::{Error, Grant, LARGE_READ_BLOCKS, MAX_READ_BYTES, Reserve, Result, StoredBlock};
@@ -8,6 +8,7 @@ use gridvault_block::{Address, Child, Compressed};
 use gridvault_platform::Host;
 use gridvault_protocol::{
     QUORUM, SLOTS,
+    health::FailedRead,
     locate::BlockLocation,
     manifest::Location,
     map::{Map, Supernode},
@@ -23,17 +24,14 @@ use super::{
     fail_fast::until_out_of_reach,
     router::{Router, by_supernode, supernode_of},
 };
-use crate::{
-    gather::{BlockReader, Progress, Purpose, Shortfall},
-    quarantine::tell_peers,
-};
+use crate::gather::{BlockReader, Progress, Purpose, Shortfall};
 
 /// Blocks are located this many at a time. A reply lists each block's children, and ends early if they are very many.
 const WINDOW: usize = 512;
 /// A leader has this long to locate blocks, and then as long again to answer a ping, before its peers are asked too.
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
 const FIND_TIMEOUT: Duration = Duration::from_secs(1);
-/// For a leader to take the report of a failed read, and to pass it on to its peers.
+/// For a leader to take the report of a failed read.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Who has said where blocks lie.
@@ -218,10 +216,12 @@ impl Reader<'_> {
             self.try_copies(map, addresses, &copies, &mut read, &mut failed).await?;
         }
         failed.retain(|(index, _)| read[*index].is_none());
-        self.report_unreadable(map, failed.into_iter().map(|(index, copy)| (addresses[index], copy)).collect()).await?;
+        let is_taken_in = self.report_failed_reads(map, failed.into_iter().map(|(_, read)| read).collect()).await?;
         if let Some((index, shortfall)) = short.iter().find(|(index, _)| read[*index].is_none()) {
             let supernode = supernode_of(map, &addresses[*index])?;
-            return Err(self.diagnose(map, supernode, addresses[*index], &places[*index], shortfall).await);
+            return Err(self
+                .diagnose(map, supernode, addresses[*index], &places[*index], shortfall, is_taken_in)
+                .await);
         }
         read.into_iter().collect::<Option<_>>().ok_or_else(|| Error::Unavailable("a block has no copy".into()))
     }
@@ -234,7 +234,7 @@ impl Reader<'_> {
         addresses: &[Address],
         copies: &[Vec<Location>],
         read: &mut [Option<Compressed>],
-        failed: &mut Vec<(usize, Location)>,
+        failed: &mut Vec<(usize, FailedRead)>,
     ) -> Result<Vec<(usize, Shortfall)>> {
         let reach = if addresses.len() >= LARGE_READ_BLOCKS { Reach::Around } else { Reach::Exact };
         let mut short = Vec::new();
@@ -251,8 +251,9 @@ impl Reader<'_> {
                 self.block_reader.gather_many(&shares, Purpose::Client(reach, self.grant.serial), self.progress).await;
             let indexes: Vec<_> = groups.into_iter().flat_map(|(_, indexes)| indexes).collect();
             for (index, gathered) in indexes.into_iter().zip(gathered) {
-                if gathered.as_ref().is_err_and(|shortfall| shortfall.has_bad_slot) {
-                    failed.extend(copy(index).map(|copy| (index, copy)));
+                if let Err(Shortfall { has_bad_slot: true, met_rot, .. }) = gathered {
+                    let read = |location| FailedRead { address: addresses[index], location, met_rot };
+                    failed.extend(copy(index).map(|copy| (index, read(copy))));
                 }
                 match gathered {
                     Ok(compressed) => read[index] = Some(compressed),
@@ -264,19 +265,20 @@ impl Reader<'_> {
         Ok(short)
     }
 
-    /// R10: has the copies' containers quarantined before the client hears of the failure, and perhaps acts on it.
-    async fn report_unreadable(&self, map: &Map, copies: Vec<(Address, Location)>) -> Result<()> {
+    /// R10: tells the leaders, or else the coordinator by this node's heartbeats. Returns whether the grid has taken all
+    /// of them in.
+    async fn report_failed_reads(&self, map: &Map, reads: Vec<FailedRead>) -> Result<bool> {
         let report = async |(supernode, indexes): (&Supernode, Vec<usize>)| {
-            let copies = Vec::from_iter(indexes.into_iter().map(|index| copies[index]));
-            let told = self.router.ask_leader(supernode, |leader| Unreadable { leader, copies: copies.clone() });
-            if !matches!(timeout(REPORT_TIMEOUT, told).await, Ok(Ok(()))) {
-                let containers = BTreeSet::from_iter(copies.iter().map(|(_, copy)| copy.container));
-                tell_peers(&self.router.rpc, supernode, Vec::from_iter(containers), Vec::new()).await;
+            let reads = Vec::from_iter(indexes.into_iter().map(|index| reads[index]));
+            let told = self.router.ask_leader(supernode, |leader| Unreadable { leader, reads: reads.clone() });
+            if let Ok(Ok(is_taken_in)) = timeout(REPORT_TIMEOUT, told).await {
+                return is_taken_in;
             }
+            reads.iter().for_each(|read| self.router.unnoted.lock().add(supernode.prefix, read.location.container));
+            false
         };
-        let groups = by_supernode(map, copies.iter().map(|(address, _)| *address).enumerate())?;
-        join_all(groups.into_iter().map(report)).await;
-        Ok(())
+        let groups = by_supernode(map, reads.iter().map(|read| read.address).enumerate())?;
+        Ok(!join_all(groups.into_iter().map(report)).await.contains(&false))
     }
 
     /// Every copy of each block that the supernode's peers know of. At most three owners can be behind, so the answers
@@ -303,7 +305,8 @@ impl Reader<'_> {
     }
 
     /// Chooses the error for a block with too few fragments. The block is reported as lost only if it has not moved
-    /// meanwhile, and the holders that did not answer could not make up nine fragments.
+    /// meanwhile, the holders that did not answer could not make up nine fragments, and the grid has taken the failure
+    /// in. Whoever hears of a loss backs the data up again, and that backup must not rely on the lost copy (R10).
     async fn diagnose(
         &self,
         map: &Map,
@@ -311,6 +314,7 @@ impl Reader<'_> {
         address: Address,
         place: &BlockLocation,
         shortfall: &Shortfall,
+        is_taken_in: bool,
     ) -> Error {
         let why = format!("block {address} has only {} of the {QUORUM} fragments that it needs", shortfall.found);
         let in_doubt = |shortfall: &Shortfall| shortfall.might_be_met(|shard| !map.is_forgotten(shard.holder));
@@ -323,7 +327,8 @@ impl Reader<'_> {
             if again.iter().all(|gathered| gathered.as_ref().is_err_and(|shortfall| !in_doubt(shortfall))) {
                 match self.locate_at_leader(supernode, &[address], true).await {
                     Ok(now) if now == [Located { term: supernode.term, location: place.clone() }] => {
-                        return Error::Lost(why);
+                        let unrecorded = || format!("{why}, and the grid has yet to record that");
+                        return if is_taken_in { Error::Lost(why) } else { Error::Unavailable(unrecorded()) };
                     }
                     Err(collected @ Error::NotFound(_)) => return collected,
                     _ => {}

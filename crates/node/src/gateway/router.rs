@@ -12,8 +12,12 @@ use std::{
 use futures::FutureExt;
 use gridvault_api::{Error, Result};
 use gridvault_block::Address;
-use gridvault_protocol::map::{Leader, Map, NodeId, Supernode};
+use gridvault_protocol::{
+    health::Unnoted,
+    map::{Leader, Map, NodeId, Supernode},
+};
 use gridvault_wire::{Fault, Request};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::{Meter, retries::Retries};
@@ -30,6 +34,8 @@ pub struct Router {
     pub coordinators: Arc<CoordinatorLink>,
     pub rpc: Arc<Rpc>,
     pub meter: Arc<Meter>,
+    /// The failed reads that no leader could be told of go here.
+    pub unnoted: Arc<Mutex<Unnoted>>,
     /// The requests sent to leaders that the client has not been told of yet.
     pub leader_calls: Arc<AtomicU64>,
 }

@@ -2,7 +2,7 @@
 //!
 //! Such a hit vouches for a subtree whose blocks may lie in any supernode. So each disk of the grid is asked, after the
 //! query has come in. Every leader must say that it knows of no loss, and nine of the disks that hold each of its
-//! containers must work. No owner that answers may know of a failed read. Having heard of no loss is not enough, and no
+//! containers must work. Having heard of no loss is not enough, and no
 //! coordinator is needed.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -13,7 +13,7 @@ use gridvault_protocol::{
     map::{Holder, Map, Supernode},
     report::Spread,
 };
-use gridvault_wire::peer::{Attest, Attestation};
+use gridvault_wire::peer::Attest;
 
 use super::router::Router;
 use crate::{
@@ -70,9 +70,6 @@ async fn poll(router: &Router, map: &Map) -> bool {
 
     let (mut attested, mut unproven) = (Attested::default(), Vec::<Spread>::new());
     while let Some((holder, answer)) = answers.next().await {
-        if answer.as_ref().is_ok_and(|answer| knows_of_a_failed_read(map, holder, answer)) {
-            return false;
-        }
         answer.iter().for_each(|answer| attested.add(holder, answer.mount));
         let mut whole = answer.map(|answer| answer.whole).unwrap_or_default();
         for supernode in led.remove(&holder).unwrap_or_default() {
@@ -87,10 +84,4 @@ async fn poll(router: &Router, map: &Map) -> bool {
         }
     }
     false
-}
-
-/// A reader that could not reach a leader has told only its peers.
-fn knows_of_a_failed_read(map: &Map, holder: Holder, attestation: &Attestation) -> bool {
-    let mut named = attestation.quarantined.iter().filter_map(|(prefix, _)| map.supernodes.get(prefix));
-    named.any(|supernode| attest::is_owner(supernode, holder, attestation.mount))
 }

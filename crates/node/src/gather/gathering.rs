@@ -165,7 +165,8 @@ impl<'a> Gathering<'a> {
                 let silent: Vec<_> = silent.collect();
                 let is_silent = |slot| silent.iter().any(|shard| usize::from(shard.slot) == slot);
                 let is_bad = |slot: usize| block.fragments[slot].is_none() && (block.flawed[slot] || !is_silent(slot));
-                Shortfall { found: block.found, has_bad_slot: (0..SLOTS).any(is_bad), silent }
+                let met_rot = (0..SLOTS).any(|slot| is_bad(slot) && block.flawed[slot]);
+                Shortfall { found: block.found, has_bad_slot: (0..SLOTS).any(is_bad), met_rot, silent }
             })
         })
     }

@@ -97,6 +97,8 @@ pub struct Shortfall {
     pub silent: Vec<Shard>,
     /// Whether some slot's fragment is corrupt, unreadable or gone, so that silence is not the only cause.
     pub has_bad_slot: bool,
+    /// Whether one of those was there, and was corrupt or unreadable.
+    pub met_rot: bool,
 }
 
 impl Shortfall {

@@ -5,13 +5,10 @@ use std::{collections::BTreeSet, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridvault_protocol::{
     QUORUM, SLOTS,
-    map::{Holder, Supernode, Term},
+    map::{Supernode, Term},
     report::Spread,
 };
-use gridvault_wire::{
-    Fault,
-    peer::{Attest, Attestation},
-};
+use gridvault_wire::{Fault, peer::Attest};
 
 use super::Leader;
 use crate::attest::{self, Attested};
@@ -32,7 +29,7 @@ impl Leader {
 
     async fn holders_attest(&self) -> bool {
         let Supernode { prefix, term, .. } = self.chain.supernode;
-        let mut spreads = self.reach.relied_on();
+        let mut spreads = self.reach.read().relied_on().clone();
         spreads.insert(attest::owners(&self.chain.supernode));
 
         let holders = BTreeSet::from_iter(spreads.iter().flatten().flatten().map(|(holder, _)| *holder));
@@ -41,9 +38,6 @@ impl Leader {
         let mut attested = Attested::default();
         while let Some((holder, answer)) = answers.next().await {
             let Ok(answer) = answer else { continue };
-            if !self.heed_quarantines(holder, &answer) {
-                continue;
-            }
             attested.add(holder, answer.mount);
             if spreads.iter().all(|spread| attested.can_read(spread)) {
                 return true;
@@ -52,29 +46,13 @@ impl Leader {
         false
     }
 
-    /// R10: takes over the quarantines that an owner names, since the reader may not have reached this leader. Returns
-    /// whether all are in force now. One that has just been lifted is left to the next inventory: the owner may have yet
-    /// to hear of that, and under load no quarantine would ever end.
-    fn heed_quarantines(&self, holder: Holder, Attestation { mount, quarantined, .. }: &Attestation) -> bool {
-        if quarantined.is_empty() || !attest::is_owner(&self.chain.supernode, holder, *mount) {
-            return true;
-        }
-        for &(_, container) in quarantined {
-            if !self.reach.was_just_lifted(container) && self.reach.quarantine(container) {
-                self.reconciler.wake();
-            }
-        }
-        quarantined.iter().all(|(_, container)| self.reach.is_quarantined(*container))
-    }
-
     /// R10: the sets of disks, other than the 12 owners, that hold some container. `None` unless this is the leader of
     /// `term`, its survey has shown that nothing is lost, and no read has failed that is still to be looked into.
     pub fn spreads_if_whole(&self, term: Term) -> Option<Vec<Spread>> {
-        let survey = self.reconciler.last_survey().filter(|_| self.chain.supernode.term == term)?;
-        let is_whole = !survey.suspects_a_loss() && !survey.undecided && !self.reach.has_quarantine();
+        let snapshot = self.chain.snapshot().filter(|_| self.chain.supernode.term == term)?;
+        let mut spreads = self.reach.read().spreads_if_whole(&snapshot.state, &self.chain.supernode)?;
         let owners = attest::owners(&self.chain.supernode);
-        is_whole.then(|| {
-            survey.spreads.into_iter().chain(survey.unconfirmed_spreads).filter(|spread| *spread != owners).collect()
-        })
+        spreads.retain(|spread| *spread != owners);
+        Some(spreads)
     }
 }

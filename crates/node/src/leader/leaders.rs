@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use gridvault_api::Listing;
 use gridvault_protocol::{
+    health::Event,
     map::{self, GENERATION, Map, Supernode},
     prefix::Prefix,
     report::ChainReport,
@@ -49,10 +50,11 @@ impl Leaders {
         for supernode in map.supernodes.values() {
             let mount = supernode.leading_slot().mount;
             let Some(disk) = disks.iter().find(|disk| Some(disk.store.mount) == mount) else { continue };
-            leaders.entry(supernode.prefix).or_insert_with(|| {
+            let leader = leaders.entry(supernode.prefix).or_insert_with(|| {
                 let before = ended.iter().find(|leader| follows(supernode, &leader.chain.supernode));
                 Leader::start(node, disk.clone(), supernode.clone(), before.map(Arc::as_ref))
             });
+            leader.reach.handle(Event::Map(map));
         }
     }
 

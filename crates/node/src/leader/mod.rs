@@ -10,7 +10,7 @@
 //! | `WriteRoot`, `LookUp`, `List`, `ListConfirmed` | Gateways, about roots | `requests.rs` |
 //! | `Issue`, `ReadTokens`, `ReadDomains`, `ReadIdleDomains`, `FreeDomains` | Gateways, about access tokens | `requests.rs` |
 //! | `StoreAuditEvents`, `ReadAuditEvents` | Gateways, about the audit log | `requests.rs` |
-//! | `Suspect`, `Unreadable` | Readers that found a corrupt fragment, or too few good ones | [`Reconciler`] |
+//! | `Suspect`, `Unreadable` | Readers that found a corrupt fragment, or too few good ones | [`Reach`] |
 //! | `AskRelease` | Disks that want to delete files | [`Reconciler`] |
 //! | `Step`, `Conclude`, `Pull` | The coordinator and other leaders, for garbage collection | [`Collector`] |
 //!
@@ -37,6 +37,7 @@ use std::sync::Arc;
 use gridvault_platform::Host;
 use gridvault_protocol::{
     detector::timeouts::SILENT,
+    health::Event,
     limits::Limits,
     map::Supernode,
     region::Region,
@@ -72,7 +73,7 @@ pub struct Leader {
     reconciler: Reconciler,
     /// Takes part in garbage collection.
     collector: Arc<Collector>,
-    /// Knows which containers cannot be read right now.
+    /// Knows which blocks can be read.
     reach: Arc<Reach>,
     /// Asks the disks whether they still work, for the writers that rely on stored blocks.
     holders_check: SharedCheck,
@@ -95,7 +96,7 @@ impl Leader {
     /// Starts leading `supernode` from `disk`. `before` is the leader of the previous term, if it ran on this node.
     fn start(node: &Node, disk: Arc<Peer>, supernode: Supernode, before: Option<&Self>) -> Arc<Self> {
         let (tasks, clock) = (Tasks::new(node.host.clone()), Clock::new(node, &supernode));
-        let (chain, reach) = (Arc::new(Chain::new(node, disk, supernode)), Arc::new(Reach::default()));
+        let (reach, chain) = (Arc::new(Reach::new(node, &supernode)), Arc::new(Chain::new(node, disk, supernode)));
         let (sequencer, queue) = Sequencer::new(node, tasks.clone(), chain.clone(), reach.clone());
         let sequencer = Arc::new(sequencer);
         let reconciler = Reconciler::new(node, chain.clone(), sequencer.clone(), reach.clone());
@@ -166,12 +167,15 @@ impl Leader {
     }
 
     pub async fn suspect(&self, request: Suspect) -> Result<(), Fault> {
-        self.reconciler.suspect(request);
+        self.reach.handle(Event::BadFragments(&request.files));
         Ok(())
     }
 
-    pub async fn note_unreadable(&self, request: Unreadable) -> Result<(), Fault> {
-        self.reconciler.note_unreadable(request).await
+    pub async fn note_unreadable(&self, Unreadable { reads, .. }: Unreadable) -> Result<bool, Fault> {
+        let state = self.chain.state().await?;
+        self.reach.handle(Event::ReadFailed(&state, &reads));
+        let health = self.reach.read();
+        Ok(reads.iter().all(|read| health.has_taken_in(&state, read)))
     }
 
     pub async fn release(&self, request: AskRelease) -> Result<Release, Fault> {

@@ -65,7 +65,7 @@ pub struct TaskPlanner<'a> {
     pub supernode: &'a Supernode,
     pub holdings: &'a [Holdings; SLOTS],
     pub findings: &'a [Finding],
-    /// See [`crate::survey::unconfirmed_spreads`].
+    /// See [`crate::report::Survey::unconfirmed_spreads`].
     pub unconfirmed: &'a [Spread],
     pub settings: &'a Settings,
     pub scrub: &'a Scrub,

@@ -39,6 +39,7 @@ pub fn merge(tips: &[Arc<Map>], held: &[MapId]) -> Option<Map> {
         map.collection.epoch = map.collection.epoch.max(other.collection.epoch);
         map.collection.audit_failed |= other.collection.audit_failed;
         Arc::make_mut(&mut map.access).merge(&other.access);
+        map.failed_reads.merge(&other.failed_reads);
         other.cuts.iter().for_each(|cut| map.add_cut(*cut));
     }
     Some(map)

@@ -44,6 +44,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, rebuild_in: Opt
     let plan = plan(map, &health_view);
     let unconfirmed_blocks = total(surveys().flatten().map(|survey| survey.unconfirmed_blocks));
     let ungoverned = ungoverned(&reports);
+    let has_failed_reads = !map.failed_reads.is_empty() || reports.values().any(|report| !report.unnoted.is_empty());
     let settled = health == Health::Healthy
         && ungoverned.is_none()
         && map.loss_suspected == (unconfirmed_blocks > 0)
@@ -52,6 +53,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, rebuild_in: Opt
         && nodes.iter().all(|node| node.drained || !node.draining)
         && reports.values().all(|report| is_swept(map, report) && report.objection(map).is_none())
         && all().filter_map(|one| health_view.chain(one)).all(|chain| chain.awaited.is_empty())
+        && !has_failed_reads
         && plan.is_empty();
     let has_round_result = |contents: Contents| contents.has_round_result && contents.epoch == map.collection.epoch;
     let is_unreported = |one: &&Supernode| health_view.contents(one).is_none() || health_view.survey(one).is_none();
@@ -65,7 +67,9 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, rebuild_in: Opt
         lost_blocks: total(surveys().flatten().map(|survey| lost_blocks(survey, &health_view))),
         doubtful_blocks: total(surveys().flatten().map(|it| doubtful_blocks(it, &health_view))),
         unconfirmed_blocks,
-        loss_ruled_out: !map.loss_suspected && surveys().all(|survey| survey.is_some_and(rules_out_a_loss)),
+        loss_ruled_out: !map.loss_suspected
+            && !has_failed_reads
+            && surveys().all(|survey| survey.is_some_and(rules_out_a_loss)),
         unreported_supernodes: all().filter(is_unreported).count() as u32,
         logical_bytes: sum(|contents| contents.logical_bytes),
         compressed_bytes: sum(|contents| contents.compressed_bytes),
@@ -100,7 +104,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, rebuild_in: Opt
 }
 
 fn rules_out_a_loss(survey: &Survey) -> bool {
-    !survey.suspects_a_loss() && !survey.undecided && !survey.check_pending
+    !survey.suspects_a_loss() && !survey.undecided && !survey.check_pending && !survey.has_quarantine
 }
 
 /// A saturating sum. A client can describe 2^64 bytes in a few dozen blocks, so any sum here may overflow.

@@ -3,8 +3,6 @@
 mod all_drives_are_wiped;
 mod collection_stops_after_going_back_in_time;
 mod copy_on_write_file_systems_kept_full;
-mod failed_read_that_no_disk_can_note;
-mod failed_read_that_no_peer_hears_of;
 mod four_disks_that_cannot_append;
 mod fragments_behind_a_bad_sector;
 mod hung_disk_and_a_spare_on_probation;

@@ -2,13 +2,10 @@
 
 use std::time::Duration;
 
-use gridvault_api::{AdminCommand, NewBlock};
+use gridvault_api::{AdminCommand, Error, NewBlock};
 use gridvault_block::Compressed;
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
-use gridvault_wire::{
-    leader::Unreadable,
-    peer::{Fill, Quarantine},
-};
+use gridvault_wire::{leader::Unreadable, peer::Fill};
 
 use crate::{is_offered, leaf, parent_of, read, receipt, write};
 
@@ -60,21 +57,19 @@ fn r10_a_block_that_a_read_has_failed_on_is_no_hit_and_is_healed_before_repair_h
     assert_eq!(offers(&grid, &peers[7], [&child, &parent]), [true; 2]);
 }
 
-/// Has a read fail at a gateway that can tell neither the leader nor the last `untold` of the other peers.
-fn fail_a_read_behind_the_leader(grid: &SimGrid, peers: &[String], block: &NewBlock, untold: usize) {
-    let untold = [&peers[..1], &peers[12 - untold..]].concat();
+/// Has a read fail at a gateway that cannot tell the leader.
+fn fail_a_read_behind_the_leader(grid: &SimGrid, peers: &[String], block: &NewBlock) {
     hold_repairs(grid);
     grid.hold(Leg::Request, |_, _: Unreadable| true);
-    grid.hold(Leg::Request, move |to, _: Quarantine| untold.iter().any(|it| it == to));
     grid.spoil(&peers[1..5], "container", 0);
     assert!(read(grid, &peers[6], block.address).is_err());
 }
 
 #[test]
 fn r10_an_idle_leader_that_was_not_told_of_a_failed_read_gives_no_hit() {
-    for (untold, asks_for_the_leaf) in [(0, true), (0, false), (7, true), (7, false)] {
+    for asks_for_the_leaf in [true, false] {
         let (grid, peers, child, parent) = stored_tree(14);
-        fail_a_read_behind_the_leader(&grid, &peers, &child, untold);
+        fail_a_read_behind_the_leader(&grid, &peers, &child);
         let address = if asks_for_the_leaf { child.address } else { parent.address };
         assert_eq!(grid.call(&peers[7], async move |gateway| gateway.query(vec![address]).await), Ok(vec![None]));
     }
@@ -83,7 +78,7 @@ fn r10_an_idle_leader_that_was_not_told_of_a_failed_read_gives_no_hit() {
 #[test]
 fn r10_an_idle_leader_that_was_not_told_of_a_failed_read_stores_the_block_anew() {
     let (grid, peers, child, parent) = stored_tree(14);
-    fail_a_read_behind_the_leader(&grid, &peers, &child, 0);
+    fail_a_read_behind_the_leader(&grid, &peers, &child);
     write(&grid, &peers[7], &child).unwrap();
     assert!(read(&grid, &peers[6], child.address).is_ok());
     grid.let_go();
@@ -165,19 +160,18 @@ fn r10_a_quarantine_ends_for_good_once_the_container_is_found_whole() {
 }
 
 #[test]
-fn r10_an_owner_that_has_yet_to_hear_that_a_quarantine_is_over_does_not_bring_it_back() {
+fn r10_a_note_that_has_yet_to_leave_the_map_does_not_bring_a_quarantine_back() {
     let (grid, peers, child, parent) = stored_tree(12);
-    grid.isolate(&peers[9..]);
+    hold_repairs(&grid);
+    grid.cut(&peers[6..7], &peers[9..]);
     grid.spoil(&peers[3..4], "container", 0);
     assert!(read(&grid, &peers[6], child.address).is_err());
+    grid.wait_for_map(|map| !map.failed_reads.is_empty());
+    grid.wait(Duration::from_secs(1));
     grid.calm();
-    grid.hold(Leg::Request, |_, it: Quarantine| !it.lift.is_empty());
-    while !grid.has_reached("a held request") {
-        grid.wait(Duration::from_millis(10));
-    }
-    is_offered(&grid, &peers[7], child.address);
-    grid.let_go();
-    grid.wait(Duration::from_micros(1));
+    grid.freeze_registry();
+    grid.wait(3 * A_WHILE);
+    assert!(!grid.map().failed_reads.is_empty());
     hold_repairs(&grid);
     grid.wait(A_WHILE);
     assert_eq!(offers(&grid, &peers[7], [&child, &parent]), [true; 2]);
@@ -271,4 +265,78 @@ fn assert_a_quarantine_outlasts_a_power_cut(shortage: DiskFault) {
     assert_eq!(offers(&grid, &peers[7], [&child, &parent]), [true; 2]);
     let mut files = peers.iter().flat_map(|peer| grid.chain_files(peer, grid.supernode().prefix));
     assert!(!files.any(|file| file.starts_with("quarantine-")));
+}
+
+/// A backup whose first block is lost to rot that only a read will find.
+fn rotten_backup(nodes: usize) -> (SimGrid, Vec<String>, bytes::Bytes) {
+    let grid = SimGrid::new(7, Shape { nodes, ..Shape::default() });
+    grid.expect_losses(true);
+    let (peers, ledger) = (grid.peers(), grid.data(3000));
+    grid.back_up("monday", &ledger);
+    grid.settle();
+    grid.wait(Duration::from_secs(5));
+    // As if the container were too old to be verified after a mount.
+    hold_repairs(&grid);
+    grid.spoil(&peers[1..5], "container", 0);
+    (grid, peers, ledger)
+}
+
+#[test]
+fn r10_no_backup_relies_on_a_block_whose_failed_read_no_disk_could_note() {
+    let (grid, peers, ledger) = rotten_backup(12);
+    grid.inject_disk_fault(&peers, DiskFault::Failing(1.0));
+    assert!(grid.restore("monday").is_err());
+    grid.strike(&peers, ProcessFault::PowerOff);
+    grid.calm();
+    hold_repairs(&grid);
+    grid.wait(A_WHILE);
+
+    grid.back_up("tuesday", &ledger);
+    assert!(grid.restore("tuesday") == Ok(ledger), "the new backup is broken too");
+}
+
+#[test]
+fn r10_no_backup_relies_on_a_block_whose_failed_read_no_peer_has_heard_of() {
+    let (grid, _, ledger) = rotten_backup(14);
+    grid.hold(Leg::Request, |_, _: Unreadable| true);
+    assert!(grid.restore("monday").is_err());
+
+    grid.back_up("tuesday", &ledger);
+    assert!(grid.restore("tuesday") == Ok(ledger), "the new backup is broken too");
+}
+
+#[test]
+fn r10_a_block_is_called_lost_only_once_the_map_or_the_log_has_that() {
+    for is_recorded_by_the_log in [false, true] {
+        let (grid, peers, child, parent) = stored_tree(12);
+        grid.strike(&grid.coordinators(), ProcessFault::Kill);
+        hold_repairs(&grid);
+        grid.spoil(&peers[1..5], "container", 0);
+        assert!(matches!(read(&grid, &peers[6], child.address), Err(Error::Unavailable(_))));
+        assert!(!is_offered(&grid, &peers[7], child.address), "the leader needs no coordinator to heed it");
+
+        match is_recorded_by_the_log {
+            true => grid.let_go(),
+            false => grid.revive(&grid.coordinators()),
+        }
+        grid.wait(3 * A_WHILE);
+        assert!(matches!(read(&grid, &peers[6], child.address), Err(Error::Lost(_))));
+        grid.blackout();
+        hold_repairs(&grid);
+        wait_for_writes(&grid, &peers[7]);
+        assert_eq!(offers(&grid, &peers[7], [&child, &parent]), [false; 2]);
+    }
+}
+
+#[test]
+fn r10_a_failed_read_outlasts_the_loss_of_the_registry() {
+    let (grid, peers, child, parent) = stored_tree(12);
+    hold_repairs(&grid);
+    grid.spoil(&peers[1..5], "container", 0);
+    assert!(matches!(read(&grid, &peers[6], child.address), Err(Error::Lost(_))));
+    grid.lose_and_rebuild_registry();
+    grid.lose_all_unsynced(&peers);
+    grid.revive(&peers);
+    wait_for_writes(&grid, &peers[7]);
+    assert_eq!(offers(&grid, &peers[7], [&child, &parent]), [false; 2]);
 }

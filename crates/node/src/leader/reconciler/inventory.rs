@@ -6,6 +6,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use futures::future::join_all;
 use gridvault_protocol::{
     QUORUM, SLOTS,
+    health::Event,
     map::Supernode,
     state::State,
     survey::{Finding, Holdings, Inventory, compare, compare_blocks, summarize},
@@ -44,7 +45,7 @@ impl Reconciler {
         let mut findings = compare(state, supernode, holdings);
         // If the owners alone have enough fragments, writers need not wait for previous owners, which may well be dead.
         if heard == SLOTS && !findings.iter().any(Finding::is_out_of_reach) {
-            self.reach.note(&findings);
+            self.reach.handle(Event::Inventory(&findings));
         }
         let mut unheard: Vec<_> = Shard::all_of(supernode).filter(|shard| !shard.is_owners(supernode)).collect();
         if !unheard.is_empty() {
@@ -77,7 +78,7 @@ impl Reconciler {
             return None;
         }
         if heard == SLOTS {
-            self.reach.note(&findings);
+            self.reach.handle(Event::Inventory(&findings));
         }
         Some(findings)
     }
@@ -101,7 +102,6 @@ impl Reconciler {
                     if had_joined[slot] && !inventory.joined {
                         self.chain.peers.mark_broken(&Fault::Misdirected);
                     }
-                    inventory.quarantined.iter().for_each(|container| _ = self.reach.quarantine(*container));
                     self.chain.peers.note_spare_bytes(slot, inventory.spare_bytes);
                     (holdings[slot].owner, holdings[slot].silent) = (Some(inventory), false);
                 }
@@ -130,7 +130,7 @@ impl Reconciler {
     pub(super) async fn keep_taking_inventory(&self, holdings: &mut [Holdings; SLOTS]) -> Infallible {
         while let Ok(map) = self.map.current() {
             let snapshot = self.chain.snapshot_where(|snapshot| snapshot.open).await;
-            if self.reach.is_known() {
+            if self.reach.read().is_known() {
                 let suspected = self.map.wait_until(|newer| newer.loss_suspected && !map.loss_suspected);
                 drop(tokio::time::timeout(healthy_pause(&snapshot.state), suspected).await);
             }

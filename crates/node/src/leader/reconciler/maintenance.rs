@@ -5,7 +5,6 @@
 //! order is always copy, verify, and only then commit a record (R11).
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -19,11 +18,11 @@ use futures::{
 use gridvault_block::Address;
 use gridvault_protocol::{
     SLOTS,
+    health::{Event, Filled, Repair},
     maintenance::{MaintenanceTask, Urgency},
-    manifest::{ContainerId, Location, Record, Witnesses, rewritten},
-    map::{Holder, Position},
-    state::{Damage, State},
-    survey::slots_too_many,
+    manifest::{ContainerId, Location, Record, rewritten},
+    map::Position,
+    state::State,
 };
 use gridvault_wire::{
     Fault, Request,
@@ -49,16 +48,10 @@ const AMPLE_CONTAINERS: u64 = 64;
 /// The owners' combined replies to a request to fill one container.
 #[derive(Default)]
 struct FillResult {
-    /// Indexes of the blocks that some owner could not get.
-    unreadable: BTreeSet<usize>,
-    /// The same for each slot.
-    unreadable_in: BTreeMap<u8, Vec<u32>>,
+    filled: Filled,
     rotten_slots: Vec<u8>,
-    /// See [`Fill::absent`].
-    absent: [bool; SLOTS],
+    /// Some damaged block could not be read only because an owner did not answer.
     in_doubt: bool,
-    silent: BTreeSet<Holder>,
-    consulted: BTreeSet<(u8, Holder)>,
 }
 
 /// The run of a checkpoint that some peer failed to write.
@@ -147,35 +140,19 @@ impl Reconciler {
             offset: from.offset,
             damaged: state.index.damage(address).is_some(),
         };
-        let end_of = |slot: u8| up_to.map_or(u32::MAX, |up_to| up_to[usize::from(slot)]);
+        let up_to = up_to.unwrap_or([u32::MAX; SLOTS]);
         let share = |slot: u8| {
-            let end = end_of(slot);
+            let end = up_to[usize::from(slot)];
             (length.min(end), blocks.iter().take_while(|(_, location)| location.end() <= end).map(wanted).collect())
         };
-        let was_quarantined = self.reach.is_quarantined(container);
+        let check = self.reach.read().begin_check();
         let result = self.fill(container, share, slots, urgency).await?;
-        for (slot, indexes) in &result.unreadable_in {
-            let unreadable = indexes.iter().filter_map(|index| blocks.get(*index as usize).copied());
-            let undamaged = unreadable.filter(|(address, _)| state.index.damage(address).is_none()).collect();
-            self.undecodable.lock().note((container, *slot), undamaged, result.silent.clone());
-        }
-        self.record_losses(state, blocks, &result).await?;
-        self.suspects.lock().retain(|(id, slot)| *id != container || !slots.contains(slot));
-        if was_quarantined {
-            self.reach.note_verified(container, slots);
-        }
-        if blocks.iter().any(|(address, _)| state.index.damage(address).is_some()) {
-            let mut copied = self.copied.lock();
-            for &(slot, from) in &result.consulted {
-                let end = copied.entry((container, slot, from)).or_default();
-                *end = end_of(slot).max(*end);
-            }
-        }
+        self.reach.handle(Event::Repaired(Repair { state, container, blocks, filled: &result.filled }, up_to, check));
+        self.record_losses(state, blocks, &result.filled).await?;
         Ok(result)
     }
 
-    /// Tries to repair a container's damaged blocks, and records which are whole and which are lost. A damaged block is
-    /// whole again once all 12 owners have been seen to hold it (R6).
+    /// Tries to repair a container's damaged blocks on all 12 owners, and records which are whole and which are lost.
     async fn reexamine(
         &self,
         state: &State,
@@ -186,63 +163,13 @@ impl Reconciler {
         if result.in_doubt {
             return Err(Fault::NotNow("too few of the owners answered each other".into()));
         }
-        // An unconfirmed block that cannot be read is called lost only if it may once have been whole. Otherwise its
-        // batch was probably never acknowledged. The block then stays damaged, which raises no alarm, but keeps its
-        // fragments from being deleted (R20) and pointer blocks from being offered as hits (R10).
-        let map = self.map.current()?;
-        let unheard = self.survey.lock().as_ref().map(|survey| survey.unheard.clone()).unwrap_or_default();
-        let is_unheard = |holder| result.silent.contains(&holder) || unheard.iter().any(|(_, it)| *it == holder);
-        let follows_a_loss = self.are_too_many(|holder| map.is_forgotten(holder));
-        let is_undecided = self.are_too_many(|holder| map.is_forgotten(holder) || is_unheard(holder));
-        let is_referenced = |address: &Address| state.index.get(address).is_some_and(|entry| entry.ref_count.count > 0);
-        let was_never_complete = |address: &Address| self.never_complete.lock().contains(address);
-        let [mut whole, mut lost, mut presumed_lost, mut unacknowledged] = [const { Vec::new() }; 4];
-        for (index, &(address, location)) in blocks.iter().enumerate() {
-            let verdict = match state.index.damage(&address) {
-                Some(_) if !result.unreadable.contains(&index) => &mut whole,
-                Some(Damage::Unconfirmed | Damage::Unacknowledged) if is_referenced(&address) => &mut lost,
-                Some(Damage::Unconfirmed) if follows_a_loss => &mut presumed_lost,
-                Some(Damage::Unconfirmed) if !is_undecided => &mut unacknowledged,
-                Some(Damage::Lost) if was_never_complete(&address) && !is_referenced(&address) => &mut unacknowledged,
-                _ => continue,
-            };
-            verdict.push((address, location));
+        let (repair, map) = (Repair { state, container, blocks, filled: &result.filled }, self.map.current()?);
+        let records = self.reach.read().records_after(repair, &map);
+        for record in records {
+            self.sequencer.record(record).await?;
         }
-        if !whole.is_empty() {
-            gridvault_protocol::mark("a damaged block found whole");
-            self.sequencer.record(Record::Whole(whole)).await?;
-        }
-        if !lost.is_empty() {
-            self.sequencer.record(Record::Lost(lost)).await?;
-        }
-        if !presumed_lost.is_empty() {
-            self.sequencer.record(Record::PresumedLost { copies: presumed_lost, witnesses: self.witnesses() }).await?;
-        }
-        if !unacknowledged.is_empty() {
-            self.sequencer.record(Record::Unacknowledged(unacknowledged)).await?;
-        }
-        self.missed.lock().insert(container, result.silent);
-        for (slot, previous_owner) in result.consulted {
-            self.strays.lock().note_consulted(previous_owner, (container, slot));
-        }
+        self.reach.handle(Event::Reexamined(repair));
         Ok(result.rotten_slots)
-    }
-
-    /// The holders that this term began with, each with its slot. Strays do not count (R20).
-    fn first_holders(&self) -> impl Iterator<Item = (u8, Holder)> {
-        (0..).zip(&self.chain.supernode.slots).flat_map(|(index, slot)| {
-            slot.holders().filter(|it| !slot.is_stray(*it)).map(move |holder| (index, holder))
-        })
-    }
-
-    /// Whether more than three of the slots, on as many nodes, began this term with a holder that passes `test`.
-    fn are_too_many(&self, test: impl Fn(Holder) -> bool) -> bool {
-        slots_too_many(&Vec::from_iter(self.first_holders().filter(|(_, holder)| test(*holder)))) > 0
-    }
-
-    /// Also those that are there now must be heard later, since they may have failed by the time that the others return.
-    fn witnesses(&self) -> Witnesses {
-        self.first_holders().map(|(slot, holder)| (slot, holder.disk)).collect()
     }
 
     /// Copies blocks into a new container, and commits the move: the core of compaction. Blocks keep their order, so
@@ -257,7 +184,7 @@ impl Reconciler {
             let share = |_| (length, rewritten(into, &copies).map(wanted).collect());
             for slots in self.turns_of_owners()? {
                 let result = self.fill(into, share, &slots, Urgency::Normal).await?;
-                self.record_losses(state, &copies, &result).await?;
+                self.record_losses(state, &copies, &result.filled).await?;
             }
             Ok::<_, Fault>(())
         };
@@ -297,48 +224,36 @@ impl Reconciler {
             let request = Fill { shard, container, length, wanted, urgency, absent };
             self.ask_owner(shard, &request).await
         };
-        let mut result = FillResult { absent, ..FillResult::default() };
-        for (slot, filled) in slots.iter().zip(join_all(slots.iter().copied().map(fill)).await) {
-            let filled = filled?;
-            result.unreadable.extend(filled.unreadable.iter().map(|index| *index as usize));
-            result.unreadable_in.insert(*slot, filled.unreadable);
-            result.in_doubt |= filled.in_doubt;
-            result.silent.extend(filled.silent);
-            result.consulted.extend(filled.consulted.into_iter().map(|previous_owner| (*slot, previous_owner)));
-            result.rotten_slots.extend(filled.was_rotten.then_some(*slot));
+        let mut result = FillResult { filled: Filled { absent, ..Filled::default() }, ..FillResult::default() };
+        for (slot, reply) in slots.iter().zip(join_all(slots.iter().copied().map(fill)).await) {
+            let (reply, filled) = (reply?, &mut result.filled);
+            filled.unreadable.insert(*slot, reply.unreadable);
+            filled.silent.extend(reply.silent);
+            filled.consulted.extend(reply.consulted.into_iter().map(|previous_owner| (*slot, previous_owner)));
+            result.in_doubt |= reply.in_doubt;
+            result.rotten_slots.extend(reply.was_rotten.then_some(*slot));
         }
         Ok(result)
     }
 
     fn absent_owners(&self) -> [bool; SLOTS] {
-        let (peers, survey) = (&self.chain.peers, self.survey.lock());
-        let is_unheard =
-            |it: Shard| survey.as_ref().is_some_and(|survey| survey.unheard.contains(&(it.slot, it.holder)));
+        let (peers, health) = (&self.chain.peers, self.reach.read());
+        let is_unheard = |it: Shard| health.unheard().contains(&(it.slot, it.holder));
         peers.shards.map(|shard| !peers.mounted[usize::from(shard.slot)] || is_unheard(shard))
     }
 
     /// Records as lost the blocks that were thought sound and could not be read. Fails if there were any, since some
     /// owner has then left its file as it was.
-    async fn record_losses(
-        &self,
-        state: &State,
-        blocks: &[(Address, Location)],
-        result: &FillResult,
-    ) -> Result<(), Fault> {
-        let unreadable = result.unreadable.iter().filter_map(|index| blocks.get(*index).copied());
-        let lost: Vec<_> = unreadable.filter(|(address, _)| state.index.damage(address).is_none()).collect();
+    async fn record_losses(&self, state: &State, blocks: &[(Address, Location)], filled: &Filled) -> Result<(), Fault> {
+        let lost = filled.losses(state, blocks);
         if lost.is_empty() {
             return Ok(());
         }
-        let fault = Fault::NotNow(format!("{} blocks could not be read", lost.len()));
         // The absent owners may have what is lacking, and no record can be written without them anyway.
-        if result.absent.contains(&true) {
-            self.quarantine(lost.iter().map(|(_, location)| location.container).collect()).await;
-            return Err(fault);
-        }
-        self.missed.lock().retain(|id, _| lost.iter().all(|(_, location)| location.container != *id));
-        self.sequencer.record(Record::Lost(lost)).await?;
-        Err(fault)
+        let is_recorded =
+            !filled.absent.contains(&true) && self.sequencer.record(Record::Lost(lost.clone())).await.is_ok();
+        self.reach.handle(Event::Lost { blocks: &lost, is_recorded });
+        Err(Fault::NotNow(format!("{} blocks could not be read", lost.len())))
     }
 
     async fn check_log(&self, slot: u8) -> Result<(), Fault> {

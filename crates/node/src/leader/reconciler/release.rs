@@ -79,7 +79,7 @@ impl Reconciler {
             // What has been written since the survey is on the owners.
             has_ruled_out_losses: owner_works.iter().filter(|works| **works).count() >= QUORUM
                 && survey.spreads.iter().all(is_in_reach)
-                && self.suspects.lock().is_empty(),
+                && !self.reach.read().has_suspects(),
         };
         let decisions: Vec<_> = files.iter().map(|&(id, slot)| releaser.decide(holder, id, slot)).collect();
         for (&(id, slot), _) in files.iter().zip(&decisions).filter(|(_, it)| **it == ReleaseDecision::Delete) {
@@ -89,7 +89,7 @@ impl Reconciler {
         }
         let mut is_wanted = false;
         for (file, _) in files.iter().zip(&decisions).filter(|(_, decision)| **decision == ReleaseDecision::LastCopy) {
-            is_wanted |= self.strays.lock().offer(holder, mount, *file, releaser.has_lost_blocks);
+            is_wanted |= self.reach.write().offer_stray(holder, mount, *file, releaser.has_lost_blocks);
         }
 
         // Once the term is open all 12 owners have its log, but perhaps not yet the checkpoint before the log (R3).

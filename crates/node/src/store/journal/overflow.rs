@@ -49,7 +49,6 @@ impl Overflow {
         // Promises and maps come first. Then come the batches that a peer lacks to stay in its supernode.
         let quarters = |edit: &Edit| match edit {
             Edit::Synced { .. } => 0,
-            Edit::SetLength { name: FileName::Chain(_, ChainFile::Quarantine(..)), .. } => 1,
             Edit::Write { name: log @ FileName::Chain(_, ChainFile::Log), .. } => {
                 if is_batch || volume.length(*log).is_none() { 2 } else { 3 }
             }

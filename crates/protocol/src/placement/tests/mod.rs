@@ -46,6 +46,7 @@ fn node(number: u64, rack: u64, capacity_bytes: u64) -> NodeReport {
         usage: Default::default(),
         served: Default::default(),
         pinged: Vec::new(),
+        unnoted: Default::default(),
         governance: Default::default(),
     }
 }

@@ -7,14 +7,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridvault_protocol::{
+use crate::{
     manifest::ContainerId,
     map::{Holder, Mount, Supernode},
     state::State,
 };
 
 #[derive(Default)]
-pub struct Strays {
+pub(super) struct Strays {
     /// The disks that are to become previous owners, each with its slot.
     wanted: BTreeSet<(u8, Holder)>,
     /// For each stray, its mount when it turned up, and those of its files that a repair has read since.
