@@ -161,6 +161,7 @@ fn node(number: u64, disks: u64) -> NodeReport {
         served,
         pinged: Vec::new(),
         unnoted: Default::default(),
+        unswept: Vec::new(),
         governance: Default::default(),
     }
 }

@@ -23,6 +23,7 @@ mod history;
 mod lease;
 mod rebuild;
 mod registrations;
+mod returning;
 mod round;
 mod schedule;
 mod shared;
@@ -53,7 +54,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault, Incoming, Request, ask,
-    control::{Probe, ProbeNodes, ReadTrend, Register, SavedMap, Submit},
+    control::{ConfirmLoss, Probe, ProbeNodes, ReadTrend, Register, SavedMap, Submit},
 };
 use parking_lot::Mutex;
 pub use rebuild::{RebuildError, rebuild};
@@ -295,6 +296,10 @@ impl Service for Coordinator {
             SavedMap::KIND => {
                 let map = self.active.lock().upgrade().map(|active| active.map()).ok_or_else(stands_by);
                 request.serve(async |SavedMap { asker }| Ok(Some(map?).filter(|map| asker.takes(map)))).await
+            }
+            ConfirmLoss::KIND => {
+                let active = self.active.lock().upgrade().ok_or_else(stands_by);
+                request.serve(async |loss| returning::confirm_loss(&*active?, loss).await).await
             }
             ProbeNodes::KIND => {
                 let active = self.active.lock().upgrade().ok_or_else(stands_by);

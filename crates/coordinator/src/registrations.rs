@@ -19,6 +19,8 @@ const MAX: usize = 4096;
 
 #[derive(Default)]
 pub struct Registrations {
+    /// Like `latest`, of the nodes that have files to offer. These stay when they are taken.
+    with_unswept: Mutex<BTreeMap<String, (Instant, NodeReport)>>,
     /// The latest registration of each node, by name.
     latest: Mutex<BTreeMap<String, (Instant, NodeReport)>>,
     /// The nodes that had a map when they last registered or answered a heartbeat. A node that gets heartbeats does not
@@ -29,13 +31,18 @@ pub struct Registrations {
 impl Registrations {
     pub fn note(&self, report: NodeReport) {
         self.note_map_of(&report);
-        let mut all = self.latest.lock();
-        if all.len() >= MAX {
-            all.retain(|_, (at, _)| at.elapsed() < LASTS);
+        match report.unswept[..] {
+            [] => drop(self.with_unswept.lock().remove(&report.info.name)),
+            _ => insert(&mut self.with_unswept.lock(), report.clone()),
         }
-        if all.len() < MAX {
-            all.insert(report.info.name.clone(), (Instant::now(), report));
-        }
+        insert(&mut self.latest.lock(), report);
+    }
+
+    /// The recently registered nodes that have files which they have yet to offer to a leader.
+    pub fn with_unswept(&self) -> Vec<NodeReport> {
+        let mut all = self.with_unswept.lock();
+        all.retain(|_, (at, _)| at.elapsed() < LASTS);
+        recent(all.clone())
     }
 
     pub fn note_map_of(&self, report: &NodeReport) {
@@ -73,6 +80,15 @@ impl Registrations {
     /// Removes and returns the recently registered nodes that would accept `map`.
     pub fn take(&self, map: &Map) -> Vec<NodeReport> {
         recent(self.latest.lock().extract_if(.., |_, (_, report)| report.objection(map).is_none()).collect())
+    }
+}
+
+fn insert(all: &mut BTreeMap<String, (Instant, NodeReport)>, report: NodeReport) {
+    if all.len() >= MAX {
+        all.retain(|_, (at, _)| at.elapsed() < LASTS);
+    }
+    if all.len() < MAX {
+        all.insert(report.info.name.clone(), (Instant::now(), report));
     }
 }
 

@@ -15,7 +15,7 @@ use gridvault_protocol::{
 };
 use tokio::time::Instant;
 
-use crate::shared::TICK;
+use crate::{returning::ALL_REGISTER_WITHIN, shared::TICK};
 
 /// Long enough for a client to move from a dead gateway to another.
 const POSTPONEMENT_OUTLIVES_GATEWAY: Duration = Duration::from_secs(6);
@@ -46,6 +46,8 @@ pub struct Watch {
     used: Instant,
     /// The last review, by the clock and by [`Self::now`].
     reviewed: (Instant, Duration),
+    /// When this coordinator became active, or last went on after being paused or starved.
+    woken: Instant,
 }
 
 impl Watch {
@@ -61,6 +63,7 @@ impl Watch {
             news: Instant::now(),
             used: Instant::now(),
             reviewed: (Instant::now(), Duration::ZERO),
+            woken: Instant::now(),
         }
     }
 
@@ -68,6 +71,15 @@ impl Watch {
     /// node's silence during that time is no evidence.
     pub fn now(&self) -> Duration {
         self.reviewed.1 + self.reviewed.0.elapsed().min(2 * TICK)
+    }
+
+    fn is_review_overdue(&self) -> bool {
+        self.reviewed.0.elapsed() > 2 * TICK
+    }
+
+    /// Whether a node that has long been up may have been unable to register so far.
+    pub fn has_just_woken(&self) -> bool {
+        self.is_review_overdue() || self.woken.elapsed() < ALL_REGISTER_WITHIN
     }
 
     /// Records a node's answer to the heartbeat that was `sent`. `map` must be no older than the report.
@@ -99,6 +111,9 @@ impl Watch {
 
     /// To be called every [`TICK`]. Returns the nodes that have just been found down.
     pub fn review(&mut self) -> Vec<NodeId> {
+        if self.is_review_overdue() {
+            self.woken = Instant::now();
+        }
         self.reviewed = (Instant::now(), self.now());
         let down = self.detector.review(self.now());
         for &node in &down {

@@ -226,6 +226,7 @@ impl Node {
             served: self.meter.served(),
             pinged: self.rpc.report(),
             unnoted: self.unnoted(),
+            unswept: peers.iter().flat_map(|peer| peer.sweeper.unswept()).collect(),
             usage: Usage {
                 cpu_ms: process.cpu_ms,
                 peak_memory_bytes: process.peak_memory_bytes,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     QUORUM, SLOTS,
-    health::Unnoted,
+    health::{Unnoted, Unswept},
     lineage::Acceptor,
     manifest::ContainerId,
     map::{DiskId, GridId, Holder, Map, Membership, Mount, NodeId, NodeInfo, Term},
@@ -40,6 +40,7 @@ pub struct NodeReport {
     pub pinged: Vec<Pinged>,
     /// The failed reads that the coordinator is to note in the map (R10).
     pub unnoted: Unnoted,
+    pub unswept: Vec<Unswept>,
 }
 
 /// Which coordinators' maps a node would accept (R8), and whether it has been told that none can govern it.

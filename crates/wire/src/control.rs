@@ -30,6 +30,7 @@ requests! {
     9: Prepare => Acceptor, on Control;
     13: ProbeNodes => BTreeMap<NodeId, NodeReport>, on Background;
     14: Echo => Bytes, on Copy;
+    71: ConfirmLoss => (), on Background;
 }
 
 /// A node that has not been probed lately sends this to every coordinator. Standby coordinators may ignore it.
@@ -60,6 +61,14 @@ pub struct ReadTrend(pub Span);
 /// Before a gateway reports data as unavailable, it also sends this to a few other nodes, which probe for themselves.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProbeNodes(pub Vec<NodeId>);
+
+/// A gateway asks every coordinator before it calls a block lost (R20). It succeeds if no disk but these `holders`, each
+/// with its slot, is about to be read for the supernode. Standby coordinators answer `NotNow`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfirmLoss {
+    pub prefix: Prefix,
+    pub holders: Vec<(u8, Holder)>,
+}
 
 /// Has a node send these bytes back, to show that its network passes large packets.
 #[derive(Clone, Debug, Serialize, Deserialize)]

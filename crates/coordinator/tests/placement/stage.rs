@@ -211,6 +211,7 @@ impl Script {
             served: Default::default(),
             pinged: Vec::new(),
             unnoted: Default::default(),
+            unswept: Vec::new(),
         }
     }
 

@@ -27,8 +27,6 @@ const WALK_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long the leaders may take to rule a loss out, after a scrub. If they take longer, every backup is read.
 const CHECKS_TIMEOUT: Duration = Duration::from_secs(20);
-/// How long a drive that has been mounted is given to get its slots back. It took up to 3 s on a busy machine.
-const DRIVES_RETURN_WITHIN: Duration = Duration::from_secs(8);
 const WALKED_AT_ONCE: usize = 32;
 const LACKS_FILES: &str = "it lacks files that could not be read when it was made";
 
@@ -191,7 +189,6 @@ async fn walk(scope: &Scope) -> anyhow::Result<()> {
     let (mut broken, mut unknown) = check_all(&client, roots.iter().collect()).await;
     let client = with_timeout(if patience == Options::default().timeout { RETRY_TIMEOUT } else { patience });
     retry(&client, &mut broken, &mut unknown).await;
-    confirm(&client, &mut broken, &mut unknown).await;
 
     let mut domains = scope.domain_names();
     broken.sort_by_key(|(root, _)| (&root.key, root.version));
@@ -230,40 +227,6 @@ async fn retry<'a>(client: &Client, broken: &mut Broken<'a>, unknown: &mut Unkno
         let (more, rest) = check_all(client, unknown.iter().map(|(root, _)| *root).collect()).await;
         broken.extend(more);
         *unknown = rest;
-    }
-}
-
-/// A drive that was given up and has come back is read only once a coordinator has given it its slots again. So a backup
-/// counts as broken only while a coordinator is at work, and once a pause has made none of them whole.
-async fn confirm<'a>(client: &Client, broken: &mut Broken<'a>, unknown: &mut Unknown<'a>) {
-    let mut suspected = usize::MAX;
-    while (1..suspected).contains(&broken.len()) {
-        suspected = broken.len();
-        if tokio::time::timeout(RETRY_TIMEOUT, until_governed(client)).await.is_err() {
-            let doubt = |why| format!("{why}, but no coordinator is at work to take in any drive that has come back");
-            let doubts = broken.drain(..).map(|(root, why)| (root, api::Error::Unavailable(doubt(why))));
-            return unknown.extend(doubts.map(|(root, error)| (root, Error::TimedOut(error))));
-        }
-        tokio::time::sleep(DRIVES_RETURN_WITHIN).await;
-        // A coordinator that had just died still seemed to be at work, and so the pause does not count.
-        if !is_governed(client).await {
-            suspected = usize::MAX;
-            continue;
-        }
-        let (still, mut rest) = check_all(client, broken.iter().map(|(root, _)| *root).collect()).await;
-        *broken = still;
-        retry(client, broken, &mut rest).await;
-        unknown.extend(rest);
-    }
-}
-
-async fn is_governed(client: &Client) -> bool {
-    client.status().await.is_ok_and(|status| status.coordinator.is_some() && status.ungoverned.is_none())
-}
-
-async fn until_governed(client: &Client) {
-    while !is_governed(client).await {
-        tokio::time::sleep(Duration::from_millis(500)).await;
     }
 }
 

@@ -124,3 +124,44 @@ fn a_backup_whose_drives_have_come_back_is_not_called_broken() {
         cannot_tell();
     });
 }
+
+#[test]
+fn verify_of_a_key_waits_for_drives_that_have_come_back() {
+    let grid = Grid::up("--nodes 16 --slots-per-node 1");
+    grid.back_up("ledger", recipe(0, 8 * MIB));
+    let (four, coordinators) = (&grid.peers_of_the_fullest_supernode()[..4], grid.names("coordinator"));
+    grid.kill(four);
+    for node in four {
+        let forget = format!("node forget {node} --accept-data-loss");
+        wait_until("the node is given up", || grid.run(&forget).code == Some(0));
+    }
+    wait_until("the loss is known", || grid.status().lost_blocks > 0 && grid.status().writable);
+    assert!(grid.run("verify ledger").exits(1).stdout.starts_with(b"ledger"));
+
+    grid.signal(&coordinators, Signal::SIGSTOP);
+    grid.start(four);
+    assert!(grid.run("verify ledger --timeout 3s").exits(75).stdout.is_empty());
+    thread::scope(|scope| {
+        scope.spawn(|| grid.run("verify ledger").succeeds());
+        grid.signal(&coordinators, Signal::SIGCONT);
+    });
+}
+
+/// Formats 8 and 9 kept a failed read as an empty file beside the container.
+#[test]
+fn a_container_that_an_old_disk_has_marked_is_checked_and_the_mark_goes() {
+    let grid = Grid::up("--nodes 12 --slots-per-node 1");
+    let backup = grid.back_up("ledger", recipe(0, MIB));
+    grid.local("down").succeeds();
+    let folder = grid.folder_of(&grid.names("node")[0]).display().to_string();
+    let mark = "| sed 's/container-/quarantine-/' | xargs touch";
+    grid.shell(&format!("find {folder} -name 'container-*' {mark}")).succeeds();
+    let has_marks = || !grid.shell(&format!("find {folder} -name 'quarantine-*'")).succeeds().stdout.is_empty();
+    assert!(has_marks());
+
+    grid.up_again();
+    wait_until("the map has taken the marks over", || !has_marks());
+    grid.settle();
+    assert!(grid.status().loss_ruled_out);
+    grid.assert_restores(&[backup]);
+}

@@ -1,6 +1,6 @@
 //! A client's read: locate the blocks, at their leaders or else at any peer, and then gather nine fragments of each.
 
-use std::time::Duration;
+use std::{convert::Infallible, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_api::{Error, Grant, LARGE_READ_BLOCKS, MAX_READ_BYTES, Reserve, Result, StoredBlock};
@@ -15,6 +15,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
+    control::ConfirmLoss,
     leader::{Locate, Located, Unreadable},
     peer::{Find, Ping, Reach, Shard},
 };
@@ -33,6 +34,7 @@ const HEDGE_AFTER: Duration = Duration::from_millis(200);
 const FIND_TIMEOUT: Duration = Duration::from_secs(1);
 /// For a leader to take the report of a failed read.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Who has said where blocks lie.
 #[derive(Clone, Copy, PartialEq)]
@@ -218,10 +220,7 @@ impl Reader<'_> {
         failed.retain(|(index, _)| read[*index].is_none());
         let is_taken_in = self.report_failed_reads(map, failed.into_iter().map(|(_, read)| read).collect()).await?;
         if let Some((index, shortfall)) = short.iter().find(|(index, _)| read[*index].is_none()) {
-            let supernode = supernode_of(map, &addresses[*index])?;
-            return Err(self
-                .diagnose(map, supernode, addresses[*index], &places[*index], shortfall, is_taken_in)
-                .await);
+            self.diagnose(map, addresses[*index], &places[*index], shortfall, is_taken_in).await?;
         }
         read.into_iter().collect::<Option<_>>().ok_or_else(|| Error::Unavailable("a block has no copy".into()))
     }
@@ -304,38 +303,59 @@ impl Reader<'_> {
         copies
     }
 
-    /// Chooses the error for a block with too few fragments. The block is reported as lost only if it has not moved
-    /// meanwhile, the holders that did not answer could not make up nine fragments, and the grid has taken the failure
-    /// in. Whoever hears of a loss backs the data up again, and that backup must not rely on the lost copy (R10).
+    /// Chooses the error for a block with too few fragments. Whoever is told of a loss deletes the backup, or makes
+    /// another that must not rely on the lost copy. So the block is called lost only if
+    ///
+    /// - the holders that did not answer could not make up nine fragments,
+    /// - the grid has taken the failure in (R10),
+    /// - a coordinator knows of no disk that has come back and is not read yet (R20), and
+    /// - the block has not moved meanwhile.
     async fn diagnose(
         &self,
         map: &Map,
-        supernode: &Supernode,
         address: Address,
         place: &BlockLocation,
         shortfall: &Shortfall,
         is_taken_in: bool,
-    ) -> Error {
+    ) -> Result<Infallible> {
+        let supernode = supernode_of(map, &address)?;
         let why = format!("block {address} has only {} of the {QUORUM} fragments that it needs", shortfall.found);
+        let in_reach = || Error::Unavailable(format!("{why} in reach"));
         let in_doubt = |shortfall: &Shortfall| shortfall.might_be_met(|shard| !map.is_forgotten(shard.holder));
-        if !in_doubt(shortfall) {
-            // Read again, since a fragment that was moving between two holders could have been missed at both.
-            let again = self
-                .block_reader
-                .gather(supernode, &place.copies, Purpose::Client(Reach::Exact, self.grant.serial))
-                .await;
-            if again.iter().all(|gathered| gathered.as_ref().is_err_and(|shortfall| !in_doubt(shortfall))) {
-                match self.locate_at_leader(supernode, &[address], true).await {
-                    Ok(now) if now == [Located { term: supernode.term, location: place.clone() }] => {
-                        let unrecorded = || format!("{why}, and the grid has yet to record that");
-                        return if is_taken_in { Error::Lost(why) } else { Error::Unavailable(unrecorded()) };
-                    }
-                    Err(collected @ Error::NotFound(_)) => return collected,
-                    _ => {}
-                }
+        if in_doubt(shortfall) {
+            return Err(in_reach());
+        }
+        let confirmed = match is_taken_in {
+            true => self.confirm_loss(supernode).await,
+            false => Err("the grid has yet to record that".into()),
+        };
+        // Read again, since a fragment that was moving between two holders could have been missed at both.
+        let again =
+            self.block_reader.gather(supernode, &place.copies, Purpose::Client(Reach::Exact, self.grant.serial)).await;
+        if !again.iter().all(|gathered| gathered.as_ref().is_err_and(|shortfall| !in_doubt(shortfall))) {
+            return Err(in_reach());
+        }
+        Err(match self.locate_at_leader(supernode, &[address], true).await {
+            Ok(now) if now == [Located { term: supernode.term, location: place.clone() }] => match confirmed {
+                Ok(()) => Error::Lost(why),
+                Err(doubt) => Error::Unavailable(format!("{why}, but {doubt}")),
+            },
+            Err(collected @ Error::NotFound(_)) => collected,
+            _ => in_reach(),
+        })
+    }
+
+    /// Fails with the reason why the loss may not stand.
+    async fn confirm_loss(&self, supernode: &Supernode) -> Result<(), String> {
+        let (coordinators, holders) = (&self.router.coordinators, supernode.holders().collect());
+        let request = ConfirmLoss { prefix: supernode.prefix, holders };
+        tokio::select! {
+            biased;
+            () = coordinators.until_lost() => Err("no coordinator is at work to take in any disk that has come back".into()),
+            answer = coordinators.ask_active(&request, coordinators.stretched(CONFIRM_TIMEOUT)) => {
+                answer.map_err(|error| error.to_string())
             }
         }
-        Error::Unavailable(format!("{why} in reach"))
     }
 }
 

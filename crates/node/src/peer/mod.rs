@@ -124,7 +124,7 @@ impl Peer {
         tasks.spawn(witness.clone().keep_forgetting());
         tasks.spawn(saved_map.clone().keep_up_to_date(store.clone(), node.map.clone(), cuts));
         tasks.spawn(sweeper.clone().run());
-        tasks.spawn(quarantine_marks::move_to_the_map(node, &store));
+        quarantine_marks::move_to_the_map(node, &store, &tasks);
         tasks.spawn(rewrite_own_files(store.clone(), replicas.clone(), node.map.clone()));
         Ok(Arc::new(Self {
             terms: Arc::new(Terms::new(node, &store, &replicas, &saved_map, &checks, &sweeper)),

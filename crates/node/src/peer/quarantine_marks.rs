@@ -2,24 +2,25 @@
 
 use std::sync::Arc;
 
-use gridvault_protocol::health::Unnoted;
-use parking_lot::Mutex;
-
 use crate::{
     Node,
     store::{ChainFile, FileName, Store},
+    tasks::Tasks,
 };
 
-/// Has the node report each mark from now on. The returned task deletes the marks once the map has noted them.
-pub(super) fn move_to_the_map(node: &Node, store: &Arc<Store>) -> impl Future<Output = ()> + use<> {
+/// Has the node report each mark from now on, and deletes the marks once the map has noted them.
+pub(super) fn move_to_the_map(node: &Node, store: &Arc<Store>, tasks: &Tasks) {
     let mark = |name| match name {
         FileName::Chain(prefix, ChainFile::Quarantine(container, _)) => Some((name, prefix, container)),
         _ => None,
     };
     let marks = Vec::from_iter(store.volume.names().into_iter().filter_map(mark));
+    if marks.is_empty() {
+        return;
+    }
     marks.iter().for_each(|&(_, prefix, container)| node.unnoted.lock().add(prefix, container));
-    let (unnoted, map, store): (Arc<Mutex<Unnoted>>, _, _) = (node.unnoted.clone(), node.map.clone(), store.clone());
-    async move {
+    let (unnoted, map, store) = (node.unnoted.clone(), node.map.clone(), store.clone());
+    tasks.spawn(async move {
         for (name, prefix, container) in marks {
             let is_noted = |map: &_| {
                 let mut unnoted = unnoted.lock();
@@ -30,5 +31,5 @@ pub(super) fn move_to_the_map(node: &Node, store: &Arc<Store>) -> impl Future<Ou
             // A mark that stays costs only another check, after the next mount.
             drop(store.remove(name).await);
         }
-    }
+    });
 }

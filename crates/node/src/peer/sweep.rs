@@ -13,6 +13,7 @@ use std::{
 
 use futures::future::{join_all, try_join_all};
 use gridvault_protocol::{
+    health::Unswept,
     manifest::ContainerId,
     map::{GENERATION, Holder, Map, Supernode},
     prefix::Prefix,
@@ -71,6 +72,8 @@ pub struct Sweeper {
     progress: Mutex<Progress>,
     /// For each chain that has been split, the files that all its descendants but one had released at its last sweep.
     nearly_released: Mutex<BTreeMap<Prefix, BTreeSet<(ContainerId, u8)>>>,
+    /// The chains whose sweeps are due, as they were when the last try began.
+    unswept: Mutex<Vec<Unswept>>,
     wake_up: Notify,
 }
 
@@ -94,6 +97,7 @@ impl Sweeper {
             node_name: node.config.info.name.clone(),
             progress: Mutex::default(),
             nearly_released: Mutex::default(),
+            unswept: Mutex::new(files_under(store, &store.volume.chains())),
             wake_up: Notify::new(),
         }
     }
@@ -130,6 +134,10 @@ impl Sweeper {
         !failed && self.map.current().is_ok_and(|map| self.progress.lock().clean != Some(map.version))
     }
 
+    pub fn unswept(&self) -> Vec<Unswept> {
+        if self.store.volume.failure().is_some() { Vec::new() } else { self.unswept.lock().clone() }
+    }
+
     pub(super) async fn run(self: Arc<Self>) {
         let mut swept = BTreeMap::<Prefix, Swept>::new();
         while self.store.volume.failure().is_none() {
@@ -143,9 +151,11 @@ impl Sweeper {
             let holder = map.holder_of(self.store.id).filter(is_here);
             let due: Vec<_> =
                 self.store.volume.chains().into_iter().filter(|chain| !swept.contains_key(chain)).collect();
+            *self.unswept.lock() = files_under(&self.store, &due);
             let outcomes = join_all(due.iter().filter_map(|chain| Some(self.sweep(&map, holder?, *chain)))).await;
             let must_retry = outcomes.iter().any(Result::is_err);
             swept.extend(due.into_iter().zip(outcomes).filter_map(|(chain, outcome)| Some((chain, outcome.ok()?))));
+            self.unswept.lock().retain(|it| !swept.contains_key(&it.chain));
 
             if must_retry {
                 tokio::time::sleep(RETRY_AFTER).await;
@@ -251,4 +261,12 @@ impl Sweeper {
         }
         Ok(())
     }
+}
+
+fn files_under(store: &Store, chains: &[Prefix]) -> Vec<Unswept> {
+    let files = |&chain: &Prefix| {
+        let slots = BTreeSet::from_iter(store.volume.containers_of(chain).into_iter().map(|(_, slot)| slot));
+        (!slots.is_empty()).then(|| Unswept { disk: store.id, chain, slots: Vec::from_iter(slots) })
+    };
+    chains.iter().filter_map(files).collect()
 }

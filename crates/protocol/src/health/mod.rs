@@ -8,7 +8,7 @@
 //! | Writers, `expire` and `verify` | [`SupernodeHealth::offer`], [`SupernodeHealth::spreads_if_whole`] |
 //! | Repair | [`SupernodeHealth::agenda`], [`SupernodeHealth::records_after`] |
 //! | Releases, `status` and `node forget` | [`SupernodeHealth::survey`] |
-//! | A reader that is about to call a block lost | [`SupernodeHealth::has_taken_in`] |
+//! | A reader that is about to call a block lost | [`SupernodeHealth::has_taken_in`], [`is_returning`] |
 //!
 //! No disk keeps a note for this. What must outlast the term is found again by the next [survey](crate::survey), or is
 //! in the log ([`Damage`]), or, since a record takes all 12 peers, in the map ([`FailedReads`]).
@@ -16,6 +16,7 @@
 mod damaged;
 mod failed_reads;
 mod quarantine;
+mod returning;
 mod strays;
 #[cfg(test)]
 mod tests;
@@ -33,6 +34,7 @@ pub use self::{
     damaged::Look,
     failed_reads::{FailedReads, Unnoted},
     quarantine::Check,
+    returning::{Unswept, is_returning},
 };
 use crate::{
     SLOTS,

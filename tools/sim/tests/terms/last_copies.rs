@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gridvault_api::{AdminCommand, Health, NewBlock, Pace};
+use gridvault_api::{AdminCommand, Error, Health, NewBlock, Pace};
 use gridvault_block::Compressed;
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
-use gridvault_wire::peer::Fill;
+use gridvault_wire::{control::Probe, leader::AskRelease, peer::Fill};
 
 use crate::{address_above, interrupt_write, is_offered, leaf, parent_of, read, write};
 
@@ -433,4 +433,61 @@ fn r20_a_grid_whose_disks_are_all_given_up_says_so_and_has_everything_when_they_
     grid.wait_until_healthy();
     assert_eq!(grid.restore("monday"), Ok(ledger));
     assert!(grid.back_up("monday", &grid.data(100)).version > first.version);
+}
+
+/// A block that is lost because four of its holders have been given up. Also returns those, and a node that is up.
+fn block_on_nodes_given_up() -> (SimGrid, NewBlock, Vec<String>, String) {
+    let grid = sixteen_nodes();
+    let (peers, prefix) = (grid.peers(), grid.supernode().prefix);
+    let mut leaves = (0..100).map(|_| grid.data(500)).map(|data| leaf(&data, Compressed::raw(data.clone())));
+    let block = leaves.find(|block| prefix.contains(&block.address)).unwrap();
+    write(&grid, &peers[0], &block).unwrap();
+    grid.settle();
+    grid.strike(&peers[1..5], ProcessFault::PowerOff);
+    grid.wait(Duration::from_secs(5));
+    grid.forget_accepting_loss(&peers[1..5]);
+    grid.wait(A_MINUTE);
+    assert!(matches!(read(&grid, &peers[6], block.address), Err(Error::Lost(_))));
+    (grid, block, peers[1..5].to_vec(), peers[6].clone())
+}
+
+#[test]
+fn r20_no_block_is_called_lost_while_a_disk_that_has_it_is_being_taken_in() {
+    let delays: [fn(&SimGrid); 4] = [
+        |_| {},
+        |grid| grid.strike(&grid.coordinators(), ProcessFault::Freeze),
+        |grid| grid.freeze_registry(),
+        |grid| grid.hold(Leg::Request, |_, _: AskRelease| true),
+    ];
+    for (case, delay) in delays.into_iter().enumerate() {
+        let (grid, block, away, gateway) = block_on_nodes_given_up();
+        let assert_is_not_called_lost = |times| {
+            for _ in 0..times {
+                let outcome = read(&grid, &gateway, block.address);
+                assert!(matches!(outcome, Ok(_) | Err(Error::Unavailable(_))), "case {case}: {outcome:?}");
+                grid.wait(Duration::from_millis(100));
+            }
+        };
+        delay(&grid);
+        grid.revive(&away);
+        while !away.iter().all(|node| grid.ask(node, &Probe::default()).is_ok()) {
+            grid.wait(Duration::from_millis(1));
+        }
+        assert_is_not_called_lost(20);
+        grid.calm();
+        assert_is_not_called_lost(50);
+        assert!(read(&grid, &gateway, block.address).is_ok(), "case {case}");
+    }
+}
+
+#[test]
+fn r20_a_block_is_still_called_lost_once_the_disks_that_have_come_back_have_not_made_it_whole() {
+    let (grid, block, away, gateway) = block_on_nodes_given_up();
+    grid.expect_losses(true);
+    grid.spoil(std::slice::from_ref(&gateway), "container", 0);
+    grid.revive(&away[..1]);
+    grid.add_node();
+    grid.wait(A_MINUTE);
+    let outcome = read(&grid, &gateway, block.address);
+    assert!(matches!(outcome, Err(Error::Lost(_))), "{outcome:?}");
 }

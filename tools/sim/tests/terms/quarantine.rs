@@ -315,10 +315,11 @@ fn r10_a_block_is_called_lost_only_once_the_map_or_the_log_has_that() {
         assert!(matches!(read(&grid, &peers[6], child.address), Err(Error::Unavailable(_))));
         assert!(!is_offered(&grid, &peers[7], child.address), "the leader needs no coordinator to heed it");
 
-        match is_recorded_by_the_log {
-            true => grid.let_go(),
-            false => grid.revive(&grid.coordinators()),
+        if is_recorded_by_the_log {
+            grid.let_go();
+            grid.wait(A_WHILE);
         }
+        grid.revive(&grid.coordinators());
         grid.wait(3 * A_WHILE);
         assert!(matches!(read(&grid, &peers[6], child.address), Err(Error::Lost(_))));
         grid.blackout();

@@ -47,6 +47,7 @@ fn node(number: u64, rack: u64, capacity_bytes: u64) -> NodeReport {
         served: Default::default(),
         pinged: Vec::new(),
         unnoted: Default::default(),
+        unswept: Vec::new(),
         governance: Default::default(),
     }
 }
