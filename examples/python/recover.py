@@ -22,7 +22,7 @@ import zstandard
 
 FORMAT_MD = pathlib.Path(__file__).parents[2] / "docs" / "format.md"
 SLOTS, COLUMNS = 12, 9
-# How the metadata begins of versions that are not simply a file.
+# How the metadata begins of untyped roots that are not simply a file.
 DELETE_MARKER, INCOMPLETE, DIRECTORY = b"gvo\x01\x01", b"incomplete ", b"gridvault directory "
 
 
@@ -197,7 +197,17 @@ def solve(columns):
     return b"".join(row[COLUMNS:] for row in matrix)
 
 
-Root = collections.namedtuple("Root", "key time_ms address bytes salt metadata")
+Root = collections.namedtuple("Root", "key time_ms address bytes salt kind is_complete")
+
+
+def kind_and_completeness(root: dict) -> tuple[str, bool]:
+    """Takes a root, or what a request retains. An untyped one has marks in place of facts."""
+    if facts := root.get("facts"):
+        return facts["kind"][0], facts["completeness"][0] == "Complete"
+    if root["metadata"].startswith(DELETE_MARKER):
+        return "DeleteMarker", True
+    is_directory = root["metadata"].removeprefix(INCOMPLETE).startswith(DIRECTORY)
+    return "Directory" if is_directory else "Stream", not root["metadata"].startswith(INCOMPLETE)
 
 
 class Grid:
@@ -225,8 +235,8 @@ class Grid:
             self.gather_run(disk.read(f"{chain}/run-{run['id']}"), run["directory_offset"])
         for record in (record for manifest in manifests for record in manifest["records"]):
             match record:
-                case "Root", {"request": {"key": key, "retain": {"receipt": top, "metadata": metadata}}, "stamp": stamp}:
-                    self.note_root(key, stamp["time_ms"], top["address"], top["subtree"]["bytes"], stamp["salt"], metadata)
+                case "Root" | "UntypedRoot", {"request": {"key": key, "retain": {"receipt": top} as kept}, "stamp": stamp}:
+                    self.note_root(kept, key, stamp["time_ms"], top["address"], top["subtree"]["bytes"], stamp["salt"])
                 case "Block" | "Healed", {"address": address, "location": location} as block:
                     self.note(address, location)
                     if "shape" in block:
@@ -249,11 +259,11 @@ class Grid:
         for page in directory["tables"]:
             body = next(frames(run, page["start"]), b"\0")
             root_rows = (row for table, row in decode("TablePage", body) if table == "Root")
-            for root in (row for kind, row in root_rows if kind == "Live"):
-                self.note_root(*(root[field] for field in Root._fields))
+            for root in (row for kind, row in root_rows if kind in ("Live", "UntypedLive")):
+                self.note_root(root, *(root[field] for field in Root._fields[:-2]))
 
-    def note_root(self, *fields):
-        if not (root := Root(*fields)).metadata.startswith(DELETE_MARKER):
+    def note_root(self, described, *fields):
+        if (root := Root(*fields, *kind_and_completeness(described))).kind != "DeleteMarker":
             self.roots.add(root)
 
     def note(self, address, location):
@@ -307,9 +317,9 @@ def main():
             # Under `python -u`, sys.stdout would drop whatever a short write leaves over.
             with open(sys.stdout.fileno(), "wb", closefd=False) as output:
                 output.writelines(grid.leaves(roots[0].address, roots[0].salt))
-            if any(root.metadata.removeprefix(INCOMPLETE).startswith(DIRECTORY) for root in roots):
+            if any(root.kind == "Directory" for root in roots):
                 print("that is a directory's stream; docs/directories.md says where its files lie", file=sys.stderr)
-            if all(root.metadata.startswith(INCOMPLETE) for root in roots):
+            if not any(root.is_complete for root in roots):
                 sys.exit("that backup lacks something that its writer could not read")
         case _:
             sys.exit(__doc__)

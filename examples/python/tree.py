@@ -30,8 +30,6 @@ MAX_ADDRESSES = 4096
 TIMEOUT_SECONDS = 120
 # Errors that a retry would only repeat. After any other code, the same request is sent again.
 FINAL = {"INVALID_ARGUMENT", "OUT_OF_RANGE", "NOT_FOUND", "PERMISSION_DENIED", "FAILED_PRECONDITION", "ABORTED", "DATA_LOSS"}
-# How the metadata begins of versions that are not simply a file.
-DELETE_MARKER, INCOMPLETE, DIRECTORY = b"gvo\x01\x01", b"incomplete ", b"gridvault directory "
 
 
 class Grid:
@@ -221,14 +219,14 @@ class Backup:
 
 
 def get(grid, root):
-    if root.metadata.startswith(DELETE_MARKER):
+    if root.facts.kind == api.KIND_DELETE_MARKER:
         sys.exit(f"{root.key} has been deleted")
-    if root.metadata.removeprefix(INCOMPLETE).startswith(DIRECTORY):
+    if root.facts.kind == api.KIND_DIRECTORY:
         sys.exit(f"{root.key} is a directory; `gridvault restore` restores it")
     # Under `python -u`, sys.stdout would drop whatever a short write leaves over.
     with open(sys.stdout.fileno(), "wb", closefd=False) as output:
         output.writelines(grid.leaves(root.salt, [root.address]))
-    if root.metadata.startswith(INCOMPLETE):
+    if root.facts.incomplete:
         sys.exit(f"{root.key} lacks something that its writer could not read")
 
 

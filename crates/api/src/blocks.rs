@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use gridvault_block::{Address, BadBlock, Block, Child, Compressed, Domain, Epoch, Receipt, Salt, Verified};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Key, ListRequest, Listing, Result, Root, RootRequest, Version};
+use crate::{Error, Key, ListRequest, Listing, Result, Root, RootRequest, SignedTime, Version};
 
 /// The most addresses, receipts or blocks in one request.
 pub const MAX_ADDRESSES: usize = 4096;
@@ -146,9 +146,8 @@ pub trait BlockApi: Send + Sync + 'static {
         }
     }
 
-    /// Returns the time by which the locks of `key` are judged, in milliseconds since 1970. No four clocks can move it,
-    /// and asking writes nothing.
-    async fn time_ms(&self, _key: Key) -> Result<u64> {
+    /// Returns the time by which the locks of `key` are judged. No four clocks can move it, and asking writes nothing.
+    async fn time(&self, _key: Key) -> Result<SignedTime> {
         Err(Error::Invalid("this gateway does not tell the time".into()))
     }
 

@@ -11,11 +11,12 @@ mod admin;
 mod audit_event;
 mod blocks;
 mod error;
+mod facts;
+pub mod marks;
 mod root;
 mod status;
 mod stems;
 mod token;
-mod write_order;
 
 pub use access::{DEFAULT_DOMAIN, Gate, Grant, OpenGate, Role, Serial};
 pub use admin::{AdminApi, AdminCommand, AdminReply, DomainInfo, ForgetCost, Preview, Setting};
@@ -26,10 +27,11 @@ pub use blocks::{
     ReadIntent, Reserve, SMALL_WRITE_BYTES, StoredBlock, TRANSFER_TIMEOUT, WriteIntent,
 };
 pub use error::{Error, Result};
+pub use facts::{Completeness, Facts, Kind, Origin, Seal, SignedTime, VersionId, WriteOrder};
 pub use root::{
-    Amendment, Condition, DELETE_MARKER, Deletion, INCOMPLETE_MARKER, Key, LAST_TIME_MS, ListRequest, Listing, Lock,
-    MAX_KEY_BYTES, MAX_LISTED, MAX_LISTING_BYTES, MAX_METADATA_BYTES, RESERVED_KEYS, RequestId, Retention, Root,
-    RootRequest, Until, Version, is_under, rfc3339,
+    Amendment, Condition, Deletion, Key, LAST_TIME_MS, ListRequest, Listing, Lock, MAX_KEY_BYTES, MAX_LISTED,
+    MAX_LISTING_BYTES, MAX_METADATA_BYTES, RESERVED_KEYS, RequestId, Retention, Root, RootRequest, Until, Version,
+    is_under, rfc3339,
 };
 pub use status::{
     CollectionStatus, Health, Margin, NodeStatus, Obstacle, Planned, RegistryFault, Status, SupernodeStatus,
@@ -37,7 +39,6 @@ pub use status::{
 };
 pub use stems::Stems;
 pub use token::{Issued, NewToken, Secret, Token, TokenKey};
-pub use write_order::WriteOrder;
 
 /// Everything that a gateway serves: the block API and the admin API.
 pub trait Gateway: BlockApi + AdminApi {}

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use gridvault_block::{Address, Domain, Epoch, Receipt, Salt};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Serial, WriteOrder};
+use crate::{Completeness, Error, Facts, Kind, Serial, SignedTime, VersionId, marks};
 
 pub const MAX_KEY_BYTES: usize = 2048;
 /// The limit on a root's metadata, and also on its annotation.
@@ -24,18 +24,6 @@ pub const MAX_LISTING_BYTES: usize = 512 << 10;
 /// Keys with this prefix hold the records of services such as the S3 endpoint. Only an administrator, or a token whose
 /// own prefix begins with it, may write them.
 pub const RESERVED_KEYS: &str = ".gridvault/";
-
-/// A version whose metadata begins with these bytes is an S3 delete marker: clients treat its key as deleted. A marker
-/// hides the earlier versions, so writing one needs the permission to delete.
-pub const DELETE_MARKER: &[u8] = b"gvo\x01\x01";
-/// How the metadata of every S3 object begins, and how that of one whose id is its version's number does. Any other says
-/// that it has replaced older versions, so writing it on top of some needs the permission to delete.
-const S3_OBJECT: &[u8] = b"gvo\x01";
-const NUMBERED_S3_OBJECT: &[u8] = b"gvo\x01\0\0";
-
-/// A version whose metadata begins with this lacks something that its writer could not read. Retention never lets such
-/// a version take the place of a complete one.
-pub const INCOMPLETE_MARKER: &[u8] = b"incomplete ";
 
 /// The name of a backup: 1 to [`MAX_KEY_BYTES`] bytes of UTF-8, without NUL.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -115,12 +103,16 @@ impl fmt::Display for Version {
 pub struct Root {
     pub key: Key,
     pub version: Version,
+    pub id: VersionId,
     pub address: Address,
     /// The total size of the data in the tree's leaves.
     pub bytes: u64,
     /// When the leader accepted the root, in milliseconds since 1970. Use it to compare different keys only: the
     /// versions of one key are ordered by `version`, whatever the clocks say.
     pub time_ms: u64,
+    /// When the backup began by the grid's clocks, if its writer proved that with a [`SignedTime`]. Otherwise `time_ms`.
+    pub began_ms: u64,
+    pub facts: Facts,
     /// Opaque bytes from the writer, such as how to restore the backup. They can never be changed.
     pub metadata: Bytes,
     /// Opaque bytes that an [`Amendment`] can set later, such as S3's tags. No restore depends on them.
@@ -131,6 +123,8 @@ pub struct Root {
     pub salt: Salt,
     /// The token that wrote the root.
     pub token: Serial,
+    /// Whether that token may have been one that can add versions, but not delete them.
+    pub by_append: bool,
     /// Nobody can delete the version before this time, in milliseconds since 1970. Zero if it has never been locked.
     pub locked_until_ms: u64,
     /// Like `locked_until_ms`, except that an administrator can change or lift a hold with an [`Amendment`].
@@ -138,33 +132,44 @@ pub struct Root {
 }
 
 impl Root {
-    /// See [`INCOMPLETE_MARKER`].
+    /// A root whose other fields are all zero or empty, for the caller to fill in.
+    pub fn blank(key: Key) -> Self {
+        Self {
+            key,
+            version: Version(0),
+            id: VersionId::default(),
+            address: Address([0; 32]),
+            bytes: 0,
+            time_ms: 0,
+            began_ms: 0,
+            facts: Facts::default(),
+            metadata: Bytes::new(),
+            annotation: Bytes::new(),
+            domain: Domain::default(),
+            salt: Salt::default(),
+            token: Serial(0),
+            by_append: false,
+            locked_until_ms: 0,
+            held_until_ms: 0,
+        }
+    }
+
     pub fn is_incomplete(&self) -> bool {
-        self.metadata.starts_with(INCOMPLETE_MARKER)
+        self.facts.completeness != Completeness::Complete
     }
 
-    /// See [`DELETE_MARKER`].
     pub fn is_delete_marker(&self) -> bool {
-        self.metadata.starts_with(DELETE_MARKER)
-    }
-
-    /// What the writer says of the content: the metadata without its [`WriteOrder`].
-    pub fn description(&self) -> &[u8] {
-        WriteOrder::split(&self.metadata).0
-    }
-
-    pub fn write_order(&self) -> Option<WriteOrder> {
-        WriteOrder::split(&self.metadata).1
+        self.facts.kind == Kind::DeleteMarker
     }
 
     /// The total length of the key, the metadata and the annotation. The other fields have a fixed size.
     pub fn variable_bytes(&self) -> usize {
-        self.key.0.len() + self.metadata.len() + self.annotation.len()
+        self.key.0.len() + marks::marked_bytes(&self.facts, &self.metadata) + self.annotation.len()
     }
 
     /// The approximate size of the root in a listing.
     pub fn listed_bytes(&self) -> usize {
-        128 + self.variable_bytes()
+        192 + self.variable_bytes()
     }
 
     pub fn is_locked(&self, now_ms: u64) -> bool {
@@ -228,14 +233,23 @@ impl RootRequest {
 
     /// Whether it deletes versions, or writes one for which S3 would hide or overlook them.
     pub fn displaces_versions(&self) -> bool {
-        let begins_with = |start| self.retain.as_ref().is_some_and(|retention| retention.metadata.starts_with(start));
-        let is_null = begins_with(S3_OBJECT) && !begins_with(NUMBERED_S3_OBJECT);
-        self.delete.is_some() || begins_with(DELETE_MARKER) || is_null && self.only_if != Some(Condition::Absent)
+        let hides = self.retain.as_ref().is_some_and(|retention| match retention.facts.kind {
+            Kind::DeleteMarker => true,
+            Kind::NullObject => self.only_if != Some(Condition::Absent),
+            Kind::Stream | Kind::Directory | Kind::Object => false,
+        });
+        hides || self.delete.is_some()
+    }
+
+    /// The id of the version that this request makes, if `token` sends it. A writer knows it before it sends.
+    pub fn version_id(&self, token: Serial) -> VersionId {
+        let parts = [&self.id.0[..], &self.epoch.0.to_le_bytes(), &token.0.to_le_bytes(), self.key.0.as_bytes()];
+        VersionId::from_parts("gridvault version id", &parts)
     }
 
     /// The total length of the key, the metadata and the annotations. The other fields have a fixed size.
     pub fn variable_bytes(&self) -> usize {
-        let retained = self.retain.as_ref().map_or(0, |retention| retention.metadata.len());
+        let retained = self.retain.as_ref().map_or(0, Retention::metadata_bytes);
         let amended = self.amend.as_ref().map_or(0, |amendment| amendment.was.len() + amendment.annotation.len());
         self.key.0.len() + retained + amended
     }
@@ -305,8 +319,29 @@ impl Condition {
 pub struct Retention {
     /// The receipt for the top block of the tree.
     pub receipt: Receipt,
-    /// Opaque bytes that are returned with the root. At most [`MAX_METADATA_BYTES`].
+    pub facts: Facts,
+    /// Opaque bytes that are returned with the root.
     pub metadata: Bytes,
+    /// What [`crate::BlockApi::time`] told this token about this key when the backup began.
+    pub began: Option<SignedTime>,
+}
+
+impl Retention {
+    /// A complete stream without metadata.
+    pub fn of(receipt: Receipt) -> Self {
+        Self { receipt, facts: Facts::default(), metadata: Bytes::new(), began: None }
+    }
+
+    /// What a writer means who states no facts, and may have put marks into the metadata.
+    pub fn from_marks(receipt: Receipt, marked: Bytes) -> Self {
+        let (facts, metadata) = marks::unmark(marked);
+        Self { facts, metadata, ..Self::of(receipt) }
+    }
+
+    /// The length that [`MAX_METADATA_BYTES`] limits.
+    pub fn metadata_bytes(&self) -> usize {
+        marks::marked_bytes(&self.facts, &self.metadata)
+    }
 }
 
 /// A retention lock. While it lasts, a request that would delete its version is refused as a whole, whoever sends it.

@@ -152,12 +152,12 @@ fn is_good(root: &Root, has_several_keys: bool) -> bool {
 /// For each backup of a sorted series, how many of those that `count` were written after it, whatever their dates say.
 fn surely_newer(series: &[Root], counts: impl Fn(&Root) -> bool) -> Vec<usize> {
     let mut epochs: Vec<_> =
-        series.iter().filter(|it| counts(it)).filter_map(|it| Some(it.write_order()?.epoch)).collect();
+        series.iter().filter(|it| counts(it)).filter_map(|it| Some(it.facts.order?.epoch)).collect();
     epochs.sort();
     let (mut of_key, mut of_boot, mut newer) = (BTreeMap::new(), BTreeMap::new(), vec![0; series.len()]);
     for (place, root) in series.iter().enumerate().rev() {
         let pass = |passed: &mut usize| std::mem::replace(passed, *passed + usize::from(counts(root)));
-        let by_order = root.write_order().map_or(0, |WriteOrder { epoch, boot, .. }| {
+        let by_order = root.facts.order.map_or(0, |WriteOrder { epoch, boot, .. }| {
             let in_its_epoch = if boot == 0 { 0 } else { pass(of_boot.entry((boot, epoch)).or_default()) };
             in_its_epoch + epochs.len() - epochs.partition_point(|&other| other <= epoch)
         });
@@ -169,8 +169,8 @@ fn surely_newer(series: &[Root], counts: impl Fn(&Root) -> bool) -> Vec<usize> {
 /// Sorts by ever better evidence: dates, then epochs, then each machine's uptime, and last each key's versions.
 fn sort_as_written(series: &mut [Root]) {
     series.sort_by_key(|root| root.time_ms);
-    sort_within(series, |root| root.write_order().map(|order| ((), order.epoch.0)));
-    sort_within(series, |root| root.write_order().filter(|it| it.boot != 0).map(|it| (it.boot, it.uptime_ms)));
+    sort_within(series, |root| root.facts.order.map(|order| ((), order.epoch.0)));
+    sort_within(series, |root| root.facts.order.filter(|it| it.boot != 0).map(|it| (it.boot, it.uptime_ms)));
     sort_within(series, |root| Some((root.key.clone(), root.version.0)));
 }
 
@@ -196,8 +196,8 @@ fn date(root: &Root) -> Date {
 
 #[cfg(test)]
 mod tests {
-    use gridvault_api::{DELETE_MARKER, INCOMPLETE_MARKER, Version};
-    use gridvault_block::{Address, Epoch};
+    use gridvault_api::{Completeness, Facts, Kind, Version};
+    use gridvault_block::Epoch;
 
     use super::*;
 
@@ -210,36 +210,19 @@ mod tests {
     }
 
     fn kept_if_incomplete(policy: Policy, hours: impl IntoIterator<Item = u64>, incomplete: &[u64]) -> Vec<u64> {
-        kept_if_marked(policy, hours, INCOMPLETE_MARKER, incomplete)
+        kept_if_marked(policy, hours, Facts { completeness: Completeness::Incomplete, ..Facts::default() }, incomplete)
     }
 
-    fn kept_if_marked(
-        policy: Policy,
-        hours: impl IntoIterator<Item = u64>,
-        mark: &'static [u8],
-        marked: &[u64],
-    ) -> Vec<u64> {
-        let metadata = |hour| if marked.contains(&hour) { mark.into() } else { Default::default() };
-        let series: Vec<_> = hours.into_iter().map(|hour| Root { metadata: metadata(hour), ..root(hour) }).collect();
+    fn kept_if_marked(policy: Policy, hours: impl IntoIterator<Item = u64>, mark: Facts, marked: &[u64]) -> Vec<u64> {
+        let facts = |hour| if marked.contains(&hour) { mark.clone() } else { Default::default() };
+        let series: Vec<_> = hours.into_iter().map(|hour| Root { facts: facts(hour), ..root(hour) }).collect();
         let judged = series.iter().zip(policy.reasons(&series, false, |_| false));
         judged.filter(|(_, reasons)| !reasons.is_empty()).map(|(root, _)| root.version.0).collect()
     }
 
     fn root(hour: u64) -> Root {
-        Root {
-            domain: Default::default(),
-            salt: Default::default(),
-            token: Default::default(),
-            locked_until_ms: 0,
-            held_until_ms: 0,
-            annotation: Default::default(),
-            key: "ledger".parse().unwrap(),
-            version: Version(hour),
-            address: Address([0; 32]),
-            bytes: 0,
-            time_ms: START_MS.saturating_add(hour.saturating_mul(3_600_000)),
-            metadata: Default::default(),
-        }
+        let time_ms = START_MS.saturating_add(hour.saturating_mul(3_600_000));
+        Root { version: Version(hour), time_ms, began_ms: time_ms, ..Root::blank("ledger".parse().unwrap()) }
     }
 
     /// Backups are made on nights 0 to 29, and one is dated `error` days late. Returns the nights that are kept.
@@ -259,7 +242,7 @@ mod tests {
     fn a_wrong_date_never_pushes_another_backup_out() {
         fn own_key(night: u64, root: &mut Root, epoch: u64, boot: u64) {
             root.key = format!("ledger/{}", night * 7 % 30).parse().unwrap();
-            root.metadata = WriteOrder { epoch: Epoch(epoch), boot, uptime_ms: night }.encode().into();
+            root.facts.order = Some(WriteOrder { epoch: Epoch(epoch), boot, uptime_ms: night });
         }
         let writers: [fn(u64, &mut Root); 3] =
             [|_, _| {}, |night, root| own_key(night, root, 1, 1), |night, root| own_key(night, root, night, night)];
@@ -295,9 +278,9 @@ mod tests {
     /// `--keep-last 2` keeps, with and without trust in dates.
     fn kept_places(backups: &[Written]) -> [Vec<u64>; 2] {
         let backup = |(&(hour, order), place): (&Written, u64)| {
-            let order = order.map(|(epoch, boot)| WriteOrder { epoch: Epoch(epoch), boot, uptime_ms: place }.encode());
-            let (key, metadata) = (format!("ledger/{place}").parse().unwrap(), order.unwrap_or_default().into());
-            Root { key, metadata, version: Version(place), bytes: 1, ..root(hour) }
+            let order = order.map(|(epoch, boot)| WriteOrder { epoch: Epoch(epoch), boot, uptime_ms: place });
+            let (key, facts) = (format!("ledger/{place}").parse().unwrap(), Facts { order, ..Facts::default() });
+            Root { key, facts, version: Version(place), bytes: 1, ..root(hour) }
         };
         let (mut series, policy) =
             (Vec::from_iter(backups.iter().zip(0..).map(backup)), Policy { last: 2, ..Policy::default() });
@@ -350,7 +333,10 @@ mod tests {
 
     #[test]
     fn a_delete_marker_never_takes_the_place_of_a_backup() {
-        assert_eq!(kept_if_marked(Policy { last: 1, ..Policy::default() }, 0..4, DELETE_MARKER, &[2, 3]), [1, 3]);
+        assert_eq!(
+            kept_if_marked(Policy { last: 1, ..Policy::default() }, 0..4, Facts::of(Kind::DeleteMarker), &[2, 3]),
+            [1, 3]
+        );
     }
 
     #[test]

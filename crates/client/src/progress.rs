@@ -11,6 +11,8 @@ pub struct Progress {
     pub(crate) sent: Counter,
     /// Whether the source has yielded a [`Piece::Omission`](crate::Piece::Omission).
     pub(crate) has_omissions: AtomicBool,
+    /// Whether it has yielded a [`Piece::NoFiles`](crate::Piece::NoFiles).
+    pub(crate) has_no_files: AtomicBool,
 }
 
 impl Progress {

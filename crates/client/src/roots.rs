@@ -5,7 +5,7 @@ use std::{convert::Infallible, future::ready, pin::pin};
 use futures::{Stream, TryFutureExt, TryStreamExt, stream};
 use gridvault_api::{
     self as api, Amendment, Condition, Deletion, Key, ListRequest, Listing, Lock, RequestId, Retention, Root,
-    RootRequest, Until, Version,
+    RootRequest, SignedTime, Until, Version,
 };
 use gridvault_block::{Address, Epoch, Receipt};
 use serde::{Deserialize, Serialize};
@@ -108,7 +108,12 @@ impl Client {
 
     /// The time by which the locks of `key` are judged, in milliseconds since 1970.
     pub async fn time_ms(&self, key: &Key) -> Result<u64> {
-        Session::new(self).call(|gateway| async move { gateway.time_ms(key.clone()).await }).await
+        Ok(self.time(key).await?.time_ms)
+    }
+
+    /// That time as the grid has signed it, for [`crate::PutOptions::began`].
+    pub async fn time(&self, key: &Key) -> Result<SignedTime> {
+        Session::new(self).call(|gateway| async move { gateway.time(key.clone()).await }).await
     }
 
     /// The backups that a new version of `key` may build on, the likeliest first.

@@ -191,7 +191,7 @@ impl Backup<'_> {
             };
             Some((stream::iter(pieces), receiver))
         });
-        let options = PutOptions { metadata, ..self.options.put.clone() };
+        let options = PutOptions { kind: gridvault_api::Kind::Directory, metadata, ..self.options.put.clone() };
         let putting = self.client.put_pieces(self.key, pieces.flatten(), options);
         match join(putting, blocking(move || source.run(scanned, reused))).await {
             (Err(gridvault_client::Error::Input(_)), Err(cause)) => Err(cause),

@@ -1,11 +1,11 @@
 //! The layout of a directory backup's stream: file data, entries, places, missing files, and a footer.
 
-use gridvault_api::{INCOMPLETE_MARKER, Root};
+use gridvault_api::{Kind, Root};
 use gridvault_client::{Client, Piece};
 
 use crate::{Encoded, Error, Result};
 
-/// The start of the root metadata that marks a backup as a directory. The number is the format's version.
+/// The start of the root metadata of a directory's backup. The number is the format's version.
 pub const MARK: &[u8] = b"gridvault directory 1";
 const FOOTER_BYTES: u64 = 16;
 /// How much of the end of the stream is read first. It holds the whole catalog for about a thousand files.
@@ -23,19 +23,21 @@ pub fn is_directory(root: &Root) -> bool {
 /// Whether `root` is a directory's backup from which no file could be restored, as when its mounts had failed.
 pub async fn is_hollow(client: &Client, root: &Root) -> Result<bool> {
     use gridvault_client::Error::{Broken, NotAStream};
+    if let Some(has_files) = root.facts.has_files {
+        return Ok(!has_files);
+    }
     if !is_directory(root) || root.bytes > MAX_HOLLOW_BYTES {
         return Ok(false);
     }
     match Encoded::fetch(client, root).await {
-        Ok(encoded) => Ok(encoded.entries().map_while(Result::ok).all(|entry| entry.is_directory())),
+        Ok(encoded) => Ok(!encoded.has_files()),
         Err(Error::Malformed(_) | Error::Grid(Broken(_) | NotAStream)) => Ok(true),
         Err(error) => Err(error),
     }
 }
 
 pub(crate) fn after_mark(root: &Root) -> Option<&[u8]> {
-    let description = root.description();
-    description.strip_prefix(INCOMPLETE_MARKER).unwrap_or(description).strip_prefix(MARK)
+    root.metadata.strip_prefix(MARK).filter(|_| root.facts.kind == Kind::Directory)
 }
 
 impl Encoded {
@@ -50,11 +52,19 @@ impl Encoded {
         }
     }
 
+    fn has_files(&self) -> bool {
+        self.entries().map_while(Result::ok).any(|entry| !entry.is_directory())
+    }
+
     /// The part of the stream that follows the files' data.
     pub fn into_pieces(self) -> Vec<Piece> {
+        let no_files = (!self.has_files()).then_some(Piece::NoFiles);
         let Self { entries, mut places, contents_bytes } = self;
         places.extend([contents_bytes, contents_bytes + entries.len() as u64].map(u64::to_le_bytes).as_flattened());
-        vec![Piece::Cut, Piece::Data(entries.into()), Piece::Cut, Piece::Data(places.into())]
+        no_files
+            .into_iter()
+            .chain([Piece::Cut, Piece::Data(entries.into()), Piece::Cut, Piece::Data(places.into())])
+            .collect()
     }
 
     pub async fn fetch(client: &Client, root: &Root) -> Result<Self> {

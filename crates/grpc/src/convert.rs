@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gridvault_api::{
     Amendment, Condition, Deletion, Error, GridInfo, ListRequest, Listing, Lock, NewBlock, Placement, RequestId,
-    Result, Retention, Root, RootRequest, Serial, StoredBlock, Until, Version,
+    Result, RootRequest, StoredBlock, Until, Version,
 };
 use gridvault_block::{Address, Block, Child, Codec, Compressed, Domain, Epoch, Receipt, Salt, Subtree};
 use serde::{Serialize, de::DeserializeOwned};
@@ -213,58 +213,6 @@ impl Wire for GridInfo {
     }
 }
 
-impl Wire for Root {
-    type Message = proto::Root;
-
-    fn encode(self) -> proto::Root {
-        proto::Root {
-            key: self.key.to_string(),
-            version: self.version.0,
-            address: self.address.encode(),
-            subtree_bytes: self.bytes,
-            time_ms: self.time_ms,
-            metadata: self.metadata,
-            annotation: self.annotation,
-            domain: self.domain.0,
-            salt: self.salt.encode(),
-            token: self.token.0,
-            locked_until_ms: self.locked_until_ms,
-            held_until_ms: self.held_until_ms,
-        }
-    }
-
-    fn decode(root: proto::Root) -> Result<Self> {
-        Ok(Self {
-            key: root.key.try_into()?,
-            version: Version(root.version),
-            address: Wire::decode(root.address)?,
-            bytes: root.subtree_bytes,
-            time_ms: root.time_ms,
-            metadata: root.metadata,
-            annotation: root.annotation,
-            domain: Domain(root.domain),
-            salt: Wire::decode(root.salt)?,
-            token: Serial(root.token),
-            locked_until_ms: root.locked_until_ms,
-            held_until_ms: root.held_until_ms,
-        })
-    }
-}
-
-impl Wire for Retention {
-    type Message = proto::Retention;
-
-    fn encode(self) -> proto::Retention {
-        proto::Retention { receipt: Some(self.receipt.encode()), metadata: self.metadata }
-    }
-
-    fn decode(retention: proto::Retention) -> Result<Self> {
-        // Copied, since a root lives long, and a slice would keep the whole of the request's buffer alive with it.
-        let metadata = Bytes::copy_from_slice(&retention.metadata);
-        Ok(Self { receipt: required(retention.receipt, "a retention's receipt")?, metadata })
-    }
-}
-
 impl Wire for Lock {
     type Message = proto::Lock;
 
@@ -399,7 +347,7 @@ pub fn from_document<T: DeserializeOwned>(document: &proto::Document) -> Result<
     serde_json::from_str(&document.json).map_err(|error| Error::Invalid(format!("the document is malformed: {error}")))
 }
 
-fn exactly<const N: usize>(bytes: &[u8], what: &str) -> Result<[u8; N]> {
+pub(crate) fn exactly<const N: usize>(bytes: &[u8], what: &str) -> Result<[u8; N]> {
     bytes.try_into().map_err(|_| Error::Invalid(format!("{what} has {N} bytes, not {}", bytes.len())))
 }
 

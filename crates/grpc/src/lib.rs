@@ -15,6 +15,7 @@ mod header_table;
 mod intake;
 mod postponing;
 mod remote;
+mod roots;
 mod server;
 mod services;
 mod socket;

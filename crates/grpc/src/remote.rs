@@ -11,7 +11,8 @@ use std::{
 use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, GridInfo, Key, LinkCounts, ListRequest,
-    Listing, NewBlock, Pace, ReadIntent, Result, Root, RootRequest, Status, StoredBlock, Version, WriteIntent,
+    Listing, NewBlock, Pace, ReadIntent, Result, Root, RootRequest, SignedTime, Status, StoredBlock, Version,
+    WriteIntent,
 };
 use gridvault_block::{Address, Block, Child, Epoch, Receipt};
 use hyper::{Uri, http::uri::Authority};
@@ -242,8 +243,8 @@ impl BlockApi for Remote {
         Wire::decode(self.reply(self.blocks().await?.bases(request).await)?.roots)
     }
 
-    async fn time_ms(&self, key: Key) -> Result<u64> {
-        Ok(self.reply(self.blocks().await?.time(proto::TimeRequest { key: key.to_string() }).await)?.time_ms)
+    async fn time(&self, key: Key) -> Result<SignedTime> {
+        Wire::decode(self.reply(self.blocks().await?.time(proto::TimeRequest { key: key.to_string() }).await)?)
     }
 
     async fn list(&self, request: ListRequest) -> Result<Listing> {

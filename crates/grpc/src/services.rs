@@ -161,7 +161,7 @@ impl Blocks for Services {
 
     async fn time(&self, request: Request<TimeRequest>) -> Reply<TimeReply> {
         let key = request.into_inner().key.try_into();
-        reply(async { Ok(TimeReply { time_ms: self.0.time_ms(key?).await? }) }).await
+        reply(async { Ok(self.0.time(key?).await?.encode()) }).await
     }
 
     type PulseStream = BoxStream<'static, Result<PulseReply, Status>>;

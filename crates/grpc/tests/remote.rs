@@ -11,7 +11,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use gridvault_api::{IsAwaited, Pace, *};
+use gridvault_api::{Completeness, Facts, IsAwaited, Kind, Pace, SignedTime, WriteOrder, *};
 use gridvault_block::{Address, Block, Child, Compressed, Domain, Epoch, Receipt, Salt, Subtree};
 use gridvault_grpc::{Remote, Traffic, proto};
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -50,6 +50,11 @@ fn receipt(address: Address) -> Receipt {
     Receipt { address, domain: Domain(u32::MAX), subtree, epoch: Epoch(u64::MAX - 1), mac: [9; 16] }
 }
 
+fn facts() -> Facts {
+    let order = Some(WriteOrder { epoch: Epoch(1), boot: 2, uptime_ms: 3 });
+    Facts { completeness: Completeness::Incomplete, has_files: Some(false), order, ..Facts::of(Kind::Directory) }
+}
+
 fn root_telling(key: Key, question: impl std::fmt::Debug) -> Root {
     let metadata = format!("{question:?}").into();
     Root {
@@ -58,6 +63,10 @@ fn root_telling(key: Key, question: impl std::fmt::Debug) -> Root {
         version: Version(1),
         bytes: 2,
         time_ms: 3,
+        id: gridvault_api::VersionId([8; 16]),
+        began_ms: 1,
+        by_append: true,
+        facts: facts(),
         metadata,
         domain: Domain(4),
         salt: Salt([4; 16]),
@@ -264,7 +273,9 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
     same!(postpone(Epoch(7)));
     same!(read(addresses));
     for delete in [None, Some(Deletion::Only(Version(0))), Some(Deletion::Through(Version(4)))] {
-        for retain in [None, Some(Retention { receipt: receipt(addresses[2]), metadata: "note".into() })] {
+        let began = Some(SignedTime { time_ms: 1, mac: [2; 16] });
+        let typed = Retention { receipt: receipt(addresses[2]), facts: facts(), metadata: "note".into(), began };
+        for retain in [None, Some(Retention::of(receipt(addresses[2]))), Some(typed)] {
             let annotated = Condition::Annotated { newest: Version(4), version: Version(3), hash: [5; 32] };
             for only_if in [None, Some(Condition::Absent), Some(Condition::Newest(Version(4))), Some(annotated)] {
                 let (id, retain) = (RequestId([3; 16]), retain.clone());

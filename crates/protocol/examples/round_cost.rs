@@ -94,7 +94,7 @@ impl Grid {
         let receipt = ReceiptKey([0; 32]).sign(top, Domain::SHARED, Subtree { height: 2, bytes: 0 }, epoch);
         let key = format!("backup-{backup}").parse().expect("a valid key");
         let request = RootRequest {
-            retain: Some(Retention { receipt, metadata: Default::default() }),
+            retain: Some(Retention::of(receipt)),
             delete: Some(Deletion::Through(Version(night))),
             ..RootRequest::blank(RequestId(u128::from(night).to_le_bytes()), epoch, key)
         };

@@ -18,6 +18,7 @@ use crate::{
     map::{DiskId, Holder, Position, Term},
     prefix::Prefix,
     state::Hint,
+    untyped::UntypedRequest,
 };
 
 /// The most blocks in one container. This bounds the messages that list a container's blocks.
@@ -116,8 +117,8 @@ pub enum Record {
     Touch { address: Address, oldest_receipt: Option<Epoch> },
     /// The next block starts a new container.
     CloseContainer,
-    /// Writes, amends or deletes versions of a key.
-    Root { request: Box<RootRequest>, stamp: Stamp },
+    /// [`Self::Root`] as disk formats 5 to 9 have it.
+    UntypedRoot { request: Box<UntypedRequest>, stamp: Stamp },
     /// Creates a token, if its name is free or belongs to the token with the serial number `revoked`.
     Issue { token: Box<NewToken>, revoked: Option<Serial>, audit_event: Box<AuditEvent> },
     /// Adds admin commands that the coordinator has accepted to the audit log.
@@ -148,6 +149,8 @@ pub enum Record {
     /// These unconfirmed copies could not be read after more than three of their holders had been given up. They count
     /// as lost, until the `witnesses` show that the batch never reached nine slots (R6).
     PresumedLost { copies: Vec<(Address, Location)>, witnesses: Witnesses },
+    /// Writes, amends or deletes versions of a key.
+    Root { request: Box<RootRequest>, stamp: Stamp },
 }
 
 /// All the disks that may have had fragments of a block, each with its slot.
@@ -156,7 +159,7 @@ pub type Witnesses = Arc<[(u8, DiskId)]>;
 impl Record {
     /// Whether the record may change what a lookup or a listing finds.
     pub fn bears_on_lookups(&self) -> bool {
-        matches!(self, Self::Root { .. } | Self::Issue { .. } | Self::FreeTokens { .. })
+        matches!(self, Self::Root { .. } | Self::UntypedRoot { .. } | Self::Issue { .. } | Self::FreeTokens { .. })
     }
 }
 

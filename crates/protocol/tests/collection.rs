@@ -227,7 +227,7 @@ impl<'a> Grid<'a> {
         let retain = top.map(|(top, epoch)| {
             let address = self.world.addresses[top];
             let receipt = Receipt { address, domain: Domain::SHARED, subtree: SUBTREE, epoch, mac: [0; 16] };
-            Retention { receipt, metadata: Default::default() }
+            Retention::of(receipt)
         });
         self.serial += 1;
         let id = RequestId(u128::from(self.serial).to_le_bytes());

@@ -150,7 +150,7 @@ impl Caller {
     /// A change that stores `record` as the metadata of a root with no data.
     pub async fn record_change(&self, key: &Key, record: &(impl Record + Sync)) -> S3Result<Change> {
         let (metadata, receipt) = (record.encode()?, self.records_client.store(key, stream::empty()).await.s3()?);
-        Ok(Change { retain: Some(Retention { receipt, metadata }), ..Change::default() })
+        Ok(Change { retain: Some(Retention { metadata, ..Retention::of(receipt) }), ..Change::default() })
     }
 }
 

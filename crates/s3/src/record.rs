@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use gridvault_api::{LAST_TIME_MS, MAX_METADATA_BYTES, Root};
+use gridvault_api::{Facts, LAST_TIME_MS, MAX_METADATA_BYTES, Root, marks};
 use s3s::{S3Error, S3Result, dto::Timestamp, s3_error};
 use serde::{Serialize, de::DeserializeOwned};
 use time::OffsetDateTime;
@@ -13,22 +13,21 @@ pub trait Record: Serialize + DeserializeOwned {
     const MAGIC: &[u8; 4];
 
     fn encode(&self) -> S3Result<Bytes> {
-        self.encode_before(&[])
+        self.encode_for(&Facts::default())
     }
 
-    fn encode_before(&self, trailer: &[u8]) -> S3Result<Bytes> {
-        let mut bytes = postcard::to_extend(self, Self::MAGIC.to_vec()).map_err(S3Error::internal_error)?;
-        bytes.extend(trailer);
-        match bytes.len() {
+    fn encode_for(&self, facts: &Facts) -> S3Result<Bytes> {
+        let bytes = postcard::to_extend(self, Self::MAGIC.to_vec()).map_err(S3Error::internal_error)?;
+        match marks::marked_bytes(facts, &bytes) {
             ..=MAX_METADATA_BYTES => Ok(bytes.into()),
             _ => Err(s3_error!(MetadataTooLarge, "headers and tags are over the limit of {MAX_METADATA_BYTES} bytes")),
         }
     }
 
-    /// `None` for a root that some other program wrote. A trailer is ignored rather than split off, since a record
-    /// without one may end in a user's bytes that look like it.
+    /// `None` for a root that some other program wrote. The marks are read too. They make a record count only in a root
+    /// of its kind, and an untyped one may end in a user's bytes that were taken for a write order.
     fn of(root: &Root) -> Option<Self> {
-        postcard::from_bytes(root.metadata.strip_prefix(Self::MAGIC)?).ok()
+        postcard::from_bytes(marks::mark(&root.facts, &root.metadata).0.strip_prefix(Self::MAGIC)?).ok()
     }
 }
 

@@ -11,6 +11,7 @@ use crate::errors::InS3Terms;
 /// Every page is requested from every node, so a shorter page would save little.
 const SHORTEST_PAGE: usize = 16;
 
+#[expect(clippy::large_enum_variant, reason = "nearly all entries are roots")]
 pub enum Entry {
     Root(Root),
     /// A common prefix: the start of some keys, up to and including the delimiter.

@@ -191,7 +191,7 @@ async fn change_if_unchanged(user: &User, key: &Key) -> Result<(), Error> {
     };
     let delete = newest.filter(|_| dice.chance(0.5)).map(Deletion::Only);
     let retain =
-        (delete.is_none() || dice.chance(0.5)).then(|| Retention { receipt, metadata: transcript.begin_backup(None) });
+        (delete.is_none() || dice.chance(0.5)).then(|| Retention::from_marks(receipt, transcript.begin_backup(None)));
     let change = Change { retain, delete, only_if: Some(Condition::still(newest)), ..Change::default() };
     user.client.change(key, change).await.map(drop)
 }

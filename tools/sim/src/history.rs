@@ -270,7 +270,6 @@ impl Model {
 
 #[cfg(test)]
 mod tests {
-    use gridvault_block::Address;
 
     use super::*;
 
@@ -294,20 +293,7 @@ mod tests {
     }
 
     fn get(began: Tick, found: Option<u64>) -> Operation {
-        let root = |version| Root {
-            key: crate::user::key("key"),
-            version: Version(version),
-            address: Address([0; 32]),
-            bytes: 0,
-            time_ms: 0,
-            metadata: Bytes::new(),
-            annotation: Bytes::new(),
-            domain: Domain::SHARED,
-            salt: Default::default(),
-            token: Grant::founder().serial,
-            locked_until_ms: 0,
-            held_until_ms: 0,
-        };
+        let root = |version| Root { version: Version(version), ..Root::blank(crate::user::key("key")) };
         operation(began, Some(began + 1), Action::LookUp { asked: None, found: found.map(root) })
     }
 

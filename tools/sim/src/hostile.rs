@@ -12,9 +12,9 @@ use std::{fmt::Debug, sync::Arc};
 use bytes::Bytes;
 use futures::future::join_all;
 use gridvault_api::{
-    AdminApi, AdminCommand, Amendment, BlockApi, Condition, DELETE_MARKER, Deletion, Error, Gateway, Grant, Key,
-    ListRequest, Lock, MAX_ADDRESSES, MAX_METADATA_BYTES, NewBlock, Pace, RequestId, Result, Retention, Role,
-    RootRequest, Serial, Token, Until, Version,
+    AdminApi, AdminCommand, Amendment, BlockApi, Condition, Deletion, Error, Gateway, Grant, Key, ListRequest, Lock,
+    MAX_ADDRESSES, MAX_METADATA_BYTES, NewBlock, Pace, RequestId, Result, Retention, Role, RootRequest, Serial, Token,
+    Until, Version,
 };
 use gridvault_block::{
     Address, Block, Child, Codec, Compressed, Domain, Epoch, Home, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Receipt,
@@ -162,7 +162,7 @@ async fn new_leaf(user: &User) -> Result<Receipt> {
 }
 
 async fn retention(user: &User, key: Key, receipt: Receipt, metadata: Bytes) -> Result<RootRequest> {
-    Ok(RootRequest { retain: Some(Retention { receipt, metadata }), ..blank_request(user, key).await? })
+    Ok(RootRequest { retain: Some(Retention::from_marks(receipt, metadata)), ..blank_request(user, key).await? })
 }
 
 /// The blocks of backups that are certainly live, in all domains.
@@ -187,7 +187,7 @@ async fn overreach(user: &User, own_key: Key) -> Result<()> {
     let (dice, receipt) = (&user.grid.world.dice, new_leaf(user).await?);
     let mut requests = Vec::new();
     if user.grant.role < Role::Write {
-        requests.push(retention(user, own_key, receipt, DELETE_MARKER.into()).await?);
+        requests.push(retention(user, own_key, receipt, "gvo\x01\x01".into()).await?);
     }
     requests.push(retention(user, key(".gridvault/s3"), receipt, Bytes::new()).await?);
     if let Some(root) = dice.pick(user.grid.transcript.certainly_live()) {

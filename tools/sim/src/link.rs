@@ -14,8 +14,8 @@ use std::{
 use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Gateway, Grant, GridInfo, Key,
-    LinkCounts, ListRequest, Listing, MAX_BASES, NewBlock, Pace, ReadIntent, Result, Role, Root, RootRequest, Status,
-    StoredBlock, Token, Version, WriteIntent,
+    LinkCounts, ListRequest, Listing, MAX_BASES, NewBlock, Pace, ReadIntent, Result, Role, Root, RootRequest,
+    SignedTime, Status, StoredBlock, Token, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Compressed, Domain, Epoch, Receipt};
 use tokio::time::{sleep, timeout};
@@ -308,10 +308,11 @@ impl BlockApi for Link {
         self.slow_link.as_ref().map(|link| link.counts()).or(self.grid.shape.replies_trickle.then_some(counts))
     }
 
-    async fn time_ms(&self, key: Key) -> Result<u64> {
-        self.call(self.needs(Role::Append), |link, gateway| async move {
-            link.judge("time_ms", None, gateway.time_ms(key).await)
-        })
+    async fn time(&self, key: Key) -> Result<SignedTime> {
+        self.call(
+            self.needs(Role::Append),
+            |link, gateway| async move { link.judge("time", None, gateway.time(key).await) },
+        )
         .await
     }
 

@@ -53,7 +53,7 @@ impl WideTree {
         if self.rooted {
             let id = RequestId(u128::from(dice.any()).to_le_bytes());
             let epoch = user.call(|link| async move { link.hello().await }).await?.epoch;
-            let retain = Some(Retention { receipt: top[0], metadata: user.grid.transcript.begin_backup(None) });
+            let retain = Some(Retention::from_marks(top[0], user.grid.transcript.begin_backup(None)));
             let request = &RootRequest { retain, ..RootRequest::blank(id, epoch, key("wide")) };
             user.call(|link| async move { link.write_root(request.clone()).await }).await?;
         }

@@ -229,7 +229,7 @@ pub async fn blank_request(user: &User, key: Key) -> api::Result<RootRequest> {
 
 /// Gives a tree that was made block by block a root, and reads it back. Returns the request.
 pub async fn retain(user: &User, key: Key, receipt: Receipt) -> api::Result<RootRequest> {
-    let retain = Some(Retention { receipt, metadata: user.grid.transcript.begin_backup(None) });
+    let retain = Some(Retention::from_marks(receipt, user.grid.transcript.begin_backup(None)));
     let request = &RootRequest { retain, ..blank_request(user, key).await? };
     if let Some(root) = user.call(|link| async move { link.write_root(request.clone()).await }).await? {
         drop(user.restore(&root).await);

@@ -77,7 +77,7 @@ fn a_root_request_whose_client_has_hung_up_is_not_sent_again() {
         let (peers, key) = (grid.peers(), format!("key-{id}").parse::<Key>().unwrap());
         let gateway = &peers[5];
         let blank = RootRequest::blank(RequestId([id; 16]), receipt.epoch, key.clone());
-        let request = RootRequest { retain: Some(Retention { receipt, metadata: Bytes::new() }), ..blank };
+        let request = RootRequest { retain: Some(Retention::of(receipt)), ..blank };
         grid.strike(&peers[..1], ProcessFault::Kill);
         let made = grid.call(gateway, async |gateway| gateway.write_root_while(request, &|| is_awaited).await);
         grid.calm();

@@ -22,7 +22,7 @@ fn send(grid: &SimGrid, request: &RootRequest) -> Result<Option<Root>, Error> {
 fn lock(grid: &SimGrid, name: &str) -> Root {
     let tree = grid.back_up(&format!("source of {name}"), &grid.data(1000));
     let receipt = grid.call(&grid.peers()[0], async |gateway| gateway.query(vec![tree.address]).await).unwrap()[0];
-    let retain = receipt.map(|receipt| Retention { receipt, metadata: Default::default() });
+    let retain = receipt.map(Retention::of);
     let (key, lock) = (name.parse().unwrap(), Some(Lock { version: None, until: Until::After(LENGTH) }));
     send(grid, &RootRequest { key, retain, lock, ..request(grid, &tree, 0) }).unwrap().unwrap()
 }
@@ -58,7 +58,8 @@ fn four_wrong_clocks_do_not_move_the_time_that_a_gateway_tells() {
     let root = grid.back_up("ledger", &grid.data(100));
     for error in [YEAR_MS, -YEAR_MS] {
         grid.set_clock_error(&grid.peers()[..4], error);
-        let time_ms = grid.call(&grid.peers()[0], async |gateway| gateway.time_ms(root.key.clone()).await).unwrap();
+        let time_ms =
+            grid.call(&grid.peers()[0], async |gateway| gateway.time(root.key.clone()).await).unwrap().time_ms;
         assert!(time_ms.abs_diff(root.time_ms) < 60_000, "{error}");
     }
 }

@@ -179,7 +179,7 @@ fn chain_suffix(options: &DiskOptions) -> String {
 
 /// Splits a version's metadata into its checkpoint and, from a NUL on, the depth of its backing chain.
 fn checkpoint_and_chain(root: &Root) -> (&[u8], &[u8]) {
-    let description = root.description();
+    let description = &root.metadata;
     description.split_at(description.iter().position(|&byte| byte == 0).unwrap_or(description.len()))
 }
 

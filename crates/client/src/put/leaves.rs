@@ -183,7 +183,7 @@ fn cut(chunker: &mut Chunker, portion: Portion) -> Vec<Piece> {
         match &piece {
             Piece::Data(data) => chunker.push(data.clone(), &mut leaves),
             Piece::Cut | Piece::Leaf(_) | Piece::Stored(_) => chunker.finish(&mut leaves),
-            Piece::Omission => {}
+            Piece::Omission | Piece::NoFiles => {}
         }
         cut.extend(leaves.drain(..).map(Piece::Leaf));
         cut.extend(matches!(piece, Piece::Leaf(_) | Piece::Stored(_)).then_some(piece));
@@ -203,7 +203,7 @@ fn hash(salt: Salt, cut: Vec<Piece>) -> Vec<Leaf> {
             }
             (Piece::Leaf(data), _) => Leaf::new(salt, data),
             (Piece::Stored(child), _) => Leaf::stored(child),
-            (Piece::Data(_) | Piece::Cut | Piece::Omission, _) => continue,
+            (Piece::Data(_) | Piece::Cut | Piece::Omission | Piece::NoFiles, _) => continue,
         });
     }
     leaves

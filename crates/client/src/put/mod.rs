@@ -41,7 +41,7 @@ use std::{
     io,
     ops::Range,
     pin::pin,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -52,8 +52,8 @@ use futures::{
     stream,
 };
 use gridvault_api::{
-    self as api, Deletion, INCOMPLETE_MARKER, Key, Lock, MAX_METADATA_BYTES, Placement, Retention, Root, Until,
-    Version, WriteOrder,
+    self as api, Completeness, Deletion, Facts, Key, Kind, Lock, MAX_METADATA_BYTES, Placement, Retention, Root,
+    SignedTime, Until, Version, WriteOrder,
 };
 use gridvault_block::{Receipt, Salt};
 use tokio::{sync::mpsc, time::sleep};
@@ -112,9 +112,15 @@ pub struct PutOptions {
     /// Off by default, since it makes no backup. Set it to mend a version that has lost blocks (journal 235). The gain
     /// was not measured.
     pub heal: Option<Root>,
+    pub kind: Kind,
+    /// What [`Client::time`] said when the backup began. Retention goes by it. It may be filled while the backup runs.
+    ///
+    /// Off by default, since it costs a call that reads twelve clocks; the version is then dated by its end. Set it for
+    /// backups that may last past midnight (journal 1002). The cost was not measured.
+    pub began: Arc<OnceLock<SignedTime>>,
     /// Opaque bytes that are stored and returned with the root.
     pub metadata: Bytes,
-    /// Gives the number of this machine's boot, and its uptime. With it, the metadata ends in a [`WriteOrder`].
+    /// Gives the number of this machine's boot, and its uptime. With it, the root has a [`WriteOrder`].
     ///
     /// Off by default, since this crate does not know the operating system. Set it for backups that expire as a series
     /// of keys, so that a wrong clock cannot expire the newest. It costs 32 bytes in each root (journal 230). The gain
@@ -340,13 +346,19 @@ impl Put<'_> {
             return heal::check(&self.session.client, root, &receipt).await.map(|()| root.clone());
         }
         let lock = self.options.lock.map(|until| Lock { version: None, until });
-        let (metadata, delete) = (self.metadata()?, self.older_versions(receipt.subtree.bytes).await?);
+        let (facts, delete) = (self.facts()?, self.older_versions(receipt.subtree.bytes).await?);
         for _ in 0..MAX_TRIES {
             self.session.client.gateways.saw_epoch(receipt.epoch);
             let asked_in = self.session.client.gateways.epoch();
             let change = || {
                 receipt = top.block_ref.state().receipt().filter(|new| new.epoch > receipt.epoch).unwrap_or(receipt);
-                let retain = Some(Retention { receipt, metadata: metadata.clone() });
+                let PutOptions { metadata, began, .. } = self.options;
+                let retain = Some(Retention {
+                    receipt,
+                    facts: facts.clone(),
+                    metadata: metadata.clone(),
+                    began: began.get().copied(),
+                });
                 Change { retain, delete, lock, ..Change::default() }
             };
             match roots::write(self.session, self.key, change).await {
@@ -363,19 +375,21 @@ impl Put<'_> {
         Err(Error::EXPIRED)
     }
 
-    /// The root's metadata. Call this after the stream has ended, since only then is it known whether anything was
-    /// omitted.
-    fn metadata(&self) -> Result<Bytes> {
-        let PutOptions { metadata, progress, replace, uptime, .. } = self.options;
+    /// Call this after the stream has ended, since only then is it known what it held.
+    fn facts(&self) -> Result<Facts> {
+        let PutOptions { kind, progress, replace, uptime, .. } = self.options;
+        let completeness = match (progress.has_omissions.load(Relaxed), replace) {
+            (false, _) => Completeness::Complete,
+            (true, false) => Completeness::Incomplete,
+            (true, true) => {
+                return Err(invalid("an incomplete backup may not replace others; nothing is stored or deleted"));
+            }
+        };
+        let has_files = (*kind == Kind::Directory).then(|| !progress.has_no_files.load(Relaxed));
         let epoch = self.session.client.gateways.epoch();
-        let order = uptime.map(|read| read()).map_or(Vec::new(), |(boot, uptime)| {
-            WriteOrder { epoch, boot, uptime_ms: uptime.as_millis() as u64 }.encode()
-        });
-        match (progress.has_omissions.load(Relaxed), replace) {
-            (false, _) => Ok([&metadata[..], &order].concat().into()),
-            (true, false) => Ok([INCOMPLETE_MARKER, metadata, &order].concat().into()),
-            (true, true) => Err(invalid("an incomplete backup may not replace others; nothing is stored or deleted")),
-        }
+        let order = uptime.map(|read| read());
+        let order = order.map(|(boot, uptime)| WriteOrder { epoch, boot, uptime_ms: uptime.as_millis() as u64 });
+        Ok(Facts { completeness, has_files, order, ..Facts::of(*kind) })
     }
 
     /// The versions that this put replaces. Fails if an empty stream would follow a non-empty version and

@@ -35,6 +35,8 @@ pub enum Piece {
     ///
     /// [incomplete]: gridvault_api::Root::is_incomplete
     Omission,
+    /// Adds no bytes, and says that this directory holds nothing but directories.
+    NoFiles,
 }
 
 /// A piece without data counts as this many bytes towards the size of a job.
@@ -176,6 +178,7 @@ impl<'a> Input<'a> {
                 self.has_ended = !matches!(piece, Some(Ok(_)));
                 match piece.transpose().map_err(Error::Input)? {
                     Some(Piece::Data(data)) => self.rest = data,
+                    Some(Piece::NoFiles) => self.progress.has_no_files.store(true, Relaxed),
                     Some(Piece::Omission) => self.progress.has_omissions.store(true, Relaxed),
                     Some(Piece::Leaf(data)) => {
                         let is_repeat = matches!(pieces.last(), Some(Piece::Leaf(last)) if ptr::eq(&**last, &*data));

@@ -190,7 +190,7 @@ async fn r10_a_base_that_has_a_leaf_at_two_homes_is_healed_at_both() {
     let second = back_up(&client, "second", None, &half).await.root;
     grid.state().blocks.extend(hidden);
     let receipt = client.splice(&ledger(), vec![(first, 0..u64::MAX), (second, 0..u64::MAX)]).await.unwrap();
-    let retain = Some(Retention { receipt, metadata: Default::default() });
+    let retain = Some(Retention::of(receipt));
     let old = client.change(&ledger(), Change { retain, ..Change::default() }).await.unwrap().unwrap();
 
     grid.state().blocks.retain(|_, (block, _)| !block.children.is_empty());

@@ -166,23 +166,10 @@ impl State {
         }
         retain.iter().try_for_each(|retention| self.honour(&retention.receipt))?;
         self.roots.retain(|root| root.key != key || !delete.is_some_and(|delete| delete.names(root.version)));
-        let root = retain.map(|Retention { receipt, metadata }| {
+        let root = retain.map(|Retention { receipt, facts, metadata, .. }| {
             self.versions += 1;
             let (address, bytes) = (receipt.address, receipt.subtree.bytes);
-            Root {
-                key,
-                version: Version(self.versions),
-                address,
-                bytes,
-                time_ms: 0,
-                metadata,
-                domain: Default::default(),
-                salt: Default::default(),
-                token: Default::default(),
-                locked_until_ms: 0,
-                held_until_ms: 0,
-                annotation: Default::default(),
-            }
+            Root { version: Version(self.versions), address, bytes, facts, metadata, ..Root::blank(key) }
         });
         self.roots.extend(root.clone());
         self.answered.insert(id, root.clone());

@@ -256,20 +256,7 @@ async fn r10_stored_subtrees_are_taken_over_while_no_pointer_block_is_a_hit_unle
 }
 
 fn root_of(address: Address, bytes: u64) -> Root {
-    Root {
-        key: ledger(),
-        version: Version(1),
-        address,
-        bytes,
-        time_ms: 0,
-        metadata: Bytes::new(),
-        domain: Default::default(),
-        salt: Default::default(),
-        token: Default::default(),
-        locked_until_ms: 0,
-        held_until_ms: 0,
-        annotation: Default::default(),
-    }
+    Root { version: Version(1), address, bytes, ..Root::blank(ledger()) }
 }
 
 /// Builds a pointer block as `docs/streams.md` specifies it.

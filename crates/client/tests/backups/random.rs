@@ -172,7 +172,7 @@ async fn put_file(client: &Client, data: &[u8]) -> Result<Root> {
 /// Stores parts at the same time and then splices them, as an S3 upload does.
 async fn put_in_parts(client: &Client, mut dice: Dice, data: &[u8]) -> Result<Root> {
     let retain = async |key: Key, receipt| {
-        let retain = Some(Retention { receipt, metadata: Bytes::new() });
+        let retain = Some(Retention::of(receipt));
         Ok(client.change(&key, Change { retain, ..Change::default() }).await?.unwrap())
     };
     let part_bytes = 1 + data.len() / (1 + dice.below(5));

@@ -9,7 +9,7 @@ use super::{Grid, ledger, noise, put};
 
 async fn splice(client: &Client, stretches: Vec<(Root, Range<u64>)>) -> Root {
     let receipt = client.splice(&ledger(), stretches).await.unwrap();
-    let retain = Some(Retention { receipt, metadata: Default::default() });
+    let retain = Some(Retention::of(receipt));
     client.change(&ledger(), Change { retain, ..Change::default() }).await.unwrap().unwrap()
 }
 

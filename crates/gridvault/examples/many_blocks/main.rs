@@ -87,7 +87,7 @@ impl Grid {
             }
         };
         let request = RootRequest {
-            retain: Some(Retention { receipt, metadata: Default::default() }),
+            retain: Some(Retention::of(receipt)),
             ..RootRequest::blank(RequestId(rand::random()), receipt.epoch, format!("many-blocks/{backup}").parse()?)
         };
         self.call(backup, |gateway| gateway.write_root(request.clone())).await.map(drop)

@@ -21,7 +21,7 @@ pub struct Args {
     #[arg(long)]
     versions: bool,
     /// Print one JSON object a line, with key, version, bytes, time (RFC 3339), address, locked_until, token, domain,
-    /// delete_marker and incomplete
+    /// delete_marker, incomplete, id and began
     // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
     #[arg(long)]
     json: bool,
@@ -45,7 +45,8 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
             json!({
                 "key": root.key, "version": root.version, "bytes": root.bytes, "time": time, "address": address,
                 "locked_until": locked_until, "token": root.token, "domain": domains.of(root.domain).await?,
-                "delete_marker": is_marker, "incomplete": root.is_incomplete(),
+                "delete_marker": is_marker, "incomplete": root.is_incomplete(), "id": root.id.to_string(),
+                "began": rfc3339(root.began_ms),
             })
             .to_string()
         } else {

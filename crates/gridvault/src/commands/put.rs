@@ -7,13 +7,13 @@ use std::{
     ops::Range,
     os::unix::fs::FileTypeExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
 use anyhow::Context;
 use clap::builder::NonEmptyStringValueParser;
-use gridvault_api::{Key, Root, Until, Version};
+use gridvault_api::{Key, Root, SignedTime, Until, Version};
 use gridvault_client::{Client, Disk, DiskOptions, Error, Progress, PutOptions, Stored};
 use gridvault_grpc::{ClientConfig, Traffic};
 use gridvault_nbd::Export;
@@ -125,6 +125,7 @@ impl VersionArgs {
         }
         Ok(PutOptions {
             heal,
+            began: ask_the_time(client, key),
             uptime: Some(gridvault_os::uptime),
             replace: self.replace,
             refuse_empty: !self.allow_empty,
@@ -134,6 +135,14 @@ impl VersionArgs {
             ..PutOptions::default()
         })
     }
+}
+
+/// Asks beside the backup, which need not wait for the answer: one that ends first has hardly begun any earlier.
+fn ask_the_time(client: &Client, key: &Key) -> Arc<OnceLock<SignedTime>> {
+    let began = Arc::new(OnceLock::new());
+    let (client, key, answer) = (client.clone(), key.clone(), began.clone());
+    tokio::spawn(async move { client.time(&key).await.map(|time| answer.set(time)) });
+    began
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {

@@ -13,9 +13,9 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_api::{
-    AdminApi, AdminCommand, Amendment, Answer, AuditEventId, BlockApi, Condition, DELETE_MARKER, Deletion, Error,
-    Grant, Key, ListRequest, Lock, NewBlock, NewToken, Pace, RequestId, Retention, Role, Root, RootRequest, Serial,
-    Token, TokenKey, Until, Version,
+    AdminApi, AdminCommand, Amendment, Answer, AuditEventId, BlockApi, Condition, Deletion, Error, Grant, Key,
+    ListRequest, Lock, NewBlock, NewToken, Pace, RequestId, Retention, Role, Root, RootRequest, Serial, Token,
+    TokenKey, Until, Version,
 };
 use gridvault_block::{Block, Compressed, Receipt, Salt};
 use gridvault_grpc::{ClientConfig, Remote};
@@ -53,7 +53,7 @@ fn block(salt: Salt, data: &'static str, children: &[Receipt]) -> Vec<NewBlock> 
 }
 
 fn retention(name: &str, receipt: Receipt) -> RootRequest {
-    let (id, retain) = (RequestId(rand::random()), Some(Retention { receipt, metadata: Bytes::new() }));
+    let (id, retain) = (RequestId(rand::random()), Some(Retention::of(receipt)));
     RootRequest {
         id,
         epoch: receipt.epoch,
@@ -96,7 +96,7 @@ async fn try_everything(
         annotation: Bytes::new(),
         held_until_ms: 0,
     });
-    let marker = Some(Retention { receipt: leaf, metadata: DELETE_MARKER.into() });
+    let marker = Some(Retention::from_marks(leaf, "gvo\x01\x01".into()));
     let root = async |request| refusal(gateway.write_root(request).await);
     let mut tried = vec![
         ("hello", Role::Watch, refusal(gateway.hello().await)),
@@ -326,7 +326,7 @@ async fn a_lock_binds_everybody_until_it_ends() {
 
     // Roots cannot be piled up without end, and others are not kept out by the attempt.
     let leaf = client.write(block(grid.salt().await, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
-    let retain = Some(Retention { receipt: leaf, metadata: vec![0; 8 << 10].into() });
+    let retain = Some(Retention::from_marks(leaf, vec![0; 8 << 10].into()));
     let mut taken = 0;
     while !is_denied(client.write_root(RootRequest { retain: retain.clone(), ..retention("pile", leaf) }).await) {
         taken += 1;
@@ -383,7 +383,7 @@ async fn what_a_small_request_can_make_the_grid_hold_or_decompress_is_bounded() 
     assert!(is_invalid(refusal(grid.gateway().execute(revocation).await)));
 
     // Some keys have so many versions that their supernodes must be asked twice for one page.
-    let retain = Some(Retention { receipt: leaf, metadata: vec![0; 8 << 10].into() });
+    let retain = Some(Retention::from_marks(leaf, vec![0; 8 << 10].into()));
     for name in (0..400).map(|number| format!("pile/{:03}", if number % 2 == 0 { number } else { number % 4 })) {
         client.write_root(RootRequest { retain: retain.clone(), ..retention(&name, leaf) }).await.unwrap();
     }
@@ -516,7 +516,7 @@ async fn a_full_grid_keeps_its_reserve_and_tells_no_domain_of_another() {
         }
     }
 
-    let retain = Some(Retention { receipt: own, metadata: vec![0; 8 << 10].into() });
+    let retain = Some(Retention::from_marks(own, vec![0; 8 << 10].into()));
     let pile = |number: u32| RootRequest { retain: retain.clone(), ..retention(&format!("pile/{}", number / 16), own) };
     let mut taken = 0;
     while enemy.write_root(pile(taken)).await != Err(Error::Full) {
@@ -541,7 +541,7 @@ async fn a_planted_directory_of_endless_repetitions_stops_neither_expire_nor_ver
         top = hostile.write(block(salt, "", &vec![top; children]), Pace::Prompt).await.unwrap()[0];
     }
     for _ in 0..2 {
-        let retain = Some(Retention { receipt: top, metadata: gridvault_directory::MARK.into() });
+        let retain = Some(Retention::from_marks(top, gridvault_directory::MARK.into()));
         hostile.write_root(RootRequest { retain, ..retention("planted", top) }).await.unwrap();
     }
     grid.command("expire --keep-last 1").argument("").run().succeeds();

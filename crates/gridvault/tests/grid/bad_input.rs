@@ -91,7 +91,7 @@ async fn a_root_needs_a_genuine_receipt_and_is_applied_once() {
     let (gateway, salt) = (grid.gateway(), grid.salt().await);
     let leaf = gateway.write(vec![block(salt, "leaf", &[])], Pace::Prompt).await.unwrap()[0];
     let request = |id, receipt, metadata: Vec<u8>| RootRequest {
-        retain: Some(Retention { receipt, metadata: metadata.into() }),
+        retain: Some(Retention::from_marks(receipt, metadata.into())),
         ..RootRequest::blank(RequestId([id; 16]), leaf.epoch, "key".parse().unwrap())
     };
     let nothing = Receipt { address: Address([7; 32]), ..leaf };

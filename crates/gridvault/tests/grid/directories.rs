@@ -382,7 +382,8 @@ fn a_restore_writes_nothing_outside_its_directory() {
         (0, vec![entry(1, "a", Kind::Fifo), entry(1, "b", file())]),
     ] {
         let pieces = Encoded::new([&entry(0, "", Kind::Directory)].into_iter().chain(&entries), 0).into_pieces();
-        let options = PutOptions { metadata: MARK.into(), ..PutOptions::default() };
+        let options =
+            PutOptions { kind: gridvault_api::Kind::Directory, metadata: MARK.into(), ..PutOptions::default() };
         let pieces = futures::stream::iter(pieces.into_iter().map(Ok));
         runtime.block_on(client.put_pieces(&"hostile".parse().unwrap(), pieces, options)).unwrap();
         grid.run("restore hostile out").exits(code);
@@ -391,7 +392,7 @@ fn a_restore_writes_nothing_outside_its_directory() {
     assert_eq!(survey(&grid.path("outside")), before);
 
     // Nor does a catalog that cannot be built on stop the next backup.
-    let options = PutOptions { metadata: MARK.into(), ..PutOptions::default() };
+    let options = PutOptions { kind: gridvault_api::Kind::Directory, metadata: MARK.into(), ..PutOptions::default() };
     runtime.block_on(client.put_bytes(&"hostile".parse().unwrap(), "no catalog at all", options)).unwrap();
     grid.run("backup hostile in").succeeds();
     assert_restores(&grid, "hostile");

@@ -355,7 +355,7 @@ async fn a_backup_that_records_no_order_expires_only_if_its_date_is_trusted() {
     for night in 1..=2 {
         let receipt = gateway.query(vec![source.address]).await.unwrap()[0].unwrap();
         let blank = RootRequest::blank(RequestId([night; 16]), receipt.epoch, format!("db/{night}").parse().unwrap());
-        let retain = Some(Retention { receipt, metadata: Default::default() });
+        let retain = Some(Retention::of(receipt));
         gateway.write_root(RootRequest { retain, ..blank }).await.unwrap();
     }
     let left = || [1, 2].map(|night| grid.versions(&format!("db/{night}")).len());

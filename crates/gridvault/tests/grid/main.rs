@@ -26,6 +26,7 @@ mod packaging;
 mod power_cuts;
 mod restoring;
 mod returning;
+mod roots;
 mod s3;
 mod secrets;
 mod siege;

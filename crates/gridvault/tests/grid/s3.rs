@@ -511,7 +511,7 @@ fn several_null_versions_of_an_older_release_go_by_their_numbers_and_take_no_bac
         let root = gateway.look_up(key.clone(), None).await.unwrap();
         let receipt = gateway.query(vec![root.address]).await.unwrap()[0].unwrap();
         for id in [1, 2] {
-            let retain = Some(Retention { receipt, metadata: [b"gvo\x01\0\x01", &[0; 32][..]].concat().into() });
+            let retain = Some(Retention::from_marks(receipt, [b"gvo\x01\0\x01", &[0; 32][..]].concat().into()));
             let blank = RootRequest::blank(RequestId([id; 16]), receipt.epoch, key.clone());
             gateway.write_root(RootRequest { retain, ..blank }).await.unwrap();
         }
@@ -538,7 +538,7 @@ fn a_version_that_falsely_says_it_is_alone_takes_no_backup_along() {
             let model = thief.look_up("web/model".parse().unwrap(), None).await.unwrap();
             let receipt = thief.query(vec![model.address]).await.unwrap()[0].unwrap();
             let blank = RootRequest::blank(RequestId([id; 16]), receipt.epoch, format!("web/{name}").parse().unwrap());
-            let retain = Some(Retention { receipt, metadata: model.metadata });
+            let retain = Some(Retention { facts: model.facts, metadata: model.metadata, ..Retention::of(receipt) });
             thief.write_root(RootRequest { retain, ..blank }).await.unwrap();
         });
     }
@@ -560,7 +560,7 @@ fn an_append_token_can_neither_take_the_id_null_nor_shield_an_object_from_its_de
         for (id, naming) in [(1, &b"\x01"[..]), (2, b"\x02"), (3, b"\x82\0")] {
             let metadata = [&model.metadata[..5], naming, &model.metadata[6..]].concat().into();
             let blank = RootRequest::blank(RequestId([id; 16]), receipt.epoch, "web/a".parse().unwrap());
-            let request = RootRequest { retain: Some(Retention { receipt, metadata }), ..blank };
+            let request = RootRequest { retain: Some(Retention::from_marks(receipt, metadata)), ..blank };
             outcomes.push(thief.write_root(request).await);
         }
         outcomes

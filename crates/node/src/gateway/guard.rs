@@ -7,8 +7,8 @@ use std::{pin::Pin, sync::Arc};
 use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Gate, Grant, GridInfo, IsAwaited, Key,
-    ListRequest, Listing, NewBlock, Pace, ReadIntent, Reserve, Result, Role, Root, RootRequest, Serial, Status,
-    StoredBlock, Token, TokenKey, Version, WriteIntent,
+    ListRequest, Listing, NewBlock, Pace, ReadIntent, Reserve, Result, Role, Root, RootRequest, Serial, SignedTime,
+    Status, StoredBlock, Token, TokenKey, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Epoch, Receipt};
 
@@ -180,9 +180,9 @@ impl BlockApi for Guard {
         self.0.bases(key).await
     }
 
-    async fn time_ms(&self, key: Key) -> Result<u64> {
+    async fn time(&self, key: Key) -> Result<SignedTime> {
         self.may_store()?;
-        self.0.time_ms(key).await
+        self.0.time(key).await
     }
 
     async fn list(&self, mut request: ListRequest) -> Result<Listing> {

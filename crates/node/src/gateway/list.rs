@@ -198,25 +198,15 @@ impl Parts {
 #[cfg(test)]
 mod tests {
     use gridvault_api::{Root, Version};
-    use gridvault_block::{Address, Domain};
 
     use super::*;
 
     #[test]
     fn the_parts_of_many_supernodes_take_about_two_pages_and_give_the_first() {
         let root = |number: usize| Root {
-            key: format!("{number:04}").parse().unwrap(),
             version: Version(1),
-            address: Address([0; 32]),
-            bytes: 0,
-            time_ms: 0,
             metadata: vec![0; 8 << 10].into(),
-            annotation: Default::default(),
-            domain: Domain::SHARED,
-            salt: Default::default(),
-            token: Default::default(),
-            locked_until_ms: 0,
-            held_until_ms: 0,
+            ..Root::blank(format!("{number:04}").parse().unwrap())
         };
         let mut parts = Parts::new(ListRequest::default());
         for (index, prefix) in Prefix::ALL.parts(9).into_iter().enumerate() {

@@ -29,8 +29,8 @@ use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Amendment, Answer, BlockApi, Deletion, Error, Grant, GridInfo,
     IsAwaited, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_DERIVED, MAX_METADATA_BYTES,
-    MAX_WRITE_BYTES, MAX_WRITE_COST, NewBlock, Pace, ReadIntent, Reserve, Result, Root, RootRequest, Status,
-    StoredBlock, TokenKey, Version, WriteIntent,
+    MAX_WRITE_BYTES, MAX_WRITE_COST, NewBlock, Pace, ReadIntent, Reserve, Result, Retention, Root, RootRequest,
+    SignedTime, Status, StoredBlock, TokenKey, Version, WriteIntent,
 };
 use gridvault_block::{Address, BadBlock, Block, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_platform::Host;
@@ -417,6 +417,9 @@ impl BlockApi for Gateway {
         let map = self.router.map.current()?;
         check_root_request(&request)?;
         request.retain.iter().try_for_each(|retention| self.check_receipt(&map, &retention.receipt))?;
+        if let Some(began) = request.retain.as_ref().and_then(|retention| retention.began) {
+            began.check(&map.receipt_key, self.grant.serial, &request.key)?;
+        }
         let timing = self.meter.begin(|served| &mut served.roots);
         let root = self.send_root(&request, is_awaited).await.inspect(|_| timing.succeeded([]))?;
         if let Some(root) = root.as_ref().filter(|root| request.retain.is_some() && root.bytes >= self.hint_from_bytes)
@@ -439,13 +442,14 @@ impl BlockApi for Gateway {
         bases::find(&self.router, &self.grant, &key).await
     }
 
-    async fn time_ms(&self, key: Key) -> Result<u64> {
+    async fn time(&self, key: Key) -> Result<SignedTime> {
         let Router { map, coordinators, rpc, .. } = &self.router;
         let read = || async {
             let peers = peers_of(supernode_of(&*map.current()?, &key.address())?);
             Ok(median_time_ms(rpc, coordinators, &peers).await?)
         };
-        self.router.retries().run(read).await
+        let time_ms = self.router.retries().run(read).await?;
+        Ok(SignedTime::new(&map.current()?.receipt_key, self.grant.serial, &key, time_ms))
     }
 
     async fn list(&self, request: ListRequest) -> Result<Listing> {
@@ -533,9 +537,9 @@ fn check_root_request(request: &RootRequest) -> Result<()> {
     if request.held_until_ms > 0 && retain.is_none() {
         return invalid("a hold goes with a retention, or is set by an amendment");
     }
-    let amended = amend.iter().flat_map(|amendment| [&amendment.was, &amendment.annotation]);
-    if amended.chain(retain.as_ref().map(|it| &it.metadata)).any(|it| it.len() > MAX_METADATA_BYTES) {
+    let amended = amend.iter().flat_map(|amendment| [amendment.was.len(), amendment.annotation.len()]);
+    if amended.chain(retain.as_ref().map(Retention::metadata_bytes)).any(|bytes| bytes > MAX_METADATA_BYTES) {
         return invalid(&format!("a root's metadata or annotation is over the limit of {MAX_METADATA_BYTES} bytes"));
     }
-    Ok(())
+    retain.iter().try_for_each(|retention| retention.facts.check())
 }

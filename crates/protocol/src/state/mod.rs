@@ -68,6 +68,7 @@ pub struct State {
 
 /// The result of applying one record.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "an outcome lives only until its request is answered")]
 pub enum Outcome {
     Done,
     /// The block was touched in this epoch, which is the one that its receipt must bear (R2).
@@ -121,6 +122,7 @@ impl State {
             Record::Touch { address, oldest_receipt } => return self.touch(*address, *oldest_receipt),
             Record::CloseContainer => self.index.close(),
             Record::Root { request, stamp } => return self.roots.apply(request, stamp, self.epoch()),
+            Record::UntypedRoot { request, stamp } => return self.roots.apply_untyped(request, stamp, self.epoch()),
             Record::Issue { token, revoked, audit_event } => {
                 let issued = self.tokens.issue(token, *revoked, audit_event.id.time_ms);
                 let issued = issued.inspect(|_| self.roots.audit_events.add(*audit_event.clone()));

@@ -15,6 +15,8 @@ use gridvault_block::Epoch;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use crate::untyped::UntypedRoot;
+
 /// The limit on remembered changes for a token that has no `room_bytes`: about a million in three epochs.
 const MAX_CHANGE_BYTES: u64 = 256 << 20;
 /// Each quota while a disk is full, so that the disk's reserve is left for freeing space (R13).
@@ -42,11 +44,17 @@ struct Account {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Answered {
+pub(super) struct Answered<R = Root> {
     epoch: Epoch,
     account: Account,
     bytes: u64,
-    answer: Result<Option<Root>>,
+    answer: Result<Option<R>>,
+}
+
+impl From<Answered<UntypedRoot>> for Answered {
+    fn from(Answered { epoch, account, bytes, answer }: Answered<UntypedRoot>) -> Self {
+        Self { epoch, account, bytes, answer: answer.map(|root| root.map(Root::from)) }
+    }
 }
 
 impl Requests {

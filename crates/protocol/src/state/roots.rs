@@ -9,6 +9,7 @@ mod versions;
 
 use std::{
     collections::BTreeSet,
+    convert::identity,
     ops::{Bound, RangeInclusive},
     time::Duration,
 };
@@ -16,7 +17,7 @@ use std::{
 use bytes::Bytes;
 use gridvault_api::{
     Act, Amendment, AuditEvent, AuditEventId, Deletion, Error, Grant, Key, ListRequest, Listing, Result, Retention,
-    Root, RootRequest, Serial, Until, Version, is_under,
+    Role, Root, RootRequest, Serial, Until, Version, is_under,
 };
 use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
@@ -25,7 +26,11 @@ use serde::{Deserialize, Serialize};
 pub use self::rows::RootRow;
 use self::versions::Versions;
 use super::{AuditEvents, Hints, KeySizes, Outcome, Requests, filtered, requests::weight};
-use crate::{manifest::Stamp, prefix::Prefix};
+use crate::{
+    manifest::Stamp,
+    prefix::Prefix,
+    untyped::{self, UntypedRequest},
+};
 
 /// How many keys without a live version are remembered individually. Beyond this, only `Roots::floor` remembers them.
 const MAX_EMPTY_KEYS: usize = 4096;
@@ -245,18 +250,27 @@ impl Roots {
     }
 
     pub(super) fn apply(&mut self, request: &RootRequest, stamp: &Stamp, epoch: Epoch) -> Outcome {
+        self.apply_with(request, stamp, epoch, identity)
+    }
+
+    pub(super) fn apply_untyped(&mut self, request: &UntypedRequest, stamp: &Stamp, epoch: Epoch) -> Outcome {
+        self.apply_with(&request.clone().into(), stamp, epoch, untyped::fill_in)
+    }
+
+    /// `finish` has the last word on a new root.
+    fn apply_with(&mut self, request: &RootRequest, stamp: &Stamp, epoch: Epoch, finish: fn(Root) -> Root) -> Outcome {
         if let Some(outcome) = self.retry_or_expired(request, &stamp.by, epoch) {
             return outcome;
         }
         let deletes = self.versions_to_delete(&stamp.by, request).next().is_some();
-        let answer = self.decide(request, stamp);
+        let answer = self.decide(request, stamp, finish);
         let changed = answer.as_ref().is_ok_and(|root| root.is_some() || deletes);
         self.requests.remember(request, &stamp.by, changed, answer.clone());
         answer.map_or_else(Outcome::Refused, Outcome::Rooted)
     }
 
     /// Applies a request atomically: either all of it, or none.
-    fn decide(&mut self, request: &RootRequest, stamp: &Stamp) -> Result<Option<Root>> {
+    fn decide(&mut self, request: &RootRequest, stamp: &Stamp, finish: fn(Root) -> Root) -> Result<Option<Root>> {
         let (key, by) = (&request.key, &*stamp.by);
         if request.only_if.is_some_and(|condition| !condition.holds(|version| self.look_up(by, key, version))) {
             return Err(Error::Conflict);
@@ -279,24 +293,28 @@ impl Roots {
             time_ms => end_of(Until::At { time_ms }, stamp)?,
         };
         self.delete(request, stamp)?;
-        let Some(Retention { receipt, metadata }) = request.retain.clone() else { return Ok(None) };
+        let Some(Retention { receipt, facts, metadata, began }) = request.retain.clone() else { return Ok(None) };
         let history =
             self.keys.entry(key.clone()).or_insert(History { last: self.floor, live: Versions::default(), bytes: 0 });
         history.last.0 = history.last.0.saturating_add(1);
-        let root = Root {
+        let root = finish(Root {
             key: key.clone(),
             version: history.last,
+            id: request.version_id(by.serial),
             address: receipt.address,
             bytes: receipt.subtree.bytes,
             time_ms: stamp.time_ms,
+            began_ms: began.map_or(stamp.time_ms, |began| began.time_ms),
+            facts,
             metadata,
             annotation: Bytes::new(),
             domain: receipt.domain,
             salt: stamp.salt,
             token: by.serial,
+            by_append: by.role == Role::Append,
             locked_until_ms,
             held_until_ms,
-        };
+        });
         history.live.insert(root.clone());
         self.count(&root, 1);
         self.note_change(&root, 1);

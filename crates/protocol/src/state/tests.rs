@@ -1,6 +1,5 @@
 //! The state, driven by manifests alone. [`Chain`] also serves the tests of checkpoints and of locating.
 
-use bytes::Bytes;
 use gridvault_api::{
     Act, Amendment, Condition, Deletion, Key, ListRequest, Lock, RequestId, Retention, Role, RootRequest, Serial,
     Until, Version,
@@ -66,7 +65,7 @@ impl Chain {
     pub fn retention(&self, key: &str, id: u32) -> RootRequest {
         let epoch = self.state.epoch();
         let receipt = ReceiptKey([0; 32]).sign(address(id), Domain::SHARED, SUBTREE, epoch);
-        let retain = Some(Retention { receipt, metadata: Bytes::new() });
+        let retain = Some(Retention::of(receipt));
         RootRequest { retain, ..RootRequest::blank(RequestId(u128::from(id).to_le_bytes()), epoch, self::key(key)) }
     }
 

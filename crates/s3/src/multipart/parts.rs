@@ -42,7 +42,10 @@ impl Part {
     }
 
     async fn retain(&self, caller: &Caller, key: &Key, receipt: Receipt) -> S3Result<Root> {
-        let change = Change { retain: Some(Retention { receipt, metadata: self.encode()? }), ..Change::default() };
+        let change = Change {
+            retain: Some(Retention { metadata: self.encode()?, ..Retention::of(receipt) }),
+            ..Change::default()
+        };
         caller.records_client.change(key, change).await.s3()?.ok_or_else(|| s3_error!(InternalError))
     }
 }

@@ -43,7 +43,8 @@ pub async fn source(caller: &Caller, source: &CopySource, preconditions: Precond
         })?;
     // Refuse to drop foreign metadata. A directory backup cannot be restored without it, and a client's move would go
     // on to delete the original.
-    if !object.root.description().is_empty() && Description::of(&object.root).is_none() {
+    let is_plain = object.root.metadata.is_empty() && !object.root.is_incomplete();
+    if !is_plain && Description::of(&object.root).is_none() {
         return Err(s3_error!(
             InvalidObjectState,
             "a copy would lose the metadata that another program gave the source"

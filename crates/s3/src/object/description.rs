@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use gridvault_api::Root;
+use gridvault_api::{Kind, Root};
 use gridvault_block::Address;
 use hex_simd::AsciiCase;
 use hyper::{
@@ -102,6 +102,14 @@ impl From<Digest> for ETag {
 }
 
 impl Description {
+    pub fn kind(&self) -> Kind {
+        match self.naming {
+            _ if self.is_delete_marker => Kind::DeleteMarker,
+            Naming::Numbered => Kind::Object,
+            Naming::Null | Naming::Alone => Kind::NullObject,
+        }
+    }
+
     /// The description of a root that was not written through S3.
     pub fn of_a_backup(root: &Root) -> Self {
         Self { etag: Digest { bytes: Digest::standing_for(root.address), parts: 1 }, ..Self::default() }
@@ -186,11 +194,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_grid_knows_a_delete_marker_when_it_sees_one() {
-        for is_delete_marker in [false, true] {
-            let metadata =
-                Description { is_delete_marker, naming: Naming::Null, ..Description::default() }.encode().unwrap();
-            assert_eq!(metadata.starts_with(gridvault_api::DELETE_MARKER), is_delete_marker);
+    fn a_description_counts_only_in_a_root_of_its_kind() {
+        for (is_delete_marker, naming) in [false, true]
+            .into_iter()
+            .flat_map(|marker| [Naming::Numbered, Naming::Null, Naming::Alone].map(|it| (marker, it)))
+        {
+            let description = Description { is_delete_marker, naming, ..Description::default() };
+            let (facts, metadata) = gridvault_api::marks::unmark(description.encode().unwrap());
+            assert_eq!(facts.kind, description.kind());
+            assert_eq!(facts.kind == Kind::DeleteMarker, is_delete_marker);
+            let stream = Root { metadata, ..Root::blank("bucket/object".parse().unwrap()) };
+            assert_eq!(Description::of(&stream), None);
+            assert_eq!(Description::of(&Root { facts, ..stream }), Some(description));
         }
     }
 

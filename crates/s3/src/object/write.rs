@@ -3,7 +3,7 @@
 use std::future::ready;
 
 use futures::try_join;
-use gridvault_api::{self as api, Condition, Key, Retention, Role, Root, Version, WriteOrder};
+use gridvault_api::{self as api, Condition, Facts, Key, Retention, Role, Root, Version, WriteOrder};
 use gridvault_block::Receipt;
 use gridvault_client::{Change, Error, RequestName};
 use hyper::{HeaderMap, header};
@@ -122,7 +122,9 @@ impl Draft {
             self.description.naming = if insists { naming } else { Naming::Numbered };
             let (boot, uptime) = gridvault_os::uptime();
             let order = WriteOrder { epoch: receipt.epoch, boot, uptime_ms: uptime.as_millis() as u64 };
-            let retain = Some(Retention { receipt, metadata: self.description.encode_before(&order.encode())? });
+            let facts = Facts { order: Some(order), ..Facts::of(self.description.kind()) };
+            let retain =
+                Some(Retention { receipt, metadata: self.description.encode_for(&facts)?, facts, began: None });
             let only_if = match &self.on_top_of {
                 Some((newest, source)) => Some(Condition::still_with(*newest, source)),
                 None => insists.then(|| Condition::still(version)),

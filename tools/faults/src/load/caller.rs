@@ -194,7 +194,7 @@ impl Caller {
     pub fn request(&mut self, key: &Key, retain: Option<Receipt>, delete: Option<Deletion>) -> RootRequest {
         let tag = self.fresh_name();
         let id = RequestId(std::array::from_fn(|index| blake3::hash(tag.as_bytes()).as_bytes()[index]));
-        let retain = retain.map(|receipt| Retention { receipt, metadata: tag.into() });
+        let retain = retain.map(|receipt| Retention::from_marks(receipt, tag.into()));
         RootRequest {
             id,
             epoch: self.load.epoch().max(Epoch::FIRST),

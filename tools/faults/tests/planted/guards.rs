@@ -1,7 +1,7 @@
 //! Records of holds, and of locks that end.
 
 use gridvault_api::{Result, Root, Version};
-use gridvault_block::{Address, Domain};
+use gridvault_block::Address;
 use gridvault_faults::{
     check::Rule,
     record::{Event, Guard, SECOND},
@@ -35,18 +35,13 @@ fn a_hold_lasts_until_it_is_lifted_and_no_longer() {
 #[test]
 fn an_amendment_lasts_and_changes_only_the_annotation() {
     let expected = Root {
-        key: "annotated".parse().unwrap(),
         version: Version(1),
         address: Address([7; 32]),
         bytes: 1,
         time_ms: 1,
         metadata: "as written".into(),
         annotation: "second".into(),
-        domain: Domain::SHARED,
-        salt: Default::default(),
-        token: Default::default(),
-        locked_until_ms: 0,
-        held_until_ms: 0,
+        ..Root::blank("annotated".parse().unwrap())
     };
     let broken = |found: Result<Root>| {
         Record::new().add(Event::Amended { expected: Box::new(expected.clone()), found: found.map(Box::new) }).broken()

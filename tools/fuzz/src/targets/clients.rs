@@ -209,8 +209,8 @@ impl Enemy<'_> {
             Call::Postpone(epoch) => drop(gateway.postpone(Epoch(epoch.get())).await?),
             Call::Root { id, epoch, key: name, retain, delete } => {
                 let retain = retain.map(|(held, length)| Retention {
-                    receipt: self.held(held),
                     metadata: vec![0; length.count()].into(),
+                    ..Retention::of(self.held(held))
                 });
                 let delete = delete.map(|(only, version)| {
                     (if only { Deletion::Only } else { Deletion::Through })(Version(version.get()))
@@ -235,7 +235,7 @@ impl Enemy<'_> {
             Call::Roots(held, keys) => {
                 let receipt = self.held(held);
                 for key in (0..keys % 8).map(key) {
-                    let retain = Some(Retention { receipt, metadata: Bytes::new() });
+                    let retain = Some(Retention::of(receipt));
                     let blank = RootRequest::blank(RequestId([keys; 16]), receipt.epoch, key);
                     gateway.write_root(RootRequest { retain, ..blank }).await?;
                 }

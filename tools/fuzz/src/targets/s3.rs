@@ -100,20 +100,8 @@ fn root(key: Key) -> Root {
     };
     let (domain, bytes, token) = (Domain::SHARED, DATA.len() as u64, Serial(0));
     let (version, address) = (Version(1), Address::of(Default::default(), &[], DATA));
-    Root {
-        key,
-        version,
-        address,
-        bytes,
-        time_ms: u64::MAX,
-        metadata,
-        domain,
-        salt: Default::default(),
-        token,
-        locked_until_ms: 0,
-        held_until_ms: 0,
-        annotation: Default::default(),
-    }
+    let (facts, metadata) = gridvault_api::marks::unmark(metadata);
+    Root { version, address, bytes, time_ms: u64::MAX, facts, metadata, domain, token, ..Root::blank(key) }
 }
 
 #[async_trait]
@@ -159,8 +147,8 @@ impl BlockApi for Agreeable {
         Ok(Some(root(request.key)))
     }
 
-    async fn time_ms(&self, _: Key) -> Result<u64> {
-        Ok(0)
+    async fn time(&self, _: Key) -> Result<gridvault_api::SignedTime> {
+        Ok(Default::default())
     }
 
     async fn look_up(&self, key: Key, _: Option<Version>) -> Result<Root> {

@@ -64,20 +64,7 @@ pub fn run(input: &[u8]) {
 
     let (address, _, bytes) = built[built.len() - 1];
     let (key, bytes) = ("tree".parse().unwrap(), lie.map_or(bytes, extreme));
-    let root = Root {
-        key,
-        version: Version(1),
-        address,
-        bytes,
-        time_ms,
-        metadata: Default::default(),
-        domain: Default::default(),
-        salt: Default::default(),
-        token: Default::default(),
-        locked_until_ms: 0,
-        held_until_ms: 0,
-        annotation: Default::default(),
-    };
+    let root = Root { version: Version(1), address, bytes, time_ms, ..Root::blank(key) };
     Policy { last: 1, daily: 1, weekly: 1, monthly: 1 }.judge(&mut [root.clone()], 0, |_| false);
     simulate(async |world| {
         let (client, start) = (client(world, Arc::new(canned)), start % bytes.max(1));

@@ -5,7 +5,6 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use gridvault_api::{AdminCommand, Error, NewBlock, Pace, RequestId, Retention, RootRequest, WriteIntent};
 use gridvault_block::{Address, Compressed, Receipt};
 use gridvault_protocol::{
@@ -27,7 +26,7 @@ fn r1_nothing_is_taken_on_a_forged_receipt() {
     let forged = Receipt { address: Address([7; 32]), ..receipt(&grid, gateway, root.address) };
     assert!(matches!(write(&grid, gateway, &parent_of(forged)), Err(Error::Invalid(_))));
 
-    let retain = Some(Retention { receipt: forged, metadata: Bytes::new() });
+    let retain = Some(Retention::of(forged));
     let request = RootRequest { retain, ..RootRequest::blank(RequestId([1; 16]), forged.epoch, key("a")) };
     assert!(matches!(grid.call(gateway, async |gateway| gateway.write_root(request).await), Err(Error::Invalid(_))));
     assert!(matches!(grid.call(gateway, async |gateway| gateway.renew(vec![forged]).await), Err(Error::Invalid(_))));

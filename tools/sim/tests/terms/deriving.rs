@@ -63,7 +63,7 @@ fn r21_a_root_over_a_derived_receipt_outlives_the_parent() {
     let gateway = &grid.peers()[5];
     let pair = Pair::write(&grid, gateway);
     let receipt = pair.derive(&grid, gateway).unwrap().unwrap()[0];
-    let retain = Some(Retention { receipt, metadata: Bytes::new() });
+    let retain = Some(Retention::of(receipt));
     let request = RootRequest { retain, ..RootRequest::blank(RequestId([1; 16]), receipt.epoch, key("leaf")) };
     grid.call(gateway, async |gateway| gateway.write_root(request).await).unwrap();
     // The transcript knows nothing of this root, so the blocks that are left are counted here.

@@ -48,8 +48,8 @@ impl BlockApi for Stalling {
         self.remote.look_up(key, version).await
     }
 
-    async fn time_ms(&self, key: Key) -> api::Result<u64> {
-        self.remote.time_ms(key).await
+    async fn time(&self, key: Key) -> api::Result<api::SignedTime> {
+        self.remote.time(key).await
     }
 
     async fn query(&self, addresses: Vec<Address>) -> api::Result<Vec<Option<Receipt>>> {
@@ -180,7 +180,11 @@ fn no_key_brings_a_deleted_bucket_back_and_one_that_is_made_anew_inherits_nothin
                 let receipt = gateway.query(vec![model.address]).await.unwrap()[0].unwrap();
                 let blank =
                     RootRequest::blank(api::RequestId([1; 16]), receipt.epoch, "forged/planted".parse().unwrap());
-                let retain = Some(api::Retention { receipt, metadata: model.metadata });
+                let retain = Some(api::Retention {
+                    facts: model.facts,
+                    metadata: model.metadata,
+                    ..api::Retention::of(receipt)
+                });
                 gateway.write_root(RootRequest { retain, ..blank }).await.unwrap();
             }),
             _ => {}

@@ -11,6 +11,7 @@ use crate::state::{
     Hint,
     requests::{Answered, Name},
 };
+use crate::untyped::UntypedRoot;
 
 /// One row of any of those tables.
 #[derive(Serialize, Deserialize)]
@@ -24,11 +25,13 @@ enum Row {
         last: Version,
         bytes: u64,
     },
-    Live(Root),
+    UntypedLive(UntypedRoot),
     Change((Key, Address), i64),
     FrozenChange((Key, Address), i64),
-    Answer(Name, Answered),
+    UntypedAnswer(Name, Answered<UntypedRoot>),
     Hint(Hint),
+    Live(Root),
+    Answer(Name, Answered),
 }
 
 impl Roots {
@@ -57,6 +60,8 @@ impl Roots {
             Row::Change(id, change) => drop(self.changes.insert(id, change)),
             Row::FrozenChange(id, change) => drop(self.frozen_changes.insert(id, change)),
             Row::Answer(id, answered) => self.requests.insert(id, answered),
+            Row::UntypedLive(root) => self.restore(RootRow(Row::Live(root.into()))),
+            Row::UntypedAnswer(id, answered) => self.requests.insert(id, answered.into()),
             Row::Hint(hint) => self.hints.insert(hint),
         }
     }

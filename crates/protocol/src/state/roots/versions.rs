@@ -123,8 +123,6 @@ fn join(low: Locks, high: Locks) -> Locks {
 
 #[cfg(test)]
 mod tests {
-    use gridvault_block::Address;
-
     use super::*;
 
     #[test]
@@ -136,18 +134,11 @@ mod tests {
             match dice[2] % 3 {
                 0 => versions.remove(version),
                 _ => versions.insert(Root {
-                    key: "key".parse().unwrap(),
                     version,
-                    address: Address([0; 32]),
-                    bytes: 0,
-                    time_ms: 0,
-                    metadata: Default::default(),
-                    annotation: Default::default(),
                     domain,
-                    salt: Default::default(),
-                    token: Default::default(),
                     locked_until_ms: dice[3].saturating_sub(128),
                     held_until_ms: dice[4].saturating_sub(128),
+                    ..Root::blank("key".parse().unwrap())
                 }),
             }
             let (named, now_ms) = (Version(dice[5] % 50)..=Version(dice[5] % 50 + dice[6] % 50), dice[7] / 2);

@@ -1,0 +1,150 @@
+//! The plain fields of a root. Permissions and retention go by these, and never by the root's metadata.
+
+use std::fmt;
+
+use gridvault_block::{Epoch, ReceiptKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Key, Result, Serial, Version};
+
+/// What a version's writer says about it. The default describes a complete stream.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Facts {
+    pub kind: Kind,
+    pub completeness: Completeness,
+    /// Whether a directory holds anything but directories. `None` if its writer did not say, and for other kinds.
+    pub has_files: Option<bool>,
+    pub order: Option<WriteOrder>,
+    /// Whether any leaf is a delta, and so keeps the bytes of its base alive.
+    pub has_deltas: bool,
+    pub seal: Option<Box<Seal>>,
+    /// Set in a copy of another grid's version.
+    pub origin: Option<Box<Origin>>,
+}
+
+impl Facts {
+    pub fn of(kind: Kind) -> Self {
+        Self { kind, ..Self::default() }
+    }
+
+    /// Refuses facts that contradict each other, and those that the stored format has room for but that the grid cannot
+    /// honour.
+    pub fn check(&self) -> Result<()> {
+        let invalid = |why: &str| Err(Error::Invalid(why.into()));
+        let Self { kind, completeness, has_files, order: _, has_deltas, seal, origin } = self;
+        if *completeness == Completeness::Unfinished || *has_deltas || seal.is_some() || origin.is_some() {
+            return invalid("this grid takes no version that is unfinished, sealed, copied or made of deltas");
+        }
+        if *completeness == Completeness::Incomplete && !matches!(kind, Kind::Stream | Kind::Directory) {
+            return invalid("only a stream or a directory can be incomplete");
+        }
+        if has_files.is_some() && *kind != Kind::Directory {
+            return invalid("only a directory has files");
+        }
+        Ok(())
+    }
+}
+
+/// How a version is to be read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// The tree's bytes are the content: a file, a command's output or a disk.
+    #[default]
+    Stream,
+    /// Files, followed by their catalog.
+    Directory,
+    /// An S3 object whose id is its version's number.
+    Object,
+    /// An S3 object whose id is "null". S3 takes it to have replaced older versions, so writing it on top of some needs
+    /// the permission to delete.
+    NullObject,
+    /// Clients treat the key as deleted. That hides the earlier versions, so writing one needs the permission to delete.
+    DeleteMarker,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Completeness {
+    #[default]
+    Complete,
+    /// It lacks something that its writer could not read. Retention never lets it take the place of a complete version.
+    Incomplete,
+    /// What an interrupted backup had stored.
+    Unfinished,
+}
+
+/// Evidence of the order in which roots of different keys were written, which no wall clock can spoil. Epochs order all
+/// roots, but only to some hours. Uptimes order exactly those that one machine wrote without a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteOrder {
+    /// The latest epoch that the writer knew.
+    pub epoch: Epoch,
+    /// A random number that the writer's machine drew when it started, or 0 if it is unknown.
+    pub boot: u64,
+    pub uptime_ms: u64,
+}
+
+/// Authenticates a version to those who have its writer's secret. The grid cannot check it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    /// Names the secret, so that a wrong secret can be told from a forgery.
+    pub secret: [u8; 16],
+    pub mac: [u8; 32],
+}
+
+/// What a copy was in the grid to which it was first written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub grid: u64,
+    pub id: VersionId,
+    pub version: Version,
+    pub began_ms: u64,
+    pub time_ms: u64,
+}
+
+/// Names a version in any grid, as its number does only in one. It is a hash, so no writer can choose it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct VersionId(pub [u8; 16]);
+
+impl VersionId {
+    /// Only the last of the `parts` may vary in length.
+    pub fn from_parts(context: &str, parts: &[&[u8]]) -> Self {
+        let mut id = [0; 16];
+        blake3::Hasher::new_derive_key(context).update(&parts.concat()).finalize_xof().fill(&mut id);
+        Self(id)
+    }
+}
+
+impl fmt::Display for VersionId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        data_encoding::HEXLOWER.encode_write(&self.0, f)
+    }
+}
+
+/// A reading of the grid's clocks, signed for one token and one key. With it, a writer proves when its backup began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedTime {
+    /// In milliseconds since 1970.
+    pub time_ms: u64,
+    pub mac: [u8; 16],
+}
+
+impl SignedTime {
+    pub fn new(secret: &ReceiptKey, token: Serial, key: &Key, time_ms: u64) -> Self {
+        // A key of its own, so that no signed time can pass for a receipt.
+        let mut hasher = blake3::Hasher::new_keyed(&blake3::derive_key("gridvault signed time", &secret.0));
+        hasher.update(&token.0.to_le_bytes()).update(&time_ms.to_le_bytes()).update(key.as_str().as_bytes());
+        let mut mac = [0; 16];
+        hasher.finalize_xof().fill(&mut mac);
+        Self { time_ms, mac }
+    }
+
+    pub fn check(&self, secret: &ReceiptKey, token: Serial, key: &Key) -> Result<()> {
+        // The MACs are compared as integers, so the time taken does not reveal how many bytes matched.
+        match u128::from_ne_bytes(Self::new(secret, token, key, self.time_ms).mac) == u128::from_ne_bytes(self.mac) {
+            true => Ok(()),
+            false => {
+                Err(Error::Invalid("this grid did not tell that starting time to this token, for this key".into()))
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! What a root's plain fields promise: the grid decides by them alone, and a writer cannot choose those that are the
+//! grid's word.
+
+use gridvault_api::{
+    BlockApi, Error, Facts, Key, Kind, NewBlock, Pace, RequestId, Retention, Root, RootRequest, SignedTime,
+};
+use gridvault_block::{Block, Compressed, Receipt};
+
+use crate::harness::{Grid, Retrying};
+
+fn key(name: &str) -> Key {
+    name.parse().unwrap()
+}
+
+async fn empty_tree(grid: &Grid, gateway: &Retrying) -> Receipt {
+    let block = Block { data: Default::default(), children: Vec::new() };
+    let (address, compressed) = (block.address(grid.salt().await), Compressed::raw(block.data));
+    gateway.write(vec![NewBlock { address, children: Vec::new(), compressed }], Pace::Prompt).await.unwrap()[0]
+}
+
+async fn write(gateway: &Retrying, name: &str, retention: Retention) -> Result<Root, Error> {
+    let blank = RootRequest::blank(RequestId(rand::random()), retention.receipt.epoch, key(name));
+    Ok(gateway.write_root(RootRequest { retain: Some(retention), ..blank }).await?.unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_version_s_kind_decides_who_may_write_it_and_its_metadata_does_not() {
+    let grid = Grid::up("--nodes 12");
+    grid.run("put db -- echo precious").succeeds();
+    let appender = grid.token("appender", "--role append");
+    let plain = Retention::of(empty_tree(&grid, &appender).await);
+
+    for kind in [Kind::DeleteMarker, Kind::NullObject] {
+        let hiding = Retention { facts: Facts::of(kind), metadata: "harmless".into(), ..plain.clone() };
+        assert!(matches!(write(&appender, "db", hiding).await, Err(Error::Denied(_))));
+    }
+    assert_eq!(grid.versions("db"), [1]);
+
+    let lookalike = [&b"gvo\x01\x01"[..], &[0; 32]].concat();
+    let root = write(&appender, "db", Retention { metadata: lookalike.clone().into(), ..plain }).await.unwrap();
+    assert_eq!((root.facts.kind, root.by_append, &root.metadata[..]), (Kind::Stream, true, &lookalike[..]));
+    assert_eq!(grid.run("ls --json").json()["delete_marker"], false);
+    assert!(!appender.look_up(key("db"), Some(gridvault_api::Version(1))).await.unwrap().by_append);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn when_a_backup_began_is_the_grid_s_word() {
+    let grid = Grid::up("--nodes 12");
+    let (appender, other) = (grid.token("appender", "--role append"), grid.token("other", "--role append"));
+    let plain = Retention::of(empty_tree(&grid, &appender).await);
+    let begun = |time| Retention { began: Some(time), ..plain.clone() };
+    let time = appender.0.time(key("db")).await.unwrap();
+
+    let backdated = SignedTime { time_ms: time.time_ms - 1, ..time };
+    for (gateway, name, time) in [(&appender, "db", backdated), (&appender, "web", time), (&other, "db", time)] {
+        assert!(matches!(write(gateway, name, begun(time)).await, Err(Error::Invalid(_))));
+    }
+    assert!(grid.run("ls").succeeds().stdout.is_empty());
+
+    let (proved, unproved) = (write(&appender, "db", begun(time)).await, write(&appender, "db", plain).await);
+    let (proved, unproved) = (proved.unwrap(), unproved.unwrap());
+    assert_eq!((proved.began_ms, unproved.began_ms), (time.time_ms, unproved.time_ms));
+    assert_ne!(proved.id, unproved.id);
+
+    grid.run("put slow -- sleep 2").succeeds();
+    let slow = appender.look_up(key("slow"), None).await.unwrap();
+    assert!(slow.began_ms < slow.time_ms, "{slow:?}");
+}

@@ -1,0 +1,142 @@
+//! Conversions of roots. On the wire a root has both its facts and their marks, since a peer may know only the marks.
+
+use bytes::Bytes;
+use gridvault_api::{
+    Completeness, Error, Facts, Kind, Result, Retention, Root, Serial, SignedTime, Version, VersionId, WriteOrder,
+    marks,
+};
+use gridvault_block::{Domain, Epoch};
+
+use crate::{
+    convert::{Wire, exactly, required},
+    proto,
+};
+
+impl Wire for Root {
+    type Message = proto::Root;
+
+    fn encode(self) -> proto::Root {
+        let (facts, metadata) = (self.facts, self.metadata).encode();
+        proto::Root {
+            key: self.key.to_string(),
+            version: self.version.0,
+            id: Bytes::copy_from_slice(&self.id.0),
+            address: self.address.encode(),
+            subtree_bytes: self.bytes,
+            time_ms: self.time_ms,
+            began_ms: self.began_ms,
+            facts,
+            metadata,
+            annotation: self.annotation,
+            domain: self.domain.0,
+            salt: self.salt.encode(),
+            token: self.token.0,
+            by_append: self.by_append,
+            locked_until_ms: self.locked_until_ms,
+            held_until_ms: self.held_until_ms,
+        }
+    }
+
+    fn decode(root: proto::Root) -> Result<Self> {
+        let (id, began_ms) = match root.facts {
+            Some(_) => (VersionId(exactly(&root.id, "a version's id")?), root.began_ms),
+            None => (VersionId::default(), root.time_ms),
+        };
+        let (facts, metadata) = Wire::decode((root.facts, root.metadata))?;
+        Ok(Self {
+            key: root.key.try_into()?,
+            version: Version(root.version),
+            id,
+            address: Wire::decode(root.address)?,
+            bytes: root.subtree_bytes,
+            time_ms: root.time_ms,
+            began_ms,
+            facts,
+            metadata,
+            annotation: root.annotation,
+            domain: Domain(root.domain),
+            salt: Wire::decode(root.salt)?,
+            token: Serial(root.token),
+            by_append: root.by_append,
+            locked_until_ms: root.locked_until_ms,
+            held_until_ms: root.held_until_ms,
+        })
+    }
+}
+
+impl Wire for Retention {
+    type Message = proto::Retention;
+
+    fn encode(self) -> proto::Retention {
+        let (facts, metadata) = (self.facts, self.metadata).encode();
+        proto::Retention { receipt: Some(self.receipt.encode()), facts, metadata, began: self.began.encode() }
+    }
+
+    fn decode(retention: proto::Retention) -> Result<Self> {
+        // Copied, since a root lives long, and a slice would keep the whole of the request's buffer alive with it.
+        let (facts, metadata) = Wire::decode((retention.facts, Bytes::copy_from_slice(&retention.metadata)))?;
+        let receipt = required(retention.receipt, "a retention's receipt")?;
+        Ok(Self { receipt, facts, metadata, began: Wire::decode(retention.began)? })
+    }
+}
+
+/// A version's facts and its metadata.
+impl Wire for (Facts, Bytes) {
+    type Message = (Option<proto::Facts>, Bytes);
+
+    fn encode(self) -> Self::Message {
+        let (facts, metadata) = self;
+        let (marked, place) = marks::mark(&facts, &metadata);
+        let kind = match facts.kind {
+            Kind::Stream => proto::Kind::Stream,
+            Kind::Directory => proto::Kind::Directory,
+            Kind::Object => proto::Kind::Object,
+            Kind::NullObject => proto::Kind::NullObject,
+            Kind::DeleteMarker => proto::Kind::DeleteMarker,
+        };
+        let order = |WriteOrder { epoch, boot, uptime_ms }| proto::WriteOrder { epoch: epoch.0, boot, uptime_ms };
+        let facts = proto::Facts {
+            kind: kind.into(),
+            incomplete: facts.completeness != Completeness::Complete,
+            has_files: facts.has_files,
+            order: facts.order.map(order),
+            leading_mark_bytes: place.start as u32,
+            trailing_mark_bytes: (marked.len() - place.end) as u32,
+        };
+        (Some(facts), marked)
+    }
+
+    fn decode((facts, marked): Self::Message) -> Result<Self> {
+        let Some(facts) = facts else { return Ok(marks::unmark(marked)) };
+        let kind = match proto::Kind::try_from(facts.kind) {
+            Ok(proto::Kind::Stream) => Kind::Stream,
+            Ok(proto::Kind::Directory) => Kind::Directory,
+            Ok(proto::Kind::Object) => Kind::Object,
+            Ok(proto::Kind::NullObject) => Kind::NullObject,
+            Ok(proto::Kind::DeleteMarker) => Kind::DeleteMarker,
+            Err(_) => return Err(Error::Invalid(format!("a version is of the unknown kind {}", facts.kind))),
+        };
+        let start = facts.leading_mark_bytes as usize;
+        let end = marked.len().checked_sub(facts.trailing_mark_bytes as usize).filter(|end| start <= *end);
+        let end = end.ok_or_else(|| Error::Invalid("a version's marks are longer than its metadata".into()))?;
+        let completeness = if facts.incomplete { Completeness::Incomplete } else { Completeness::Complete };
+        let order = |proto::WriteOrder { epoch, boot, uptime_ms }| WriteOrder { epoch: Epoch(epoch), boot, uptime_ms };
+        let facts =
+            Facts { completeness, has_files: facts.has_files, order: facts.order.map(order), ..Facts::of(kind) };
+        Ok((facts, marked.slice(start..end)))
+    }
+}
+
+impl Wire for SignedTime {
+    type Message = proto::TimeReply;
+
+    fn encode(self) -> proto::TimeReply {
+        proto::TimeReply { time_ms: self.time_ms, mac: Bytes::copy_from_slice(&self.mac) }
+    }
+
+    /// A time without a signature is good for telling the time, and for nothing else.
+    fn decode(time: proto::TimeReply) -> Result<Self> {
+        let mac = if time.mac.is_empty() { [0; 16] } else { exactly(&time.mac, "a time's signature")? };
+        Ok(Self { time_ms: time.time_ms, mac })
+    }
+}
