@@ -133,6 +133,8 @@ tests:
       - { series: 'gridvault_grid_node_up{job="g",node="n1"}', values: 1 0 0 1x9 }
       - { series: 'gridvault_grid_node_up{job="g",node="n2"}', values: 1 0x9 }
       - { series: 'gridvault_grid_node_failed_disks{job="g",node="n1"}', values: 0x3 1x9 }
+      - { series: 'gridvault_grid_node_failed_disks{job="g",node="n3"}', values: 0x3 1x9 }
+      - { series: 'gridvault_grid_failed_folder{job="g",node="n3",folder="/srv/disk2"}', values: _x4 1x9 }
     alert_rule_test:
       - { eval_time: 3m, alertname: GridvaultNodeDown, exp_alerts: [] }
       - eval_time: 7m
@@ -147,18 +149,22 @@ tests:
           - exp_labels: { job: g, severity: warning, node: n1 }
             exp_annotations:
               summary: A disk of n1 has failed or is missing.
+          - exp_labels: { job: g, severity: warning, node: n3, folder: /srv/disk2 }
+            exp_annotations:
+              summary: A disk of n3 has failed or is missing, at /srv/disk2.
 
   - name: a disk that was not there at the start
     interval: 1m
     input_series:
       - { series: 'gridvault_node_missing_disks{job="g",instance="n1"}', values: 1x20 }
+      - { series: 'gridvault_node_failed_folder{job="g",instance="n1",folder="/srv/disk2"}', values: 1x20 }
     alert_rule_test:
       - eval_time: 16m
         alertname: GridvaultDiskMissing
         exp_alerts:
-          - exp_labels: { job: g, severity: warning, instance: n1 }
+          - exp_labels: { job: g, severity: warning, instance: n1, folder: /srv/disk2 }
             exp_annotations:
-              summary: n1 runs without a disk that it was given.
+              summary: n1 runs without its disk at /srv/disk2.
 
   - name: a grid fills
     interval: 1m

@@ -82,19 +82,20 @@ groups:
           summary: "{{ $labels.node }} is down."
 
       - alert: GridvaultDiskFailed
-        expr: max by (job, node) (gridvault_grid_node_failed_disks) > 0
+        # A disk that was taken out of its node's configuration has no folder.
+        expr: max by (job, node, folder) (gridvault_grid_failed_folder) or on (job, node) max by (job, node) (gridvault_grid_node_failed_disks) > 0
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: A disk of {{ $labels.node }} has failed or is missing.
+          summary: A disk of {{ $labels.node }} has failed or is missing{{ with $labels.folder }}, at {{ . }}{{ end }}.
 
       - alert: GridvaultDiskMissing
-        # The grid stops reporting a disk as failed once its data has been rebuilt, but its node still reports it.
-        expr: gridvault_node_missing_disks > 0
+        # A node that has no disk at all does not join, so only its own metrics name its folders.
+        expr: gridvault_node_failed_folder and on (job, instance) gridvault_node_missing_disks > 0
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} runs without a disk that it was given."
+          summary: "{{ $labels.instance }} runs without its disk at {{ $labels.folder }}."
 
       - alert: GridvaultMixedVersions
         expr: count by (job) (count by (job, version) (gridvault_build_info)) > 1

@@ -34,8 +34,8 @@ pub use root::{
     is_under, rfc3339,
 };
 pub use status::{
-    CollectionStatus, Health, Margin, NodeStatus, Obstacle, Planned, RegistryFault, Status, SupernodeStatus,
-    Ungoverned, Usage,
+    CollectionStatus, FailedFolder, Health, Margin, NodeStatus, Obstacle, Planned, RegistryFault, Status,
+    SupernodeStatus, Ungoverned, Usage,
 };
 pub use stems::Stems;
 pub use token::{Issued, NewToken, Secret, Token, TokenKey};

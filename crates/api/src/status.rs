@@ -218,6 +218,16 @@ pub struct NodeStatus {
     /// For each disk, a number that is drawn anew whenever the node opens it, and so at each restart.
     #[serde(default)]
     pub mounts: Vec<u64>,
+    /// The folders that the node was given, and that it cannot write to. One stays here after its data has been rebuilt.
+    #[serde(default)]
+    pub failed_folders: Vec<FailedFolder>,
+}
+
+/// A folder whose disk is absent, has failed or hangs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailedFolder {
+    pub folder: String,
+    pub reason: String,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

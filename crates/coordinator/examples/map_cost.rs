@@ -153,6 +153,7 @@ fn node(number: u64, disks: u64) -> NodeReport {
         info,
         map,
         disks,
+        failed_folders: Vec::new(),
         leading,
         oldest_receipt,
         coordinator,

@@ -1,9 +1,6 @@
 //! The user's own folders.
 
-use std::{
-    env,
-    path::{Path, PathBuf},
-};
+use std::{env, path::PathBuf};
 
 use anyhow::Context;
 
@@ -16,13 +13,6 @@ pub fn default_local() -> anyhow::Result<PathBuf> {
 /// Where a client notes which grid it has met, for the tokens that name none.
 pub fn known_grids() -> Option<PathBuf> {
     Some(base("XDG_STATE_HOME", ".local/state")?.join("gridvault/grids"))
-}
-
-/// The file by which a node remembers how many levels above a disk's folder its drive is mounted. An empty one means
-/// that the folder is the mount point. The folder's path must be absolute.
-pub fn mount_point_note(folder: &Path) -> Option<PathBuf> {
-    let notes = base("XDG_STATE_HOME", ".local/state")?.join("gridvault/mount-points");
-    Some(notes.join(folder.strip_prefix("/").ok()?).join("mounted"))
 }
 
 fn base(variable: &str, under_home: &str) -> Option<PathBuf> {

@@ -10,6 +10,7 @@ mod bench;
 mod commands;
 mod connect;
 mod daemon;
+mod disk;
 mod exit;
 mod folders;
 mod inspect;
@@ -43,6 +44,9 @@ enum Command {
     /// Run or manage a storage node
     #[command(subcommand)]
     Node(NodeCommand),
+    /// Make a disk for a storage node
+    #[command(subcommand)]
+    Disk(disk::Command),
     /// Benchmark a running grid
     #[command(subcommand)]
     Bench(bench::BenchCommand),
@@ -90,6 +94,7 @@ impl Command {
             }
             Self::Node(NodeCommand::Admin(admin)) => block_on(async { admin.run(&grid.client()?).await }),
             Self::Node(NodeCommand::Run(node)) => node.run(),
+            Self::Disk(command) => command.run(),
             Self::Coordinator(command) => command.run(),
             Self::S3(command) => command.run(grid),
             Self::Inspect(command) => command.run(),

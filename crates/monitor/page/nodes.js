@@ -13,7 +13,7 @@ const MAX_DOTS_IN_A_COLUMN = 100;
 // Node states, the most urgent first. A node is in the first state whose test it passes.
 const STATES = [
   ['down', 'bad', node => !node.up && !node.drained],
-  ['disk failed', 'warn', node => node.failed_disks > 0],
+  ['disk failed', 'warn', node => node.failed_disks > 0 || node.failed_folders.length > 0],
   ['nearly full', 'warn', node => fullness(node) >= NEARLY_FULL],
   ['drained', 'idle', node => node.drained],
   ['draining', 'work', node => node.draining],
@@ -25,7 +25,8 @@ const tone = node => STATES[urgency(node)][1];
 
 const inOrder = new Intl.Collator('en', { numeric: true }).compare;
 const space = node => (node.up ? `${size(node.used_bytes)} of ${size(node.capacity_bytes)}` : size(node.capacity_bytes));
-const disks = node => node.disks + (node.failed_disks ? `, ${node.failed_disks} failed` : '');
+const disks = node => node.disks + (node.failed_disks ? `, ${node.failed_disks} failed` : '') +
+  node.failed_folders.map(it => ` (${it.folder})`).join('');
 
 export function showNodes({ nodes: all, supernodes, coordinator }) {
   const sought = byId('search').value.trim().toLowerCase();

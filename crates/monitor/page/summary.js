@@ -38,7 +38,8 @@ const UNCHECKED = ['warn', 'Degraded', 'It is not known whether every backup can
 function advice(status) {
   const some = nodes => nodes.slice(0, 3).map(node => node.name).join(', ') + (nodes.length > 3 ? ', …' : '');
   const down = status.nodes.filter(node => !node.up && !node.drained);
-  const failing = status.nodes.filter(node => node.failed_disks);
+  const failing = status.nodes.filter(node => node.failed_disks || node.failed_folders.length);
+  const folders = ({ name, failed_folders }) => ({ name: [name, ...failed_folders.map(it => it.folder)].join(' ') });
   const full = status.nodes.filter(node => fullness(node) >= NEARLY_FULL);
   const drained = status.nodes.filter(node => node.drained);
   const forDisks = status.health === 'unavailable' || status.lost_blocks
@@ -56,7 +57,7 @@ function advice(status) {
       'No coordinator is active, so failover and garbage collection wait. Start one.',
     down.length && `${count(down.length, 'node')} down (${some(down)}). Start ${down.length > 1 ? 'them' : 'it'} again.`,
     status.obstacle && `Repair cannot finish: ${OBSTACLES[status.obstacle]}.`,
-    failing.length && `${count(failing.length, 'node')} with a missing or failed disk (${some(failing)}). ${forDisks}`,
+    failing.length && `${count(failing.length, 'node')} with a missing or failed disk (${some(failing.map(folders))}). ${forDisks}`,
     full.length && `${count(full.length, 'node')} nearly full. Add nodes, or \`gridvault expire\`.`,
     drained.length && `Drained, and ready to be switched off: ${some(drained)}.`,
   ].filter(Boolean);

@@ -41,13 +41,14 @@ mod unsent;
 mod wait;
 
 use std::{
+    collections::BTreeMap,
     io,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use gridvault_api::{Gate, Grant, TokenKey, Usage};
-use gridvault_platform::{Disk, Endpoint, Host, Platform};
+use gridvault_platform::{Drive, Endpoint, Host, Platform};
 use gridvault_protocol::{
     health::Unnoted,
     limits::Limits,
@@ -58,6 +59,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{Fault, control::ReadTrend};
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
 
 use crate::{
     admission::Admission,
@@ -73,7 +75,10 @@ use crate::{
     store::Counters,
     unsent::Unsent,
 };
-pub use crate::{fragment_count::FragmentCount, store::is_resource_exhaustion};
+pub use crate::{
+    fragment_count::FragmentCount,
+    store::{init_disk, is_resource_exhaustion},
+};
 
 const TREND_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -103,6 +108,9 @@ pub struct Node {
     peers: RwLock<Vec<Arc<Peer>>>,
     /// The failed reads that this node's gateway and leaders know of, until the map has them.
     unnoted: Arc<Mutex<Unnoted>>,
+    /// For the folder of each other disk, why that is not mounted.
+    absent_disks: Mutex<BTreeMap<String, String>>,
+    disk_mounted: Notify,
     counters: Arc<Counters>,
     spill_memory: Arc<Memory>,
 
@@ -119,16 +127,21 @@ pub struct Node {
 }
 
 impl Node {
-    /// Recovers the disks and joins the grid. Leaves out disks that cannot be opened, and fails if none can be.
-    pub async fn start(config: NodeConfig, platform: Platform, disks: Vec<Arc<dyn Disk>>) -> io::Result<Arc<Self>> {
+    /// Recovers the disks that are there, and goes on looking for the others.
+    pub async fn recover(config: NodeConfig, platform: Platform, drives: Vec<Arc<dyn Drive>>) -> io::Result<Arc<Self>> {
         let node = Arc::new(Self::new(config, platform));
-        let left_out = node.mount_all(&disks).await?;
-        node.host.spawn(node.clone().follow_map());
-        node.host.spawn(node.admission.clone().run());
-        node.host.spawn(node.clone().stay_registered());
-        node.host.spawn(node.clone().gossip());
-        node.host.spawn(node.clone().keep_remounting(left_out));
+        node.mount_all(drives).await?;
         Ok(node)
+    }
+
+    /// Waits for a disk, and then begins to join the grid. Serve no request before this returns: without a disk, a node
+    /// knows neither its grid nor its promises.
+    pub async fn join(self: &Arc<Self>) {
+        self.disk_mounted.notified().await;
+        self.host.spawn(self.clone().follow_map());
+        self.host.spawn(self.admission.clone().run());
+        self.host.spawn(self.clone().stay_registered());
+        self.host.spawn(self.clone().gossip());
     }
 
     fn new(config: NodeConfig, Platform { host, network }: Platform) -> Self {
@@ -139,6 +152,8 @@ impl Node {
             block_reader: Arc::new(BlockReader::new(host.clone(), rpc.clone())),
             budget: Arc::new(Budget::new(map.subscribe())),
             peers: RwLock::default(),
+            absent_disks: Mutex::default(),
+            disk_mounted: Notify::new(),
             counters: Arc::default(),
             spill_memory: Arc::default(),
             leaders: Leaders::default(),
@@ -219,6 +234,7 @@ impl Node {
             map: self.map.current().ok().map(|map| (map.grid, map.version)),
             governance: Governance { acceptor, is_bound, ungoverned: self.coordinators.ungoverned.lock().clone() },
             disks: peers.iter().map(|peer| peer.store.report()).collect(),
+            failed_folders: self.failed_folders(),
             leading: self.leaders.reports(),
             oldest_receipt: self.postponements.oldest(),
             coordinator: self.coordinators.active().map(|(name, _)| name),

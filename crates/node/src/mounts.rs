@@ -1,18 +1,20 @@
-//! Mounting a node's disks: at startup, and again after a shortage of space, descriptors or memory, or errors of reading.
+//! The life of each of a node's disks. A disk is absent until its folder can be mounted. After that it is mounted again
+//! whenever a shortage, or an error of reading, has failed it and may have passed.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io,
+    io::{self, ErrorKind},
     sync::Arc,
     time::Duration,
 };
 
 use futures::future::join_all;
-use gridvault_api::Health;
-use gridvault_platform::Disk;
+use gridvault_api::{FailedFolder, Health};
+use gridvault_platform::{Disk, Drive};
 use gridvault_protocol::{
     QUORUM, SLOTS,
     map::{Holder, Map, Slot, Supernode},
+    status::hangs,
 };
 use gridvault_wire::control::{Probe, SavedMap};
 use tokio::time::Instant;
@@ -30,116 +32,146 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// How often a disk tries to read, or to free, the segments that it has set aside. A bad sector may take seconds to fail.
 const REVIEW_EVERY: Duration = Duration::from_secs(15);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const NO_DISK_THERE: &str =
+    "the folder is missing or blank; is its drive mounted? For a new drive, run `gridvault disk init` on it";
 
 impl Node {
-    /// Fails if no disk can be used, or if two are copies of the same disk. Returns the disks to try again.
-    pub(crate) async fn mount_all(&self, disks: &[Arc<dyn Disk>]) -> io::Result<Vec<Arc<dyn Disk>>> {
-        loop {
-            let left_out = self.try_to_mount_all(disks).await?;
-            if !self.peers().is_empty() {
-                return Ok(left_out);
-            }
-            tokio::time::sleep(REMOUNT_EVERY).await;
+    /// Tries each drive once, and leaves a task to look after it. Fails if the node is running already, if it has two
+    /// copies of one disk, or if every folder holds something that cannot be used.
+    pub(crate) async fn mount_all(self: &Arc<Self>, drives: Vec<Arc<dyn Drive>>) -> io::Result<()> {
+        let mounted = join_all(drives.iter().map(|drive| self.open(&**drive))).await;
+        let mut outcomes = Vec::new();
+        for (drive, mounted) in drives.into_iter().zip(mounted) {
+            outcomes.push((self.take_in(&*drive, mounted).await, drive));
         }
+        let errors = || outcomes.iter().filter_map(|(outcome, drive)| Some((outcome.as_ref().err()?, drive)));
+        let is_awaited = errors().any(|(error, _)| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::WouldBlock));
+        let is_hopeless = !self.has_a_disk() && !is_awaited;
+        let is_fatal = |kind| is_hopeless || matches!(kind, ErrorKind::ResourceBusy | ErrorKind::AlreadyExists);
+        if let Some((error, drive)) = errors().find(|(error, _)| is_fatal(error.kind())) {
+            return Err(io::Error::new(error.kind(), format!("cannot use the disk at {}: {error}", drive.label())));
+        }
+        outcomes.into_iter().for_each(|(outcome, drive)| self.host.spawn(self.clone().look_after(drive, outcome)));
+        Ok(())
     }
 
-    /// Succeeds with no disk mounted if one is waiting for its identity.
-    async fn try_to_mount_all(&self, disks: &[Arc<dyn Disk>]) -> io::Result<Vec<Arc<dyn Disk>>> {
-        let mut failure = io::Error::other("a node needs at least one disk");
-        let (mut left_out, mut is_waiting) = (Vec::new(), false);
-        let mounts = disks.iter().map(|disk| self.mount(disk.clone(), BadSectors::Keep));
-        for (disk, mounted) in disks.iter().zip(join_all(mounts).await) {
-            match mounted {
-                Ok(Some(peer)) if self.has_mounted(&peer) => {
-                    return Err(io::Error::other(format!("{} is a copy of another disk", peer.store.disk.label())));
-                }
-                Ok(Some(peer)) => self.peers.write().push(peer),
-                Ok(None) => {
-                    left_out.push(disk.clone());
-                    is_waiting = true;
-                }
-                Err(error) => {
-                    left_out.extend(may_pass(&error).then(|| disk.clone()));
-                    failure = io::Error::new(error.kind(), cannot_use(&**disk, &error));
-                }
-            }
-        }
-        if self.peers().is_empty() && !is_waiting {
-            return Err(failure);
-        }
-        Ok(left_out)
+    pub fn has_a_disk(&self) -> bool {
+        !self.peers.read().is_empty()
     }
 
-    /// Keeps retrying the disks that a shortage kept from being mounted, and remounts those that one has failed since.
-    /// A remounted disk recovers as it would after a crash.
-    pub(crate) async fn keep_remounting(self: Arc<Self>, mut left_out: Vec<Arc<dyn Disk>>) {
-        let (mut pause, mut next_review, mut has_given_up) = (REMOUNT_EVERY, Instant::now(), false);
-        loop {
-            let due = Instant::now() + pause;
-            tokio::time::sleep(REMOUNT_EVERY).await;
-            // The pause bounds the work of mounts that fail again, so it need not delay the one that gives up.
-            while Instant::now() < due && (has_given_up || !self.can_any_give_up().await) {
-                tokio::time::sleep_until(due.min(Instant::now() + REMOUNT_EVERY)).await;
-            }
-            has_given_up = false;
+    /// The folders whose disks are absent, have failed or hang.
+    pub(crate) fn failed_folders(&self) -> Vec<FailedFolder> {
+        let mut reasons = self.absent_disks.lock().clone();
+        for Peer { store, .. } in self.peers.read().iter().map(Arc::as_ref) {
+            let hang = || hangs(&store.report()).then(|| "it completes no writes".to_owned());
+            let reason = store.volume.failure().map(io::Error::to_string).or_else(hang);
+            reasons.extend(reason.map(|reason| (store.disk.label(), reason)));
+        }
+        reasons.into_iter().map(|(folder, reason)| FailedFolder { folder, reason }).collect()
+    }
+
+    async fn look_after(self: Arc<Self>, drive: Arc<dyn Drive>, mut outcome: io::Result<Arc<Peer>>) {
+        let mut pause = Duration::ZERO;
+        while outcome.as_ref().is_err_and(is_worth_another_try) {
+            tokio::time::sleep(pause.max(REMOUNT_EVERY)).await;
             let began = Instant::now();
-            for disk in std::mem::take(&mut left_out) {
-                match self.mount(disk.clone(), BadSectors::Keep).await {
-                    Ok(Some(peer)) if !self.has_mounted(&peer) => {
-                        self.peers.write().push(peer);
-                    }
-                    Ok(Some(copy)) => copy.unmount().await,
-                    Ok(None) => left_out.push(disk),
-                    Err(error) if may_pass(&error) => left_out.push(disk),
-                    Err(_) => {}
+            outcome = self.take_in(&*drive, self.open(&*drive).await).await;
+            pause = pause_after(began);
+        }
+        if let Ok(peer) = outcome {
+            self.keep_mounted(peer).await;
+        }
+    }
+
+    async fn open(&self, drive: &dyn Drive) -> io::Result<Arc<Peer>> {
+        self.mount(drive.open().await?, BadSectors::Keep).await
+    }
+
+    /// Makes a disk that has been mounted one of the node's peers, or notes why it stays absent.
+    async fn take_in(&self, drive: &dyn Drive, mounted: io::Result<Arc<Peer>>) -> io::Result<Arc<Peer>> {
+        let error = match mounted {
+            Ok(copy) if self.has_mounted(&copy) => {
+                copy.unmount().await;
+                io::Error::new(ErrorKind::AlreadyExists, "it is a copy of another disk")
+            }
+            Ok(peer) => {
+                self.peers.write().push(peer.clone());
+                self.disk_mounted.notify_one();
+                if self.absent_disks.lock().remove(&drive.label()).is_some() {
+                    tracing::info!(disk = drive.label(), "a disk that was absent is in use");
                 }
+                return Ok(peer);
+            }
+            Err(error) if error.kind() == ErrorKind::NotFound => io::Error::new(error.kind(), NO_DISK_THERE),
+            Err(error) => error,
+        };
+        if self.absent_disks.lock().insert(drive.label(), error.to_string()) != Some(error.to_string()) {
+            tracing::error!("cannot use the disk at {}: {error}", drive.label());
+        }
+        Err(error)
+    }
+
+    /// A disk that is mounted again recovers as it would after a crash.
+    async fn keep_mounted(&self, mut peer: Arc<Peer>) {
+        let (mut paused_until, mut next_review, mut has_given_up) = (Instant::now(), Instant::now(), false);
+        loop {
+            tokio::time::sleep(REMOUNT_EVERY).await;
+            let began = Instant::now();
+            // The pause bounds the work of mounts that fail again, so it need not delay the first that gives up.
+            if began < paused_until && (has_given_up || peer.store.kept.is_none() || !self.can_give_up(&peer).await) {
+                continue;
             }
             let is_review_due = began >= next_review;
-            for (index, old) in self.peers().into_iter().enumerate() {
-                let mut bad_sectors = BadSectors::Keep;
-                if old.store.kept.is_some() {
-                    if self.can_give_up(&old).await {
-                        (bad_sectors, has_given_up) = (BadSectors::GiveUp, true);
+            let remount = self.due_remount(&peer, is_review_due).await;
+            if let Some(bad_sectors) = remount {
+                peer.unmount().await;
+                match self.mount(peer.store.disk.clone(), bad_sectors).await {
+                    Ok(new) => {
+                        let old = std::mem::replace(&mut peer, new);
+                        self.peers
+                            .write()
+                            .iter_mut()
+                            .filter(|it| Arc::ptr_eq(it, &old))
+                            .for_each(|it| *it = peer.clone());
                     }
-                } else if !(old.store.may_recover().await
-                    || self.renew_if_locked_out(&old).await
-                    || is_review_due && self.review_unread_segments(&old).await)
-                {
-                    match old.store.blocked_file().await {
-                        Some(file) if self.can_give_up(&old).await => bad_sectors = BadSectors::Unblock(file),
-                        _ => continue,
-                    }
-                }
-                old.unmount().await;
-                if let Ok(Some(peer)) = self.mount(old.store.disk.clone(), bad_sectors).await {
-                    self.peers.write()[index] = peer;
+                    Err(error) => tracing::error!("cannot use the disk at {}: {error}", peer.store.disk.label()),
                 }
             }
+            has_given_up = remount == Some(BadSectors::GiveUp);
+            paused_until = Instant::now() + pause_after(began);
             if is_review_due {
                 next_review = Instant::now() + REVIEW_EVERY;
             }
-            pause = (PAUSE_PER_MOUNT * began.elapsed()).clamp(REMOUNT_EVERY, LONGEST_PAUSE);
         }
     }
 
-    /// Returns `None` for a disk that cannot read its identity, and may not be given a new one yet.
-    async fn mount(&self, disk: Arc<dyn Disk>, bad_sectors: BadSectors) -> io::Result<Option<Arc<Peer>>> {
-        let mount = async |bad_sectors| {
-            let mounted = Peer::mount(self, disk.clone(), bad_sectors).await;
-            mounted.inspect_err(|error| tracing::error!("{}", cannot_use(&*disk, error)))
-        };
-        let peer = mount(bad_sectors).await?;
+    /// How the disk is to be mounted again, if that would help it now.
+    async fn due_remount(&self, disk: &Peer, is_review_due: bool) -> Option<BadSectors> {
+        if disk.store.kept.is_some() {
+            return Some(if self.can_give_up(disk).await { BadSectors::GiveUp } else { BadSectors::Keep });
+        }
+        if disk.store.may_recover().await
+            || self.renew_if_locked_out(disk).await
+            || is_review_due && self.review_unread_segments(disk).await
+        {
+            return Some(BadSectors::Keep);
+        }
+        let file = disk.store.blocked_file().await?;
+        self.can_give_up(disk).await.then_some(BadSectors::Unblock(file))
+    }
+
+    /// Fails with `WouldBlock` for a disk that cannot read its identity, and may not be given a new one yet.
+    async fn mount(&self, disk: Arc<dyn Disk>, bad_sectors: BadSectors) -> io::Result<Arc<Peer>> {
+        let peer = Peer::mount(self, disk.clone(), bad_sectors).await?;
         if peer.store.kept != Some(Kept::Identity) {
-            return Ok(Some(peer));
+            return Ok(peer);
         }
         peer.unmount().await;
-        if self.can_give_up(&peer).await { mount(BadSectors::GiveUpIfNameless).await.map(Some) } else { Ok(None) }
-    }
-
-    async fn can_any_give_up(&self) -> bool {
-        let peers = self.peers();
-        let waiting = peers.iter().filter(|peer| peer.store.kept.is_some());
-        join_all(waiting.map(|peer| self.can_give_up(peer))).await.contains(&true)
+        if !self.can_give_up(&peer).await {
+            let reason = "it cannot read its identity, and waits until enough other disks work";
+            return Err(io::Error::new(ErrorKind::WouldBlock, reason));
+        }
+        Peer::mount(self, disk, BadSectors::GiveUpIfNameless).await
     }
 
     /// R11: frees the segments that a disk has set aside once every block of the grid has 12 fragments without them. Until
@@ -222,6 +254,13 @@ impl Node {
     }
 }
 
-fn cannot_use(disk: &dyn Disk, error: &io::Error) -> String {
-    format!("cannot use the disk at {}: {error}", disk.label())
+/// A device that fails, and a disk that is not this node's to use, count until the node restarts.
+fn is_worth_another_try(error: &io::Error) -> bool {
+    use ErrorKind::{DirectoryNotEmpty, NotFound, PermissionDenied, ResourceBusy, WouldBlock};
+    may_pass(error)
+        || matches!(error.kind(), NotFound | DirectoryNotEmpty | PermissionDenied | ResourceBusy | WouldBlock)
+}
+
+fn pause_after(began: Instant) -> Duration {
+    (PAUSE_PER_MOUNT * began.elapsed()).min(LONGEST_PAUSE)
 }

@@ -1,8 +1,13 @@
 //! A real disk: a folder, and a pool of I/O threads.
 
-use std::{io, path::Path, sync::Arc};
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
-use gridvault_platform::{Disk, Files, Job};
+use async_trait::async_trait;
+use gridvault_platform::{Disk, Drive, Files, Job};
 
 use crate::{folder::Folder, pool::Pool};
 
@@ -19,6 +24,12 @@ pub struct OsDisk {
 impl OsDisk {
     /// Creates the folder if necessary, and locks it until the disk is dropped. This call blocks.
     pub fn open(path: &Path) -> io::Result<Arc<Self>> {
+        Folder::create(path)?;
+        Self::open_existing(path)
+    }
+
+    /// Like [`Self::open`], and creates nothing.
+    pub fn open_existing(path: &Path) -> io::Result<Arc<Self>> {
         let folder = Arc::new(Folder::open(path)?);
         Ok(Arc::new(Self { label: path.display().to_string(), folder, threads: Pool::new("disk", THREADS) }))
     }
@@ -35,5 +46,20 @@ impl Disk for OsDisk {
 
     fn submit(&self, job: Job) {
         self.threads.submit(job);
+    }
+}
+
+/// The path of a disk's folder.
+pub struct OsDrive(pub PathBuf);
+
+#[async_trait]
+impl Drive for OsDrive {
+    fn label(&self) -> String {
+        self.0.display().to_string()
+    }
+
+    async fn open(&self) -> io::Result<Arc<dyn Disk>> {
+        let path = self.0.clone();
+        Ok(tokio::task::spawn_blocking(move || OsDisk::open_existing(&path)).await??)
     }
 }

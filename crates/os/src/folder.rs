@@ -6,7 +6,7 @@ use std::{
     io::{self, ErrorKind},
     os::{
         fd::AsRawFd,
-        unix::fs::{FileExt, MetadataExt},
+        unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     },
     panic::resume_unwind,
     path::{Path, PathBuf},
@@ -18,7 +18,7 @@ use std::{
 use gridvault_platform::{Files, Reach, Space, Stretch};
 use nix::{
     fcntl::posix_fallocate,
-    libc::{SYNC_FILE_RANGE_WAIT_BEFORE, SYNC_FILE_RANGE_WRITE, sync_file_range},
+    libc::{O_DIRECTORY, SYNC_FILE_RANGE_WAIT_BEFORE, SYNC_FILE_RANGE_WRITE, sync_file_range},
 };
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
@@ -60,14 +60,17 @@ pub(crate) struct Folder {
 }
 
 impl Folder {
-    pub fn open(path: &Path) -> io::Result<Self> {
+    /// Durably makes the folder, and those that lead to it.
+    pub fn create(path: &Path) -> io::Result<()> {
         let root = std::path::absolute(path)?;
         let new_folders = root.ancestors().take_while(|folder| !folder.exists()).count();
         fs::create_dir_all(&root)?;
-        for folder in root.ancestors().take(new_folders + 1) {
-            File::open(folder)?.sync_all()?;
-        }
-        let locked = File::open(&root)?;
+        root.ancestors().take(new_folders + 1).try_for_each(|folder| File::open(folder)?.sync_all())
+    }
+
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let root = std::path::absolute(path)?;
+        let locked = File::options().read(true).custom_flags(O_DIRECTORY).open(&root)?;
         let started = Instant::now();
         while let Err(refusal) = locked.try_lock() {
             match refusal {
@@ -450,7 +453,7 @@ mod tests {
     fn a_folder_that_takes_the_place_of_the_open_one_is_left_alone() {
         let place = tempfile::tempdir().unwrap();
         let root = place.path().join("disk");
-        let folder = Folder::open(&root).unwrap();
+        let folder = Folder::create(&root).and_then(|()| Folder::open(&root)).unwrap();
         fs::rename(&root, place.path().join("hidden")).and_then(|()| fs::create_dir(&root)).unwrap();
         fs::write(root.join("identity"), "the drive's").unwrap();
         let outcomes = [folder.write("identity", 0, b"other"), folder.remove("identity"), folder.list().map(drop)];

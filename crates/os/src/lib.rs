@@ -21,7 +21,7 @@ mod tcp;
 mod uncached;
 mod writers;
 
-pub use disk::OsDisk;
+pub use disk::{OsDisk, OsDrive};
 pub use extents::{hash_extents, is_btrfs_snapshot, is_btrfs_stub};
 pub use file_system::FileSystem;
 pub use host::{OsHost, allow_many_open_files, cores, peak_memory_bytes, uptime};

@@ -2,9 +2,20 @@
 
 use std::{io, ops::Range, sync::Arc};
 
+use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 
 use crate::{Job, host::completion};
+
+/// A place where a node has been told to find a disk. The disk may not be there yet, as when its drive is mounted late.
+#[async_trait]
+pub trait Drive: Send + Sync + 'static {
+    /// The path of the disk's folder, for messages.
+    fn label(&self) -> String;
+
+    /// Opens the folder that is there now, and creates nothing. Fails with `NotFound` if there is none.
+    async fn open(&self) -> io::Result<Arc<dyn Disk>>;
+}
 
 /// One disk. Each disk can fail or stall independently of the others.
 pub trait Disk: Send + Sync + 'static {

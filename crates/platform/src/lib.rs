@@ -14,7 +14,7 @@ mod version;
 
 use std::sync::Arc;
 
-pub use disk::{Disk, Files, Reach, Space, Stretch};
+pub use disk::{Disk, Drive, Files, Reach, Space, Stretch};
 pub use host::{Completion, Host, ProcessUsage, completion};
 pub use network::{Endpoint, Lane, MAX_MESSAGE_BYTES, Network, Service, Unreachable};
 pub use registry::{Registry, RegistryError, Revision};

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::{RegistryFault, Ungoverned, Usage};
+use gridvault_api::{FailedFolder, RegistryFault, Ungoverned, Usage};
 use gridvault_block::Epoch;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,7 @@ pub struct NodeReport {
     pub governance: Governance,
     /// The disks that the node could open.
     pub disks: Vec<DiskReport>,
+    pub failed_folders: Vec<FailedFolder>,
     pub leading: Vec<ChainReport>,
     /// The epoch of the oldest receipt that a running backup has recently reported through this node's gateway.
     pub oldest_receipt: Option<Epoch>,

@@ -153,7 +153,10 @@ impl Machine {
             disk_capacity_bytes: None,
             limits: Default::default(),
         };
-        let node = Node::start(config, Platform { host, network }, vec![disk.mount(&process)]).await.ok()?;
+        disk.init_if_empty(|| host.random());
+        let node = Node::recover(config, Platform { host, network }, vec![disk.drive(&process)]).await;
+        let node = node.ok().filter(|node| node.has_a_disk())?;
+        node.join().await;
         world.wires.listen(&process, node.clone());
         Some(Self { process, disk, node })
     }

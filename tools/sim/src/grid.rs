@@ -373,8 +373,13 @@ impl Grid {
             disk_capacity_bytes: None,
             limits: self.shape.limits,
         };
-        let disks = disks.iter().map(|disk| disk.mount(&process)).collect();
-        match Node::start(config, process.platform(), disks).await {
+        disks.iter().for_each(|disk| disk.init_if_empty(|| self.world.dice.any()));
+        let drives = disks.iter().map(|disk| disk.drive(&process)).collect();
+        let recovered = Node::recover(config, process.platform(), drives).await;
+        if let Ok(node) = &recovered {
+            node.join().await;
+        }
+        match recovered {
             Ok(_) if process.is_dead() => {}
             Ok(node) => {
                 self.spill_memories.lock().push((name.clone(), node.spill_memory()));

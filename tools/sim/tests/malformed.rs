@@ -79,13 +79,17 @@ async fn a_log_ends_where_its_positions_stop_rising() {
 async fn lone_node(prepare: impl FnOnce(&dyn Files)) -> (Arc<dyn Network>, Arc<dyn Files>) {
     let world = World::new(0);
     let process = Process::new(&world, "node");
-    let disk = SimDisk::new(&world, "disk".into(), 1 << 30).mount(&process);
-    prepare(&*disk.files());
+    let disk = SimDisk::new(&world, "disk".into(), 1 << 30);
+    disk.init_if_empty(|| 1);
+    let files = disk.mount(&process).files();
+    prepare(&*files);
     let [name, peer_endpoint, gateway_endpoint, host, rack] = ["node"; 5].map(String::from);
     let info = NodeInfo { name, peer_endpoint, gateway_endpoint, host, rack };
     let config = NodeConfig { info, coordinators: Vec::new(), disk_capacity_bytes: None, limits: Default::default() };
-    world.wires.listen(&process, Node::start(config, process.platform(), vec![disk.clone()]).await.unwrap());
-    (process.platform().network, disk.files())
+    let node = Node::recover(config, process.platform(), vec![disk.drive(&process)]).await.unwrap();
+    node.join().await;
+    world.wires.listen(&process, node);
+    (process.platform().network, files)
 }
 
 #[tokio::test(start_paused = true)]

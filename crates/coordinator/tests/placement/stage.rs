@@ -203,6 +203,7 @@ impl Script {
                 failed: false,
                 timing,
             }],
+            failed_folders: Vec::new(),
             leading: leading.collect(),
             oldest_receipt: node.oldest_receipt,
             coordinator: None,

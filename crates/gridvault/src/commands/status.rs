@@ -122,6 +122,12 @@ fn render(status: &Status, all: bool) -> String {
     let nodes = status.nodes.iter().filter(|node| all || status.nodes.len() <= MAX_ROWS || is_notable(node));
     let header = ["NODE", "STATE", "USED", "CAPACITY", "SLOTS", "DISKS", "HOST", "RACK"];
     parts.extend(listing(&header, nodes.map(node_row).collect(), &[2, 3, 4, 5], all));
+    parts.extend(listing(
+        &["NODE", "FAILED DISK", "WHY"],
+        status.nodes.iter().flat_map(folder_rows).collect(),
+        &[],
+        all,
+    ));
 
     let is_notable = |one: &&SupernodeStatus| one.health != Health::Healthy || !one.writable || one.moving_slots > 0;
     let mut supernodes: Vec<_> = status.supernodes.iter().filter(|one| all || is_notable(one)).collect();
@@ -256,6 +262,10 @@ fn node_row(node: &NodeStatus) -> Vec<String> {
     ]
 }
 
+fn folder_rows(node: &NodeStatus) -> impl Iterator<Item = Vec<String>> {
+    node.failed_folders.iter().map(|it| vec![node.name.clone(), it.folder.clone(), it.reason.clone()])
+}
+
 fn supernode_row(supernode: &SupernodeStatus) -> Vec<String> {
     vec![
         format!("{}*", supernode.prefix),
@@ -296,8 +306,8 @@ fn advice(status: &Status) -> Option<&'static str> {
     } else if status.nodes.iter().any(is_missed) {
         "Start the nodes that are down. One that is gone for good can be given up with `gridvault node forget NAME`."
     } else if has_failed_disks {
-        "Some disks are missing or have failed, and their nodes' logs say why. Fix or replace them, and restart those \
-         nodes."
+        "Some disks are missing or have failed. Mount those that are missing. Fix or replace the others, and restart \
+         their nodes."
     } else {
         return None;
     })

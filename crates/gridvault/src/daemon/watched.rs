@@ -91,7 +91,10 @@ impl WatchedNode {
 impl Subject for WatchedNode {
     /// Readiness does not need a coordinator. Backups go on without one, so a load balancer must keep the node.
     fn readiness(&self) -> Result<(), &'static str> {
-        self.node.get().ok_or(RECOVERING)?.map().map(drop).ok_or("the node has not yet joined a grid")
+        let node = self.node.get().ok_or(RECOVERING)?;
+        let why =
+            if node.has_a_disk() { "the node has not yet joined a grid" } else { "the node is waiting for a disk" };
+        node.map().filter(|_| node.has_a_disk()).map(drop).ok_or(why)
     }
 
     async fn admit(&self, token: Option<&str>) -> Result<()> {

@@ -7,6 +7,7 @@ use std::{
     io::{Read, Write},
     net::{Ipv4Addr, TcpStream},
     os::unix::fs::DirBuilderExt,
+    path::PathBuf,
     time::{Duration, Instant},
 };
 
@@ -22,6 +23,7 @@ use super::{
 use crate::{
     commands::console::note,
     daemon::{coordinator, node, s3, security::SecurityOptions},
+    disk,
 };
 
 const BIND_TIMEOUT: Duration = Duration::from_secs(20);
@@ -54,9 +56,34 @@ pub fn start(grid: &mut Grid, names: &[String]) -> anyhow::Result<Vec<String>> {
     drop(port_lock);
 
     wait_for_each(&started, RECOVERY_TIMEOUT, |member| {
-        member.role != Role::Node || answers(member.ports[GATEWAY_PORT])
+        member.role != Role::Node || answers(member.ports[GATEWAY_PORT]) || waits_for_a_disk(grid, member)
     });
     Ok(started.iter().filter(|member| member.pid().is_none()).map(|member| exit_report(grid, member)).collect())
+}
+
+/// Makes the nodes' blank folders disks. A node can start without a folder that is refused.
+pub fn init_disks(grid: &Grid, nodes: &[String]) -> anyhow::Result<()> {
+    let folders = grid.named(nodes)?.into_iter().flat_map(|node| node_options(grid, node).disks);
+    for folder in folders.filter(|folder| !disk::has_identity(folder)) {
+        if let Err(refusal) = disk::init(&folder, true) {
+            note(format_args!("{refusal:#}"));
+        }
+    }
+    Ok(())
+}
+
+/// Says so if all of a node's folders are missing or blank.
+fn waits_for_a_disk(grid: &Grid, node: &Member) -> bool {
+    let folders = node_options(grid, node).disks;
+    let has_files = |folder: &PathBuf| {
+        fs::read_dir(folder).is_ok_and(|entries| entries.flatten().any(|entry| entry.file_name() != "lost+found"))
+    };
+    let waits = !folders.iter().any(has_files);
+    if waits {
+        let folder = folders[0].display();
+        note(format_args!("{} waits for a disk. For a new one: gridvault disk init --force {folder}", node.name));
+    }
+    waits
 }
 
 /// A member keeps its ports unless something else has taken them.
@@ -85,14 +112,7 @@ fn assign_ports(grid: &mut Grid, chosen: &[usize], port_lock: &PortLock) -> anyh
 fn spawn(grid: &Grid, member: &Member) -> anyhow::Result<Process> {
     DirBuilder::new().recursive(true).mode(0o700).create(grid.data(member))?;
     let command = match member.role {
-        Role::Node => {
-            let options = node_options(grid, member);
-            for disk in options.disks.iter().filter(|disk| disk.symlink_metadata().is_err()) {
-                DirBuilder::new().mode(0o700).create(disk)?;
-                fs::File::open(grid.data(member))?.sync_all()?;
-            }
-            daemon(grid, member, &options)?
-        }
+        Role::Node => daemon(grid, member, &node_options(grid, member))?,
         Role::Coordinator => daemon(grid, member, &coordinator_options(grid, member))?,
         Role::S3 => daemon(grid, member, &s3_options(grid, member))?,
         Role::Etcd => etcd::command(grid, member),

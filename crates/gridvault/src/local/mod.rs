@@ -54,6 +54,7 @@ enum Command {
     /// Start the grid, or start it again, and return when it takes writes
     ///
     /// Options are remembered until they are given again. A change takes effect when a process is next started.
+    /// Each node's folders are made disks if they are blank.
     Up {
         /// The number of nodes [default: 16]
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(SLOTS as i64..=2000))]
@@ -78,7 +79,7 @@ enum Command {
         #[arg(long, requires = "json")]
         all: bool,
     },
-    /// Start stopped processes on their folders, in whatever state those are
+    /// Start stopped processes on their folders, in whatever state those are. It makes no disk
     Start {
         #[arg(value_name = "NAME", required = true)]
         names: Vec<String>,
@@ -136,6 +137,7 @@ fn up(mut grid: Grid, nodes: Option<u16>, options: &GridOptions) -> anyhow::Resu
         stop(&grid, Role::S3)?;
     }
     let stopped = grid.names(|member| member.pid().is_none());
+    launch::init_disks(&grid, &grid.names(|member| member.role == Role::Node))?;
     let failures = launch::start(&mut grid, &stopped)?;
     grid.unlock();
     for failure in &failures {
@@ -185,6 +187,7 @@ fn start_all(grid: &mut Grid, names: &[String]) -> anyhow::Result<()> {
 fn add(mut grid: Grid, count: usize) -> anyhow::Result<()> {
     ensure!(grid.is_running(), "the grid is down; start it with `gridvault local up` first");
     let added = grid.add(Role::Node, count);
+    launch::init_disks(&grid, &added)?;
     start_all(&mut grid, &added)?;
     grid.unlock();
     block_on(wait::until_joined(&grid, &added))?;

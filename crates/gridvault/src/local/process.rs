@@ -40,8 +40,6 @@ impl Process {
         let log = File::options().create(true).append(true).open(log)?;
         let mut detach = Command::new(std::env::current_exe()?);
         detach.args(["local", "detach", "--"]).args(command).current_dir(working_folder);
-        // What a node remembers must end with its grid, since another may be made in the same place.
-        detach.env("XDG_STATE_HOME", working_folder.join("state"));
         let pid = detach.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?.id().try_into()?;
         Ok(Self { pid, boot: boot(), started_ticks: Stat::of(pid).context("cannot read /proc")?.started_ticks })
     }

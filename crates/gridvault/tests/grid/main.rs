@@ -19,6 +19,7 @@ mod inspecting;
 mod interface;
 mod left_out;
 mod monitoring;
+mod new_disks;
 mod nights;
 mod odd_files;
 mod old_releases;

@@ -94,14 +94,18 @@ fn prometheus_sees_the_backups_and_raises_an_alert_for_a_dead_node() {
     prometheus.sees(&format!("sum(gridvault_gateway_read_bytes_total) >= {bytes}"));
     prometheus
         .sees(r#"histogram_quantile(0.5, sum by (le) (gridvault_gateway_call_seconds_bucket{call="write"})) > 0"#);
-    // A rule on a metric that has been renamed would pass its own tests, and never fire.
-    let alerts = fs::read_to_string(ALERTS).unwrap();
-    let words = alerts.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
-    words.filter(|word| word.starts_with("gridvault_") && !word.ends_with('_')).for_each(|name| prometheus.sees(name));
 
     grid.signal(&["node-03".into()], Signal::SIGKILL);
     prometheus.sees(r#"ALERTS{alertname="GridvaultNodeDown", node="node-03"}"#);
     prometheus.sees(r#"gridvault_grid_margin{of="nodes"} == 2"#);
+
+    let disk = grid.folder_of("node-05").join("disk-1");
+    wait_until("it is deleted", || fs::remove_dir_all(&disk).is_ok());
+    prometheus.sees(&format!(r#"ALERTS{{alertname="GridvaultDiskFailed", folder="{}"}}"#, disk.display()));
+    // A rule on a metric that has been renamed would pass its own tests, and never fire.
+    let alerts = fs::read_to_string(ALERTS).unwrap();
+    let words = alerts.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+    words.filter(|word| word.starts_with("gridvault_") && !word.ends_with('_')).for_each(|name| prometheus.sees(name));
 
     grid.run("token revoke prometheus").succeeds();
     prometheus.sees("sum(up) == 0");

@@ -1,6 +1,6 @@
 //! A node that returns with less than it had catches up before it counts (R8).
 
-use crate::harness::{Backup, Grid, copy_folder, rot, wipe};
+use crate::harness::{Backup, Grid, copy_folder, rot};
 
 /// With three other peers dead, every read of their supernode needs the first three.
 fn assert_caught_up(grid: &Grid, peers: &[String], backups: &[Backup]) {
@@ -26,7 +26,7 @@ fn nodes_with_empty_disks_catch_up() {
     let peers = grid.peers(0);
     let backups = grid.back_up_several("monday", 0);
     grid.kill(&peers[..3]);
-    peers[..3].iter().for_each(|node| wipe(&grid.folder_of(node)));
+    peers[..3].iter().for_each(|node| grid.replace_disk(node));
     grid.start(&peers[..3]);
     grid.assert_restores(&backups);
     assert_caught_up(&grid, &peers, &backups);

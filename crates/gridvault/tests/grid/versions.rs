@@ -66,6 +66,9 @@ async fn a_node_of_another_protocol_says_why_it_cannot_join() {
     let address = listener.local_addr().unwrap().to_string();
     let line = format!("{NODE} --coordinator {address}");
     tokio::spawn(async move { TcpNetwork::new().serve(listener, address, Arc::new(OlderCoordinator)).await });
-    let said = complaint(tempdir().unwrap().path(), &line, "cannot register").await;
+    let folder = tempdir().unwrap();
+    let mut init = Command::new(env!("CARGO_BIN_EXE_gridvault"));
+    assert!(init.args(["disk", "init", "--force"]).arg(folder.path()).output().unwrap().status.success());
+    let said = complaint(folder.path(), &line, "cannot register").await;
     assert!(said.contains("version 99 of the peer protocol"), "{said}");
 }

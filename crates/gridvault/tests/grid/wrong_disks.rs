@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::harness::{Grid, MIB, Outcome, copy_folder, recipe, wait_until, wipe};
+use crate::harness::{Grid, MIB, Outcome, copy_folder, recipe, wait_until};
 
 fn inspect(grid: &Grid, nodes: &[String]) -> Outcome {
     let disks: Vec<_> = nodes.iter().map(|name| grid.folder_of(name).join("disk-1").display().to_string()).collect();
@@ -60,7 +60,7 @@ fn drives_that_are_not_mounted_are_not_called_nodes_that_are_down() {
     grid.kill(nodes);
     for node in nodes {
         copy_folder(&grid.folder_of(node), &grid.path(node));
-        wipe(&grid.folder_of(node));
+        grid.replace_disk(node);
     }
     grid.start(nodes);
     wait_until("get names the disks", || {
@@ -101,6 +101,8 @@ fn a_folder_of_somebody_elses_files_is_refused_as_a_disk_and_left_as_it_is() {
         let ports = "--peer-listen 127.0.0.1:0 --gateway-listen 127.0.0.1:0";
         let line = format!("timeout 20 gridvault node run --insecure {ports} --disk {}", folder.path().display());
         assert!(grid.shell(&line).exits(1).stderr.contains("not a Gridvault disk"), "{names:?}");
+        let init = grid.run(&format!("disk init --force {}", folder.path().display()));
+        assert!(init.exits(1).stderr.contains("not a Gridvault disk"), "{names:?}");
         assert!(paths.iter().all(|path| fs::read_to_string(path).unwrap() == long));
         assert_eq!(folder.path().read_dir().unwrap().count(), names.len());
     }
@@ -115,28 +117,6 @@ fn a_folder_of_somebody_elses_files_is_refused_as_a_disk_and_left_as_it_is() {
     grid.assert_restores(&[backup]);
 }
 
-#[test]
-fn a_node_makes_no_new_disk_in_a_bare_mount_point() {
-    let (grid, mount_point) = (Grid::up(""), tempfile::tempdir().unwrap());
-    let (ports, disk) = ("--peer-listen 127.0.0.1:0 --gateway-listen 127.0.0.1:0", mount_point.path().join("disk"));
-    let line = format!("timeout 20 gridvault node run --insecure {ports} --disk {}", disk.display());
-    assert!(grid.shell(&line).exits(1).stderr.contains("is its drive mounted?"));
-    assert!(!disk.exists());
-}
-
-#[test]
-fn a_node_makes_no_new_disk_where_fstab_has_a_drive_that_is_not_mounted() {
-    let script = r#"mkdir drive etc; echo "LABEL=one $PWD/drive ext4 defaults 0 2" >etc/fstab
-        mount -t overlay -o lowerdir=etc:/etc none /etc
-        node='gridvault node run --insecure --peer-listen 127.0.0.1:0 --gateway-listen 127.0.0.1:0 --disk drive'
-        $node 2>said & while kill -0 $! && ! test -e drive/identity; do sleep 0.1; done
-        kill $! || :; grep -o 'is not mounted' said || :; ls -A drive
-        mount -t tmpfs none drive
-        $node & until test -e drive/identity; do kill -0 $!; sleep 0.1; done; kill $!"#;
-    let Some(outcome) = Grid::up("--nodes 12").shell_with_mounts(script) else { return };
-    assert_eq!(String::from_utf8_lossy(&outcome.succeeds().stdout), "is not mounted\n");
-}
-
 /// A node that starts on a full file system writes the end of its journal again, which must take no new space.
 #[test]
 fn on_btrfs_the_journal_is_overwritten_in_place() {
@@ -148,51 +128,4 @@ fn on_btrfs_the_journal_is_overwritten_in_place() {
         find drive -type f -path '*/journal*' -size +0 -exec lsattr {} + | cut -d' ' -f1 | tr -cd 'C\n' | sort -u"#;
     let Some(outcome) = Grid::up("--nodes 12").shell_with_mounts(script) else { return };
     assert_eq!(String::from_utf8_lossy(&outcome.succeeds().stdout), "C\n");
-}
-
-/// Defines `starts`, which prints whether a node starts on the folder `$disk`.
-const STARTS: &str = r#"export XDG_STATE_HOME=$PWD/state
-    starts() {
-        : >said
-        gridvault node run --insecure --peer-listen 127.0.0.1:0 --gateway-listen 127.0.0.1:0 \
-            --coordinator 127.0.0.1:1 --disk $disk 2>>said &
-        while kill -0 $! 2>/dev/null && ! grep -q 'is listening' said; do sleep 0.1; done
-        kill -9 $! 2>/dev/null || true
-        wait $! || true
-        grep -q 'is listening' said && echo yes || echo no
-    }"#;
-
-#[test]
-fn a_node_remembers_that_its_disk_is_a_mount_point() {
-    let script = r#"disk=drive
-        mkdir drive; mount -t tmpfs none drive; starts
-        umount drive; starts; ls drive; cp said refusal
-        mount -t tmpfs none drive; starts
-        umount drive; rm "$(sed -n 's/.*delete //p' refusal)"; starts"#;
-    let Some(outcome) = Grid::up("").shell_with_mounts(&format!("{STARTS}\n{script}")) else { return };
-    assert_eq!(String::from_utf8(outcome.succeeds().stdout).unwrap(), "yes\nno\nyes\nyes\n");
-}
-
-#[test]
-fn a_note_of_a_mount_point_that_could_not_be_written_refuses_no_disk() {
-    let script = r#"disk=drive/gridvault
-        mkdir drive state; mount -t tmpfs none drive; mkdir $disk
-        mount -t tmpfs -o size=4k none state; head -c 4096 /dev/zero >state/filler
-        starts; rm state/filler; starts"#;
-    let Some(outcome) = Grid::up("").shell_with_mounts(&format!("{STARTS}\n{script}")) else { return };
-    assert_eq!(String::from_utf8(outcome.succeeds().stdout).unwrap(), "yes\nyes\n");
-}
-
-#[test]
-fn a_node_makes_no_disk_in_a_folder_that_somebody_has_made_in_its_bare_mount_point() {
-    let script = r#"disk=drive/gridvault
-        new_drive() { mount -t tmpfs none drive; mkdir $disk; }
-        mkdir drive; new_drive; starts
-        umount drive; mkdir $disk; starts; ls $disk
-        new_drive; starts
-        # The disk's files are moved off the drive for good.
-        cp -a $disk files; umount drive; mv -T files $disk; starts
-        rm -r $disk; mkdir $disk; starts"#;
-    let Some(outcome) = Grid::up("").shell_with_mounts(&format!("{STARTS}\n{script}")) else { return };
-    assert_eq!(String::from_utf8(outcome.succeeds().stdout).unwrap(), "yes\nno\nyes\nyes\nyes\n");
 }

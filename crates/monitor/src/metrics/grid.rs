@@ -72,5 +72,7 @@ fn housekeeping(out: &mut MetricWriter, status: &Status) -> fmt::Result {
 fn members(out: &mut MetricWriter, nodes: &[NodeStatus]) -> fmt::Result {
     let each = |read: fn(&NodeStatus) -> u64| nodes.iter().filter(|node| !node.drained).map(move |node| (&node.name, read(node)));
     out.gauges("gridvault_grid_node_up", "1 if the node answers the coordinator's probes.", "node", each(|node| node.up.into()))?;
-    out.gauges("gridvault_grid_node_failed_disks", "The node's disks that have failed or are missing.", "node", each(|node| node.failed_disks.into()))
+    out.gauges("gridvault_grid_node_failed_disks", "The node's disks that have failed or are missing.", "node", each(|node| node.failed_disks.into()))?;
+    let folders = nodes.iter().flat_map(|node| node.failed_folders.iter().map(|it| [("node", &*node.name), ("folder", &*it.folder)]));
+    out.flags("gridvault_grid_failed_folder", "1 for each folder whose disk is absent, has failed or hangs.", folders)
 }

@@ -83,6 +83,17 @@ impl MetricWriter<'_> {
         self.gauge(name, help, value.into())
     }
 
+    /// A 1 for each set of labels.
+    fn flags<'a, const N: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        mut labels: impl Iterator<Item = [(&'a str, &'a str); N]>,
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        labels.try_for_each(|labels| ConstGauge::new(1.0).encode(family.encode_family(&labels)?))
+    }
+
     fn counters(&mut self, name: &str, help: &str, label: &str, series: impl Series) -> fmt::Result {
         let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
         series.each(|key, value| ConstCounter::new(value).encode(family.encode_family(&[(label, key)])?))

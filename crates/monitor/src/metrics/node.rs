@@ -18,6 +18,7 @@ pub fn encode(out: &mut MetricWriter, report: &NodeReport, missing_disks: usize)
     out.gauge("gridvault_node_leading", "Supernodes that the node leads.", report.leading.len() as u64)?;
     out.flag("gridvault_node_probed", "1 if a coordinator has probed the node recently.", report.coordinator.is_some())?;
     out.gauge("gridvault_node_missing_disks", "Configured disks that the node could not open.", missing_disks as u64)?;
+    out.flags("gridvault_node_failed_folder", "1 for each folder whose disk is absent, has failed or hangs.", report.failed_folders.iter().map(|it| [("folder", &*it.folder)]))?;
     out.gauges("gridvault_disk_capacity_bytes", "Capacity of the disk.", "disk", disks(|it| it.capacity_bytes))?;
     out.gauges("gridvault_disk_used_bytes", "Space used on the disk.", "disk", disks(|it| it.used_bytes))?;
     out.gauges("gridvault_disk_full", "1 if only the disk's reserve is left.", "disk", disks(|it| it.full.into()))?;

@@ -38,6 +38,10 @@ fn node(number: u64) -> NodeStatus {
         rack: format!("rack-{}", number / 40 + 1),
         disks: 4,
         failed_disks: (number == 402).into(),
+        failed_folders: Vec::from_iter((number == 402).then(|| gridvault_api::FailedFolder {
+            folder: r#"/srv/"disk" \ 2"#.into(),
+            reason: "it completes no writes".into(),
+        })),
         slots: 18,
         draining: number == 55,
         ..NodeStatus::default()

@@ -93,7 +93,7 @@ impl Volume {
                         return Err(error);
                     }
                     if !std::mem::replace(&mut salvaged.has_bad_sectors, true) {
-                        tracing::warn!(file = %name, offset, %error, "a disk has a bad sector");
+                        tracing::warn!(disk = self.label, file = %name, offset, %error, "a disk has a bad sector");
                         gridvault_protocol::mark("a bad sector");
                     }
                     salvaged.bytes.resize(salvaged.bytes.len() + length, 0);

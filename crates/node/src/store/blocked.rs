@@ -49,7 +49,7 @@ fn replace_by_copy(volume: &Volume, file: FileName, limits: &Limits) -> io::Resu
     if !volume.has_bad_sectors(file) {
         return Ok(());
     }
-    tracing::warn!(%file, "a file is replaced by what can be read of it");
+    tracing::warn!(disk = volume.label, %file, "a file is replaced by what can be read of it");
     if let FileName::Chain(chain, ChainFile::Container(id, slot)) = file {
         let serial = |(other, _)| match other {
             ChainFile::Unread(of, at, serial) if (of, at) == (id, slot) => Some(serial.saturating_add(1)),

@@ -1,8 +1,8 @@
 //! The disk's identity file, its superblock: the disk's id, and the version of the on-disk format.
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, sync::Arc};
 
-use gridvault_platform::OtherVersion;
+use gridvault_platform::{Files, OtherVersion};
 use gridvault_protocol::{frame, map::DiskId, prefix::Prefix};
 use gridvault_wire::Fault;
 use serde::{Deserialize, Serialize};
@@ -103,28 +103,41 @@ fn write_identity(volume: &Volume, disk: DiskId) -> io::Result<()> {
     volume.install(draft, FileName::Identity)
 }
 
-/// Fails unless a folder without a readable identity is empty or has been a disk, since mounting it would overwrite or
-/// delete any file that happens to have one of our names. `files` lists all of its files with their lengths.
-pub(super) fn refuse_foreign_folder(volume: &Volume, files: &[(String, u64)]) -> io::Result<()> {
+/// Makes a blank folder a new disk, if `may_create` agrees. Returns false, having changed nothing, if it is a disk already.
+/// Nothing else makes a disk: a node cannot tell a new drive from the place of a drive that is not mounted.
+pub fn init_disk(files: Arc<dyn Files>, id: DiskId, may_create: impl FnOnce() -> io::Result<()>) -> io::Result<bool> {
+    let volume = Volume::open(files.clone(), Arc::default())?;
+    if read_identity(&volume)?.is_some() || has_been_a_disk(&volume, &files.list()?)? {
+        return Ok(false);
+    }
+    may_create()?;
+    volume.drafts().try_for_each(|draft| volume.remove(draft))?;
+    write_identity(&volume, id).map(|()| true)
+}
+
+/// Whether a folder without a readable identity has been a disk, or else is blank. Fails if it has somebody else's files,
+/// since a mount would overwrite or delete any that has one of our names. `files` lists all files with their lengths.
+pub(super) fn has_been_a_disk(volume: &Volume, files: &[(String, u64)]) -> io::Result<bool> {
     let names = volume.names();
     let is_short = |name: &FileName| volume.length(*name) <= Some(MAX_IDENTITY_BYTES);
-    // All that a first mount leaves if it is interrupted, or a disk that holds no data if its few files have rotted.
-    let is_blank = names.len() == files.len()
-        && (names.iter().all(|name| matches!(name, FileName::Draft(_)) && is_short(name))
-            || [FileName::Identity, FileName::Generation].iter().any(|name| names.contains(name) && is_short(name)));
+    let is_all_ours = names.len() == files.len();
+    // A draft is all that an interrupted `init_disk` leaves.
+    if is_all_ours && names.iter().all(|name| matches!(name, FileName::Draft(_)) && is_short(name)) {
+        return Ok(false);
+    }
+    let has_own_file = [FileName::Identity, FileName::Generation].iter().any(|it| names.contains(it) && is_short(it));
     // Nobody else gives a file a name such as `chains/p01/promise`.
-    if is_blank || !volume.chains().is_empty() {
-        return Ok(());
+    if is_all_ours && has_own_file || !volume.chains().is_empty() {
+        return Ok(true);
     }
     for name in names {
         let read = |offset, length| Ok(volume.salvage(name, offset, length)?.bytes);
         let mut frames = frame::Reader::new(read, 0..volume.length(name).unwrap_or(0), 0, MAX_WHOLE_BYTES as usize);
         if frames.take::<()>()?.is_some() {
-            return Ok(());
+            return Ok(true);
         }
     }
     let example = files.first().map_or("", |(path, _)| path);
-    Err(io::Error::other(format!(
-        "it is not a Gridvault disk, and has files such as {example:?}; give an empty folder"
-    )))
+    let refusal = format!("it is not a Gridvault disk, and has files such as {example:?}; give an empty folder");
+    Err(io::Error::new(io::ErrorKind::DirectoryNotEmpty, refusal))
 }

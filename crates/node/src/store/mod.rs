@@ -35,7 +35,7 @@ use tokio::sync::{Mutex, RwLock, Semaphore, mpsc, oneshot};
 pub use self::{
     bad_sectors::{SECTOR_BYTES, Salvaged, is_resource_exhaustion},
     edit::{DirectWrite, Edit},
-    identity::{Promises, read_identity},
+    identity::{Promises, init_disk, read_identity},
     journal::{recall, replay},
     name::{ChainFile, FileName},
     space::may_pass,
@@ -107,13 +107,14 @@ impl Store {
         bad_sectors: BadSectors,
     ) -> io::Result<(Arc<Self>, Promises)> {
         let host = tasks.host.clone();
-        let (files, fresh) = (disk.files(), DiskId(host.random()));
+        let (files, label, fresh) = (disk.files(), disk.label(), DiskId(host.random()));
         let recover = move |_: &dyn Files| {
             files.reopen();
-            let mut volume = Volume::open(files.clone(), counters.clone())?;
+            let open = || Volume::open(files.clone(), counters.clone()).map(|volume| volume.labelled(&label));
+            let mut volume = open()?;
             let known = read_identity(&volume)?;
-            if known.is_none() {
-                identity::refuse_foreign_folder(&volume, &files.list()?)?;
+            if known.is_none() && !identity::has_been_a_disk(&volume, &files.list()?)? {
+                return Err(io::Error::new(io::ErrorKind::NotFound, "it is blank"));
             }
             let kept = match bad_sectors {
                 BadSectors::GiveUp | BadSectors::Unblock(_) => None,
@@ -133,7 +134,7 @@ impl Store {
                 Some(failure) => {
                     files.reopen();
                     let (unreadable, blocked) = (volume.unreadable, volume.blocked);
-                    volume = Volume::open(files.clone(), counters)?;
+                    volume = open()?;
                     (volume.unreadable, volume.blocked) = (unreadable, blocked);
                     unreplayed = do_without_replay(&volume, failure, &limits)?;
                     if volume.is_overflowing() {

@@ -49,6 +49,8 @@ pub struct Counters {
 
 /// The methods that touch the disk are blocking, and must be called inside [`super::Store::run`].
 pub struct Volume {
+    /// The disk's folder, for messages.
+    pub(super) label: String,
     files: Arc<dyn Files>,
     counters: Arc<Counters>,
     sizes: Mutex<Sizes>,
@@ -113,6 +115,7 @@ impl Volume {
         let (writing_tail, changing_ballast, reserved_bytes, work_bytes, is_overflowing, failure, unreadable) =
             Default::default();
         Ok(Self {
+            label: String::new(),
             files,
             counters,
             sizes: Mutex::new(sizes),
@@ -125,6 +128,10 @@ impl Volume {
             unreadable,
             blocked: OnceLock::new(),
         })
+    }
+
+    pub(super) fn labelled(self, label: &str) -> Self {
+        Self { label: label.into(), ..self }
     }
 
     pub fn length(&self, name: FileName) -> Option<u64> {
@@ -227,7 +234,7 @@ impl Volume {
     /// Refuses all further changes.
     pub(super) fn fail(&self, error: io::Error) {
         self.failure.get_or_init(|| {
-            tracing::error!(%error, "a disk has failed, and takes no more writes");
+            tracing::error!(disk = self.label, %error, "a disk has failed, and takes no more writes");
             error
         });
     }
@@ -237,9 +244,12 @@ impl Volume {
     }
 
     pub(super) fn set_overflowing(&self, is_overflowing: bool) {
+        let disk = &self.label;
         match (self.is_overflowing.swap(is_overflowing, Relaxed), is_overflowing) {
-            (false, true) => tracing::warn!("a disk's file system is full; it serves reads, and takes no new blocks"),
-            (true, false) => tracing::info!("a disk's file system has space again"),
+            (false, true) => {
+                tracing::warn!(disk, "a disk's file system is full; it serves reads, and takes no new blocks")
+            }
+            (true, false) => tracing::info!(disk, "a disk's file system has space again"),
             _ => {}
         }
     }

@@ -206,6 +206,7 @@ fn node_statuses(map: &Map, health_view: &HealthView, reports: &BTreeMap<&NodeId
             drained: draining && !held.contains(&node) && report.is_none_or(|report| is_swept(map, report)),
             usage: report.map(|report| report.usage).unwrap_or_default(),
             mounts: disks.iter().map(|disk| disk.mount.0).collect(),
+            failed_folders: report.map(|report| report.failed_folders.clone()).unwrap_or_default(),
         }
     });
     statuses.collect()
@@ -215,6 +216,6 @@ fn takes_writes(disk: &DiskReport) -> bool {
     !disk.full && !hangs(disk)
 }
 
-fn hangs(disk: &DiskReport) -> bool {
+pub fn hangs(disk: &DiskReport) -> bool {
     disk.timing.stalled_for >= HANGS_AFTER
 }

@@ -172,6 +172,10 @@ impl Grid {
         if process.child.is_some() {
             return Ok(());
         }
+        if process.role == Role::Node && !process.disk().join("identity").exists() {
+            let init = [Path::new("disk"), Path::new("init"), Path::new("--force"), &process.disk()];
+            sandbox::command(&self.program.to_string_lossy(), init)?;
+        }
         let mut command = Command::new(if self.abilities.network { "nsenter" } else { "env" });
         if self.abilities.network {
             command.arg(format!("--net=/run/netns/{}", process.name)).arg("env");

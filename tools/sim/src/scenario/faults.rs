@@ -31,6 +31,11 @@ impl SimGrid {
         self.act(|grid| nodes.iter().flat_map(|it| grid.disks(it)).for_each(|it| it.roll_back(Snapshot::default())));
     }
 
+    /// Sets the fault of each node's last disk alone.
+    pub fn fault_last_disks(&self, nodes: &[String], fault: Option<DiskFault>) {
+        self.act(|grid| nodes.iter().filter_map(|node| grid.disks(node).pop()).for_each(|disk| disk.set_fault(fault)));
+    }
+
     /// Stops these nodes, whose disks then keep nothing that they had not synced.
     pub fn lose_all_unsynced(&self, nodes: &[String]) {
         self.strike(nodes, ProcessFault::Kill);

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
-use gridvault_platform::{Disk, Files, Job, Space};
+use async_trait::async_trait;
+use gridvault_platform::{Disk, Drive, Files, Job, Space};
+use gridvault_protocol::map::DiskId;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -63,6 +65,8 @@ pub enum DiskFault {
     NoDescriptors,
     /// Each sync fails for lack of space, though the file system says that it has some, as on a thin volume.
     Overcommitted,
+    /// The drive is not mounted, so a node that looks for the disk finds an empty folder on another file system.
+    Unmounted,
     /// Everything fails.
     Dead,
 }
@@ -104,6 +108,26 @@ impl SimDisk {
     pub fn mount(self: &Arc<Self>, process: &Arc<Process>) -> Arc<dyn Disk> {
         let pool = process.queues.as_ref().map(|queues| Arc::new(Pool::of_disk(&queues.hardware)));
         Arc::new(Mounted { disk: self.clone(), process: process.clone(), pool, has_failed_to_sync: Arc::default() })
+    }
+
+    pub fn drive(self: &Arc<Self>, process: &Arc<Process>) -> Arc<dyn Drive> {
+        Arc::new(Bay { disk: self.clone(), process: process.clone() })
+    }
+
+    /// Does what an operator does with a new or wiped drive, before its faults begin. Leaves any other as it is.
+    pub fn init_if_empty(&self, id: impl FnOnce() -> u64) {
+        let files = &mut self.state.lock().files;
+        if files.is_empty() {
+            let elsewhere = World::new(0);
+            let new = Self::new(&elsewhere, self.label.clone(), u64::MAX);
+            gridvault_node::init_disk(
+                new.mount(&Process::new(&elsewhere, "operator")).files(),
+                DiskId(id()),
+                || Ok(()),
+            )
+            .unwrap();
+            *files = std::mem::take(&mut new.state.lock().files);
+        }
     }
 
     pub fn fault(&self) -> Option<DiskFault> {
@@ -237,6 +261,26 @@ impl SimDisk {
         files.retain(|_, file| file.lose_power(&elsewhere.dice, 0.0));
         copy.state.lock().files = files;
         copy.mount(&Process::new(&elsewhere, "inspector")).files()
+    }
+}
+
+struct Bay {
+    disk: Arc<SimDisk>,
+    process: Arc<Process>,
+}
+
+#[async_trait]
+impl Drive for Bay {
+    fn label(&self) -> String {
+        self.disk.label.clone()
+    }
+
+    async fn open(&self) -> io::Result<Arc<dyn Disk>> {
+        let SimDisk { world, label, capacity_bytes, .. } = &*self.disk;
+        Ok(match self.disk.fault() {
+            Some(DiskFault::Unmounted) => SimDisk::new(world, label.clone(), *capacity_bytes).mount(&self.process),
+            _ => self.disk.mount(&self.process),
+        })
     }
 }
 

@@ -232,8 +232,7 @@ fn r8_a_rebuilt_map_keeps_the_orders_that_the_nodes_have_heard_of() {
     assert_eq!(grid.settle().nodes.iter().filter(|node| node.drained).count(), 1);
 }
 
-/// A node that starts before its drive is mounted may make a new disk in the bare mount point, which the drive hides
-/// once it is mounted.
+/// An operator may make a new disk in a bare mount point, which the drive hides once it is mounted.
 fn grid_recovers_once_drives_are_mounted(nodes: usize, between_starts: Duration) {
     let mut shape = Shape { nodes, ..Shape::default() };
     shape.settings.slots_per_node = 12;
@@ -267,4 +266,21 @@ fn r12_a_grid_recovers_after_five_nodes_started_on_bare_mount_points() {
 #[test]
 fn r12_a_grid_recovers_after_five_nodes_started_on_bare_mount_points_one_by_one() {
     [12, 16].into_iter().for_each(|nodes| grid_recovers_once_drives_are_mounted(nodes, Duration::from_secs(5)));
+}
+
+#[test]
+fn drives_that_are_mounted_after_their_nodes_have_started_are_opened() {
+    for (seed, late_by) in [(1, 3), (2, 40), (3, 600)] {
+        let grid = SimGrid::new(seed, Shape { nodes: 14, most_disks: 3, ..Shape::default() });
+        let (ledger, nodes) = (grid.data(300_000), grid.nodes());
+        grid.back_up("monday", &ledger);
+        grid.strike(&nodes, ProcessFault::PowerOff);
+        grid.fault_last_disks(&nodes, Some(DiskFault::Unmounted));
+        grid.revive(&nodes);
+        grid.wait(Duration::from_secs(late_by));
+        grid.fault_last_disks(&nodes, None);
+        grid.wait(Duration::from_secs(10));
+        assert!(grid.settle().nodes.iter().all(|node| node.up && node.failed_folders.is_empty()));
+        assert_eq!(grid.restore("monday"), Ok(ledger));
+    }
 }

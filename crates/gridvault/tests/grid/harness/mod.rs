@@ -207,6 +207,13 @@ impl Grid {
         self.kill(&running.map(|process| process.name).collect::<Vec<_>>());
     }
 
+    /// Gives a stopped node a new, empty disk in the place of its only one.
+    pub fn replace_disk(&self, node: &str) {
+        let disk = self.folder_of(node).join("disk-1");
+        wipe(&disk);
+        self.run(&format!("disk init --force {}", disk.display())).succeeds();
+    }
+
     pub fn start(&self, names: &[String]) {
         self.local(&format!("start {}", names.join(" "))).succeeds();
     }

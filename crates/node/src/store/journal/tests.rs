@@ -125,7 +125,7 @@ impl Disk for Gated {
 #[tokio::test]
 async fn neither_commits_nor_removals_wait_for_a_flush_and_a_replay_brings_no_removed_file_back() {
     let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
-    let disk = Arc::new(Gated(OsDisk::open(folder.path()).unwrap(), Mutex::default()));
+    let disk = Arc::new(Gated(disk_in(&folder), Mutex::default()));
     let (store, _) =
         Store::open(&tasks, disk.clone(), None, Limits::default(), Arc::default(), BadSectors::Keep).await.unwrap();
     let commit = |name| store.commit(Edit::replace(name, "abc"));
@@ -190,7 +190,7 @@ fn a_commit_of_many_frames_is_replayed_whole_or_not_at_all() {
 #[tokio::test]
 async fn a_replay_brings_back_nothing_of_a_file_that_a_draft_has_replaced() {
     let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
-    let disk = OsDisk::open(folder.path()).unwrap();
+    let disk = disk_in(&folder);
     let (store, _) =
         Store::open(&tasks, disk, None, Limits::default(), Arc::default(), BadSectors::Keep).await.unwrap();
     store.commit(Edit::replace(CONTAINER, "a long old file")).await.unwrap();
@@ -204,14 +204,16 @@ async fn a_replay_brings_back_nothing_of_a_file_that_a_draft_has_replaced() {
     assert_eq!(store.volume.read_all(CONTAINER).unwrap(), b"newer");
 }
 
+fn disk_in(folder: &tempfile::TempDir) -> Arc<OsDisk> {
+    let disk = OsDisk::open(folder.path()).unwrap();
+    crate::init_disk(disk.files(), gridvault_protocol::map::DiskId(1), || Ok(())).unwrap();
+    disk
+}
+
 /// A store on which every append to an existing file waits in memory.
 async fn store_with_tails(folder: &tempfile::TempDir, tasks: &Tasks) -> Arc<Store> {
     let limits = Limits { segment_bytes: 1 << 20, ..Limits::default() };
-    let store =
-        Store::open(tasks, OsDisk::open(folder.path()).unwrap(), None, limits, Arc::default(), BadSectors::Keep)
-            .await
-            .unwrap()
-            .0;
+    let store = Store::open(tasks, disk_in(folder), None, limits, Arc::default(), BadSectors::Keep).await.unwrap().0;
     for (offset, bytes) in [(0, "abc"), (3, "def"), (6, "ghi")] {
         store.commit(vec![Edit::Write { name: CONTAINER, offset, bytes: bytes.into() }]).await.unwrap();
     }
@@ -350,7 +352,7 @@ fn ballast_does_not_make_up_for_a_lack_of_inodes() {
 #[tokio::test]
 async fn a_disk_stays_stalled_when_those_who_wait_for_its_commit_give_up() {
     let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
-    let disk = Arc::new(Gated(OsDisk::open(folder.path()).unwrap(), Mutex::default()));
+    let disk = Arc::new(Gated(disk_in(&folder), Mutex::default()));
     let (store, _) =
         Store::open(&tasks, disk.clone(), None, Limits::default(), Arc::default(), BadSectors::Keep).await.unwrap();
     let (place, job) = oneshot::channel();

@@ -31,7 +31,7 @@ pub(super) fn set_aside(volume: &Volume, segment: FileName) -> io::Result<()> {
         _ => 0,
     };
     let name = FileName::UnreadSegment(serial);
-    tracing::warn!(file = %name, "a disk goes on without a part of its journal, and keeps it until the grid is healthy");
+    tracing::warn!(disk = volume.label, file = %name, "a part of the journal is set aside until the grid is healthy");
     gridvault_protocol::mark("a segment of the journal that is set aside");
     volume.install(segment, name)
 }
