@@ -49,6 +49,7 @@ pub(super) struct Damaged {
     /// How many blocks are damaged, and how many reexaminations in a row have heard every holder and left it at that.
     blocks: usize,
     vain_looks: u32,
+    scrub_pass: u64,
     /// The previous owners that answered the last survey.
     previous_owners: BTreeSet<Holder>,
 }
@@ -56,7 +57,7 @@ pub(super) struct Damaged {
 impl Damaged {
     /// Returns whether a previous owner has come back. That disk may hold what a damaged block lacks, and must not be
     /// dropped from the map before this is known, so a look is then due.
-    pub fn review(&mut self, surveyed: Surveyed) -> bool {
+    pub fn review(&mut self, surveyed: Surveyed, scrub_pass: u64) -> bool {
         let Surveyed { state, supernode, holdings, .. } = surveyed;
         let answering = holdings.iter().flat_map(|slot| &slot.previous_owners).map(|(holder, _)| *holder).collect();
         let has_returned = !std::mem::replace(&mut self.previous_owners, answering).is_superset(&self.previous_owners);
@@ -72,7 +73,9 @@ impl Damaged {
 
         let has_changed = std::mem::replace(&mut self.blocks, state.index.damaged().count()) != self.blocks;
         let has_heard_all = surveyed.all_owners_answer() && self.missed.values().all(BTreeSet::is_empty);
-        if has_changed || !has_heard_all || self.reexamined.is_none() {
+        // Read errors may have passed, and a scrub is how an operator asks for another look.
+        let is_new_scrub = std::mem::replace(&mut self.scrub_pass, scrub_pass) != scrub_pass;
+        if has_changed || is_new_scrub || !has_heard_all || self.reexamined.is_none() {
             self.vain_looks = 0;
         }
         has_returned

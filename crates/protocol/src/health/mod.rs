@@ -242,7 +242,7 @@ impl SupernodeHealth {
 
     fn review(&mut self, surveyed: Surveyed, latest: &State, map: &Map) {
         let Surveyed { state, supernode, holdings, .. } = surveyed;
-        if self.damaged.review(surveyed) || surveyed.all_owners_answer() {
+        if self.damaged.review(surveyed, map.scrub.pass) || surveyed.all_owners_answer() {
             self.quarantines.retry_now();
         }
         self.strays.recall(witnesses_to_recall(state, supernode, map));
