@@ -119,12 +119,23 @@ pub trait BlockApi: Send + Sync + 'static {
     }
 
     /// Applies a root request once, however often it is sent. Returns the new version, if the request creates one.
+    ///
+    /// A request that names a tree takes effect only once that has passed a [`Self::check`].
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>>;
 
     /// Like [`Self::write_root`], for a server that lets the call end although its client has hung up. From then on a
     /// gateway begins no further attempt, so that the request does not take effect long after its client has gone.
     async fn write_root_while(&self, request: RootRequest, _is_awaited: IsAwaited<'_>) -> Result<Option<Root>> {
         self.write_root(request).await
+    }
+
+    /// Succeeds if, for each block under `top`, there was a moment after this call when nine working disks held it, and no
+    /// loss of it was known (R10). It reads no data. Fails as `Lost` if a block is lost or is not stored.
+    ///
+    /// A large tree waits up to a second for evidence that all callers share, so ask about many trees at once. The gateway
+    /// stops working once `is_awaited` says no.
+    async fn check(&self, _top: Address, _is_awaited: IsAwaited<'_>) -> Result<()> {
+        Err(Error::Invalid("this gateway checks no trees".into()))
     }
 
     /// Returns the given version of the key, or its newest version for `None`. Deleted versions are not found.

@@ -37,7 +37,9 @@ impl Error {
         matches!(self, Self::Refused(api::Error::NotFound(_)))
     }
 
+    /// Whether receipts have stopped being good, because they are too old or a block under one is lost. Sending the data
+    /// again mends that.
     pub fn is_expired(&self) -> bool {
-        matches!(self, Self::Refused(api::Error::Expired))
+        matches!(self, Self::Refused(api::Error::Expired | api::Error::Lost(_)))
     }
 }

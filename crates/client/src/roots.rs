@@ -255,8 +255,8 @@ async fn write_named(
     };
     outcome.map_err(|error| match error {
         Error::TimedOut(cause) if attempts > 0 => Error::InDoubt(cause),
-        // These two are definite even after retries, because the grid would remember an attempt that took effect.
-        Error::Refused(api::Error::Conflict) => error,
+        // These are definite even after retries, because the grid would remember an attempt that took effect.
+        Error::Refused(api::Error::Conflict | api::Error::Lost(_)) => error,
         Error::Refused(api::Error::NeverApplied) => Error::EXPIRED,
         // Any other refusal applies only to the last attempt. An earlier attempt may have taken effect.
         Error::Refused(cause) if attempts > 1 => Error::InDoubt(cause),

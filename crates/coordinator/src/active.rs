@@ -307,11 +307,8 @@ impl Active {
         let slowness = watch.detector.find_slowness(&map, &health_view);
         shared.watch.lock().review_slowness(slowness, &mut health_view);
         shared.watch.lock().seek_absent_nodes(&map);
-        *shared.bulletin.lock() = Bulletin {
-            rebuild_in: self.terms.rebuild_in(&map, &watch),
-            outage: Outage::of(&map, &health_view),
-            no_loss_suspected: !map.loss_suspected,
-        };
+        *shared.bulletin.lock() =
+            Bulletin { rebuild_in: self.terms.rebuild_in(&map, &watch), outage: Outage::of(&map, &health_view) };
         if let Some(audit) = self.schedule.round_due(&map, &health_view) {
             let (epoch, driver) = (map.collection.epoch, shared.clone());
             self.spawn_for_event(async move { Event::Concluded(epoch, round::run(&driver, epoch, audit).await) });

@@ -68,6 +68,7 @@ async fn test_network(shared: &Shared, node: NodeId) {
 async fn heartbeat(shared: &Shared, node: NodeId, outdated: &Notify) -> Duration {
     let governs = shared.governs() && !shared.coordinator.sees_two_grids();
     let (map, bulletin) = (shared.map(), *shared.bulletin.lock());
+    let roll = shared.roll_calls.to_announce(&map);
     let (sent, probe) = {
         let mut watch = shared.watch.lock();
         // Name this coordinator only to a node that it governs. A node that thinks it is being probed never registers,
@@ -78,7 +79,7 @@ async fn heartbeat(shared: &Shared, node: NodeId, outdated: &Notify) -> Duration
         let slow_disks = detector.slow_disks().filter(|it| it.node == node).map(|it| it.disk).collect();
         let (latency, mut suspects) = (detector.latency(), detector.send_heartbeat(node, sent));
         suspects.extend(detector.test_calls(node, sent));
-        (sent, Probe { coordinator, map: None, latency, suspects, slow_disks, bulletin })
+        (sent, Probe { coordinator, map: None, latency, suspects, slow_disks, bulletin, roll })
     };
     let is_introduced = probe.coordinator.is_some() || !governs;
     let answer = call(shared, &map, node, probe, TIMEOUT).await;

@@ -24,6 +24,7 @@ mod lease;
 mod rebuild;
 mod registrations;
 mod returning;
+mod roll_call;
 mod round;
 mod schedule;
 mod shared;
@@ -55,6 +56,7 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault, Incoming, Request, ask,
     control::{ConfirmLoss, Probe, ProbeNodes, ReadTrend, Register, SavedMap, Submit},
+    roll_call::TakeRoll,
 };
 use parking_lot::Mutex;
 pub use rebuild::{RebuildError, rebuild};
@@ -304,6 +306,10 @@ impl Service for Coordinator {
             ProbeNodes::KIND => {
                 let active = self.active.lock().upgrade().ok_or_else(stands_by);
                 request.serve(async |ProbeNodes(nodes)| Ok(heartbeat::ask_after(&*active?, nodes).await)).await
+            }
+            TakeRoll::KIND => {
+                let active = self.active.lock().upgrade().ok_or_else(stands_by);
+                request.serve(async |request| roll_call::take_roll(&*active?, request).await).await
             }
             _ => request.unknown(),
         }

@@ -17,7 +17,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Coordinator, history::History, watch::Watch};
+use crate::{Coordinator, history::History, roll_call::RollCalls, watch::Watch};
 
 pub const TICK: Duration = Duration::from_millis(100);
 const MAX_DELIVERIES: usize = 64;
@@ -32,11 +32,12 @@ pub struct Shared {
     pub watch: Mutex<Watch>,
     pub trend: Mutex<Trend>,
     pub bulletin: Mutex<Bulletin>,
+    pub roll_calls: RollCalls,
     /// The audit events that have last been stored in a chain, and so may leave the map.
     pub logged: Mutex<BTreeSet<AuditEventId>>,
     /// Wakes the main loop for an immediate step.
     pub wake: Notify,
-    /// Has every node sent a heartbeat at once, to name the first suspect to its witnesses.
+    /// Has every node sent a heartbeat at once, to name the first suspect to its witnesses, or a roll call's news.
     pub suspected: Notify,
     /// Limits how many whole maps are being sent at once.
     pub deliveries: Semaphore,
@@ -55,6 +56,7 @@ impl Shared {
             watch: Mutex::new(Watch::new(author)),
             trend: Mutex::default(),
             bulletin: Mutex::default(),
+            roll_calls: RollCalls::default(),
             logged: Mutex::default(),
             wake: Notify::new(),
             suspected: Notify::new(),

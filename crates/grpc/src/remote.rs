@@ -10,9 +10,9 @@ use std::{
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, GridInfo, Key, LinkCounts, ListRequest,
-    Listing, NewBlock, Pace, ReadIntent, Result, Root, RootRequest, SignedTime, Status, StoredBlock, Version,
-    WriteIntent,
+    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, GridInfo, IsAwaited, Key, LinkCounts,
+    ListRequest, Listing, NewBlock, Pace, ReadIntent, Result, Root, RootRequest, SignedTime, Status, StoredBlock,
+    Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Child, Epoch, Receipt};
 use hyper::{Uri, http::uri::Authority};
@@ -231,6 +231,10 @@ impl BlockApi for Remote {
 
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
         Wire::decode(self.reply(self.blocks().await?.write_root(request.encode()).await)?.root)
+    }
+
+    async fn check(&self, top: Address, _is_awaited: IsAwaited<'_>) -> Result<()> {
+        self.reply(self.blocks().await?.check(proto::CheckRequest { top: top.encode() }).await).map(drop)
     }
 
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {

@@ -171,7 +171,7 @@ fn classify(method: &str, grant: &Grant) -> Result<(Option<Kind>, OnHangUp), Sta
         "Blocks/WriteRoot" => (grant.require(Role::Append, "store or delete backups"), Kind::Other, Finish),
         "Blocks/AdmitRead" | "Blocks/ReadsAreMoving" => (read(), Kind::Admit, Cancel),
         "Blocks/Read" => (read(), Kind::Read, Finish),
-        "Blocks/LookUp" | "Blocks/Bases" => (read(), Kind::Other, Finish),
+        "Blocks/LookUp" | "Blocks/Bases" | "Blocks/Check" => (read(), Kind::Other, Finish),
         "Blocks/List" => (read(), Kind::List, Finish),
         "Operator/Status" | "Operator/View" => (grant.may_watch(), Kind::List, Finish),
         // A reader may list the domains.

@@ -144,6 +144,12 @@ impl Blocks for Services {
             .await
     }
 
+    async fn check(&self, request: Request<CheckRequest>) -> Reply<CheckReply> {
+        let admitted = admission_of(&request)?;
+        let (top, is_awaited) = (Wire::decode(request.into_inner().top), || admitted.is_awaited());
+        reply(async { self.0.check(top?, &is_awaited).await.map(|()| CheckReply {}) }).await
+    }
+
     async fn look_up(&self, request: Request<LookUpRequest>) -> Reply<Root> {
         let LookUpRequest { key, version } = request.into_inner();
         reply(async { Ok(self.0.look_up(key.try_into()?, version.map(Version)).await?.encode()) }).await

@@ -1,23 +1,26 @@
-//! Fresh evidence that stored blocks can be read, for a writer that is about to rely on them (R6, R10).
+//! Fresh evidence that stored blocks can be read (R6, R10).
 //!
 //! A survey says which disks hold a supernode's containers, but any of those may have died since, and nobody need have
-//! noticed. So a writer is told that a block is stored only after the disks have *attested*, since it asked, that they
-//! still work. A leader collects that for its own blocks. A gateway collects it from the whole grid, for a pointer
-//! block (`gateway/vouch.rs`).
+//! noticed. So the disks *attest* that they still work: to a leader that is asked about a few blocks, and in
+//! [roll calls](gridvault_protocol::roll_call) of the whole grid.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use gridvault_protocol::{
     QUORUM,
-    map::{Holder, Mount, Supernode},
+    map::{Holder, Leader, Mount, Supernode},
     report::Spread,
+    roll_call::{Presence, terms_of},
 };
 use gridvault_wire::{
     Fault,
     peer::{Attest, Attestation},
+    roll_call::{LONGEST_PATIENCE, RollCall},
 };
+use tokio::time::timeout;
 
-use crate::{Node, rpc::Rpc};
+use crate::{Node, peer::Peer, rpc::Rpc};
 
 impl Node {
     pub(crate) async fn attest(&self, Attest { holder, terms }: Attest) -> Result<Attestation, Fault> {
@@ -29,11 +32,35 @@ impl Node {
             return Err(Fault::Fenced);
         }
         let mount = peer.store.mount;
-        let whole = terms.into_iter().filter_map(|(prefix, term)| {
-            let leader = self.leaders.get(gridvault_protocol::map::Leader { prefix, mount }).ok()?;
-            Some((prefix, leader.spreads_if_whole(term)?))
-        });
-        Ok(Attestation { mount, whole: whole.collect() })
+        Ok(Attestation { mount })
+    }
+
+    /// A leader's word does not wait for its own disk, which is only one of 12.
+    pub(crate) async fn answer_roll_call(&self, call: RollCall) -> Result<Presence, Fault> {
+        let peers = self.peers();
+        let mounts = Vec::from_iter(peers.iter().map(|peer| peer.store.mount));
+        let check = |peer: Arc<Peer>| {
+            // Detached, since a read cannot be called back, and a disk that hangs must not be given more.
+            let check = self.host.detach(async move {
+                peer.inventory.check_device_in_turn().await.then_some((peer.store.id, peer.store.mount))
+            });
+            timeout(call.patience.min(LONGEST_PATIENCE), check)
+        };
+        let checks =
+            join_all(peers.into_iter().filter(|peer| !call.heard.contains(&peer.store.mount)).map(check)).await;
+
+        let map = self.map.current()?;
+        let word = |it: &Supernode| {
+            let mount = it.leading_slot().mount.filter(|mount| mounts.contains(mount))?;
+            let leader = self.leaders.get(Leader { prefix: it.prefix, mount }).ok()?;
+            leader.has_surveyed().then(|| ((it.prefix, it.term), leader.spreads_if_whole(it.term)))
+        };
+        Ok(Presence {
+            has_late_disk: checks.iter().any(Result::is_err),
+            disks: checks.into_iter().flatten().flatten().collect(),
+            terms: terms_of(&map, call.map, &mounts),
+            whole: map.supernodes.values().filter_map(word).collect(),
+        })
     }
 }
 

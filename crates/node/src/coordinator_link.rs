@@ -10,6 +10,7 @@ use gridvault_protocol::{
         Latency,
         timeouts::{LATENCY_LASTS, SILENT},
     },
+    roll_call::Roll,
     status::Bulletin,
 };
 use gridvault_wire::{Fault, Request};
@@ -31,6 +32,7 @@ struct Heartbeat {
     coordinator: String,
     latency: Latency,
     bulletin: Bulletin,
+    roll: Option<Arc<Roll>>,
     at: Instant,
 }
 
@@ -40,8 +42,8 @@ impl CoordinatorLink {
         Self { network, endpoints, last_heartbeat, ungoverned, dispute }
     }
 
-    pub fn note_heartbeat(&self, coordinator: String, latency: Latency, bulletin: Bulletin) {
-        *self.last_heartbeat.lock() = Some(Heartbeat { coordinator, latency, bulletin, at: Instant::now() });
+    pub fn note_heartbeat(&self, coordinator: String, latency: Latency, bulletin: Bulletin, roll: Option<Arc<Roll>>) {
+        *self.last_heartbeat.lock() = Some(Heartbeat { coordinator, latency, bulletin, roll, at: Instant::now() });
         *self.ungoverned.lock() = None;
         self.dispute.send_if_modified(|dispute| dispute.take().is_some());
     }
@@ -70,6 +72,11 @@ impl CoordinatorLink {
     /// The active coordinator's news of the grid. Empty if there is no active coordinator.
     pub fn bulletin(&self) -> Bulletin {
         self.active().and_then(|_| Some(self.last_heartbeat.lock().as_ref()?.bulletin)).unwrap_or_default()
+    }
+
+    /// The roll call that the active coordinator has announced, if any.
+    pub fn roll(&self) -> Option<Arc<Roll>> {
+        self.active().and_then(|_| self.last_heartbeat.lock().as_ref()?.roll.clone())
     }
 
     /// Replaces the text of an `Unavailable` error with the cause of the outage, if a coordinator has named a cause.

@@ -16,7 +16,7 @@ use gridvault_wire::{
     control::{Adopt, Deltas, Echo, Fence, Prepare, Probe, ProbeNodes, SavedMap},
     leader::{
         AddHint, Admit, Announce, AskRelease, FindHints, List, ListConfirmed, Locate, LookUp, Query, Renew, Suspect,
-        Unreadable, Write, WriteRoot,
+        Unreadable, Vouch, Write, WriteRoot,
     },
     peer::{
         Append, AskBases, AtPeer, Attest, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, ConfirmAll,
@@ -24,6 +24,7 @@ use gridvault_wire::{
         Testify,
     },
     reject,
+    roll_call::RollCall,
     round::{Conclude, Pull, Step},
 };
 use tokio::time::timeout;
@@ -56,6 +57,7 @@ impl Service for Node {
         let reply = route! {
             Probe => |probe| Ok(self.answer_probe(probe)),
             ProbeNodes => |request| probe_as_witness(&self, request).await,
+            RollCall => |request| self.answer_roll_call(request).await,
             Ping => |_ping| Ok(()),
             Echo => |request| Ok(request.0),
             ReadClock => |_request| Ok(self.host.wall_clock_ms()),
@@ -96,6 +98,7 @@ impl Service for Node {
             Admit => |request| self.leaders.get(request.leader)?.admit(request).await,
             Write => |request| self.leaders.get(request.leader)?.write(request, &self.leaders).await,
             Renew => |request| self.leaders.get(request.leader)?.renew(request).await,
+            Vouch => |request| self.leaders.get(request.leader)?.vouch(request).await,
             Locate => |request| self.leaders.get(request.leader)?.locate(request).await,
             WriteRoot => |request| self.leaders.get(request.leader)?.write_root(request).await,
             LookUp => |request| self.leaders.get(request.leader)?.answer(request).await,
@@ -122,12 +125,15 @@ impl Service for Node {
 }
 
 impl Node {
-    fn answer_probe(&self, Probe { coordinator, map, latency, suspects, slow_disks, bulletin }: Probe) -> NodeReport {
+    fn answer_probe(
+        &self,
+        Probe { coordinator, map, latency, suspects, slow_disks, bulletin, roll }: Probe,
+    ) -> NodeReport {
         if let Some(map) = map {
             self.map.offer(map);
         }
         if let Some(name) = coordinator {
-            self.coordinators.note_heartbeat(name, latency, bulletin);
+            self.coordinators.note_heartbeat(name, latency, bulletin, roll);
             self.rpc.set_suspects(&suspects);
         }
         for peer in self.peers().into_iter().filter(|peer| slow_disks.contains(&peer.store.id)) {

@@ -37,6 +37,7 @@ pub mod prefix;
 pub mod region;
 pub mod release;
 pub mod report;
+pub mod roll_call;
 pub mod round;
 mod rows;
 pub mod served;

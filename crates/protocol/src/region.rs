@@ -1,6 +1,7 @@
 //! A compact description of part of the address space, which may include more than was asked for. Garbage collection
-//! rounds use it to say which supernodes exchange count changes.
+//! rounds use it to say which supernodes exchange count changes, and roll calls to say which have failed.
 
+use gridvault_block::Address;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -37,6 +38,15 @@ impl Region {
         self.0 == [Prefix::ALL]
     }
 
+    pub fn contains(&self, address: &Address) -> bool {
+        let after = self.0.partition_point(|prefix| *prefix <= Prefix::of(address));
+        self.0[..after].last().is_some_and(|prefix| prefix.contains(address))
+    }
+
+    pub fn overlaps(&self, other: Prefix) -> bool {
+        self.prefixes().any(|prefix| prefix.overlaps(other))
+    }
+
     pub fn prefixes(&self) -> impl Iterator<Item = Prefix> {
         self.0.iter().copied()
     }
@@ -68,8 +78,6 @@ fn merged(sorted: impl Iterator<Item = Prefix>) -> Vec<Prefix> {
 
 #[cfg(test)]
 mod tests {
-    use gridvault_block::Address;
-
     use super::*;
 
     fn region(prefixes: &[&str]) -> Vec<String> {

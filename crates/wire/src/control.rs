@@ -11,6 +11,7 @@ use gridvault_protocol::{
     map::{DiskId, Holder, Map, NodeId, Position, Term},
     prefix::Prefix,
     report::NodeReport,
+    roll_call::Roll,
     status::Bulletin,
     trend::{Sample, Span},
 };
@@ -89,6 +90,8 @@ pub struct Probe {
     pub slow_disks: Vec<DiskId>,
     /// From a coordinator: grid-wide facts for the status and for clients' errors, such as how long repair will wait.
     pub bulletin: Bulletin,
+    /// From a coordinator: the outcome of its last roll call, if the receiver's gateway may still give hits by that.
+    pub roll: Option<Arc<Roll>>,
 }
 
 /// The changes to the map since the version that the node is thought to have. The reply is the node's version

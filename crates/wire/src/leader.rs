@@ -32,6 +32,7 @@ requests! {
     61: FindHints => Vec<Key>, on Ask;
     62: ListConfirmed => Vec<Option<Listing>>, on Ask;
     63: Unreadable => bool, on Control;
+    82: Vouch => Vec<Word>, on Ask;
 }
 
 /// The deduplication query: returns a receipt for each block that is stored.
@@ -50,6 +51,22 @@ pub struct Announce {
     pub query: Query,
     /// This client will write the missing blocks, so others are to expect them.
     pub will_write: bool,
+}
+
+/// Asks whether nine working disks hold each of these blocks. The disks are asked after the request has come in (R10).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vouch {
+    pub leader: Leader,
+    pub addresses: Vec<Address>,
+}
+
+/// The answer to [`Vouch`] for one block.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Word {
+    Held,
+    /// The block is out of reach, or repair has yet to check it.
+    InDoubt,
+    Lost,
 }
 
 /// Waits a while until the leader's node has room for a write. The reply has one outcome.

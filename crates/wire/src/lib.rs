@@ -9,6 +9,7 @@ pub mod access;
 pub mod control;
 pub mod leader;
 pub mod peer;
+pub mod roll_call;
 pub mod round;
 mod rpc;
 

@@ -20,7 +20,6 @@ use gridvault_protocol::{
     manifest::{ContainerId, Location},
     map::{Holder, Mount, Position, Supernode, Term},
     prefix::Prefix,
-    report::Spread,
 };
 pub use gridvault_protocol::{
     maintenance::Urgency,
@@ -161,9 +160,6 @@ pub struct Attest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Attestation {
     pub mount: Mount,
-    /// Of those terms, each that this disk leads and whose survey has found no loss, with the sets of disks other than
-    /// its 12 owners that hold some container.
-    pub whole: BTreeMap<Prefix, Vec<Spread>>,
 }
 
 /// Polls a peer for a lookup without a leader (R7). It refuses if it knows of a later term or of another `start`, or that

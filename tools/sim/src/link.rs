@@ -13,8 +13,8 @@ use std::{
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Gateway, Grant, GridInfo, Key,
-    LinkCounts, ListRequest, Listing, MAX_BASES, NewBlock, Pace, ReadIntent, Result, Role, Root, RootRequest,
+    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Gateway, Grant, GridInfo, IsAwaited,
+    Key, LinkCounts, ListRequest, Listing, MAX_BASES, NewBlock, Pace, ReadIntent, Result, Role, Root, RootRequest,
     SignedTime, Status, StoredBlock, Token, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Compressed, Domain, Epoch, Receipt};
@@ -193,7 +193,8 @@ impl Link {
             Error::Lost(_) | Error::NotFound(_) => self.grid.transcript.is_beyond_the_promise(),
             // Whether the token has the right to the call is checked for every call alike.
             Error::Denied(_) => true,
-            Error::Invalid(_) | Error::Conflict => false,
+            Error::Conflict => call == "write_root" && self.grid.transcript.is_beyond_the_promise(),
+            Error::Invalid(_) => false,
         };
         self.expect(if fair { Ok(()) } else { Err(format!("P4: {call} failed for good: {error:?}")) });
         outcome
@@ -206,6 +207,8 @@ impl Link {
     /// The refusal, if no other attempt of the request can get another answer.
     fn final_refusal(&self, request: &RootRequest, error: &Error) -> Option<Refusal> {
         match error {
+            // That is how a leader remembers that it has refused a tree with a lost block.
+            Error::Conflict if request.only_if.is_none() && self.grid.transcript.is_beyond_the_promise() => None,
             Error::Conflict => Some(Refusal::Conflict),
             Error::NotFound(_) => Some(Refusal::NotFound),
             Error::Denied(_) if self.grid.transcript.may_be_revoked(self.grant.serial) => None,
@@ -365,6 +368,13 @@ impl BlockApi for Link {
             }
             link.expect(link.grid.transcript.root_answered(&link.grant, &request, answer));
             outcome
+        })
+        .await
+    }
+
+    async fn check(&self, top: Address, _is_awaited: IsAwaited<'_>) -> Result<()> {
+        self.call(self.needs(Role::Read), move |link, gateway| async move {
+            link.judge("check", None, gateway.check(top, &|| true).await)
         })
         .await
     }

@@ -157,7 +157,8 @@ fn root_request(key: &str, receipt: Receipt) -> RootRequest {
 #[test]
 fn a_root_on_a_block_that_was_never_stored_stops_collection_and_the_status_says_so() {
     let grid = SimGrid::new(7, Shape::default());
-    let (gateway, subtree) = (&grid.nodes()[0], Subtree::of(1, &[]).unwrap());
+    // The blocks of a small tree would be asked about one by one, and the root refused.
+    let (gateway, subtree) = (&grid.nodes()[0], Subtree { height: 1, bytes: 4 << 20 });
     let forged = grid.map().receipt_key.sign(Address([7; 32]), Domain::SHARED, subtree, grid.epoch());
     grid.call(gateway, async |gateway| gateway.write_root(root_request("forged", forged)).await).unwrap();
     grid.execute(AdminCommand::Collect { audit: false });

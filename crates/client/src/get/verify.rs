@@ -2,12 +2,13 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use gridvault_api::Gateway;
 use gridvault_api::Root;
 use gridvault_block::{Address, Child};
 use parking_lot::Mutex;
 
 use super::{cut_short, fetch::read};
-use crate::{Client, Error, Progress, Result, roots::ask_for, session::Session};
+use crate::{Client, Error, Progress, Result, session::Session};
 
 const BLOCKS_AT_ONCE: usize = 32;
 /// About 5 MiB. Of more leaves the largest are remembered, since those cost most to read again.
@@ -47,10 +48,11 @@ impl Visited {
 }
 
 impl Client {
-    /// Whether the grid vouches that every block under `root` can be read, as it must to give a writer a hit (R10). It
-    /// does so only for the client's own domain, and only while it can write. Otherwise only [`Self::verify`] can tell.
+    /// Whether `root` passes the check that a backup must pass to commit (R10). It asks once, and reads no data. If not,
+    /// only [`Self::verify`] can tell. A large tree takes up to a second, which concurrent calls share.
     pub async fn is_vouched_for(&self, root: &Root) -> bool {
-        matches!(ask_for(&Session::new(self), root.address).await, Ok(Some(_)))
+        let check = |gateway: Arc<dyn Gateway>| async move { Ok(gateway.check(root.address, &|| true).await) };
+        matches!(Session::new(self).call(check).await, Ok(Ok(())))
     }
 
     /// Reads and checks every block under `root`. A stream must also be one that [`Client::get`] can restore.

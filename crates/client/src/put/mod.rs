@@ -366,7 +366,10 @@ impl Put<'_> {
                 Ok(None) => return Err(Error::InDoubt(api::Error::Unavailable("the grid named no version".into()))),
                 // No attempt can have taken effect, so a new request cannot create a second version. If the receipt
                 // has been renewed meanwhile, only the request has expired.
-                Err(error) if error.is_expired() && receipt.epoch > asked_in => {}
+                Err(Error::Refused(api::Error::Expired)) if receipt.epoch > asked_in => {}
+                // An earlier attempt met a lost block, which is back. The grid remembers its refusal as a conflict.
+                Err(Error::Refused(api::Error::Conflict)) => {}
+                Err(lost @ Error::Refused(api::Error::Lost(_))) => return Err(lost),
                 Err(error) if error.is_expired() => upload.receipt_table.discard(&[receipt]),
                 Err(error) => return Err(error),
             }

@@ -170,6 +170,11 @@ impl BlockApi for Guard {
         self.0.write_root_while(request, is_awaited).await
     }
 
+    async fn check(&self, top: Address, is_awaited: IsAwaited<'_>) -> Result<()> {
+        self.reader()?;
+        self.0.check(top, is_awaited).await
+    }
+
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
         self.reader()?.may_name(key.as_str())?;
         self.0.look_up(key, version).await

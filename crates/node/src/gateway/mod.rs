@@ -4,10 +4,11 @@
 //! This is the trust boundary. `guard` checks the caller's rights, this file checks limits and receipts, and from here
 //! on nodes trust each other. `crate::admission` decides when a write may begin and `read_admission` when a read may,
 //! and `router` takes each request to the right leader. The calls that take several steps have their own files:
-//! `scatter`, `read`, `list`, `leaderless`, `bases`, `vouch`, `status_poll` and `admin_commands`.
+//! `scatter`, `read`, `list`, `leaderless`, `bases`, `check`, `status_poll` and `admin_commands`.
 
 mod admin_commands;
 mod bases;
+mod check;
 mod confirm;
 mod fail_fast;
 mod guard;
@@ -18,21 +19,21 @@ mod postponements;
 mod read;
 mod read_admission;
 mod retries;
+mod roll_calls;
 mod router;
 mod scatter;
 mod status_poll;
-mod vouch;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Amendment, Answer, BlockApi, Deletion, Error, Grant, GridInfo,
-    IsAwaited, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_DERIVED, MAX_METADATA_BYTES,
-    MAX_WRITE_BYTES, MAX_WRITE_COST, NewBlock, Pace, ReadIntent, Reserve, Result, Retention, Root, RootRequest,
-    SignedTime, Status, StoredBlock, TokenKey, Version, WriteIntent,
+    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Amendment, Answer, BlockApi, Condition, Deletion, Error, Grant,
+    GridInfo, IsAwaited, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_DERIVED,
+    MAX_METADATA_BYTES, MAX_WRITE_BYTES, MAX_WRITE_COST, NewBlock, Pace, ReadIntent, Reserve, Result, Retention, Root,
+    RootRequest, SignedTime, Status, StoredBlock, TokenKey, Version, WriteIntent,
 };
-use gridvault_block::{Address, BadBlock, Block, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
+use gridvault_block::{Address, BadBlock, Block, Child, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_platform::Host;
 use gridvault_protocol::{
     limits::Limits,
@@ -54,14 +55,14 @@ use self::{
     status_poll::StatusPoll,
 };
 pub use self::{
-    guard::NodeGate, meter::Meter, postponements::Postponements, read_admission::ReadAdmission,
-    status_poll::probe_as_witness, vouch::Voucher,
+    guard::NodeGate, meter::Meter, postponements::Postponements, read_admission::ReadAdmission, roll_calls::RollCalls,
+    status_poll::probe_as_witness,
 };
 use crate::{
     Node,
     admission::{Admission, CROWDED_LEADER, Claim, Stage},
     fair_queue::Flow,
-    gather::BlockReader,
+    gather::{BlockReader, Progress},
     leader::clock::{median_time_ms, peers_of},
 };
 
@@ -76,7 +77,7 @@ pub struct Gateway {
     router: Router,
     block_reader: Arc<BlockReader>,
     postponements: Arc<Postponements>,
-    voucher: Arc<Voucher>,
+    roll_calls: Arc<RollCalls>,
     admission: Arc<Admission>,
     read_admission: Arc<ReadAdmission>,
     limits: Limits,
@@ -102,7 +103,7 @@ impl Gateway {
             },
             block_reader: node.block_reader.clone(),
             postponements: node.postponements.clone(),
-            voucher: node.voucher.clone(),
+            roll_calls: node.roll_calls.clone(),
             admission: node.admission.clone(),
             read_admission: node.read_admission.clone(),
             limits: node.config.limits,
@@ -185,18 +186,56 @@ impl Gateway {
         let mut answers = scatter(&self.router, &asked, |address| *address, announce).await?.into_iter();
         let answer = |stalled| if stalled { Some(Answer::Stalled) } else { answers.next() };
         let mut answers: Vec<_> = stalled.into_iter().filter_map(answer).collect();
-        self.withhold_pointers(&mut answers, Answer::receipt, Answer::Missing).await;
+        self.withhold(&mut answers, Answer::receipt, Answer::Missing).await?;
         self.postpone_for(answers.iter().filter_map(Answer::receipt));
         timing.succeeded(answers.iter().filter_map(Answer::receipt).map(|receipt| receipt.subtree.bytes));
         Ok(answers)
     }
 
-    /// R10: a hit on a pointer block vouches for its whole subtree. Unless the grid shows now that nothing is lost or out
-    /// of reach, the block is reported as missing, and the client will ask for its children.
-    async fn withhold_pointers<A: Copy>(&self, answers: &mut [A], receipt: fn(&A) -> Option<&Receipt>, missing: A) {
-        let is_pointer_hit = |answer: &A| receipt(answer).is_some_and(|receipt| receipt.subtree.height > 0);
-        if answers.iter().any(is_pointer_hit) && !self.voucher.is_grid_whole(&self.router).await {
-            answers.iter_mut().filter(|answer| is_pointer_hit(answer)).for_each(|answer| *answer = missing);
+    /// R10: reports a block as missing if something under it may be lost. The client will ask for its children.
+    async fn withhold<A: Copy>(
+        &self,
+        answers: &mut [A],
+        receipt: fn(&A) -> Option<&Receipt>,
+        missing: A,
+    ) -> Result<()> {
+        let withheld = self.unsafe_hits(answers.iter().filter_map(receipt).copied().collect()).await?;
+        let is_withheld = |answer: &A| receipt(answer).is_some_and(|hit| withheld.contains(&hit.address));
+        answers.iter_mut().filter(|answer| is_withheld(answer)).for_each(|answer| *answer = missing);
+        Ok(())
+    }
+
+    fn reader<'a>(&'a self, progress: &'a Progress) -> Reader<'a> {
+        Reader {
+            host: &*self.host,
+            router: &self.router,
+            block_reader: &self.block_reader,
+            grant: &self.grant,
+            roll_calls: &self.roll_calls,
+            progress,
+        }
+    }
+
+    /// Sends a root request on, unless the tree that it names has failed its check.
+    async fn send_if_held(
+        &self,
+        request: &RootRequest,
+        checked: Result<()>,
+        is_awaited: IsAwaited<'_>,
+    ) -> Result<Option<Root>> {
+        match checked {
+            Ok(()) if is_awaited() => self.send_root(request, is_awaited).await,
+            Ok(()) => Err(Error::Unavailable("the client has hung up".into())),
+            // R2: an earlier attempt may have taken effect, and no later one may. The leader answers all requests of one
+            // id alike, so it is sent one that cannot succeed.
+            Err(lost @ Error::Lost(_)) => {
+                gridvault_protocol::mark("a commit that is refused for a lost block");
+                let doomed = RootRequest { only_if: Some(Condition::Newest(Version(u64::MAX))), ..request.clone() };
+                self.send_root(&doomed, is_awaited)
+                    .await
+                    .map_err(|error| if error == Error::Conflict { lost } else { error })
+            }
+            Err(error) => Err(error),
         }
     }
 
@@ -253,7 +292,7 @@ impl BlockApi for Gateway {
         let timing = self.meter.begin(|served| &mut served.queries);
         let query = |leader, addresses| self.query_for(leader, addresses);
         let mut receipts = scatter(&self.router, &addresses, |address| *address, query).await?;
-        self.withhold_pointers(&mut receipts, Option::as_ref, None).await;
+        self.withhold(&mut receipts, Option::as_ref, None).await?;
         self.postpone_for(receipts.iter().flatten());
         timing.succeeded(receipts.iter().flatten().map(|receipt| receipt.subtree.bytes));
         Ok(receipts)
@@ -350,8 +389,8 @@ impl BlockApi for Gateway {
             return Err(Error::Expired);
         }
         self.postpone_for([&receipt]);
-        // R10. A gateway that is cut off from the coordinator may have an old map, so the map alone proves nothing.
-        if map.loss_suspected || !self.router.coordinators.bulletin().no_loss_suspected {
+        // R10: the caller will free its data, and nobody looks at what lies under a derived receipt.
+        if map.loss_suspected || !self.roll_calls.recent(&self.router).await?.failed.is_empty() {
             gridvault_protocol::mark("receipts not derived, for fear of a loss");
             return Ok(None);
         }
@@ -395,14 +434,7 @@ impl BlockApi for Gateway {
         let first = addresses.first().copied();
         let flow = Flow { token: Some(self.grant.serial), stream: first.map_or(0, |first| first.fingerprint()) };
         let permit = self.read_admission.begin(ReadClaim { flow, first, blocks: addresses.len() }).await?;
-        let reader = Reader {
-            host: &*self.host,
-            router: &self.router,
-            block_reader: &self.block_reader,
-            grant: &self.grant,
-            progress: &permit.progress,
-        };
-        let blocks = reader.read(&addresses, reserve).await;
+        let blocks = self.reader(&permit.progress).read(&addresses, reserve).await;
         permit.finish(blocks.as_ref().err());
         let blocks = blocks.map_err(|error| self.router.coordinators.explain_read(error))?;
         timing.succeeded(blocks.iter().map(|block| block.compressed.data_bytes.into()));
@@ -421,12 +453,21 @@ impl BlockApi for Gateway {
             began.check(&map.receipt_key, self.grant.serial, &request.key)?;
         }
         let timing = self.meter.begin(|served| &mut served.roots);
-        let root = self.send_root(&request, is_awaited).await.inspect(|_| timing.succeeded([]))?;
+        let checked = match &request.retain {
+            Some(retention) => self.check_tree(retention.receipt.child(), is_awaited).await,
+            None => Ok(()),
+        };
+        let root = self.send_if_held(&request, checked, is_awaited).await.inspect(|_| timing.succeeded([]))?;
         if let Some(root) = root.as_ref().filter(|root| request.retain.is_some() && root.bytes >= self.hint_from_bytes)
         {
             bases::add_hints(&self.router, &self.grant, root).await;
         }
         Ok(root)
+    }
+
+    async fn check(&self, top: Address, is_awaited: IsAwaited<'_>) -> Result<()> {
+        let subtree = self.shapes(&[top]).await?[0].subtree;
+        self.check_tree(Child { address: top, subtree }, is_awaited).await
     }
 
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {

@@ -10,7 +10,7 @@ use gridvault_protocol::{
     QUORUM, SLOTS,
     health::FailedRead,
     locate::BlockLocation,
-    manifest::Location,
+    manifest::{Location, Shape},
     map::{Map, Supernode},
 };
 use gridvault_wire::{
@@ -22,6 +22,7 @@ use gridvault_wire::{
 use tokio::time::timeout;
 
 use super::{
+    RollCalls,
     fail_fast::until_out_of_reach,
     router::{Router, by_supernode, supernode_of},
 };
@@ -50,6 +51,7 @@ pub struct Reader<'a> {
     pub router: &'a Router,
     pub block_reader: &'a BlockReader,
     pub grant: &'a Grant,
+    pub roll_calls: &'a RollCalls,
     pub progress: &'a Progress,
 }
 
@@ -68,6 +70,12 @@ impl Reader<'_> {
             blocks.extend(read);
         }
         Ok(blocks)
+    }
+
+    /// The sizes and children of the first of `addresses`, and of as many of the following as the replies have room for.
+    pub async fn shapes(&self, addresses: &[Address]) -> Result<Vec<Shape>> {
+        let (places, _) = self.locate_all(&*self.router.map.current()?, addresses).await?;
+        Ok(places.into_iter().map(|place| place.shape).collect())
     }
 
     /// `bytes` is the size of the reply so far. The last block read is the block that takes it past [`MAX_READ_BYTES`].
@@ -220,6 +228,9 @@ impl Reader<'_> {
         failed.retain(|(index, _)| read[*index].is_none());
         let is_taken_in = self.report_failed_reads(map, failed.into_iter().map(|(_, read)| read).collect()).await?;
         if let Some((index, shortfall)) = short.iter().find(|(index, _)| read[*index].is_none()) {
+            if shortfall.has_bad_slot {
+                self.roll_calls.spread_news_of(self.router, &addresses[*index]).await;
+            }
             self.diagnose(map, addresses[*index], &places[*index], shortfall, is_taken_in).await?;
         }
         read.into_iter().collect::<Option<_>>().ok_or_else(|| Error::Unavailable("a block has no copy".into()))

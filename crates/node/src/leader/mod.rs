@@ -7,6 +7,7 @@
 //! | Requests | From | Answered in |
 //! |---|---|---|
 //! | `Query`, `Announce`, `Admit`, `Write`, `Renew`, `Locate` | Gateways, about blocks | `requests.rs` |
+//! | `Vouch` | Gateways that check a tree | `vouching.rs` |
 //! | `WriteRoot`, `LookUp`, `List`, `ListConfirmed` | Gateways, about roots | `requests.rs` |
 //! | `Issue`, `ReadTokens`, `ReadDomains`, `ReadIdleDomains`, `FreeDomains` | Gateways, about access tokens | `requests.rs` |
 //! | `StoreAuditEvents`, `ReadAuditEvents` | Gateways, about the audit log | `requests.rs` |
@@ -31,6 +32,7 @@ mod reconciler;
 mod requests;
 mod round;
 mod sequencer;
+mod vouching;
 
 use std::sync::Arc;
 

@@ -57,17 +57,9 @@ impl Leader {
     /// lately, a leaf is saved by logging a touch first, and a pointer block is reported as missing (R15). So is the
     /// leaf while a disk is full, since the reserve is kept for freeing space (R13).
     ///
-    /// A hit on a pointer block says nothing of the blocks under it, so the gateway may yet withhold it (R10).
+    /// No disk is asked, so the gateway may yet withhold a hit, and checks the tree at its commit (R10).
     pub async fn query(&self, Query { token, domain, addresses, .. }: Query) -> Result<Vec<Option<Receipt>>, Fault> {
         let (map, state) = self.ready_for_writers().await?;
-        let is_leaf_offered = |address| match self.reach.offer(&state, domain, address) {
-            Offer::Hit(entry) | Offer::AfterTouch(entry) => entry.shape.is_leaf(),
-            Offer::Missing => false,
-        };
-        // The offers are made afterwards, since the check says nothing of blocks that have gone out of reach meanwhile.
-        if addresses.iter().any(is_leaf_offered) {
-            self.check_holders().await?;
-        }
         let mut receipts = vec![None; addresses.len()];
         let mut condemned = Vec::new();
         for (index, address) in addresses.iter().enumerate() {

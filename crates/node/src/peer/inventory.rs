@@ -7,6 +7,7 @@ use gridvault_protocol::{manifest::ContainerId, map::Mount, survey::DiskState};
 use gridvault_wire::{
     Fault,
     peer::{CheckDisk, Held, Inventory, TakeInventory},
+    roll_call::{Paced, READ_EVERY},
 };
 use tokio::{sync::Semaphore, time::timeout};
 
@@ -30,6 +31,7 @@ pub struct InventoryReader {
     sweeper: Arc<Sweeper>,
     device_check: SharedCheck,
     device_check_places: Semaphore,
+    roll_call_check: Paced<bool>,
 }
 
 impl InventoryReader {
@@ -50,6 +52,7 @@ impl InventoryReader {
             sweeper: sweeper.clone(),
             device_check: SharedCheck::default(),
             device_check_places: Semaphore::new(DEVICE_CHECKS_AT_ONCE),
+            roll_call_check: Paced::default(),
         }
     }
 
@@ -111,6 +114,12 @@ impl InventoryReader {
         let works = |volume: &Volume| Ok(volume.works());
         let works = self.device_check.run(|_| async { self.store.run(works).await == Ok(true) }).await;
         works.then_some(()).ok_or_else(|| Fault::NotNow("the disk has failed, or answers no read".into()))
+    }
+
+    /// Like [`Self::check_device`], for a roll call. However many there are, the disk reads for them at a bounded rate.
+    pub async fn check_device_in_turn(&self) -> bool {
+        let Ok(_place) = self.device_check_places.try_acquire() else { return false };
+        self.roll_call_check.run(READ_EVERY, |_| async { self.check_device().await.is_ok() }).await
     }
 }
 

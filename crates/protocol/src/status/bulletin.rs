@@ -16,8 +16,6 @@ pub struct Bulletin {
     /// The longest that any stand-in may still wait for the disk that it replaced.
     pub rebuild_in: Option<Duration>,
     pub outage: Option<Outage>,
-    /// The coordinator suspects no loss. A gateway derives receipts only while it keeps hearing this (R21).
-    pub no_loss_suspected: bool,
 }
 
 /// So few nodes work that failover cannot help, and some requests must fail until an operator acts.

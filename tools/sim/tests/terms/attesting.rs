@@ -1,13 +1,13 @@
-//! R6 and R10: a writer relies on stored blocks only once their disks have shown, since it asked, that they work.
+//! R6 and R10: a root names stored blocks only once their disks have shown, since it was asked for, that they work.
 
 use std::time::Duration;
 
-use gridvault_api::{AdminCommand, NewBlock};
-use gridvault_block::Compressed;
+use gridvault_api::{AdminCommand, Error, NewBlock, RequestId, Retention, RootRequest};
+use gridvault_block::{Compressed, Receipt};
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::{CheckLog, Fill};
 
-use crate::{address_above, grid, is_offered, leaf, parent_of, receipt, write};
+use crate::{address_above, grid, is_offered, key, leaf, parent_of, receipt, write};
 
 /// The ways in which nodes can be gone without anybody having noticed yet.
 const DEATHS: [fn(&SimGrid, &[String]); 3] = [
@@ -48,56 +48,102 @@ fn leaf_apart_from_its_parent(grid: &SimGrid) -> (NewBlock, NewBlock, String, Ve
     (child, parent, leaders[0].clone(), victims)
 }
 
+/// Asks for a root over `top`, under a key of the supernode that has the fewest of the `victims`.
+fn commit(grid: &SimGrid, gateway: &str, top: Receipt, victims: &[String]) -> Result<(), Error> {
+    let map = grid.map();
+    let victims_under = |key: &gridvault_api::Key| {
+        let slots = &map.supernode_of(&key.address()).unwrap().slots;
+        slots.iter().filter(|slot| victims.contains(&map.nodes[&slot.owner.node].info.name)).count()
+    };
+    let key = (0..20).map(|number| key(&format!("key{number}"))).min_by_key(victims_under).unwrap();
+    let retain = Some(Retention::of(top));
+    let request = RootRequest { retain, ..RootRequest::blank(RequestId([1; 16]), top.epoch, key) };
+    grid.call(gateway, async |gateway| gateway.write_root(request).await.map(drop))
+}
+
+/// Asserts that neither a check passes nor a root is written. A root may fail for the sake of its own supernode.
+fn assert_refused(grid: &SimGrid, gateway: &str, top: Receipt, victims: &[String], is_root: bool) {
+    match is_root {
+        true => assert!(commit(grid, gateway, top, victims).is_err()),
+        false => assert!(grid.call(gateway, async |gateway| gateway.check(top.address, &|| true).await).is_err()),
+    }
+}
+
+/// A tree over `child` that is too large to be checked block by block. Its other blocks are in `parent`'s supernode.
+fn large_tree_over(grid: &SimGrid, gateway: &str, parent: &NewBlock) -> Receipt {
+    let mut top = receipt(grid, gateway, parent.address);
+    while top.subtree.bytes < 4 << 20 {
+        let address = gridvault_block::Address::of(Default::default(), &[top.child(); 100], &[]);
+        let block = NewBlock { address: address.at(parent.address.home()), children: vec![top; 100], ..parent.clone() };
+        write(grid, gateway, &block).unwrap();
+        top = receipt(grid, gateway, block.address);
+    }
+    top
+}
+
 #[test]
-fn r6_a_leaf_gets_no_receipt_in_the_moment_in_which_four_of_its_holders_die() {
+fn r6_nothing_relies_on_a_leaf_in_the_moment_in_which_four_of_its_holders_die() {
     for (die, is_written) in DEATHS.into_iter().flat_map(|die| [(die, false), (die, true)]) {
         let grid = grid();
         let (peers, block) = (grid.peers(), new_leaf(&grid));
         write(&grid, &peers[0], &block).unwrap();
         grid.settle();
+        let top = receipt(&grid, &peers[0], block.address);
         die(&grid, &peers[1..5]);
         match is_written {
             true => assert!(write(&grid, &peers[0], &block).is_err()),
-            false => assert!(!is_offered(&grid, &peers[0], block.address)),
+            false => assert_refused(&grid, &peers[0], top, &[], false),
         }
     }
 }
 
 #[test]
-fn r10_a_pointer_block_is_no_hit_in_the_moment_in_which_four_holders_of_its_child_die() {
-    for die in DEATHS {
+fn r10_no_tree_commits_in_the_moment_in_which_four_holders_of_its_leaf_die() {
+    let cases = [false, true].into_iter().flat_map(|is_large| [(is_large, false), (is_large, true)]);
+    for (die, (is_large, is_root)) in DEATHS.into_iter().flat_map(|die| cases.clone().map(move |case| (die, case))) {
         let grid = grid_of(18, 2);
         let (_, parent, gateway, victims) = leaf_apart_from_its_parent(&grid);
-        assert!(is_offered(&grid, &gateway, parent.address));
+        let small = receipt(&grid, &gateway, parent.address);
+        let top = if is_large { large_tree_over(&grid, &gateway, &parent) } else { small };
+        assert_eq!(grid.call(&gateway, async |gateway| gateway.check(top.address, &|| true).await), Ok(()));
         die(&grid, &victims);
-        assert!(!is_offered(&grid, &gateway, parent.address));
+        assert_refused(&grid, &gateway, top, &victims, is_root);
+        assert_eq!(grid.has_reached("a tree that is walked"), is_large);
+        grid.wait(Duration::from_secs(5));
+        assert!(!is_large || !is_offered(&grid, &gateway, parent.address), "the next backup gets no hit");
     }
 }
 
 #[test]
 fn r10_stand_ins_that_have_no_fragments_do_not_vouch_for_a_block() {
-    for is_pointer in [false, true] {
+    for (size, is_root) in (0..3).flat_map(|size| [(size, false), (size, true)]) {
         let grid = grid_of(18, 2);
         let (child, parent, gateway, victims) = leaf_apart_from_its_parent(&grid);
-        let address = if is_pointer { parent.address } else { child.address };
+        let [leaf, small] = [&child, &parent].map(|block| receipt(&grid, &gateway, block.address));
+        let top = [leaf, small, large_tree_over(&grid, &gateway, &parent)][size];
         grid.hold(Leg::Request, |_, _: Fill| true);
         grid.strike(&victims[1..], ProcessFault::Kill);
         grid.wait(Duration::from_secs(10));
         assert!(is_offered(&grid, &gateway, child.address), "three nodes may be down");
+        assert_eq!(grid.call(&gateway, async |gateway| gateway.check(top.address, &|| true).await), Ok(()));
         grid.inject_disk_fault(&victims[..1], DiskFault::Dead);
-        assert!(!is_offered(&grid, &gateway, address));
+        assert_refused(&grid, &gateway, top, &victims, is_root);
     }
 }
 
 #[test]
-fn r10_hits_need_no_coordinator_and_only_nine_holders() {
+fn r10_hits_and_checks_need_no_coordinator_and_only_nine_holders() {
     for die in DEATHS {
         let grid = grid_of(18, 2);
         let (child, parent, gateway, victims) = leaf_apart_from_its_parent(&grid);
+        let top = large_tree_over(&grid, &gateway, &parent);
         grid.strike(&grid.coordinators(), ProcessFault::Kill);
         die(&grid, &victims[..3]);
         grid.wait(Duration::from_secs(5));
         assert!(is_offered(&grid, &gateway, child.address) && is_offered(&grid, &gateway, parent.address));
+        for top in [child.address, top.address] {
+            assert_eq!(grid.call(&gateway, async |gateway| gateway.check(top, &|| true).await), Ok(()));
+        }
     }
 }
 

@@ -236,7 +236,10 @@ fn r20_what_only_earlier_files_have_comes_back_after_their_slots_have_moved() {
     for is_split in [false, true] {
         let (grid, peers, blocks) = grid_with_earlier_files();
         if is_split {
-            grid.back_up("monday", &grid.data(100_000));
+            // Its blocks only have to fill the supernode. Some of them are lost in the same containers.
+            grid.expect_losses(true);
+            drop(grid.try_back_up("monday", &grid.data(100_000)));
+            grid.expect_losses(false);
             grid.wait_for_map(|map| map.supernodes.len() > 1);
         }
         for node in &peers[1..5] {
