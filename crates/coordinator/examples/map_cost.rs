@@ -109,7 +109,7 @@ fn step(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> usize {
     losses.review(map, &health_view);
 
     let health_view = HealthView::new(map, &reports.clone());
-    std::hint::black_box((Detector::default().find_slowness(map, &health_view), Outage::of(map, &health_view)));
+    std::hint::black_box((Detector::default().find_slowness(map, &health_view), Outage::of(map, &health_view, false)));
     let layout = Layout::new(map, &health_view);
     map.supernodes.values().filter(|it| placement::successor(map, &health_view, &layout, it, &cause) != **it).count()
 }

@@ -17,7 +17,7 @@ use gridvault_protocol::{
     QUORUM,
     health::FailedReads,
     map::{Map, NodeId, Settings, Supernode},
-    placement::{self, HealthView, Losses},
+    placement::{self, Acknowledged, HealthView, Losses},
     status::{Bulletin, Outage},
 };
 use gridvault_wire::control::Submit;
@@ -27,7 +27,7 @@ use tokio::{
 };
 
 use crate::{
-    Coordinator,
+    Coordinator, acknowledged,
     admin_commands::{self, Answer, PendingCommands, Reply},
     audit_log,
     balancer::Balancer,
@@ -48,8 +48,8 @@ const REREAD_EVERY: Duration = Duration::from_secs(2);
 const MAX_EVENTS: usize = 1024;
 
 pub enum Event {
-    /// An attempt to end a term has finished. The position is where the term ends, or `None` if the attempt failed.
-    Ended(Box<Supernode>, Option<terms::End>),
+    /// An attempt to end a term has finished.
+    Ended(Box<Supernode>, Result<terms::End, terms::NotEnded>),
     /// The garbage collection round of this epoch has finished.
     Concluded(Epoch, Outcome),
     /// An admin command has arrived.
@@ -81,14 +81,16 @@ struct RegistryChanged;
 
 impl Active {
     /// Writes one generation of maps, as `author`. Returns only if the registry has been changed by anything else.
-    pub async fn run(coordinator: Arc<Coordinator>, stored: Stored, author: u64) {
+    pub async fn run(coordinator: Arc<Coordinator>, stored: Stored, acknowledged: Acknowledged, author: u64) {
         let (events, mut inbox) = mpsc::channel(MAX_EVENTS);
         *coordinator.events.lock() = events.downgrade();
         let shared = Arc::new(Shared::new(coordinator, stored.map.clone(), author));
+        shared.watch.lock().acknowledged = Arc::new(acknowledged.clone());
         let _end_tasks = shared.over.clone().drop_guard();
         *shared.coordinator.active.lock() = Arc::downgrade(&shared);
         shared.spawn(pulse(shared.clone(), Instant::now()));
         shared.spawn(rebuild::rebuild_if_refused(shared.clone()));
+        shared.spawn(acknowledged::keep_storing(shared.clone(), acknowledged));
         shared.spawn(audit_log::keep_storing(shared.clone()));
         let mut active = Self {
             shared: shared.clone(),
@@ -307,8 +309,10 @@ impl Active {
         let slowness = watch.detector.find_slowness(&map, &health_view);
         shared.watch.lock().review_slowness(slowness, &mut health_view);
         shared.watch.lock().seek_absent_nodes(&map);
-        *shared.bulletin.lock() =
-            Bulletin { rebuild_in: self.terms.rebuild_in(&map, &watch), outage: Outage::of(&map, &health_view) };
+        *shared.bulletin.lock() = Bulletin {
+            rebuild_in: self.terms.rebuild_in(&map, &watch),
+            outage: Outage::of(&map, &health_view, self.terms.has_old_copies()),
+        };
         if let Some(audit) = self.schedule.round_due(&map, &health_view) {
             let (epoch, driver) = (map.collection.epoch, shared.clone());
             self.spawn_for_event(async move { Event::Concluded(epoch, round::run(&driver, epoch, audit).await) });

@@ -94,7 +94,9 @@ impl PendingCommands {
                     }
                     answers.push((reply, Ok(admin_reply)));
                 }
-                Err(Refusal::StillUp(_) | Refusal::WouldLoseData { .. }) if at.elapsed() < FORGET_RETRY_FOR => {
+                Err(Refusal::StillUp(_) | Refusal::WouldLoseData { .. } | Refusal::NoMajority(_))
+                    if at.elapsed() < FORGET_RETRY_FOR =>
+                {
                     self.waiting.push((at, submitted, reply))
                 }
                 Err(refusal) => answers.push((reply, Err(refused(refusal)))),

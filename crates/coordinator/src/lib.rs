@@ -12,6 +12,7 @@
 // A simulated run must depend only on its seed, so the bans in clippy.toml apply here.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod acknowledged;
 mod active;
 mod admin_commands;
 mod audit_log;
@@ -55,7 +56,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault, Incoming, Request, ask,
-    control::{ConfirmLoss, Probe, ProbeNodes, ReadTrend, Register, SavedMap, Submit},
+    control::{ConfirmLoss, LastAcknowledged, Probe, ProbeNodes, ReadTrend, Register, SavedMap, Submit},
     roll_call::TakeRoll,
 };
 use parking_lot::Mutex;
@@ -187,18 +188,22 @@ impl Coordinator {
 
     async fn govern(self: &Arc<Self>) {
         loop {
-            match self.load_or_form().await {
-                Ok(Some((stored, author))) => Active::run(self.clone(), stored, author).await,
-                Ok(None) => {}
-                Err(error) => {
-                    self.warn_of_registry(error.to_string());
-                    if let StoreError::Format(_) = error {
-                        self.note_fault(Some(RegistryFault::Unreadable));
-                    }
+            if let Err(error) = self.govern_one_generation().await {
+                self.warn_of_registry(error.to_string());
+                if let StoreError::Format(_) = error {
+                    self.note_fault(Some(RegistryFault::Unreadable));
                 }
             }
             sleep(Duration::from_millis(100)).await;
         }
+    }
+
+    async fn govern_one_generation(self: &Arc<Self>) -> Result<(), StoreError> {
+        if let Some((stored, author)) = self.load_or_form().await? {
+            let (_, acknowledged) = self.store.read_acknowledged(stored.map.grid).await?;
+            Active::run(self.clone(), stored, acknowledged, author).await;
+        }
+        Ok(())
     }
 
     /// Reads the map, or forms a new grid if there is none. Also returns the author id for this run's generation of
@@ -302,6 +307,14 @@ impl Service for Coordinator {
             ConfirmLoss::KIND => {
                 let active = self.active.lock().upgrade().ok_or_else(stands_by);
                 request.serve(async |loss| returning::confirm_loss(&*active?, loss).await).await
+            }
+            LastAcknowledged::KIND => {
+                let active = self.active.lock().upgrade();
+                let answer = async |LastAcknowledged { grid, prefix }| {
+                    let active = active.filter(|active| active.map().grid == grid).ok_or_else(stands_by)?;
+                    Ok(active.watch.lock().acknowledged.of(prefix))
+                };
+                request.serve(answer).await
             }
             ProbeNodes::KIND => {
                 let active = self.active.lock().upgrade().ok_or_else(stands_by);

@@ -1,14 +1,21 @@
-//! The map in the registry: one key, holding a format number and then the map, in postcard under zstd.
+//! What the registry holds besides the lease: the map, and the record of acknowledged batches. Each has a key, whose
+//! value is a format number and then postcard, which for the map is under zstd.
 
 use std::{io::Read, sync::Arc, time::Duration};
 
 use gridvault_platform::{MAX_MESSAGE_BYTES, OtherVersion, Registry, RegistryError, Revision};
-use gridvault_protocol::{limits::MAX_MAP_BYTES, map::Map};
+use gridvault_protocol::{
+    limits::MAX_MAP_BYTES,
+    map::{GridId, Map},
+    placement::Acknowledged,
+};
 
 pub const MAP_KEY: &str = "map";
 const FORMAT: u8 = 5;
 /// Format 5 only adds a variant, so a map of this format is also one of that.
 const LAST_FORMAT: u8 = 4;
+const ACKNOWLEDGED_KEY: &str = "acknowledged";
+const ACKNOWLEDGED_FORMAT: u8 = 1;
 /// The zstd level. A map names the same disks again and again, and lower levels cannot match thousands of them.
 const LEVEL: i32 = 3;
 // A whole map goes to a node in one message, which must also fit the message's other fields.
@@ -60,6 +67,28 @@ impl Store {
     pub async fn swap(&self, expected: Option<Revision>, map: Map) -> Result<Option<Stored>, StoreError> {
         let revision = with_timeout(self.registry.swap(MAP_KEY, expected, encode_map(&map)?.into())).await?;
         Ok(revision.map(|revision| Stored { revision, map: Arc::new(map) }))
+    }
+
+    /// The revision of the record, and what it says of `grid`. Another grid's record says nothing, nor does one that
+    /// cannot be decoded. Either is replaced by the next write.
+    pub async fn read_acknowledged(&self, grid: GridId) -> Result<(Option<Revision>, Acknowledged), StoreError> {
+        let (revision, bytes) = with_timeout(self.registry.get(ACKNOWLEDGED_KEY)).await?.unzip();
+        let known = match postcard::from_bytes(&bytes.unwrap_or_default()) {
+            Ok::<(u8, GridId, _), _>((ACKNOWLEDGED_FORMAT, of, known)) if of == grid => known,
+            _ => Acknowledged::default(),
+        };
+        Ok((revision, known))
+    }
+
+    /// Compare-and-swap. Returns whether the registry had the `expected` revision.
+    pub async fn swap_acknowledged(
+        &self,
+        expected: Option<Revision>,
+        grid: GridId,
+        known: &Acknowledged,
+    ) -> Result<bool, StoreError> {
+        let bytes = postcard::to_stdvec(&(ACKNOWLEDGED_FORMAT, grid, known)).map_err(format_error)?;
+        Ok(with_timeout(self.registry.swap(ACKNOWLEDGED_KEY, expected, bytes.into())).await?.is_some())
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -10,7 +11,7 @@ use gridvault_block::Epoch;
 use gridvault_protocol::{
     detector::{Detector, Slowness, timeouts::SEEK_AFTER},
     map::{Holder, Map, Membership, NodeId, Slot, Supernode},
-    placement::{Ending, HealthView},
+    placement::{Acknowledged, Ending, HealthView},
     report::NodeReport,
 };
 use tokio::time::Instant;
@@ -29,6 +30,8 @@ pub struct Watch {
     /// The latest reports of the nodes that are up.
     pub reports: BTreeMap<NodeId, NodeReport>,
     pub detector: Detector,
+    /// From the registry, and from all reports since. Shared with the snapshots of the watch until it changes.
+    pub acknowledged: Arc<Acknowledged>,
     /// For each node, when its last answered heartbeat was sent.
     heard: BTreeMap<NodeId, Duration>,
     /// For gateways that have died or restarted: the oldest receipt that their clients had reported, and when the
@@ -55,6 +58,7 @@ impl Watch {
         Self {
             reports: BTreeMap::new(),
             detector: Detector::default(),
+            acknowledged: Arc::default(),
             heard: BTreeMap::new(),
             orphaned_postponements: BTreeMap::new(),
             objection: None,
@@ -105,6 +109,7 @@ impl Watch {
             Some(before) if !report.is_news_since(before) => self.used = now,
             _ => self.news = now,
         }
+        Arc::make_mut(&mut self.acknowledged).note(&report);
         self.heard.insert(node, sent);
         self.reports.insert(node, report);
     }

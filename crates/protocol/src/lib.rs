@@ -53,6 +53,9 @@ mod varint;
 pub const SLOTS: usize = 12;
 /// The number of fragments needed to read a block, and of peers needed to end or confirm a term.
 pub const QUORUM: usize = 9;
+/// A term ends only if this many of its own disks answer, however many have been given up (R5). Two majorities overlap,
+/// so disks that have fallen behind cannot go on by themselves.
+pub const MAJORITY: usize = SLOTS / 2 + 1;
 /// A disk gives up a log that it cannot read only if this many other owners have theirs (R3, R5). Three of those may have
 /// rot that nobody has found yet, and three more may fail.
 pub const MIN_OTHER_LOGS: usize = 7;

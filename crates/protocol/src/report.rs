@@ -1,6 +1,6 @@
 //! Heartbeat reports: what a node says about itself, its disks and the supernodes that it leads.
 //!
-//! The coordinator bases failover and placement on these reports. Everything in them is a hint, and may be stale.
+//! The coordinator bases failover and placement on these reports. Everything in them may be stale.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use crate::{
     health::{Unnoted, Unswept},
     lineage::Acceptor,
     manifest::ContainerId,
-    map::{DiskId, GridId, Holder, Map, Membership, Mount, NodeId, NodeInfo, Term},
+    map::{DiskId, GridId, Holder, Map, Membership, Mount, NodeId, NodeInfo, Position, Term},
     prefix::Prefix,
     served::Served,
 };
@@ -131,6 +131,8 @@ pub struct ChainReport {
     pub prefix: Prefix,
     pub term: Term,
     pub condition: Condition,
+    /// The last batch that the leader has acknowledged. The default until the term is open.
+    pub acknowledged: Position,
     /// Slots that have kept a batch, or the term's opening, waiting for over a second with no sign of progress; each
     /// with that time.
     pub awaited: Vec<(u8, Duration)>,

@@ -8,7 +8,7 @@ use gridvault_protocol::{
     delta::MapDelta,
     detector::Latency,
     lineage::Acceptor,
-    map::{DiskId, Holder, Map, NodeId, Position, Term},
+    map::{DiskId, GridId, Holder, Map, NodeId, Position, Term},
     prefix::Prefix,
     report::NodeReport,
     roll_call::Roll,
@@ -31,6 +31,7 @@ requests! {
     9: Prepare => Acceptor, on Control;
     13: ProbeNodes => BTreeMap<NodeId, NodeReport>, on Background;
     14: Echo => Bytes, on Copy;
+    15: LastAcknowledged => Position, on Control;
     71: ConfirmLoss => (), on Background;
 }
 
@@ -69,6 +70,14 @@ pub struct ProbeNodes(pub Vec<NodeId>);
 pub struct ConfirmLoss {
     pub prefix: Prefix,
     pub holders: Vec<(u8, Holder)>,
+}
+
+/// Before a gateway believes peers that have restarted, it asks every coordinator for a batch that their supernode is
+/// known to have acknowledged (R7). Standby coordinators answer `NotNow`, and so do another grid's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LastAcknowledged {
+    pub grid: GridId,
+    pub prefix: Prefix,
 }
 
 /// Has a node send these bytes back, to show that its network passes large packets.

@@ -24,7 +24,7 @@ use crate::{
     oracle::Oracle,
     starts::Starts,
     transcript::Transcript,
-    world::{Hardware, Process, ProcessFault, Registers, SimDisk, SimRegistry, World},
+    world::{Hardware, Process, ProcessFault, Registers, SimDisk, SimRegistry, Snapshot, World},
 };
 
 /// Every simulated grid asks for tokens, and signs them with this.
@@ -142,6 +142,17 @@ impl Grid {
         let disk = |number| SimDisk::new(&self.world, format!("{name}/{number}"), self.shape.disk_bytes);
         self.install(&name, (0..self.world.dice.within(1..=self.shape.most_disks)).map(disk).collect());
         name
+    }
+
+    /// Starts a new node on disks that hold `contents`.
+    pub fn add_node_with(self: &Arc<Self>, contents: Vec<Snapshot>) {
+        let name = format!("node{:02}", self.machines.lock().len() - self.shape.coordinators);
+        let disk = |(number, snapshot)| {
+            let disk = SimDisk::new(&self.world, format!("{name}/{number}"), self.shape.disk_bytes);
+            disk.roll_back(snapshot);
+            disk
+        };
+        self.install(&name, contents.into_iter().enumerate().map(disk).collect());
     }
 
     pub fn coordinators(&self) -> Vec<String> {

@@ -11,6 +11,7 @@ mod access;
 mod attrition;
 mod bad_pages;
 mod crowd;
+mod destruction;
 mod full;
 mod grid;
 mod hanging;

@@ -10,10 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{
-    future::{join_all, try_join_all},
-    stream,
-};
+use futures::{future::try_join_all, stream};
 use gridvault_api::{AdminCommand, Deletion, Root};
 use gridvault_client::PutOptions;
 use gridvault_protocol::{QUORUM, SLOTS};
@@ -28,6 +25,7 @@ use crate::{
     attrition::attrition,
     bad_pages,
     crowd::crowd,
+    destruction::destroy_nodes,
     full,
     grid::{Grid, Shape, within},
     hanging::collect_while_a_disk_hangs,
@@ -46,7 +44,7 @@ use crate::{
     thief::{hide_behind_wrong_clocks, steal_an_administrator},
     user::{HEALING_TIME, User, key},
     workload::Workload,
-    world::{DiskFault, Marks, ProcessFault, Snapshot},
+    world::{DiskFault, Marks, ProcessFault},
 };
 
 /// How long a client may go without progress on a grid that has at most 3 nodes down and no other fault.
@@ -342,35 +340,6 @@ async fn disaster(grid: &Arc<Grid>, during_a_night: bool) -> Check {
     user.carry_out(AdminCommand::Collect { audit: true }).await?;
     grid.transcript.set_beyond_the_promise(false);
     Ok(())
-}
-
-/// Returns once the grid has given the nodes up, and can be written to again.
-async fn destroy_nodes(user: &User, roots: &[Root]) -> Check {
-    let (grid, dice) = (&user.grid, &user.grid.world.dice);
-    grid.world.mark("fault: disaster");
-    grid.transcript.set_beyond_the_promise(true);
-    let lost = dice.several(dice.within(4..=8), grid.nodes());
-    for node in &lost {
-        if dice.chance(0.5) {
-            grid.destroy(node);
-            grid.add_node();
-        } else {
-            grid.strike(node, ProcessFault::PowerOff);
-            grid.disks(node).iter().for_each(|disk| disk.roll_back(Snapshot::default()));
-            grid.revive(node);
-        }
-    }
-    sleep(dice.millis(1_000..=4_000)).await;
-    let hasty = User::new(grid, "hasty", Duration::from_secs(2));
-    join_all(roots.iter().map(|root| hasty.restore(root))).await;
-    for node in lost {
-        // A node that is up, and whose old disks the grid has done with, has nothing to forget.
-        match user.client.execute(AdminCommand::Forget { node, accept_data_loss: true }).await {
-            Ok(_) | Err(gridvault_client::Error::Refused(_)) => {}
-            Err(error) => return Err(format!("a node could not be forgotten: {error}")),
-        }
-    }
-    user.wait_until("writable after a disaster", |status| status.writable).await.map(drop)
 }
 
 /// R21: has `disaster` strike in the middle of a backup on a base. What the backup took over before may be lost, but

@@ -119,8 +119,11 @@ fn r13_a_disk_that_hangs_while_it_seals_a_checkpoint_holds_up_no_repair() {
     grid.wait(MINUTE);
 
     let (term, leaf) = (grid.supernode().term, grid.first_leaf(&root));
-    grid.spoil(&peers[1..2], "container", 0);
-    assert!(!grid.holders_of(leaf).contains(&peers[1]));
+    // The leaf need not be the first in its container.
+    assert!((0..32).any(|sector| {
+        grid.spoil(&peers[1..2], "container", sector * 512);
+        !grid.holders_of(leaf).contains(&peers[1])
+    }));
     assert!(grid.restore("monday").is_ok());
     grid.wait(10 * MINUTE);
     assert_eq!((grid.holders_of(leaf).len(), grid.supernode().term), (12, term));

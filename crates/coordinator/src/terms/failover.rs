@@ -15,7 +15,7 @@ use gridvault_protocol::{
 };
 use tokio::time::Instant;
 
-use super::End;
+use super::{End, NotEnded};
 use crate::watch::Watch;
 
 /// After an outage, the first 9 peers to return wait this long for the others before taking stand-ins.
@@ -38,6 +38,8 @@ pub struct Failover {
     pub complaint: bool,
     /// To be recorded together with the end.
     pub cut: Option<Cut>,
+    /// Why the last attempt has failed.
+    pub failure: Option<NotEnded>,
     /// The number of consecutive earlier terms that ended in a complaint.
     streak: u32,
     failed_attempts: u32,
@@ -91,6 +93,7 @@ impl Failover {
             cause: Cause::default(),
             complaint: false,
             cut: None,
+            failure: None,
             failed_attempts: 0,
             rejoin_deadline: None,
             troubled_since: None,
@@ -152,9 +155,9 @@ impl Failover {
         Some(Due { supernode: supernode.clone(), cause, complaint, offenders, hand_over, can_wait })
     }
 
-    pub fn attempted(&mut self, supernode: &Supernode, end: Option<End>) {
-        self.cut = end.and_then(|end| end.cut);
-        let end = end.map(|end| end.position);
+    pub fn attempted(&mut self, supernode: &Supernode, end: Result<End, NotEnded>) {
+        (self.cut, self.failure) = (end.ok().and_then(|end| end.cut), end.err());
+        let end = end.ok().map(|end| end.position);
         self.failed_attempts += u32::from(end.is_none());
         self.stage = match (end, &supernode.predecessor) {
             (None, _) => Stage::RetryAt(Instant::now() + backoff(RETRY_BACKOFF, self.failed_attempts)),

@@ -31,25 +31,48 @@ pub struct End {
     pub cut: Option<Cut>,
 }
 
-/// Ends a term, and returns its end once that is durable on a quorum. `None` if the attempt fails. The `slow` slots are
-/// fenced too, but not waited for.
+/// Why an attempt to end a term has failed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum NotEnded {
+    TooFewAnswers,
+    /// Enough disks have answered, but they all lack a batch that was acknowledged.
+    OldCopies,
+}
+
+/// Ends a term, and returns its end once that is durable on a quorum. The `slow` slots are fenced too, but not waited
+/// for.
 ///
 /// If a handover is unfinished, it is the supernode's predecessor that is ended.
-pub async fn end(shared: &Shared, supernode: &Supernode, slow: &[u8]) -> Option<End> {
+pub async fn end(shared: &Shared, supernode: &Supernode, slow: &[u8]) -> Result<End, NotEnded> {
     let predecessor = supernode.predecessor.as_ref().map(|before| before.supernode());
     let (ended, map) = (predecessor.as_ref().unwrap_or(supernode), shared.map());
     let health_view = shared.watch.lock().health_view_on(&map, ended);
+    let acknowledged = shared.watch.lock().acknowledged.of(ended.prefix);
     let (ending, calls) = (Ending::of(&map, ended), FuturesUnordered::new());
     let mut attempt = Attempt { shared, map: &map, supernode: ended, health_view, ending, calls, fenced: Vec::new() };
 
     // If the next term has written a batch, all its peers had joined it, so they hold the closing batch.
     let has_closed = |last: Position| predecessor.is_some() && last.term > ended.term;
     if attempt.fence(slow, has_closed).await.is_break() {
-        return Some(End { position: supernode.start, cut: None });
+        return Ok(End { position: supernode.start, cut: None });
     }
-    let end = ending.end(&attempt.answers())?;
-    let cut = ending.cut(&map, ended, &attempt.answers());
-    attempt.adopt(end).await.then_some(End { position: end, cut })
+    let answers = attempt.answers();
+    let end = ending.end(&answers).ok_or(NotEnded::TooFewAnswers)?;
+    // What an earlier term has acknowledged lies before the start, and `adopt` fails unless some disk has the start.
+    let goes_back = acknowledged.term >= ended.term && end < acknowledged;
+    if !goes_back && attempt.adopt(end).await {
+        return Ok(End { position: end, cut: ending.cut(&map, ended, &answers) });
+    }
+    if !goes_back && answers.iter().any(|answer| answer.last >= acknowledged) {
+        return Err(NotEnded::TooFewAnswers);
+    }
+    gridvault_protocol::mark("a term whose disks all lack an acknowledged batch");
+    let (prefix, Position { term, number }) = (ended.prefix, acknowledged);
+    shared.coordinator.warn(format!(
+        "{prefix:?} has acknowledged batch {number} of term {term}, which none of its disks has; they are old copies, \
+         and the supernode waits for the originals"
+    ));
+    Err(NotEnded::OldCopies)
 }
 
 struct Attempt<'a> {

@@ -21,7 +21,7 @@ mod fencing;
 
 use std::{collections::BTreeMap, time::Duration};
 
-pub use fencing::{End, end};
+pub use fencing::{End, NotEnded, end};
 use gridvault_protocol::{
     map::{Holder, Map, Supernode},
     placement::{self, Cause, HealthView, Layout, PlannedChange},
@@ -81,6 +81,11 @@ impl Terms {
         self.failovers
             .values()
             .any(|failover| matches!(failover.stage, Stage::Ended(_) | Stage::HandOver | Stage::Rescued(..)))
+    }
+
+    /// Whether some term cannot end, because its disks lack a batch that was acknowledged.
+    pub fn has_old_copies(&self) -> bool {
+        self.failovers.values().any(|failover| failover.failure == Some(NotEnded::OldCopies))
     }
 
     fn drop_previous_owners(&mut self, map: &mut Map, health_view: &HealthView, layout: &Layout, watch: &Watch) {
@@ -171,7 +176,7 @@ impl Terms {
 
     /// Takes the result of [`end`]. If the supernode had a predecessor when the attempt began, `end` is the
     /// predecessor's.
-    pub fn attempted(&mut self, supernode: &Supernode, end: Option<End>) {
+    pub fn attempted(&mut self, supernode: &Supernode, end: Result<End, NotEnded>) {
         if let Some(failover) =
             self.failovers.get_mut(&supernode.prefix).filter(|failover| failover.term == supernode.term)
         {

@@ -170,6 +170,7 @@ impl Script {
                 prefix: supernode.prefix,
                 term: supernode.term,
                 condition: Condition::Open,
+                acknowledged: Default::default(),
                 awaited: (0..12).filter(|at| actor(slots[usize::from(*at)]).slow).map(|at| (at, LONG)).collect(),
                 contents: Some(Contents { epoch: map.collection.epoch, ..Contents::default() }),
                 survey: Some(Survey {

@@ -80,7 +80,8 @@ pub enum NodeAdmin {
     },
     /// Give up a dead node, or the failed disks of a live node, and rebuild their data elsewhere
     ///
-    /// Nothing on those disks is deleted. If they come back, in any node, the grid uses what they hold.
+    /// Nothing on those disks is deleted. If they come back, in any node, the grid uses what they hold. A supernode
+    /// needs 7 of its 12 disks, so its sixth cannot be given up.
     Forget {
         name: String,
         /// Go ahead even if some blocks have too few fragments on live nodes to be rebuilt
@@ -152,8 +153,7 @@ async fn forget(client: &Client, name: String, accept_data_loss: bool) -> anyhow
     else {
         anyhow::bail!("the grid did not say what it gave up");
     };
-    let status = client.status().await;
-    let is_up = status.as_ref().is_ok_and(|now| now.nodes.iter().any(|it| it.name == name && it.up));
+    let is_up = client.status().await.is_ok_and(|now| now.nodes.iter().any(|it| it.name == name && it.up));
     let what = if is_up { format!("the failed disks of {name}") } else { name };
     let supernodes = |number: u32| count(number as usize, "supernode");
     match cost {
@@ -165,28 +165,11 @@ async fn forget(client: &Client, name: String, accept_data_loss: bool) -> anyhow
         )),
         ForgetCost { unreadable_supernodes, .. } => note(format_args!(
             "Gave up {what}. Some blocks of {} may be unreadable; `gridvault verify` names the backups affected. \
-             Keep the disks: if they ever work again, in any node, the grid repairs those blocks from them. \
-             But if the grid has gone back in time, by a forced rebuild or an old copy of a disk or of the registry, \
-             copy them before any node starts on them: it will not list their newer backups, and may delete them.",
+             Keep the disks: if they ever work again, in any node, the grid repairs those blocks from them.",
             supernodes(unreadable_supernodes)
         )),
     }
-    // R6: unconfirmed blocks were probably never acknowledged, but that is a guess. Warn, so that nobody wipes a disk
-    // on the strength of it.
-    if let Some(doubt) = doubt_after_forgetting(status.as_ref().ok()).filter(|_| cost.unreadable_supernodes == 0) {
-        note(format_args!(
-            "{doubt}, however. Keep the disks until `gridvault verify` has shown that no backup needs them."
-        ));
-    }
     Ok(())
-}
-
-fn doubt_after_forgetting(status: Option<&Status>) -> Option<&'static str> {
-    match status {
-        Some(Status { unconfirmed_blocks: 1.., .. }) => Some("Some blocks of an interrupted write cannot be read"),
-        Some(Status { unreported_supernodes: 0, .. }) => None,
-        _ => Some("It is not yet known whether the last writes can be read"),
-    }
 }
 
 /// Executes an admin command that names a node or a token. An unknown name exits with 1, because exit code 3 is
@@ -196,16 +179,4 @@ pub(super) async fn execute_by_name(client: &Client, command: AdminCommand) -> a
         .execute(command)
         .await
         .map_err(|error| if error.is_not_found() { anyhow::anyhow!("{error}") } else { error.into() })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_status_that_is_missing_or_partial_rules_no_unconfirmed_blocks_out() {
-        assert!(doubt_after_forgetting(Some(&Status::default())).is_none());
-        assert!(doubt_after_forgetting(Some(&Status { unreported_supernodes: 1, ..Status::default() })).is_some());
-        assert!(doubt_after_forgetting(None).is_some());
-    }
 }

@@ -15,6 +15,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault, Request,
+    control::LastAcknowledged,
     peer::{AtPeer, Shard, Testified, Testify},
 };
 use parking_lot::Mutex;
@@ -142,10 +143,21 @@ impl<'a> Asker<'a> {
             testimonies.push(Testimony { last, standing, same_mount });
             witnesses.push((shard.holder.node, testified));
             if let Some(newest) = Poll::of(supernode).newest(&testimonies) {
-                return Ok(Some((newest, witnesses)));
+                let is_stale = self.are_old_copies(map, supernode, &testimonies, newest).await;
+                return Ok((!is_stale).then_some((newest, witnesses)));
             }
         }
         self.out_of_reach.lock().extend((began.elapsed() >= timeout).then_some(supernode.prefix));
         Ok(None)
+    }
+
+    /// A poll outnumbers three old copies of disks. If more peers than that have restarted, only a coordinator can know.
+    async fn are_old_copies(&self, map: &Map, supernode: &Supernode, polled: &[Testimony], newest: Newest) -> bool {
+        if polled.iter().filter(|it| !it.same_mount).count() <= Poll::of(supernode).rolled_back {
+            return false;
+        }
+        let (coordinators, request) =
+            (&self.router.coordinators, LastAcknowledged { grid: map.grid, prefix: supernode.prefix });
+        coordinators.ask_active(&request, coordinators.stretched(SILENT)).await.is_ok_and(|last| last > newest.position)
     }
 }

@@ -157,11 +157,13 @@ impl Leader {
             Some(Snapshot { open: true, .. }) => Condition::Open,
             _ => Condition::Opening,
         };
+        let acknowledged = snapshot.as_ref().filter(|it| it.open).map(|it| it.state.position).unwrap_or_default();
         let (contents, survey) = (snapshot.map(|snapshot| snapshot.state.contents()), self.reconciler.last_survey());
         ChainReport {
             prefix: self.chain.supernode.prefix,
             term: self.chain.supernode.term,
             condition,
+            acknowledged,
             awaited: self.chain.peers.awaited(SILENT),
             contents,
             survey,

@@ -3,10 +3,11 @@
 //! A batch is acknowledged only once it is on all 12 peers. So fencing one peer is enough to stop the leader, and any
 //! peer whose disk is intact has every acknowledged batch. A quorum of 9 is needed for two other reasons: it leaves too
 //! few peers for a deposed leader to confirm its term (R7), and it outnumbers the disks that may have been rolled back.
+//! Disks that an operator has given up lower that quorum, but never below a majority.
 
 use super::closing_position;
 use crate::{
-    MIN_OTHER_LOGS, QUORUM,
+    MAJORITY, MIN_OTHER_LOGS, QUORUM,
     map::{Cut, Map, Position, Supernode, Term},
 };
 
@@ -32,7 +33,7 @@ pub struct Ending {
     pub term: Term,
     pub start: Position,
     pub quorum: usize,
-    /// How many of the term's disks an operator has given up. They count as fenced.
+    /// How many of the term's disks an operator has given up. They are not waited for.
     pub forgotten: usize,
 }
 
@@ -44,7 +45,7 @@ impl Ending {
 
     /// Whether this many of the term's disks can end it. With fewer, fencing would only stop what still works.
     pub fn is_possible_with(&self, disks: usize) -> bool {
-        disks > 0 && disks + self.forgotten >= self.quorum
+        disks >= self.quorum || (disks >= MAJORITY && disks + self.forgotten >= self.quorum)
     }
 
     /// The position at which the term ends, normally that of the longest log. `None` if too few disks have answered.
@@ -86,7 +87,7 @@ impl Ending {
     /// have dropped their logs (R3).
     pub fn are_enough_logs_read(&self, answers: &[Fenced]) -> bool {
         let read = whole(answers).count();
-        read == answers.len() || read + self.forgotten >= MIN_OTHER_LOGS
+        read == answers.len() || read >= MIN_OTHER_LOGS
     }
 
     /// Leaves out the batch at `end` if some disk can testify that it was never acknowledged. Kept, the batch might

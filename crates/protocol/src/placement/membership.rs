@@ -7,7 +7,7 @@ use gridvault_api::ForgetCost;
 
 use super::{HealthView, balance::stranded_slots};
 use crate::{
-    QUORUM, SLOTS,
+    MAJORITY, QUORUM, SLOTS,
     map::{DiskId, Holder, Map, Member, Membership, NodeId, Slot, Supernode},
     report::NodeReport,
 };
@@ -17,6 +17,8 @@ const IF_DISK_IS_AWAY: &str = "Start the nodes that are down, or put their disks
 const IF_DISK_HAS_TURNED_UP: &str = "Another node has one of its disks, but that may be an old copy, and does not \
     count. Start the nodes that are down. If you cannot, pass --accept-data-loss: the grid then uses what that disk \
     has, and deletes nothing. Keep the original until `gridvault verify` has passed";
+const IF_BLOCKS_ARE_UNCONFIRMED: &str = "Some are of an interrupted write: `gridvault gc` frees those, unless a backup \
+    needs them. ";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
@@ -33,12 +35,25 @@ pub enum Refusal {
     DiskOfAbsentNode { name: String, owner: String },
     #[error(
         "that could lose data: in {} of the {} supernodes that may need {name}, the disks that are up have shown \
-         under 9 fragments of some blocks (at worst only {} of 12). {}{}",
+         under 9 fragments of some blocks (at worst only {} of 12). {}{}{}",
         cost.unreadable_supernodes, cost.supernodes, cost.fewest_fragments,
         name_the_unresponsive(unresponsive),
+        if *has_unconfirmed { IF_BLOCKS_ARE_UNCONFIRMED } else { "" },
         if *has_turned_up { IF_DISK_HAS_TURNED_UP } else { IF_DISK_IS_AWAY }
     )]
-    WouldLoseData { name: String, cost: ForgetCost, has_turned_up: bool, unresponsive: BTreeSet<String> },
+    WouldLoseData {
+        name: String,
+        cost: ForgetCost,
+        has_turned_up: bool,
+        has_unconfirmed: bool,
+        unresponsive: BTreeSet<String>,
+    },
+    #[error(
+        "without {0}, a supernode would have under 7 of its 12 disks. So few may all be out of date, so it could never \
+         go on, and no flag changes that. Start one of the nodes that it lacks, or put their disks into other nodes. \
+         If six are gone for good, restore what can still be read, and set up a new grid"
+    )]
+    NoMajority(String),
     #[error("there is no node named {0}")]
     NoSuchNode(String),
     #[error("{0} is up with all its disks; drain it and stop it before forgetting it")]
@@ -215,18 +230,39 @@ pub fn forget(
     if health_view.is_up(node) && disks.is_empty() {
         return Err(Refusal::StillUp(name.into()));
     }
+    if !leaves_majorities(map, health_view, &disks) {
+        return Err(Refusal::NoMajority(name.into()));
+    }
     let cost = cost_of_forgetting(map, health_view, &disks);
     if cost.unreadable_supernodes > 0 && !accept_data_loss {
         let has_turned_up = disks.iter().any(|holder| health_view.has_spare(holder.disk));
         let members = health_view.unresponsive.iter().filter_map(|holder| map.nodes.get(&holder.node));
         let unresponsive = members.map(|member| member.info.name.clone()).collect();
-        return Err(Refusal::WouldLoseData { name: name.into(), cost, has_turned_up, unresponsive });
+        let has_unconfirmed = map.supernodes.values().any(|supernode| has_unconfirmed_blocks(health_view, supernode));
+        return Err(Refusal::WouldLoseData { name: name.into(), cost, has_turned_up, has_unconfirmed, unresponsive });
     }
     disks.into_iter().for_each(|holder| remove_disk(map, holder));
     if !health_view.is_up(node) {
         _ = map.nodes.entry(node).and_modify(|member| member.membership = Membership::Forgotten);
     }
     Ok(cost)
+}
+
+/// Whether each term that has one of `disks` could still be ended without them (R5). A disk that has turned up in
+/// another node keeps its slots once it is given up, and so stays part of the majority.
+fn leaves_majorities(map: &Map, health_view: &HealthView, disks: &[Holder]) -> bool {
+    let is_moved = |slot: &Slot| health_view.has_spare(slot.owner.disk);
+    let goes = |slot: &Slot| disks.contains(&slot.owner) && !is_moved(slot);
+    let stays = |slot: &&Slot| !goes(slot) && (!map.is_forgotten(slot.owner) || is_moved(slot));
+    let predecessors = map.supernodes.values().filter_map(|it| Some(&it.predecessor.as_ref()?.slots));
+    let mut terms = map.supernodes.values().map(|it| &it.slots).chain(predecessors);
+    terms.all(|slots| !slots.iter().any(goes) || slots.iter().filter(stays).count() >= MAJORITY)
+}
+
+/// R6: whether blocks of an interrupted write cannot be read. They were probably never acknowledged, but that is a guess,
+/// and an operator wipes what the grid has let go.
+fn has_unconfirmed_blocks(health_view: &HealthView, supernode: &Supernode) -> bool {
+    health_view.survey(supernode).is_some_and(|survey| survey.unconfirmed_blocks > 0)
 }
 
 fn name_the_unresponsive(nodes: &BTreeSet<String>) -> String {
@@ -242,7 +278,9 @@ fn name_the_unresponsive(nodes: &BTreeSet<String>) -> String {
 fn cost_of_forgetting(map: &Map, health_view: &HealthView, disks: &[Holder]) -> ForgetCost {
     let fragments_left = |supernode: &Supernode| {
         let left = health_view.known_fragments(supernode);
-        if health_view.may_have_lost_blocks(map, supernode) { left.min(QUORUM - 1) } else { left }
+        let is_short =
+            health_view.may_have_lost_blocks(map, supernode) || has_unconfirmed_blocks(health_view, supernode);
+        if is_short { left.min(QUORUM - 1) } else { left }
     };
     // R20: a disk that was replaced long ago is in no slot, and may still have the fragments that a lost block lacks.
     // So may those of a node that has been forgotten already, and so has none in the map.

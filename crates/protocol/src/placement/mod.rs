@@ -6,6 +6,7 @@
 //! For a failover, read [`Ending`] (where the old term ends) and then [`successor`] (which disks form the next).
 //! [`hand_over`] changes a working term without fencing it, and [`plan`] rebalances the grid.
 
+mod acknowledged;
 mod balance;
 mod ending;
 mod formation;
@@ -20,6 +21,7 @@ mod succession;
 #[cfg(test)]
 pub(crate) mod tests;
 
+pub use acknowledged::Acknowledged;
 pub use balance::{Move, Plan, plan};
 pub use ending::{Ending, Fenced};
 pub use formation::form;

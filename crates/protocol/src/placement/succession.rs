@@ -8,7 +8,7 @@ use super::{
     layout::{Disk, Vacancy, sort_key, tiebreak},
 };
 use crate::{
-    QUORUM, SLOTS, invariant,
+    MAJORITY, QUORUM, SLOTS, invariant,
     map::{GENERATION, Holder, Map, Position, Slot, Supernode, Term},
     prefix::Prefix,
     report::{ChainReport, Condition, DiskReport, Spread, Survey},
@@ -18,9 +18,10 @@ use crate::{
 /// evenly there is none.
 pub(crate) const NEARLY_FULL: f64 = 0.75;
 
-/// The most peers that one term may replace. Any quorum of the new term then intersects any quorum of the old, which
-/// prevents split brain between two coordinators (R8).
-const MAX_REPLACED: usize = 2 * QUORUM - SLOTS - 1;
+/// The most peers that one term may replace. They are no majority, so they cannot go on with the old term (R8).
+const MAX_REPLACED: usize = SLOTS - MAJORITY;
+/// The most of those that have not been given up. They are no majority even together with three old copies of disks.
+const MAX_REPLACED_MEMBERS: usize = SLOTS - QUORUM;
 
 /// A full disk that makes no progress with joining a term for so long has no room for the log.
 const NO_ROOM_TO_JOIN: Duration = Duration::from_secs(1);
@@ -105,6 +106,8 @@ pub fn end_term(
     let nodes = || next.slots.iter().filter(|slot| slot.mount.is_some()).map(|slot| slot.owner.node);
     let are_distinct = nodes().enumerate().all(|(index, node)| nodes().take(index).all(|other| other != node));
     invariant!("R12", are_distinct, "one node would be two peers in term {term} of {prefix:?}");
+    let kept = ended.slots.iter().zip(&next.slots).filter(|(old, new)| old.owner == new.owner).count();
+    invariant!("R8", kept >= MAJORITY, "term {term} of {prefix:?} would keep only {kept} peers of the term before");
     layout.remove(ended, health_view);
     layout.add(&next, health_view);
     let splits = cause.planned_change == Some(PlannedChange::Split) && next.slots == ended.slots;
@@ -237,13 +240,13 @@ struct Draft<'a> {
 }
 
 impl Draft<'_> {
-    /// Whether replacing this slot's owner stays within [`MAX_REPLACED`]. Further replacements wait for the next term.
-    /// Owners that have been given up are in no quorum, so they do not count.
+    /// Whether replacing this slot's owner stays within [`MAX_REPLACED`] and [`MAX_REPLACED_MEMBERS`]. Further
+    /// replacements wait for the next term.
     fn may_replace(&self, ended: &Supernode, index: usize) -> bool {
         let counts = |at: &usize| !self.map.is_forgotten(ended.slots[*at].owner);
         let is_replaced = |at: &usize| *at == index || ended.slots[*at].owner != self.next.slots[*at].owner;
         let replaced = || (0..SLOTS).filter(is_replaced);
-        replaced().count() <= MAX_REPLACED || replaced().filter(counts).count() <= MAX_REPLACED
+        replaced().count() <= MAX_REPLACED && replaced().filter(counts).count() <= MAX_REPLACED_MEMBERS
     }
 
     fn is_sound(&self, holder: Holder) -> bool {
@@ -488,7 +491,10 @@ impl Draft<'_> {
         };
         if let Some(to) = vacancies.iter().find_map(|vacancy| choose(vacancy(self, index))) {
             // While an owner is expected back, its slot is not rebuilt, and no other slot of the supernode moves.
-            self.stand_in(index, to, slow || !(is_stranded || self.needs_moves_to_write()));
+            // A disk that other programs have filled may have room again soon. One that the grid has filled will not.
+            let stays_full = (tight(&report) || self.are_many_full())
+                && !self.health_view.may_have_lost_blocks(self.map, self.ended);
+            self.stand_in(index, to, slow || !(is_stranded || stays_full));
         }
     }
 
@@ -507,10 +513,6 @@ impl Draft<'_> {
         owners.filter(|disk| disk.full).count() > SLOTS - QUORUM
     }
 
-    fn needs_moves_to_write(&self) -> bool {
-        self.are_many_full() && !self.health_view.may_have_lost_blocks(self.map, self.ended)
-    }
-
     fn stand_in(&mut self, index: usize, to: Holder, expected_back: bool) {
         let slot = &mut self.next.slots[index];
         slot.absent_owner = slot.absent_owner.or(expected_back.then_some(slot.owner));
@@ -522,7 +524,10 @@ impl Draft<'_> {
             Some(PlannedChange::Move(moves)) => {
                 for &(index, to) in moves {
                     let index = usize::from(index);
-                    if self.is_sound(to) && self.last_vacancy(index).admits(to.node) {
+                    if self.may_replace(self.ended, index)
+                        && self.is_sound(to)
+                        && self.last_vacancy(index).admits(to.node)
+                    {
                         transfer_slot(&mut self.next.slots[index], to);
                     }
                 }

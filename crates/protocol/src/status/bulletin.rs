@@ -5,7 +5,7 @@ use std::{fmt, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    QUORUM, SLOTS,
+    MAJORITY, QUORUM, SLOTS,
     map::{Holder, Map, Membership, Supernode},
     placement::{Ending, HealthView},
 };
@@ -28,12 +28,21 @@ pub struct Outage {
     /// Nodes that answer and have a working disk.
     working: u32,
     nodes: u32,
-    /// All 12 disks of some supernode have been given up, so that nothing is left of its log.
-    has_lost_a_log: bool,
+    standstill: Option<Standstill>,
+}
+
+/// Why a supernode waits for certain disks, and no others will do (R5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Standstill {
+    /// Some of its disks have been given up, and under 7 are up.
+    NoMajority,
+    /// All its disks that answer lack a batch that was acknowledged.
+    OldCopies,
 }
 
 impl Outage {
-    pub fn of(map: &Map, health_view: &HealthView) -> Option<Self> {
+    /// `has_old_copies`: some term cannot end, because its disks lack a batch that was acknowledged.
+    pub fn of(map: &Map, health_view: &HealthView, has_old_copies: bool) -> Option<Self> {
         let members = || map.nodes.iter().filter(|(_, member)| member.membership != Membership::Forgotten);
         let up = || members().filter(|(node, _)| health_view.is_up(**node));
         let short_of_disks = up().filter(|&(&node, member)| {
@@ -43,18 +52,23 @@ impl Outage {
         let working = health_view.working_nodes().len();
         let peers_up = |it: &Supernode| it.slots.iter().filter(|slot| health_view.disk(slot.owner).is_some()).count();
         let is_outage = working < SLOTS || map.supernodes.values().any(|supernode| peers_up(supernode) < QUORUM);
-        is_outage.then(|| Self {
+        let lacks_majority = |it: &Supernode| peers_up(it) < MAJORITY && Ending::of(map, it).forgotten > 0;
+        let standstill = match has_old_copies {
+            true => Some(Standstill::OldCopies),
+            false => map.supernodes.values().any(lacks_majority).then_some(Standstill::NoMajority),
+        };
+        (is_outage || has_old_copies).then(|| Self {
             down: (members().count() - up().count()) as u32,
             short_of_disks: short_of_disks.count() as u32,
             working: working as u32,
             nodes: members().count() as u32,
-            has_lost_a_log: map.supernodes.values().any(|it| Ending::of(map, it).forgotten == SLOTS),
+            standstill,
         })
     }
 
     /// What to tell a client whose read has failed. `None` if so few nodes are affected that this cannot be the cause.
     pub fn for_readers(&self) -> Option<String> {
-        if self.has_lost_a_log {
+        if self.standstill.is_some() {
             return Some(self.to_string());
         }
         let (affected, nodes) = (self.down + self.short_of_disks, self.nodes);
@@ -70,13 +84,19 @@ impl Outage {
 
 impl fmt::Display for Outage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { down, short_of_disks, working, nodes, has_lost_a_log } = *self;
-        if has_lost_a_log {
-            return write!(
-                f,
-                "all {SLOTS} disks of a supernode have been given up, and with them every copy of its keys and locks; \
-                 give any one of them back to a node, or else set up a new grid"
-            );
+        let Self { down, short_of_disks, working, nodes, standstill } = *self;
+        if let Some(standstill) = standstill {
+            let cause = match standstill {
+                Standstill::NoMajority => {
+                    "under 7 of a supernode's 12 disks are up, and it needs 7 however many have been given up; bring \
+                     them back, in any node"
+                }
+                Standstill::OldCopies => {
+                    "a supernode's disks lack writes that it has acknowledged, so they are old copies, or have lost \
+                     what they had synced; put the originals back"
+                }
+            };
+            return write!(f, "{cause}. If those are gone for good, restore what can be read, and set up a new grid");
         }
         if (nodes as usize) < SLOTS {
             return write!(f, "the grid has {nodes} nodes, and writing needs {SLOTS}; add nodes");

@@ -150,7 +150,11 @@ impl SimGrid {
     /// Submits an admin command, and does not wait for it to be carried out.
     #[track_caller]
     pub fn execute(&self, command: AdminCommand) {
-        self.with(async |user| user.client.execute(command).await.map_err(|error| error.to_string()));
+        self.try_execute(command).unwrap_or_else(|error| panic!("{error}"));
+    }
+
+    pub fn try_execute(&self, command: AdminCommand) -> Result<(), String> {
+        self.with(async |user| Ok(user.client.execute(command).await.map(drop).map_err(|error| error.to_string())))
     }
 
     #[track_caller]

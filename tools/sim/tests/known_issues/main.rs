@@ -1,7 +1,5 @@
 //! Scenarios that show the bugs of docs/known-issues.md, and so are expected to fail. `scripts/check/known-issues` runs them.
 
-mod all_drives_are_wiped;
-mod collection_stops_after_going_back_in_time;
 mod copy_on_write_file_systems_kept_full;
 mod four_disks_that_cannot_append;
 mod fragments_behind_a_bad_sector;
@@ -13,9 +11,7 @@ mod leader_that_is_slow_only_to_read;
 mod lost_blocks_keep_disks_full;
 mod overload_with_another_seed;
 mod power_cut_undoes_a_setting;
-mod rebuild_prefers_the_side_that_returns;
 mod restarts_hold_up_the_mending_of_rot;
 mod restores_at_a_lossy_gateway;
-mod set_aside_backup_loses_blocks_elsewhere;
 mod slow_grid_that_does_not_settle;
 mod unchanged_data_in_a_dead_supernode;

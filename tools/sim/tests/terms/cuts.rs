@@ -36,80 +36,33 @@ fn go_on_without(grid: &SimGrid, nodes: &[String]) {
     grid.wait(A_WHILE);
 }
 
-#[track_caller]
-fn assert_all_is_kept(grid: &SimGrid, early: &Root, disks: usize) {
+/// With the registry gone too, nothing can tell seven old copies from the originals. The other five are the last resort.
+#[test]
+fn r20_disks_that_return_to_a_term_that_was_ended_on_seven_old_copies_keep_their_later_backups() {
+    let (grid, early) = grid_of(12);
+    let peers = grid.peers();
+    let (old, others) = peers.split_at(7);
+    let past = grid.snapshot(old);
+    back_up_more(&grid);
+    grid.wait(A_WHILE);
+    grid.strike(&[grid.coordinators(), grid.nodes()].concat(), ProcessFault::PowerOff);
+    grid.lose_registry();
+    grid.roll_back(past);
+    grid.revive(old);
+    grid.wait(Duration::from_secs(1));
+    grid.finish(grid.begin_forced_rebuild()).unwrap();
+    grid.revive(&grid.coordinators());
+    go_on_without(&grid, others);
+
     grid.settle();
-    assert_eq!(grid.read(early), Ok(()), "the disks heal what the grid knows of");
+    assert_eq!(grid.read(&early), Ok(()), "the disks heal what the grid knows of");
     grid.blackout();
     grid.collect();
     grid.settle();
     let (folders, kept) = grid.inspect_set_aside().expect("the disks have set their files aside");
-    assert_eq!((folders, kept.roots, kept.unreadable_blocks, kept.dangling_pointers), (disks, 3, 0, 0), "{kept:?}");
-    grid.assert_reached("a disk that sets its files aside");
-    assert_eq!(grid.times_reached("a disk that sets its files aside"), disks as u64);
-}
-
-#[test]
-fn r20_disks_that_return_to_a_term_that_was_ended_on_an_old_copy_keep_their_later_backups() {
-    let (grid, early) = grid_of(12);
-    let peers = grid.peers();
-    let (old, others) = peers.split_at(1);
-    let past = grid.snapshot(old);
-    back_up_more(&grid);
-    grid.strike(&peers, ProcessFault::PowerOff);
-    grid.roll_back(past);
-    grid.revive(old);
-    go_on_without(&grid, others);
-    assert_all_is_kept(&grid, &early, 11);
-}
-
-#[test]
-fn r20_disks_that_a_forced_rebuild_passed_over_keep_the_backups_of_their_later_terms() {
-    let (grid, early) = grid_of(15);
-    let stale = &grid.peers()[9..];
-    grid.strike(stale, ProcessFault::PowerOff);
-    back_up_more(&grid);
-    let others = grid.peers();
-    grid.strike(&others, ProcessFault::PowerOff);
-    grid.strike(&grid.coordinators(), ProcessFault::Kill);
-    grid.lose_registry();
-    grid.revive(stale);
-    grid.wait(Duration::from_secs(1));
-    grid.finish(grid.begin_forced_rebuild()).unwrap();
-    grid.revive(&grid.coordinators());
-    go_on_without(&grid, &others);
-    assert_all_is_kept(&grid, &early, 12);
-}
-
-#[test]
-fn r20_disks_keep_their_later_backups_though_both_sides_have_cut_the_same_term() {
-    let (grid, early) = grid_of(12);
-    let peers = grid.peers();
-    let (first, stale) = peers.split_at(8);
-    grid.expect_losses(true);
-    grid.strike(&peers, ProcessFault::PowerOff);
-    grid.revive(first);
-    grid.wait(A_WHILE);
-    grid.forget_accepting_loss(stale);
-    stale.iter().for_each(|_| grid.add_node());
-    grid.wait(A_WHILE);
-    grid.expect_cut_off("monday");
-    let monday = grid.data(20_000);
-    grid.back_up("monday", &monday);
-    grid.wait(A_WHILE);
-
-    let others = grid.peers();
-    grid.strike(&others, ProcessFault::PowerOff);
-    grid.strike(&grid.coordinators(), ProcessFault::Kill);
-    grid.lose_registry();
-    grid.revive(stale);
-    grid.wait(Duration::from_secs(1));
-    grid.finish(grid.begin_forced_rebuild()).unwrap();
-    grid.revive(&grid.coordinators());
-    go_on_without(&grid, first);
-    grid.settle();
-    assert_eq!(grid.read(&early), Ok(()));
-    assert_eq!(grid.inspect_set_aside().map(|(folders, kept)| (folders, kept.roots)), Some((8, 2)));
+    assert_eq!((folders, kept.roots, kept.dangling_pointers), (5, 3, 0), "{kept:?}");
+    assert_eq!(kept.blocks_by_fragments[5], kept.blocks, "each has kept all that it had: {kept:?}");
+    assert_eq!(grid.times_reached("a disk that sets its files aside"), 5);
 }
 
 #[test]

@@ -223,7 +223,8 @@ fn r6_a_block_that_was_found_unacknowledged_is_not_called_lost_when_nodes_are_gi
 
         grid.destroy(&peers[4..5]);
         grid.wait(Duration::from_secs(5));
-        grid.forget(&peers[1..5]);
+        crate::last_copies::assert_forget_is_refused_for_unconfirmed_blocks(&grid, &peers[1]);
+        grid.forget_accepting_loss(&peers[1..5]);
         grid.wait(Duration::from_secs(60));
         assert_eq!(grid.restore("monday"), Ok(monday));
         let status = grid.status();

@@ -365,6 +365,15 @@ fn lose_five_strays() -> (SimGrid, Bytes, Vec<String>) {
     (grid, ledger, drained)
 }
 
+#[track_caller]
+pub fn assert_forget_is_refused_for_unconfirmed_blocks(grid: &SimGrid, node: &str) {
+    let (before, command) = (grid.map(), AdminCommand::Forget { node: node.into(), accept_data_loss: false });
+    assert!(
+        grid.try_execute(command).is_err_and(|why| why.contains("interrupted write") && why.contains("gridvault gc"))
+    );
+    assert_eq!(grid.map().nodes, before.nodes);
+}
+
 fn assert_no_alarm(grid: &SimGrid) {
     grid.let_go();
     grid.calm();
@@ -377,6 +386,9 @@ fn assert_no_alarm(grid: &SimGrid) {
 fn r20_drained_nodes_that_die_while_they_are_consulted_about_an_unconfirmed_block_raise_no_alarm() {
     let (grid, ledger, drained) = lose_five_strays();
     assert_no_alarm(&grid);
+    assert_forget_is_refused_for_unconfirmed_blocks(&grid, &drained[0]);
+    grid.carry_out(AdminCommand::Collect { audit: false });
+    grid.settle();
     grid.forget(&drained);
     grid.settle();
     assert_eq!(grid.restore("monday"), Ok(ledger));
@@ -387,6 +399,9 @@ fn r20_strays_that_die_raise_no_alarm_though_the_leader_that_asked_for_them_dies
     let (grid, ledger, drained) = lose_five_strays();
     grid.strike(&grid.peers()[..1], ProcessFault::Kill);
     assert_no_alarm(&grid);
+    assert_forget_is_refused_for_unconfirmed_blocks(&grid, &drained[0]);
+    grid.carry_out(AdminCommand::Collect { audit: false });
+    grid.settle();
     grid.forget(&drained);
     grid.settle();
     assert_eq!(grid.restore("monday"), Ok(ledger));
@@ -410,29 +425,6 @@ fn r20_strays_that_are_given_up_do_not_make_an_unconfirmed_block_lost() {
     grid.forget_accepting_loss(&drained);
     grid.strike(&grid.peers()[..1], ProcessFault::Kill);
     assert_no_alarm(&grid);
-}
-
-#[test]
-fn r20_a_grid_whose_disks_are_all_given_up_says_so_and_has_everything_when_they_return() {
-    let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
-    let (nodes, ledger) = (grid.nodes(), grid.data(20_000));
-    let first = grid.back_up("monday", &ledger);
-    grid.expect_losses(true);
-    grid.strike(&nodes, ProcessFault::Kill);
-    let drives = grid.snapshot(&nodes);
-    grid.wipe(&nodes);
-    grid.revive(&nodes);
-    grid.wait(Duration::from_secs(30));
-    grid.forget_accepting_loss(&nodes);
-    grid.wait(Duration::from_secs(60));
-    let refusals = [grid.try_back_up("monday", &ledger).unwrap_err().to_string(), grid.restore("monday").unwrap_err()];
-    assert!(refusals.iter().all(|it| it.contains("all 12 disks of a supernode have been given up")), "{refusals:?}");
-
-    grid.roll_back(drives);
-    grid.revive(&nodes);
-    grid.wait_until_healthy();
-    assert_eq!(grid.restore("monday"), Ok(ledger));
-    assert!(grid.back_up("monday", &grid.data(100)).version > first.version);
 }
 
 /// A block that is lost because four of its holders have been given up. Also returns those, and a node that is up.

@@ -15,6 +15,8 @@ mod first_look;
 mod last_copies;
 mod leaderless;
 mod lost_blocks;
+mod majorities;
+mod old_copies;
 mod presumed_lost;
 mod quarantine;
 mod rebuilding;

@@ -370,8 +370,11 @@ fn a_peer_that_is_cut_off_is_replaced_though_three_slots_are_behind() {
     let mut grid = Grid::new(alike(0..20));
     let slow: Vec<u8> = followers(&grid).iter().take(4).map(|(index, _)| *index).collect();
     grid.cut_off.insert(grid.first().slots[usize::from(slow[3])].owner.node);
-    grid.end_terms([(grid.first().prefix, Cause { slow, ..Cause::default() })]);
-    assert_eq!(grid.first().slots.iter().filter(|slot| slot.absent_owner.is_some()).count(), 4);
+    // R8: one term replaces three at most.
+    for (slow, replaced) in [(slow.clone(), 3), (slow[3..].to_vec(), 4)] {
+        grid.end_terms([(grid.first().prefix, Cause { slow, ..Cause::default() })]);
+        assert_eq!(grid.first().slots.iter().filter(|slot| slot.absent_owner.is_some()).count(), replaced);
+    }
 }
 
 /// Under load all supernodes wait for the busiest disk, so one slot too many on it slows the whole grid.

@@ -1,0 +1,80 @@
+//! R5: a majority of old copies agree with each other, but the registry knows how far their supernode had got.
+
+use gridvault_api::Health;
+use gridvault_sim::{ProcessFault, SimGrid};
+
+use crate::majorities::{A_WHILE, assert_nothing_is_lost, back_up_more, grid_of};
+
+#[track_caller]
+fn assert_refuses(grid: &SimGrid) {
+    grid.expect_losses(true);
+    assert!(grid.restore("day0").is_err_and(|why| why.contains("old copies")));
+    assert!(grid.try_back_up("stale", &grid.data(100)).is_err_and(|why| why.to_string().contains("old copies")));
+    assert_ne!(grid.status().health, Health::Healthy);
+}
+
+#[test]
+fn r5_old_copies_of_all_disks_answer_nothing_until_the_originals_are_back() {
+    for (has_had_a_new_term, does_coordinator_restart) in [(false, false), (false, true), (true, false), (true, true)] {
+        let grid = grid_of(12, 0);
+        let nodes = grid.nodes();
+        let copies = grid.snapshot(&nodes);
+        if has_had_a_new_term {
+            grid.blackout();
+            grid.settle();
+        }
+        let backups = back_up_more(&grid, 1);
+        grid.wait(A_WHILE / 10);
+        grid.strike(&nodes, ProcessFault::PowerOff);
+        if does_coordinator_restart {
+            grid.strike(&grid.coordinators(), ProcessFault::PowerOff);
+            grid.revive(&grid.coordinators());
+            grid.wait(A_WHILE);
+        }
+        let originals = grid.snapshot(&nodes[..9]);
+        grid.roll_back(copies);
+        grid.revive(&nodes);
+        assert_refuses(&grid);
+
+        grid.roll_back(originals);
+        grid.revive(&nodes);
+        assert_nothing_is_lost(&grid, &backups);
+    }
+}
+
+#[test]
+fn r5_seven_old_copies_end_no_term_though_the_other_five_disks_are_given_up() {
+    let grid = grid_of(12, 0);
+    let peers = grid.peers();
+    let (old, others) = peers.split_at(7);
+    let copies = grid.snapshot(old);
+    let backups = back_up_more(&grid, 1);
+    grid.wait(A_WHILE / 10);
+    grid.strike(&peers, ProcessFault::PowerOff);
+    let originals = grid.snapshot(old);
+    grid.roll_back(copies);
+    grid.revive(old);
+    grid.wait(A_WHILE);
+    grid.forget_accepting_loss(others);
+    others.iter().for_each(|_| grid.add_node());
+    assert_refuses(&grid);
+
+    grid.roll_back(originals);
+    grid.revive(&peers);
+    assert_nothing_is_lost(&grid, &backups);
+}
+
+#[test]
+fn r5_a_rebuild_of_the_registry_does_not_let_old_copies_go_on() {
+    let grid = grid_of(12, 0);
+    let nodes = grid.nodes();
+    let copies = grid.snapshot(&nodes);
+    back_up_more(&grid, 1);
+    grid.wait(A_WHILE / 10);
+    grid.roll_back(copies);
+    grid.revive(&nodes);
+    grid.wait(A_WHILE);
+    grid.finish(grid.begin_rebuild()).unwrap();
+    grid.wait(A_WHILE);
+    assert_refuses(&grid);
+}
