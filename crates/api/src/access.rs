@@ -60,6 +60,11 @@ impl FromStr for Role {
 #[serde(transparent)]
 pub struct Serial(pub u32);
 
+impl Serial {
+    /// No token has this number. A grid that lists it as revoked serves no token that names no grid.
+    pub const NAMELESS: Self = Self(u32::MAX - 1);
+}
+
 /// The permissions of a token. They are encoded in the token itself, so no node has to look them up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {

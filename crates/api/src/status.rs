@@ -81,16 +81,9 @@ pub struct Ungoverned {
 
 impl Ungoverned {
     pub fn new(coordinator: &str, reason: RegistryFault) -> Self {
-        let cure = match reason {
-            RegistryFault::TwoGrids => {
-                "stop the nodes of the grid that you do not mean, and run `gridvault coordinator rebuild` from one of \
-                 the rest"
-            }
-            _ => "run `gridvault coordinator rebuild` with that coordinator's configuration",
-        };
         let advice = format!(
             "Coordinator {coordinator} governs nothing: {reason}. Failover, repair and garbage collection wait until \
-             you {cure}."
+             you run `gridvault coordinator rebuild` with that coordinator's configuration."
         );
         Self { coordinator: coordinator.into(), reason, advice }
     }
@@ -102,7 +95,7 @@ impl Ungoverned {
             "Coordinator {coordinator} governs another grid than the one that this node's disks belong to. Check which \
              disks and which coordinators the node was given. Do not rebuild that registry from this node."
         );
-        Self { coordinator: coordinator.into(), reason: RegistryFault::TwoGrids, advice }
+        Self { coordinator: coordinator.into(), reason: RegistryFault::OtherGrid, advice }
     }
 }
 
@@ -120,9 +113,6 @@ pub enum RegistryFault {
     Outdated,
     #[error("a rebuild has stopped half way, or went into another registry")]
     NotRebuilt,
-    /// A node that is told this serves only the tokens that name its grid.
-    #[error("the nodes of two grids have been given it as their coordinator")]
-    TwoGrids,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

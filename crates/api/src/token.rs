@@ -47,8 +47,8 @@ impl Token {
         Ok(Self::decode(id)?.0)
     }
 
-    /// The only grid that the token is for. `None` if it is for any grid of its authority, as the first administrator's
-    /// is, which is made before the grid.
+    /// The only grid that the token is for. `None` in the authority's own, and in some tokens of the grids that
+    /// formed without `gridvault coordinator form`.
     pub fn stated_grid(&self) -> Option<u64> {
         Self::decode(&self.id).ok()?.1
     }
@@ -98,7 +98,7 @@ fn not_ours() -> Error {
 pub struct TokenKey(pub [u8; 32]);
 
 impl TokenKey {
-    /// A token for any grid that has this key.
+    /// A token that names no grid. A new grid serves it only if the grant is [the authority's](Grant::authority).
     pub fn sign(&self, grant: &Grant) -> Token {
         self.sign_fields(grant)
     }

@@ -14,7 +14,6 @@ use std::{
 use gridvault_api::{AdminCommand, RegistryFault};
 use gridvault_block::Epoch;
 use gridvault_protocol::{
-    QUORUM,
     health::FailedReads,
     map::{Map, NodeId, Settings, Supernode},
     placement::{self, Acknowledged, HealthView, Losses},
@@ -206,16 +205,11 @@ impl Active {
     }
 
     /// Why the nodes reject this coordinator's maps, if they do. One member's refusal is enough. Refusals in
-    /// registrations count only if they outnumber the members that answer probes, or come from a whole other grid.
+    /// registrations count only if they outnumber the members that answer probes.
     fn objection(&self) -> Option<RegistryFault> {
         let strangers = self.shared.coordinator.registrations.objections(&self.stored.map);
         let watch = self.shared.watch.lock();
         let are_many = watch.knows_all(&self.stored.map) && strangers.len() > watch.reports.len();
-        // A grid that has formed by itself may have done so while the true one was down. A rebuild is an operator's word.
-        let rivals = strangers.iter().filter(|objection| **objection == RegistryFault::OtherGrid).count();
-        if rivals.min(watch.reports.len()) >= QUORUM && (are_many || self.stored.map.lineage.rebuilt == 0) {
-            return Some(RegistryFault::TwoGrids);
-        }
         watch.objection.or(strangers.first().copied().filter(|_| are_many))
     }
 

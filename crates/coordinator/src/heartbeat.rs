@@ -66,7 +66,7 @@ async fn test_network(shared: &Shared, node: NodeId) {
 
 /// Sends one heartbeat and records its outcome. Returns the pause before the next.
 async fn heartbeat(shared: &Shared, node: NodeId, outdated: &Notify) -> Duration {
-    let governs = shared.governs() && !shared.coordinator.sees_two_grids();
+    let governs = shared.governs();
     let (map, bulletin) = (shared.map(), *shared.bulletin.lock());
     let roll = shared.roll_calls.to_announce(&map);
     let (sent, probe) = {
@@ -89,7 +89,6 @@ async fn heartbeat(shared: &Shared, node: NodeId, outdated: &Notify) -> Duration
             if version(&report) < map.version {
                 outdated.notify_one();
             }
-            shared.coordinator.registrations.note_map_of(&report);
             watch.heard(node, sent, report, &newest);
             !is_introduced
         }

@@ -19,6 +19,7 @@ mod audit_log;
 mod balancer;
 mod delivery;
 mod device_check;
+mod form;
 mod heartbeat;
 mod history;
 mod lease;
@@ -43,20 +44,20 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::join_all;
+pub use form::form;
 use gridvault_api::{AdminReply, RegistryFault, Status, Ungoverned};
-use gridvault_block::{ReceiptKey, Salt};
+use gridvault_block::Salt;
 use gridvault_platform::{Platform, Registry, RegistryError, Service};
 use gridvault_protocol::{
-    SLOTS,
+    lineage::MapId,
     map::{GridId, Map, Settings},
-    placement,
     report::NodeReport,
     trend::{Sample, Span},
 };
+pub use gridvault_wire::control::{Form, Formed};
 use gridvault_wire::{
-    Fault, Incoming, Request, ask,
-    control::{ConfirmLoss, LastAcknowledged, Probe, ProbeNodes, ReadTrend, Register, SavedMap, Submit},
+    Fault, Incoming, Request,
+    control::{ConfirmLoss, LastAcknowledged, ProbeNodes, ReadTrend, Register, SavedMap, Submit},
     roll_call::TakeRoll,
 };
 use parking_lot::Mutex;
@@ -72,10 +73,9 @@ use crate::{
     lease::Lease,
     registrations::Registrations,
     shared::Shared,
-    store::{Store, Stored},
+    store::Store,
 };
 
-const FOUNDER_TIMEOUT: Duration = Duration::from_secs(3);
 const WARN_EVERY: Duration = Duration::from_secs(30);
 /// How long a registry error keeps the coordinator unready. Longer than one call to the registry may take.
 const FAILURE_LASTS: Duration = Duration::from_secs(4);
@@ -84,7 +84,7 @@ const FAILURE_LASTS: Duration = Duration::from_secs(4);
 pub struct CoordinatorConfig {
     /// Unique among the grid's coordinators.
     pub name: String,
-    /// A new grid is formed once this many nodes have registered, and never with fewer than 12.
+    /// How many nodes [`form`] waits for, unless it is told. No grid is formed with fewer than 12.
     pub form_at: usize,
     /// The salt of the grid, if this coordinator forms one. Draw it at random.
     pub salt: Salt,
@@ -106,6 +106,8 @@ pub struct Coordinator {
     warned: Mutex<BTreeMap<String, Instant>>,
     registry_answered: AtomicBool,
     registry_failed: Mutex<Option<Instant>>,
+    /// The first map, if this process has made it, and has yet to carry on as its author.
+    formed: Mutex<Option<MapId>>,
     /// Why this coordinator cannot govern the grid although it has the lease.
     fault: Mutex<Option<RegistryFault>>,
 }
@@ -125,6 +127,7 @@ impl Coordinator {
             warned: Mutex::default(),
             registry_answered: AtomicBool::new(false),
             registry_failed: Mutex::default(),
+            formed: Mutex::default(),
             fault: Mutex::default(),
         });
         coordinator.platform.host.spawn(coordinator.clone().run(lease));
@@ -199,41 +202,19 @@ impl Coordinator {
     }
 
     async fn govern_one_generation(self: &Arc<Self>) -> Result<(), StoreError> {
-        if let Some((stored, author)) = self.load_or_form().await? {
-            let (_, acknowledged) = self.store.read_acknowledged(stored.map.grid).await?;
-            Active::run(self.clone(), stored, acknowledged, author).await;
-        }
-        Ok(())
-    }
-
-    /// Reads the map, or forms a new grid if there is none. Also returns the author id for this run's generation of
-    /// maps.
-    async fn load_or_form(&self) -> Result<Option<(Stored, u64)>, StoreError> {
-        if let Some(stored) = self.store.read(None).await? {
-            return Ok(Some((stored, self.platform.host.random())));
-        }
-        // A second grid must never be formed over the first.
-        let founders = self.registrations.founders();
-        self.note_fault(founders.is_none().then_some(RegistryFault::Empty));
-        let nodes = founders.unwrap_or_default();
-        if nodes.len() < self.config.form_at.max(SLOTS) {
-            return Ok(None);
-        }
-        // Probe the nodes again: since registering, they may have been given a map that the registry has now lost.
-        let (network, probe) = (&*self.platform.network, Probe::default());
-        let probes = nodes.iter().map(|node| ask(network, &node.info.peer_endpoint, &probe, FOUNDER_TIMEOUT));
-        if !join_all(probes).await.iter().all(|report| report.as_ref().is_ok_and(|report| report.map.is_none())) {
-            return Ok(None);
-        }
-        let host = &self.platform.host;
-        let (grid, now_ms, settings) = (GridId(host.random()), host.wall_clock_ms(), self.config.settings.clone());
-        let (key, salt) = (ReceiptKey(std::array::from_fn(|_| host.random() as u8)), self.config.salt);
-        let Some(map) = host.compute(move || placement::form(grid, key, salt, settings, now_ms, &nodes)).await else {
-            return Ok(None);
+        let Some(stored) = self.store.read(None).await? else {
+            let is_lost = self.registrations.recent().iter().any(|node| node.map.is_some());
+            self.note_fault(is_lost.then_some(RegistryFault::Empty));
+            if !is_lost {
+                self.warn("the registry has no grid; `gridvault coordinator form` makes a new one".into());
+            }
+            return Ok(());
         };
-        tracing::info!(nodes = map.nodes.len(), supernodes = map.supernodes.len(), "forming a new grid");
-        let author = map.lineage.author;
-        Ok(self.store.swap(None, map).await?.map(|stored| (stored, author)))
+        let (_, acknowledged) = self.store.read_acknowledged(stored.map.grid).await?;
+        let own = self.formed.lock().take().filter(|first| *first == stored.map.id());
+        let author = own.map_or_else(|| self.platform.host.random(), |first| first.author);
+        Active::run(self.clone(), stored, acknowledged, author).await;
+        Ok(())
     }
 
     /// Returns why this coordinator cannot govern the node, if its registry is the reason.
@@ -261,10 +242,6 @@ impl Coordinator {
         events.try_send(Event::Command(command, reply)).map_err(|_| not_now("is busy"))?;
         drop(events);
         Ok(admin_reply.await.map_err(|_| not_now("cannot change the map just now"))??)
-    }
-
-    fn sees_two_grids(&self) -> bool {
-        *self.fault.lock() == Some(RegistryFault::TwoGrids)
     }
 
     fn note_fault(&self, fault: Option<RegistryFault>) {
@@ -298,6 +275,7 @@ impl Service for Coordinator {
         let stands_by = || Fault::NotNow(format!("coordinator {} stands by", self.config.name));
         match request.kind {
             Register::KIND => request.serve(async |Register(report)| Ok(self.register(report))).await,
+            Form::KIND => request.serve(|form| self.form(form)).await,
             Submit::KIND => request.serve(|command| self.submit(command)).await,
             ReadTrend::KIND => request.serve(async |ReadTrend(span)| self.recall(span).ok_or_else(stands_by)).await,
             SavedMap::KIND => {

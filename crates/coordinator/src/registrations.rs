@@ -1,9 +1,6 @@
 //! Registrations: nodes that ask to join, because they are new or no coordinator has probed them recently.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use gridvault_api::RegistryFault;
 use gridvault_protocol::{
@@ -23,14 +20,10 @@ pub struct Registrations {
     with_unswept: Mutex<BTreeMap<String, (Instant, NodeReport)>>,
     /// The latest registration of each node, by name.
     latest: Mutex<BTreeMap<String, (Instant, NodeReport)>>,
-    /// The nodes that had a map when they last registered or answered a heartbeat. A node that gets heartbeats does not
-    /// register, so `latest` alone may show only new nodes at the moment when the registry is lost.
-    with_a_map: Mutex<BTreeSet<String>>,
 }
 
 impl Registrations {
     pub fn note(&self, report: NodeReport) {
-        self.note_map_of(&report);
         match report.unswept[..] {
             [] => drop(self.with_unswept.lock().remove(&report.info.name)),
             _ => insert(&mut self.with_unswept.lock(), report.clone()),
@@ -45,15 +38,6 @@ impl Registrations {
         recent(all.clone())
     }
 
-    pub fn note_map_of(&self, report: &NodeReport) {
-        let (mut with_a_map, name) = (self.with_a_map.lock(), &report.info.name);
-        if report.map.is_none() {
-            with_a_map.remove(name);
-        } else if with_a_map.len() < MAX && !with_a_map.contains(name) {
-            with_a_map.insert(name.clone());
-        }
-    }
-
     pub fn is_empty(&self) -> bool {
         self.latest.lock().is_empty()
     }
@@ -63,11 +47,9 @@ impl Registrations {
         self.latest.lock().values().any(|(at, report)| at.elapsed() < LASTS && is_of_it(report))
     }
 
-    /// The recently registered nodes, from which a new grid can be formed. `None` if any node is known to belong
-    /// to a grid already.
-    pub fn founders(&self) -> Option<Vec<NodeReport>> {
-        let is_new = self.with_a_map.lock().is_empty();
-        is_new.then(|| recent(self.latest.lock().clone()))
+    /// The nodes that have registered recently.
+    pub fn recent(&self) -> Vec<NodeReport> {
+        recent(self.latest.lock().clone())
     }
 
     /// The objections of the recently registered nodes that would reject `map`.

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use clap::Subcommand;
-use gridvault_api::Grant;
+use gridvault_api::{Grant, Token};
 use gridvault_grpc::ClientConfig;
 use gridvault_tls::{Authority, Subject, write_secret};
 
@@ -12,7 +12,7 @@ use crate::{commands::console::note, connect, daemon::node::GATEWAY_LISTEN};
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Create a new grid's certificate authority and its first administrator's configuration. Keep both off the nodes
+    /// Create a new grid's certificate authority and a client's configuration without a token. Keep both off the nodes
     Create {
         /// The folder in which to keep the authority
         folder: PathBuf,
@@ -51,8 +51,11 @@ impl Command {
                     path.display()
                 );
                 let warning = connect::too_few(&gateways);
-                write_secret(&path, config(&Authority::create(&folder)?, &Grant::founder(), gateways).text()?)?;
-                note(format_args!("Made the authority, and an administrator's configuration in {}.", path.display()));
+                write_secret(&path, config(&Authority::create(&folder)?, None, gateways).text()?)?;
+                let path = path.display();
+                note(format_args!(
+                    "Made the authority, and {path}, to which `gridvault coordinator form` adds a token."
+                ));
                 warning.inspect(|warning| note(format_args!("In that file, {warning}")));
                 note(format_args!("Next, for each machine: gridvault authority issue {} NAME", folder.display()));
             }
@@ -71,7 +74,11 @@ impl Command {
     }
 }
 
-pub fn config(authority: &Authority, grant: &Grant, gateways: Vec<String>) -> ClientConfig {
-    let (token, certificate) = (authority.token_key().sign(grant), authority.certificate().to_owned());
-    ClientConfig { gateways, discover: true, token: Some(token), authority: Some(certificate) }
+pub fn config(authority: &Authority, token: Option<Token>, gateways: Vec<String>) -> ClientConfig {
+    ClientConfig { gateways, discover: true, token, authority: Some(authority.certificate().to_owned()) }
+}
+
+/// The configuration with which the authority itself is let into any of its grids.
+pub fn own_config(authority: &Authority, gateways: Vec<String>) -> ClientConfig {
+    config(authority, Some(authority.token_key().sign(&Grant::authority())), gateways)
 }

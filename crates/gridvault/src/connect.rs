@@ -78,8 +78,7 @@ impl GridArgs {
             discover: config.discover,
             ..Options::default()
         };
-        let pass = config.credentials_noted_in(folders::known_grids().as_deref());
-        let pass = adjust(pass.context("cannot use the client's configuration")?);
+        let pass = adjust(config.credentials().context("cannot use the client's configuration")?);
         Ok(client(OsHost::current(), config.gateways.clone(), pass, options, traffic))
     }
 }

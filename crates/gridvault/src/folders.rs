@@ -10,11 +10,6 @@ pub fn default_local() -> anyhow::Result<PathBuf> {
     Ok(data.context("there is no home folder; set XDG_DATA_HOME, or pass --dir or --config")?.join("gridvault"))
 }
 
-/// Where a client notes which grid it has met, for the tokens that name none.
-pub fn known_grids() -> Option<PathBuf> {
-    Some(base("XDG_STATE_HOME", ".local/state")?.join("gridvault/grids"))
-}
-
 fn base(variable: &str, under_home: &str) -> Option<PathBuf> {
     let chosen = env::var_os(variable).map(PathBuf::from).filter(|folder| folder.is_absolute());
     chosen.or_else(|| Some(env::home_dir()?.join(under_home)))

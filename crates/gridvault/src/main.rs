@@ -95,7 +95,7 @@ impl Command {
             Self::Node(NodeCommand::Admin(admin)) => block_on(async { admin.run(&grid.client()?).await }),
             Self::Node(NodeCommand::Run(node)) => node.run(),
             Self::Disk(command) => command.run(),
-            Self::Coordinator(command) => command.run(),
+            Self::Coordinator(command) => command.run(grid),
             Self::S3(command) => command.run(grid),
             Self::Inspect(command) => command.run(),
             Self::Authority(command) => command.run(),

@@ -2,8 +2,7 @@
 
 use std::{
     fs, io,
-    os::unix::fs::symlink,
-    path::{Path, PathBuf},
+    path::Path,
     sync::{Arc, OnceLock},
 };
 
@@ -39,8 +38,6 @@ pub struct ClientCredentials {
     pub(crate) domain: Option<Domain>,
     /// The first grid that any copy of these credentials has reached. They are used with no other.
     grid: Arc<OnceLock<u64>>,
-    /// A symbolic link that carries that number from one process to the next. Unlike a file, it appears whole or not at all.
-    note: Option<PathBuf>,
 }
 
 impl ClientCredentials {
@@ -59,24 +56,12 @@ impl ClientCredentials {
         self.grid.clone()
     }
 
-    /// Fails unless `grid` is the first that these credentials have reached. If that cannot be noted, only this process
-    /// remembers it.
+    /// Fails unless `grid` is the first that these credentials have reached.
     pub(crate) fn keep_to(&self, grid: u64) -> Result<(), String> {
-        let recall = |note: &PathBuf| {
-            drop(fs::create_dir_all(note.parent()?).and_then(|()| symlink(grid.to_string(), note)));
-            fs::read_link(note).ok()?.to_str()?.parse().ok()
-        };
-        if *self.grid.get_or_init(|| self.note.as_ref().and_then(recall).unwrap_or(grid)) == grid {
-            return Ok(());
+        match *self.grid.get_or_init(|| grid) == grid {
+            true => Ok(()),
+            false => Err("it belongs to another grid than the one that this process began with".into()),
         }
-        Err(match &self.note {
-            None => "it belongs to another grid than the one that this process began with".into(),
-            Some(note) => format!(
-                "it belongs to another grid than the one that this user has used before; if that one is gone for good, \
-                 delete {}",
-                note.display()
-            ),
-        })
     }
 
     /// Restricts calls to this domain. See [`Grant::within`].
@@ -112,15 +97,6 @@ impl ClientConfig {
     /// The configuration as TOML, including the secret token.
     pub fn text(&self) -> io::Result<String> {
         toml::to_string_pretty(self).map_err(io::Error::other)
-    }
-
-    /// Like [`Self::credentials`]. A token that names no grid is kept to the first grid of its authority that has been
-    /// noted in `folder`.
-    pub fn credentials_noted_in(&self, folder: Option<&Path>) -> io::Result<ClientCredentials> {
-        let names_none = self.token.as_ref().is_some_and(|token| token.stated_grid().is_none());
-        let note = folder.zip(self.authority.as_deref()).filter(|_| names_none);
-        let note = note.map(|(folder, authority)| folder.join(gridvault_tls::fingerprint(authority)));
-        Ok(ClientCredentials { note, ..self.credentials()? })
     }
 
     pub fn credentials(&self) -> io::Result<ClientCredentials> {

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use gridvault_api::{Error, RegistryFault, Ungoverned};
+use gridvault_api::{Error, Ungoverned};
 use gridvault_platform::{Endpoint, Network};
 use gridvault_protocol::{
     detector::{
@@ -15,7 +15,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{Fault, Request};
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::Instant};
+use tokio::time::Instant;
 
 pub struct CoordinatorLink {
     network: Arc<dyn Network>,
@@ -23,8 +23,6 @@ pub struct CoordinatorLink {
     last_heartbeat: Mutex<Option<Heartbeat>>,
     /// Why the coordinator that last answered a registration cannot govern this node.
     pub ungoverned: Mutex<Option<Ungoverned>>,
-    /// A coordinator's advice, if it has met a second grid. It stands until some coordinator governs this node again.
-    dispute: watch::Sender<Option<String>>,
 }
 
 /// What the active coordinator said when it probed this node.
@@ -38,27 +36,18 @@ struct Heartbeat {
 
 impl CoordinatorLink {
     pub fn new(network: Arc<dyn Network>, endpoints: Vec<Endpoint>) -> Self {
-        let (last_heartbeat, ungoverned, dispute) = Default::default();
-        Self { network, endpoints, last_heartbeat, ungoverned, dispute }
+        let (last_heartbeat, ungoverned) = Default::default();
+        Self { network, endpoints, last_heartbeat, ungoverned }
     }
 
     pub fn note_heartbeat(&self, coordinator: String, latency: Latency, bulletin: Bulletin, roll: Option<Arc<Roll>>) {
         *self.last_heartbeat.lock() = Some(Heartbeat { coordinator, latency, bulletin, roll, at: Instant::now() });
         *self.ungoverned.lock() = None;
-        self.dispute.send_if_modified(|dispute| dispute.take().is_some());
     }
 
     /// Notes the answer to a registration, and returns the one before it.
     pub fn note_ungoverned(&self, ungoverned: Option<&Ungoverned>) -> Option<Ungoverned> {
-        if let Some(Ungoverned { reason: RegistryFault::TwoGrids, advice, .. }) = ungoverned {
-            self.dispute.send_if_modified(|dispute| dispute.replace(advice.clone()).is_none());
-        }
         std::mem::replace(&mut *self.ungoverned.lock(), ungoverned.cloned())
-    }
-
-    /// `Some` while a client that has come here may mean another grid. It changes when that begins or ends.
-    pub fn dispute(&self) -> watch::Receiver<Option<String>> {
-        self.dispute.subscribe()
     }
 
     /// The name of the coordinator whose heartbeat has not yet expired, and the time at which it expires.

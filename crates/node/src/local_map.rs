@@ -26,7 +26,11 @@ pub struct LocalMap {
 
 impl LocalMap {
     pub fn current(&self) -> Result<Arc<Map>, Fault> {
-        self.map.borrow().clone().ok_or_else(|| Fault::NotNow("the node has not yet joined a grid".into()))
+        self.map.borrow().clone().ok_or_else(|| {
+            Fault::NotNow(
+                "the node has not yet joined a grid; a new grid is made by `gridvault coordinator form`".into(),
+            )
+        })
     }
 
     /// Returns the current map if it passes `test`, or else waits for a map that does.

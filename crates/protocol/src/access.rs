@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Access {
+    /// It may have [`Serial::NAMELESS`] too.
     pub revoked: BTreeSet<Serial>,
     /// The domains that have been given a placement of their own.
     pub placements: BTreeMap<Domain, Placement>,

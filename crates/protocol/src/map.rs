@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
-use gridvault_api::Placement;
+use gridvault_api::{Grant, Placement, Serial};
 use gridvault_block::{Address, Domain, Epoch, ReceiptKey, Salt};
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -234,6 +234,25 @@ impl Map {
 
     pub fn placement(&self, domain: Domain) -> Placement {
         self.access.placements.get(&domain).copied().unwrap_or(self.settings.placement)
+    }
+
+    /// Whether a token that names the grid `named` is meant for this one. If a token that names none were served, a
+    /// second grid of the same authority could tell its owner that the backups of the first do not exist.
+    pub fn serves(&self, named: Option<u64>, grant: &Grant) -> bool {
+        match named {
+            Some(grid) => grid == self.grid.0,
+            None => grant.serial == Grant::authority().serial || !self.access.revoked.contains(&Serial::NAMELESS),
+        }
+    }
+
+    /// Addresses for a client to know, starting at the active node number `from`. They are from all over the grid, since
+    /// nodes that joined together are often in one rack.
+    pub fn some_gateways(&self, from: usize) -> Vec<String> {
+        const MOST: usize = 32;
+        let active: Vec<_> = self.nodes.values().filter(|member| member.membership == Membership::Active).collect();
+        let (from, count) = (from % active.len().max(1), active.len().min(MOST));
+        let named = (0..count).map(|step| active[(from + step * active.len() / count) % active.len()]);
+        named.map(|member| member.info.gateway_endpoint.clone()).collect()
     }
 
     /// The slots of all supernodes.

@@ -32,6 +32,7 @@ requests! {
     13: ProbeNodes => BTreeMap<NodeId, NodeReport>, on Background;
     14: Echo => Bytes, on Copy;
     15: LastAcknowledged => Position, on Control;
+    19: Form => Formed, on Background;
     71: ConfirmLoss => (), on Background;
 }
 
@@ -40,6 +41,22 @@ requests! {
 /// If the node rejects the active coordinator's registry, the reply says why.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Register(pub NodeReport);
+
+/// `gridvault coordinator form` sends this to any one coordinator, which makes a grid unless its registry has one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Form {
+    /// How many nodes to wait for, if not as many as the coordinator was told.
+    pub nodes: Option<u32>,
+    /// Unset if the caller knows that there has been a grid. An empty registry is then refused.
+    pub may_create: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Formed {
+    pub map: Arc<Map>,
+    /// This request has made the grid.
+    pub is_new: bool,
+}
 
 /// A gateway sends an admin command to every coordinator. Standby coordinators answer `NotNow`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridvault_api::{AdminCommand, Gateway, Grant, NewToken, Role, TokenKey, Until, Version};
 use gridvault_client::{Chunking, Client, Options, PutOptions};
-use gridvault_coordinator::{Coordinator, CoordinatorConfig, rebuild};
+use gridvault_coordinator::{Coordinator, CoordinatorConfig, form, rebuild};
 use gridvault_node::{Node, NodeConfig};
 use gridvault_platform::{Host, Job, Lane, Network, Platform, ProcessUsage, Unreachable};
 use gridvault_protocol::{
@@ -23,7 +23,7 @@ use gridvault_protocol::{
 use gridvault_sim::world::{Process, ProcessFault, SimDisk, SimRegistry, World};
 use gridvault_wire::{
     ask,
-    control::{ProbeNodes, ReadTrend},
+    control::{Form, ProbeNodes, ReadTrend},
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -202,6 +202,8 @@ impl Grid {
         let names: Vec<_> = (0..nodes).map(node_name).collect();
         let machines =
             futures::future::join_all(names.iter().map(|name| Machine::empty(world, name, tap.clone()))).await;
+        let (operator, request) = (Process::new(world, "operator"), Form { nodes: None, may_create: true });
+        form(&*tapped(&operator, tap.clone()).network, COORDINATOR, request, drop).await.unwrap();
         Self { client: client(world, machines[0].node.gateway()), machines, tap }
     }
 

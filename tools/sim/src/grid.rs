@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_api::{Gate, Gateway, Grant, TokenKey};
+use gridvault_api::{Gate, Gateway, Grant, Token, TokenKey};
 use gridvault_block::{Domain, Epoch, Salt};
 use gridvault_coordinator::{Coordinator, CoordinatorConfig, MAP_KEY, decode_map};
 use gridvault_node::{Node, NodeConfig};
@@ -16,7 +16,7 @@ use gridvault_protocol::{
     map::{Map, NodeInfo, Settings},
     spill::{Memory, Workspace},
 };
-use gridvault_wire::{Request, decode_reply, leader::AskRelease, peer::Append};
+use gridvault_wire::{Request, control::Form, decode_reply, leader::AskRelease, peer::Append};
 use parking_lot::Mutex;
 
 use crate::{
@@ -102,6 +102,8 @@ pub struct Grid {
 
 #[derive(Default)]
 struct Known {
+    /// The number that the grid's tokens name, whatever the registry comes to hold.
+    id: u64,
     bytes: Bytes,
     map: Option<Arc<Map>>,
     epoch: Epoch,
@@ -135,6 +137,19 @@ impl Grid {
             grid.add_node();
         }
         grid
+    }
+
+    /// Does what `gridvault coordinator form` does.
+    pub async fn form(&self) -> crate::Check {
+        let (operator, request) = (Process::new(&self.world, "founder"), Form { nodes: None, may_create: true });
+        let formed = gridvault_coordinator::form(&*operator.platform().network, "coord0", request, drop).await;
+        self.known.lock().id = formed.map_err(|error| format!("the grid was not formed: {error}"))?.map.grid.0;
+        Ok(())
+    }
+
+    /// A token of this grid.
+    pub fn token(&self, grant: &Grant) -> Token {
+        TOKEN_KEY.sign_for(self.known.lock().id, grant)
     }
 
     pub fn add_node(self: &Arc<Self>) -> String {

@@ -22,7 +22,6 @@ use gridvault_block::{
 };
 
 use crate::{
-    grid::TOKEN_KEY,
     grid::salt_of,
     user::{User, key},
     workload::{await_epoch, blank_request, edge_home, retain, store},
@@ -173,7 +172,7 @@ fn live_blocks(user: &User, count: usize) -> Vec<Address> {
 
 async fn forge_token(user: &User) -> Result<()> {
     let grant = Grant { role: Role::Admin, ..user.grant.clone() };
-    let forger = user.with_token(Token { secret: user.token.secret.clone(), ..TOKEN_KEY.sign(&grant) });
+    let forger = user.with_token(Token { secret: user.token.secret.clone(), ..user.grid.token(&grant) });
     must_refuse(
         user,
         "a forged token",
@@ -434,7 +433,7 @@ async fn crowd_one_home(user: &User, key: Key) -> Result<()> {
 async fn pile_up_refusals(user: &User, own_key: Key) -> Result<()> {
     let (dice, room_bytes) = (&user.grid.world.dice, Some(CRAMPED_ROOM_BYTES));
     let grant = Grant { serial: CRAMPED, role: Role::Write, prefix: String::new(), room_bytes, ..user.grant.clone() };
-    let cramped = user.with_token(TOKEN_KEY.sign(&grant));
+    let cramped = user.with_token(user.grid.token(&grant));
     let live = dice.pick(user.grid.transcript.certainly_live().into_iter().filter(|root| root.domain == grant.domain));
     let (key, version) = live.map_or((own_key, Version(1)), |root| (root.key, root.version));
     let (never, missing) = (Some(Condition::Newest(Version(u64::MAX))), Some(Version(u64::MAX)));
@@ -459,7 +458,7 @@ async fn pile_up_hints(user: &User) -> Result<()> {
     join_all(others.iter().map(|root| link.bases(key(&format!("{}7", root.key))))).await;
 
     let grant = Grant { serial: HOARDER, role: Role::Write, prefix: String::new(), room_bytes, ..user.grant.clone() };
-    let hoarder = user.with_token(TOKEN_KEY.sign(&grant));
+    let hoarder = user.with_token(user.grid.token(&grant));
     let large = store(user, vec![0; user.grid.shape.limits.hint_from_bytes as usize].into(), Vec::new()).await?;
     for _ in 0..dice.within(1..=4) {
         let numbers = [(); 5].map(|()| dice.within(0..1000).to_string());

@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use gridvault_api::AdminCommand;
-use gridvault_protocol::map::Settings;
+use gridvault_protocol::map::{GENERATION, Settings};
 use gridvault_wire::{Request, control::*, leader::*, peer::*, round::*};
 use tokio::time::{Instant, sleep};
 use tracing::level_filters::LevelFilter;
@@ -46,7 +46,7 @@ async fn live(grid: &Arc<Grid>, mut report: impl FnMut(Stage)) -> Check {
     let (user, dice) = (User::new(grid, "checker", TIMEOUT), &grid.world.dice);
     let (mut began, mut version) = (Instant::now(), 0);
     let mut end = |name| {
-        let now = grid.map().map_or(0, |map| map.version);
+        let now = grid.map().map_or(0, |map| map.version % GENERATION);
         let (virtual_time, traffic) = (began.elapsed(), grid.world.wires.take_traffic());
         report(Stage { name, virtual_time, maps: now - version, traffic });
         (began, version) = (Instant::now(), now);

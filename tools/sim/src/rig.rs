@@ -7,7 +7,8 @@ use tracing::{Dispatch, level_filters::LevelFilter};
 
 use crate::{
     Check,
-    grid::{Grid, Shape},
+    grid::{Grid, Shape, within},
+    user::HEALING_TIME,
     world::{Recorder, World},
 };
 
@@ -18,6 +19,7 @@ pub struct Rig {
 }
 
 impl Rig {
+    /// Returns once the grid has its first map.
     pub fn new(seed: u64, shape: Shape, log: LevelFilter) -> Self {
         let runtime = Builder::new_current_thread()
             .enable_time()
@@ -27,7 +29,9 @@ impl Rig {
             .expect("a runtime without sockets or threads needs nothing that could be refused");
         let world = runtime.block_on(async { World::new(seed) });
         let recorder = Dispatch::new(Recorder { world: world.clone(), log });
-        Self { grid: runtime.block_on(async { Grid::start(&world, shape) }), runtime, recorder }
+        let rig = Self { grid: runtime.block_on(async { Grid::start(&world, shape) }), runtime, recorder };
+        rig.run(within(HEALING_TIME, "forming the grid", rig.grid.form())).expect("a grid without faults forms");
+        rig
     }
 
     /// Lets time pass until `script` ends or a check fails anywhere.

@@ -16,14 +16,7 @@ use gridvault_protocol::{
 use gridvault_wire::{ask, control::Probe};
 use tokio::time::{Instant, sleep};
 
-use crate::{
-    Check,
-    grid::{Grid, TOKEN_KEY},
-    link::Link,
-    rights,
-    slow_link::SlowLink,
-    world::Process,
-};
+use crate::{Check, grid::Grid, link::Link, rights, slow_link::SlowLink, world::Process};
 
 /// How long a grid without faults may take to heal, or to carry out an admin command.
 pub const HEALING_TIME: Duration = Duration::from_secs(300);
@@ -44,7 +37,7 @@ pub struct User {
 impl User {
     /// With the first administrator's token.
     pub fn new(grid: &Arc<Grid>, name: &str, timeout: Duration) -> Self {
-        Self::on(grid, Process::new(&grid.world, name), TOKEN_KEY.sign(&Grant::founder()), timeout, None)
+        Self::on(grid, Process::new(&grid.world, name), grid.token(&Grant::founder()), timeout, None)
     }
 
     /// The same process with another token.
@@ -61,7 +54,7 @@ impl User {
     pub fn in_domain(&self, domain: Domain) -> Self {
         match self.grant.domain == domain {
             true => self.clone(),
-            false => self.with_token(TOKEN_KEY.sign(&Grant { role: Role::Write, domain, ..Grant::authority() })),
+            false => self.with_token(self.grid.token(&Grant { role: Role::Write, domain, ..Grant::authority() })),
         }
     }
 

@@ -14,7 +14,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     access::{AccessActivity, PREFIXES},
-    grid::TOKEN_KEY,
     grid::salt_of,
     hostile::Attack,
     nights::Nights,
@@ -274,7 +273,7 @@ pub async fn await_epoch(user: &User, epoch: Epoch) {
     let (dice, deadline) = (&user.grid.world.dice, Instant::now() + LONGEST_WAIT);
     let is_early = || user.grid.epoch() < epoch;
     if is_early() && (user.grid.shape.settings.epoch_every > LONGEST_WAIT / 4 || dice.chance(0.3)) {
-        let administrator = user.with_token(TOKEN_KEY.sign(&Grant::founder()));
+        let administrator = user.with_token(user.grid.token(&Grant::founder()));
         drop(administrator.client.execute(AdminCommand::Collect { audit: false }).await);
     }
     while is_early() && Instant::now() < deadline {

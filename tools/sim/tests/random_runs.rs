@@ -49,6 +49,7 @@ const RACES: &[&str] = &[
     "a backup that is acknowledged after reads have failed",
     "a backup that is lost with the end of a container",
     "fault: a disk that was replaced returns to a loss",
+    "fault: six disks of a supernode are destroyed",
     "wide pointer blocks",
     "a spilled page",
     "a pull in several parts",

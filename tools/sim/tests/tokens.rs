@@ -82,7 +82,7 @@ fn a_revoked_administrator_is_not_obeyed_at_a_node_that_has_not_heard_of_it() {
             let answer = order_at(&grid, &node, &thief, command.clone());
             assert!(matches!(answer, Err(Error::Denied(_))), "{command:?} got {answer:?}");
         }
-        assert_eq!(grid.map().access.revoked, [thief.serial].into());
+        assert_eq!(grid.map().access.revoked, [thief.serial, Serial::NAMELESS].into());
     }
 }
 
@@ -170,13 +170,13 @@ fn only_a_token_that_has_been_issued_can_be_revoked_and_only_under_its_own_name(
     for forged in [future, Grant { name: "admin".into(), ..victim.clone() }] {
         assert!(matches!(order(&grid, &thief, revocation(&forged)), Err(Error::NotFound(_))), "{forged:?}");
     }
-    assert!(grid.map().access.revoked.is_empty());
+    assert_eq!(grid.map().access.revoked, [Serial::NAMELESS].into());
 
     // A late copy of a revocation spares the name's next token.
     order(&grid, &thief, revocation(&victim)).unwrap();
     try_create(&grid, NewToken { request: 2, ..new_token("victim", Role::Append) }).unwrap();
     drop(order(&grid, &thief, revocation(&victim)));
-    assert_eq!(grid.map().access.revoked, [victim.serial].into());
+    assert_eq!(grid.map().access.revoked, [victim.serial, Serial::NAMELESS].into());
 }
 
 #[test]

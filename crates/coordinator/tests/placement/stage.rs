@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridvault_api::{AdminCommand, AdminReply};
 use gridvault_block::Epoch;
-use gridvault_coordinator::{Coordinator, CoordinatorConfig};
+use gridvault_coordinator::{Coordinator, CoordinatorConfig, form};
 use gridvault_platform::*;
 use gridvault_protocol::{lineage::Acceptor, map::*, prefix::Prefix, region::Region, report::*};
 use gridvault_wire::{Fault, Incoming, Request, ask, control::*, round::*};
@@ -87,7 +87,8 @@ impl Stage {
                 sleep(Duration::from_secs(1)).await;
             }
         });
-        stage.until(|map| map.nodes.len() == nodes as usize).await;
+        let request = Form { nodes: None, may_create: true };
+        form(&*stage.platform("operator").network, coordinators[0], request, drop).await.unwrap();
         sleep(Duration::from_secs(10)).await;
         stage
     }

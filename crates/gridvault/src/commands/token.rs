@@ -114,7 +114,7 @@ pub async fn run(grid: &GridArgs, command: Command) -> anyhow::Result<()> {
 pub(super) fn config_of(grid: &GridArgs, authority: Option<PathBuf>) -> anyhow::Result<ClientConfig> {
     let config = grid.config()?;
     let Some(folder) = authority else { return Ok(config) };
-    Ok(authority::config(&Authority::open(&folder)?, &Grant::authority(), config.gateways))
+    Ok(authority::own_config(&Authority::open(&folder)?, config.gateways))
 }
 
 async fn create(grid: &GridArgs, args: Create) -> anyhow::Result<()> {

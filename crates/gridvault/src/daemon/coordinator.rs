@@ -1,4 +1,4 @@
-//! `gridvault coordinator run` and `gridvault coordinator rebuild`: the coordinator daemon, and registry recovery.
+//! `gridvault coordinator`: the daemon and its options, and the recovery of its registry.
 
 use std::{
     fs::Metadata,
@@ -26,7 +26,7 @@ use super::{
     security::{Security, SecurityOptions},
     watched::WatchedCoordinator,
 };
-use crate::commands::console::print;
+use crate::{commands::console::print, connect::GridArgs};
 
 pub const LISTEN: &str = "127.0.0.1:7410";
 const ETCD_PREFIX: &str = "/gridvault/";
@@ -38,6 +38,19 @@ pub enum Command {
     Run {
         /// A TOML file of these options, with `_` for `-`, and tables `[registry]` and `[settings]`. Flags override it
         file: Option<PathBuf>,
+        #[command(flatten)]
+        options: Box<Options>,
+    },
+    /// Make a new grid of the nodes that wait at a running coordinator, and write its administrator's configuration
+    ///
+    /// Run it once, on the machine of any coordinator, with that coordinator's file or flags. It waits for --form-at
+    /// nodes, until --timeout. If the grid exists, it changes nothing in it.
+    Form {
+        /// The coordinator's TOML file
+        file: Option<PathBuf>,
+        /// The client's configuration to write. One that `authority create` has made gets the token, and keeps the rest
+        #[arg(long, value_name = "FILE", default_value = "client.toml")]
+        out: PathBuf,
         #[command(flatten)]
         options: Box<Options>,
     },
@@ -78,7 +91,7 @@ pub struct Options {
     #[command(flatten)]
     #[serde(flatten)]
     pub security: SecurityOptions,
-    /// Form a new grid once this many nodes have started [default: 12]
+    /// How many nodes `gridvault coordinator form` waits for [default: 12]
     #[arg(long, value_name = "N")]
     pub form_at: Option<usize>,
     #[command(flatten)]
@@ -121,10 +134,13 @@ impl RegistryOptions {
 }
 
 impl Command {
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run(self, grid: &GridArgs) -> anyhow::Result<()> {
         super::security::keep_new_files_private();
         match self {
             Self::Run { file, options } => super::run(THREADS, serve(options::load(file.as_deref(), *options)?)),
+            Self::Form { file, out, options } => {
+                crate::block_on(super::form::run(&options::load(file.as_deref(), *options)?, &out, grid.timeout()))
+            }
             Self::Rebuild { file, nodes, force, security, registry } => {
                 let options = options::load(file.as_deref(), Options { security, registry, ..Options::default() })?;
                 if let Some(folder) = &options.registry.folder {

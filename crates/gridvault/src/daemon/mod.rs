@@ -1,6 +1,7 @@
 //! The daemons (node, coordinator and S3 endpoint), and the startup code that they share.
 
 pub mod coordinator;
+pub mod form;
 pub mod node;
 pub mod options;
 pub mod s3;

@@ -61,13 +61,13 @@ impl Watcher {
     fn check(&self, map: Option<&Map>) -> Result<()> {
         let Some(map) = map else { return Ok(()) };
         if self.is_foreign_to(map) {
-            return Err(Error::Denied("this process belongs to another grid than the one that made the token".into()));
+            return Err(Error::Denied("this process belongs to another grid than the token does".into()));
         }
         map.access.admits(&self.grant)
     }
 
     fn is_foreign_to(&self, map: &Map) -> bool {
-        self.grid.is_some_and(|grid| grid != map.grid)
+        !map.serves(self.grid.map(|grid| grid.0), &self.grant)
     }
 }
 

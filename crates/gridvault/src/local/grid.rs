@@ -11,6 +11,7 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use gridvault_api::Grant;
 use gridvault_grpc::ClientConfig;
+use gridvault_protocol::map::GridId;
 use gridvault_tls::{AUTHORITY_FILE, Authority, KEY_FILE, Subject, write_secret};
 use serde::{Deserialize, Serialize};
 
@@ -119,6 +120,12 @@ impl Member {
 struct Record {
     options: GridOptions,
     members: Vec<Member>,
+    /// Set from the first `local up` until it has formed the grid. A registry that is empty later has been lost.
+    #[serde(default)]
+    awaits_forming: bool,
+    /// The number that the grid's tokens name. `None` for one that formed without `gridvault coordinator form`.
+    #[serde(default)]
+    id: Option<u64>,
 }
 
 pub struct Grid {
@@ -153,7 +160,7 @@ impl Grid {
             ensure!(!etcd || grid.has_etcd(), "this grid was made without --etcd; pass another --dir for a new one");
             return Ok(grid);
         }
-        let mut grid = Self { dir, record: Record::default(), lock };
+        let mut grid = Self { dir, record: Record { awaits_forming: true, ..Record::default() }, lock };
         grid.add(Role::Etcd, if etcd { 3 } else { 0 });
         grid.add(Role::Coordinator, if etcd { 3 } else { 1 });
         Ok(grid)
@@ -163,6 +170,16 @@ impl Grid {
         self.lock = None;
     }
 
+    pub fn awaits_forming(&self) -> bool {
+        self.record.awaits_forming
+    }
+
+    /// Also gives the clients' configuration its token.
+    pub fn note_formed(&mut self, id: GridId) -> anyhow::Result<()> {
+        (self.record.awaits_forming, self.record.id) = (false, Some(id.0));
+        self.save()
+    }
+
     /// Writes the record and the clients' configuration.
     pub fn save(&self) -> anyhow::Result<()> {
         for folder in ["config", "data", "logs", "run"] {
@@ -170,7 +187,12 @@ impl Grid {
         }
         write_secret(&self.dir.join(RECORD), serde_json::to_string_pretty(&self.record)?)?;
         let gateways: Vec<_> = self.with_role(Role::Node).map(|node| node.endpoint(GATEWAY_PORT)).collect();
-        let mut config = self.config_for(&Grant::founder(), gateways)?;
+        let key = self.authority()?.filter(|_| !self.awaits_forming()).map(|authority| authority.token_key().clone());
+        let token = key.map(|key| match self.record.id {
+            Some(id) => key.sign_for(id, &Grant::founder()),
+            None => key.sign(&Grant::founder()),
+        });
+        let mut config = ClientConfig { token, ..self.own_config(gateways)? };
         // The operator may have revoked the first token, and put another in its place.
         if let Some(before) =
             ClientConfig::read(&self.client_config()).ok().filter(|before| before.authority == config.authority)
@@ -184,9 +206,10 @@ impl Grid {
         Ok(write_secret(&self.client_config(), config.text()?)?)
     }
 
-    pub fn config_for(&self, grant: &Grant, gateways: Vec<String>) -> anyhow::Result<ClientConfig> {
+    /// With the authority's token.
+    pub fn own_config(&self, gateways: Vec<String>) -> anyhow::Result<ClientConfig> {
         Ok(match self.authority()? {
-            Some(authority) => authority::config(&authority, grant, gateways),
+            Some(authority) => authority::own_config(&authority, gateways),
             None => ClientConfig { gateways, discover: true, token: None, authority: None },
         })
     }

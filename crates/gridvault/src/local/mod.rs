@@ -139,14 +139,24 @@ fn up(mut grid: Grid, nodes: Option<u16>, options: &GridOptions) -> anyhow::Resu
     let stopped = grid.names(|member| member.pid().is_none());
     launch::init_disks(&grid, &grid.names(|member| member.role == Role::Node))?;
     let failures = launch::start(&mut grid, &stopped)?;
-    grid.unlock();
     for failure in &failures {
         note(failure);
     }
-    let running = |role| grid.with_role(role).filter(|member| member.pid().is_some()).count();
-    ensure!(running(Role::Coordinator) > 0 && running(Role::Node) >= SLOTS, "too few processes are running");
+    let running = |role| grid.with_role(role).filter(|member| member.pid().is_some());
+    let nodes = running(Role::Node).count();
+    let coordinator = running(Role::Coordinator).next().filter(|_| nodes >= SLOTS);
+    let coordinator = coordinator.context("too few processes are running")?;
+    if grid.awaits_forming() {
+        let mut options = launch::coordinator_options(&grid, coordinator);
+        options.form_at = Some(nodes);
+        let security = options.security.load()?;
+        block_on(async {
+            grid.note_formed(daemon::form::ask(&options, &security, true, wait::TIMEOUT).await?.map.grid)
+        })?;
+    }
+    grid.unlock();
     block_on(wait::until_writable(&grid))?;
-    print(format_args!("The grid is up, with {} nodes, in {}.", running(Role::Node), grid.dir().display()))?;
+    print(format_args!("The grid is up, with {nodes} nodes, in {}.", grid.dir().display()))?;
     if folders::default_local().ok().as_deref() != Some(grid.dir()) {
         print(format_args!("To use it: export GRIDVAULT_CONFIG={}", grid.client_config().display()))?;
     }

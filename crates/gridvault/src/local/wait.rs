@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use gridvault_api::{AdminApi, Error, Grant, Status};
+use gridvault_api::{AdminApi, Error, Status};
 use gridvault_grpc::Remote;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -13,7 +13,7 @@ use super::{
 };
 use crate::commands::console::{note, waiting};
 
-const TIMEOUT: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a grid that takes writes waits for the last of its nodes, which may be frozen or forgotten.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(20);
 const ASK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -45,7 +45,7 @@ fn is_up(status: &Status, name: &str) -> bool {
 
 async fn until(grid: &Grid, mut is_reached: impl FnMut(&Status) -> bool) -> anyhow::Result<()> {
     let started = Instant::now();
-    let pass = grid.config_for(&Grant::authority(), Vec::new())?.credentials()?;
+    let pass = grid.own_config(Vec::new())?.credentials()?;
     let watched: Vec<&Member> = grid.members().iter().filter(|member| member.pid().is_some()).collect();
     // Ask the nodes in turn, so that one frozen node cannot hold this up.
     for node in watched.iter().filter(|member| member.role == Role::Node).cycle() {

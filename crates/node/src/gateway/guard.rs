@@ -22,26 +22,17 @@ pub struct NodeGate {
     pub key: Option<TokenKey>,
 }
 
-impl NodeGate {
-    /// Fails unless this is the grid that the caller means. The error is retryable, so that it tries its other gateways.
-    fn check_grid(&self, named: Option<u64>) -> Result<()> {
-        let refusal = match named {
-            Some(grid) if Some(grid) == self.grid() => None,
-            Some(_) => Some("this node belongs to another grid than the one that made the token".into()),
-            None => self.node.coordinators.dispute().borrow().clone(),
-        };
-        refusal.map(Error::Unavailable).map_or(Ok(()), Err)
-    }
-}
-
 impl Gate for NodeGate {
     fn authenticate(&self, token: Option<&str>) -> Result<Grant> {
         match (&self.key, token) {
-            (None, _) => self.check_grid(None).map(|()| Grant::founder()),
+            (None, _) => Ok(Grant::founder()),
             (Some(key), Some(token)) => {
                 let token: Token = token.parse()?;
                 let (grant, map) = (key.verify(&token)?, self.node.map.current()?);
-                self.check_grid(token.stated_grid())?;
+                if !map.serves(token.stated_grid(), &grant) {
+                    // The error is retryable, so that the client tries its other gateways.
+                    return Err(Error::Unavailable("this node belongs to another grid than the token does".into()));
+                }
                 map.access.admits(&grant).map(|()| grant)
             }
             (Some(_), None) => Err(Error::Denied("this grid needs a token; see `gridvault token create`".into())),
@@ -49,14 +40,8 @@ impl Gate for NodeGate {
     }
 
     fn revocation(&self, serial: Serial) -> Pin<Box<dyn Future<Output = ()> + Send>> {
-        let (map, mut dispute) = (self.node.map.clone(), self.node.coordinators.dispute());
-        Box::pin(async move {
-            tokio::select! {
-                biased;
-                _ = map.wait_until(|map| map.access.revoked.contains(&serial)) => {}
-                _ = dispute.changed() => {}
-            }
-        })
+        let map = self.node.map.clone();
+        Box::pin(async move { drop(map.wait_until(|map| map.access.revoked.contains(&serial)).await) })
     }
 
     fn grid(&self) -> Option<u64> {

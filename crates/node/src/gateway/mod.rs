@@ -38,7 +38,7 @@ use gridvault_platform::Host;
 use gridvault_protocol::{
     limits::Limits,
     manifest::Shape,
-    map::{Leader, Map, Membership, Supernode},
+    map::{Leader, Map, Supernode},
 };
 use gridvault_wire::leader::{Admit, Announce, BlockData, BlockWrite, LookUp, Query, Renew, Turn, Write, WriteRoot};
 use tokio::time::Instant;
@@ -66,8 +66,6 @@ use crate::{
     leader::clock::{median_time_ms, peers_of},
 };
 
-/// A client is told of at most this many gateways.
-const GATEWAYS_NAMED: usize = 32;
 /// Gateways relieve a crowded node. Those at whose own node no write waits also relieve a node at which this many do.
 const LONG_BACKLOG: u32 = 4;
 
@@ -270,12 +268,7 @@ impl Gateway {
 impl BlockApi for Gateway {
     async fn hello(&self) -> Result<GridInfo> {
         let map = self.begin(0)?;
-        let active: Vec<_> = map.nodes.values().filter(|member| member.membership == Membership::Active).collect();
-        let from = self.host.random() as usize % active.len().max(1);
-        // Pick from all over the grid, since nodes that joined together are often in one rack.
-        let count = active.len().min(GATEWAYS_NAMED);
-        let named = (0..count).map(|step| active[(from + step * active.len() / count) % active.len()]);
-        let gateways = named.map(|member| member.info.gateway_endpoint.clone()).collect();
+        let gateways = map.some_gateways(self.host.random() as usize);
         let domain = self.grant.domain;
         Ok(GridInfo {
             domain,

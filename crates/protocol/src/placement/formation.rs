@@ -1,12 +1,14 @@
 //! Bootstrapping: the first map of a new grid.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
+use gridvault_api::Serial;
 use gridvault_block::{Epoch, ReceiptKey, Salt};
 
 use super::{HealthView, Layout, admit, layout::sort_key, preview::settle_at_once};
 use crate::{
     QUORUM, SLOTS,
+    access::Access,
     lineage::Lineage,
     map::{Collection, GridId, Holder, Map, Position, Scrub, Settings, Slot, Supernode, Term},
     prefix::Prefix,
@@ -36,7 +38,7 @@ pub fn form(
         loss_suspected: false,
         failed_reads: Default::default(),
         cuts: Vec::new(),
-        access: Default::default(),
+        access: Arc::new(Access { revoked: [Serial::NAMELESS].into(), ..Access::default() }),
     };
     let admitted = nodes.iter().filter_map(|report| Some((admit(&mut map, report, |_| true).ok()?, report)));
     let reports: Vec<_> = admitted.collect();

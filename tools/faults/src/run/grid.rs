@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use gridvault_api::Grant;
+use gridvault_api::Token;
 use gridvault_grpc::ClientConfig;
 use gridvault_tls::{Authority, Subject};
 use nix::{
@@ -88,6 +88,8 @@ pub struct Grid {
     pub first_nodes: usize,
     program: PathBuf,
     authority: Authority,
+    /// The first administrator's, once the grid has been formed.
+    token: Option<Token>,
 }
 
 impl Grid {
@@ -96,13 +98,14 @@ impl Grid {
         let home = folder.join("authority");
         let authority = if Authority::exists(&home) { Authority::open(&home) } else { Authority::create(&home) }?;
         let (folder, program) = (folder.into(), program.into());
-        let mut grid = Self { processes: Vec::new(), abilities, folder, first_nodes, program, authority };
+        let mut grid = Self { processes: Vec::new(), abilities, folder, first_nodes, program, authority, token: None };
         for (role, count) in [(Role::Etcd, 3), (Role::Coordinator, 3), (Role::Node, first_nodes), (Role::Endpoint, 2)] {
             for _ in 0..count {
                 grid.add(role)?;
             }
         }
         (0..grid.processes.len()).try_for_each(|index| grid.launch(index))?;
+        grid.token = grid.form()?.token;
         Ok(grid)
     }
 
@@ -121,13 +124,18 @@ impl Grid {
     }
 
     pub fn client_config(&self) -> ClientConfig {
-        let (token, authority) = (self.authority.token_key().sign(&Grant::founder()), self.authority.certificate());
-        ClientConfig {
-            gateways: self.gateways(),
-            discover: true,
-            token: Some(token),
-            authority: Some(authority.into()),
-        }
+        let (token, authority) = (self.token.clone(), Some(self.authority.certificate().into()));
+        ClientConfig { gateways: self.gateways(), discover: true, token, authority }
+    }
+
+    /// Runs `gridvault coordinator form`, and returns the configuration that it has written.
+    fn form(&self) -> Result<ClientConfig> {
+        let Process { name, address, .. } = &self.processes[self.all(Role::Coordinator)[0]];
+        let (credentials, out) = (self.folder.join("credentials").join(name), self.folder.join("client.toml"));
+        let mut arguments = ["coordinator", "form", &format!("--listen={address}:7410")].map(OsString::from).to_vec();
+        arguments.extend(["--credentials".into(), credentials.into(), "--out".into(), out.clone().into()]);
+        sandbox::command(&self.program.to_string_lossy(), arguments)?;
+        Ok(ClientConfig::read(&out)?)
     }
 
     pub fn add(&mut self, role: Role) -> Result<usize> {

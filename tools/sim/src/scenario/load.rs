@@ -17,7 +17,7 @@ use tokio::{
 
 use super::SimGrid;
 use crate::{
-    grid::{Grid, Shape, TOKEN_KEY},
+    grid::{Grid, Shape},
     user::{User, key},
     world::Hardware,
 };
@@ -290,7 +290,7 @@ impl Load {
 fn user_to_scale(grid: &Arc<Grid>, name: &str, token: u32) -> User {
     let (serial, token_name) = (Serial(1000 + token), format!("token{token}"));
     let grant = Grant { serial, name: token_name, role: Role::Write, ..Grant::founder() };
-    let mut user = User::new(grid, name, TIMEOUT).with_token(TOKEN_KEY.sign(&grant));
+    let mut user = User::new(grid, name, TIMEOUT).with_token(grid.token(&grant));
     let chunking = Chunking::new(LEAF_BYTES, 64);
     let window_bytes = Options::default().window_bytes / SCALE as usize;
     let write_bytes = Options::default().write_bytes / SCALE as usize;

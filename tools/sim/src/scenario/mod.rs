@@ -23,7 +23,7 @@ pub use self::{
 };
 use crate::{
     Check,
-    grid::{Grid, Shape, TOKEN_KEY, within},
+    grid::{Grid, Shape, within},
     link::Link,
     rig::Rig,
     run::collect_exactly,
@@ -129,7 +129,7 @@ impl SimGrid {
     /// As a client with that grant is offered them.
     pub fn bases(&self, grant: &Grant, name: &str) -> gridvault_api::Result<Vec<Root>> {
         let ask = |link: Link| async move { link.bases(key(name)).await };
-        self.with(async |user| Ok(user.with_token(TOKEN_KEY.sign(grant)).call(ask).await))
+        self.with(async |user| Ok(user.with_token(user.grid.token(grant)).call(ask).await))
     }
 
     /// The requests that the running gateways have sent to leaders since they started.

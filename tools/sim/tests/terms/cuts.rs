@@ -62,6 +62,7 @@ fn r20_disks_that_return_to_a_term_that_was_ended_on_seven_old_copies_keep_their
     let (folders, kept) = grid.inspect_set_aside().expect("the disks have set their files aside");
     assert_eq!((folders, kept.roots, kept.dangling_pointers), (5, 3, 0), "{kept:?}");
     assert_eq!(kept.blocks_by_fragments[5], kept.blocks, "each has kept all that it had: {kept:?}");
+    grid.assert_reached("a disk that sets its files aside");
     assert_eq!(grid.times_reached("a disk that sets its files aside"), 5);
 }
 

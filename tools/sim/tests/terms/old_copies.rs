@@ -10,6 +10,7 @@ fn assert_refuses(grid: &SimGrid) {
     grid.expect_losses(true);
     assert!(grid.restore("day0").is_err_and(|why| why.contains("old copies")));
     assert!(grid.try_back_up("stale", &grid.data(100)).is_err_and(|why| why.to_string().contains("old copies")));
+    grid.assert_reached("a term whose disks all lack an acknowledged batch");
     assert_ne!(grid.status().health, Health::Healthy);
 }
 
