@@ -114,12 +114,6 @@ impl Key {
         self == other || stem(self).is_some_and(|own| stem(other) == Some(own))
     }
 
-    /// Like [`Self::differs_only_in_time`], but a number after a date counts too. Use it to look for doubts.
-    pub fn may_differ_only_in_time(&self, other: &Self) -> bool {
-        let [own, others] = [self, other].map(|key| Stems::of(Domain::SHARED, key).timeless);
-        self == other || own.iter().any(|stem| others.contains(stem))
-    }
-
     /// Like [`Self::differs_only_in_time`], but only whole dates count. Use it where a wrong guess would do harm.
     pub fn differs_only_in_date(&self, other: &Self) -> bool {
         let stem = |key: &Self| {

@@ -33,7 +33,7 @@ use gridvault_api::Gateway;
 use gridvault_platform::Host;
 
 pub use chunking::Chunking;
-pub use disk::{Disk, DiskOptions, Extents, FullRead, is_note_of_reuse};
+pub use disk::{Bitmaps, Disk, Extents, FullRead, ReadTwice, Unchecked, is_note_of_reuse};
 pub use error::{Error, Result};
 pub use expiry::{DOUBTFUL_DATE, Policy, UNKNOWN_ORDER, keep_hidden};
 use gateways::Gateways;

@@ -7,7 +7,7 @@
 
 use std::{collections::VecDeque, io, ops::Range};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use gridvault_api::Root;
 use gridvault_block::{ContentHash, Salt};
 
@@ -18,11 +18,18 @@ use super::{
 use crate::{Chunking, Part, Piece, chunking::Chunker, put::Leaf, session::Session, subtrees::leaves_in};
 
 /// Extents and old leaves are loaded for this many mean leaves at a time (512 MiB), which bounds their memory.
-pub(super) const STEP_LEAVES: u64 = 8192;
+const STEP_LEAVES: u64 = 8192;
 /// At most one unmarked leaf in this many is read and compared.
 const LEAVES_PER_SAMPLE: u64 = 256;
 /// Enough samples to notice, all but once in 30,000 times, a bitmap that misses a hundredth of the leaves.
 const MAX_SAMPLES: u64 = 1024;
+
+/// Which of the unmarked leaves are read, and compared with the previous version.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Sample {
+    Some,
+    All,
+}
 
 pub(super) struct Cutter<'a> {
     session: Session,
@@ -30,6 +37,7 @@ pub(super) struct Cutter<'a> {
     disk: &'a dyn Disk,
     reader: Reader<'a>,
     previous: Option<Root>,
+    sample: Sample,
     /// Where the next leaf begins.
     position: u64,
     /// `dirty`, `old_leaves` and the reader's holes describe the disk from the position to this offset.
@@ -50,7 +58,8 @@ pub(super) struct Cutter<'a> {
 }
 
 impl<'a> Cutter<'a> {
-    pub fn new(session: Session, disk: &'a dyn Disk, previous: Option<Root>) -> Self {
+    pub fn new(session: Session, disk: &'a dyn Disk, previous: Option<(Root, Sample)>) -> Self {
+        let (previous, sample) = previous.map_or((None, Sample::All), |(root, sample)| (Some(root), sample));
         let options = session.client.options;
         let reader = Reader::new(disk, options);
         let hash_of_zeros = previous.as_ref().map(|it| Leaf::new(it.salt, reader.zeros.clone()).child.address.hash());
@@ -60,6 +69,7 @@ impl<'a> Cutter<'a> {
             disk,
             reader,
             previous,
+            sample,
             position: 0,
             loaded_to: 0,
             dirty: Ranges::default(),
@@ -116,10 +126,10 @@ impl<'a> Cutter<'a> {
         let extents = self.disk.extents(step.clone()).await?;
         extents.holes.into_iter().for_each(|hole| self.reader.holes.push(hole));
         self.loaded_to = step.end;
-        let Some(previous) = &self.previous else {
-            self.reader.expect(step);
-            return Ok(());
-        };
+        if self.sample == Sample::All {
+            self.reader.expect(step.clone());
+        }
+        let Some(previous) = &self.previous else { return Ok(()) };
         let leaves = leaves_in(&self.session, previous, step.clone(), 4 * STEP_LEAVES as usize).await;
         self.old_leaves.extend(leaves.map_err(io::Error::other)?.into_iter().filter(|leaf| leaf.offset >= step.start));
         for dirty in extents.dirty {
@@ -151,6 +161,15 @@ impl<'a> Cutter<'a> {
                 true => Ok(()),
                 false => self.compare(leaf, self.reader.zeros.slice(..longest.min(leaf.child.subtree.bytes as usize))),
             };
+        }
+        if self.sample == Sample::All {
+            let mut actual = BytesMut::new();
+            while (actual.len() as u64) < leaf.child.subtree.bytes {
+                let rest = range.start + actual.len() as u64..range.end;
+                let piece = self.reader.read(rest.clone()).await?;
+                actual.extend_from_slice(&piece[..piece.len().min((rest.end - rest.start) as usize)]);
+            }
+            return self.compare(leaf, actual.freeze());
         }
         if !is_longest_zeros {
             self.last_data = [self.last_data[1], Some(leaf)];

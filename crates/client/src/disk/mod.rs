@@ -4,21 +4,25 @@
 //! that moment records the bitmap's name, as its *checkpoint*. A later backup then reads what the bitmap marks, and
 //! takes the other leaves over from that *previous* version. It gives the very leaves that a full read would.
 //!
-//! `checkpoints` finds the previous version, and this file falls back on a full read whenever that cannot be used.
-//! `cutter` decides on each leaf, and `reader` reads ahead for it.
+//! `checkpoints` names the bitmaps and finds the previous version, and this file falls back on a full read whenever that
+//! cannot be used. `cutter` decides on each leaf, and `reader` reads ahead for it. `twice` is for a disk that may change.
 
 mod checkpoints;
 mod cutter;
 mod reader;
+mod twice;
 
 use std::{io, ops::Range};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, future::BoxFuture, stream};
-use gridvault_api::{Key, Root, Serial};
+use futures::{StreamExt, future::BoxFuture, stream};
+use gridvault_api::{Key, Root};
 
-pub use self::checkpoints::is_note_of_reuse;
-use self::cutter::Cutter;
+use self::cutter::{Cutter, Sample};
+pub use self::{
+    checkpoints::{Bitmaps, Unchecked, is_note_of_reuse},
+    twice::ReadTwice,
+};
 use crate::{Client, Error, PutOptions, Result, Stored, session::Session};
 
 /// A disk whose size and content stay the same for the whole backup.
@@ -44,84 +48,60 @@ pub struct Extents {
     pub dirty: Vec<Range<u64>>,
 }
 
-#[derive(Clone, Debug, Default)]
-pub struct DiskOptions {
-    /// Options for the stream. Their metadata is ignored, since the root's metadata holds the checkpoint.
-    pub put: PutOptions,
-    /// The name of a dirty bitmap that began with this version.
-    ///
-    /// Off by default, since only the caller knows that a bitmap began. Set it whenever one did, under a name never
-    /// used before (journal 405). With 1% changed in writes of 64 KiB, the next backup then read 3.9% of the disk
-    /// (journal 111).
-    pub checkpoint: Option<String>,
-    /// How many images of a backing chain hold the disk's data, if that is known. It is recorded with the checkpoint.
-    /// An overlay that lacks a bitmap is exported with that of its backing file, which marks none of its writes.
-    ///
-    /// Off by default, since only the disk's server knows it. Set it for every disk that may get an overlay, so that
-    /// such a bitmap is noticed (journal 246). The gain was not measured.
-    pub chain_depth: Option<u32>,
-    /// Believe only a checkpoint that this token recorded. Otherwise an attacker who forged one backup could choose the
-    /// unchanged content of all later backups, long after being revoked.
-    ///
-    /// Off by default, since the client does not know its own token. Set it whenever the grid has tokens (journal 111).
-    /// The gain was not measured.
-    pub token: Option<Serial>,
-}
-
-/// Why a disk is read in full although it has a bitmap.
+/// Why a disk is read in full, and not by its bitmap.
 #[derive(Debug, thiserror::Error)]
 pub enum FullRead {
-    #[error(
-        "this token has not recorded that checkpoint under this key; if it did under another, name that with --base"
-    )]
+    #[error("no bitmap of this token began with the key's newest version; if last night's has another key, use --base")]
     NoCheckpoint,
-    #[error("that name has been given to more than one checkpoint, so it is not known when the bitmap began")]
-    Reused,
-    #[error("{0} has a checkpoint of that name too, and the bitmap may have begun with that one")]
-    Rival(Key),
+    #[error("the export lacks the bitmap that began with the last version; a crash or a new overlay ends a bitmap")]
+    NotOffered,
     #[error("the disk had {0} bytes at that checkpoint, and has another size now")]
     Resized(u64),
     #[error("the disk's backing chain is not known to be as at that checkpoint, so the bitmap may be a backing file's")]
     OtherChain,
-    #[error("the disk has changed near byte {0}, which the bitmap does not mark; was it made anew under its old name?")]
+    #[error("the disk has changed near byte {0}, which the bitmap does not mark")]
     Unmarked(u64),
     #[error("the version with that checkpoint has been deleted meanwhile, or is not whole")]
     NotWhole,
 }
 
 impl Client {
-    /// Stores `disk` as a new version of `key`, without reading its holes, or what its bitmap says is unchanged. If the
-    /// bitmap cannot be used, calls `on_full_read` and then reads the whole disk.
-    pub async fn put_disk(
+    /// Stores `disk` as a new version of `key`, without reading its holes.
+    pub async fn put_disk(&self, key: &Key, disk: &dyn Disk, options: PutOptions) -> Result<Stored> {
+        self.put_leaves_of(key, disk, None, options).await
+    }
+
+    /// Like [`Self::put_disk`], but also skips what the old bitmap says is unchanged, and records the new one in the place
+    /// of any metadata. If the old one cannot be used, calls `on_full_read` and then reads the whole disk.
+    pub async fn put_changes(
         &self,
         key: &Key,
         disk: &dyn Disk,
-        options: DiskOptions,
+        bitmaps: Bitmaps,
+        options: PutOptions,
         on_full_read: impl FnOnce(FullRead) + Send,
     ) -> Result<Stored> {
-        let mut put = PutOptions { metadata: Bytes::new(), ..options.put.clone() };
-        if let Some(name) = &options.checkpoint {
-            put.metadata = self.announce_checkpoint(key, name, &options).await?;
-        }
-        if let Some(bitmap) = disk.bitmap() {
-            let by_bitmap = self.find_previous(key, disk, bitmap, &options).and_then(|previous| {
-                let put = PutOptions { base: Some(previous.key.clone()), base_version: None, ..put.clone() };
-                self.put_leaves_of(key, disk, Some(previous), put)
-            });
-            match by_bitmap.await {
-                Ok(stored) => return Ok(stored),
-                Err(error) => on_full_read(reason_for_full_read(error)?),
+        on_full_read(match bitmaps.previous_of(disk) {
+            Ok(previous) => {
+                let sample = if bitmaps.is_check_due() { Sample::All } else { Sample::Some };
+                let (base, metadata) = (Some(previous.key.clone()), self.checkpoint(&bitmaps, sample != Sample::All));
+                let options = PutOptions { base, base_version: None, metadata, ..options.clone() };
+                match self.put_leaves_of(key, disk, Some((previous.clone(), sample)), options).await {
+                    Ok(stored) => return Ok(stored),
+                    Err(error) => reason_for_full_read(error)?,
+                }
             }
-            put.progress.start_again();
-        }
-        self.put_leaves_of(key, disk, None, put).await
+            Err(reason) => reason,
+        });
+        options.progress.start_again();
+        self.put_disk(key, disk, PutOptions { metadata: self.checkpoint(&bitmaps, false), ..options }).await
     }
 
     async fn put_leaves_of(
         &self,
         key: &Key,
         disk: &dyn Disk,
-        previous: Option<Root>,
+        previous: Option<(Root, Sample)>,
         put: PutOptions,
     ) -> Result<Stored> {
         let pieces = stream::try_unfold(Cutter::new(Session::new(self), disk, previous), |mut cutter| async move {

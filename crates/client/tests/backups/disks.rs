@@ -1,11 +1,14 @@
 //! Tests of backups of disks, by their holes and dirty bitmaps.
 
-use std::{io, ops::Range};
+use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, ready};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, ready},
+};
 use gridvault_api::{Key, Root, Serial};
-use gridvault_client::{Client, Disk, DiskOptions, Extents, FullRead, PutOptions};
+use gridvault_client::{Client, Disk, Error, Extents, FullRead, PutOptions, ReadTwice, Unchecked};
 use parking_lot::Mutex;
 
 use super::{Grid, ledger, noise};
@@ -45,15 +48,25 @@ impl Image {
     }
 
     /// Backs the disk up with its bitmap, starts a new one, and checks the restore.
-    async fn back_up(&mut self, client: &Client, key: &Key, options: DiskOptions) -> (Root, Option<FullRead>) {
-        let (mut full_read, checkpoint) = (None, options.checkpoint.clone());
+    async fn back_up(&mut self, client: &Client, key: &Key) -> (Root, Option<FullRead>) {
+        self.back_up_on(client, key, key, None).await
+    }
+
+    async fn back_up_on(
+        &mut self,
+        client: &Client,
+        key: &Key,
+        base: &Key,
+        token: Option<Serial>,
+    ) -> (Root, Option<FullRead>) {
+        let bitmaps = client.name_bitmaps("test-".into(), base, token).await.unwrap();
+        let (mut full_read, new) = (None, bitmaps.new_name());
         self.reads.lock().clear();
-        let root = client.put_disk(key, self, options, |why| full_read = Some(why)).await.unwrap().root;
+        let putting = client.put_changes(key, self, bitmaps, PutOptions::default(), |why| full_read = Some(why));
+        let root = putting.await.unwrap().root;
         assert!(client.get_bytes(&root).await.unwrap() == self.data);
-        if checkpoint.is_some() {
-            self.is_dirty.fill(false);
-            self.bitmap = checkpoint;
-        }
+        self.is_dirty.fill(false);
+        self.bitmap = Some(new);
         (root, full_read)
     }
 }
@@ -82,10 +95,6 @@ impl Disk for Image {
     }
 }
 
-fn checkpoint(name: impl ToString) -> DiskOptions {
-    DiskOptions { checkpoint: Some(name.to_string()), ..DiskOptions::default() }
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_backup_by_bitmap_is_the_tree_of_a_full_read_whatever_has_changed() {
     // The largest disk takes several steps of loading.
@@ -103,8 +112,8 @@ async fn a_backup_by_bitmap_is_the_tree_of_a_full_read_whatever_has_changed() {
                     _ => image.write(offset, &noise(&format!("{dice:?}"), length / 8 + 1)),
                 }
             }
-            let (root, full_read) = image.back_up(&client, &ledger(), checkpoint(night)).await;
-            assert!(full_read.is_none(), "{full_read:?}");
+            let (root, full_read) = image.back_up(&client, &ledger()).await;
+            assert_eq!(full_read.is_none(), night > 0, "{full_read:?}");
             let whole = client.put_bytes(&"whole".parse().unwrap(), image.data.clone(), PutOptions::default()).await;
             assert_eq!(root.address, whole.unwrap().root.address, "{bytes} bytes, night {night}");
         }
@@ -116,18 +125,18 @@ async fn holes_are_not_read_and_nor_is_what_lies_far_from_a_change() {
     let data = [noise("head", 640_000), vec![0; 640_000], vec![7; 640_000]].concat();
     let (client, mut image) = (Grid::default().client(), Image::of(data));
     image.discard(10_000, 10_000);
-    image.back_up(&client, &ledger(), checkpoint("monday")).await;
+    image.back_up(&client, &ledger()).await;
     assert_eq!(image.read_bytes(), 2 * 640_000);
     // The last two shift all later cuts in their runs.
     [300_000, 700_000, 1_300_000].into_iter().for_each(|offset| image.write(offset, b"changed"));
-    image.back_up(&client, &ledger(), checkpoint("tuesday")).await;
+    image.back_up(&client, &ledger()).await;
     assert!(image.read_bytes() < 30_000, "{}", image.read_bytes());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_bitmap_that_misses_changes_is_found_out() {
     let (client, mut image) = (Grid::default().client(), Image::of(noise("disk", 1_000_000)));
-    image.back_up(&client, &ledger(), checkpoint(0)).await;
+    image.back_up(&client, &ledger()).await;
     let misses: [fn(&mut Image); 3] = [
         |image| image.write(300_000, &noise("much", 200_000)),
         |image| image.write(999_999, b"!"),
@@ -136,68 +145,124 @@ async fn a_bitmap_that_misses_changes_is_found_out() {
     for (night, miss) in (1..).zip(misses) {
         miss(&mut image);
         image.is_dirty.fill(false);
-        let (_, full_read) = image.back_up(&client, &ledger(), checkpoint(night)).await;
+        let (_, full_read) = image.back_up(&client, &ledger()).await;
         assert!(matches!(full_read, Some(FullRead::Unmarked(_))), "night {night}: {full_read:?}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_checkpoint_is_believed_only_of_the_same_disk_token_and_size() {
+async fn a_bitmap_is_believed_only_of_the_newest_version_of_the_same_token_and_size() {
     let (client, mut image) = (Grid::default().client(), Image::of(noise("disk", 100_000)));
     let [vda, vdb] = ["vm/disk-1", "vm/disk-2"].map(|key| key.parse::<Key>().unwrap());
-    let (monday, _) = image.back_up(&client, &vda, checkpoint("monday")).await;
-    let none = DiskOptions::default;
-    assert!(matches!(image.back_up(&client, &vdb, none()).await.1, Some(FullRead::NoCheckpoint)));
-    let named = DiskOptions { put: PutOptions { base: Some(vda.clone()), ..PutOptions::default() }, ..none() };
-    assert!(image.back_up(&client, &vdb, named).await.1.is_none());
-    let stranger = DiskOptions { token: Some(Serial(9)), ..none() };
-    assert!(matches!(image.back_up(&client, &vda, stranger).await.1, Some(FullRead::NoCheckpoint)));
-    // The version with the checkpoint is no longer the newest.
-    assert!(image.back_up(&client, &vda, none()).await.1.is_none());
+    image.back_up(&client, &vda).await;
+    assert!(image.back_up_on(&client, &vdb, &vda, None).await.1.is_none());
+    assert!(matches!(image.back_up(&client, &vda).await.1, Some(FullRead::NotOffered)));
+    assert!(matches!(image.back_up_on(&client, &vda, &vda, Some(Serial(9))).await.1, Some(FullRead::NoCheckpoint)));
     let mut larger = Image { bitmap: image.bitmap.clone(), ..Image::of(noise("disk", 100_064)) };
-    assert!(matches!(larger.back_up(&client, &vda, none()).await.1, Some(FullRead::Resized(100_000))));
-    client.remove(&vda, Some(monday.version)).await.unwrap();
-    assert!(matches!(image.back_up(&client, &vda, none()).await.1, Some(FullRead::NoCheckpoint)));
+    let (newest, full_read) = larger.back_up(&client, &vda).await;
+    assert!(matches!(full_read, Some(FullRead::Resized(100_000))));
+    client.remove(&vda, Some(newest.version)).await.unwrap();
+    assert!(matches!(larger.back_up(&client, &vda).await.1, Some(FullRead::NotOffered)));
+    client.put_disk(&vda, &larger, PutOptions::default()).await.unwrap();
+    assert!(matches!(larger.back_up(&client, &vda).await.1, Some(FullRead::NoCheckpoint)));
 }
 
 #[tokio::test(start_paused = true)]
-async fn of_two_keys_with_one_checkpoint_the_content_tells_with_which_a_bitmap_began() {
-    let [monday, sunday] = ["vm/mon", "vm/sun"].map(|key| key.parse::<Key>().unwrap());
-    let data = [noise("head", 2_200_000), vec![7; 20_000], noise("tail", 10_000)].concat();
-    // At the start, across two steps, in a run, and at the end; each right beside a write that is marked.
-    for offset in [0, 2_097_151, 2_210_000, 2_229_997] {
-        for is_one_disk in [false, true] {
-            let (client, mut image) = (Grid::default().client(), Image::of(data.clone()));
-            image.back_up(&client, &monday, checkpoint("night")).await;
-            let mut clone = Image::of(data.clone());
-            let other = if is_one_disk { &mut image } else { &mut clone };
-            other.write(offset, b"new");
-            other.bitmap = None;
-            other.back_up(&client, &sunday, checkpoint("night")).await;
-            image.write(offset.checked_sub(CLUSTER).unwrap_or(CLUSTER), b"!");
-            let (_, full_read) = image.back_up(&client, &monday, DiskOptions::default()).await;
-            match is_one_disk {
-                true => assert!(matches!(full_read, Some(FullRead::Rival(_))), "{offset}: {full_read:?}"),
-                false => assert!(full_read.is_none(), "{offset}: {full_read:?}"),
+async fn clones_under_any_keys_restore_whatever_is_named_as_a_base_or_is_deleted() {
+    let keys = ["vm/mon", "vm/sun", "vm/2030-01-10"].map(|key| key.parse::<Key>().unwrap());
+    let (client, mut by_bitmap) = (Grid::default().client(), 0);
+    let mut images = [(); 2].map(|()| Image::of(noise("template", 200_000)));
+    for &[disk, key, base, event, high, low] in noise("story", 6 * 300).as_chunks::<6>().0 {
+        let [key, base] = [key, base].map(|index| &keys[usize::from(index) % keys.len()]);
+        let [image, other] = images.get_disjoint_mut([disk % 2, 1 - disk % 2].map(usize::from)).unwrap();
+        // It is too small for a sample to notice.
+        image.write(usize::from(u16::from_be_bytes([high, low])) * 3, &[event]);
+        match event % 8 {
+            0 => {
+                (other.data, other.is_dirty, other.bitmap) =
+                    (image.data.clone(), image.is_dirty.clone(), image.bitmap.clone())
             }
+            1 => {
+                // A night that fails after its bitmap has begun.
+                image.bitmap = Some(client.name_bitmaps("test-".into(), base, None).await.unwrap().new_name());
+                image.is_dirty.fill(false);
+            }
+            2 => {
+                let (root, _) = image.back_up_on(&client, key, base, None).await;
+                client.remove(key, Some(root.version)).await.unwrap();
+            }
+            _ => by_bitmap += usize::from(image.back_up_on(&client, key, base, None).await.1.is_none()),
         }
+    }
+    assert!(by_bitmap > 20, "{by_bitmap}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_seventh_version_compares_the_whole_disk_and_knows_which_versions_it_doubts() {
+    let (client, mut image) = (Grid::default().client(), Image::of(noise("disk", 1_000_000)));
+    let name = || async { client.name_bitmaps("test-".into(), &ledger(), None).await.unwrap() };
+    for night in 0..=14 {
+        image.write(night * 1000, b"marked");
+        image.back_up(&client, &ledger()).await;
+        assert_eq!(image.read_bytes() >= 1_000_000, night % 7 == 0, "night {night}: {}", image.read_bytes());
+    }
+    let mut versions = Vec::new();
+    for _ in 0..6 {
+        versions.push((ledger(), image.back_up(&client, &ledger()).await.0.version));
+    }
+    let (first, last) = (versions[0].clone(), versions[5].clone());
+    assert_eq!(name().await.unchecked(), Some(Unchecked { count: 6, first, last }));
+    image.data[500_000] ^= 1;
+    assert!(matches!(image.back_up(&client, &ledger()).await.1, Some(FullRead::Unmarked(499_000..=500_000))));
+    assert_eq!(name().await.unchecked(), None);
+}
+
+/// A disk that is written to as soon as its last byte has been read.
+struct Restless(Mutex<Image>, Change);
+
+type Change = fn(&mut Image);
+
+impl Disk for Restless {
+    fn bytes(&self) -> u64 {
+        self.0.lock().bytes()
+    }
+
+    fn bitmap(&self) -> Option<&str> {
+        None
+    }
+
+    fn extents(&self, range: Range<u64>) -> BoxFuture<'_, io::Result<Extents>> {
+        Box::pin(ready(self.0.lock().extents(range).now_or_never().unwrap()))
+    }
+
+    fn read(&self, range: Range<u64>) -> BoxFuture<'static, io::Result<Bytes>> {
+        let mut image = self.0.lock();
+        let reading = image.read(range.clone());
+        if range.end == image.bytes() {
+            self.1(&mut image);
+        }
+        reading
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn other_disks_of_any_size_may_share_a_checkpoint() {
-    let (client, mut image) = (Grid::default().client(), Image::of(noise("disk", 100_000)));
-    image.back_up(&client, &ledger(), checkpoint("night")).await;
-    for bytes in [0, 10, 50_000, 100_000, 3_000_000] {
-        let similar = image.data.iter().copied().cycle().take(bytes).collect();
-        for (name, data) in [("other", noise("other", bytes)), ("similar", similar)] {
-            let key = format!("{name}-{bytes}").parse().unwrap();
-            Image::of(data).back_up(&client, &key, checkpoint("night")).await;
-        }
+async fn a_disk_that_is_read_twice_is_stored_only_if_its_bytes_have_stayed_the_same() {
+    let changes: [(bool, Change); 5] = [
+        (true, |_| {}),
+        (true, |image| image.write(200 * CLUSTER, &[0])),
+        (false, |image| image.write(7, b"data")),
+        (false, |image| image.write(200 * CLUSTER + 1, b"in a hole")),
+        (false, |image| image.discard(1, 1)),
+    ];
+    for (is_steady, change) in changes {
+        let (client, mut image) = (Grid::default().client(), Image::of(noise("disk", 100_000)));
+        image.discard(100, 500);
+        let twice = Arc::new(ReadTwice::new(Arc::new(Restless(image.into(), change))));
+        let options = PutOptions { last_check: Some(twice.clone()), ..PutOptions::default() };
+        let outcome = client.put_disk(&ledger(), &*twice, options).await;
+        assert_eq!(matches!(outcome, Err(Error::Input(_))), !is_steady, "{outcome:?}");
+        assert_eq!(client.newest_own(&ledger()).await.unwrap().is_some(), is_steady);
     }
-    image.write(70_000, b"changed");
-    let (_, full_read) = image.back_up(&client, &ledger(), DiskOptions::default()).await;
-    assert!(full_read.is_none() && image.read_bytes() < 10_000, "{full_read:?}, {}", image.read_bytes());
 }
 
 #[tokio::test(start_paused = true)]
@@ -206,16 +271,13 @@ async fn r10_a_lost_leaf_leads_to_a_full_read_that_heals_the_older_version_too()
         let (grid, mut image) = (Grid::default(), Image::of(noise("disk", 300_000)));
         grid.state().is_grouped = is_grouped;
         let client = grid.client();
-        let (monday, _) = image.back_up(&client, &ledger(), checkpoint("monday")).await;
+        let (monday, _) = image.back_up(&client, &ledger()).await;
         grid.state().suspects_a_loss = true;
-        assert!(
-            image.back_up(&client, &ledger(), checkpoint("tuesday")).await.1.is_none(),
-            "nothing of its own is lost"
-        );
+        assert!(image.back_up(&client, &ledger()).await.1.is_none(), "nothing of its own is lost");
 
         let lost = grid.state().leaves().nth(77).unwrap();
         grid.state().blocks.remove(&lost);
-        let (_, full_read) = image.back_up(&client, &ledger(), checkpoint("wednesday")).await;
+        let (_, full_read) = image.back_up(&client, &ledger()).await;
         assert!(matches!(full_read, Some(FullRead::NotWhole)), "{full_read:?}");
         assert!(client.get_bytes(&monday).await.unwrap() == image.data);
     }

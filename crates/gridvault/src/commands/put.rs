@@ -12,17 +12,16 @@ use std::{
 };
 
 use anyhow::Context;
-use clap::builder::NonEmptyStringValueParser;
 use gridvault_api::{Key, Root, SignedTime, Until, Version};
-use gridvault_client::{Client, Disk, DiskOptions, Error, Progress, PutOptions, Stored};
+use gridvault_client::{Client, Error, Progress, PutOptions, Stored};
 use gridvault_grpc::{ClientConfig, Traffic};
-use gridvault_nbd::Export;
 use gridvault_os::UncachedFile;
 use indicatif::ProgressBar;
 use serde_json::json;
 
 use super::{
     console::{self, named, note, pace, shown, size},
+    export::{ExportArgs, StoredDisk},
     producer::Producer,
     sparse::SparseFile,
     steady::{SecondReading, Steady},
@@ -44,30 +43,11 @@ pub struct Args {
     // it in place of any pipe (journal 069). The gain was not measured.
     #[arg(last = true, conflicts_with = "file")]
     command: Vec<OsString>,
-    /// Store the disk that an NBD server exports, such as nbd://host/vda or nbd+unix:///vda?socket=/run/backup.sock
-    // Skips a disk's holes, and allows `--bitmap`. Off by default, since it needs an NBD server and libnbd
-    // (journal 112). Use it for the disks of virtual machines: 10 TiB of holes took 25 s (journal 111).
-    #[arg(long, value_name = "URI", conflicts_with_all = ["file", "command"])]
-    nbd: Option<String>,
-    /// Record that a dirty bitmap of this name began with this version of the disk. Never use a name twice
-    // Gains nothing by itself, but lets the next night use `--bitmap`. Off by default, since only the caller knows that
-    // a bitmap began. Give it whenever one did. It costs a listing of the key's versions, which was not measured
-    // (journal 405).
-    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
-    #[arg(requires = "nbd", conflicts_with_all = ["file", "command"])]
-    checkpoint: Option<String>,
-    /// Read only what this dirty bitmap marks, on top of the version of KEY, or of --base, that recorded it
-    // With 1% of a disk changed, in writes of 64 KiB, this read 3.9% of it, for 1/4.5 of the CPU of a full read,
-    // client, server and grid together (journal 111, on a busy machine). Off by default: a bitmap that lacks writes
-    // gives a wrong backup, which the client cannot always notice (journal 246 and 405). Turn it on for large disks
-    // that change little, if no bitmap is ever made anew under an old name. It costs a listing of all versions that
-    // the token sees (journal 900).
-    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
-    #[arg(requires = "nbd", conflicts_with_all = ["file", "command"])]
-    bitmap: Option<String>,
+    #[command(flatten)]
+    export: ExportArgs,
     #[command(flatten)]
     version: VersionArgs,
-    /// Print JSON: key, version, address, bytes, new_bytes, sent_bytes, calls (to supernodes); with --nbd, read_bytes
+    /// Print JSON: key, version, address, bytes, new_bytes, sent_bytes, calls (to supernodes); for a disk, read_bytes
     // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
     #[arg(long)]
     json: bool,
@@ -150,13 +130,11 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let options = args.version.options(&client, &config, &args.key).await?;
     let done = done(&options);
     let started = Instant::now();
-    let (stored, read_bytes) = match &args.nbd {
-        Some(uri) => {
-            let token = config.grant().map(|grant| grant.serial);
-            let options = DiskOptions { put: options, checkpoint: args.checkpoint.clone(), token, chain_depth: None };
-            put_export(&client, &args, uri, options).await.map(|(stored, read_bytes)| (stored, Some(read_bytes)))?
-        }
-        None => (put_input(&client, &args, options).await?, None),
+    let (stored, read_bytes, trouble) = if args.export.names_a_disk() {
+        let StoredDisk { stored, read_bytes, trouble } = args.export.put(&client, &config, &args.key, options).await?;
+        (stored, Some(read_bytes), trouble)
+    } else {
+        (put_input(&client, &args, options).await?, None, None)
     };
 
     let (root, sent_bytes) = (&stored.root, traffic.sent_bytes());
@@ -170,40 +148,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         }
         print_summary(root, summary)?;
     }
-    Ok(())
-}
-
-/// Stores the disk at `uri`. Also returns how much of it was read.
-async fn put_export(
-    client: &Client,
-    args: &Args,
-    uri: &str,
-    mut options: DiskOptions,
-) -> anyhow::Result<(Stored, u64)> {
-    if let Some(name) = &args.checkpoint {
-        client.note_if_reused(&args.key, name).await.with_context(|| format!("cannot store {}", shown(&args.key)))?;
-    }
-    let connecting = Export::connect(uri, args.bitmap.as_deref(), client.options().timeout);
-    let mut export = connecting.await.with_context(|| format!("cannot open {uri}"))?;
-    let is_offered = export.bitmap() == args.bitmap.as_deref();
-    if args.checkpoint.is_some() || args.bitmap.is_some() {
-        options.chain_depth = export.measure_chain().await.with_context(|| format!("cannot read {uri}"))?;
-    }
-    let (bar, progress) = (console::bar(Some(export.bytes())), options.put.progress.clone());
-    let (bitmap, own_bar) = (args.bitmap.as_deref().unwrap_or_default(), bar.clone());
-    let warn = |why: String| {
-        own_bar.suspend(|| {
-            note(format_args!("warning: cannot use the bitmap {bitmap:?}, so the whole disk is read: {why}"))
-        });
-    };
-    if !is_offered {
-        warn("the NBD server does not offer it; it may be unknown there, or inconsistent after a crash".into());
-    } else if export.bitmap() != args.bitmap.as_deref() {
-        warn("it may be a backing file's, and the NBD server does not tell; give qemu-nbd --allocation-depth".into());
-    }
-    let putting = client.put_disk(&args.key, &export, options, |why| warn(why.to_string()));
-    let stored = console::showing(bar, |bar| show(bar, &progress), putting).await;
-    Ok((stored.with_context(|| format!("cannot store {}", shown(&args.key)))?, export.read_bytes()))
+    trouble.map_or(Ok(()), Err)
 }
 
 /// Stores a command's output, a file or stdin.
@@ -267,8 +212,7 @@ async fn put_file(
     // A file with few holes is read whole, which is quicker. Files such as those in /sys seem to be one small hole.
     let hole_bytes = bytes.saturating_sub(stat.st_blocks as u64 * 512);
     let stored = if start == 0 && hole_bytes > MIN_SKIPPED_BYTES.max(bytes / 8) {
-        let options = DiskOptions { put: options, ..DiskOptions::default() };
-        client.put_disk(key, &SparseFile { input: input.clone(), steady }, options, drop).await?
+        client.put_disk(key, &SparseFile { input: input.clone(), steady }, options).await?
     } else {
         let input = input.clone();
         let read = move |at, wanted| steady.read(&input, start + at, wanted);

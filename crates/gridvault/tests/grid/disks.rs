@@ -2,9 +2,10 @@
 
 use std::{
     fs::{self, File},
+    io::Write,
     ops::Range,
     os::unix::fs::{FileExt, MetadataExt},
-    process::{self, Child},
+    process::{self, Child, Stdio},
 };
 
 use gridvault_os::absent_ranges;
@@ -15,6 +16,7 @@ use serde_json::Value;
 use crate::harness::{Grid, MIB, Outcome, Signal, data, recipe, send, wait_until};
 
 const URI: &str = "nbd+unix:///?socket=nbd.sock";
+const SHIPPED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/hooks");
 const FULL_READ: &str = "the whole disk is read";
 
 /// A `qemu-nbd` that exports `disk.qcow2`.
@@ -22,13 +24,9 @@ struct Server(Child);
 
 impl Server {
     fn start(grid: &Grid, flags: &str) -> Self {
-        Self::without_depths(grid, &format!("-A {flags}"))
-    }
-
-    fn without_depths(grid: &Grid, flags: &str) -> Self {
         let _ = fs::remove_file(grid.path("nbd.pid"));
         // The socket's path must be absolute, and yet short.
-        let line = format!("-r -t -f qcow2 -k /proc/self/cwd/nbd.sock --pid-file nbd.pid {flags} disk.qcow2");
+        let line = format!("-t -f qcow2 -k /proc/self/cwd/nbd.sock --pid-file nbd.pid {flags} disk.qcow2");
         let mut command = process::Command::new("qemu-nbd");
         let server = Self(command.args(line.split_whitespace()).current_dir(grid.path("")).spawn().unwrap());
         wait_until("qemu-nbd listens", || grid.path("nbd.pid").exists());
@@ -54,20 +52,29 @@ fn qemu_io(grid: &Grid, commands: impl IntoIterator<Item = String>) {
     grid.shell(&format!("qemu-io -f qcow2 -d unmap {commands} disk.qcow2")).succeeds();
 }
 
-fn add_bitmap(grid: &Grid, name: &str) {
-    grid.shell(&format!("qemu-img bitmap --add disk.qcow2 {name}")).succeeds();
+const HOOK: &str = "--export-with qemu disk.qcow2";
+
+fn bitmaps(grid: &Grid) -> Vec<String> {
+    let info = grid.shell("qemu-img info --output json disk.qcow2 | jq -c .").json();
+    let bitmaps = info["format-specific"]["data"]["bitmaps"].as_array().cloned().unwrap_or_default();
+    bitmaps.iter().map(|bitmap| bitmap["name"].as_str().unwrap().to_owned()).collect()
 }
 
 /// Backs the disk up, and compares the restore. Returns the summary, and whether it warned of a full read.
 #[track_caller]
-fn back_up(grid: &Grid, server_flags: &str, key: &str, flags: &str) -> (Value, bool) {
-    let server = Server::start(grid, server_flags);
-    let outcome = grid.run(&format!("put {key} --nbd {URI} --json {flags}"));
-    drop(server);
+fn back_up(grid: &Grid, key: &str, flags: &str) -> (Value, bool) {
+    let outcome = grid.run(&format!("put {key} --json {flags} {HOOK}"));
     let is_full_read = outcome.stderr.contains(FULL_READ);
     let summary = outcome.json();
     assert_restores(grid, key);
     (summary, is_full_read)
+}
+
+/// Writes an executable script.
+fn write_hook(grid: &Grid, script: &str) {
+    fs::write(grid.path("hook.new"), format!("#!/bin/bash\nset -e\n{script}\n")).unwrap();
+    // Another thread's child may have this file open for writing, which would keep it from being run.
+    grid.shell("install hook.new hook").succeeds();
 }
 
 #[track_caller]
@@ -83,10 +90,11 @@ fn number(summary: &Value, field: &str) -> u64 {
 fn nights_of_random_writes_discards_and_resizes_all_restore_while_nodes_are_killed() {
     let (grid, mut dice, mut bytes) = (Grid::up(""), StdRng::seed_from_u64(1), 96 * MIB);
     create_disk(&grid, 64 * MIB, bytes);
-    add_bitmap(&grid, "c0");
-    let (first, _) = back_up(&grid, "", "vm/vda-2030-01-10", "--checkpoint c0");
+    let (first, _) = back_up(&grid, "vm/vda-2030-01-10", "");
     assert_eq!(number(&first, "bytes"), bytes);
     assert!(number(&first, "read_bytes") <= 65 * MIB, "{first}");
+    // The shipped hook, with a mark once it has exported the disk.
+    write_hook(&grid, &format!("{SHIPPED}/qemu disk.qcow2 | {{ head -1; touch exported; }}; exit ${{PIPESTATUS[0]}}"));
     let mut victims = grid.peers(0).into_iter();
     for night in 1..=9 {
         let is_resized = night % 4 == 0;
@@ -101,23 +109,23 @@ fn nights_of_random_writes_discards_and_resizes_all_restore_while_nodes_are_kill
             format!("{} {} {length}", kinds[dice.random_range(0..kinds.len())], dice.random_range(0..bytes - length))
         };
         qemu_io(&grid, (0..20).map(change));
-        add_bitmap(&grid, &format!("c{night}"));
 
         let (key, last) = (format!("vm/vda-2030-01-{}", 10 + night), night - 1);
-        let server = Server::start(&grid, &format!("-B c{last}"));
         let base = format!("vm/vda-2030-01-{}", 10 + last);
-        let line = format!("put {key} --nbd {URI} --json --checkpoint c{night} --bitmap c{last} --base {base}");
+        let line = format!("put {key} --json --base {base} --export-with ./hook");
         // The node is frozen first, so that a backup which needs it is still running when it dies.
         let victim = Vec::from_iter(victims.next().filter(|_| night % 3 == 1));
         grid.signal(&victim, Signal::SIGSTOP);
         let outcome = std::thread::scope(|scope| {
-            let open_files = || fs::read_dir(format!("/proc/{}/fd", server.0.id())).unwrap().count();
-            let (idle, putting) = (open_files(), scope.spawn(|| grid.run(&line)));
-            wait_until("the backup has connected", || open_files() > idle || putting.is_finished());
+            let putting = scope.spawn(|| grid.run(&line));
+            // A frozen node may delay the lookup that comes before the export, but not for ever.
+            wait_until("the disk is exported", || {
+                fs::remove_file(grid.path("exported")).is_ok() || putting.is_finished()
+            });
             grid.kill(&victim);
             putting.join().unwrap()
         });
-        drop(server);
+        drop(fs::remove_file(grid.path("exported")));
         assert_eq!(outcome.stderr.contains(FULL_READ), is_resized, "night {night}: {}", outcome.stderr);
         let summary = outcome.json();
         assert!(is_resized || number(&summary, "read_bytes") < 16 * MIB, "night {night}: {summary}");
@@ -131,12 +139,11 @@ fn nights_of_random_writes_discards_and_resizes_all_restore_while_nodes_are_kill
 fn a_disk_with_a_hundredth_changed_is_read_for_at_most_a_twentieth() {
     let (grid, mut dice, bytes) = (Grid::up(""), StdRng::seed_from_u64(2), 256 * MIB);
     create_disk(&grid, bytes, bytes);
-    add_bitmap(&grid, "monday");
-    back_up(&grid, "", "vm", "--checkpoint monday");
+    back_up(&grid, "vm", "");
     fs::write(grid.path("new"), data(recipe(2, MIB))).unwrap();
     // Each of these marks two clusters.
     qemu_io(&grid, (0..20).map(|_| format!("write -s new {} 128k", dice.random_range(0..bytes >> 17) << 17)));
-    let (summary, _) = back_up(&grid, "-B monday", "vm", "--bitmap monday");
+    let (summary, _) = back_up(&grid, "vm", "");
     assert!(number(&summary, "read_bytes") <= bytes / 20, "{summary}");
 }
 
@@ -144,32 +151,38 @@ fn a_disk_with_a_hundredth_changed_is_read_for_at_most_a_twentieth() {
 fn a_bitmap_that_cannot_be_trusted_means_a_full_read_and_a_warning() {
     let grid = Grid::up("");
     create_disk(&grid, 64 * MIB, 64 * MIB);
-    let begin = |name: &str| {
-        add_bitmap(&grid, name);
-        back_up(&grid, "", "vm/vda", &format!("--checkpoint {name}"));
-    };
-    let is_full_read = |name: &str| back_up(&grid, &format!("-B {name}"), "vm/vda", &format!("--bitmap {name}")).1;
-    begin("a");
-    qemu_io(&grid, ["write -P 1 5M 1k".into()]);
-    assert!(back_up(&grid, "", "vm/vda", "--bitmap a").1, "the server does not export it");
-    assert!(!is_full_read("a"), "an older version has the checkpoint");
-    assert!(back_up(&grid, "-B a", "vm/vdb", "--bitmap a").1, "another disk has the checkpoint");
-    assert!(!back_up(&grid, "-B a", "renamed", "--bitmap a --base vm/vda").1);
-    fs::write(grid.path("other.toml"), grid.run("token create other --role write").succeeds().stdout).unwrap();
-    assert!(back_up(&grid, "-B a", "vm/vda", "--bitmap a --config other.toml").1, "another token has the checkpoint");
+    let is_full_read = |key, flags| back_up(&grid, key, flags).1;
+    let on_the_bitmap =
+        |verb: &str| grid.shell(&format!("qemu-img bitmap {verb} disk.qcow2 {}", bitmaps(&grid)[0])).succeeds();
+    let write = |pattern: u8| qemu_io(&grid, [format!("write -P {pattern} 5M 1k")]);
+    assert!(is_full_read("vm/vda", ""), "there is no earlier version");
+    write(1);
+    assert!(!is_full_read("vm/vda", ""));
+    assert!(!is_full_read("renamed", "--base vm/vda"));
+    assert!(is_full_read("vm/vda", ""), "another key's backup has taken its place");
 
+    on_the_bitmap("--remove");
+    write(2);
+    assert!(is_full_read("vm/vda", ""), "it is gone");
+    on_the_bitmap("--disable");
+    write(3);
+    assert!(is_full_read("vm/vda", ""), "it is disabled");
+    grid.shell("qemu-io -c 'write -P 4 5M 1k' -c flush -c 'sigraise 9' disk.qcow2 || true").succeeds();
+    assert!(is_full_read("vm/vda", ""), "the machine has crashed");
     qemu_io(&grid, ["write -P 2 8M 40M".into()]);
-    grid.shell("qemu-img bitmap --remove --add disk.qcow2 a").succeeds();
-    assert!(is_full_read("a"), "it was made anew");
+    on_the_bitmap("--clear");
+    assert!(is_full_read("vm/vda", ""), "it was cleared, and the sample shows that");
 
-    begin("b");
     grid.shell("qemu-img resize --shrink disk.qcow2 -128k && qemu-img resize disk.qcow2 +128k").succeeds();
     // QEMU may or may not mark what was cut off. The restore is right either way.
-    is_full_read("b");
-
-    begin("c");
+    is_full_read("vm/vda", "");
     grid.run("rm vm/vda").succeeds();
-    assert!(is_full_read("c"), "its version is deleted");
+    assert!(is_full_read("vm/vda", ""), "its version is deleted");
+    assert_eq!(bitmaps(&grid).len(), 1);
+    for token in ["one", "other"] {
+        grid.token(token, "--role write");
+        assert!(back_up(&grid, "vm/vda", &format!("--config {token}.toml")).1, "another token has the checkpoint");
+    }
 }
 
 /// The leaf across the cut is neither the last nor all in a hole, and the leaves after it have always been zeros.
@@ -178,160 +191,132 @@ fn a_disk_that_has_shrunk_into_its_data_and_grown_again_is_backed_up_as_it_is() 
     let grid = Grid::up("");
     for lost in [4 << 10, 512] {
         create_disk(&grid, 32 * MIB + lost, 64 * MIB);
-        let name = format!("c{lost}");
-        add_bitmap(&grid, &name);
-        back_up(&grid, "", "vm", &format!("--checkpoint {name}"));
+        back_up(&grid, "vm", "");
         grid.shell("qemu-img resize --shrink disk.qcow2 32M && qemu-img resize disk.qcow2 64M").succeeds();
-        back_up(&grid, &format!("-B {name}"), "vm", &format!("--bitmap {name}"));
+        back_up(&grid, "vm", "");
     }
 }
 
-/// Clones of one template are backed up in the same second, so their checkpoints have the same name. They differ in too
-/// little for a sample to notice.
+/// The clones differ in too little for a sample to notice.
 #[test]
-fn a_bitmap_never_builds_on_a_clone_whose_name_looks_like_a_time() {
+fn a_bitmap_never_builds_on_the_backup_of_a_clone() {
     let grid = Grid::up("");
     create_disk(&grid, 32 * MIB, 32 * MIB);
-    add_bitmap(&grid, "c");
+    back_up(&grid, "template", "");
     grid.shell("cp disk.qcow2 template.qcow2").succeeds();
-    for (own, clone, has_own_backup) in [
-        ("vms/jan/vda", "vms/may/vda", true),
-        ("hosts/mon", "hosts/sat", false),
-        ("customer-1700000001", "customer-1700000002", false),
-        ("clone-2030-01-10", "clone-2030-01-11", true),
-        ("born-2030-01-10", "born-2030-01-11", false),
+    qemu_io(&grid, ["write -P 1 5M 1k".into()]);
+    assert!(!back_up(&grid, "vms/jan", "--base template").1);
+    for (key, flags, is_full_read) in [
+        ("vms/may", "", true),
+        ("vms/may", "--base vms/jan", true),
+        ("vms/jan", "", true),
+        ("vms/may", "--base template", false),
     ] {
-        if has_own_backup {
-            back_up(&grid, "", own, "--checkpoint c");
-        }
-        qemu_io(&grid, ["write -P 1 5M 1k".into()]);
-        back_up(&grid, "", clone, "--checkpoint c");
         grid.shell("cp template.qcow2 disk.qcow2").succeeds();
-        assert_eq!(back_up(&grid, "-B c", own, "--bitmap c").1, !has_own_backup, "{own}");
+        assert_eq!(back_up(&grid, key, flags).1, is_full_read, "{key} {flags}");
     }
 }
 
 #[test]
-fn a_bitmap_never_builds_on_a_clone_whose_number_follows_the_time() {
+fn a_bitmap_that_was_named_by_hand_is_never_believed() {
     let grid = Grid::up("");
-    create_disk(&grid, 32 * MIB, 32 * MIB);
-    add_bitmap(&grid, "c");
-    grid.shell("cp disk.qcow2 template.qcow2").succeeds();
-    for (series, clone, own) in
-        [("a", "T0300-101", "T0300-102"), ("b", "T0300.0", "T0300.1"), ("c", "-100101", "-100102")]
-    {
-        qemu_io(&grid, ["write -P 1 5M 1k".into()]);
-        back_up(&grid, "", &format!("{series}/20300110{clone}"), "--checkpoint c");
-        grid.shell("cp template.qcow2 disk.qcow2").succeeds();
-        assert!(back_up(&grid, "-B c", &format!("{series}/20300110{own}"), "--bitmap c").1, "{own}");
-        // It builds on the backup that `--base` names, though the clone's is the latest.
-        back_up(&grid, "", &format!("{series}/20300111{own}"), "--checkpoint c");
-        back_up(&grid, "", &format!("{series}/20300112{clone}"), "");
-        let flags = format!("--bitmap c --base {series}/20300111{own}");
-        assert!(!back_up(&grid, "-B c", &format!("{series}/20300112{own}"), &flags).1, "{own}");
+    create_disk(&grid, 16 * MIB, 16 * MIB);
+    grid.shell("qemu-img bitmap --add disk.qcow2 n1").succeeds();
+    for (pattern, flags) in [(1, "--checkpoint n1"), (2, "--checkpoint n2 --bitmap n1")] {
+        qemu_io(&grid, [format!("write -P {pattern} 5M 4k")]);
+        grid.shell("qemu-img bitmap --remove --add disk.qcow2 n1").succeeds();
+        let server = Server::start(&grid, "-r -A -B n1");
+        let said = grid.run(&format!("put vm --nbd {URI} {flags}")).succeeds().stderr;
+        assert!(said.contains(FULL_READ) && said.contains("--export-with"), "{said}");
+        drop(server);
+        assert_restores(&grid, "vm");
     }
+    back_up(&grid, "vm", "");
+    assert!(!back_up(&grid, "vm", "").1);
+    assert!(bitmaps(&grid).contains(&"n1".to_owned()), "the hook has removed somebody else's bitmap");
 }
 
 #[test]
-fn a_bitmap_is_not_believed_past_a_night_that_may_have_made_it_anew() {
+fn a_bitmap_that_somebody_has_cleared_fails_a_backup_within_seven_nights_and_names_the_versions() {
     let grid = Grid::up("");
     create_disk(&grid, 32 * MIB, 32 * MIB);
-    add_bitmap(&grid, "c");
-    for (series, usual, late) in [("a/203001", "-030000", "-030001"), ("b/2030-01-", "_0300", "_0301")] {
-        let key = |day: u32, time: &str| format!("{series}{day}{time}");
-        let on_top_of = |day| format!("--bitmap c --base {}", key(day, usual));
-        back_up(&grid, "", &key(10, usual), "--checkpoint c");
-        assert!(!back_up(&grid, "-B c", &key(11, usual), &on_top_of(10)).1, "{series}");
-        back_up(&grid, "", &key(11, late), "--checkpoint c");
-        assert!(back_up(&grid, "-B c", &key(12, usual), "--bitmap c").1, "{series}");
-        assert!(back_up(&grid, "-B c", &key(12, usual), &on_top_of(10)).1, "{series}");
-        // The name is still known to have been used twice.
-        back_up(&grid, "", &key(13, usual), "--checkpoint c");
-        assert!(back_up(&grid, "-B c", &key(14, usual), "--bitmap c").1, "{series}");
-        assert!(back_up(&grid, "-B c", &key(14, usual), &on_top_of(13)).1, "{series}");
+    back_up(&grid, "vm", "");
+    back_up(&grid, "vm", "");
+    qemu_io(&grid, ["write -P 7 5M 4k".into()]);
+    grid.shell(&format!("qemu-img bitmap --clear disk.qcow2 {}", bitmaps(&grid)[0])).succeeds();
+    let mut nights = (3..=8).map(|version| (version, grid.run(&format!("put vm {HOOK}"))));
+    let (version, outcome) = nights.find(|(_, outcome)| outcome.code != Some(0)).expect("it went unnoticed");
+    let said = outcome.exits(1).stderr;
+    assert!(said.contains(&format!("from vm version 2 to vm version {}", version - 1)), "{said}");
+    assert_eq!(grid.versions("vm").last(), Some(&version));
+    assert_restores(&grid, "vm");
+    assert!(!back_up(&grid, "vm", "").1);
+}
+
+#[test]
+fn a_night_that_fails_or_is_killed_costs_no_full_read_and_leaves_no_bitmap_for_long() {
+    let grid = Grid::up("");
+    create_disk(&grid, 32 * MIB, 32 * MIB);
+    back_up(&grid, "vm", "");
+    for (pattern, ending) in (1..).zip(["echo nbd+unix:///?socket=absent", "kill -9 $PPID"]) {
+        write_hook(&grid, &format!("{SHIPPED}/qemu disk.qcow2 | {{ read; {ending}; }}; touch ended"));
+        qemu_io(&grid, [format!("write -P {pattern} {pattern}M 4k")]);
+        assert_ne!(grid.run("put vm --replace --export-with ./hook").code, Some(0));
+        wait_until("the hook has ended", || fs::remove_file(grid.path("ended")).is_ok());
+        assert_eq!((grid.versions("vm"), bitmaps(&grid).len()), (vec![1], 2));
     }
-}
-
-/// Writes too little for the sample to notice, and makes the bitmap anew, so that it does not mark that.
-fn write_and_forget(grid: &Grid, bitmap: &str, pattern: u8) {
-    qemu_io(grid, [format!("write -P {pattern} 5M 4k")]);
-    grid.shell(&format!("qemu-img bitmap --remove --add disk.qcow2 {bitmap}")).succeeds();
+    assert!(!back_up(&grid, "vm", "").1);
+    assert_eq!(bitmaps(&grid).len(), 1);
 }
 
 #[test]
-fn a_name_that_was_used_again_under_any_other_key_is_not_believed() {
+fn a_hook_that_fails_fails_the_backup() {
     let grid = Grid::up("");
-    create_disk(&grid, 32 * MIB, 32 * MIB);
-    for (pattern, [first, second, third]) in (1..).zip([
-        ["vm/mon", "vm/sun", "vm/mon"],
-        ["daily/vm", "before-the-upgrade", "daily/vm"],
-        ["2030-01-10_03h00", "2030-01-12_03h01", "2030-01-13_03h00"],
-    ]) {
-        let name = format!("c{pattern}");
-        add_bitmap(&grid, &name);
-        back_up(&grid, "", first, &format!("--checkpoint {name}"));
-        write_and_forget(&grid, &name, pattern);
-        back_up(&grid, "", second, &format!("--checkpoint {name}"));
-        let is_full_read = |base| back_up(&grid, &format!("-B {name}"), third, &format!("--bitmap {name} {base}")).1;
-        assert!(is_full_read(String::new()) && is_full_read(format!("--base {first}")), "{third}");
-        assert!(!is_full_read(format!("--base {second}")), "{third}");
+    create_disk(&grid, MIB, MIB);
+    let refusal = |flags: &str| grid.run(&format!("put vm {flags}")).exits(1).stderr;
+    assert!(refusal("--export-with ./absent").contains("cannot run the hook"));
+    assert!(refusal("--export-with qemu").contains("usage"));
+    assert!(refusal("--export-with qemu content").contains("qcow2"));
+    assert!(refusal("--export-with yes").contains("must be an NBD URI"));
+    let in_use = Server::start(&grid, "");
+    assert!(refusal(HOOK).contains("lock"));
+    drop(in_use);
+    assert!(grid.versions("vm").is_empty());
+    write_hook(&grid, &format!("{SHIPPED}/qemu disk.qcow2; exit 7"));
+    assert!(refusal("--export-with ./hook").contains("version 1 is stored"));
+    grid.shell("cp disk.qcow2 './-a b:c,d=é.qcow2' && gridvault put vm --export-with qemu './-a b:c,d=é.qcow2'")
+        .succeeds();
+    assert_restores(&grid, "vm");
+}
+
+#[test]
+fn an_export_that_can_be_written_is_read_twice_and_is_not_stored_if_it_changes() {
+    let grid = Grid::up("");
+    create_disk(&grid, 64 * MIB, 64 * MIB);
+    let put = || grid.run(&format!("put vm --nbd {URI} --replace --json"));
+    for (flags, readings) in [("-r", 1), ("", 2)] {
+        let _server = Server::start(&grid, flags);
+        assert_eq!(number(&put().json(), "read_bytes") / (64 * MIB), readings);
     }
-}
-
-#[test]
-fn a_name_that_was_used_again_is_not_believed_once_that_version_is_deleted() {
-    let grid = Grid::up("");
-    create_disk(&grid, 32 * MIB, 32 * MIB);
-    let token = grid.run("token create host --role append --prefix vm").succeeds().stdout;
-    fs::write(grid.path("host.toml"), token).unwrap();
-    add_bitmap(&grid, "a");
-    back_up(&grid, "", "vm", "--checkpoint a --config host.toml");
-    assert!(!back_up(&grid, "-B a", "vm", "--bitmap a --config host.toml").1);
-    write_and_forget(&grid, "a", 1);
-    let (second, _) = back_up(&grid, "", "vm", "--checkpoint a --config host.toml");
-    grid.run(&format!("rm vm --version {}", second["version"])).succeeds();
-    assert!(back_up(&grid, "-B a", "vm", "--bitmap a --config host.toml").1);
-}
-
-#[test]
-fn a_name_that_a_dated_series_or_a_base_has_had_before_is_not_believed() {
-    let grid = Grid::up("");
-    create_disk(&grid, 32 * MIB, 32 * MIB);
-    for (pattern, [first, second, third, base]) in
-        (1..).zip([["vm/2030-01-06", "vm/2030-01-13", "vm/2030-01-21", ""], ["one", "two", "three", "--base one"]])
-    {
-        let name = format!("c{pattern}");
-        add_bitmap(&grid, &name);
-        back_up(&grid, "", first, &format!("--checkpoint {name}"));
-        back_up(&grid, "", second, &format!("--checkpoint {name} {base}"));
-        // The bitmap is made anew for a backup that fails.
-        write_and_forget(&grid, &name, pattern);
-        assert!(back_up(&grid, &format!("-B {name}"), third, &format!("--bitmap {name} --base {second}")).1, "{third}");
-    }
-}
-
-#[test]
-fn a_name_that_was_used_again_is_not_believed_though_that_export_could_not_be_opened() {
-    let grid = Grid::up("");
-    create_disk(&grid, 32 * MIB, 32 * MIB);
-    add_bitmap(&grid, "a");
-    back_up(&grid, "", "vm", "--checkpoint a");
-    write_and_forget(&grid, "a", 1);
-    grid.run(&format!("put vm --nbd {URI} --checkpoint a")).exits(1);
-    assert!(back_up(&grid, "-B a", "vm", "--bitmap a").1);
-}
-
-#[test]
-fn a_name_that_was_used_again_is_not_believed_once_that_version_has_expired() {
-    let grid = Grid::up("");
-    create_disk(&grid, 32 * MIB, 32 * MIB);
-    add_bitmap(&grid, "a");
-    back_up(&grid, "", "vm", "--checkpoint a --lock-for 1d");
-    write_and_forget(&grid, "a", 1);
-    back_up(&grid, "", "vm", "--checkpoint a");
-    back_up(&grid, "", "vm", "--checkpoint b");
-    grid.run("expire vm --together --trust-dates --keep-last 1").succeeds();
-    assert!(back_up(&grid, "-B a", "vm", "--bitmap a").1);
+    let server = Server::start(&grid, "--shared 2");
+    let mut writer = process::Command::new("qemu-io");
+    writer.args(["-f", "raw", URI]).current_dir(grid.path("")).stdin(Stdio::piped()).stdout(Stdio::null());
+    let mut writer = writer.spawn().unwrap();
+    let (mut commands, _writer) = (writer.stdin.take().unwrap(), Server(writer));
+    // Two sectors count on, so the disk is not as it was before.
+    let mut write =
+        |turn: u32| writeln!(commands, "write -P {} 0 512\nwrite -P {} 512 512", turn % 256, turn / 256 % 256).unwrap();
+    // These are more than the pipe holds, so the writer is at work after them.
+    (0..4096).for_each(&mut write);
+    let outcome = std::thread::scope(|scope| {
+        let putting = scope.spawn(put);
+        (4096..).take_while(|_| !putting.is_finished()).for_each(write);
+        putting.join().unwrap()
+    });
+    assert!(outcome.exits(1).stderr.contains("changed while it was read"));
+    assert_eq!(grid.versions("vm"), [2]);
+    drop((_writer, server));
+    back_up(&grid, "vm", "");
 }
 
 #[test]
@@ -340,7 +325,7 @@ fn a_server_that_is_absent_silent_or_failing_stores_nothing() {
     create_disk(&grid, 8 * MIB, 8 * MIB);
     let put = |flags: &str| -> Outcome { grid.run(&format!("put vm --nbd {URI} {flags}")).exits(1) };
     assert!(put("").stderr.contains("cannot open nbd+unix"));
-    let server = Server::start(&grid, "");
+    let server = Server::start(&grid, "-r");
     send(server.0.id(), Signal::SIGSTOP);
     assert!(put("--timeout 1s").stderr.contains("silent"));
     drop(server);
@@ -349,7 +334,7 @@ fn a_server_that_is_absent_silent_or_failing_stores_nothing() {
     let image = r#"json:{"driver":"raw","file":{"driver":"blkdebug","image":{"driver":"file","filename":"content"},
         "inject-error":[{"event":"read_aio","errno":5,"sector":9000}]}}"#;
     grid.shell(&format!("rm disk.qcow2 && qemu-img create -f qcow2 -F raw -b '{image}' disk.qcow2")).succeeds();
-    let _server = Server::start(&grid, "");
+    let _server = Server::start(&grid, "-r");
     assert!(put("").stderr.contains("cannot read the input"));
     assert!(grid.versions("vm").is_empty());
     grid.run("put vm content --bitmap a").exits(2);
@@ -442,54 +427,44 @@ fn put_and_backup_leave_the_page_cache_as_they_found_it() {
 fn the_bitmap_of_a_backing_file_is_not_believed_for_a_new_overlay() {
     let grid = Grid::up("");
     create_disk(&grid, 64 * MIB, 64 * MIB);
-    add_bitmap(&grid, "a");
-    back_up(&grid, "-A", "vm", "--checkpoint a");
+    back_up(&grid, "vm", "");
     grid.shell("mv disk.qcow2 base.qcow2; qemu-img create -f qcow2 -F qcow2 -b base.qcow2 disk.qcow2").succeeds();
     qemu_io(&grid, ["write -P 7 5M 4k".into()]);
-    add_bitmap(&grid, "b");
-    assert!(back_up(&grid, "-A -B a", "vm", "--checkpoint b --bitmap a").1);
+    assert!(back_up(&grid, "vm", "").1);
     qemu_io(&grid, ["write -P 8 9M 4k".into()]);
-    assert!(!back_up(&grid, "-A -B b", "vm", "--bitmap b").1);
+    assert!(!back_up(&grid, "vm", "").1);
 }
 
+/// Unlike the shipped hook, this one puts its bitmaps into the backing file, and does not look whose it exports.
 #[test]
 fn no_write_to_an_overlay_is_missed_for_the_bitmap_of_its_backing_file() {
     let grid = Grid::up("");
     create_disk(&grid, 64 * MIB, 64 * MIB);
-    let put = |flags: &str| drop(grid.run(&format!("put vm --nbd {URI} {flags}")).succeeds());
+    write_hook(
+        &grid,
+        &format!(
+            "qemu-img bitmap --add base.qcow2 $GRIDVAULT_NEW_BITMAP; rm -f nbd.pid
+             qemu-nbd -rt -k /proc/self/cwd/nbd.sock --pid-file nbd.pid ${{1:+-A}} ${{GRIDVAULT_OLD_BITMAP:+-B $GRIDVAULT_OLD_BITMAP}} disk.qcow2 &
+             until test -s nbd.pid; do kill -0 $!; sleep 0.02; done
+             echo '{URI}'; read || true; kill $!; wait"
+        ),
+    );
+    let night = |flags: &str| {
+        let summary = grid.run(&format!("put vm --json --export-with ./hook {flags}")).json();
+        assert_restores(&grid, "vm");
+        number(&summary, "read_bytes")
+    };
     let new_overlay = || grid.shell("qemu-img create -f qcow2 -F qcow2 -b base.qcow2 disk.qcow2").succeeds();
-    add_bitmap(&grid, "a");
-    let server = Server::without_depths(&grid, "");
-    put("--checkpoint a");
-    drop(server);
     grid.shell("mv disk.qcow2 base.qcow2").succeeds();
     new_overlay();
+    night("");
     qemu_io(&grid, ["write -P 7 5M 4k".into()]);
-    let server = Server::without_depths(&grid, "-B a");
-    put("--bitmap a");
-    drop(server);
-    assert_restores(&grid, "vm");
+    assert!(night("") >= 64 * MIB, "the server does not tell the depth");
 
     // The chain is as deep as before, if one overlay is committed and another made.
-    grid.shell("qemu-img bitmap --add base.qcow2 b").succeeds();
-    back_up(&grid, "", "vm", "--checkpoint b");
+    night("with-depths");
     grid.shell("qemu-img commit disk.qcow2").succeeds();
     new_overlay();
     qemu_io(&grid, ["write -P 8 9M 4k".into()]);
-    let (summary, _) = back_up(&grid, "-B b", "vm", "--bitmap b");
-    assert!(number(&summary, "read_bytes") < 16 * MIB, "{summary}");
-}
-
-#[test]
-fn a_name_that_is_given_to_two_checkpoints_is_never_believed() {
-    let grid = Grid::up("");
-    create_disk(&grid, 64 * MIB, 64 * MIB);
-    add_bitmap(&grid, "a");
-    back_up(&grid, "", "vm", "--checkpoint a");
-    for (night, flags) in (1..).zip(["--checkpoint a --replace", "--checkpoint a --replace", "--checkpoint b"]) {
-        // The bitmap is made anew for a backup that fails.
-        qemu_io(&grid, [format!("write -P {night} 5M 4k")]);
-        grid.shell("qemu-img bitmap --remove --add disk.qcow2 a").succeeds();
-        assert!(back_up(&grid, "-B a", "vm", &format!("--bitmap a {flags}")).1);
-    }
+    assert!(night("with-depths") < 16 * MIB);
 }
