@@ -116,16 +116,22 @@ impl Key {
 
     /// Like [`Self::differs_only_in_time`], but only whole dates count. Use it where a wrong guess would do harm.
     pub fn differs_only_in_date(&self, other: &Self) -> bool {
-        let stem = |key: &Self| {
-            let (key, parts) = (key.as_str().as_bytes(), variable_parts(key.as_str().as_bytes()));
-            let certain = |(_, span): (Kind, Range<usize>)| {
-                let date = span.start..span.start + CERTAIN_DATE.captures(&key[span])?.get(1)?.end();
-                (!overlaps_another_date(key, &date)).then_some(date)
-            };
-            let dates: Vec<_> = parts.into_iter().filter(|it| it.0 == Kind::Date).filter_map(certain).collect();
-            address_without(Domain::SHARED, key, dates.iter())
-        };
+        let stem = |key: &Self| address_without(Domain::SHARED, key.as_str().as_bytes(), key.whole_dates().iter());
         stem(self) == stem(other)
+    }
+
+    /// What the keys begin with that differ from this one only in their dates. `None` if it has no whole date.
+    pub fn before_date(&self) -> Option<&str> {
+        self.as_str().get(..self.whole_dates().first()?.start)
+    }
+
+    fn whole_dates(&self) -> Vec<Range<usize>> {
+        let key = self.as_str().as_bytes();
+        let certain = |(_, span): (Kind, Range<usize>)| {
+            let date = span.start..span.start + CERTAIN_DATE.captures(&key[span])?.get(1)?.end();
+            (!overlaps_another_date(key, &date)).then_some(date)
+        };
+        variable_parts(key).into_iter().filter(|it| it.0 == Kind::Date).filter_map(certain).collect()
     }
 }
 

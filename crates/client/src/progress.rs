@@ -13,9 +13,15 @@ pub struct Progress {
     pub(crate) has_omissions: AtomicBool,
     /// Whether it has yielded a [`Piece::NoFiles`](crate::Piece::NoFiles).
     pub(crate) has_no_files: AtomicBool,
+    pub(crate) spares_older_versions: AtomicBool,
 }
 
 impl Progress {
+    /// Makes the put replace no version after all. A source that has come to doubt its data calls this before it ends.
+    pub fn spare_older_versions(&self) {
+        self.spares_older_versions.store(true, Relaxed);
+    }
+
     /// Bytes read from the source.
     pub fn read_bytes(&self) -> u64 {
         self.read.get()

@@ -1,7 +1,13 @@
 //! An incremental backup of a directory: scan the tree, reuse the data of unchanged files, read the other files, and
 //! append the catalog.
 
-use std::{io, os::fd::OwnedFd, path::Path, sync::Arc, time::Duration};
+use std::{
+    io,
+    os::fd::OwnedFd,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, future::join, stream};
 use gridvault_api::{Key, Root, Serial};
@@ -12,7 +18,9 @@ use crate::{
     Encoded, Error, Exclusions, OwnStore, Problem, Result, Severity, blocking,
     cursor::open_top,
     inventory::Inventory,
+    is_directory,
     mend::mend,
+    mount_points::expected_after,
     reuse::{Reused, reuse},
     scan::scan,
     source::{Source, Totals},
@@ -42,6 +50,16 @@ pub struct BackupOptions {
     /// Off by default, since it reads every file each night (journal 042). Set it where a file can change while its
     /// times do not (journal 239). Its gain and its cost were not measured.
     pub read_all: bool,
+    /// Only warn of files that kept changing while they were read, and of directories whose changes cannot be followed.
+    ///
+    /// Off by default, since such a file may be a mixture, and a moved one missing. Set it for a busy tree of which no
+    /// snapshot can be had (journal 1102 and 1104).
+    pub allow_changing: bool,
+    /// The tree is a snapshot for which its file system was frozen, so the stamps of the last such snapshot hold in it.
+    ///
+    /// Off by default, since nothing in a snapshot tells how it was made. Set it to read only what has changed in
+    /// snapshots of LVM, for one (journal 1103).
+    pub frozen_snapshot: bool,
     /// Only warn of extended attributes that cannot be read.
     ///
     /// Off by default, since an ACL is among them. Set it for a share that never gives them (journal 1100).
@@ -78,25 +96,34 @@ pub async fn back_up(client: &Client, key: &Key, path: &Path, options: BackupOpt
     if let Some(root) = &options.put.heal {
         return backup.heal(root).await;
     }
-    if !options.read_all {
-        let (scanned, previous) = join(backup.scan(), backup.previous()).await;
-        let outcome = match previous {
-            Ok(None) => return backup.store(scanned?, None, Reused::default()).await,
-            Ok(Some(previous)) => backup.store_after(scanned?, previous).await,
-            Err(error) => Err(error),
-        };
-        use gridvault_client::Error::{Broken, NotAStream};
-        match outcome {
-            // The previous backup may have been deleted meanwhile, or have lost blocks. Reading all files again heals
-            // those.
-            Err(Error::Malformed(_) | Error::Grid(Broken(_) | NotAStream)) => {}
-            Err(Error::Grid(error)) if error.is_expired() => {}
-            outcome => return outcome,
+    let (scanned, last_night) = join(backup.scan(), backup.last_night()).await;
+    let (outcome, mount_points) = match last_night {
+        Ok((None, mount_points)) => return backup.store(scanned?, None, &mount_points).await,
+        Ok((Some(previous), mount_points)) => {
+            (backup.store_after(scanned?, previous, &mount_points).await, mount_points)
         }
-        tracing::warn!("the backup before this one cannot be built on, so all files are read");
+        Err(error) => (Err(error), Vec::new()),
+    };
+    if !outcome.as_ref().is_err_and(is_of_a_useless_backup) {
+        return outcome;
     }
-    backup.store(backup.scan().await?, None, Reused::default()).await
+    // Reading all files again heals the blocks that it has lost.
+    tracing::warn!("the backup before this one cannot be built on, so all files are read");
+    backup.store(backup.scan().await?, None, &mount_points).await
 }
+
+/// Whether the error says that an earlier backup has been deleted, has lost blocks, or makes no sense.
+fn is_of_a_useless_backup(error: &Error) -> bool {
+    use gridvault_client::Error::{Broken, NotAStream};
+    match error {
+        Error::Malformed(_) | Error::Grid(Broken(_) | NotAStream) => true,
+        Error::Grid(error) => error.is_expired(),
+        _ => false,
+    }
+}
+
+/// The backup whose catalog is believed when it says that a file is unchanged.
+type Previous = (Root, Trust, Encoded);
 
 struct Backup<'a> {
     client: &'a Client,
@@ -117,7 +144,7 @@ impl Backup<'_> {
         if let Some(healed) = self.heal_by_catalog(root).await? {
             return Ok(healed);
         }
-        match self.store(self.scan().await?, None, Reused::default()).await {
+        match self.store(self.scan().await?, None, &[]).await {
             Err(error @ Error::Grid(gridvault_client::Error::Refused(_) | gridvault_client::Error::Broken(_))) => {
                 self.heal_by_catalog(root).await?.ok_or(error)
             }
@@ -141,15 +168,40 @@ impl Backup<'_> {
         Ok(Some(BackedUp { stored, files, read_files: 0, read_bytes: bytes, problems: Vec::new() }))
     }
 
-    /// The backup whose catalog is believed when it says that a file is unchanged. Another host's will not do, even
-    /// with the same token: clones have the same inodes, and may change a file in the same tick.
-    async fn previous(&self) -> Result<Option<(Root, Trust, Encoded)>> {
-        let is_own = |root: &Root| {
-            self.options.token.is_none_or(|token| token == root.token) && root.key.differs_only_in_date(self.key)
+    /// The backup to build on, and the mount points at which files are expected. Another host's backup is not built on,
+    /// even with the same token: clones have the same inodes, and may change a file in the same tick.
+    async fn last_night(&self) -> Result<(Option<Previous>, Vec<PathBuf>)> {
+        let BackupOptions { token, read_all, put, .. } = self.options;
+        let mut series = self.client.bases(self.key).await?;
+        series.retain(|root| self.follows(root));
+        let mut own = series.iter().filter(|root| !read_all && token.is_none_or(|token| token == root.token));
+        let previous = match own.find_map(|root| Some((root, Trust::of(root)?))) {
+            Some((root, trust)) => Some((root.clone(), trust, Encoded::fetch(self.client, root).await?)),
+            None => None,
         };
-        let mut own = self.client.bases(self.key).await?.into_iter().filter(is_own);
-        match own.find_map(|root| Some((Trust::of(&root)?, root))) {
-            Some((trust, root)) => Encoded::fetch(self.client, &root).await.map(|old| Some((root, trust, old))),
+        let newest = match series.into_iter().next() {
+            _ if !put.refuse_empty => None,
+            None => self.newest_by_listing().await?,
+            newest => newest,
+        };
+        let mount_points = match (newest, &previous) {
+            (None, _) => Vec::new(),
+            (Some(newest), Some((root, _, old))) if newest.address == root.address => expected_after(old)?,
+            (Some(newest), _) => expected_after(&Encoded::fetch(self.client, &newest).await?)?,
+        };
+        Ok((previous, mount_points))
+    }
+
+    fn follows(&self, root: &Root) -> bool {
+        is_directory(root) && root.key.differs_only_in_date(self.key)
+    }
+
+    /// The grid offers another key as a base only if its backup is large.
+    async fn newest_by_listing(&self) -> Result<Option<Root>> {
+        let Some(prefix) = self.key.before_date() else { return Ok(None) };
+        let listed = self.client.list_all(prefix, false).await?;
+        match listed.iter().filter(|root| self.follows(root)).max_by_key(|root| root.time_ms) {
+            Some(newest) => Ok(self.client.newest_own(&newest.key).await?.filter(is_directory)),
             None => Ok(None),
         }
     }
@@ -157,15 +209,15 @@ impl Backup<'_> {
     async fn store_after(
         &self,
         mut scanned: Inventory,
-        (previous, trust, old): (Root, Trust, Encoded),
+        (previous, trust, old): Previous,
+        mount_points: &[PathBuf],
     ) -> Result<BackedUp> {
-        let horizon = trust.horizon(&scanned);
-        let reused = reuse(self.client, &previous, &old, horizon, &mut scanned.catalog.entries).await?;
+        let reused = reuse(self.client, (&previous, &trust, &old), &mut scanned, self.options.put.replace).await?;
         drop(old);
-        let outcome = self.store(scanned, Some(trust), reused).await;
+        let outcome = self.store(scanned, Some((&previous, &trust, reused)), mount_points).await;
         // A lost leaf gets no receipt. The full read that follows packs other leaves than an incremental version has,
         // and so would not heal it.
-        if matches!(&outcome, Err(Error::Grid(error)) if error.is_expired()) {
+        if outcome.as_ref().is_err_and(is_of_a_useless_backup) {
             let version = previous.version;
             match mend(self.client, &previous, self.top.clone()).await {
                 Ok((Mended { is_broken: false, .. }, _)) => {}
@@ -178,8 +230,15 @@ impl Backup<'_> {
         outcome
     }
 
-    async fn store(&self, scanned: Inventory, previous: Option<Trust>, reused: Reused) -> Result<BackedUp> {
-        let metadata = Trust::new(&scanned, previous, &reused.unchanged).into_metadata().into();
+    async fn store(
+        &self,
+        scanned: Inventory,
+        base: Option<(&Root, &Trust, Reused)>,
+        mount_points: &[PathBuf],
+    ) -> Result<BackedUp> {
+        let (previous, reused) =
+            base.map_or_else(Default::default, |(root, trust, reused)| (Some((root, trust)), reused));
+        let metadata = Trust::new(&scanned, previous.map(|it| it.1), &reused.unchanged).into_metadata().into();
         let (sender, receiver) = mpsc::channel(2);
         let (top, options) = (self.top.clone(), self.options.clone());
         let source = Source { top, options, sender, totals: Totals::default(), sent_bytes: 0 };
@@ -193,7 +252,14 @@ impl Backup<'_> {
         });
         let options = PutOptions { kind: gridvault_api::Kind::Directory, metadata, ..self.options.put.clone() };
         let putting = self.client.put_pieces(self.key, pieces.flatten(), options);
-        match join(putting, blocking(move || source.run(scanned, reused))).await {
+        let mount_points = mount_points.to_vec();
+        let producing = async {
+            if let Some((previous, _)) = previous {
+                reused.send(self.client, previous, &source.sender).await?;
+            }
+            blocking(move || source.run(scanned, reused, &mount_points)).await
+        };
+        match join(putting, producing).await {
             (Err(gridvault_client::Error::Input(_)), Err(cause)) => Err(cause),
             (stored, totals) => {
                 let (stored, Totals { files, read_files, read_bytes, problems }) = (stored?, totals?);

@@ -21,6 +21,9 @@ pub(crate) const MAX_DEPTH: u16 = 2048;
 /// link. Otherwise any user could make a catalog as large as the product of a file's links and its holes.
 const AS_EARLIER_LINK: u16 = 1 << 12;
 
+const MOUNT_POINT: u16 = 1 << 13;
+const TORN: u16 = 1 << 14;
+
 /// For each file with hard links, the holes and attributes of the first link that has any.
 type EarlierLinks = HashMap<LinkIdentity, Shared>;
 type Shared = (Holes, Arc<[Attribute]>);
@@ -121,6 +124,9 @@ impl Encoded {
         let (mut encoded, mut end) = (Self { contents_bytes, ..Self::default() }, 0);
         let mut earlier = EarlierLinks::new();
         for entry in entries {
+            let marks = (u16::from(entry.is_mount_point) * MOUNT_POINT) | (u16::from(entry.is_torn) * TORN);
+            let marked = (marks != 0).then(|| Entry { mode: entry.mode | marks, ..entry.clone() });
+            let entry = marked.as_ref().unwrap_or(entry);
             match shareable(entry) {
                 Some((identity, own)) if earlier.get(&identity) == Some(&own) => {
                     let mut short =
@@ -149,16 +155,8 @@ impl Encoded {
 
     pub fn decode(&self) -> Result<Catalog> {
         let mut decoder = self.entries();
-        let mut catalog = Catalog::new(decoder.by_ref().collect::<Result<_>>()?);
-        let mut rest = decoder.places;
-        while !rest.is_empty() {
-            let (path, why): (&[u8], &str);
-            ((path, why), rest) =
-                postcard::take_from_bytes(rest).or(Err(Error::Malformed("a missing file cannot be decoded")))?;
-            // The reason is untrusted text, and must not be able to control a terminal.
-            catalog.missing.push(Problem::loss(OsStr::from_bytes(path).as_ref(), why.replace(char::is_control, " ")));
-        }
-        Ok(catalog)
+        let catalog = Catalog::new(decoder.by_ref().collect::<Result<_>>()?);
+        Ok(Catalog { missing: decoder.missing()?, ..catalog })
     }
 
     /// Decodes and validates the entries one by one. The caller must stop at the first error.
@@ -199,6 +197,19 @@ impl Iterator for Decoder<'_> {
 }
 
 impl Decoder<'_> {
+    /// What the backup could not read. Call this after the last entry.
+    pub fn missing(self) -> Result<Vec<Problem>> {
+        let (mut rest, mut missing) = (self.places, Vec::new());
+        while !rest.is_empty() {
+            let (path, why): (&[u8], &str);
+            ((path, why), rest) =
+                postcard::take_from_bytes(rest).or(Err(Error::Malformed("a missing file cannot be decoded")))?;
+            // The reason is untrusted text, and must not be able to control a terminal.
+            missing.push(Problem::loss(OsStr::from_bytes(path).as_ref(), why.replace(char::is_control, " ")));
+        }
+        Ok(missing)
+    }
+
     fn entry(&mut self) -> Result<Entry, &'static str> {
         let mut entry: Entry;
         (entry, self.entries) = postcard::take_from_bytes(self.entries).or(Err("an entry cannot be decoded"))?;
@@ -216,6 +227,8 @@ impl Decoder<'_> {
         } else if let Some((identity, own)) = shareable(&entry) {
             self.earlier.entry(identity).or_insert(own);
         }
+        (entry.is_mount_point, entry.is_torn) = (entry.mode & MOUNT_POINT != 0, entry.mode & TORN != 0);
+        entry.mode &= !(MOUNT_POINT | TORN);
         if entry.mode > 0o7777 || entry.modified.nanoseconds >= 1_000_000_000 {
             return Err("a mode or a time is impossible");
         }
@@ -311,6 +324,17 @@ mod tests {
             [0..4, 1..3, 2..3, 3..4]
         );
         assert!(catalog.find("b".as_ref()).is_err() && catalog.find("a/..".as_ref()).is_err());
+    }
+
+    #[test]
+    fn marks_are_stored_in_the_mode() {
+        let entries = [
+            Entry { is_mount_point: true, ..entry(1, "a", Kind::Directory) },
+            Entry { is_torn: true, mode: 0o7777, ..entry(2, "b", file(0, 1, &[])) },
+        ];
+        let encoded = under_the_top(&entries);
+        assert_eq!(encoded.entries[10..15], [1, 1, b'a', 0x80, 0x40]);
+        assert_eq!(encoded.decode().unwrap().entries()[1..], entries);
     }
 
     #[test]

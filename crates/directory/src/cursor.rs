@@ -11,7 +11,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use rustix::fs::{AtFlags, Mode, OFlags, Stat, openat, statat};
+use rustix::fs::{AtFlags, Mode, OFlags, Stat, StatxFlags, openat, statat, statx};
 
 /// Keeps the last directory open, since the next file is most likely in it too.
 pub(crate) struct Cursor<'a> {
@@ -41,6 +41,7 @@ impl<'a> Cursor<'a> {
 
     pub fn stat(&mut self, path: &Path) -> io::Result<Stat> {
         let above = self.enter(path.parent().unwrap_or(path))?;
+        refresh(above, path.file_name().unwrap_or_default());
         Ok(statat(above, path.file_name().unwrap_or_default(), AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH)?)
     }
 
@@ -49,6 +50,13 @@ impl<'a> Cursor<'a> {
         let above = self.enter(path.parent().unwrap_or(path))?;
         Ok(open(above, path.file_name().unwrap_or(".".as_ref()), OFlags::RDONLY | OFlags::DIRECTORY)?)
     }
+}
+
+/// Makes the next `stat` of `name`, or of `thing` itself if the name is empty, tell what the server has. NFS and FUSE
+/// would answer from their caches.
+pub(crate) fn refresh(thing: impl AsFd, name: &OsStr) {
+    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+    let _ = statx(thing, name, flags, StatxFlags::BASIC_STATS);
 }
 
 /// Opens the top directory. The user has named it, so it may be a symbolic link.

@@ -24,6 +24,12 @@ pub struct Entry {
     /// If the file has several hard links: a number made from its device and its ctime, and its inode.
     pub link: Option<Box<(u64, u64)>>,
     pub kind: Kind,
+    /// A directory at which files are mounted. This is stored in the mode.
+    #[serde(skip)]
+    pub is_mount_point: bool,
+    /// A file that kept changing while it was read, and may be a mixture of its states. This is stored in the mode.
+    #[serde(skip)]
+    pub is_torn: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

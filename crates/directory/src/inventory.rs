@@ -7,7 +7,7 @@
 
 use std::{
     cmp::Ordering,
-    collections::{BTreeSet, HashMap, HashSet},
+    collections::{HashMap, HashSet},
     ffi::OsStr,
     io,
     mem::take,
@@ -22,7 +22,7 @@ use rustix::fs::{AtFlags, Stat, StatxFlags, statat, statx};
 
 use crate::{
     Catalog, Entry, Problem, Stamp, Time, boundary::Glimpse, cursor::Cursor, metadata::describe_stamp,
-    stamps::is_settled_by,
+    stamps::is_settled_by, trust::Volumes,
 };
 
 pub(crate) struct Inventory {
@@ -31,8 +31,10 @@ pub(crate) struct Inventory {
     pub seen: Vec<Seen>,
     /// When the backup's first scan began.
     pub began: SystemTime,
-    /// The ids of the file systems whose stamps count.
-    pub volumes: BTreeSet<u64>,
+    /// Those whose stamps count.
+    pub volumes: Volumes,
+    /// The directories that hold something, of which all is left out.
+    pub emptied: HashSet<PathBuf>,
     pub problems: Vec<Problem>,
 }
 
@@ -52,6 +54,10 @@ pub(crate) struct Seen {
     pub is_untraceable: bool,
     /// A directory of another file system, which is stored empty and never touched.
     pub is_beyond: bool,
+    /// A directory whose mount or device is not that of the one above it.
+    pub is_mount_point: bool,
+    /// Which of the [`Volumes`] a file lies on. `None` if its stamp holds on any.
+    pub volume_group: Option<u8>,
 }
 
 /// What stays the same when a file is renamed. It has a file's time of modification, since inodes are reused.
@@ -232,6 +238,7 @@ impl Inventory {
         }
         let (entries, seen) = merged.into_iter().unzip();
         self.problems.append(&mut later.problems);
+        self.emptied.extend(later.emptied);
         Self { catalog: Catalog::new(entries), seen, ..self }
     }
 

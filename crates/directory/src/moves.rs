@@ -13,6 +13,9 @@
 //!
 //! That moment may not come, or the watches may be too few. Root then hears of all moves from fanotify. Anybody else
 //! cannot be certain.
+//!
+//! Neither tells of what another machine or a FUSE server does. A directory there counts as unwatched: it must keep its
+//! ctime through the scan.
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
@@ -27,7 +30,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use gridvault_os::Renames;
+use gridvault_os::{FileSystem, Renames, is_from_a_lower_layer};
 use parking_lot::Mutex;
 use rustix::fs::{
     OFlags, RawDir, Stat, fstat,
@@ -75,6 +78,8 @@ pub(crate) struct Moved {
     pub things: HashMap<Inode, PathBuf>,
     /// Nothing else can have hidden from the scan.
     pub is_all: bool,
+    /// The directories that have changed while nothing watched them.
+    pub restless: Vec<PathBuf>,
 }
 
 #[derive(Default)]
@@ -126,7 +131,7 @@ impl Moves {
         let is_old = self.age.is_old(directory, "".as_ref(), &describe(stat));
         let log = &mut *self.log.lock();
         if log.file_systems.len() < MAX_FILE_SYSTEMS {
-            let watch = || Renames::watch(directory).ok().filter(|_| has_proc());
+            let watch = || Renames::watch(directory).ok().filter(|_| has_proc() && reports_all(directory));
             log.file_systems.entry(inode_of(stat).0).or_insert_with(watch);
         }
         self.add_watch(log, directory, stat, Watched { path: path.into(), inode: inode_of(stat), is_old });
@@ -139,7 +144,7 @@ impl Moves {
             if is_from_a_clock(stamp) { stamp.changed >= began } else { stamp.changed.seconds >= began.seconds };
         let limit = if is_busy || !watched.is_old { self.max_watches } else { self.max_watches / 2 };
         let events = WatchFlags::MOVED_TO | WatchFlags::CREATE | WatchFlags::DELETE;
-        let inotify = self.inotify.as_ref().filter(|_| log.directories.len() < limit);
+        let inotify = self.inotify.as_ref().filter(|_| log.directories.len() < limit && reports_all(directory));
         let watch = inotify.and_then(|it| inotify::add_watch(it, in_proc(directory), events).ok());
         match watch {
             Some(watch) => drop(log.directories.insert(watch, watched)),
@@ -169,14 +174,16 @@ impl Moves {
             |path: &Path, stamp| cursor.stat(path).is_ok_and(|stat| Some(describe_stamp(&stat)) == stamp);
         // fanotify tells of the whole file system, and what it cannot place must be taken to be in the tree.
         if has_caught_up && search.log.unwatched.iter().all(|(path, _, stamp)| is_unchanged(path, *stamp)) {
-            return Ok(Moved { things: search.things, is_all: true });
+            return Ok(Moved { things: search.things, is_all: true, restless: Vec::new() });
         }
 
         let heard = search.ask_fanotify(top);
         let Log { unwatched, file_systems, .. } = &*search.log;
-        let is_all = (has_caught_up || heard.len() == file_systems.len() && heard.len() < MAX_FILE_SYSTEMS)
-            && unwatched.iter().all(|(path, device, stamp)| heard.contains(device) || is_unchanged(path, *stamp));
-        Ok(Moved { things: search.things, is_all })
+        let unheard =
+            unwatched.iter().filter(|(path, device, stamp)| !heard.contains(device) && !is_unchanged(path, *stamp));
+        let restless = Vec::from_iter(unheard.map(|(path, ..)| path.clone()));
+        let has_heard_all = heard.len() == file_systems.len() && heard.len() < MAX_FILE_SYSTEMS;
+        Ok(Moved { things: search.things, is_all: (has_caught_up || has_heard_all) && restless.is_empty(), restless })
     }
 
     /// The [untraceable](is_untraceable) files that [`Self::moved`] has come across.
@@ -204,6 +211,12 @@ impl Moves {
             }
         }
     }
+}
+
+/// Whether the kernel tells of every move in a directory. An overlay must also tell a moved file of a lower layer from a
+/// new one.
+fn reports_all(directory: &OwnedFd) -> bool {
+    FileSystem::of(directory).is_local() && is_from_a_lower_layer(directory, "".as_ref()).is_some()
 }
 
 /// Waits until every change that could be seen in a directory has been reported. The kernel keeps the directory locked

@@ -1,10 +1,11 @@
 //! Reads files on several threads, and yields their data in the catalog's order.
 
 use std::{
+    collections::HashMap,
     ffi::OsStr,
     io::{self, ErrorKind},
     ops::Range,
-    os::fd::{BorrowedFd, OwnedFd},
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
     path::Path,
     sync::mpsc::{SyncSender, sync_channel},
     thread,
@@ -13,19 +14,21 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_client::Piece;
-use gridvault_os::{UncachedFile, holes};
+use gridvault_os::{FileSystem, UncachedFile, holes};
 use rustix::{
-    fs::{OFlags, fstat},
+    fs::{Advice, OFlags, Stat, fadvise, fstat},
     io::Errno,
 };
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
-    BackupOptions, Entry, File, Problem, THREADS,
-    cursor::{Cursor, open},
+    BackupOptions, Entry, File, Kind, Problem, THREADS,
+    cursor::{Cursor, open, refresh},
     inventory::{Seen, State, mount_of},
     links::Links,
-    metadata::{Handle, describe},
-    stamps::Stamps,
+    metadata::{Handle, describe, describe_stamp},
+    second_reading,
+    stamps::{Stamps, may_change_unseen, wait_for_writes},
 };
 
 /// Files below this size are packed together into shared leaves. A larger file gets its own leaves, so that it is
@@ -36,6 +39,8 @@ const BATCH_BYTES: u64 = 2 << 20;
 const MAX_FILES_IN_BATCH: usize = 1024;
 /// How much is read beyond a file's size, if that understates it. Some such files have no end.
 const MAX_UNSTATED_BYTES: u64 = 16 << 20;
+/// How many times a reading goes on to a file's new end.
+const MAX_EXTENSIONS: usize = 16;
 /// By default, Linux breaks a lease 45 s after it has asked the holder to give it up.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -69,8 +74,15 @@ pub(crate) fn read_all(
         let mut readers = Vec::new();
         for share in shares.into_iter().filter(|share| !share.is_empty()) {
             let (sender, receiver) = sync_channel(0);
-            let mut reader =
-                Reader { cursor: Cursor::new(top), options, stamps, links, sender, output: Output::default() };
+            let mut reader = Reader {
+                cursor: Cursor::new(top),
+                options,
+                stamps,
+                links,
+                sender,
+                kinds: HashMap::new(),
+                output: Output::default(),
+            };
             thread::Builder::new()
                 .spawn_scoped(scope, move || share.into_iter().try_for_each(|batch| reader.read_batch(batch)))?;
             readers.push(receiver);
@@ -119,6 +131,18 @@ pub(crate) fn open_to_read(directory: BorrowedFd, name: &OsStr) -> io::Result<Ow
     }
 }
 
+fn fresh_stat(file: impl AsFd, kind: FileSystem) -> io::Result<Stat> {
+    if !kind.is_local() {
+        refresh(&file, "".as_ref());
+    }
+    Ok(fstat(file)?)
+}
+
+fn is_same(before: &Stat, after: &Stat) -> bool {
+    let marks = |stat: &Stat| (stat.st_size, stat.st_mtime, stat.st_mtime_nsec, describe_stamp(stat));
+    marks(before) == marks(after)
+}
+
 impl Unread<'_> {
     fn bytes(&self) -> u64 {
         self.entry.file().map_or(0, |file| file.bytes)
@@ -144,6 +168,8 @@ struct Reader<'a, 'b> {
     stamps: Option<&'a Stamps>,
     links: &'a Links,
     sender: SyncSender<Message<'a, 'b>>,
+    /// By device. Asking costs a request on a network file system.
+    kinds: HashMap<u64, FileSystem>,
     output: Output,
 }
 
@@ -156,6 +182,8 @@ struct Output {
     buffer: Vec<u8>,
     filled: usize,
     cuts: Vec<usize>,
+    /// Hashes the data of the current reading of a file.
+    hasher: Xxh3Default,
     problems: Vec<Problem>,
 }
 
@@ -164,17 +192,12 @@ impl<'a, 'b> Reader<'a, 'b> {
     fn read_batch(&mut self, files: &'a mut [Unread<'b>]) -> io::Result<()> {
         self.output = Output { expected_bytes: files.iter().map(Unread::bytes).sum(), ..Output::default() };
         for file in files.iter_mut() {
-            let outcome = self.read_file(file);
-            let (path, problems) = (|| file.directory.join(file.entry.os_name()), &mut self.output.problems);
-            file.seen.state = match outcome {
-                Ok(_) if file.link_to.is_some() => State::Unread,
-                Ok(is_steady) => {
-                    problems.extend((!is_steady).then(|| Problem::warning(&path(), "it changed while it was read")));
-                    State::Kept
-                }
+            file.seen.state = match self.read_file(file) {
+                Ok(()) if file.link_to.is_some() => State::Unread,
+                Ok(()) => State::Kept,
                 Err(error) if error.kind() == ErrorKind::NotFound => State::Gone,
                 Err(error) => {
-                    problems.push(Problem::loss(&path(), error));
+                    self.output.problems.push(Problem::loss(&file.directory.join(file.entry.os_name()), error));
                     State::Failed
                 }
             };
@@ -183,10 +206,13 @@ impl<'a, 'b> Reader<'a, 'b> {
         self.send(Some(Done { files, bytes: self.output.bytes, problems }))
     }
 
-    /// Reads one file. Returns false if it changed while it was read.
-    fn read_file(&mut self, Unread { index, link_to, entry, directory, seen }: &mut Unread) -> io::Result<bool> {
+    fn read_file(&mut self, Unread { index, link_to, entry, directory, seen }: &mut Unread) -> io::Result<()> {
         let source = open_to_read(self.cursor.enter(directory)?, entry.os_name())?;
-        let stat = fstat(&source)?;
+        let mut stat = fstat(&source)?;
+        let kind = *self.kinds.entry(stat.st_dev).or_insert_with(|| FileSystem::of(&source));
+        if !kind.is_local() {
+            stat = fresh_stat(&source, kind)?;
+        }
         let (attributes, failure) = Handle::Open(&source).attributes();
         let mut fresh = Entry { depth: entry.depth, attributes, ..describe(&stat) };
         let identity = Seen::new(&fresh, &stat, seen.mount).identity;
@@ -198,45 +224,97 @@ impl<'a, 'b> Reader<'a, 'b> {
         seen.identity = identity;
         *link_to = self.links.claim(&source, identity.device_and_inode(), *index, [entry, &fresh])?;
         if link_to.is_some() {
-            return Ok(true);
+            return Ok(());
         }
-        let file = fresh.file_mut().ok_or_else(|| io::Error::other("it is no longer a regular file"))?;
-        let (before, scanned) = (file.clone(), entry.file().and_then(|file| file.stamp));
-        // Keep no stamp if the file has changed since the scan: it may have pages that were dirtied after the sync.
-        let is_sound = |stamp| self.stamps.is_some_and(|stamps| stamps.vouches(stamp, &source, stat.st_dev));
-        let changed = file.stamp.filter(|_| !is_another).map(|stamp| stamp.changed);
-        file.stamp = scanned.filter(|&stamp| Some(stamp.changed) == changed && is_sound(stamp));
+        fresh.file().ok_or_else(|| io::Error::other("it is no longer a regular file"))?;
+        // A file that has changed since the scan may have pages that were dirtied after the sync.
+        let (scanned, now) = (entry.file().and_then(|file| file.stamp), describe_stamp(&stat));
+        let telling = scanned.zip(self.stamps).filter(|&(stamp, stamps)| {
+            !is_another && stamp.changed == now.changed && stamps.shows_new_writes(stamp, &source, stat.st_dev, kind)
+        });
+        let may_hide = telling.is_none() && may_change_unseen(now, &source, kind);
+        let stamp = telling.filter(|&(stamp, stamps)| !stamps.may_have_late_writes(stamp, &source, kind));
         let source = UncachedFile::new(source.into(), &stat);
-        if (stat.st_blocks as u64) * 512 < file.bytes {
-            file.holes = holes(source.file(), 0..file.bytes).unwrap_or_default().into();
+
+        let after = self.read_once(&source, kind, &stat, stamp.is_some(), &mut fresh)?;
+        let is_steady = !may_hide && is_same(&stat, &after);
+        if !is_steady && !self.reads_the_same(&source, kind, &fresh)? {
+            // If it has come to rest, it is read anew. What has been sent of it is then dead.
+            let at_rest = Some(fresh_stat(source.file(), kind)?).filter(|now| is_same(&after, now));
+            if let Some(stat) = at_rest {
+                self.read_once(&source, kind, &stat, false, &mut fresh)?;
+            }
+            fresh.is_torn = at_rest.is_none() || !self.reads_the_same(&source, kind, &fresh)?;
         }
-        self.read_data(&source, file)?;
-        if file.stamp.is_none() && file.bytes == before.bytes {
-            self.read_unstated(&source, file)?;
-        }
-        let is_steady = describe(&fstat(source.file())?).file() == Some(&before);
-        file.stamp = file.stamp.filter(|_| is_steady && failure.is_none());
-        self.output
-            .problems
-            .extend(failure.map(|why| self.options.missing_attributes(&directory.join(entry.os_name()), why)));
+        let stamp = stamp.filter(|_| is_steady && failure.is_none()).map(|(stamp, _)| stamp);
+        fresh.file_mut().into_iter().for_each(|file| file.stamp = stamp);
+        let failure = failure.map(|why| self.options.missing_attributes(&directory.join(entry.os_name()), why));
+        self.output.problems.extend(failure);
         **entry = Entry { name: std::mem::take(&mut entry.name), ..fresh };
-        Ok(is_steady)
+        Ok(())
     }
 
-    fn read_data(&mut self, source: &UncachedFile, file: &mut File) -> io::Result<()> {
-        file.place = self.output.bytes;
-        let is_alone = file.data_bytes() >= SMALL_FILE_BYTES;
-        self.output.cuts.extend(is_alone.then_some(self.output.filled));
-        for extent in file.clone().extents() {
-            let end = self.read_extent(source, extent.clone())?;
+    /// Reads a file, which was as in `stat`, to its end. Gives `entry` its data and time, and returns its last `stat`.
+    fn read_once(
+        &mut self,
+        source: &UncachedFile,
+        kind: FileSystem,
+        stat: &Stat,
+        has_true_size: bool,
+        entry: &mut Entry,
+    ) -> io::Result<Stat> {
+        let (mut file, mut stat) = (File { place: self.output.bytes, ..File::default() }, *stat);
+        self.output.hasher.reset();
+        let mut last_growth = u64::MAX;
+        for extension in 0..=MAX_EXTENSIONS {
+            let size = stat.st_size as u64;
+            let is_sparse = (stat.st_blocks as u64) * 512 < size;
+            let new_holes =
+                is_sparse.then(|| holes(source.file(), file.bytes..size).ok()).flatten().unwrap_or_default();
+            let start = std::mem::replace(&mut file.bytes, size);
+            file.holes = [&file.holes[..], &new_holes].concat().into();
+            self.output
+                .cuts
+                .extend((extension == 0 && file.data_bytes() >= SMALL_FILE_BYTES).then_some(self.output.filled));
+            self.read_data(source, &mut file, start)?;
+            entry.modified = describe(&stat).modified;
+            let is_whole = file.bytes == size;
+            if !has_true_size && is_whole && extension == 0 {
+                self.read_unstated(source, &mut file)?;
+            }
+            stat = fresh_stat(source.file(), kind)?;
+            // A file that grows faster than it is read is not followed.
+            let growth = (stat.st_size as u64).saturating_sub(file.bytes);
+            if !is_whole || growth == 0 || growth >= std::mem::replace(&mut last_growth, growth) {
+                break;
+            }
+        }
+        self.output.cuts.extend((file.data_bytes() >= SMALL_FILE_BYTES).then_some(self.output.filled));
+        entry.kind = Kind::File(file);
+        Ok(stat)
+    }
+
+    /// Reads the file from `start` on, and shortens it if it has shrunk.
+    fn read_data(&mut self, source: &UncachedFile, file: &mut File, start: u64) -> io::Result<()> {
+        for extent in file.clone().extents().filter(|extent| extent.end > start) {
+            let end = self.read_extent(source, extent.start.max(start)..extent.end)?;
             if end < extent.end {
                 file.bytes = end;
                 file.holes = Vec::from_iter(file.holes.iter().filter(|hole| hole.end <= end).cloned()).into();
                 break;
             }
         }
-        self.output.cuts.extend(is_alone.then_some(self.output.filled));
         Ok(())
+    }
+
+    /// Whether a second reading agrees with the one that has just ended.
+    fn reads_the_same(&self, source: &UncachedFile, kind: FileSystem, entry: &Entry) -> io::Result<bool> {
+        wait_for_writes(source.file());
+        if !kind.is_local() {
+            // The second reading must come from the server too.
+            let _ = fadvise(source.file(), 0, None, Advice::DontNeed);
+        }
+        entry.file().map_or(Ok(true), |file| second_reading::agrees(source, file, self.output.hasher.digest128()))
     }
 
     /// Reads what a file has beyond its stated size, as those in /proc and some under FUSE do.
@@ -269,6 +347,7 @@ impl<'a, 'b> Reader<'a, 'b> {
             match source.read_at(&mut room[..most], start) {
                 Ok(0) => break,
                 Ok(bytes) => {
+                    self.output.hasher.update(&room[..bytes]);
                     self.output.filled += bytes;
                     self.output.bytes += bytes as u64;
                     start += bytes as u64;

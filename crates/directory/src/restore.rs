@@ -78,6 +78,9 @@ pub async fn restore(
         destination.keep_private(&target, chosen.start)?;
         destination.restore(&client, &root, chosen.clone())?;
         let mut problems = destination.problems.into_inner();
+        let torn = chosen.clone().filter(|&index| destination.catalog.entries()[index].is_torn);
+        let why = "it kept changing while it was backed up, so it may be a mixture";
+        problems.extend(torn.map(|index| Problem::warning(&destination.catalog.path(index), why)));
         problems.sort_by(|a, b| a.path.cmp(&b.path));
         Ok(Restored { files: chosen.filter(|&index| index > 0).count(), problems, missing })
     })

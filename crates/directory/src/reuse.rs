@@ -1,41 +1,75 @@
 //! Reuses the data of unchanged files from the previous backup, without reading it from disk or from the grid.
 //!
-//! Small files share leaves. A leaf is reused whole if any of its files is unchanged, so it may carry dead bytes.
+//! Small files share leaves. A leaf is reused whole if any of its files is unchanged, so it may carry dead bytes. A
+//! version that replaces the others must hold nothing of a deleted file. It gets a copy of only the live bytes instead.
 
 use std::ops::Range;
 
+use bytes::Bytes;
+use futures::future::try_join_all;
 use gridvault_api::Root;
-use gridvault_client::{Child, Client, Part};
+use gridvault_client::{Client, Part, Piece};
+use tokio::sync::mpsc;
 
-use crate::{Encoded, Entry, File, Result, Time, read::SMALL_FILE_BYTES};
+use crate::{Encoded, Entry, File, Result, inventory::Inventory, read::SMALL_FILE_BYTES, trust::Trust};
 
 /// Once there is more than one dead byte for this many live bytes, the files in wasteful leaves are read and packed
 /// again.
 const DEAD_ONE_IN: u64 = 5;
 /// Fewer dead bytes than this are never worth repacking.
 const MIN_DEAD_BYTES: u64 = 4 << 20;
+const PARTS_AT_ONCE: usize = 64;
 
 /// The reused data, with which the new stream begins.
 #[derive(Default)]
 pub(crate) struct Reused {
-    pub subtrees: Vec<Child>,
-    /// The sorted indexes of the files whose data lies in `subtrees`.
+    /// Each part of the previous version, and the ranges of it that are taken over.
+    parts: Vec<(Part, Vec<Range<u64>>)>,
+    pub bytes: u64,
+    /// The sorted indexes of the files whose data lies in `parts`.
     pub indexes: Vec<usize>,
     /// The sorted indexes of all files that have the same stamp as before, whether or not that is believed, and of those
     /// that kept no stamp and have the same size and time.
     pub unchanged: Vec<usize>,
 }
 
-/// Completes the entries of the files that have not changed since `previous`, nor since `horizon`.
+impl Reused {
+    /// Stops if the receiver has gone, whose owner then knows why.
+    pub async fn send(
+        &self,
+        client: &Client,
+        previous: &Root,
+        sender: &mpsc::Sender<Option<Vec<Piece>>>,
+    ) -> Result<()> {
+        let pieces = async |(part, taken): &(Part, Vec<Range<u64>>)| -> Result<_> {
+            if taken.first() == Some(&part.range()) {
+                return Ok(vec![Piece::Stored(part.child)]);
+            }
+            let leaf = Bytes::from(client.get_in_memory(previous, part.range()).await?);
+            let within = |range: &Range<u64>| (range.start - part.offset) as usize..(range.end - part.offset) as usize;
+            Ok(taken.iter().map(|range| Piece::Data(leaf.slice(within(range)))).collect())
+        };
+        for parts in self.parts.chunks(PARTS_AT_ONCE) {
+            let pieces = try_join_all(parts.iter().map(&pieces)).await?;
+            if sender.send(Some(pieces.into_iter().flatten().collect())).await.is_err() {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Completes the entries of the files that have not changed since `previous`.
 pub(crate) async fn reuse(
     client: &Client,
-    previous: &Root,
-    old: &Encoded,
-    horizon: Time,
-    entries: &mut [Entry],
+    (previous, trust, old): (&Root, &Trust, &Encoded),
+    scanned: &mut Inventory,
+    drops_dead_bytes: bool,
 ) -> Result<Reused> {
-    let (mut indexes, unchanged) = unchanged(old, entries)?;
-    indexes.retain(|&index| entries[index].file().and_then(|file| file.stamp).is_some_and(|it| it.changed < horizon));
+    let (mut indexes, unchanged) = unchanged(old, &mut scanned.catalog.entries)?;
+    let is_believed = trust.believer();
+    indexes.retain(|&index| is_believed(scanned, index));
+    let entries = &mut scanned.catalog.entries;
     let mut live = merged(entries, &indexes);
     let mut parts = client.subtrees_for_ranges(previous, &live).await?;
 
@@ -43,28 +77,32 @@ pub(crate) async fn reuse(
     let dead_bytes = parts.iter().map(|part| length(&part.range())).sum::<u64>() - live_bytes;
     if dead_bytes > MIN_DEAD_BYTES.max(live_bytes / DEAD_ONE_IN) {
         let is_wasteful = |leaf: &Range<u64>| {
-            let alive: u64 = overlaps(&live, leaf).sum();
+            let alive: u64 = overlaps(&live, leaf).map(|it| length(&it)).sum();
             length(leaf) - alive > alive / (2 * DEAD_ONE_IN)
         };
         let wasteful: Vec<_> = parts.iter().map(Part::range).filter(is_wasteful).collect();
         let stays =
-            |data: Range<u64>| length(&data) >= SMALL_FILE_BYTES || overlaps(&wasteful, &data).sum::<u64>() == 0;
+            |data: Range<u64>| length(&data) >= SMALL_FILE_BYTES || overlaps(&wasteful, &data).all(|it| it.is_empty());
         indexes.retain(|&index| entries[index].file().map(File::range).is_some_and(stays));
         live = merged(entries, &indexes);
         parts = client.subtrees_for_ranges(previous, &live).await?;
     }
 
-    let ends = parts.iter().scan(0, |end, part| {
-        *end += part.child.subtree.bytes;
-        Some(*end)
-    });
-    let dropped_before: Vec<_> = parts.iter().zip(ends).map(|(part, end)| part.range().end - end).collect();
+    let taken =
+        |part: &Part| if drops_dead_bytes { overlaps(&live, &part.range()).collect() } else { vec![part.range()] };
+    let parts = Vec::from_iter(parts.into_iter().map(|part| (part, taken(&part))));
+    // For each range that is taken, its old end and how much is dropped before it.
+    let (mut shifts, mut bytes) = (Vec::new(), 0);
+    for range in parts.iter().flat_map(|(_, taken)| taken) {
+        bytes += length(range);
+        shifts.push((range.end, range.end - bytes));
+    }
     for &index in &indexes {
         if let Some(file) = entries[index].file_mut().filter(|file| file.data_bytes() > 0) {
-            file.place -= dropped_before[parts.partition_point(|part| part.range().end <= file.place)];
+            file.place -= shifts[shifts.partition_point(|&(end, _)| end <= file.place)].1;
         }
     }
-    Ok(Reused { subtrees: parts.into_iter().map(|part| part.child).collect(), indexes, unchanged })
+    Ok(Reused { parts, bytes, indexes, unchanged })
 }
 
 /// Returns the indexes of the files whose stamps are the same, and [`Reused::unchanged`]. Walks both catalogs together,
@@ -113,12 +151,12 @@ fn merged(entries: &[Entry], indexes: &[usize]) -> Vec<Range<u64>> {
     ranges
 }
 
-/// The length of the overlap of `range` with each range of `sorted` that it meets.
-fn overlaps(sorted: &[Range<u64>], range: &Range<u64>) -> impl Iterator<Item = u64> {
+/// The overlap of `range` with each range of `sorted` that it meets.
+fn overlaps(sorted: &[Range<u64>], range: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
     let after = sorted[sorted.partition_point(|other| other.end <= range.start)..].iter();
     after
         .take_while(|other| other.start < range.end)
-        .map(|other| other.end.min(range.end) - other.start.max(range.start))
+        .map(|other| other.start.max(range.start)..other.end.min(range.end))
 }
 
 fn length(range: &Range<u64>) -> u64 {

@@ -1,7 +1,7 @@
 //! Scans a directory tree breadth first, on several threads. No regular file is opened, except in a snapshot of btrfs.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     ffi::OsStr,
     io::{self, ErrorKind},
     os::{fd::OwnedFd, unix::ffi::OsStrExt},
@@ -9,7 +9,7 @@ use std::{
     time::SystemTime,
 };
 
-use gridvault_os::{FileSystem, is_btrfs_snapshot, is_btrfs_stub};
+use gridvault_os::{FileSystem, Mounts, is_btrfs_snapshot, is_btrfs_stub};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::fs::{self, AtFlags, Dir, OFlags};
@@ -18,11 +18,12 @@ use crate::{
     BackupOptions, Catalog, Entry, Kind, Problem, Time,
     boundary::{Boundary, Glimpse},
     catalog::MAX_DEPTH,
-    cursor::{Cursor, open},
+    cursor::{Cursor, open, refresh},
     inventory::{Inventory, Seen, State, is_untraceable, mount_of},
     metadata::{Handle, describe, describe_stamp, has_proc},
     moves::Moves,
     stamps::{is_from_a_clock, with_extents},
+    trust::{FROZEN, Volumes},
 };
 
 /// A directory with more names than this is shared among threads.
@@ -40,7 +41,8 @@ pub(crate) fn scan(top: &OwnedFd, options: &BackupOptions, moves: Option<&Moves>
     let entry = Entry { attributes, ..describe(&stat) };
     let seen = Seen::new(&entry, &stat, mount_of(&directory, "".as_ref())?);
     let boundary = options.one_file_system.then(|| Boundary::of(top)).transpose()?;
-    let scan = Scan { options, moves, boundary, volumes: Mutex::default(), problems };
+    let (mounts, (file_systems, volumes, emptied)) = (Mounts::read(), Default::default());
+    let scan = Scan { options, moves, boundary, mounts, file_systems, volumes, emptied, problems };
 
     // For each depth, a listing of each directory of the depth above. That of a directory which has gone is `None`.
     let mut levels = Vec::new();
@@ -64,8 +66,9 @@ pub(crate) fn scan(top: &OwnedFd, options: &BackupOptions, moves: Option<&Moves>
         unlisted = deeper;
     }
     let (entries, seen) = depth_first(Found { entry, seen, covered_mount: None }, levels);
-    let volumes = scan.volumes.into_inner().into_values().flatten().collect();
-    Ok(Inventory { catalog: Catalog::new(entries), seen, began, volumes, problems: scan.problems.into_inner() })
+    let (volumes, emptied, problems) =
+        (scan.volumes.into_inner(), scan.emptied.into_inner(), scan.problems.into_inner());
+    Ok(Inventory { catalog: Catalog::new(entries), seen, began, volumes, emptied, problems })
 }
 
 fn depth_first(first: Found, levels: Vec<Vec<Option<Vec<Found>>>>) -> (Vec<Entry>, Vec<Seen>) {
@@ -93,9 +96,23 @@ struct Scan<'a> {
     options: &'a BackupOptions,
     moves: Option<&'a Moves>,
     boundary: Option<Boundary>,
-    /// For each device, the id of its file system, if that keeps true times.
-    volumes: Mutex<HashMap<u64, Option<u64>>>,
+    mounts: Mounts,
+    /// By device and mount.
+    file_systems: Mutex<HashMap<(u64, u64), Ground>>,
+    volumes: Mutex<Volumes>,
+    emptied: Mutex<HashSet<PathBuf>>,
     problems: Mutex<Vec<Problem>>,
+}
+
+/// What a directory lies on.
+#[derive(Clone, Copy)]
+struct Ground {
+    device: u64,
+    mount: u64,
+    kind: FileSystem,
+    /// Its files' extents are part of their stamps.
+    is_btrfs_snapshot: bool,
+    volume_group: Option<u8>,
 }
 
 struct Found {
@@ -130,37 +147,35 @@ impl Scan<'_> {
         if Some(mount) == *covered_mount {
             return Err(ErrorKind::NotFound.into());
         }
-        let volume = || {
-            FileSystem::of(&directory)
-                .keeps_true_times()
-                .then(|| fs::fstatvfs(&directory).map_or(0, |about| about.f_fsid))
-        };
+        refresh(&directory, "".as_ref());
         let stat = fs::fstat(&directory)?;
         self.moves.inspect(|moves| moves.watch(&directory, &stat, path));
-        let has_true_times = self.volumes.lock().entry(stat.st_dev).or_insert_with(volume).is_some();
+        let ground = self.ground(&directory, path, stat.st_dev, mount);
         let names = names_in(&directory)?;
         if depth > MAX_DEPTH && !names.is_empty() {
             return Err(io::Error::other(format!("it lies more than {MAX_DEPTH} directories deep")));
         }
         if self.options.own_store.as_ref().is_some_and(|store| store.is_at(path, &names)) {
             self.leave_empty(path, "it is the grid that this backup goes to");
+            self.emptied.lock().insert(path.clone());
             return Ok(Vec::new());
         }
         if is_btrfs_stub(&directory, describe_stamp(&stat).inode) {
             self.leave_empty(path, "it is a nested subvolume, which a snapshot does not include");
         }
-        let look = |name: &[u8]| self.look_at(&directory, mount, path, OsStr::from_bytes(name));
+        let look = |name: &[u8]| self.look_at(&directory, ground, path, OsStr::from_bytes(name));
         let mut outcomes: Vec<_> = names.par_iter().with_min_len(NAMES_IN_JOB).map(|name| look(name)).collect();
         look_again(&directory, &names, &mut outcomes, look)?;
+        let has_names = !names.is_empty();
         let found = names.into_iter().zip(outcomes).filter_map(|(name, outcome)| match outcome {
             Ok(found) => found.map(|found| Found { entry: Entry { depth, name, ..found.entry }, ..found }),
             failure => self.unless_gone(&path.join(OsStr::from_bytes(&name)), failure)?,
         });
         let mut found: Vec<_> = found.collect();
-        for file in found.iter_mut().filter_map(|found| found.entry.file_mut()) {
-            file.stamp = file.stamp.filter(|&stamp| has_true_times && is_from_a_clock(stamp));
+        if has_names && found.is_empty() {
+            self.emptied.lock().insert(path.clone());
         }
-        if self.moves.is_none() && is_btrfs_snapshot(&directory) {
+        if self.moves.is_none() && ground.is_btrfs_snapshot {
             found.par_iter_mut().with_min_len(NAMES_IN_JOB).for_each(|Found { entry, .. }| {
                 let stamp = entry.file().and_then(|file| with_extents(file.stamp?, &directory, entry.os_name()));
                 entry.file_mut().into_iter().for_each(|file| file.stamp = stamp);
@@ -169,7 +184,18 @@ impl Scan<'_> {
         Ok(found)
     }
 
-    fn look_at(&self, directory: &OwnedFd, mount: u64, path: &Path, name: &OsStr) -> io::Result<Option<Found>> {
+    /// The scan goes breadth first, so the first directory that it lists on a file system is the topmost.
+    fn ground(&self, directory: &OwnedFd, path: &Path, device: u64, mount: u64) -> Ground {
+        *self.file_systems.lock().entry((device, mount)).or_insert_with(|| {
+            let (kind, is_btrfs_snapshot) = (FileSystem::of(directory), is_btrfs_snapshot(directory));
+            let volume = || if self.options.frozen_snapshot { FROZEN } else { self.mounts.volume_of(directory) };
+            let needs_proof = self.moves.is_none() && kind.keeps_true_times() && !is_btrfs_snapshot;
+            let volume_group = needs_proof.then(|| self.volumes.lock().add(path, volume()));
+            Ground { device, mount, kind, is_btrfs_snapshot, volume_group }
+        })
+    }
+
+    fn look_at(&self, directory: &OwnedFd, ground: Ground, path: &Path, name: &OsStr) -> io::Result<Option<Found>> {
         // What is left out may be a mount that hangs, so it is not asked anything.
         let excludes = |is_directory| self.options.exclusions.excludes(path, name.as_ref(), is_directory);
         if excludes(true) && (excludes(false) || Glimpse::of(directory, name).is_ok_and(|it| it.is_some())) {
@@ -179,14 +205,23 @@ impl Scan<'_> {
             self.leave_empty(&path.join(name), "it is another file system, or a snapshot");
             return Ok(Some(Found::beyond(&glimpse)));
         }
+        if ground.kind == FileSystem::Network {
+            refresh(directory, name);
+        }
         let stat = fs::statat(directory, name, AtFlags::SYMLINK_NOFOLLOW);
         let entry = stat.as_ref().map(describe).map_err(|&error| error);
         if excludes(entry.as_ref().is_ok_and(Entry::is_directory)) {
             return Ok(None);
         }
         let (mut entry, stat) = (entry?, stat?);
-        // A regular file's attributes are read later, with its data.
-        if entry.file().is_none() {
+        let Ground { device, mount, kind, volume_group, .. } = ground;
+        if let Some(file) = entry.file_mut() {
+            // A file may be mounted by itself, from a volume of which nothing is known.
+            let is_on_the_volume = stat.st_dev == device || kind == FileSystem::Overlay;
+            file.stamp =
+                file.stamp.filter(|&stamp| kind.keeps_true_times() && is_on_the_volume && is_from_a_clock(stamp));
+        } else {
+            // A regular file's attributes are read later, with its data.
             let failure;
             (entry.attributes, failure) = match entry.is_directory() && !has_proc() {
                 true => Handle::Open(&open(directory, name, OFlags::RDONLY | OFlags::DIRECTORY)?).attributes(),
@@ -200,8 +235,9 @@ impl Scan<'_> {
         let own_mount = if entry.is_directory() { mount_of(directory, name.as_ref())? } else { mount };
         let is_new = self.moves.is_some_and(|moves| !moves.age.is_old(directory, name, &entry));
         let is_untraceable = is_untraceable(directory, name, &entry);
+        let is_mount_point = entry.is_directory() && (stat.st_dev, own_mount) != (device, mount);
         Ok(Some(Found {
-            seen: Seen { is_new, is_untraceable, ..Seen::new(&entry, &stat, own_mount) },
+            seen: Seen { is_new, is_untraceable, is_mount_point, volume_group, ..Seen::new(&entry, &stat, own_mount) },
             entry,
             covered_mount: Some(mount).filter(|&mount| mount != own_mount),
         }))
@@ -247,7 +283,7 @@ fn look_again<T>(
     look: impl Fn(&[u8]) -> io::Result<T>,
 ) -> io::Result<()> {
     let is_absent = |outcome: &io::Result<T>| outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound);
-    let stamp = || fs::fstat(directory).map(|stat| describe_stamp(&stat));
+    let stamp = || Cursor::new(directory).stat("".as_ref()).map(|stat| describe_stamp(&stat));
     let (mut absent, mut was_still) = (Vec::from_iter((0..names.len()).filter(|&at| is_absent(&outcomes[at]))), false);
     for _ in 1..MAX_LISTINGS {
         if absent.is_empty() {

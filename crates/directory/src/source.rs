@@ -1,7 +1,7 @@
 //! Produces a backup's stream: reads the files, follows those that are renamed meanwhile, and appends the catalog.
 
 use std::{
-    collections::{HashMap, HashSet, hash_map},
+    collections::{BTreeSet, HashMap, HashSet, hash_map},
     io,
     os::fd::OwnedFd,
     path::{Path, PathBuf},
@@ -14,16 +14,20 @@ use tokio::sync::mpsc;
 
 use crate::{
     BackupOptions, Encoded, Entry, Error, Problem, Result, Severity,
+    cursor::Cursor,
     inventory::{Age, Inventory, State},
+    metadata::describe_stamp,
+    mount_points,
     moves::{Inode, Moved, Moves, wait_for_reports_along},
     read::{Unread, read_all},
     reuse::Reused,
     scan::scan,
-    stamps::Stamps,
+    stamps::{Stamps, wait_out_ticks},
 };
 
 /// A file that is still escaping after this many scans is recorded as a loss.
 const MAX_SCANS: usize = 6;
+const MAX_RESTLESS_NAMED: usize = 10;
 const MAX_NANOSECONDS: u32 = 999_999_999;
 
 /// Runs on a thread of its own.
@@ -58,14 +62,15 @@ struct Fugitive {
 type Fugitives = HashMap<Inode, Fugitive>;
 
 impl Source {
-    pub fn run(mut self, mut inventory: Inventory, reused: Reused) -> Result<Totals> {
-        self.sent_bytes = reused.subtrees.iter().map(|child| child.subtree.bytes).sum();
-        self.send(Some(reused.subtrees.into_iter().map(Piece::Stored).collect()))?;
+    /// The `reused` data has been sent. `mount_points` are those that are expected to have files.
+    pub fn run(mut self, mut inventory: Inventory, reused: Reused, mount_points: &[PathBuf]) -> Result<Totals> {
+        self.sent_bytes = reused.bytes;
         reused.indexes.into_iter().for_each(|index| inventory.seen[index].state = State::Kept);
         let unread = inventory.those(State::Unread).filter_map(|index| inventory.catalog.entries[index].file()?.stamp);
         let stamps = Stamps::after_scan(unread);
         self.read(&mut inventory, Some(&stamps))?;
-        let inventory = self.follow_changes(inventory)?;
+        let mut inventory = self.follow_changes(inventory)?;
+        mount_points::check(&mut inventory, mount_points);
         self.finish(inventory)
     }
 
@@ -94,6 +99,7 @@ impl Source {
         }
         let (mut is_certain, mut has_seen_all_before) = (false, false);
         let (mut once_kept, mut kept_and_moved) = (HashSet::new(), HashSet::new());
+        let mut restless = BTreeSet::new();
         let mut age = Age { began: inventory.began, all_traced: None };
         for scans in 2..=MAX_SCANS {
             once_kept.extend(inventory.kept());
@@ -103,7 +109,7 @@ impl Source {
             for fugitive in fugitives.values_mut() {
                 fugitive.scans_to_go = if is_exact { 0 } else { fugitive.scans_to_go.saturating_sub(1) };
             }
-            let Moved { things: moved, is_all } = moves.moved(&self.top, &self.options)?;
+            let Moved { things: moved, is_all, restless: unwatched } = moves.moved(&self.top, &self.options)?;
             is_certain = is_all || is_exact;
             has_seen_all_before |= is_all && scans < MAX_SCANS;
             kept_and_moved = moved.keys().copied().filter(|inode| once_kept.contains(inode)).collect();
@@ -130,6 +136,10 @@ impl Source {
             if is_certain && fugitives.values().all(|fugitive| fugitive.scans_to_go == 0) {
                 return Ok(inventory);
             }
+            // Where times have whole seconds, all scans could otherwise pass before a directory can be seen to rest.
+            let stat = |path: &PathBuf| Cursor::new(&self.top).stat(path).ok();
+            wait_out_ticks(unwatched.iter().filter_map(stat).map(|stat| describe_stamp(&stat)));
+            restless.extend(unwatched);
         }
         // What has moved is dropped if something else has taken its path, or if it is an empty directory.
         let dropped = &kept_and_moved - &inventory.kept().collect();
@@ -141,9 +151,8 @@ impl Source {
         inventory.problems.extend(topmost.map(|path| Problem::loss(path, why)));
         // What has escaped only once may have hidden until then, unless an earlier scan saw all moves.
         if !is_certain || !has_seen_all_before {
-            let why = "it changes in more places than can be watched, so what was moved may be missing; \
-                       raise fs.inotify.max_user_watches, or back up as root or from a snapshot";
-            inventory.problems.push(Problem::loss("".as_ref(), why));
+            let severity = if self.options.allow_changing { Severity::Warning } else { Severity::Gap };
+            inventory.problems.push(Problem::new(severity, "".as_ref(), why_uncertain(&restless)));
         }
         Ok(inventory)
     }
@@ -213,6 +222,12 @@ impl Source {
     /// Decides whether the backup may be stored, and if so ends its stream with the catalog.
     fn finish(self, Inventory { mut catalog, seen, mut problems, .. }: Inventory) -> Result<Totals> {
         for index in 0..seen.len() {
+            if catalog.entries[index].is_torn {
+                let severity = if self.options.allow_changing { Severity::Warning } else { Severity::Doubt };
+                let why = "it kept changing while it was read, so what is stored may be a mixture; \
+                           back up a snapshot, or accept that with --allow-changing";
+                problems.push(Problem::new(severity, &catalog.path(index), why));
+            }
             if catalog.entries[index].modified.nanoseconds > MAX_NANOSECONDS {
                 catalog.entries[index].modified.nanoseconds = MAX_NANOSECONDS;
                 let why = "its time of modification has a billion nanoseconds or more, and is stored with fewer";
@@ -237,6 +252,9 @@ impl Source {
             }
             _ => {}
         }
+        if problems.iter().any(|problem| problem.severity >= Severity::Doubt) {
+            self.options.put.progress.spare_older_versions();
+        }
         self.send(Some(Vec::from_iter(missing.clone().next().map(|_| Piece::Omission))))?;
 
         let mut encoded = Encoded::new(kept.clone(), self.sent_bytes);
@@ -246,6 +264,19 @@ impl Source {
         self.send(None)?;
         Ok(Totals { files: kept.count() - 1, problems, ..self.totals })
     }
+}
+
+fn why_uncertain(restless: &BTreeSet<PathBuf>) -> String {
+    let named = Vec::from_iter(restless.iter().take(MAX_RESTLESS_NAMED).map(|path| Path::new(".").join(path)));
+    let place = match restless.len() - named.len() {
+        _ if named.is_empty() => "faster than they could be followed".into(),
+        0 => format!("in {named:?}, which cannot be watched"),
+        more => format!("in {named:?} and {more} more, which cannot be watched"),
+    };
+    format!(
+        "names kept changing {place}, so what was moved may be missing; back up a snapshot, or accept that with \
+         --allow-changing. On a local disk it also helps to be root, or to raise fs.inotify.max_user_watches"
+    )
 }
 
 /// Notes what has `moved`, and what has gone since the latest scan saw it, unless it was made during the backup.

@@ -16,7 +16,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use gridvault_os::{FileSystem, has_late_writes, hash_extents, uptime};
+use gridvault_os::{FileSystem, hash_extents, is_open_for_writing, uptime, write_back_pages};
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, SeekFrom, fstat, seek, syncfs};
 
@@ -44,13 +44,26 @@ impl Stamps {
         Self { cleaned: Mutex::default(), booted: Time::of(now - uptime().1) }
     }
 
-    /// Whether any change to the file from now on is sure to change the stamp that it was `scanned` with.
-    pub fn vouches(&self, scanned: Stamp, file: &OwnedFd, device: u64) -> bool {
+    /// Whether any write that begins from now on is sure to change the stamp that the file was `scanned` with.
+    pub fn shows_new_writes(&self, scanned: Stamp, file: &OwnedFd, device: u64, kind: FileSystem) -> bool {
         let cleaned = *self.cleaned.lock().entry(device).or_insert_with(|| clean_pages(file));
+        // An overlay may ignore a sync, or keep its files in memory.
+        let is_clean = kind != FileSystem::Overlay || write_back_pages(file).is_ok();
         wait_for_writes(file);
-        let may_land_later = has_late_writes(file).unwrap_or(scanned.changed >= self.booted);
-        cleaned.is_some_and(|when| !is_in_tick(scanned, when)) && !may_land_later
+        is_clean && cleaned.is_some_and(|when| !is_in_tick(scanned, when))
     }
+
+    /// Whether a write may be in flight that has already moved the file's times. A server moves them as the data lands.
+    pub fn may_have_late_writes(&self, scanned: Stamp, file: &OwnedFd, kind: FileSystem) -> bool {
+        kind.is_local() && is_open_for_writing(file).unwrap_or(scanned.changed >= self.booted)
+    }
+}
+
+/// Whether a file whose pages may be dirty could change just now, and keep its `stamp`.
+pub(crate) fn may_change_unseen(stamp: Stamp, file: &OwnedFd, kind: FileSystem) -> bool {
+    is_in_tick(stamp, SystemTime::now())
+        || kind == FileSystem::Overlay
+        || kind.is_local() && is_open_for_writing(file) != Some(false)
 }
 
 /// The stamp of a file in a snapshot of btrfs. It changes even if one write has been under way since an earlier snapshot.
@@ -75,12 +88,15 @@ pub(crate) fn is_settled_by(stamp: Stamp, time: SystemTime) -> bool {
 /// Waits until a `write` that is under way has ended, and a new one is sure to change the file's times. This moves the
 /// file's offset.
 pub fn wait_for_changes(file: impl AsFd) -> io::Result<()> {
-    let stamp = describe_stamp(&fstat(&file)?);
-    if is_in_tick(stamp, SystemTime::now()) {
-        thread::sleep(tick(stamp));
-    }
+    wait_out_ticks([describe_stamp(&fstat(&file)?)]);
     wait_for_writes(file);
     Ok(())
+}
+
+/// Waits until any further change is sure to give other stamps.
+pub(crate) fn wait_out_ticks(stamps: impl IntoIterator<Item = Stamp>) {
+    let now = SystemTime::now();
+    stamps.into_iter().filter(|&stamp| is_in_tick(stamp, now)).map(tick).max().into_iter().for_each(thread::sleep);
 }
 
 /// Syncs the whole file system once. An `fsync` of each file would flush the disk each time, and could consume a write
@@ -91,7 +107,7 @@ fn clean_pages(file: &OwnedFd) -> Option<SystemTime> {
 }
 
 /// Waits for a `write` in progress. On ext4 and btrfs a read can overtake it, but `SEEK_DATA` cannot.
-fn wait_for_writes(file: impl AsFd) {
+pub(crate) fn wait_for_writes(file: impl AsFd) {
     let _ = seek(file, SeekFrom::Data(0));
 }
 

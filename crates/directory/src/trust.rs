@@ -1,19 +1,23 @@
 //! Which of a backup's stamps the next backup may believe. The root's metadata records that, after its mark.
 //!
-//! A write sets a file's times when it begins. If a snapshot is taken before it ends, or if it is a direct write that
-//! nothing waits for, then what is read under the final stamp is not the final content. That can only be so for a
-//! *recent* file: one that has changed since the previous backup, or is one of the last to change on its file system.
-//! So a recent file's stamp is believed only once two backups have read the file under it. If both read the same
-//! volumes, which may be the same snapshot, it is believed only for those.
+//! A write sets a file's times when it begins. So two snapshots can show one file with the same stamp and other content,
+//! and a stamp is believed only on the [`Volume`] on which it was read. A snapshot of btrfs needs no such proof, since its
+//! stamps tell where the data lies. Nor do snapshots for which the file system was frozen, which waits for all writes.
+//!
+//! On one volume, what is read under the final stamp may still not be the final content, if nothing waits for the write.
+//! That can only be so for a *recent* file: one that has changed since the previous backup, or is one of the last to
+//! change on its file system. So a recent file's stamp is believed only once two backups have read the file under it.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     fs,
     hash::{DefaultHasher, Hash, Hasher},
+    path::Path,
     time::UNIX_EPOCH,
 };
 
 use gridvault_api::Root;
+use gridvault_os::{Volume, uptime};
 use serde::{Deserialize, Serialize};
 
 use crate::{MARK, Time, inventory::Inventory, layout::after_mark};
@@ -21,17 +25,37 @@ use crate::{MARK, Time, inventory::Inventory, layout::after_mark};
 /// A file that changed this long before the last change that a backup saw is still recent.
 const MARGIN_SECONDS: i64 = 600;
 const NEVER: Time = Time { seconds: i64::MAX, nanoseconds: 0 };
+/// Part of the machine's hash. Raise it when the meaning of a stamp or of [`Trust`] changes.
+const RULES: u8 = 2;
+/// Bounds the root's metadata.
+const GROUPS: u64 = 64;
+/// What all snapshots of a frozen file system count as.
+pub(crate) const FROZEN: Volume = Volume { mounting: 0, home: 0 };
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// The volumes of a tree, each with the path at which it lies. They are summed up in groups, since there may be
+/// thousands. The top's volume has a group of its own.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Volumes(BTreeMap<u8, (u64, u64)>);
+
+impl Volumes {
+    /// Returns the volume's group.
+    pub fn add(&mut self, path: &Path, volume: Volume) -> u8 {
+        let group = if path == "" { 0 } else { 1 + (hash(&path) % GROUPS) as u8 };
+        let (mountings, homes) = self.0.entry(group).or_default();
+        *mountings ^= hash(&(path, volume.mounting));
+        *homes ^= hash(&(path, volume.home));
+        group
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Trust {
     /// A hash of the machine's id and name. Clones have the same inodes, and may change a file in the same tick.
     machine: u64,
-    /// A hash of the ids of the file systems that were read. Each snapshot of btrfs or ZFS has its own.
-    volumes: u64,
+    boot: u64,
+    volumes: Volumes,
     /// A file with this ctime or a later one may be recent, and have been read only once.
     read_once_from: Time,
-    /// A file with this ctime or a later one may be recent, and have been read only on these volumes.
-    read_here_from: Time,
     /// The ctime of the last file to change, in seconds.
     last_change: i64,
 }
@@ -43,13 +67,23 @@ impl Trust {
         (trust.machine == this_machine()).then_some(trust)
     }
 
-    /// The ctime before which this backup's stamps are believed in the tree that has been `scanned`.
-    pub fn horizon(&self, scanned: &Inventory) -> Time {
-        if self.volumes == hash(&scanned.volumes) { self.read_once_from } else { self.read_here_from }
+    /// Tells whether the file at an index of `scanned` is unchanged, given that it has the stamp that this backup saw.
+    pub fn believer(&self) -> impl Fn(&Inventory, usize) -> bool {
+        let is_same_boot = self.boot == uptime().0;
+        move |scanned, index| {
+            let is_same_volume = |group| match (self.volumes.0.get(&group), scanned.volumes.0.get(&group)) {
+                (Some(then), Some(now)) if is_same_boot => then.0 == now.0,
+                (Some(then), Some(now)) => then.1 == now.1,
+                _ => false,
+            };
+            let stamp = scanned.catalog.entries[index].file().and_then(|file| file.stamp);
+            stamp.is_some_and(|stamp| stamp.changed < self.read_once_from)
+                && scanned.seen[index].volume_group.is_none_or(is_same_volume)
+        }
     }
 
     /// For a backup of `scanned`, in which the files at the sorted indexes `unchanged` were read by the `previous` one.
-    pub fn new(scanned: &Inventory, previous: Option<Self>, unchanged: &[usize]) -> Self {
+    pub fn new(scanned: &Inventory, previous: Option<&Self>, unchanged: &[usize]) -> Self {
         let files = scanned.catalog.entries.iter().zip(&scanned.seen).enumerate();
         let stamped = files
             .filter_map(|(index, (entry, seen))| Some((index, seen.identity.device, entry.file()?.stamp?.changed)));
@@ -64,11 +98,14 @@ impl Trust {
                 && unchanged.binary_search(index).is_err()
         });
         let read_once_from = recent.map(|(.., changed)| changed).min().unwrap_or(NEVER);
-        let volumes = hash(&scanned.volumes);
-        let here_before = previous.filter(|it| it.volumes == volumes).map_or(NEVER, |it| it.read_here_from);
-        let (read_here_from, last_change) =
-            (read_once_from.min(here_before), latest.into_values().max().unwrap_or(now));
-        Self { machine: this_machine(), volumes, read_once_from, read_here_from, last_change }
+        let last_change = latest.into_values().max().unwrap_or(now);
+        Self {
+            machine: this_machine(),
+            boot: uptime().0,
+            volumes: scanned.volumes.clone(),
+            read_once_from,
+            last_change,
+        }
     }
 
     pub fn into_metadata(self) -> Vec<u8> {
@@ -77,7 +114,7 @@ impl Trust {
 }
 
 fn this_machine() -> u64 {
-    hash(&["/etc/machine-id", "/proc/sys/kernel/hostname"].map(|path| fs::read(path).ok()))
+    hash(&(RULES, ["/etc/machine-id", "/proc/sys/kernel/hostname"].map(|path| fs::read(path).ok())))
 }
 
 /// If a new compiler hashes differently, that costs one full read.

@@ -14,16 +14,10 @@ pub fn has_writers(file: impl AsFd) -> Option<bool> {
     FileSystem::of(&file).is_native().then(|| is_open_for_writing(file))?
 }
 
-/// Whether a write may be in flight that has already moved the file's times. `None` if the kernel does not tell. Over a
-/// network, the server moves them as the data lands.
-pub fn has_late_writes(file: impl AsFd) -> Option<bool> {
-    let kind = FileSystem::of(&file);
-    if kind.is_native() || kind == FileSystem::Overlay { is_open_for_writing(file) } else { Some(false) }
-}
-
-/// The kernel grants a read lease only if there is no writer. The lease is given up at once.
+/// The kernel grants a read lease only if there is no writer. The lease is given up at once. An overlay overlooks a
+/// mapping whose descriptor has been closed.
 #[allow(unsafe_code)]
-fn is_open_for_writing(file: impl AsFd) -> Option<bool> {
+pub fn is_open_for_writing(file: impl AsFd) -> Option<bool> {
     // SAFETY: the descriptor is open, and these commands take a number and touch no memory.
     let control = |command, value: libc::c_int| {
         Errno::result(unsafe { libc::fcntl(file.as_fd().as_raw_fd(), command, value) }).map(drop)

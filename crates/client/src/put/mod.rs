@@ -380,8 +380,8 @@ impl Put<'_> {
 
     /// Call this after the stream has ended, since only then is it known what it held.
     fn facts(&self) -> Result<Facts> {
-        let PutOptions { kind, progress, replace, uptime, .. } = self.options;
-        let completeness = match (progress.has_omissions.load(Relaxed), replace) {
+        let PutOptions { kind, progress, uptime, .. } = self.options;
+        let completeness = match (progress.has_omissions.load(Relaxed), self.replaces()) {
             (false, _) => Completeness::Complete,
             (true, false) => Completeness::Incomplete,
             (true, true) => {
@@ -395,10 +395,14 @@ impl Put<'_> {
         Ok(Facts { completeness, has_files, order, ..Facts::of(*kind) })
     }
 
+    fn replaces(&self) -> bool {
+        self.options.replace && !self.options.progress.spares_older_versions.load(Relaxed)
+    }
+
     /// The versions that this put replaces. Fails if an empty stream would follow a non-empty version and
     /// `refuse_empty` is set.
     async fn older_versions(&self, bytes: u64) -> Result<Option<Deletion>> {
-        let (replace, is_suspect) = (self.options.replace, self.options.refuse_empty && bytes == 0);
+        let (replace, is_suspect) = (self.replaces(), self.options.refuse_empty && bytes == 0);
         let newest = if replace || is_suspect { roots::newest_own(self.session, self.key).await? } else { None };
         match newest {
             Some(Root { version, bytes: 1.., .. }) if is_suspect => Err(invalid(format!(

@@ -38,10 +38,20 @@ pub struct Args {
     /// Read all files, even those that have not changed since the key's newest version
     // Catches changes that a file's times do not show, and drops the dead bytes of shared leaves. Off by default, since
     // it reads every file each night: without it, an unchanged tree of 1.2 GiB took 0.24 s (journal 042). Turn it on
-    // for snapshots of a file system that was not frozen (journal 239), and in the other cases of docs/directories.md.
-    // Its gain and its cost were not measured.
+    // in the cases that docs/directories.md lists. Its gain and its cost were not measured.
     #[arg(long)]
     read_all: bool,
+    /// Only warn of files and folders that kept changing [default: exit 1, and replace no other version]
+    // Off by default, since such a file may be a mixture, and a moved one missing. Turn it on for a busy tree of which
+    // no snapshot can be had (journal 1102 and 1104).
+    #[arg(long)]
+    allow_changing: bool,
+    /// DIR is a snapshot for which its file system was frozen, as LVM does. Read only what has changed since the last
+    /// such snapshot [default: read a new snapshot whole, except on btrfs]
+    // Off by default, since nothing in a snapshot tells how it was made. It saves reading the unchanged files
+    // (journal 1103).
+    #[arg(long)]
+    frozen_snapshot: bool,
     /// Only warn of extended attributes that cannot be read [default: the version is incomplete]
     // Off by default, since an ACL is among them. Turn it on for a share that never gives them (journal 1100).
     #[arg(long)]
@@ -68,6 +78,8 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         one_file_system: args.one_file_system,
         read_all: args.read_all,
         allow_missing_attributes: args.allow_missing_attributes,
+        allow_changing: args.allow_changing,
+        frozen_snapshot: args.frozen_snapshot,
         token: config.grant().map(|grant| grant.serial),
     };
 

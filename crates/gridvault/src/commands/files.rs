@@ -25,7 +25,7 @@ pub struct Args {
     /// This version rather than the newest
     #[arg(long, value_name = "V", value_parser = parse_version)]
     version: Option<Version>,
-    /// Print one JSON object a line, with path, type, bytes, mode, user, group, time (RFC 3339) and target. A file that
+    /// Print one JSON object a line, with path, type, bytes, mode, user, group, time (RFC 3339), target and torn. A file that
     /// the backup could not read has only path, error and the type `missing`. A name that is not UTF-8 is escaped, and
     /// path_hex or target_hex has the bytes
     // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
@@ -84,11 +84,12 @@ fn line(path: &[u8], entry: &Entry, as_json: bool) -> String {
     let time = date(entry.modified.seconds);
     if as_json {
         let mode = format!("{mode:04o}");
-        let fields = json!({"type": kind, "bytes": bytes, "mode": mode, "user": user, "group": group, "time": time});
+        let fields = json!({"type": kind, "bytes": bytes, "mode": mode, "user": user, "group": group, "time": time, "torn": entry.is_torn});
         return json_line(fields, [("path", Some(path)), ("target", target)]);
     }
     let (path, target) = (escaped(path), target.map(|target| format!(" -> {}", escaped(target))).unwrap_or_default());
-    format!("{letter} {mode:04o} {user:>5} {group:>5} {bytes:>12}  {time}  {path}{target}")
+    let torn = if entry.is_torn { " (torn: it kept changing while it was read)" } else { "" };
+    format!("{letter} {mode:04o} {user:>5} {group:>5} {bytes:>12}  {time}  {path}{target}{torn}")
 }
 
 /// Adds paths to a JSON object. Only a name that JSON cannot hold is escaped, and `restore` takes that too.

@@ -20,6 +20,7 @@ use std::{
 use gridvault_api::{Health, Root};
 use gridvault_client::{Client, Options, PutOptions};
 use gridvault_directory::{Encoded, Entry, Kind, MARK};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, Timespec, Timestamps, XattrFlags};
 
 use crate::harness::{Grid, MIB, data, recipe, wait_until};
@@ -161,7 +162,11 @@ fn later_nights_read_and_store_only_what_has_changed() {
     let file = |number: u64| grid.path(&format!("in/{}/{number}", number % 37));
     let bytes = |number: u64| if number.is_multiple_of(500) { MIB } else { number % 9000 };
     (0..3000).for_each(|number| write(file(number), data(recipe(number, bytes(number) + 3000))));
-    let back_up = || grid.run("backup many in --replace --json").json();
+    let back_up = || {
+        let summary = grid.run("backup many in --json").json();
+        grid.run("expire many --keep-last 1").succeeds();
+        summary
+    };
     let first = back_up();
     assert!(grid.status().blocks < 600, "small files share their blocks");
     // What has only just changed is read by two backups.
@@ -198,6 +203,32 @@ fn later_nights_read_and_store_only_what_has_changed() {
     grid.run("token create heir --role append --out heir.toml").succeeds();
     let read_files = || grid.run("--config heir.toml backup many in --json").json()["read_files"].clone();
     assert_eq!([read_files(), read_files(), read_files()], [600, 600, 0]);
+}
+
+/// Files are deleted and changed at random, on nights with and without `--replace`.
+#[test]
+fn a_version_that_replaces_the_others_holds_no_byte_of_a_deleted_file() {
+    let (grid, random) = (Grid::up("--nodes 12"), &mut StdRng::seed_from_u64(1));
+    let file = |number: u64| grid.path(&format!("in/{}/{number}", number % 7));
+    let fill = |random: &mut StdRng, number| {
+        let most = if random.random_ratio(1, 50) { 200_000 } else { 5000 };
+        write(file(number), data(recipe(random.random(), random.random_range(1..most))));
+    };
+    (0..1000).for_each(|number| fill(random, number));
+    for flags in ["", "", "--replace", "", "", "--replace", "--replace", "", "--read-all"] {
+        (0..10).for_each(|_| drop(fs::remove_file(file(random.random_range(..1000)))));
+        for number in [(); 10].map(|()| random.random_range(..1000)) {
+            fill(random, number);
+        }
+        let summary = grid.run(&format!("backup home in --json {flags}")).json();
+        assert_restores(&grid, "home");
+        let (runtime, client, root) = look_up_home(&grid);
+        let stored = runtime.block_on(Encoded::fetch(&client, &root)).unwrap().contents_bytes;
+        let live: u64 = (0..1000).filter_map(|number| file(number).metadata().ok()).map(|about| about.len()).sum();
+        // The files come back right, so any more bytes would be dead ones.
+        assert!(flags.is_empty() || stored == live, "{stored} bytes for {live} with {flags}");
+        assert!(flags != "--replace" || summary["read_files"].as_u64().unwrap() < 100, "{summary}");
+    }
 }
 
 #[test]

@@ -42,8 +42,8 @@ fn one_file_system_takes_in_subvolumes_and_names_what_it_stores_empty() {
         mount -t tmpfs none disk/live/tmp; touch disk/live/{file,machines/x,tmp/x}
         btrfs -q subvolume snapshot -r disk/live disk/live/night
         for source in 'disk/live -x' disk/live/night; do
-            gridvault backup tree $source 2>said; grep -oP '^warning: "\./\K\w+(?=.*left out)' said
-            gridvault files tree | grep -o '\S*/\S*' || echo none
+            key=${source% *}; gridvault backup $key $source 2>said; grep -oP '^warning: "\./\K\w+(?=.*left out)' said
+            gridvault files $key | grep -o '\S*/\S*' || echo none
         done"#;
     assert_prints(script, "night tmp machines/x machines none");
 }
@@ -60,7 +60,7 @@ const WITHOUT_ATTRIBUTES: &str = r#"
 fn attributes_that_cannot_be_read_cost_no_content() {
     let script = r#"
         echo 1 >real/list; echo 2 >real/get
-        gridvault backup share view || echo $?; gridvault files share | grep -c 'missing.*attributes'
+        gridvault backup share view --replace || echo $?; gridvault files share | grep -c 'missing.*attributes'
         gridvault restore share out || echo $?; cat out/{list,get}; getfattr --only-values -n user.good out/get; echo
         gridvault backup share view --allow-missing-attributes --replace; restored share list"#;
     assert_prints(&(through_fuse(WITHOUT_ATTRIBUTES) + script), "1 3 1 1 2 good 1");

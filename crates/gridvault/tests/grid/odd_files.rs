@@ -117,18 +117,25 @@ fn a_file_that_keeps_changing_under_fuse_is_not_read_for_each_of_its_links() {
     assert_prints(&(through_fuse(quirks) + script), "few incomplete data 201");
 }
 
-/// A snapshot in the midst of a write, or a direct write that lands late, is imitated by changing the image.
+/// A write that lands late is imitated by changing the image under the mounted file system.
+const LAND: &str = r#"
+        land() {
+            sync -f in; at=$(grep -obaP 'word-\d' in.img | cut -d: -f1)
+            printf word-$1 | dd of=in.img bs=1 seek=$at conv=notrunc status=none
+            dd if=in/table iflag=nocache count=0 status=none
+        }"#;
+
 #[test]
 fn a_write_that_lands_after_its_file_was_read_is_backed_up() {
     let script = r#"
         new_ext4 in; echo word-1 >in/table; sleep 0.1
-        land() { umount in; LC_ALL=C sed -i "s/word-[0-9]/word-$1/" in.img; ${2:-}; mount -o loop in.img in; }
         read_files db in
         land 2; read_files db in; restored db table; read_files db in
         # Another snapshot has another id.
-        land 3 'tune2fs -f -U random in.img' >&2; read_files db in; restored db table
-        land 3 'tune2fs -f -U random in.img' >&2; read_files db in"#;
-    assert_prints(script, "1 1 word-2 0 1 word-3 0");
+        next() { umount in; tune2fs -f -U random in.img >&2; mount -o loop in.img in; }
+        land 3; next; read_files db in; restored db table
+        land 4; next; read_files db in; restored db table"#;
+    assert_prints(&format!("{LAND}{script}"), "1 1 word-2 0 1 word-3 1 word-4");
 }
 
 #[test]
@@ -138,9 +145,8 @@ fn a_write_that_began_long_before_a_snapshot_is_backed_up() {
         edit() { umount in; "$@" in.img >&2; mount -o loop in.img in; }
         edit debugfs -w -R "sif table ctime @$(($(date +%s) - 7200))"
         gridvault backup db in
-        edit env LC_ALL=C sed -i s/word-1/word-2/
-        gridvault backup db in; restored db table; read_files db in"#;
-    assert_prints(script, "word-2 0");
+        land 2; gridvault backup db in; restored db table; read_files db in"#;
+    assert_prints(&format!("{LAND}{script}"), "word-2 0");
 }
 
 /// One write is under way in three snapshots. `userfaultfd` holds it up near its end, on the memory with its data.

@@ -1,0 +1,139 @@
+//! Which file systems' times a backup of a directory believes, and what it does when a mount is missing.
+
+use crate::odd_files::assert_prints;
+
+/// `nights N ARGUMENTS` prints how many files the last of N backups has read. `reboot` gives the kernel another id.
+const NIGHTS: &str = r#"
+        nights() { for night in $(seq 2 $1); do gridvault backup "${@:2}"; done; read_files "${@:2}"; }
+        reboot() { cat /proc/sys/kernel/random/uuid >boot; mount --bind boot /proc/sys/kernel/random/boot_id; }
+        export -f read_files"#;
+
+fn assert_nights(script: &str, expected: &str) {
+    assert_prints(&format!("{NIGHTS}{script}"), expected);
+}
+
+#[test]
+fn an_unchanged_tree_is_not_read_again_in_a_new_mount_namespace_or_after_a_reboot() {
+    let script = r#"
+        mkdir in
+        for kind in ext4 xfs btrfs; do
+            truncate -s 310M $kind.img; mkfs.$kind -q $kind.img >&2; mount -o loop $kind.img in
+            echo 1 >in/file; sleep 0.1; nights 3 $kind in
+            unshare --mount bash -ec "mount -o bind,ro in in; read_files $kind in"
+            umount in; reboot; mount -o loop $kind.img in; read_files $kind in
+            echo 2 >in/file; read_files $kind in; restored $kind file; umount in; rm $kind.img
+        done"#;
+    assert_nights(script, &["0 0 0 1 2"; 3].join(" "));
+}
+
+#[test]
+fn nor_is_an_overlay_or_the_disk_that_this_test_runs_on() {
+    let script = r#"
+        new_ext4 disk; mkdir plain merged disk/{lower,upper,work}; echo 1 | tee plain/file disk/lower/file >&2
+        mount -t overlay -o lowerdir=disk/lower,upperdir=disk/upper,workdir=disk/work none merged
+        echo 1 >merged/other; sleep 0.1
+        for tree in plain merged; do
+            nights 3 $tree $tree; unshare --mount bash -ec "read_files $tree $tree"; reboot; read_files $tree $tree
+        done"#;
+    assert_nights(script, "0 0 0 0 0 0");
+}
+
+#[test]
+fn an_unchanged_tree_is_not_read_again_from_a_new_snapshot_of_btrfs_or_a_frozen_one() {
+    let script = r#"
+        truncate -s 200M btrfs.img; mkfs.btrfs -q btrfs.img >&2; mkdir disk in; mount -o loop btrfs.img disk
+        btrfs -q subvolume create disk/live; head -c 1M /dev/urandom >disk/live/file
+        new_ext4 live; echo 1 >live/file; sleep 0.1
+        frozen() {
+            fsfreeze -f live; cp live.img night.img; fsfreeze -u live
+            mount -o loop,ro night.img in; read_files lvm in "$@"; umount in
+        }
+        for night in 1 2 3 4; do
+            btrfs -q subvolume snapshot -r disk/live disk/$night; read_files btrfs disk/$night
+            frozen --frozen-snapshot; reboot
+        done
+        frozen; echo 2 >live/file; frozen --frozen-snapshot; restored lvm file"#;
+    assert_nights(script, "1 1 1 1 0 0 0 0 1 1 2");
+}
+
+/// One write is under way in three snapshots, and has landed in the fourth. That is imitated by changing an image.
+#[test]
+fn a_snapshot_of_unknown_making_is_read_whole_though_it_has_the_same_uuid() {
+    let script = r#"
+        new_ext4 live; echo word-1 >live/table; sleep 0.1; umount live; mkdir in merged empty
+        take() { LC_ALL=C sed s/word-1/word-$1/ live.img >night.img; }
+        take 1; device=$(losetup --find --show night.img); exec 9<$device; losetup -d $device
+        same_device() { take $1; blockdev --flushbufs $device; mount $device in; }
+        new_image_after_reboot() { mv night.img old.img; take $1; reboot; mount -o loop night.img in; }
+        read_only_after_reboot() { take $1; reboot; mount -o loop,ro night.img in; }
+        under_an_overlay() { take $1; mount -o loop night.img live; mount -t overlay -o lowerdir=live:empty none in; }
+        for way in same_device new_image_after_reboot read_only_after_reboot under_an_overlay; do
+            for word in 1 1 1 2; do $way $word; gridvault backup $way in; umount in; umount -q live || :; done
+            restored $way table
+        done
+        # The flag says nothing of the snapshots before.
+        for word in 1 1 1; do read_only_after_reboot $word; gridvault backup db in; umount in; done
+        read_only_after_reboot 2; gridvault backup db in --frozen-snapshot; restored db table"#;
+    assert_nights(script, &["word-2"; 5].join(" "));
+}
+
+#[test]
+fn a_new_snapshot_among_other_file_systems_costs_only_its_own_files() {
+    let script = r#"
+        new_ext4 in; new_ext4 night; mkdir in/night; echo 1 | tee in/{a,b} night/c >&2; sleep 0.1; umount night
+        for night in 1 2 3 4; do mount -o loop night.img in/night; read_files all in; umount in/night; done"#;
+    assert_nights(script, "3 3 1 1");
+}
+
+/// Such an overlay cleans no page when it is synced, and grants a lease on a file that is mapped, once it is closed.
+#[test]
+fn a_second_write_to_a_mapped_page_is_backed_up_from_a_volatile_overlay_and_from_one_in_memory() {
+    let script = r#"
+        new_ext4 disk; mkdir in memory; mount -t tmpfs none memory
+        for place in disk,volatile memory; do
+            layers=${place%,*}; mkdir $layers/{lower,upper,work}
+            mount -t overlay -o lowerdir=$layers/lower,upperdir=$layers/upper,workdir=$layers/work${place#$layers} none in
+            echo zero >in/table
+            /usr/bin/python3 - <<'END'
+import mmap, os, subprocess
+page = mmap.mmap(os.open("in/table", os.O_RDWR), 0)
+os.closerange(3, 100)
+for word in b"once", b"once", b"more":
+    if page[:4] != word: page[:4] = word
+    subprocess.check_call("sleep 0.1; gridvault backup db in", shell=True)
+END
+            restored db table; umount in
+        done"#;
+    assert_prints(script, "more more");
+}
+
+#[test]
+fn a_missing_mount_retires_nothing_until_it_is_back_or_accepted() {
+    let script = r#"
+        mkdir -p srv/{data,spool,gone} disk/inner other; touch srv/{motd,spool/job} disk/db other/ledger
+        versions() { gridvault ls srv --versions --json | grep -oP '"version":\K\d+' | paste -sd,; }
+        night() { gridvault backup srv srv --replace "$@" 2>said && echo 0 || echo $?; }
+        outer() { mount --bind disk srv/data; }; inner() { mount --bind other srv/data/inner; }
+        outer; inner; mount --bind other srv/gone; night
+        # Neither an ordinary directory that is emptied counts, nor a mount point that is removed.
+        umount srv/gone; rmdir srv/gone; rm srv/spool/job; night; versions
+        umount -R srv/data
+        night; grep -c '"./data".*--allow-empty' said; night --read-all; outer; night; versions
+        gridvault ls srv --json | grep -o '"incomplete":true'; gridvault expire srv --keep-last 1 >&2; versions
+        gridvault restore srv out --version 2; ls out/data/inner
+        inner; night; versions
+        # What is left out on purpose is not missing.
+        night --exclude 'data/*'; night; night -x; night
+        umount -R srv/data; night --allow-empty; night; versions"#;
+    assert_prints(script, r#"0 0 2 1 1 1 1 2,3,4,5 "incomplete":true 2,5 ledger 0 6 0 0 0 0 0 0 12"#);
+}
+
+#[test]
+fn a_missing_mount_is_noticed_under_a_dated_key_and_with_another_token() {
+    let script = r#"
+        mkdir -p srv/data; touch srv/motd; mount -t tmpfs none srv/data; touch srv/data/db
+        gridvault backup srv/2027-01-01 srv; umount srv/data
+        gridvault token create heir --role append --domain default --out heir.toml
+        gridvault --config heir.toml backup srv/2027-01-02 srv || echo $?"#;
+    assert_prints(script, "1");
+}
