@@ -215,3 +215,26 @@ tests:
           - exp_labels: { job: g, severity: warning }
             exp_annotations:
               summary: Garbage collection has not advanced for a day, so no space is being freed.
+
+  - name: one grid of three goes dark, and a standby coordinator of another dies
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_ready{job="gridvault-east",instance="c1"}', values: 1x40 }
+      - { series: 'up{job="gridvault-east",instance="c1"}', values: 1x40 }
+      - { series: 'up{job="gridvault-east",instance="c2"}', values: 1x9 0x30 }
+      - { series: 'up{job="gridvault-west",instance="c3"}', values: 1x9 0x30 }
+      - { series: 'up{job="gridvault-north",instance="c4"}', values: 1x40 }
+      - { series: 'up{job="printers",instance="p"}', values: 0x40 }
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: GridvaultNotScraped
+        exp_alerts:
+          - exp_labels: { job: gridvault-west, severity: critical }
+            exp_annotations:
+              summary: No node or coordinator can be scraped. Is the grid down, or the token revoked?
+      - eval_time: 30m
+        alertname: GridvaultTargetNotScraped
+        exp_alerts:
+          - exp_labels: { job: gridvault-east, instance: c2, severity: warning }
+            exp_annotations:
+              summary: c2 cannot be scraped, though the rest of its grid can.

@@ -1,7 +1,7 @@
 # Alerts for a grid. docs/operations.md says what to do about each.
 #
 # The gridvault_grid_* series come from whichever coordinator is active. Rules aggregate them by job, so that a change
-# of coordinator does not reset an alert. Give each grid a job of its own.
+# of coordinator does not reset an alert. Give each grid a job of its own, whose name begins with `gridvault`.
 groups:
   - name: gridvault-safety
     rules:
@@ -61,11 +61,20 @@ groups:
             Run `gridvault coordinator rebuild`.
 
       - alert: GridvaultNotScraped
-        expr: absent(gridvault_ready)
+        # `absent` alone is silent while any other grid answers.
+        expr: max by (job) (up{job=~"gridvault.*"}) == 0 or absent(gridvault_ready) unless on () up{job=~"gridvault.*"}
         for: 5m
         labels: { severity: critical }
         annotations:
           summary: No node or coordinator can be scraped. Is the grid down, or the token revoked?
+
+      - alert: GridvaultTargetNotScraped
+        # The only sign of a standby coordinator that has died.
+        expr: up{job=~"gridvault.*"} == 0 and on (job) max by (job) (up) == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped, though the rest of its grid can."
 
       - alert: GridvaultNotReady
         expr: gridvault_ready == 0
