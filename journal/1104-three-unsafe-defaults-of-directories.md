@@ -25,7 +25,8 @@ to the new end from a page yet to be read, passes that test without its tail. So
 long as it gains on it, and equal readings then prove the state at that moment.
 
 Sending the second reading at once would have doubled each busy file in the stream. It is only hashed, and a third is sent
-if the file has come to rest.
+if the file has come to rest. A small file gets 100 ms for that, since both readings fit into one save. A file that shrank
+during a reading is never taken for one that grew, though it may be full again by the second.
 
 **Cost.** XXH3 over all that is read (not measured). A growing log is read twice, and a file that changed once four times.
 A backup of a running database exits 1.

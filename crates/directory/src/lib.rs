@@ -23,7 +23,6 @@ mod read;
 mod restore;
 mod reuse;
 mod scan;
-mod second_reading;
 mod source;
 mod stamps;
 mod target;

@@ -3,12 +3,15 @@
 //! A catalog marks each mount point that has files. If the next backup finds one of those empty, it lists it as missing.
 //! That passes the expectation on from night to night, until the files are back or the user accepts their absence.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::HashSet,
+    path::{Path, PathBuf},
+};
 
 use crate::{Encoded, Problem, Result, Severity, inventory::Inventory};
 
 /// Part of the format, since later backups recognise a missing mount by it.
-const MISSING: &str = "a mount point that had files is empty; if that is meant, pass --allow-empty";
+const MISSING: &str = "a mount point that had files has none; if that is meant, pass --allow-empty";
 
 /// The paths at which the backup after this one expects mounted files.
 pub(crate) fn expected_after(backup: &Encoded) -> Result<Vec<PathBuf>> {
@@ -43,8 +46,11 @@ pub(crate) fn check(inventory: &mut Inventory, expected: &[PathBuf]) {
         let alone = catalog.find(path).ok().filter(|found| found.len() == 1).map(|found| found.start);
         alone.is_some_and(|it| catalog.entries[it].is_directory() && !seen[it].is_beyond) && !emptied.contains(*path)
     };
-    let empty = Vec::from_iter(expected.iter().filter(is_empty));
+    // A mount that has broken cannot even be looked up, and may be gone by the next backup.
+    let lost = problems.iter().filter(|it| it.severity == Severity::Loss).map(relative);
+    let lost = HashSet::<&Path>::from_iter(lost.chain(expected.iter().filter(is_empty).map(PathBuf::as_path)));
     // A mount point inside a missing mount is expected too, once that is back.
-    let missing = expected.iter().filter(|path| empty.iter().any(|empty| path.starts_with(empty)));
-    problems.extend(missing.map(|path| Problem::new(Severity::Gap, path, MISSING)));
+    let missing = expected.iter().filter(|path| path.ancestors().any(|above| lost.contains(above)));
+    let missing = Vec::from_iter(missing.map(|path| Problem::new(Severity::Gap, path, MISSING)));
+    problems.extend(missing);
 }

@@ -3,7 +3,7 @@
 //! Any token that may write a key can make up a catalog. A set-id program, a capability or a device in it would let its
 //! maker take over the machine, wherever it is restored to.
 
-use std::ops::Range;
+use std::{collections::HashSet, ops::Range};
 
 use rustix::process::geteuid;
 
@@ -18,19 +18,22 @@ pub enum Privileges {
     #[default]
     Refuse,
     Keep,
-    /// Restore programs without them, and a device as an empty file.
+    /// Restore programs without them, and no device.
     Drop,
 }
 
 impl Privileges {
-    pub(crate) fn apply(self, catalog: &mut Catalog, chosen: Range<usize>) -> Result<()> {
+    /// Returns the indexes of the entries that are to be left out.
+    pub(crate) fn apply(self, catalog: &mut Catalog, chosen: Range<usize>) -> Result<HashSet<usize>> {
         let privileged = Vec::from_iter(chosen.filter(|&index| is_privileged(&catalog.entries[index])));
         match (self, privileged.first()) {
-            (Self::Refuse, Some(&first)) => return Err(Error::Privileged(catalog.path(first), privileged.len())),
-            (Self::Drop, _) => privileged.into_iter().for_each(|index| disarm(&mut catalog.entries[index])),
-            _ => {}
+            (Self::Refuse, Some(&first)) => Err(Error::Privileged(catalog.path(first), privileged.len())),
+            (Self::Drop, _) => {
+                privileged.iter().for_each(|&index| disarm(&mut catalog.entries[index]));
+                Ok(privileged.into_iter().filter(|&index| is_device(&catalog.entries[index])).collect())
+            }
+            _ => Ok(HashSet::new()),
         }
-        Ok(())
     }
 }
 
@@ -49,7 +52,4 @@ fn is_privileged(entry: &Entry) -> bool {
 fn disarm(entry: &mut Entry) {
     entry.mode &= !SET_ID;
     entry.attributes = entry.attributes.iter().filter(|attribute| attribute.name != CAPABILITIES).cloned().collect();
-    if is_device(entry) {
-        entry.kind = Kind::File(Default::default());
-    }
 }

@@ -1,34 +1,30 @@
 //! Reads files on several threads, and yields their data in the catalog's order.
 
+mod file;
+mod second_reading;
+
 use std::{
     collections::HashMap,
-    ffi::OsStr,
     io::{self, ErrorKind},
     ops::Range,
-    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    os::fd::OwnedFd,
     path::Path,
     sync::mpsc::{SyncSender, sync_channel},
     thread,
-    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
+pub(crate) use file::open_to_read;
 use gridvault_client::Piece;
-use gridvault_os::{FileSystem, UncachedFile, holes};
-use rustix::{
-    fs::{Advice, OFlags, Stat, fadvise, fstat},
-    io::Errno,
-};
+use gridvault_os::{FileSystem, UncachedFile};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
-    BackupOptions, Entry, File, Kind, Problem, THREADS,
-    cursor::{Cursor, open, refresh},
-    inventory::{Seen, State, mount_of},
+    BackupOptions, Entry, Problem, THREADS,
+    cursor::Cursor,
+    inventory::{Seen, State},
     links::Links,
-    metadata::{Handle, describe, describe_stamp},
-    second_reading,
-    stamps::{Stamps, may_change_unseen, wait_for_writes},
+    stamps::Stamps,
 };
 
 /// Files below this size are packed together into shared leaves. A larger file gets its own leaves, so that it is
@@ -37,12 +33,6 @@ pub(crate) const SMALL_FILE_BYTES: u64 = 64 << 10;
 /// How much a thread reads before it passes the data on.
 const BATCH_BYTES: u64 = 2 << 20;
 const MAX_FILES_IN_BATCH: usize = 1024;
-/// How much is read beyond a file's size, if that understates it. Some such files have no end.
-const MAX_UNSTATED_BYTES: u64 = 16 << 20;
-/// How many times a reading goes on to a file's new end.
-const MAX_EXTENSIONS: usize = 16;
-/// By default, Linux breaks a lease 45 s after it has asked the holder to give it up.
-const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A file that is to be read. Reading updates its entry, and what has been seen of it.
 pub(crate) struct Unread<'a> {
@@ -118,31 +108,6 @@ fn batches<'a, 'b>(mut files: &'a mut [Unread<'b>]) -> Vec<&'a mut [Unread<'b>]>
     batches
 }
 
-pub(crate) fn open_to_read(directory: BorrowedFd, name: &OsStr) -> io::Result<OwnedFd> {
-    // `O_NONBLOCK`, because the file may have become a pipe since the scan. `O_NOATIME` is allowed only to its owner.
-    let (mut flags, began) = (OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::NOATIME, Instant::now());
-    loop {
-        match open(directory, name, flags) {
-            Err(Errno::PERM) if flags.contains(OFlags::NOATIME) => flags.remove(OFlags::NOATIME),
-            // Another process has a lease on the file, and has now been asked to give it up.
-            Err(Errno::WOULDBLOCK) if began.elapsed() < LEASE_TIMEOUT => thread::sleep(Duration::from_millis(10)),
-            opened => return Ok(opened?),
-        }
-    }
-}
-
-fn fresh_stat(file: impl AsFd, kind: FileSystem) -> io::Result<Stat> {
-    if !kind.is_local() {
-        refresh(&file, "".as_ref());
-    }
-    Ok(fstat(file)?)
-}
-
-fn is_same(before: &Stat, after: &Stat) -> bool {
-    let marks = |stat: &Stat| (stat.st_size, stat.st_mtime, stat.st_mtime_nsec, describe_stamp(stat));
-    marks(before) == marks(after)
-}
-
 impl Unread<'_> {
     fn bytes(&self) -> u64 {
         self.entry.file().map_or(0, |file| file.bytes)
@@ -204,130 +169,6 @@ impl<'a, 'b> Reader<'a, 'b> {
         }
         let problems = std::mem::take(&mut self.output.problems);
         self.send(Some(Done { files, bytes: self.output.bytes, problems }))
-    }
-
-    fn read_file(&mut self, Unread { index, link_to, entry, directory, seen }: &mut Unread) -> io::Result<()> {
-        let source = open_to_read(self.cursor.enter(directory)?, entry.os_name())?;
-        let mut stat = fstat(&source)?;
-        let kind = *self.kinds.entry(stat.st_dev).or_insert_with(|| FileSystem::of(&source));
-        if !kind.is_local() {
-            stat = fresh_stat(&source, kind)?;
-        }
-        let (attributes, failure) = Handle::Open(&source).attributes();
-        let mut fresh = Entry { depth: entry.depth, attributes, ..describe(&stat) };
-        let identity = Seen::new(&fresh, &stat, seen.mount).identity;
-        // Another file may have taken its name. But one that an unmounting has uncovered is no successor.
-        let is_another = identity.inode != seen.identity.inode;
-        if is_another && mount_of(self.cursor.enter(directory)?, "".as_ref())? != seen.mount {
-            return Err(ErrorKind::NotFound.into());
-        }
-        seen.identity = identity;
-        *link_to = self.links.claim(&source, identity.device_and_inode(), *index, [entry, &fresh])?;
-        if link_to.is_some() {
-            return Ok(());
-        }
-        fresh.file().ok_or_else(|| io::Error::other("it is no longer a regular file"))?;
-        // A file that has changed since the scan may have pages that were dirtied after the sync.
-        let (scanned, now) = (entry.file().and_then(|file| file.stamp), describe_stamp(&stat));
-        let telling = scanned.zip(self.stamps).filter(|&(stamp, stamps)| {
-            !is_another && stamp.changed == now.changed && stamps.shows_new_writes(stamp, &source, stat.st_dev, kind)
-        });
-        let may_hide = telling.is_none() && may_change_unseen(now, &source, kind);
-        let stamp = telling.filter(|&(stamp, stamps)| !stamps.may_have_late_writes(stamp, &source, kind));
-        let source = UncachedFile::new(source.into(), &stat);
-
-        let after = self.read_once(&source, kind, &stat, stamp.is_some(), &mut fresh)?;
-        let is_steady = !may_hide && is_same(&stat, &after);
-        if !is_steady && !self.reads_the_same(&source, kind, &fresh)? {
-            // If it has come to rest, it is read anew. What has been sent of it is then dead.
-            let at_rest = Some(fresh_stat(source.file(), kind)?).filter(|now| is_same(&after, now));
-            if let Some(stat) = at_rest {
-                self.read_once(&source, kind, &stat, false, &mut fresh)?;
-            }
-            fresh.is_torn = at_rest.is_none() || !self.reads_the_same(&source, kind, &fresh)?;
-        }
-        let stamp = stamp.filter(|_| is_steady && failure.is_none()).map(|(stamp, _)| stamp);
-        fresh.file_mut().into_iter().for_each(|file| file.stamp = stamp);
-        let failure = failure.map(|why| self.options.missing_attributes(&directory.join(entry.os_name()), why));
-        self.output.problems.extend(failure);
-        **entry = Entry { name: std::mem::take(&mut entry.name), ..fresh };
-        Ok(())
-    }
-
-    /// Reads a file, which was as in `stat`, to its end. Gives `entry` its data and time, and returns its last `stat`.
-    fn read_once(
-        &mut self,
-        source: &UncachedFile,
-        kind: FileSystem,
-        stat: &Stat,
-        has_true_size: bool,
-        entry: &mut Entry,
-    ) -> io::Result<Stat> {
-        let (mut file, mut stat) = (File { place: self.output.bytes, ..File::default() }, *stat);
-        self.output.hasher.reset();
-        let mut last_growth = u64::MAX;
-        for extension in 0..=MAX_EXTENSIONS {
-            let size = stat.st_size as u64;
-            let is_sparse = (stat.st_blocks as u64) * 512 < size;
-            let new_holes =
-                is_sparse.then(|| holes(source.file(), file.bytes..size).ok()).flatten().unwrap_or_default();
-            let start = std::mem::replace(&mut file.bytes, size);
-            file.holes = [&file.holes[..], &new_holes].concat().into();
-            self.output
-                .cuts
-                .extend((extension == 0 && file.data_bytes() >= SMALL_FILE_BYTES).then_some(self.output.filled));
-            self.read_data(source, &mut file, start)?;
-            entry.modified = describe(&stat).modified;
-            let is_whole = file.bytes == size;
-            if !has_true_size && is_whole && extension == 0 {
-                self.read_unstated(source, &mut file)?;
-            }
-            stat = fresh_stat(source.file(), kind)?;
-            // A file that grows faster than it is read is not followed.
-            let growth = (stat.st_size as u64).saturating_sub(file.bytes);
-            if !is_whole || growth == 0 || growth >= std::mem::replace(&mut last_growth, growth) {
-                break;
-            }
-        }
-        self.output.cuts.extend((file.data_bytes() >= SMALL_FILE_BYTES).then_some(self.output.filled));
-        entry.kind = Kind::File(file);
-        Ok(stat)
-    }
-
-    /// Reads the file from `start` on, and shortens it if it has shrunk.
-    fn read_data(&mut self, source: &UncachedFile, file: &mut File, start: u64) -> io::Result<()> {
-        for extent in file.clone().extents().filter(|extent| extent.end > start) {
-            let end = self.read_extent(source, extent.start.max(start)..extent.end)?;
-            if end < extent.end {
-                file.bytes = end;
-                file.holes = Vec::from_iter(file.holes.iter().filter(|hole| hole.end <= end).cloned()).into();
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    /// Whether a second reading agrees with the one that has just ended.
-    fn reads_the_same(&self, source: &UncachedFile, kind: FileSystem, entry: &Entry) -> io::Result<bool> {
-        wait_for_writes(source.file());
-        if !kind.is_local() {
-            // The second reading must come from the server too.
-            let _ = fadvise(source.file(), 0, None, Advice::DontNeed);
-        }
-        entry.file().map_or(Ok(true), |file| second_reading::agrees(source, file, self.output.hasher.digest128()))
-    }
-
-    /// Reads what a file has beyond its stated size, as those in /proc and some under FUSE do.
-    fn read_unstated(&mut self, source: &UncachedFile, file: &mut File) -> io::Result<()> {
-        let has_more = source.read_at(&mut [0], file.bytes).is_ok_and(|bytes| bytes > 0);
-        if has_more && source.file().metadata()?.len() == file.bytes {
-            let limit = file.bytes + MAX_UNSTATED_BYTES;
-            file.bytes = self.read_extent(source, file.bytes..limit)?;
-            if file.bytes == limit {
-                return Err(io::Error::other("it holds far more than its size says"));
-            }
-        }
-        Ok(())
     }
 
     /// Reads one extent. Returns the offset reached, which is short of the extent's end if the file has shrunk.

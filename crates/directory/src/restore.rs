@@ -60,7 +60,7 @@ pub async fn restore(
         drop(encoded);
         let chosen = catalog.find(&path)?;
         let missing = catalog.missing(&catalog.path(chosen.start));
-        privileges.apply(&mut catalog, chosen.clone())?;
+        let left_out = privileges.apply(&mut catalog, chosen.clone())?;
         check_the_way(&catalog, &target, chosen.start)?;
         target.parent().map(fs::create_dir_all).transpose()?;
         let kept_mode = fs::metadata(&target).ok().map(|existing| Mode::from_raw_mode(existing.mode()));
@@ -72,7 +72,7 @@ pub async fn restore(
             kept_mode,
             written,
             problems: Mutex::default(),
-            failed: Mutex::default(),
+            failed: Mutex::new(left_out),
             file_systems: Mutex::default(),
         };
         destination.keep_private(&target, chosen.start)?;
@@ -82,7 +82,8 @@ pub async fn restore(
         let why = "it kept changing while it was backed up, so it may be a mixture";
         problems.extend(torn.map(|index| Problem::warning(&destination.catalog.path(index), why)));
         problems.sort_by(|a, b| a.path.cmp(&b.path));
-        Ok(Restored { files: chosen.filter(|&index| index > 0).count(), problems, missing })
+        let unmade = destination.failed.into_inner();
+        Ok(Restored { files: chosen.filter(|index| *index > 0 && !unmade.contains(index)).count(), problems, missing })
     })
     .await
 }
@@ -120,7 +121,7 @@ impl Target {
         let mut by_directory = Vec::from_iter(chosen.clone().skip(1));
         by_directory.sort_by_key(|&index| self.catalog.parent(index));
         let mut firsts = HashMap::new();
-        for index in chosen {
+        for index in chosen.filter(|index| !self.failed.lock().contains(index)) {
             let identity = entries[index].link_identity();
             let first = identity.map_or(index, |identity| *firsts.entry(identity).or_insert(index));
             match entries[index].kind {

@@ -28,6 +28,7 @@ pub(crate) struct Target {
     pub kept_mode: Option<Mode>,
     pub written: Arc<AtomicU64>,
     pub problems: Mutex<Vec<Problem>>,
+    /// The entries that have failed, or are left out.
     pub failed: Mutex<HashSet<usize>>,
     /// A directory on each device that is written to. `None` stands for those that could not be opened.
     pub file_systems: Mutex<HashMap<Option<u64>, Option<OwnedFd>>>,

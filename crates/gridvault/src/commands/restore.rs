@@ -44,7 +44,7 @@ pub struct Args {
 enum SetId {
     /// Restore them. Whoever wrote the version can then take this machine over
     Keep,
-    /// Restore programs without their privileges, and devices as empty files
+    /// Restore programs without their privileges, and leave devices out
     Drop,
 }
 

@@ -34,6 +34,19 @@ fn a_file_that_changes_once_while_it_is_read_is_read_again() {
     assert_prints(&(changing_under_fuse(change) + script), "newnew");
 }
 
+#[test]
+fn a_file_that_is_cut_short_and_filled_again_is_not_taken_for_one_that_grew() {
+    let quirks = r#"
+    was_cut = False
+    def read(self, path, size, offset, fh):
+        if offset < 1 << 20 or self.was_cut: return os.pread(fh, size, offset)
+        self.was_cut = True
+        with open(path, "wb") as file: file.write(bytes(2 << 20))
+        return b"""#;
+    let script = "\nhead -c 2M /dev/zero >real/table; touch -d @0 real/table; gridvault backup db view; restored db table | wc -c";
+    assert_prints(&(through_fuse(quirks) + script), "2097152");
+}
+
 /// A database extends its file, and points to the new end from a page that has yet to be read.
 #[test]
 fn a_file_that_grows_while_it_is_read_is_read_to_its_new_end() {

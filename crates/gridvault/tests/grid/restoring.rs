@@ -67,7 +67,7 @@ fn another_tokens_backup_gains_no_privilege_unless_its_writer_is_trusted() {
         plant "touch in/x; $powers in/x"
         plant "mknod in/disk b 7 0; install -m 4755 in/file in/x; $powers in/x"
         gridvault restore web one file; cat one/file
-        look() { stat -c %a $1/x; test -b $1/disk && echo device; getfattr -m capa $1/x | grep -c security || :; }
+        look() { stat -c %a $1/x; test -e $1/disk && echo device; getfattr -m capa $1/x | grep -c security || :; }
         gridvault restore web plain --set-id drop; look plain
         gridvault restore web trusted --set-id keep; look trusted
         gridvault --config web.toml restore web own; look own"#;

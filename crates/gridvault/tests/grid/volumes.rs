@@ -129,6 +129,17 @@ fn a_missing_mount_retires_nothing_until_it_is_back_or_accepted() {
 }
 
 #[test]
+fn a_mount_that_is_broken_on_one_night_is_still_expected_on_the_next() {
+    let script = r#"
+        mkdir -p srv/data remote; touch srv/motd remote/db; bindfs -f -o attr_timeout=0 remote srv/data & server=$!
+        until mountpoint -q srv/data; do kill -0 $server; sleep 0.1; done
+        gridvault backup srv srv; kill -9 $server; wait $server || :
+        gridvault backup srv srv || echo $?; umount srv/data
+        gridvault backup srv srv --replace || echo $?; gridvault files srv --version 1 | grep -o data/db"#;
+    assert_prints(script, "1 1 data/db");
+}
+
+#[test]
 fn a_missing_mount_is_noticed_under_a_dated_key_and_with_another_token() {
     let script = r#"
         mkdir -p srv/data; touch srv/motd; mount -t tmpfs none srv/data; touch srv/data/db

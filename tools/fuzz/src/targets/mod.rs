@@ -4,6 +4,7 @@ mod chain;
 mod clients;
 mod config;
 mod disk;
+mod exclusions;
 mod framing;
 mod grpc;
 mod http2;
@@ -24,7 +25,7 @@ pub struct Target {
 
 impl Target {
     pub fn has_varints(&self) -> bool {
-        !["http2", "clients", "tree", "wires", "tls", "config", "monitor"].contains(&self.name)
+        !["http2", "clients", "tree", "wires", "tls", "config", "monitor", "exclusions"].contains(&self.name)
     }
 }
 
@@ -35,6 +36,6 @@ macro_rules! targets {
 }
 
 pub static TARGETS: &[Target] = &targets![
-    grpc, http2, s3, monitor, clients, block, tree, catalog, tls, framing, node, wires, disk, chain, map, registry,
-    config
+    grpc, http2, s3, monitor, clients, block, tree, catalog, exclusions, tls, framing, node, wires, disk, chain, map,
+    registry, config
 ];
