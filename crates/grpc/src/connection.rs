@@ -56,7 +56,7 @@ impl Connection {
         traffic: Arc<Traffic>,
         congested_bytes: &Arc<AtomicU64>,
     ) -> Result<Self> {
-        let addresses = Socket::resolve(endpoint, &traffic).await.map_err(|error| unreachable(endpoint, error))?;
+        let addresses = Socket::resolve(endpoint).await.map_err(|error| unreachable(endpoint, error))?;
         let congestion = || Arc::new(Congestion::new(traffic.clone(), congested_bytes.clone()));
         let open = |address| Self::open_at(address, endpoint, origin.clone(), credentials, congestion());
         first_to_answer(addresses.into_iter().map(open).collect())

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::{TcpStream, lookup_host},
+    net::TcpStream,
     time::{Instant, Sleep, sleep, timeout},
 };
 
@@ -138,9 +138,8 @@ pub struct Socket {
 
 impl Socket {
     /// Resolves a host name. The addresses are shuffled, which spreads the name's clients over them.
-    pub async fn resolve(endpoint: &str, traffic: &Traffic) -> io::Result<Vec<SocketAddr>> {
-        let resolved = timeout(traffic.opening_timeout() + GRACE_PERIOD, lookup_host(endpoint)).await;
-        let mut addresses: Vec<_> = resolved.inspect_err(|_| traffic.note_failed_opening())??.collect();
+    pub async fn resolve(endpoint: &str) -> io::Result<Vec<SocketAddr>> {
+        let mut addresses = gridvault_os::resolve(endpoint).await?;
         addresses.shuffle(&mut rand::rng());
         Ok(addresses)
     }

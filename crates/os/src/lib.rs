@@ -9,6 +9,7 @@ mod file_system;
 mod folder;
 mod host;
 mod layers;
+mod names;
 mod open_files;
 mod pieces;
 mod pool;
@@ -27,6 +28,7 @@ pub use extents::{hash_extents, is_btrfs_snapshot, is_btrfs_stub, write_back_pag
 pub use file_system::FileSystem;
 pub use host::{OsHost, allow_many_open_files, cores, peak_memory_bytes, uptime};
 pub use layers::is_from_a_lower_layer;
+pub use names::resolve;
 pub use pieces::{check_written, holes, piece_at, pieces};
 pub use registry::{EtcdRegistry, FileRegistry};
 pub use renames::Renames;

@@ -155,7 +155,8 @@ fn channel(member: &Endpoint, tls: &Connector) -> Channel {
     member.connect_with_connector_lazy(tower::service_fn(move |to: Uri| {
         let tls = tls.clone();
         async move {
-            let socket = TcpStream::connect(to.authority().map_or("", |authority| authority.as_str())).await?;
+            let addresses = crate::resolve(to.authority().map_or("", |authority| authority.as_str())).await?;
+            let socket = TcpStream::connect(&addresses[..]).await?;
             socket.set_nodelay(true)?;
             tls.connect(socket).await.map(TokioIo::new)
         }

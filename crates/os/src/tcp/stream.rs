@@ -27,7 +27,8 @@ pub async fn connect(
     to: &str,
     tls: &Connector,
 ) -> io::Result<(impl AsyncRead + Unpin + use<>, impl AsyncWrite + Unpin + use<>)> {
-    let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(to)).await??;
+    let addresses = crate::resolve(to).await?;
+    let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&addresses[..])).await??;
     Ok(halves(timeout(HANDSHAKE_TIMEOUT, tls.connect(tuned(socket)?)).await??))
 }
 
