@@ -8,13 +8,17 @@ that the document is complete, and is neither fast nor sparing of memory. It may
 """
 
 import collections
+import contextlib
+import errno
 import functools
 import io
 import itertools
+import os
 import pathlib
 import re
 import struct
 import sys
+from collections.abc import Iterator
 
 import blake3
 import xxhash
@@ -98,6 +102,41 @@ def frames(data, offset=0):
         offset += 16 + length
 
 
+def salvage(path: pathlib.Path) -> bytes:
+    """Reads a file, with zeros in the place of its bad sectors."""
+    with open(path, "rb", buffering=0) as file:
+
+        def read(offset: int, length: int) -> bytes:
+            try:
+                return os.pread(file.fileno(), length, offset).ljust(length, b"\0")
+            except OSError as error:
+                if error.errno != errno.EIO:
+                    raise
+                half = max(1, length // 1024) * 512
+                return bytes(length) if length <= 512 else read(offset, half) + read(offset + half, length - half)
+
+        return read(0, path.stat().st_size)
+
+
+def runs_of_frames(data: bytes) -> Iterator[list[bytes]]:
+    """Searches past damage. What it finds there may be a backup's data that only looks like frames."""
+    offset = 0
+    # A frame's length is not zero, and fits into three bytes.
+    while start := re.compile(rb"(?!\0{3})...\0{5}", re.DOTALL).search(data, offset):
+        run = list(frames(data, start.start()))
+        yield run
+        offset = start.start() + max(1, sum(16 + len(body) for body in run))
+
+
+def container_writes(run: list[bytes]) -> Iterator[dict]:
+    for body in run:
+        # Only a false frame fails to decode.
+        with contextlib.suppress(IndexError, KeyError, struct.error, SystemExit):
+            match decode("Entry", body):
+                case "Edit", ("Write", {"name": ("Chain", {"file": ("Container", _)})} as write) if write["offset"] < 2**29:
+                    yield write
+
+
 def container_name(container, slot):
     return f"container-{container['term']}-{container['number']}.{slot}"
 
@@ -118,7 +157,7 @@ class Disk:
         self.folder, self.edits = pathlib.Path(folder), collections.defaultdict(list)
         for segment in sorted(self.folder.glob("journal/[0-9]*"), key=lambda path: int(path.name)):
             group = []
-            for kind, entry in (decode("Entry", body) for body in frames(segment.read_bytes())):
+            for kind, entry in (decode("Entry", body) for body in frames(salvage(segment))):
                 if kind == "Edit":
                     group.append(entry)
                 elif kind == "End":
@@ -129,14 +168,19 @@ class Disk:
                         else:
                             self.edits[path].append(edit)
                     group.clear()
-        copies = (next(frames(copy.read_bytes()), None) for copy in sorted(self.folder.glob("overflow/*")))
+        copies = (next(frames(salvage(copy)), None) for copy in sorted(self.folder.glob("overflow/*")))
         for _, edit in next((decode("Overflow", body) for body in copies if body), []):
             self.edits[path_of(edit["name"])].append(edit)
+        # Any segment may have fragments that no replay reaches. Each run of frames counts as an earlier file.
+        runs = (run for segment in self.folder.glob("journal/*") for run in runs_of_frames(salvage(segment)))
+        for serial, run in enumerate(runs, 2**32):
+            for write in container_writes(run):
+                self.edits[f"{path_of(write['name']).replace('/container-', '/unread-')}-{serial}"].append(write)
         self.paths = {str(path.relative_to(self.folder)) for path in self.folder.glob("chains/*/*")} | set(self.edits)
 
     @functools.lru_cache(maxsize=256)
     def read(self, path):
-        data = bytearray((self.folder / path).read_bytes() if (self.folder / path).exists() else b"")
+        data = bytearray(salvage(self.folder / path) if (self.folder / path).exists() else b"")
         for edit in self.edits.get(path, []):
             start = edit.get("offset", edit.get("length"))
             data.extend(bytes(max(0, start - len(data))))

@@ -23,7 +23,9 @@ use crate::{
         log::{Log, log_file, run_reader},
         replica::{Promise, Replica},
     },
-    store::{ChainFile, FileName, Volume, copy_of, is_resource_exhaustion, read_identity, recall, replay},
+    store::{
+        ChainFile, FileName, Volume, copy_of, is_resource_exhaustion, read_identity, recall, recall_unread, replay,
+    },
 };
 
 /// A read-only view of one disk. What cannot be read looks as if it were missing, so ask for the [`ReadErrors`] too.
@@ -59,7 +61,8 @@ impl Inspector {
             Err(error) => errors.note(&error),
             Ok(_) => {}
         }
-        if let Err(error) = recall(&volume, &Limits::default()) {
+        if let Err(error) = recall(&volume, &Limits::default()).and_then(|_| recall_unread(&volume, &Limits::default()))
+        {
             errors.note(&error);
         }
         Ok(Self { volume, errors })

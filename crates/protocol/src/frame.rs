@@ -104,6 +104,19 @@ impl<R: FnMut(u64, usize) -> io::Result<Vec<u8>>> Reader<R> {
         Ok(value)
     }
 
+    /// Like [`Self::take`], and passes over bytes that are no frame. What it finds may lie inside another frame's body,
+    /// where anybody who has stored data could have put it.
+    pub fn search<T: DeserializeOwned>(&mut self) -> io::Result<Option<(u64, T)>> {
+        while self.buffered(HEADER_BYTES)?.len() >= HEADER_BYTES {
+            let offset = self.offset();
+            match self.take()? {
+                Some(value) => return Ok(Some((offset, value))),
+                None => self.taken += 1,
+            }
+        }
+        Ok(None)
+    }
+
     /// The bytes from [`Self::offset`] on: at least `wanted` of them, if the stretch has so many.
     fn buffered(&mut self, wanted: usize) -> io::Result<&[u8]> {
         let missing = wanted.saturating_sub(self.buffer.len() - self.taken);
@@ -144,6 +157,21 @@ mod tests {
             let texts = std::iter::from_fn(|| reader.take::<String>().unwrap());
             assert_eq!(texts.map(|text| text.len()).collect::<Vec<_>>(), [3, 0, 40, 7]);
             assert_eq!(reader.offset(), 4 * (HEADER_BYTES as u64 + 1) + 50);
+        }
+    }
+
+    #[test]
+    fn a_search_finds_every_frame_that_a_stretch_of_damage_has_spared() {
+        let frames = Vec::from_iter((0..9).map(|number| encode(&vec![number; 7 * number])));
+        let whole = frames.concat();
+        for (start, length) in (0..whole.len()).flat_map(|start| [1, 16, 90].map(|length| (start, length))) {
+            let mut file = whole.clone();
+            file[start..whole.len().min(start + length)].fill(0);
+            let read = |offset: u64, length| Ok(file[offset as usize..][..length].to_vec());
+            let mut reader = Reader::new(read, 0..file.len() as u64, start % 50, 100);
+            let found = std::iter::from_fn(|| reader.search::<Vec<usize>>().unwrap().map(|(_, it)| encode(&it)));
+            let spared = frames.iter().filter(|frame| file.windows(frame.len()).any(|it| it == &frame[..]));
+            assert!(found.eq(spared.cloned()), "{length} bytes at {start}");
         }
     }
 

@@ -129,6 +129,8 @@ pub struct Held {
     pub has_holes: bool,
     /// A fill has left out the fragment of an undamaged block at `length`, and the file goes on beyond that.
     pub has_gap: bool,
+    /// The file has side files, and so may have zeros in the place of some fragments.
+    pub has_side_files: bool,
 }
 
 impl Held {
@@ -324,7 +326,9 @@ impl Finding {
             match holdings.answering().and_then(|owner| owner.file(id, length)) {
                 None => Possession::Lacks,
                 // R11: a previous owner is released only for a copy that has been verified.
-                Some(Held { checked: None, .. }) if sampled || holdings.distrusted || previous_owner_may_have_it => {
+                Some(Held { checked: None, has_side_files, .. })
+                    if has_side_files || sampled || holdings.distrusted || previous_owner_may_have_it =>
+                {
                     Possession::Unproven
                 }
                 Some(held) => Possession::Holds(held.checked),

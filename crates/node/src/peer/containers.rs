@@ -91,21 +91,6 @@ pub(super) fn gaps_in(volume: &Volume, file: FileName) -> Vec<(FileName, u32)> {
     volume.files_of(chain).into_iter().filter_map(gap).collect()
 }
 
-/// The earlier files of a container that are kept beside `file`, each with its serial number, in order.
-///
-/// No test tells a bad sector for certain from an error that passes. So a fill that lacks a fragment keeps the file that
-/// it could not read all of, and later fills and reads look there too (R11).
-pub(super) fn unread_files(volume: &Volume, file: FileName) -> Vec<(FileName, u32)> {
-    let FileName::Chain(chain, ChainFile::Container(container, slot)) = file else { return Vec::new() };
-    let unread = |(other, _)| match other {
-        ChainFile::Unread(id, of, serial) if (id, of) == (container, slot) => {
-            Some((FileName::Chain(chain, other), serial))
-        }
-        _ => None,
-    };
-    volume.files_of(chain).into_iter().filter_map(unread).collect()
-}
-
 #[cfg(test)]
 mod tests {
     use gridvault_protocol::map::{DiskId, Holder, NodeId};

@@ -34,7 +34,7 @@ use tokio::{
 
 use super::{
     claims::Claims,
-    containers::{Checks, check_place, container_file, gaps_in, own_file, unread_files},
+    containers::{Checks, check_place, container_file, gaps_in, own_file},
     fragments::read_fragments,
     has_reached, scrub_pass, supernode_of,
     sweep::Sweeper,
@@ -118,7 +118,7 @@ struct Image {
     unread: bool,
     /// The old file, if it has bad sectors.
     with_bad_sectors: Option<FileName>,
-    /// See [`unread_files`].
+    /// See [`Volume::side_files`].
     earlier_files: Vec<FileName>,
     /// Whether a damaged block might have been decoded, had every owner answered.
     in_doubt: bool,
@@ -151,7 +151,7 @@ impl Image {
         };
         let missing = (0..wanted.len()).filter(|&index| !present(&wanted[index])).collect();
         let (has_gained, in_doubt, is_put_off, silent) = Default::default();
-        let earlier_files = file.into_iter().flat_map(|file| unread_files(volume, file)).map(|(it, _)| it).collect();
+        let earlier_files = file.into_iter().flat_map(|file| volume.side_files(file)).collect();
         let mut image = Self {
             slot,
             absent,
@@ -313,8 +313,11 @@ impl Filler {
         let mut image = self.store.run(move |volume| Ok(Image::from_disk(volume, request))).await?;
         // The leader asks for these whether or not they fit. They must not be fetched again and again in vain.
         let is_unplanned = image.old_gap.is_some() || image.wanted.iter().any(|wanted| wanted.damaged);
-        if is_unplanned && image.changed && image.bytes.len() as u64 > share(self.store.room()) {
-            drop(self.store.reserve_for_container(image.bytes.len(), &share).await?);
+        // A term's unconfirmed last batch lies beyond the container's length.
+        let end_of = |it: &Wanted| it.offset as usize + it.from.payload.fragment_bytes() as usize;
+        let bytes = image.missing.iter().map(|&index| end_of(&image.wanted[index])).fold(image.bytes.len(), usize::max);
+        if is_unplanned && (image.changed || bytes > image.bytes.len()) && bytes as u64 > share(self.store.room()) {
+            drop(self.store.reserve_for_container(bytes, &share).await?);
         }
         let was_there = image.old_end >= length.max(1);
         let was_rotten = was_there && image.missing.iter().any(|&index| !image.wanted[index].damaged);
@@ -373,7 +376,7 @@ impl Filler {
                 self.install(&shard, container, NewFile { bytes: image.bytes, gap, unread, keep }, share).await?;
             }
             if is_whole {
-                for (file, _) in unread_files(&self.store.volume, own_file(&shard, container)) {
+                for file in self.store.volume.side_files(own_file(&shard, container)) {
                     self.store.remove(file).await?;
                 }
             }
@@ -592,13 +595,12 @@ impl Filler {
 
     /// Gives `old` a second name, which outlasts its replacement.
     async fn keep_as_unread(&self, shard: &Shard, container: ContainerId, old: FileName) -> Result<(), Fault> {
-        let earlier = unread_files(&self.store.volume, own_file(shard, container));
-        let kept = ChainFile::Unread(container, shard.slot, earlier.last().map_or(0, |(_, serial)| serial + 1));
+        let kept = self.store.volume.next_side_file(own_file(shard, container));
         let draft = self.store.draft();
         match self.store.run(move |volume| volume.link(old, draft)).await {
             Ok(()) => {
                 gridvault_protocol::mark("a file that is kept for what could not be read");
-                self.store.install(draft, FileName::Chain(shard.prefix, kept)).await
+                self.store.install(draft, kept).await
             }
             Err(fault) => self.store.remove(draft).await.and(Err(fault)),
         }

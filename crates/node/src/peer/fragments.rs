@@ -16,7 +16,7 @@ use gridvault_wire::{
 };
 
 use super::{
-    containers::{container_file, unread_files},
+    containers::container_file,
     read_queue::ReadQueue,
     read_turns::ReadTurns,
     salvaged::{Period, SalvagedFragments},
@@ -117,7 +117,7 @@ fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> (Fragmen
     (FragmentsRead { places, unread, has_failed: volume.failure().is_some(), bytes: bytes.into() }, has_errors)
 }
 
-/// A fill leaves zeros for the sectors that it could not read, and keeps the earlier file ([`unread_files`]). So each
+/// A fill leaves zeros for the sectors that it could not read, and keeps the earlier file ([`Volume::side_files`]). So each
 /// fragment with such zeros gets its copies from those files too. They may be the last ones, and a disk that no longer
 /// owns the slot gets no fill that would bring them back (R20).
 ///
@@ -130,7 +130,7 @@ fn add_earlier_copies(
 ) -> bool {
     let (limit, mut has_errors) = (bytes.len() + MAX_EARLIER_BYTES, false);
     for (file, wanted) in files {
-        let earlier_files = LazyCell::new(|| unread_files(volume, *file));
+        let earlier_files = LazyCell::new(|| volume.side_files(*file));
         for (index, range) in wanted {
             let Some(place) = &mut places[*index] else { continue };
             let fragment = &bytes[place.start as usize..place.end as usize];
@@ -138,7 +138,7 @@ fn add_earlier_copies(
                 continue;
             }
             let mut copies = fragment.to_vec();
-            for (earlier, _) in earlier_files.iter() {
+            for earlier in earlier_files.iter() {
                 match volume.read(*earlier, range.start, fragment.len()) {
                     Ok(copy) if copy.len() == fragment.len() && copy != fragment => copies.extend(copy),
                     read => has_errors |= read.is_err(),

@@ -71,7 +71,9 @@ impl InventoryReader {
                     let (length, checked) = (length.try_into().unwrap_or(u32::MAX), self.checks.get(&shard, id));
                     let (shared, has_holes) = (chain != shard.prefix, self.checks.has_holes(&shard, id));
                     let is_kept_for_others = self.sweeper.keeps_for_others(FileName::Chain(chain, file), shard.prefix);
-                    let held = Held { length, checked, shared, is_kept_for_others, has_holes, has_gap: false };
+                    let has_side_files = !self.store.volume.side_files(FileName::Chain(chain, file)).is_empty();
+                    let held =
+                        Held { length, checked, shared, is_kept_for_others, has_holes, has_gap: false, has_side_files };
                     inventory.containers.entry(id).or_insert_with(|| up_to_gap(held, &files, id, slot));
                 }
             }

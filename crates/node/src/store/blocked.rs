@@ -50,14 +50,9 @@ fn replace_by_copy(volume: &Volume, file: FileName, limits: &Limits) -> io::Resu
         return Ok(());
     }
     tracing::warn!(disk = volume.label, %file, "a file is replaced by what can be read of it");
-    if let FileName::Chain(chain, ChainFile::Container(id, slot)) = file {
-        let serial = |(other, _)| match other {
-            ChainFile::Unread(of, at, serial) if (of, at) == (id, slot) => Some(serial.saturating_add(1)),
-            _ => None,
-        };
-        let serial = volume.files_of(chain).into_iter().filter_map(serial).max().unwrap_or(0);
+    if file.is_container() {
         volume.link(file, LINK)?;
-        volume.install(LINK, FileName::Chain(chain, ChainFile::Unread(id, slot, serial)))?;
+        volume.install(LINK, volume.next_side_file(file))?;
     }
     volume.install(COPY, file)
 }

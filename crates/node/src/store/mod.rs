@@ -36,7 +36,7 @@ pub use self::{
     bad_sectors::{SECTOR_BYTES, Salvaged, is_resource_exhaustion},
     edit::{DirectWrite, Edit},
     identity::{Promises, init_disk, read_identity},
-    journal::{recall, replay},
+    journal::{recall, replay, unread::recall_unread},
     name::{ChainFile, FileName},
     space::may_pass,
     volume::{Counters, MAX_WHOLE_BYTES, Reservation, Volume, copy_of},

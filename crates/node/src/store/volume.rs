@@ -179,6 +179,26 @@ impl Volume {
         self.files_of(chain).into_iter().filter_map(container).collect()
     }
 
+    /// The side files of a container's `file`, in order. They may have fragments that it lacks, at the same offsets (R11).
+    pub fn side_files(&self, file: FileName) -> Vec<FileName> {
+        let FileName::Chain(chain, ChainFile::Container(id, slot)) = file else { return Vec::new() };
+        let side = |serial| FileName::Chain(chain, ChainFile::Unread(id, slot, serial));
+        self.sizes.lock().lengths.range(side(0)..=side(u32::MAX)).map(|(name, _)| *name).collect()
+    }
+
+    /// The name for one more side file of a container's `file`.
+    pub fn next_side_file(&self, file: FileName) -> FileName {
+        match (self.side_files(file).pop(), file) {
+            (Some(FileName::Chain(chain, ChainFile::Unread(id, slot, last))), _) => {
+                FileName::Chain(chain, ChainFile::Unread(id, slot, last.saturating_add(1)))
+            }
+            (_, FileName::Chain(chain, ChainFile::Container(id, slot))) => {
+                FileName::Chain(chain, ChainFile::Unread(id, slot, 0))
+            }
+            _ => unreachable!("only a container has side files"),
+        }
+    }
+
     /// Every chain that has a file here.
     pub fn chains(&self) -> Vec<Prefix> {
         let sizes = self.sizes.lock();
@@ -304,6 +324,13 @@ impl Volume {
     /// Whether a sector of the file has been proven bad since the file was last changed.
     pub fn has_bad_sectors(&self, name: FileName) -> bool {
         self.sizes.lock().bad_sectors.get(&name).is_some_and(|sectors| !sectors.is_empty())
+    }
+
+    /// The offset of the first such sector that is remembered, and that overlaps `stretch`.
+    pub(super) fn first_bad_sector(&self, name: FileName, stretch: std::ops::Range<u64>) -> Option<u64> {
+        let (sizes, bytes) = (self.sizes.lock(), super::SECTOR_BYTES as u64);
+        let mut offsets = sizes.bad_sectors.get(&name)?.range(stretch.start / bytes..).map(|sector| sector * bytes);
+        offsets.next().filter(|offset| *offset < stretch.end)
     }
 
     /// Whether the start of a file can be read from the device, and not just from a cache.

@@ -201,3 +201,39 @@ fn r11_fragments_that_were_set_aside_come_back_after_a_split() {
     grid.wait(2 * A_WHILE);
     assert_eq!(grid.restore("monday"), Ok(ledger));
 }
+
+#[test]
+fn r11_the_fragments_behind_a_sector_that_stays_bad_come_back() {
+    let mut shape = Shape { nodes: 12, ..Shape::default() };
+    // So that no fragment bypasses the journal, and only an idle disk flushes it.
+    (shape.settings.container_bytes, shape.limits.segment_bytes) = (1 << 20, 16 << 20);
+    let grid = SimGrid::new(7, shape);
+    grid.expect_losses(true);
+    grid.wait(2 * A_WHILE);
+    let (peers, ledger) = (grid.peers(), grid.data(100));
+    let three = &peers[1..4];
+    grid.back_up("monday", &grid.data(2_000));
+    let written = three.iter().map(|peer| grid.bytes_of(peer, "journal")).min().unwrap();
+    grid.back_up("tuesday", &ledger);
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    grid.lose_all_unsynced(three);
+    grid.inject_disk_fault(three, DiskFault::FilesUnreadable("journal/"));
+    grid.revive(three);
+    grid.wait(2 * A_WHILE);
+    grid.assert_reached("a segment of the journal that is set aside");
+    grid.destroy(&peers[4..5]);
+    grid.spoil(three, "journal/unread", written / 2);
+    grid.calm();
+    grid.wait(2 * A_WHILE);
+
+    let restored = grid.restore("tuesday");
+    assert!(restored == Ok(ledger.clone()), "the backup behind the bad sector is lost: {:?}", restored.err());
+    grid.assert_reached("fragments that are found behind damage in a segment");
+    // Repair takes them in, so that they outlast the segment.
+    grid.let_go();
+    grid.add_node();
+    grid.forget_accepting_loss(&peers[4..5]);
+    grid.wait(8 * A_WHILE);
+    grid.destroy(three);
+    assert_eq!(grid.restore("tuesday"), Ok(ledger));
+}

@@ -190,6 +190,11 @@ fn segments_of(volume: &Volume) -> Vec<FileName> {
     volume.names().into_iter().filter(|name| matches!(name, FileName::Journal(_))).collect()
 }
 
+/// The segments that a replay would set aside.
+pub(super) fn unread_in_journal(volume: &Volume, limits: &Limits) -> io::Result<Vec<FileName>> {
+    Ok(Committed::of(volume, limits)?.cut_short(volume))
+}
+
 /// Whether bad sectors hide commits from a replay, or whether the last direct write is torn.
 pub fn has_unread_part(volume: &Volume, limits: &Limits) -> io::Result<bool> {
     let committed = Committed::of(volume, limits)?;

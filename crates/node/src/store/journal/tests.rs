@@ -362,3 +362,36 @@ async fn a_disk_stays_stalled_when_those_who_wait_for_its_commit_give_up() {
     tokio::time::sleep(Duration::from_millis(1)).await;
     assert!(store.report().timing.stalled_for > Duration::ZERO);
 }
+
+#[test]
+fn a_frame_that_a_backup_has_planted_changes_no_file_and_hides_no_fragment() {
+    let write = |name, offset, bytes: &[u8]| Edit::Write { name, offset, bytes: bytes.to_vec().into() };
+    let group = |edits: &[Edit]| encode_group(edits, &[], &Limits::default());
+    let (log, term) = (FileName::Chain(Prefix::ALL, ChainFile::Log), Term(9));
+    let future = FileName::Chain(Prefix::ALL, ChainFile::Container(ContainerId { term, number: 0 }, 0));
+    let lies = [(CONTAINER, 0), (CONTAINER, 500), (CONTAINER, 1 << 27), (log, 0), (future, 0)];
+    let planted = group(&lies.map(|(name, offset)| write(name, offset, b"lie")));
+    let mut torn = group(&[write(CONTAINER, 3, &[&planted[..], b"and more"].concat())]);
+    torn[..16].fill(0);
+    let segment = [group(&[write(CONTAINER, 0, b"abc")]), torn.clone(), group(&[write(CONTAINER, 500, b"xyz")]), torn];
+
+    let folder = tempfile::tempdir().unwrap();
+    let files = OsDisk::open(folder.path()).unwrap().files();
+    files.write("journal/unread-0", 0, &segment.concat()).unwrap();
+    let check = |volume: &Volume| {
+        assert_eq!(volume.read_all(CONTAINER).unwrap(), [&b"abc"[..], &[0; 500]].concat());
+        assert!(volume.side_files(CONTAINER).iter().any(|side| volume.read(*side, 500, 3).unwrap() == b"xyz"));
+        assert_eq!([log, future].map(|name| volume.length(name)), [None, None]);
+        volume.names()
+    };
+    let open = || Volume::open(files.clone(), Arc::default()).unwrap();
+    let inspected = open();
+    unread::recall_unread(&inspected, &Limits::default()).unwrap();
+    assert_eq!(files.list().unwrap().len(), 1);
+    let mounts = [(); 2].map(|()| {
+        let volume = open();
+        assert_eq!(unread::take_back(&volume, &Limits::default()).unwrap(), []);
+        check(&volume)
+    });
+    assert_eq!(mounts, [check(&inspected), check(&inspected)]);
+}
