@@ -398,6 +398,13 @@ pub struct ListRequest {
     /// Off by default, since a missing key would pass for a deleted one. Set it only where an incomplete list does no
     /// harm. Nothing was measured, and there is no journal entry.
     pub partial: bool,
+    /// Where a supernode cannot prove its answer, answer from the longest of its logs that can be reached (R7).
+    ///
+    /// Off by default: the answer may be stale, or show a version that will be voided and whose number is then used
+    /// again. Set it only to get data out after a disaster, and never to decide on a write (journal 1042).
+    pub last_known: bool,
+    /// Ask only the supernode of the key that equals `prefix`, so that the others may be down. Longer keys may be missing.
+    pub for_one_key: bool,
 }
 
 impl ListRequest {

@@ -127,6 +127,26 @@ impl Client {
         self.pages(ListRequest { prefix: prefix.to_owned(), all_versions, ..ListRequest::default() })
     }
 
+    /// Like [`Self::list`], with the risks of [`ListRequest::last_known`].
+    pub fn list_last_known(&self, prefix: &str, all_versions: bool) -> impl Stream<Item = Result<Root>> + Send + use<> {
+        self.pages(ListRequest { prefix: prefix.to_owned(), all_versions, last_known: true, ..ListRequest::default() })
+    }
+
+    /// Like [`Self::look_up`], with the risks of [`ListRequest::last_known`].
+    pub async fn look_up_last_known(&self, key: &Key, version: Option<Version>) -> Result<Root> {
+        let request =
+            ListRequest { prefix: key.to_string(), last_known: true, for_one_key: true, ..Default::default() };
+        let of_key = self.pages(ListRequest { all_versions: version.is_some(), ..request });
+        let roots: Vec<_> = of_key.try_take_while(|root| ready(Ok(root.key == *key))).try_collect().await?;
+        if roots.iter().any(|root| root.domain != roots[0].domain) {
+            let why = format!("several domains have a key named {key}; --domain chooses one");
+            return Err(Error::Refused(api::Error::Invalid(why)));
+        }
+        let found = roots.into_iter().find(|root| version.is_none_or(|version| root.version == version));
+        let what = version.map_or("backup named".into(), |version| format!("version {version} of"));
+        found.ok_or_else(|| Error::Refused(api::Error::NotFound(format!("the last known log has no {what} {key}"))))
+    }
+
     /// Lists every live version, except those of unavailable supernodes.
     pub async fn list_reachable(&self) -> Result<Vec<Root>> {
         self.pages(ListRequest { all_versions: true, partial: true, ..ListRequest::default() }).try_collect().await

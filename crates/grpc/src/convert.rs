@@ -312,18 +312,18 @@ impl Wire for ListRequest {
     type Message = proto::ListRequest;
 
     fn encode(self) -> proto::ListRequest {
-        let Self { prefix, all_versions, after, after_domain, limit, partial } = self;
+        let Self { prefix, all_versions, after, after_domain, limit, partial, last_known, for_one_key } = self;
         let domain = after_domain.map(|domain| domain.0);
         let after =
             after.map(|(key, Version(version))| proto::list_request::After { key: key.to_string(), version, domain });
-        proto::ListRequest { prefix, all_versions, after, limit, partial }
+        proto::ListRequest { prefix, all_versions, after, limit, partial, last_known, for_one_key }
     }
 
     fn decode(request: proto::ListRequest) -> Result<Self> {
-        let proto::ListRequest { prefix, all_versions, after, limit, partial } = request;
+        let proto::ListRequest { prefix, all_versions, after, limit, partial, last_known, for_one_key } = request;
         let after_domain = after.as_ref().and_then(|after| after.domain).map(Domain);
         let after = after.map(|after| after.key.try_into().map(|key| (key, Version(after.version)))).transpose()?;
-        Ok(Self { prefix, all_versions, after, after_domain, limit, partial })
+        Ok(Self { prefix, all_versions, after, after_domain, limit, partial, last_known, for_one_key })
     }
 }
 

@@ -316,7 +316,9 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
         after: after.clone(),
         after_domain: Some(Domain(0)),
         limit: 3,
-        partial: true
+        partial: true,
+        last_known: true,
+        for_one_key: true
     }));
     same!(status());
     same!(execute(AdminCommand::Collect { audit: true }));

@@ -21,7 +21,7 @@ use gridvault_wire::{
     peer::{
         Append, AskBases, AtPeer, Attest, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, ConfirmAll,
         CopyFragments, Fill, Find, IsAppending, Join, Ping, ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,
-        Testify,
+        TellEnd, Testify,
     },
     reject,
     roll_call::RollCall,
@@ -88,6 +88,7 @@ impl Service for Node {
             CheckLog => |request| self.peer(request.0.holder)?.log_scrubber.clone().check_log(request).await,
             Sweep => |request| self.peer(request.0.holder)?.sweeper.sweep_soon(request).await,
             Testify => |request| self.peer(request.shard.holder)?.witness.testify(request),
+            TellEnd => |request| self.peer(request.holder)?.witness.tell_end(request),
             AtPeer<LookUp> => |request| self.answer_at_peer(request).await,
             AtPeer<List> => |request| self.answer_at_peer(request).await,
             AtPeer<ReadTokens> => |request| self.answer_at_peer(request).await,

@@ -86,6 +86,13 @@ impl Poll {
         }
     }
 
+    /// How far a log that ends at `last` is worth reading, if the reader accepts an answer without proof. `None` if it
+    /// has no batch: an empty disk does not show that there are no backups.
+    pub fn last_known(&self, last: Position) -> Option<Position> {
+        let is_void = self.predecessor.is_none() && last.term < self.term && last > self.start;
+        Some(if is_void { self.start } else { last }).filter(|_| last != Position::default())
+    }
+
     fn rules_out_later_terms(&self, testimonies: &[Testimony]) -> bool {
         let unfenced = testimonies.iter().filter(|it| it.standing != Standing::Fenced).count();
         let remounted = testimonies.iter().filter(|it| !it.same_mount).count();

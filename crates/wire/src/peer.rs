@@ -58,6 +58,7 @@ requests! {
     39: AskBases => Vec<(Prefix, Option<Checkpoint>)>, on Read;
 
     110: Testify => Testified, on Control;
+    115: TellEnd => (Position, Mount), on Control;
     111: AtPeer<LookUp> => Option<Root>, on Ask;
     112: AtPeer<List> => Listing, on Ask;
     113: AtPeer<ReadTokens> => Vec<Issued>, on Ask;
@@ -176,6 +177,14 @@ pub struct Testified {
     pub last: Position,
     pub standing: Standing,
     pub mount: Mount,
+}
+
+/// Asks where a disk's log of a supernode ends, in whatever term.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TellEnd {
+    pub holder: Holder,
+    pub prefix: Prefix,
+    pub by: Arc<Grant>,
 }
 
 /// Has a peer answer in its leader's place, as of the batch that a poll has found. The question is addressed to the

@@ -10,7 +10,7 @@ use time::UtcDateTime;
 
 use super::{
     console::{named, note, print},
-    target::{DomainArg, parse_version},
+    target::{DomainArg, LastKnownArg, parse_version},
 };
 use crate::connect::GridArgs;
 
@@ -32,13 +32,15 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    last_known: LastKnownArg,
+    #[command(flatten)]
     domain: DomainArg,
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let scope = args.domain.connect(grid).await?;
     let client = &scope.client;
-    let root = scope.look_up(&args.key, args.version).await?;
+    let root = args.last_known.look_up(&scope, &args.key, args.version).await?;
     let cannot_list = || format!("cannot list {}", named(&root));
     let catalog = Encoded::fetch(client, &root).await.and_then(|encoded| encoded.decode()).with_context(cannot_list)?;
     let path = args.path.unwrap_or_default();

@@ -37,7 +37,7 @@ use tokio::{
 use super::{
     console::{self, named, note, pace},
     sparse::{Destination, SparseWriter},
-    target::{DomainArg, parse_version},
+    target::{DomainArg, LastKnownArg, parse_version},
 };
 use crate::{connect::GridArgs, stdio};
 
@@ -61,6 +61,8 @@ pub struct Args {
     #[arg(long, value_name = "A-B", allow_hyphen_values = true)]
     range: Option<ByteRange>,
     #[command(flatten)]
+    last_known: LastKnownArg,
+    #[command(flatten)]
     domain: DomainArg,
 }
 
@@ -68,7 +70,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let scope = args.domain.connect(grid).await?;
     let client = &scope.client;
     let started = Instant::now();
-    let root = scope.look_up(&args.key, args.version).await?;
+    let root = args.last_known.look_up(&scope, &args.key, args.version).await?;
     if gridvault_directory::is_directory(&root) {
         bail!("{} is a directory; `gridvault restore` restores it", named(&root));
     }

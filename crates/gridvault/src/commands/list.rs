@@ -2,13 +2,13 @@
 
 use std::pin::pin;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use gridvault_api::{RESERVED_KEYS, rfc3339};
 use serde_json::json;
 
 use super::{
     console::{print, shown, size},
-    target::DomainArg,
+    target::{DomainArg, LastKnownArg},
 };
 use crate::connect::GridArgs;
 
@@ -26,6 +26,8 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    last_known: LastKnownArg,
+    #[command(flatten)]
     domain: DomainArg,
 }
 
@@ -33,8 +35,11 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let scope = args.domain.connect(grid).await?;
     let mut domains = scope.domain_names();
     let prefix = args.prefix.unwrap_or_default();
-    let mut roots = pin!(scope.client.list(&prefix, args.versions));
-    while let Some(root) = roots.try_next().await? {
+    let mut roots = pin!(match args.last_known.last_known {
+        true => scope.client.list_last_known(&prefix, args.versions).left_stream(),
+        false => scope.client.list(&prefix, args.versions).right_stream(),
+    });
+    while let Some(root) = roots.try_next().await.map_err(|error| args.last_known.advise(error))? {
         let is_marker = gridvault_s3::is_delete_marker(&root);
         if root.key.is_reserved() && !prefix.starts_with(RESERVED_KEYS) || is_marker && !args.versions {
             continue;

@@ -16,7 +16,7 @@ use gridvault_directory::Privileges;
 use super::{
     backup::{report, report_missing},
     console::{self, count, named, note, pace},
-    target::{DomainArg, parse_version},
+    target::{DomainArg, LastKnownArg, parse_version},
 };
 use crate::connect::GridArgs;
 
@@ -37,6 +37,8 @@ pub struct Args {
     #[arg(long, value_name = "WHAT")]
     set_id: Option<SetId>,
     #[command(flatten)]
+    last_known: LastKnownArg,
+    #[command(flatten)]
     domain: DomainArg,
 }
 
@@ -56,7 +58,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let scope = args.domain.connect(grid).await?;
     let client = &scope.client;
     let (started, written) = (Instant::now(), Arc::<AtomicU64>::default());
-    let root = scope.look_up(&args.key, args.version).await?;
+    let root = args.last_known.look_up(&scope, &args.key, args.version).await?;
     let bar = console::bar(args.path.is_none().then_some(root.bytes));
     let path = args.path.unwrap_or_default();
     let privileges = match args.set_id {

@@ -3,12 +3,15 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::bail;
-use gridvault_api::{DEFAULT_DOMAIN, Error, Key, Role, Root, Version};
+use gridvault_api::{DEFAULT_DOMAIN, Error, Key, Role, Root, Version, rfc3339};
 use gridvault_block::Domain;
 use gridvault_client::Client;
 use gridvault_grpc::{ClientConfig, Traffic};
 
-use super::{console::named, domain};
+use super::{
+    console::{named, note},
+    domain,
+};
 use crate::connect::GridArgs;
 
 const NAMING_TIMEOUT: Duration = Duration::from_secs(30);
@@ -20,6 +23,46 @@ pub struct DomainArg {
     // which is otherwise refused (journal 070). The gain was not measured.
     #[arg(long, value_name = "D")]
     domain: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct LastKnownArg {
+    /// Where the grid cannot prove what is newest, go by the longest log that can be reached. That may be out of date
+    // Off by default, since the answer may be stale, or a version that was never acknowledged. Turn it on to get data out
+    // while a lookup exits 75 (journal 1042).
+    #[arg(long)]
+    pub last_known: bool,
+}
+
+impl LastKnownArg {
+    /// Like [`Scope::look_up`]. With the flag, it says which version it has found.
+    pub async fn look_up(&self, scope: &Scope, key: &Key, version: Option<Version>) -> anyhow::Result<Root> {
+        if !self.last_known {
+            return scope.look_up(key, version).await.map_err(|error| self.advise(error));
+        }
+        let root = refuse_marker(scope.client.look_up_last_known(key, version).await?)?;
+        note(format_args!("Going by the last known log: {}, of {}.", named(&root), rfc3339(root.time_ms)));
+        Ok(root)
+    }
+
+    /// Names the flag in the error of a lookup or a listing that it may get past.
+    pub fn advise(&self, error: gridvault_client::Error) -> anyhow::Error {
+        match error {
+            gridvault_client::Error::TimedOut(Error::Unavailable(why)) if !self.last_known => {
+                let why = format!("{why}. With --last-known, any of the key's disks that can be reached may answer");
+                gridvault_client::Error::TimedOut(Error::Unavailable(why)).into()
+            }
+            error => error.into(),
+        }
+    }
+}
+
+fn refuse_marker(root: Root) -> gridvault_client::Result<Root> {
+    if gridvault_s3::is_delete_marker(&root) {
+        let why = format!("{} says that it was deleted through S3; see `ls --versions`", named(&root));
+        return Err(gridvault_client::Error::Refused(Error::NotFound(why)));
+    }
+    Ok(root)
 }
 
 /// A command's connection to the grid, and the domain in which it acts.
@@ -68,12 +111,7 @@ impl Scope {
 
     /// Looks up `version` of the key, or else its newest. An S3 delete marker is no backup, and so is not found.
     pub async fn look_up(&self, key: &Key, version: Option<Version>) -> gridvault_client::Result<Root> {
-        let root = self.look_up_even_a_marker(key, version).await?;
-        if gridvault_s3::is_delete_marker(&root) {
-            let why = format!("{} says that it was deleted through S3; see `ls --versions`", named(&root));
-            return Err(gridvault_client::Error::Refused(Error::NotFound(why)));
-        }
-        Ok(root)
+        refuse_marker(self.look_up_even_a_marker(key, version).await?)
     }
 
     /// A key that exists in several domains is an error even with a version: each domain sees only its own versions, so

@@ -201,3 +201,43 @@ fn a_lost_registry_is_rebuilt_from_the_nodes() {
     backups.extend(grid.back_up_several("tuesday", 10));
     grid.assert_restores(&backups);
 }
+
+#[test]
+fn a_grid_goes_on_while_the_first_of_two_name_servers_is_silent() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/name-servers/test-first-is-down.py");
+    let grid = Grid::up("--nodes 12");
+    grid.local("down").succeeds();
+    let Some(outcome) = grid.shell_with_mounts(&format!("'{script}' --restart --etcd >&2")) else { return };
+    outcome.succeeds();
+}
+
+#[test]
+fn what_no_quorum_can_name_is_read_with_last_known_but_not_with_a_revoked_token() {
+    let grid = Grid::up("--nodes 12");
+    let script = "mkdir in; echo text >in/file; gridvault backup home in; gridvault put ledger -- echo old
+        gridvault put ledger-2 -- echo other; gridvault put ledger -- echo new
+        gridvault token create gone --role read --out gone.toml; gridvault token revoke gone";
+    grid.shell(&format!("set -e; {script}")).succeeds();
+    grid.settle();
+    grid.kill(&grid.names("coordinator"));
+    grid.kill(&grid.names("node")[..4]);
+
+    for line in ["get ledger", "ls", "files home", "restore home out"] {
+        assert!(grid.run(&format!("{line} --timeout 8s")).exits(75).stderr.contains("--last-known"), "{line}");
+    }
+    let listed = grid.run("ls --last-known --json").json_lines();
+    assert_eq!(Vec::from_iter(listed.iter().map(|root| &root["key"])), ["home", "ledger", "ledger-2"]);
+    // Eight fragments are too few for the data, but each command names the version that it is after.
+    let second = format!("ledger version {}, of 2", listed[1]["version"]);
+    for (line, named) in
+        [("get ledger", &*second), ("files home", "home version"), ("restore home out", "home version")]
+    {
+        assert!(grid.run(&format!("{line} --last-known --timeout 8s")).stderr.contains(named), "{line}");
+    }
+    grid.run("get ledge --last-known").exits(3);
+    grid.run("get ledger --version 999 --last-known").exits(3);
+    grid.run("--config gone.toml ls --last-known").exits(77);
+
+    grid.start(&grid.names("node")[..1]);
+    assert_eq!(grid.run("get ledger --last-known").succeeds().stdout, b"new\n");
+}

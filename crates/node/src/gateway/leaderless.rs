@@ -1,22 +1,22 @@
 //! Lookups and listings that outlive their leader (R7). If it does not answer, the gateway polls the term's peers,
 //! [decides](gridvault_protocol::leaderless) which batch is the newest, and has one of them answer as of that batch.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_api::{Error, Grant, Result};
 use gridvault_block::Address;
 use gridvault_protocol::{
     QUORUM,
     detector::timeouts::SILENT,
     leaderless::{Newest, Poll, Testimony},
-    map::{Leader, Map, NodeId, Supernode},
+    map::{Holder, Leader, Map, Mount, NodeId, Slot, Supernode},
     prefix::Prefix,
 };
 use gridvault_wire::{
     Fault, Request,
     control::LastAcknowledged,
-    peer::{AtPeer, Shard, Testified, Testify},
+    peer::{AtPeer, Shard, TellEnd, Testified, Testify},
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -83,6 +83,42 @@ impl<'a> Asker<'a> {
         }
     }
 
+    /// Like [`Self::ask`]. If there is no proof of an answer, the longest log in reach gives one, which may be stale or void.
+    pub async fn ask_last_known<Q>(
+        &self,
+        map: &Map,
+        supernode: &Supernode,
+        question: impl Fn(Leader) -> Q,
+    ) -> Result<Q::Reply>
+    where
+        Q: Request<Reply: Clone + Sync>,
+        AtPeer<Q>: Request<Reply = Q::Reply>,
+    {
+        let unproven = match self.ask(map, supernode, &question).await {
+            Err(error @ Error::Unavailable(_)) => error,
+            answer => return answer,
+        };
+        let (poll, timeout) = (Poll::of(supernode), self.router.coordinators.stretched(SILENT));
+        let before = supernode.predecessor.iter().flat_map(|before| &before.slots);
+        let holders = BTreeSet::from_iter(supernode.slots.iter().chain(before).flat_map(Slot::holders));
+        let ask = async |holder: Holder| {
+            let request = TellEnd { holder, prefix: supernode.prefix, by: self.grant.clone() };
+            (holder.node, self.router.rpc.ask(holder.node, &request, timeout).await)
+        };
+        let mut logs = Vec::new();
+        for (node, answer) in join_all(holders.into_iter().map(ask)).await {
+            match answer {
+                Ok((last, mount)) => logs.extend(poll.last_known(last).map(|position| (position, node, mount))),
+                Err(Fault::Refused(denied @ Error::Denied(_))) => return Err(denied),
+                Err(_) => {}
+            }
+        }
+        gridvault_protocol::mark("a lookup of what was last known");
+        logs.sort_by_key(|(position, node, _)| (Reverse(*position), *node));
+        let logs = logs.into_iter().map(|(position, node, mount)| (Newest { position, is_final: true }, node, mount));
+        self.ask_in_turn(supernode, logs.collect(), question).await.unwrap_or(Err(unproven))
+    }
+
     /// `None` if too few peers answer.
     async fn ask_peers<Q>(
         &self,
@@ -102,7 +138,23 @@ impl<'a> Asker<'a> {
         witnesses.retain(|(_, testified)| testified.last >= newest.position);
         // Always in the same order, so that few peers have to read their roots.
         witnesses.sort_by_cached_key(|(node, _)| (rpc.shunned.contains(*node), *node));
-        for (node, Testified { mount, .. }) in witnesses {
+        let logs = witnesses.into_iter().map(|(node, testified)| (newest, node, testified.mount));
+        self.ask_in_turn(supernode, logs.collect(), question).await
+    }
+
+    /// The answer of the first disk that gives one, as of its batch.
+    async fn ask_in_turn<Q>(
+        &self,
+        supernode: &Supernode,
+        logs: Vec<(Newest, NodeId, Mount)>,
+        question: impl Fn(Leader) -> Q,
+    ) -> Option<Result<Q::Reply>>
+    where
+        Q: Request<Reply: Clone + Sync>,
+        AtPeer<Q>: Request<Reply = Q::Reply>,
+    {
+        let rpc = &self.router.rpc;
+        for (newest, node, mount) in logs {
             let request = AtPeer { newest, question: question(Leader { prefix: supernode.prefix, mount }) };
             match rpc.ask(node, &request, self.router.coordinators.stretched(ANSWER_TIMEOUT)).await {
                 Ok(answer) => {

@@ -45,6 +45,10 @@ pub async fn list_page(router: &Router, grant: &Arc<Grant>, request: &ListReques
     }
     let size = request.page_size();
     let mut parts = Parts::new(request.clone());
+    if request.for_one_key {
+        ask_remaining(router, grant, &mut parts, request, 1, |_| (size, MAX_LISTING_BYTES)).await?;
+        return parts.page();
+    }
     let share = |supernode: &Supernode| {
         let of = |whole: usize, spare| whole.min((2.0 * whole as f64 * supernode.prefix.share()) as usize + spare);
         (of(size, SPARE_ROOTS), of(MAX_LISTING_BYTES, SPARE_BYTES))
@@ -97,14 +101,20 @@ async fn ask_remaining(
     // The first round may be long in a large grid, and counts as waiting only if this gateway may be cut off.
     let mut retries = parts.by_prefix.is_empty().then(|| router.retries());
     let asker = Asker::new(router, grant);
+    let only = request.for_one_key.then(|| Key::try_from(request.prefix.clone())).transpose()?.map(|key| key.address());
     loop {
         let map = router.map.current()?;
         let unheard = map.supernodes.values().filter(|it| !parts.covers(it.prefix));
+        let unheard = unheard.filter(|it| only.is_none_or(|address| it.prefix.contains(&address)));
         let ask = async |supernode: &Supernode, (limit, max_bytes): (usize, usize)| {
             let request = ListRequest { limit: limit as u32, ..request.clone() };
             let list =
                 |leader| List { leader, by: grant.clone(), request: request.clone(), max_bytes: max_bytes as u32 };
-            (supernode.prefix, asker.ask(&map, supernode, list).await)
+            let answer = match request.last_known {
+                true => asker.ask_last_known(&map, supernode, list).await,
+                false => asker.ask(&map, supernode, list).await,
+            };
+            (supernode.prefix, answer)
         };
         let asks: Vec<_> = unheard.map(|supernode| ask(supernode, limits(supernode))).collect();
         let (mut answers, mut failure) = (stream::iter(asks).buffer_unordered(at_once), None);

@@ -8,13 +8,13 @@ use gridvault_platform::Host;
 use gridvault_protocol::{
     frame::Corrupt,
     leaderless::{Newest, Standing},
-    map::Position,
+    map::{Mount, Position},
     prefix::Prefix,
     state::RootState,
 };
 use gridvault_wire::{
     Fault,
-    peer::{AtPeer, Testified, Testify},
+    peer::{AtPeer, TellEnd, Testified, Testify},
 };
 use parking_lot::Mutex;
 
@@ -89,8 +89,17 @@ impl Witness {
             Ok(promise) if promise == Promise::joined(shard.term) => Standing::Joined,
             _ => Standing::NotJoined,
         };
-        let last = self.replicas.lineage(shard.prefix).iter().map(|replica| replica.last()).max().unwrap_or_default();
-        Ok(Testified { last, standing, mount: self.store.mount })
+        Ok(Testified { last: self.end_of(shard.prefix), standing, mount: self.store.mount })
+    }
+
+    /// Says where the log ends, which proves nothing about the supernode.
+    pub fn tell_end(&self, TellEnd { prefix, by, .. }: TellEnd) -> Result<(Position, Mount), Fault> {
+        self.map.current()?.access.admits(&by)?;
+        Ok((self.end_of(prefix), self.store.mount))
+    }
+
+    fn end_of(&self, prefix: Prefix) -> Position {
+        self.replicas.lineage(prefix).iter().map(|replica| replica.last()).max().unwrap_or_default()
     }
 
     /// Answers as of the newest batch, unless that batch is in doubt and makes a difference.

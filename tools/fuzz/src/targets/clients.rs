@@ -253,6 +253,8 @@ impl Enemy<'_> {
                         after,
                         limit: limit.get() as u32,
                         after_domain: None,
+                        last_known: partial != all_versions,
+                        for_one_key: false,
                     })
                     .await?;
             }

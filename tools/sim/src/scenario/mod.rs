@@ -97,6 +97,13 @@ impl SimGrid {
         })
     }
 
+    pub fn restore_last_known(&self, name: &str) -> Result<Bytes, String> {
+        self.with(async |User { client, .. }| {
+            let restored = async { client.get_bytes(&client.look_up_last_known(&key(name), None).await?).await };
+            Ok(restored.await.map(Bytes::from).map_err(|error| error.to_string()))
+        })
+    }
+
     /// Restores every backup at once, and returns how many there are.
     pub fn restore_all(&self) -> Result<usize, String> {
         self.with(async |user| Ok(user.restore_all().await.map(|roots| roots.len())))

@@ -1,11 +1,7 @@
 //! Scenarios that show the bugs of docs/known-issues.md, and so are expected to fail. `scripts/check/known-issues` runs them.
 
-mod copy_on_write_file_systems_kept_full;
 mod four_disks_that_cannot_append;
-mod fragments_behind_a_bad_sector;
 mod hung_disk_and_a_spare_on_probation;
-mod key_in_doubt_without_a_coordinator;
-mod last_batch_is_fetched_without_room;
 mod late_setting_through_the_api;
 mod leader_that_is_slow_only_to_read;
 mod lost_blocks_keep_disks_full;

@@ -1,5 +1,4 @@
-//! A container holds only a term's unconfirmed last batch. A disk that has no room for it fetches it at each try, and
-//! only then refuses it. See journal 952.
+//! R13: a disk that has no room for a term's unconfirmed last batch refuses it before it fetches anything.
 
 use std::time::Duration;
 
@@ -47,7 +46,6 @@ fn bytes_fetched_in_vain(has_earlier_backup: bool) -> u64 {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_disk_that_has_no_room_fetches_nothing_of_a_container_that_holds_only_a_last_batch() {
     assert_eq!(bytes_fetched_in_vain(true), 0, "even if the container holds more");
     assert_eq!(bytes_fetched_in_vain(false), 0, "fragments are fetched that have no room");

@@ -1,0 +1,84 @@
+//! R7: where no answer can be proven a lookup is refused, and the longest log can still be read on request.
+
+use std::time::Duration;
+
+use gridvault_api::{Error, ListRequest, Root};
+use gridvault_protocol::{frame, manifest::Manifest};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
+use gridvault_wire::peer::Append;
+
+fn has_root(append: &Append) -> bool {
+    frame::decode::<Manifest>(&append.manifest).is_ok_and(|it| it.records.iter().any(|it| it.bears_on_lookups()))
+}
+
+fn list(grid: &SimGrid, gateway: &str, last_known: bool) -> Result<Vec<Root>, Error> {
+    let request = ListRequest { last_known, all_versions: true, ..ListRequest::default() };
+    grid.call(gateway, async |gateway| Ok(gateway.list(request).await?.roots))
+}
+
+#[track_caller]
+fn assert_refused(grid: &SimGrid, name: &str) {
+    assert!(grid.restore(name).is_err_and(|error| error.contains("gave up waiting")));
+}
+
+#[test]
+fn r7_a_key_whose_last_write_is_in_doubt_is_restored_on_request_with_no_leader_or_coordinator() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (peers, [other, old, new]) = (grid.peers(), [(); 3].map(|()| grid.data(100)));
+    grid.back_up("other", &other);
+    grid.back_up("ledger", &old);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    grid.hold(Leg::Reply, |_, append| has_root(&append));
+    let backup = grid.begin_back_up("ledger", &new, Duration::ZERO);
+    grid.wait(Duration::from_secs(2));
+    backup.abort();
+    grid.strike(&peers[..1], ProcessFault::Kill);
+    grid.let_go();
+    assert_eq!(grid.restore("other"), Ok(other));
+
+    assert_refused(&grid, "ledger");
+    assert_eq!(grid.restore_last_known("ledger"), Ok(new.clone()));
+    assert_eq!(list(&grid, &peers[1], true).map(|roots| roots.len()), Ok(3));
+    grid.calm();
+    grid.settle();
+    assert!(grid.restore("ledger").is_ok_and(|restored| restored == old || restored == new));
+}
+
+#[test]
+fn r7_backups_are_restored_on_request_while_file_systems_that_copy_on_write_are_kept_full() {
+    for fault in [DiskFault::KeptFull, DiskFault::KeptFullCopyOnWrite] {
+        let grid = SimGrid::new(7, Shape { nodes: 15, ..Shape::default() });
+        let (ledger, peers) = (grid.data(20_000), grid.peers());
+        grid.back_up("monday", &ledger);
+        grid.settle();
+        grid.inject_disk_fault(&peers[..6], fault);
+        grid.wait(Duration::from_secs(10));
+        grid.strike(&[&peers[..2], &peers[11..]].concat(), ProcessFault::Kill);
+        grid.wait(Duration::from_secs(20));
+        match fault {
+            DiskFault::KeptFull => assert_eq!(grid.restore("monday"), Ok(ledger.clone())),
+            _ => assert_refused(&grid, "monday"),
+        }
+        assert_eq!(grid.restore_last_known("monday"), Ok(ledger));
+    }
+}
+
+#[test]
+fn r7_the_longest_log_answers_though_most_are_old_or_empty() {
+    for seed in 0..6 {
+        let grid = SimGrid::new(seed, Shape { nodes: 12, ..Shape::default() });
+        grid.expect_losses(true);
+        grid.back_up("monday", &grid.data(100));
+        let mut nodes = grid.nodes();
+        nodes.rotate_left(2 * seed as usize);
+        let past = grid.snapshot(&nodes[..2]);
+        grid.back_up("tuesday", &grid.data(100));
+        grid.strike(&[grid.coordinators(), nodes[4..].to_vec()].concat(), ProcessFault::Kill);
+        grid.roll_back(past);
+        grid.wipe(&nodes[2..3]);
+        grid.revive(&nodes[..3]);
+        grid.wait(Duration::from_secs(5));
+        assert!(matches!(list(&grid, &nodes[0], false), Err(Error::Unavailable(_))));
+        assert_eq!(list(&grid, &nodes[0], true).map(|roots| roots.len()), Ok(2), "seed {seed}");
+    }
+}
