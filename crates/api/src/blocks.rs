@@ -129,12 +129,12 @@ pub trait BlockApi: Send + Sync + 'static {
         self.write_root(request).await
     }
 
-    /// Succeeds if, for each block under `top`, there was a moment after this call when nine working disks held it, and no
+    /// Succeeds if, for each block under `tops`, there was a moment after this call when nine working disks held it, and no
     /// loss of it was known (R10). It reads no data. Fails as `Lost` if a block is lost or is not stored.
     ///
-    /// A large tree waits up to a second for evidence that all callers share, so ask about many trees at once. The gateway
-    /// stops working once `is_awaited` says no.
-    async fn check(&self, _top: Address, _is_awaited: IsAwaited<'_>) -> Result<()> {
+    /// A large tree waits up to a second for evidence that all callers share, so ask about many trees at once, up to
+    /// [`MAX_ADDRESSES`]. The gateway stops working once `is_awaited` says no.
+    async fn check(&self, _tops: Vec<Address>, _is_awaited: IsAwaited<'_>) -> Result<()> {
         Err(Error::Invalid("this gateway checks no trees".into()))
     }
 

@@ -11,6 +11,7 @@ mod admin;
 mod audit_event;
 mod blocks;
 mod error;
+pub mod expiry;
 mod facts;
 pub mod marks;
 mod root;

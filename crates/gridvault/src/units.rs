@@ -24,11 +24,26 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
 
 /// Parses the duration of a lock, and warns about `6m`: its writer may well mean months, and would be left unprotected.
 pub fn parse_lock_duration(text: &str) -> Result<Duration, String> {
-    let duration = parse_duration(text)?;
-    if units(text).eq(["m"]) {
-        note(format_args!("warning: {} is taken as minutes; for months, write it as in 6months", text.trim()));
+    if !units(text).eq(["m"]) {
+        return parse_keeping_duration(text);
     }
-    Ok(duration)
+    parse_duration(text).inspect(|_| {
+        note(format_args!("warning: {} is taken as minutes; for months, write it as in 6months", text.trim()));
+    })
+}
+
+/// Parses how long something is to be kept. Other backup tools take `m` for months there, so it is refused unless it
+/// follows hours or comes before seconds: `1h30m` is taken, and `6m` and `1y6m` are not.
+pub fn parse_keeping_duration(text: &str) -> Result<Duration, String> {
+    let duration = parse_duration(text)?;
+    let units = Vec::from_iter(units(text));
+    let begins =
+        |place: Option<usize>, letter| place.and_then(|it| units.get(it)).is_some_and(|it| it.starts_with(letter));
+    let is_minutes = |place: usize| begins(place.checked_sub(1), 'h') || begins(Some(place + 1), 's');
+    match (0..units.len()).all(|place| units[place] != "m" || is_minutes(place)) {
+        true => Ok(duration),
+        false => Err("m could mean minutes or months; write it out, as in 6min or 6months".into()),
+    }
 }
 
 fn units(duration: &str) -> impl Iterator<Item = &str> {

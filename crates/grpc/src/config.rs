@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 /// The contents of `client.toml`. It refers to no other file, so it can be copied anywhere.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ClientConfig {
     /// The addresses of some of the grid's nodes, as `host:port`.
     pub gateways: Vec<String>,

@@ -233,8 +233,8 @@ impl BlockApi for Remote {
         Wire::decode(self.reply(self.blocks().await?.write_root(request.encode()).await)?.root)
     }
 
-    async fn check(&self, top: Address, _is_awaited: IsAwaited<'_>) -> Result<()> {
-        self.reply(self.blocks().await?.check(proto::CheckRequest { top: top.encode() }).await).map(drop)
+    async fn check(&self, tops: Vec<Address>, _is_awaited: IsAwaited<'_>) -> Result<()> {
+        self.reply(self.blocks().await?.check(proto::CheckRequest { tops: tops.encode() }).await).map(drop)
     }
 
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {

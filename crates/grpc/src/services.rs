@@ -146,8 +146,8 @@ impl Blocks for Services {
 
     async fn check(&self, request: Request<CheckRequest>) -> Reply<CheckReply> {
         let admitted = admission_of(&request)?;
-        let (top, is_awaited) = (Wire::decode(request.into_inner().top), || admitted.is_awaited());
-        reply(async { self.0.check(top?, &is_awaited).await.map(|()| CheckReply {}) }).await
+        let (tops, is_awaited) = (Wire::decode(request.into_inner().tops), || admitted.is_awaited());
+        reply(async { self.0.check(tops?, &is_awaited).await.map(|()| CheckReply {}) }).await
     }
 
     async fn look_up(&self, request: Request<LookUpRequest>) -> Reply<Root> {

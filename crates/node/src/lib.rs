@@ -98,6 +98,7 @@ pub struct NodeConfig {
 pub struct Node {
     config: NodeConfig,
     host: Arc<dyn Host>,
+    clock: leader::clock::NodeClock,
     map: Arc<LocalMap>,
     coordinators: Arc<CoordinatorLink>,
     rpc: Arc<Rpc>,
@@ -166,6 +167,7 @@ impl Node {
             admission: Arc::new(Admission::new(config.limits)),
             read_admission: Arc::default(),
             config,
+            clock: leader::clock::NodeClock::new(host.clone()),
             host,
             map,
             coordinators,

@@ -47,6 +47,10 @@ impl Host for OsHost {
         SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
     }
 
+    fn uptime_ms(&self) -> u64 {
+        since_boot().as_millis() as u64
+    }
+
     fn random(&self) -> u64 {
         rand::random()
     }
@@ -80,5 +84,9 @@ pub fn allow_many_open_files() -> io::Result<()> {
 pub fn uptime() -> (u64, std::time::Duration) {
     let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default().replace('-', "");
     let boot = u128::from_str_radix(id.trim(), 16).unwrap_or(0) as u64;
-    (boot, rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().unwrap_or_default())
+    (boot, since_boot())
+}
+
+fn since_boot() -> std::time::Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().unwrap_or_default()
 }

@@ -22,6 +22,9 @@ pub trait Host: Send + Sync + 'static {
     /// Milliseconds since 1970. It may be wrong, and may jump.
     fn wall_clock_ms(&self) -> u64;
 
+    /// Counts from any fixed moment. Setting the wall clock does not change it, and it runs on while the machine sleeps.
+    fn uptime_ms(&self) -> u64;
+
     /// A cryptographically secure random number.
     fn random(&self) -> u64;
 

@@ -15,7 +15,7 @@ requests! {
     102: StoreAuditEvents => (), on Ask;
     103: ReadAuditEvents => Vec<AuditEvent>, on Ask;
     104: AwaitRevocation => (), on Background;
-    105: ReadClock => u64, on Append;
+    105: ReadClock => ClockReading, on Append;
     106: ReadDomains => BTreeMap<String, Domain>, on Ask;
     107: ReadIdleDomains => Vec<Domain>, on Ask;
     108: FreeDomains => (), on Ask;
@@ -80,6 +80,14 @@ pub struct AwaitRevocation {
     pub serial: Serial,
 }
 
-/// Asks any node for its wall clock, in milliseconds since 1970.
+/// Asks any node for the time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadClock;
+
+/// Two accounts of the time, in milliseconds since 1970. They differ by the steps that the wall clock has been given.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClockReading {
+    pub wall_ms: u64,
+    /// The wall clock when the node started, plus the time for which it has run.
+    pub steady_ms: u64,
+}

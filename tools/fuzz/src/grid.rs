@@ -112,6 +112,10 @@ impl Host for Foreseeable {
         self.0.wall_clock_ms()
     }
 
+    fn uptime_ms(&self) -> u64 {
+        self.0.uptime_ms()
+    }
+
     /// Short, so that the numbers that matter are a larger part of each message.
     fn random(&self) -> u64 {
         xxh3_64_with_seed(self.1.as_bytes(), self.2.fetch_add(1, Relaxed)) >> 43

@@ -143,7 +143,9 @@ pub async fn end_locks(administrator: &User, roots: &[Root]) -> Check {
     }
     if let Some(last_ms) = roots.iter().map(|root| root.locked_until_ms).max().filter(|end_ms| *end_ms > 0) {
         grid.nodes().iter().for_each(|node| grid.process(node).set_clock_error(0));
-        grid.world.skip_to(last_ms);
+        // A node that started with a slow clock goes by that until it restarts. Only five such can delay a lock's end.
+        let delay_ms = if grid.transcript.clocks_are_right() { 0 } else { grid.world.most_behind_ms() };
+        grid.world.skip_to(last_ms.saturating_add(delay_ms));
     }
     Ok(())
 }

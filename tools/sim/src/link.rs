@@ -313,7 +313,7 @@ impl BlockApi for Link {
 
     async fn time(&self, key: Key) -> Result<SignedTime> {
         self.call(
-            self.needs(Role::Append),
+            self.needs(Role::Read),
             |link, gateway| async move { link.judge("time", None, gateway.time(key).await) },
         )
         .await
@@ -372,9 +372,9 @@ impl BlockApi for Link {
         .await
     }
 
-    async fn check(&self, top: Address, _is_awaited: IsAwaited<'_>) -> Result<()> {
+    async fn check(&self, tops: Vec<Address>, _is_awaited: IsAwaited<'_>) -> Result<()> {
         self.call(self.needs(Role::Read), move |link, gateway| async move {
-            link.judge("check", None, gateway.check(top, &|| true).await)
+            link.judge("check", None, gateway.check(tops, &|| true).await)
         })
         .await
     }

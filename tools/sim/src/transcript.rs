@@ -141,6 +141,10 @@ impl Transcript {
         self.0.lock().revoked.insert(token);
     }
 
+    pub fn clocks_are_right(&self) -> bool {
+        self.0.lock().clocks_are_right()
+    }
+
     pub fn may_be_revoked(&self, token: Serial) -> bool {
         self.0.lock().revoked.contains(&token)
     }

@@ -53,6 +53,29 @@ fn four_wrong_clocks_neither_shorten_a_lock_nor_make_it_last_for_ever() {
 }
 
 #[test]
+fn a_wrong_time_server_neither_ends_a_lock_nor_shortens_a_new_one() {
+    for (when_locking, afterwards) in [(0, YEAR_MS), (-YEAR_MS, 0), (-YEAR_MS, YEAR_MS)] {
+        let grid = SimGrid::new(7, Shape::default());
+        let everybody = [grid.nodes(), grid.coordinators()].concat();
+        grid.set_clock_error(&everybody, when_locking);
+        let root = lock(&grid, "ledger");
+        grid.set_clock_error(&everybody, afterwards);
+        // Nodes that restart believe their clocks, but four are too few.
+        let restarted = grid.peers()[..4].to_vec();
+        for node in restarted.chunks(1) {
+            grid.strike(node, ProcessFault::Kill);
+            grid.revive(node);
+            grid.settle();
+        }
+        let Err(Error::Denied(why)) = send(&grid, &deletion(&grid, &root, 1)) else { panic!("the lock has ended") };
+        assert_eq!(why.contains("set ahead"), afterwards > 0, "{why}");
+        assert!(is_kept(&grid, &root));
+        grid.wait(LENGTH);
+        assert_eq!(send(&grid, &deletion(&grid, &root, 2)), Ok(None));
+    }
+}
+
+#[test]
 fn four_wrong_clocks_do_not_move_the_time_that_a_gateway_tells() {
     let grid = SimGrid::new(7, Shape::default());
     let root = grid.back_up("ledger", &grid.data(100));

@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use gridvault_api::Gateway;
-use gridvault_api::Root;
+use futures::{StreamExt, stream};
+use gridvault_api::{self as api, Gateway, MAX_ADDRESSES, Root};
 use gridvault_block::{Address, Child};
 use parking_lot::Mutex;
 
@@ -11,6 +11,7 @@ use super::{cut_short, fetch::read};
 use crate::{Client, Error, Progress, Result, session::Session};
 
 const BLOCKS_AT_ONCE: usize = 32;
+const CHECKS_AT_ONCE: usize = 32;
 /// About 5 MiB. Of more leaves the largest are remembered, since those cost most to read again.
 const MAX_REMEMBERED_LEAVES: usize = 1 << 16;
 
@@ -48,11 +49,29 @@ impl Visited {
 }
 
 impl Client {
-    /// Whether `root` passes the check that a backup must pass to commit (R10). It asks once, and reads no data. If not,
-    /// only [`Self::verify`] can tell. A large tree takes up to a second, which concurrent calls share.
-    pub async fn is_vouched_for(&self, root: &Root) -> bool {
-        let check = |gateway: Arc<dyn Gateway>| async move { Ok(gateway.check(root.address, &|| true).await) };
-        matches!(Session::new(self).call(check).await, Ok(Ok(())))
+    /// Whether each of `roots` passes the check that a backup must pass to commit (R10). That reads no data. Of one that
+    /// does not, only [`Self::verify`] can tell whether it is whole.
+    pub async fn are_vouched_for(&self, roots: &[&Root]) -> Vec<bool> {
+        let check = async |tops: &[Address]| {
+            let check = |gateway: Arc<dyn Gateway>| async move { Ok(gateway.check(tops.to_vec(), &|| true).await) };
+            Session::new(self).call(check).await
+        };
+        let tops = Vec::from_iter(BTreeSet::from_iter(roots.iter().map(|root| root.address)));
+        let (mut groups, mut whole) = (Vec::from_iter(tops.chunks(MAX_ADDRESSES)), BTreeSet::new());
+        while !groups.is_empty() {
+            let checks = std::mem::take(&mut groups).into_iter().map(async |group| (group, check(group).await));
+            for (group, outcome) in stream::iter(checks).buffered(CHECKS_AT_ONCE).collect::<Vec<_>>().await {
+                match outcome {
+                    Ok(Ok(())) => whole.extend(group.iter().copied()),
+                    // The answer does not say which tree has lost a block.
+                    Ok(Err(api::Error::Lost(_))) if group.len() > 1 => {
+                        groups.extend(group.chunks(group.len().div_ceil(16)))
+                    }
+                    _ => {}
+                }
+            }
+        }
+        roots.iter().map(|root| whole.contains(&root.address)).collect()
     }
 
     /// Reads and checks every block under `root`. A stream must also be one that [`Client::get`] can restore.

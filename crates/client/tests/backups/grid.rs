@@ -389,6 +389,10 @@ impl Host for OneThread {
         0
     }
 
+    fn uptime_ms(&self) -> u64 {
+        0
+    }
+
     fn random(&self) -> u64 {
         let draw = self.draws.fetch_add(1, Ordering::Relaxed);
         xxhash_rust::xxh3::xxh3_64(&draw.to_le_bytes())

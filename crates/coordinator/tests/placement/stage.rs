@@ -310,6 +310,10 @@ impl Host for Process {
         0
     }
 
+    fn uptime_ms(&self) -> u64 {
+        0
+    }
+
     fn random(&self) -> u64 {
         let mut script = self.stage.0.lock();
         script.draws += 1;

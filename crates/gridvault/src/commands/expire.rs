@@ -1,21 +1,25 @@
 //! `gridvault expire`: deletes the versions that a retention policy does not keep.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use gridvault_api::{Deletion, Key, Root, Version, is_under, rfc3339};
-use gridvault_block::Domain;
-use gridvault_client::{Client, DOUBTFUL_DATE, Error, Policy, Progress, UNKNOWN_ORDER, is_note_of_reuse, keep_hidden};
+use gridvault_api::{
+    self as api, Deletion, Role, Root, Version,
+    expiry::{Judge, Policy, Reason, TimeZone, Verdict},
+    is_under, rfc3339,
+};
+use gridvault_client::{Client, Error, Progress, is_note_of_reuse};
 use serde_json::json;
 
 use super::{
     console::{count, named, note, print, shown},
     target::{DomainArg, DomainNames},
 };
-use crate::connect::GridArgs;
+use crate::{connect::GridArgs, units::parse_keeping_duration};
 
 const DELETED_AT_ONCE: usize = 32;
+const DOMAINS_AT_ONCE: usize = 16;
 const READ_AT_ONCE: usize = 8;
 
 #[derive(clap::Args)]
@@ -37,12 +41,20 @@ pub struct Args {
     // was not measured.
     #[arg(long, requires = "together")]
     trust_dates: bool,
+    /// Let new versions of append tokens push older ones out at once [default: after 7 days]
+    // Frees a week of backups. Off by default, since a stolen append token could then have all good versions deleted, by
+    // adding worthless ones (journal 1002). Turn it on to make room, once the newest backups are known to be good.
+    #[arg(long)]
+    now: bool,
+    /// The zone in which hours and days begin, such as Europe/Berlin [default: this machine's]
+    #[arg(long, value_name = "ZONE", value_parser = TimeZone::get)]
+    timezone: Option<TimeZone>,
     /// Show what would be deleted, and delete nothing
     // Off by default, since it frees nothing. Turn it on to try a new policy safely. Nothing was measured, and there is
     // no journal entry.
     #[arg(long, short = 'n')]
     dry_run: bool,
-    /// Print one JSON object a line, with key, version, domain, time, keep, reasons and incomplete
+    /// Print one JSON object a line, with key, version, domain, time, began, keep, reasons and incomplete
     // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
     #[arg(long)]
     json: bool,
@@ -59,7 +71,10 @@ struct Keep {
     /// Keep the N newest versions
     #[arg(long, value_name = "N")]
     keep_last: Option<usize>,
-    /// Keep the newest version of each of the last N days (UTC) that have one
+    /// Keep the newest version of each of the last N hours that have one
+    #[arg(long, value_name = "N")]
+    keep_hourly: Option<usize>,
+    /// Keep the newest version of each of the last N days that have one. A backup belongs to the day on which it began
     #[arg(long, value_name = "N")]
     keep_daily: Option<usize>,
     /// Keep the newest version of each of the last N weeks that have one. Weeks begin on Monday
@@ -68,15 +83,34 @@ struct Keep {
     /// Keep the newest version of each of the last N months that have one
     #[arg(long, value_name = "N")]
     keep_monthly: Option<usize>,
+    /// Keep the newest version of each of the last N years that have one
+    #[arg(long, value_name = "N")]
+    keep_yearly: Option<usize>,
+    /// Keep every version that began at most this long before the newest complete one
+    #[arg(long, value_name = "DURATION", value_parser = parse_keeping_duration)]
+    keep_within: Option<Duration>,
+}
+
+impl Keep {
+    fn policy(&self) -> Policy {
+        let counts =
+            [self.keep_last, self.keep_hourly, self.keep_daily, self.keep_weekly, self.keep_monthly, self.keep_yearly];
+        let [last, hourly, daily, weekly, monthly, yearly] = counts.map(|count| count.unwrap_or(0));
+        Policy { last, hourly, daily, weekly, monthly, yearly, within: self.keep_within }
+    }
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let scope = args.domain.connect(grid).await?;
     let client = &scope.client;
-    let Keep { keep_last, keep_daily, keep_weekly, keep_monthly } = args.keep;
-    let [last, daily, weekly, monthly] = [keep_last, keep_daily, keep_weekly, keep_monthly].map(|n| n.unwrap_or(0));
-    let policy = Policy { last, daily, weekly, monthly };
+    let policy = args.keep.policy();
     ensure!(policy != Policy::default(), "this policy would keep nothing; if that is meant, use `gridvault rm`");
+    let zone = args.timezone.clone().map_or_else(local_zone, Ok)?;
+
+    // The grid would refuse each deletion by itself.
+    if let Some(grant) = scope.config.grant().filter(|_| !args.dry_run) {
+        grant.require(Role::Write, "delete backups")?;
+    }
 
     let mut roots = client.list_all(&args.prefix, true).await?;
     roots.retain(|root| !root.key.is_reserved() && !is_note_of_reuse(root));
@@ -84,120 +118,132 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         note(format_args!("Leaving keys such as {} alone: they are not under {}/", shown(&other.key), args.prefix));
     }
     roots.retain(|root| is_under(root.key.as_str(), &args.prefix));
-    // Each domain is a separate series. Otherwise one domain's versions could displace those of another.
-    roots.sort_by_key(|root| root.domain);
-    let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let (mut expired, mut domains) = (Vec::new(), scope.domain_names());
-    let (versions, mut doubtful, mut unordered) = (roots.len(), 0, 0);
-    let mut within = (Domain::SHARED, client.clone());
-    for series in roots.chunk_by_mut(|a, b| a.domain == b.domain && (args.together || a.key == b.key)) {
-        if series[0].domain != within.0 {
-            within = (series[0].domain, scope.client_within(grid, series[0].domain)?);
-        }
-        let client = &within.1;
-        let mut judged = judge(client, policy, series, now_ms, args.trust_dates).await?;
-        // A key that S3 has deleted is kept as others are, so that the deletion can be undone. But it must displace none
-        // of them, so they are judged again without it.
-        if let Some(mut others) = without_deleted_keys(series) {
-            let again = judge(client, policy, &mut others, now_ms, args.trust_dates).await?;
-            let mut again: BTreeMap<_, _> = others.iter().map(name).zip(again).collect();
-            for (root, reasons) in series.iter().zip(&mut judged).filter(|(_, reasons)| reasons.is_empty()) {
-                *reasons = again.remove(&name(root)).unwrap_or_default();
-            }
-        }
-        for (root, reasons) in series.iter().zip(&mut judged) {
-            doubtful += usize::from(*reasons == [DOUBTFUL_DATE]);
-            unordered += usize::from(*reasons == [UNKNOWN_ORDER]);
-            reasons.extend(root.is_locked(now_ms).then_some("locked"));
-        }
-        keep_hidden(series, &mut judged);
-        for (root, reasons) in series.iter().zip(judged) {
-            print(decision_line(root, &reasons, &mut domains, args.json).await?)?;
-            if reasons.is_empty() {
-                expired.push(root);
-            }
-        }
-    }
+    let now_ms = match roots.first() {
+        Some(root) => client.time_ms(&root.key).await.context("cannot learn the grid's time")?,
+        None => 0,
+    };
+    let judge = Judge { policy, now_ms, zone, trusts_dates: args.trust_dates, trusts_appends: args.now };
 
-    if doubtful > 0 {
-        note(format_args!(
-            "warning: keeping {} more than the policy does, since some dates lie in the future or contradict the order \
-             of writing. Check the clocks; `gridvault rm` deletes a version with a wrong date.",
-            count(doubtful, "version")
-        ));
+    // Each domain has its own series. Otherwise one domain's versions could displace those of another.
+    roots.sort_by_key(|root| root.domain);
+    let judging = roots.chunk_by_mut(|a, b| a.domain == b.domain).map(async |roots| {
+        let client = scope.client_within(grid, roots[0].domain)?;
+        verdict(&client, &judge, roots.chunk_by_mut(|a, b| args.together || a.key == b.key).collect()).await
+    });
+    let verdict = stream::iter(judging).buffered(DOMAINS_AT_ONCE).try_concat().await?;
+
+    let mut domains = scope.domain_names();
+    for (root, reasons) in roots.iter().zip(&verdict) {
+        print(decision_line(root, reasons, &mut domains, args.json).await?)?;
     }
-    if unordered > 0 {
-        note(format_args!(
-            "warning: keeping {} more than the policy does, since only dates say that they are older than the others. \
-             If the grid's clocks were right when they were made, pass --trust-dates.",
-            count(unordered, "version")
-        ));
-    }
-    let (deleted, kept) = (count(expired.len(), "version"), versions - expired.len());
+    explain_extras(&verdict);
+    let expired = Vec::from_iter(roots.iter().zip(&verdict).filter(|(_, reasons)| reasons.is_empty()).map(|it| it.0));
+    let (deleted, kept) = (count(expired.len(), "version"), roots.len() - expired.len());
     if args.dry_run {
         note(format_args!("Would delete {deleted} and keep {kept}; nothing was changed"));
         return Ok(());
     }
-    let delete = async |root: &Root| {
-        let deleting = client.delete(&root.key, Deletion::Only(root.version));
-        deleting.await.with_context(|| format!("cannot delete {}", named(root)))
-    };
-    // Delete markers go last, so that a failure half way brings no deleted object back.
-    let (markers, backups): (Vec<_>, Vec<_>) = expired.into_iter().partition(|root| root.is_delete_marker());
-    for roots in [backups, markers] {
-        stream::iter(roots).map(Ok).try_for_each_concurrent(DELETED_AT_ONCE, delete).await?;
-    }
+    delete(client, expired).await?;
     note(format_args!(
         "Deleted {deleted} and kept {kept}. Garbage collection will free the space; `gridvault gc` does so now."
     ));
     Ok(())
 }
 
-fn name(root: &Root) -> (Key, Version) {
-    (root.key.clone(), root.version)
-}
-
-/// A sorted series without the keys whose newest version is a delete marker. `None` if there is no such key.
-fn without_deleted_keys(series: &[Root]) -> Option<Vec<Root>> {
-    let newest: BTreeMap<_, _> = series.iter().map(|root| (&root.key, root)).collect();
-    let others: Vec<_> = series.iter().filter(|root| !newest[&root.key].is_delete_marker()).cloned().collect();
-    (others.len() < series.len()).then_some(others)
-}
-
-/// A directory without files must displace nothing, and only its catalog tells. So before anything expires, the
-/// catalogs of the backups that are kept are read. Those that the grid does not vouch for are read in full.
-async fn judge(
-    client: &Client,
-    policy: Policy,
-    series: &mut [Root],
-    now_ms: u64,
-    trusts_dates: bool,
-) -> anyhow::Result<Vec<Vec<&'static str>>> {
-    let (mut checked, mut hollow) = (BTreeSet::new(), BTreeSet::new());
-    loop {
-        let is_hollow = |root: &Root| hollow.contains(&name(root));
-        let mut judged = policy.judge(series, now_ms, is_hollow);
-        if !trusts_dates {
-            policy.keep_unordered(series, &mut judged, is_hollow);
-        }
-        let kept = series.iter().zip(&judged).filter(|(_, reasons)| !reasons.is_empty()).map(|(root, _)| root);
-        let unchecked: Vec<_> = kept.filter(|root| checked.insert(name(root))).collect();
-        if unchecked.is_empty() || !judged.iter().any(Vec::is_empty) {
-            return Ok(judged);
-        }
-        let check = async |root: &Root| {
-            let is_useless = async {
-                let is_broken = !client.is_vouched_for(root).await && is_broken(client, root).await?;
-                anyhow::Ok(is_broken || gridvault_directory::is_hollow(client, root).await?)
-            };
-            is_useless.await.map(|it| it.then(|| name(root))).with_context(|| format!("cannot read {}", named(root)))
-        };
-        let found: Vec<_> = stream::iter(unchecked).map(check).buffered(READ_AT_ONCE).try_collect().await?;
-        if found.iter().all(Option::is_none) {
-            return Ok(judged);
-        }
-        hollow.extend(found.into_iter().flatten());
+fn local_zone() -> anyhow::Result<TimeZone> {
+    match (TimeZone::try_system(), std::env::var_os("TZ")) {
+        (Ok(zone), _) if !zone.is_unknown() => Ok(zone),
+        // To the C library too, a machine that names no zone keeps UTC.
+        (_, None) if std::fs::symlink_metadata("/etc/localtime").is_err() => Ok(TimeZone::UTC),
+        (_, None) => anyhow::bail!("/etc/localtime is no time zone; name one with --timezone"),
+        (_, Some(name)) => anyhow::bail!("TZ={} is no known time zone; name one with --timezone", name.display()),
     }
+}
+
+/// Judges the series of one domain, and returns their verdicts end to end.
+///
+/// Before a series loses a version, those that it keeps are checked. One that fails is unfit, which makes the policy keep
+/// others, and those are checked in turn.
+async fn verdict(client: &Client, judge: &Judge, mut all: Vec<&mut [Root]>) -> anyhow::Result<Verdict> {
+    let name = |root: &Root| -> (api::Key, Version) { (root.key.clone(), root.version) };
+    let (mut checked, mut unfit) = (BTreeSet::new(), BTreeSet::new());
+    loop {
+        let verdicts = all.iter_mut().map(|series| judge.verdict(series, |root| unfit.contains(&name(root))));
+        let verdicts = Vec::from_iter(verdicts);
+        let losing = all.iter().zip(&verdicts).filter(|(_, verdict)| verdict.iter().any(Vec::is_empty));
+        let kept = losing.flat_map(|(series, verdict)| series.iter().zip(verdict)).filter(|it| !it.1.is_empty());
+        let unchecked = Vec::from_iter(kept.map(|(root, _)| root).filter(|root| checked.insert(name(root))));
+        let found = find_unfit(client, &unchecked).await?;
+        if found.is_empty() {
+            return Ok(verdicts.concat());
+        }
+        unfit.extend(found.into_iter().map(name));
+    }
+}
+
+/// The versions that have lost blocks, and the directories without files whose writers did not say so. Those that the
+/// grid does not vouch for are read in full.
+async fn find_unfit<'a>(client: &Client, roots: &[&'a Root]) -> anyhow::Result<Vec<&'a Root>> {
+    let check = async |(&root, is_vouched_for): (&&'a Root, bool)| {
+        let is_unfit = async {
+            let is_broken = !is_vouched_for && is_broken(client, root).await?;
+            anyhow::Ok(is_broken || gridvault_directory::is_hollow(client, root).await?)
+        };
+        is_unfit.await.map(|it| it.then_some(root)).with_context(|| format!("cannot read {}", named(root)))
+    };
+    let checks = stream::iter(roots.iter().zip(client.are_vouched_for(roots).await)).map(check);
+    checks.buffer_unordered(READ_AT_ONCE).try_filter_map(async |root| Ok(root)).try_collect().await
+}
+
+/// Says why more is kept than the rules alone would keep.
+fn explain_extras(verdict: &Verdict) {
+    let causes = [
+        (
+            Reason::DoubtfulDate,
+            "warning: keeping",
+            "some dates lie in the future or contradict the order of writing. Check the clocks; `gridvault rm` deletes \
+             a version with a wrong date.",
+        ),
+        (
+            Reason::UnknownOrder,
+            "warning: keeping",
+            "only dates say that they are older than the others. If the grid's clocks were right when they were made, \
+             pass --trust-dates.",
+        ),
+        (
+            Reason::Probation,
+            "Keeping",
+            "an append token wrote the newer ones less than 7 days ago. If those are known to be good, pass --now.",
+        ),
+    ];
+    for (reason, start, cause) in causes {
+        if let extras @ 1.. = verdict.iter().filter(|reasons| **reasons == [reason]).count() {
+            note(format_args!("{start} {} more than the policy does, since {cause}", count(extras, "version")));
+        }
+    }
+}
+
+/// A version that the grid refuses to delete, as when it has just been locked, does not keep the others.
+async fn delete(client: &Client, expired: Vec<&Root>) -> anyhow::Result<()> {
+    // Delete markers go last, and only if all that they hide has gone, so that no deleted object comes back.
+    let (markers, backups): (Vec<_>, Vec<_>) = expired.into_iter().partition(|root| root.is_delete_marker());
+    let mut refused = Vec::<(&Root, anyhow::Error)>::new();
+    for mut roots in [backups, markers] {
+        let staying = BTreeSet::from_iter(refused.iter().map(|(root, _)| &root.key));
+        roots.retain(|root| !staying.contains(&root.key));
+        let deletions = roots.into_iter().map(async |root| {
+            let outcome = client.delete(&root.key, Deletion::Only(root.version)).await;
+            let is_denied = matches!(outcome, Err(Error::Refused(api::Error::Denied(_))));
+            match outcome.with_context(|| format!("cannot delete {}", named(root))) {
+                Err(error) if is_denied => Ok(Some((root, error))),
+                outcome => outcome.map(|()| None),
+            }
+        });
+        let outcomes: Vec<_> = stream::iter(deletions).buffer_unordered(DELETED_AT_ONCE).try_collect().await?;
+        refused.extend(outcomes.into_iter().flatten());
+    }
+    let summary = format!("the grid has refused to delete {}", count(refused.len(), "version"));
+    refused.into_iter().next().map_or(Ok(()), |(_, error)| Err(error.context(summary)))
 }
 
 async fn is_broken(client: &Client, root: &Root) -> Result<bool, Error> {
@@ -212,16 +258,17 @@ async fn is_broken(client: &Client, root: &Root) -> Result<bool, Error> {
 
 async fn decision_line(
     root: &Root,
-    reasons: &[&str],
+    reasons: &[Reason],
     domains: &mut DomainNames<'_>,
     as_json: bool,
 ) -> anyhow::Result<String> {
     let (keep, time) = (!reasons.is_empty(), rfc3339(root.time_ms));
+    let reasons = Vec::from_iter(reasons.iter().map(|reason| reason.name()));
     if as_json {
         let domain = domains.of(root.domain).await?;
         let line = json!({
             "key": root.key, "version": root.version, "domain": domain, "time": time, "keep": keep, "reasons": reasons,
-            "incomplete": root.is_incomplete(),
+            "incomplete": root.is_incomplete(), "began": rfc3339(root.began_ms),
         });
         return Ok(line.to_string());
     }

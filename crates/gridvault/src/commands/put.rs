@@ -43,6 +43,11 @@ pub struct Args {
     // it in place of any pipe (journal 069). The gain was not measured.
     #[arg(last = true, conflicts_with = "file")]
     command: Vec<OsString>,
+    /// Let --replace delete older versions although the input is a pipe, whose writer may have failed
+    // Off by default: a pipe ends alike whether its writer has finished or died, so half a dump would replace the whole
+    // one (journal 1003). Turn it on only if the writer cannot fail unnoticed. It gains nothing that `--` does not.
+    #[arg(long)]
+    trust_pipe: bool,
     #[command(flatten)]
     export: ExportArgs,
     #[command(flatten)]
@@ -134,7 +139,8 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         let StoredDisk { stored, read_bytes, trouble } = args.export.put(&client, &config, &args.key, options).await?;
         (stored, Some(read_bytes), trouble)
     } else {
-        (put_input(&client, &args, options).await?, None, None)
+        let (stored, trouble) = put_input(&client, &args, options).await?;
+        (stored, None, trouble)
     };
 
     let (root, sent_bytes) = (&stored.root, traffic.sent_bytes());
@@ -151,8 +157,12 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     trouble.map_or(Ok(()), Err)
 }
 
-/// Stores a command's output, a file or stdin.
-async fn put_input(client: &Client, args: &Args, options: PutOptions) -> anyhow::Result<Stored> {
+/// Stores a command's output, a file or stdin. Also returns why the put must fail although its version is stored.
+async fn put_input(
+    client: &Client,
+    args: &Args,
+    mut options: PutOptions,
+) -> anyhow::Result<(Stored, Option<anyhow::Error>)> {
     let (file, producer) = match args.command.split_first() {
         Some((program, arguments)) => Producer::start(program, arguments).map(|(output, it)| (output, Some(it)))?,
         None => (open(args.file.as_deref())?, None),
@@ -160,6 +170,15 @@ async fn put_input(client: &Client, args: &Args, options: PutOptions) -> anyhow:
     if file.is_terminal() {
         note(format_args!("Storing what you type as {}. End with Ctrl-D, or give up with Ctrl-C.", shown(&args.key)));
     }
+    let kind = file.metadata().context("cannot look at the input")?.file_type();
+    let is_unproven = producer.is_none() && (kind.is_fifo() || kind.is_socket()) && !args.trust_pipe;
+    let trouble = (is_unproven && std::mem::take(&mut options.replace)).then(|| {
+        anyhow::anyhow!(
+            "the older versions of {} are kept, since a pipe does not tell whether its writer has failed; name the \
+             writer after --, or pass --trust-pipe",
+            shown(&args.key)
+        )
+    });
     let bar = console::bar(file.metadata().ok().filter(|about| about.is_file()).map(|about| about.len()));
     let progress = options.progress.clone();
     let putting = async {
@@ -169,7 +188,7 @@ async fn put_input(client: &Client, args: &Args, options: PutOptions) -> anyhow:
         }
     };
     let stored = console::showing(bar, |bar| show(bar, &progress), putting).await;
-    stored.with_context(|| format!("cannot store {}", shown(&args.key)))
+    Ok((stored.with_context(|| format!("cannot store {}", shown(&args.key)))?, trouble))
 }
 
 async fn put_stream(

@@ -58,12 +58,13 @@ pub struct Create {
     #[arg(long, value_parser = roles())]
     role: Role,
     /// Only this key and the keys under it: web1 matches web1/etc but not web10, and web1- matches every key that
-    /// starts with web1-
+    /// starts with web1-. It needs --domain, since tokens of one domain can confirm guesses at each other's data
     // Limits what a stolen token can reach. Off by default, since only the administrator knows a machine's keys. Set it
     // for each machine's own token (journal 070). The gain was not measured.
-    #[arg(long, value_name = "P")]
+    #[arg(long, value_name = "P", requires = "domain")]
     prefix: Option<String>,
-    /// The token's data is visible only to this domain and to administrators, and is deduplicated only within it
+    /// The token's data is visible only to this domain and to administrators, and is deduplicated only within it.
+    /// Tokens without one share the domain `default`
     // Off by default, since domains share no blocks. Set it for tenants that must learn nothing of each other's data
     // (journal 027 and 092). Neither the gain nor the space that it costs was measured.
     #[arg(long, value_name = "D")]

@@ -191,7 +191,7 @@ async fn each_role_is_refused_all_that_it_may_not_do() {
         (Role::Append, "put cli"),
         (Role::Append, "lock cli --for 1ms"),
         (Role::Write, "expire cli --keep-last 1"),
-        (Role::Write, "put cli --replace"),
+        (Role::Write, "put cli --replace --trust-pipe"),
         (Role::Write, "rm cli"),
         (Role::Admin, "release kept"),
         (Role::Admin, "verify"),
@@ -217,7 +217,7 @@ async fn each_role_is_refused_all_that_it_may_not_do() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn nothing_crosses_a_prefix_or_a_domain() {
     let grid = Grid::up("");
-    let confined = grid.token("db", "--role write --prefix db/");
+    let confined = grid.token("db", "--role write --prefix db/ --domain default");
     let leaf = confined.write(block(grid.salt().await, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
     grid.gateway().write_root(retention("dbx", leaf)).await.unwrap();
     for (call, least, refusal) in try_everything(&confined, grid.salt().await, leaf, "dbx").await {
@@ -282,7 +282,7 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
     grid.run("expire r --keep-last 2").succeeds();
     grid.run("expire r --keep-last 2 --together").succeeds();
     grid.run_as("red", "put r").succeeds();
-    grid.run("put r --replace").succeeds();
+    grid.run("put r --replace --trust-pipe").succeeds();
     assert_eq!(grid.keys_of("red"), ["r 1", "r 2", "r 4"]);
 }
 
@@ -296,7 +296,7 @@ async fn a_lock_binds_everybody_until_it_ends() {
     grid.kill_all();
     grid.up_again();
 
-    for line in ["rm ledger", "rm ledger --version 2", "put ledger --replace", "lock ledger --for 1s"] {
+    for line in ["rm ledger", "rm ledger --version 2", "put ledger --replace --trust-pipe", "lock ledger --for 1s"] {
         grid.command(line).feed(&b"ransom"[..]).exits(77);
     }
     let admin = grid.gateway();
@@ -316,7 +316,7 @@ async fn a_lock_binds_everybody_until_it_ends() {
     assert_eq!(grid.keys_of("client"), ["ledger 1", "ledger 2"]);
 
     grid.run_as("client", "put ledger").succeeds();
-    grid.run("expire ledger --keep-last 1").succeeds();
+    grid.run("expire ledger --keep-last 1 --now").succeeds();
     grid.run("gc").succeeds();
     assert_eq!(grid.keys_of("client"), ["ledger 2", "ledger 3"]);
     assert_eq!(grid.run("get ledger --version 2").succeeds().stdout, b"some bytes");
@@ -524,7 +524,7 @@ async fn a_full_grid_keeps_its_reserve_and_tells_no_domain_of_another() {
         assert!(taken < 500, "roots are taken without end");
     }
     grid.run("token revoke enemy").succeeds();
-    grid.run("expire pile/ --keep-last 1").succeeds();
+    grid.run("expire pile/ --keep-last 1 --now").succeeds();
     grid.run("gc").succeeds();
     grid.assert_restores(&[grid.back_up("afterwards", recipe(2, 16 * MIB))]);
 }
@@ -535,7 +535,7 @@ async fn a_planted_directory_of_endless_repetitions_stops_neither_expire_nor_ver
     for _ in 0..3 {
         grid.command("put db").feed(&b"some bytes"[..]).succeeds();
     }
-    let (hostile, salt) = (grid.token("hostile", "--role append --prefix planted"), grid.salt().await);
+    let (hostile, salt) = (grid.token("hostile", "--role append --prefix planted --domain default"), grid.salt().await);
     let mut top = hostile.write(block(salt, "\0", &[]), Pace::Prompt).await.unwrap()[0];
     for children in [1; 24].into_iter().chain([1024, 1024, 16]) {
         top = hostile.write(block(salt, "", &vec![top; children]), Pace::Prompt).await.unwrap()[0];
@@ -544,7 +544,7 @@ async fn a_planted_directory_of_endless_repetitions_stops_neither_expire_nor_ver
         let retain = Some(Retention::from_marks(top, gridvault_directory::MARK.into()));
         hostile.write_root(RootRequest { retain, ..retention("planted", top) }).await.unwrap();
     }
-    grid.command("expire --keep-last 1").argument("").run().succeeds();
+    grid.command("expire --keep-last 1 --now").argument("").run().succeeds();
     assert_eq!(grid.versions("db"), [3]);
     assert!(grid.run("verify planted").exits(1).text().contains("malformed"));
 }

@@ -54,7 +54,7 @@ fn a_key_that_several_domains_have_is_listed_for_each_and_never_guessed() {
     fs::create_dir_all(grid.path("folder/inner")).unwrap();
     fs::write(grid.path("folder/inner/file"), "data").unwrap();
     grid.run("backup ledger folder --replace").succeeds();
-    grid.command("put ledger --replace --domain blue").feed(&b"for blue"[..]).succeeds();
+    grid.command("put ledger --replace --trust-pipe --domain blue").feed(&b"for blue"[..]).succeeds();
     assert_eq!(grid.run_as("blue", "get ledger").succeeds().stdout, b"for blue");
     grid.run("expire ledger --keep-last 1 --domain default").succeeds();
     assert_eq!(listed(&grid, "--versions"), ["red 2", "red 4", "default 5", "blue 6"]);

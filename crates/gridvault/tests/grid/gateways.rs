@@ -15,7 +15,8 @@ fn a_new_token_restores_though_all_gateways_of_its_maker_are_dead() {
     let mut config = ClientConfig::read(&grid.path("grid/client.toml")).unwrap();
     config.gateways.truncate(3);
     fs::write(grid.path("three.toml"), config.text().unwrap()).unwrap();
-    grid.run("--config three.toml token create db1 --role append --prefix db1/ --out db1.toml").succeeds();
+    grid.run("--config three.toml token create db1 --role append --prefix db1/ --domain default --out db1.toml")
+        .succeeds();
     let backup = grid.back_up("db1/monday", recipe(1, 4 * MIB));
     let warning = grid.run("--config three.toml status --timeout 5m").succeeds().stderr;
 

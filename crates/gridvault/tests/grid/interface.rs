@@ -57,7 +57,8 @@ fn versions_stay_until_they_are_deleted_and_are_never_reused() {
     assert_eq!(grid.run("get key").succeeds().stdout, data(second.recipe));
     grid.assert_restores(&[first]);
 
-    let replacement = grid.command("put key --replace --json").feed(&b"new"[..]).json()["version"].as_u64().unwrap();
+    let replacement =
+        grid.command("put key --replace --trust-pipe --json").feed(&b"new"[..]).json()["version"].as_u64().unwrap();
     assert_eq!(grid.versions("key"), [replacement]);
     grid.run("rm key").succeeds();
     grid.run("get key").exits(3);

@@ -10,6 +10,7 @@ mod database;
 mod directories;
 mod disks;
 mod domains;
+mod expiring;
 mod failed_backups;
 mod failures;
 mod gateways;

@@ -668,6 +668,10 @@ impl Host for PanickingJobs {
         self.host.wall_clock_ms()
     }
 
+    fn uptime_ms(&self) -> u64 {
+        self.host.uptime_ms()
+    }
+
     fn random(&self) -> u64 {
         self.host.random()
     }

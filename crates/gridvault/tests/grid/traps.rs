@@ -30,7 +30,7 @@ fn a_prefix_that_is_a_name_does_not_reach_a_longer_name() {
         ("folder", "web1/", &["web1/etc"]),
         ("stem", "web1-", &["web1-old/etc"]),
     ] {
-        grid.token(name, &format!("--role write --prefix {prefix}"));
+        grid.token(name, &format!("--role write --prefix {prefix} --domain default"));
         let listed = grid.run_as(name, "ls --json").json_lines();
         assert_eq!(Vec::from_iter(listed.iter().map(|root| root["key"].as_str().unwrap())), reached);
         for key in keys {
@@ -50,10 +50,56 @@ fn minutes_are_not_mistaken_for_months() {
     let said = grid.run("put ledger --lock-for 6m").succeeds().stderr;
     assert!(said.contains("minutes") && said.contains("locked until"), "{said}");
     for line in ["put ledger --lock-for", "lock ledger --for", "token create t --role append --longest-lock"] {
-        assert!(grid.run(&format!("{line} 6M")).exits(2).stderr.contains("6months"));
+        for length in ["6M", "1y6m", "2y5m7d", "3m15d", "6m12h", "1w2m"] {
+            assert!(grid.run(&format!("{line} {length}")).exits(2).stderr.contains("6months"));
+        }
     }
-    for length in ["7min", "1h30m", "6months"] {
+    assert!(grid.run("expire ledger --keep-within 6m").exits(2).stderr.contains("6months"));
+    for length in ["7min", "7m30s", "1h30m", "1d2h3m", "6months", "1y6months"] {
         assert!(!grid.run(&format!("lock ledger --for {length} --timeout 5m")).succeeds().stderr.contains("warning"));
+    }
+}
+
+#[test]
+fn a_token_with_a_prefix_must_be_told_whose_data_it_may_guess_at() {
+    let grid = Grid::up("--nodes 12");
+    assert!(grid.run("token create nosy --role append --prefix nosy/").exits(2).stderr.contains("--domain"));
+    assert!(!grid.run("token list").succeeds().text().contains("nosy"));
+    grid.run("put payroll -- seq 100000").succeeds();
+    for (name, domain, learns) in [("nosy", "nosy", false), ("peer", "default", true)] {
+        grid.token(name, &format!("--role append --prefix {name}/ --domain {domain}"));
+        let guess = grid.run(&format!("--config {name}.toml put {name}/guess --json -- seq 100000")).json();
+        assert_eq!(guess["new_bytes"] == 0, learns);
+    }
+}
+
+#[test]
+fn a_misspelt_setting_of_a_client_is_refused() {
+    let grid = Grid::up("--nodes 12");
+    let said =
+        grid.shell("{ echo 'discovr = false'; cat grid/client.toml; } >typo.toml; gridvault --config typo.toml ls");
+    assert!(said.exits(1).stderr.contains("discovr"));
+}
+
+#[test]
+fn a_pipe_replaces_nothing_unless_it_is_trusted() {
+    let grid = Grid::up("--nodes 12");
+    grid.run("put dump -- seq 400000").succeeds();
+    for line in [
+        "{ seq 1000; exit 1; } | gridvault put dump --replace",
+        "mkfifo fifo; seq 9 >fifo & gridvault put dump fifo --replace",
+    ] {
+        assert!(grid.shell(line).exits(1).stderr.contains("--trust-pipe"));
+    }
+    assert_eq!(grid.versions("dump"), [1, 2, 3]);
+    grid.shell("seq 400000 >whole; gridvault get dump --version 1 | cmp - whole").succeeds();
+    for (line, version) in [
+        ("seq 5 | gridvault put dump --replace --trust-pipe", 4),
+        ("gridvault put dump --replace <whole", 5),
+        ("seq 5 | gridvault put dump --replace -- seq 6", 6),
+    ] {
+        grid.shell(line).succeeds();
+        assert_eq!(grid.versions("dump"), [version]);
     }
 }
 

@@ -57,7 +57,7 @@ class Tokens(Case):
         self.call("abort_multipart_upload", "a", by=owner, **upload)
 
     def test_a_prefix_confines(self):
-        tenant = connect(new_token("--role", "write", "--prefix", f"{self.bucket}/own/")[2])
+        tenant = connect(new_token("--role", "write", "--domain", "default", "--prefix", f"{self.bucket}/own/")[2])
         self.put("other")
         self.call("create_multipart_upload", "other")
         self.call("create_bucket", by=tenant)

@@ -33,9 +33,9 @@ struct Walk {
 }
 
 impl Walk {
-    fn from(top: Child) -> Self {
+    fn from(tops: &[Child]) -> Self {
         let mut walk = Self { pending: BTreeSet::new(), seen: BTreeSet::new() };
-        walk.add(&[top]);
+        walk.add(tops);
         walk
     }
 
@@ -60,10 +60,12 @@ impl Walk {
 }
 
 impl Gateway {
-    /// Succeeds if, for each block under `top`, there was a moment after this call when nine working disks held it and no
+    /// Succeeds if, for each block under `tops`, there was a moment after this call when nine working disks held it and no
     /// loss of it was known. Fails as `Lost` if one is lost, and with an error that says to retry if that is not known.
-    pub(super) async fn check_tree(&self, top: Child, is_awaited: IsAwaited<'_>) -> Result<()> {
-        if let Some(blocks) = self.blocks_if_small(top).await? {
+    pub(super) async fn check_trees(&self, tops: &[Child], is_awaited: IsAwaited<'_>) -> Result<()> {
+        if let [top] = tops
+            && let Some(blocks) = self.blocks_if_small(*top).await?
+        {
             return self.check_blocks(blocks).await;
         }
         let failed = &self.roll_calls.next(&self.router).await?.failed;
@@ -71,8 +73,8 @@ impl Gateway {
             return Ok(());
         }
         gridvault_protocol::mark("a tree that is walked");
-        let mut walk = Walk::from(top);
-        let mut suspects = BTreeSet::from_iter([top.address].into_iter().filter(|top| failed.contains(top)));
+        let mut walk = Walk::from(tops);
+        let mut suspects = BTreeSet::from_iter(within(failed, tops));
         while let pointers @ [_, ..] = &walk.next()[..] {
             if !is_awaited() {
                 return Err(Error::Unavailable("the client has hung up".into()));
@@ -92,7 +94,7 @@ impl Gateway {
         if top.subtree.bytes > SMALL_BYTES {
             return Ok(None);
         }
-        let (mut walk, mut blocks) = (Walk::from(top), BTreeSet::from([top.address]));
+        let (mut walk, mut blocks) = (Walk::from(&[top]), BTreeSet::from([top.address]));
         while let pointers @ [_, ..] = &walk.next()[..] {
             for shape in self.shapes(pointers).await? {
                 walk.add(shape.children());
@@ -105,7 +107,7 @@ impl Gateway {
         Ok(Some(blocks))
     }
 
-    /// Like [`Self::check_tree`], for these blocks alone.
+    /// Like [`Self::check_trees`], for these blocks alone.
     pub(super) async fn check_blocks(&self, mut blocks: BTreeSet<Address>) -> Result<()> {
         let mut retries = self.router.retries();
         loop {

@@ -155,9 +155,9 @@ impl BlockApi for Guard {
         self.0.write_root_while(request, is_awaited).await
     }
 
-    async fn check(&self, top: Address, is_awaited: IsAwaited<'_>) -> Result<()> {
+    async fn check(&self, tops: Vec<Address>, is_awaited: IsAwaited<'_>) -> Result<()> {
         self.reader()?;
-        self.0.check(top, is_awaited).await
+        self.0.check(tops, is_awaited).await
     }
 
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
@@ -171,7 +171,7 @@ impl BlockApi for Guard {
     }
 
     async fn time(&self, key: Key) -> Result<SignedTime> {
-        self.may_store()?;
+        self.reader()?;
         self.0.time(key).await
     }
 

@@ -447,7 +447,7 @@ impl BlockApi for Gateway {
         }
         let timing = self.meter.begin(|served| &mut served.roots);
         let checked = match &request.retain {
-            Some(retention) => self.check_tree(retention.receipt.child(), is_awaited).await,
+            Some(retention) => self.check_trees(&[retention.receipt.child()], is_awaited).await,
             None => Ok(()),
         };
         let root = self.send_if_held(&request, checked, is_awaited).await.inspect(|_| timing.succeeded([]))?;
@@ -458,9 +458,15 @@ impl BlockApi for Gateway {
         Ok(root)
     }
 
-    async fn check(&self, top: Address, is_awaited: IsAwaited<'_>) -> Result<()> {
-        let subtree = self.shapes(&[top]).await?[0].subtree;
-        self.check_tree(Child { address: top, subtree }, is_awaited).await
+    async fn check(&self, tops: Vec<Address>, is_awaited: IsAwaited<'_>) -> Result<()> {
+        check_count(tops.len())?;
+        let mut trees = Vec::new();
+        // A few at a time, since a shape comes with its children.
+        for tops in tops.chunks(256) {
+            let shapes = self.shapes(tops).await?;
+            trees.extend(tops.iter().zip(shapes).map(|(&address, shape)| Child { address, subtree: shape.subtree }));
+        }
+        self.check_trees(&trees, is_awaited).await
     }
 
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {

@@ -275,9 +275,13 @@ impl Leader {
             return Err(Fault::Misdirected);
         }
         let deleted_bytes = state.roots.versions_to_delete(&by, &request).next().map_or(0, |root| root.bytes);
-        let meets_a_lock =
-            request.lock.is_some() || request.held_until_ms > 0 || state.roots.first_locked(&by, &request, 0).is_some();
-        let witnessed_ms = if meets_a_lock { Some(self.clock.quorum_time_ms().await?) } else { None };
+        let locked_at = |time_ms| state.roots.first_locked(&by, &request, time_ms);
+        let sets_a_lock = request.lock.is_some() || request.held_until_ms > 0;
+        let times = if sets_a_lock || locked_at(0).is_some() { Some(self.clock.lock_times().await?) } else { None };
+        let obstacle = times.and_then(|times| locked_at(times.earliest_ms()));
+        let excuse = times.zip(obstacle).and_then(|(times, locked)| times.excuse_for(locked));
+        let witnessed_ms =
+            times.map(|it| if sets_a_lock && obstacle.is_none() { it.latest_ms() } else { it.earliest_ms() });
         let stamp = Stamp { salt: map.salt_of(by.domain), by, time_ms: self.clock.date_ms().await?, witnessed_ms };
         let bytes = request.retain.as_ref().map_or(deleted_bytes, |retain| retain.receipt.subtree.bytes);
         let pace = if bytes >= LARGE_BYTES { Pace::Bulk } else { Pace::Prompt };
@@ -287,9 +291,12 @@ impl Leader {
             // This answer needs no batch, so as for a lookup a quorum must confirm that the term has not ended (R7).
             Err(outcome) => self.chain.peers.confirm().await.map(|()| *outcome)?,
         };
-        match outcome {
-            Outcome::Rooted(made) => Ok(made),
-            Outcome::Refused(error) => Err(error.into()),
+        match (outcome, excuse) {
+            (Outcome::Rooted(made), _) => Ok(made),
+            (Outcome::Refused(Error::Denied(why)), Some(excuse)) => {
+                Err(Error::Denied(format!("{why}: {excuse}")).into())
+            }
+            (Outcome::Refused(error), _) => Err(error.into()),
             _ => Err(Error::Expired.into()),
         }
     }

@@ -65,6 +65,7 @@ struct Clocks {
     /// The time that wall clocks have skipped, and timers have not.
     skipped_ms: u64,
     ever_wrong: BTreeSet<String>,
+    most_behind_ms: u64,
 }
 
 /// A point in a process's work at which it can be struck.
@@ -130,6 +131,11 @@ impl World {
     /// The processes whose clocks have been wrong at any time so far.
     pub fn wrong_clocks(&self) -> BTreeSet<String> {
         self.clocks.lock().ever_wrong.clone()
+    }
+
+    /// The most that any clock has been behind so far.
+    pub fn most_behind_ms(&self) -> u64 {
+        self.clocks.lock().most_behind_ms
     }
 
     /// Whether a fault has held space of any disk at some time from `since` until now.

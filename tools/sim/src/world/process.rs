@@ -116,7 +116,9 @@ impl Process {
 
     pub fn set_clock_error(&self, milliseconds: i64) {
         self.state.lock().clock_error_ms = milliseconds;
-        self.world.clocks.lock().ever_wrong.extend((milliseconds != 0).then(|| self.name.clone()));
+        let mut clocks = self.world.clocks.lock();
+        clocks.ever_wrong.extend((milliseconds != 0).then(|| self.name.clone()));
+        clocks.most_behind_ms = clocks.most_behind_ms.max(milliseconds.min(0).unsigned_abs());
     }
 
     #[expect(clippy::disallowed_methods, reason = "this is the simulated `Host` itself")]
@@ -225,6 +227,10 @@ impl Host for Inside {
 
     fn wall_clock_ms(&self) -> u64 {
         self.0.world.wall_clock_ms().saturating_add_signed(self.0.state.lock().clock_error_ms)
+    }
+
+    fn uptime_ms(&self) -> u64 {
+        self.0.world.wall_clock_ms()
     }
 
     fn random(&self) -> u64 {

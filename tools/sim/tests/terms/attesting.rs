@@ -65,7 +65,7 @@ fn commit(grid: &SimGrid, gateway: &str, top: Receipt, victims: &[String]) -> Re
 fn assert_refused(grid: &SimGrid, gateway: &str, top: Receipt, victims: &[String], is_root: bool) {
     match is_root {
         true => assert!(commit(grid, gateway, top, victims).is_err()),
-        false => assert!(grid.call(gateway, async |gateway| gateway.check(top.address, &|| true).await).is_err()),
+        false => assert!(grid.call(gateway, async |gateway| gateway.check(vec![top.address], &|| true).await).is_err()),
     }
 }
 
@@ -105,7 +105,7 @@ fn r10_no_tree_commits_in_the_moment_in_which_four_holders_of_its_leaf_die() {
         let (_, parent, gateway, victims) = leaf_apart_from_its_parent(&grid);
         let small = receipt(&grid, &gateway, parent.address);
         let top = if is_large { large_tree_over(&grid, &gateway, &parent) } else { small };
-        assert_eq!(grid.call(&gateway, async |gateway| gateway.check(top.address, &|| true).await), Ok(()));
+        assert_eq!(grid.call(&gateway, async |gateway| gateway.check(vec![top.address], &|| true).await), Ok(()));
         die(&grid, &victims);
         assert_refused(&grid, &gateway, top, &victims, is_root);
         assert_eq!(grid.has_reached("a tree that is walked"), is_large);
@@ -125,7 +125,7 @@ fn r10_stand_ins_that_have_no_fragments_do_not_vouch_for_a_block() {
         grid.strike(&victims[1..], ProcessFault::Kill);
         grid.wait(Duration::from_secs(10));
         assert!(is_offered(&grid, &gateway, child.address), "three nodes may be down");
-        assert_eq!(grid.call(&gateway, async |gateway| gateway.check(top.address, &|| true).await), Ok(()));
+        assert_eq!(grid.call(&gateway, async |gateway| gateway.check(vec![top.address], &|| true).await), Ok(()));
         grid.inject_disk_fault(&victims[..1], DiskFault::Dead);
         assert_refused(&grid, &gateway, top, &victims, is_root);
     }
@@ -142,7 +142,7 @@ fn r10_hits_and_checks_need_no_coordinator_and_only_nine_holders() {
         grid.wait(Duration::from_secs(5));
         assert!(is_offered(&grid, &gateway, child.address) && is_offered(&grid, &gateway, parent.address));
         for top in [child.address, top.address] {
-            assert_eq!(grid.call(&gateway, async |gateway| gateway.check(top, &|| true).await), Ok(()));
+            assert_eq!(grid.call(&gateway, async |gateway| gateway.check(vec![top], &|| true).await), Ok(()));
         }
     }
 }
