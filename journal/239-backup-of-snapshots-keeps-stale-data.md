@@ -1,5 +1,7 @@
 # Backups of snapshots kept stale data
 
+What this entry leaves open is ended by [1103](1103-stamps-hold-on-one-volume.md).
+
 *2027-01-05*
 
 **How it showed.** A btrfs snapshot caught a `write` half way, with the file's final times. No later backup read the

@@ -1,5 +1,7 @@
 # A backup dropped a folder that moved twice
 
+What this entry leaves open is ended by [1102](1102-moves-need-proof.md).
+
 *2027-01-05*
 
 **How it showed.** A folder was renamed back and forth every 5 ms in a tree of 300 others, on a busy machine. Of 200

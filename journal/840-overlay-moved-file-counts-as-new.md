@@ -1,5 +1,7 @@
 # 840. On an overlay, an old file that kept moving was left out silently
 
+What this entry leaves open is ended by [1102](1102-moves-need-proof.md).
+
 **How it showed.** A tester, on real processes, kept moving a file of an overlay's lower layer, from just after a backup had
 begun. 25 of 40 backups lacked it, and exited with 0.
 
