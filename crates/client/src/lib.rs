@@ -35,7 +35,7 @@ pub use chunking::Chunking;
 pub use disk::{Bitmaps, Disk, Extents, FullRead, ReadTwice, Unchecked, is_note_of_reuse};
 pub use error::{Error, Result};
 use gateways::Gateways;
-pub use get::Download;
+pub use get::{Download, TreeReader, Wholeness};
 use pacing::Pacing;
 pub use progress::Progress;
 pub use put::{LastCheck, Mended, Piece, PutOptions, Stored};

@@ -13,7 +13,7 @@ use std::{
 
 use bytes::{Buf, Bytes};
 use gridvault_api::Root;
-use gridvault_client::Client;
+use gridvault_client::{Client, TreeReader};
 use parking_lot::Mutex;
 use tokio::runtime::Handle as Runtime;
 
@@ -59,7 +59,8 @@ pub(crate) fn write_files(target: &Target, client: &Client, root: &Root, indexes
         }
         let follows =
             |a: &Wanted, b: &Wanted| b.1.place.checked_sub(a.1.range().end).is_some_and(|gap| gap <= LONGEST_GAP_BYTES);
-        files.chunk_by(follows).try_for_each(|run| deal(client, root, run, &sender))
+        let reader = client.open(root);
+        files.chunk_by(follows).try_for_each(|run| deal(&reader, run, &sender))
     })
 }
 
@@ -67,9 +68,9 @@ fn span(files: &[Wanted]) -> Range<u64> {
     files.first().map_or(0, |(_, file)| file.place)..files.last().map_or(0, |(_, file)| file.range().end)
 }
 
-fn deal<'a>(client: &Client, root: &Root, mut run: &'a [Wanted], writers: &SyncSender<Batch<'a>>) -> Result<()> {
+fn deal<'a>(reader: &TreeReader, mut run: &'a [Wanted], writers: &SyncSender<Batch<'a>>) -> Result<()> {
     let runtime = Runtime::current();
-    let (mut download, mut place, mut rest) = (client.get(root, span(run)), span(run).start, Bytes::new());
+    let (mut download, mut place, mut rest) = (reader.get(span(run)), span(run).start, Bytes::new());
     while !run.is_empty() {
         let fitting =
             run.iter().take(MAX_FILES_IN_BATCH).take_while(|(_, file)| file.range().end - place <= BATCH_BYTES);

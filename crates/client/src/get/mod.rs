@@ -5,6 +5,7 @@
 //! that it sees together. Leaves stay compressed until the reader is nearly there, and are then decompressed on many
 //! cores.
 
+mod cache;
 pub(crate) mod fetch;
 mod in_memory;
 pub(crate) mod queue;
@@ -18,8 +19,10 @@ use gridvault_api::{self as api, Root};
 use gridvault_block::Salt;
 use tokio::sync::{mpsc, oneshot};
 
+pub use self::verify::Wholeness;
 use self::{
-    fetch::{Fetched, fetch, read, wanted},
+    cache::{BlockCache, Hits},
+    fetch::{Fetched, fetch, wanted},
     verify::Visited,
 };
 use crate::{
@@ -52,20 +55,46 @@ pub struct Download {
     left_bytes: u64,
 }
 
+/// Reads ranges of one version's stream. It remembers a few MiB of the blocks that it has verified, so a later range
+/// does not walk down from the top again, and a hole's blocks are fetched once.
+#[derive(Clone)]
+pub struct TreeReader {
+    client: Client,
+    top: Part,
+    salt: Salt,
+    cache: Arc<BlockCache>,
+}
+
 impl Client {
-    /// Starts to read `range` of the stream. The range is clipped to the stream's length.
+    pub fn open(&self, root: &Root) -> TreeReader {
+        TreeReader { client: self.clone(), top: Part::top(root), salt: root.salt, cache: Arc::default() }
+    }
+
+    /// For one range. See [`TreeReader::get`].
     pub fn get(&self, root: &Root, range: Range<u64>) -> Download {
-        self.download(root, range, None)
+        self.open(root).get(range)
+    }
+
+    /// The whole stream, in memory.
+    pub async fn get_bytes(&self, root: &Root) -> Result<Vec<u8>> {
+        self.get(root, 0..root.bytes).read_to_end().await
+    }
+}
+
+impl TreeReader {
+    /// Starts to read `range` of the stream. The range is clipped to the stream's length.
+    pub fn get(&self, range: Range<u64>) -> Download {
+        self.download(range, None)
     }
 
     /// Given `visited`, leaves out the subtrees that it has come to before.
-    fn download(&self, root: &Root, range: Range<u64>, visited: Option<Arc<Visited>>) -> Download {
-        let range = range.start.min(root.bytes)..range.end.min(root.bytes);
+    fn download(&self, range: Range<u64>, visited: Option<Arc<Visited>>) -> Download {
+        let Self { client, top, salt, cache } = self.clone();
+        let range = range.start.min(top.range().end)..range.end.min(top.range().end);
         let left_bytes = range.end.saturating_sub(range.start);
         let (jobs, receiver) = mpsc::channel(JOBS);
-        let (top, salt) = (Part::top(root), root.salt);
-        let restore = Restore { session: Arc::new(Session::new(self)), range, visited };
-        self.host.spawn(async move {
+        let restore = Restore { session: Arc::new(Session::new(&client)), cache, range, visited };
+        client.host.spawn(async move {
             tokio::select! {
                 biased;
                 () = jobs.closed() => {}
@@ -75,11 +104,6 @@ impl Client {
             }
         });
         Download { jobs: receiver, awaited: None, ready: Vec::new().into_iter(), left_bytes }
-    }
-
-    /// The whole stream, in memory.
-    pub async fn get_bytes(&self, root: &Root) -> Result<Vec<u8>> {
-        self.get(root, 0..root.bytes).read_to_end().await
     }
 }
 
@@ -129,12 +153,13 @@ fn cut_short() -> Error {
 
 struct Restore {
     session: Arc<Session>,
+    cache: Arc<BlockCache>,
     range: Range<u64>,
     visited: Option<Arc<Visited>>,
 }
 
-/// A batch's leaves in order, the blocks that a gateway has sent for them, and the session that fetched them.
-type Batch = (Vec<Part>, Fetched, Arc<Session>);
+/// A batch's leaves in order, their blocks from the cache and from a gateway, and the session that fetched those.
+type Batch = (Vec<Part>, Arc<Hits>, Fetched, Arc<Session>);
 
 /// A block that the tree walk has yet to visit.
 struct Unvisited {
@@ -150,7 +175,7 @@ impl Restore {
         }
         // The first call also discovers the grid's other gateways.
         self.session.salt().await?;
-        let block = read(&self.session, salt, &wanted([&top])).await?.swap_remove(0);
+        let block = self.cache.read(&self.session, salt, &wanted([&top])).await?.swap_remove(0);
         if !is_of_a_stream(&block) {
             return Err(Error::NotAStream);
         }
@@ -208,9 +233,10 @@ impl Restore {
                 let Ok(permit) = batches.reserve().await else { break };
                 let (session, leaves) = (sessions[0].clone(), std::mem::take(&mut batch));
                 sessions.rotate_left(1);
+                let hits = Arc::new(self.cache.hits(&wanted(&leaves)));
                 permit.send(self.start(async move {
-                    let fetched = fetch(&session, &wanted(&leaves)).await?;
-                    Ok((leaves, fetched, session))
+                    let fetched = fetch(&session, &hits.misses(&wanted(&leaves))).await?;
+                    Ok((leaves, hits, fetched, session))
                 }));
                 bytes = 0;
             }
@@ -223,7 +249,7 @@ impl Restore {
         let unread = stack.iter_mut().rev().take_while(|next| !next.part.is_leaf() && next.children.is_none());
         let pointers: Vec<_> = unread.take(POINTERS_AHEAD).collect();
         let wanted = wanted(pointers.iter().map(|pointer| &pointer.part));
-        for (pointer, block) in pointers.into_iter().zip(read(&self.session, salt, &wanted).await?) {
+        for (pointer, block) in pointers.into_iter().zip(self.cache.read(&self.session, salt, &wanted).await?) {
             pointer.children = Some(pointer.part.children(&block)?);
         }
         Ok(())
@@ -236,7 +262,7 @@ impl Restore {
         jobs: &mpsc::Sender<PendingResult<Vec<Bytes>>>,
     ) -> Result<()> {
         while let Some(batch) = batches.recv().await {
-            let (leaves, fetched, session) = batch.await?;
+            let (leaves, hits, fetched, session) = batch.await?;
             let mut leaves = leaves.into_iter().peekable();
             while leaves.peek().is_some() {
                 let Ok(permit) = jobs.reserve().await else { return Ok(()) };
@@ -246,9 +272,12 @@ impl Restore {
                     job.push(leaf);
                 }
                 let (session, range, wanted) = (session.clone(), self.range.clone(), wanted(&job));
-                let checking = fetched.check(&session, salt, &wanted);
+                let (cache, hits, misses) = (self.cache.clone(), hits.clone(), hits.misses(&wanted));
+                let checking = fetched.check(&session, salt, &misses);
                 permit.send(Box::pin(async move {
-                    let blocks = checking.or_read_again(&session, salt, &wanted).await?;
+                    let missed = checking.or_read_again(&session, salt, &misses).await?;
+                    cache.offer(&misses, &missed);
+                    let blocks = hits.merge(&wanted, missed);
                     job.iter().zip(&blocks).map(|(leaf, block)| leaf.data_within(block, &range)).collect()
                 }));
             }

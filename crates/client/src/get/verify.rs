@@ -1,6 +1,9 @@
 //! Verifying a backup by reading each of its blocks.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use futures::{StreamExt, stream};
 use gridvault_api::{self as api, Gateway, MAX_ADDRESSES, Root};
@@ -48,30 +51,39 @@ impl Visited {
     }
 }
 
+/// What the grid says of a tree.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Wholeness {
+    Whole,
+    Broken(String),
+    /// Only [`Client::verify`] can tell.
+    Unknown,
+}
+
 impl Client {
-    /// Whether each of `roots` passes the check that a backup must pass to commit (R10). That reads no data. Of one that
-    /// does not, only [`Self::verify`] can tell whether it is whole.
-    pub async fn are_vouched_for(&self, roots: &[&Root]) -> Vec<bool> {
+    /// Puts each of `roots` to the check that a backup must pass to commit (R10). That reads no data.
+    pub async fn check_trees(&self, roots: &[&Root]) -> Vec<Wholeness> {
         let check = async |tops: &[Address]| {
             let check = |gateway: Arc<dyn Gateway>| async move { Ok(gateway.check(tops.to_vec(), &|| true).await) };
             Session::new(self).call(check).await
         };
         let tops = Vec::from_iter(BTreeSet::from_iter(roots.iter().map(|root| root.address)));
-        let (mut groups, mut whole) = (Vec::from_iter(tops.chunks(MAX_ADDRESSES)), BTreeSet::new());
+        let (mut groups, mut found) = (Vec::from_iter(tops.chunks(MAX_ADDRESSES)), BTreeMap::new());
         while !groups.is_empty() {
             let checks = std::mem::take(&mut groups).into_iter().map(async |group| (group, check(group).await));
             for (group, outcome) in stream::iter(checks).buffered(CHECKS_AT_ONCE).collect::<Vec<_>>().await {
                 match outcome {
-                    Ok(Ok(())) => whole.extend(group.iter().copied()),
+                    Ok(Ok(())) => found.extend(group.iter().map(|top| (*top, Wholeness::Whole))),
                     // The answer does not say which tree has lost a block.
                     Ok(Err(api::Error::Lost(_))) if group.len() > 1 => {
                         groups.extend(group.chunks(group.len().div_ceil(16)))
                     }
+                    Ok(Err(api::Error::Lost(why))) => drop(found.insert(group[0], Wholeness::Broken(why))),
                     _ => {}
                 }
             }
         }
-        roots.iter().map(|root| whole.contains(&root.address)).collect()
+        roots.iter().map(|root| found.get(&root.address).cloned().unwrap_or(Wholeness::Unknown)).collect()
     }
 
     /// Reads and checks every block under `root`. A stream must also be one that [`Client::get`] can restore.
@@ -88,7 +100,7 @@ impl Client {
 
     async fn verify_stream(&self, root: &Root, progress: &Progress) -> Result<()> {
         let (visited, mut left_bytes) = (Arc::<Visited>::default(), root.bytes);
-        let mut jobs = self.download(root, 0..root.bytes, Some(visited.clone())).jobs;
+        let mut jobs = self.open(root).download(0..root.bytes, Some(visited.clone())).jobs;
         let mut count = |read_bytes: u64| {
             let bytes = read_bytes + visited.take_repeated_bytes();
             progress.done.add(bytes);

@@ -60,6 +60,29 @@ async fn any_range_can_be_read_without_reading_the_rest() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reader_fetches_no_pointer_block_twice_and_a_hole_only_at_its_start() {
+    let (grid, data) =
+        (Grid::default(), [noise("before", 50_000), vec![0; 2_000_000], noise("after", 50_000)].concat());
+    let client = grid.client();
+    let root = put(&client, &data).await.unwrap().root;
+    let reader = client.open(&root);
+    grid.state().read.clear();
+    assert!(reader.get(0..root.bytes).read_to_end().await.unwrap() == data);
+    let read = grid.state().read.clone();
+    let most = read.iter().map(|address| read.iter().filter(|other| *other == address).count()).max().unwrap();
+    assert!(most <= 8 && data.len() / WINDOW_BYTES > 8, "a block was fetched {most} times");
+
+    for seed in 0..200 {
+        let dice = u64::from_le_bytes(noise(&seed.to_string(), 8).try_into().unwrap());
+        let start = if seed % 2 == 0 { dice % 60_000 } else { root.bytes - dice % 60_000 };
+        grid.state().read.clear();
+        let bytes = reader.get(start..start + 1).read_to_end().await.unwrap();
+        assert_eq!(bytes, data[start as usize..].iter().take(1).copied().collect::<Vec<_>>());
+        assert!(grid.state().read.len() <= 1, "only the leaf is fetched");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_later_night_sends_what_changed_and_asks_mostly_for_pointer_blocks() {
     let (grid, monday) = (Grid::default(), noise("monday", 400_000));
     let client = grid.client();

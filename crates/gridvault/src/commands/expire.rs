@@ -9,7 +9,7 @@ use gridvault_api::{
     expiry::{Judge, Policy, Reason, TimeZone, Verdict},
     is_under, rfc3339,
 };
-use gridvault_client::{Client, Error, Progress, is_note_of_reuse};
+use gridvault_client::{Client, Error, Progress, Wholeness, is_note_of_reuse};
 use serde_json::json;
 
 use super::{
@@ -182,16 +182,15 @@ async fn verdict(client: &Client, judge: &Judge, mut all: Vec<&mut [Root]>) -> a
 }
 
 /// The versions that have lost blocks, and the directories without files whose writers did not say so. Those that the
-/// grid does not vouch for are read in full.
+/// grid cannot tell about are read in full.
 async fn find_unfit<'a>(client: &Client, roots: &[&'a Root]) -> anyhow::Result<Vec<&'a Root>> {
-    let check = async |(&root, is_vouched_for): (&&'a Root, bool)| {
+    let check = async |(&root, wholeness): (&&'a Root, Wholeness)| {
         let is_unfit = async {
-            let is_broken = !is_vouched_for && is_broken(client, root).await?;
-            anyhow::Ok(is_broken || gridvault_directory::is_hollow(client, root).await?)
+            anyhow::Ok(is_broken(client, root, wholeness).await? || gridvault_directory::is_hollow(client, root).await?)
         };
         is_unfit.await.map(|it| it.then_some(root)).with_context(|| format!("cannot read {}", named(root)))
     };
-    let checks = stream::iter(roots.iter().zip(client.are_vouched_for(roots).await)).map(check);
+    let checks = stream::iter(roots.iter().zip(client.check_trees(roots).await)).map(check);
     checks.buffer_unordered(READ_AT_ONCE).try_filter_map(async |root| Ok(root)).try_collect().await
 }
 
@@ -246,14 +245,17 @@ async fn delete(client: &Client, expired: Vec<&Root>) -> anyhow::Result<()> {
     refused.into_iter().next().map_or(Ok(()), |(_, error)| Err(error.context(summary)))
 }
 
-async fn is_broken(client: &Client, root: &Root) -> Result<bool, Error> {
-    match client.verify(root, &Progress::default()).await {
-        Err(Error::Broken(why)) => {
-            note(format_args!("warning: {} is not whole, and so takes the place of no other: {why}", named(root)));
-            Ok(true)
-        }
-        verified => verified.map(|()| false),
-    }
+async fn is_broken(client: &Client, root: &Root, wholeness: Wholeness) -> Result<bool, Error> {
+    let why = match wholeness {
+        Wholeness::Whole => return Ok(false),
+        Wholeness::Broken(why) => why,
+        Wholeness::Unknown => match client.verify(root, &Progress::default()).await {
+            Err(Error::Broken(why)) => why,
+            verified => return verified.map(|()| false),
+        },
+    };
+    note(format_args!("warning: {} is not whole, and so takes the place of no other: {why}", named(root)));
+    Ok(true)
 }
 
 async fn decision_line(
