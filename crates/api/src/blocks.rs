@@ -1,9 +1,9 @@
 //! The block API: the deduplication query, writing and reading blocks, renewing receipts, and roots.
 
-use std::{fmt, str::FromStr, time::Duration};
+use std::{fmt, ops::RangeInclusive, str::FromStr, time::Duration};
 
 use async_trait::async_trait;
-use gridvault_block::{Address, BadBlock, Block, Child, Compressed, Domain, Epoch, Receipt, Salt, Verified};
+use gridvault_block::{Address, BadBlock, Block, Child, Compressed, Domain, Epoch, Home, Receipt, Salt, Verified};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Key, ListRequest, Listing, Result, Root, RootRequest, SignedTime, Version};
@@ -127,6 +127,21 @@ pub trait BlockApi: Send + Sync + 'static {
     /// gateway begins no further attempt, so that the request does not take effect long after its client has gone.
     async fn write_root_while(&self, request: RootRequest, _is_awaited: IsAwaited<'_>) -> Result<Option<Root>> {
         self.write_root(request).await
+    }
+
+    /// Writes the last `blocks` of a small tree, and then applies the request that names the tree. Those blocks need no
+    /// check, since they are acknowledged after the request has come in. Their limits are those of one write, and
+    /// [`crate::MAX_CARRIED`].
+    ///
+    /// A [`Receipt::blank`] stands for each of them, in its parent or in the request.
+    async fn commit(
+        &self,
+        blocks: Vec<NewBlock>,
+        mut request: RootRequest,
+        is_awaited: IsAwaited<'_>,
+    ) -> Result<Option<Root>> {
+        crate::write_carried(self, blocks, &mut request).await?;
+        self.write_root_while(request, is_awaited).await
     }
 
     /// Succeeds if, for each block under `tops`, there was a moment after this call when nine working disks held it, and no
@@ -274,6 +289,8 @@ pub struct GridInfo {
     pub placement: Placement,
     /// Some block of the grid may be lost (R10). This is advice too: a backup then looks for what it could heal.
     pub loss_suspected: bool,
+    /// The homes of the supernodes that have fewer than nine peers. A backup that needs one of them cannot commit.
+    pub down: Vec<RangeInclusive<Home>>,
     pub epoch: Epoch,
     /// Where other gateways listen, as `host:port`.
     pub gateways: Vec<String>,

@@ -10,6 +10,7 @@ mod access;
 mod admin;
 mod audit_event;
 mod blocks;
+mod carried;
 mod error;
 pub mod expiry;
 mod facts;
@@ -27,6 +28,7 @@ pub use blocks::{
     MAX_DECOMPRESSED_BYTES, MAX_DERIVED, MAX_READ_BYTES, MAX_WRITE_BYTES, MAX_WRITE_COST, NewBlock, Pace, Placement,
     ReadIntent, Reserve, SMALL_WRITE_BYTES, StoredBlock, TRANSFER_TIMEOUT, WriteIntent,
 };
+pub use carried::{MAX_CARRIED, write_carried};
 pub use error::{Error, Result};
 pub use facts::{Completeness, Facts, Kind, Origin, Seal, SignedTime, VersionId, WriteOrder};
 pub use root::{

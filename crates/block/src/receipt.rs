@@ -69,6 +69,11 @@ pub struct Receipt {
 }
 
 impl Receipt {
+    /// Proves nothing. It stands for the receipt of a block that is written by the same call.
+    pub fn blank(Child { address, subtree }: Child, epoch: Epoch) -> Self {
+        Self { address, domain: Domain::default(), subtree, epoch, mac: [0; 16] }
+    }
+
     /// The block as a parent that is written with this receipt describes it.
     pub fn child(&self) -> Child {
         Child { address: self.address, subtree: self.subtree }

@@ -1,13 +1,13 @@
 //! Gateway discovery, load balancing and failover: which gateway a client talks to, and when it moves to another.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use futures::{
     FutureExt,
     future::{BoxFuture, WeakShared, select_ok},
 };
 use gridvault_api::{self as api, Gateway};
-use gridvault_block::{Epoch, Salt};
+use gridvault_block::{Epoch, Home, Salt};
 use gridvault_platform::Host;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -64,7 +64,8 @@ struct State {
     has_learnt: bool,
     salt: Option<Salt>,
     /// What the latest `hello` said of a loss, and when.
-    loss_suspected: Option<(bool, Instant)>,
+    /// What the last `hello` said, and when.
+    faults: Option<(Faults, Instant)>,
     epoch: Epoch,
 }
 
@@ -269,12 +270,12 @@ impl Gateways {
     }
 
     /// `None` unless a `hello` has said so within `max_age`.
-    pub fn loss_suspected(&self, max_age: Duration) -> Option<bool> {
-        self.state.lock().loss_suspected.filter(|(_, when)| when.elapsed() <= max_age).map(|(is_so, _)| is_so)
+    pub fn faults(&self, max_age: Duration) -> Option<Faults> {
+        self.state.lock().faults.clone().filter(|(_, when)| when.elapsed() <= max_age).map(|(faults, _)| faults)
     }
 
-    pub fn set_loss_suspected(&self, loss_suspected: bool) {
-        self.state.lock().loss_suspected = Some((loss_suspected, Instant::now()));
+    pub fn set_faults(&self, faults: Faults) {
+        self.state.lock().faults = Some((faults, Instant::now()));
     }
 
     /// The latest epoch that the grid is known to have reached.
@@ -286,6 +287,13 @@ impl Gateways {
         let mut state = self.state.lock();
         state.epoch = state.epoch.max(epoch);
     }
+}
+
+/// What is wrong with the grid, as far as a backup can do something about it. See [`gridvault_api::GridInfo`].
+#[derive(Clone, Default)]
+pub(crate) struct Faults {
+    pub loss_suspected: bool,
+    pub down: Vec<RangeInclusive<Home>>,
 }
 
 fn shuffle(host: &dyn Host, endpoints: &mut [String]) {

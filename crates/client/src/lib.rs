@@ -38,7 +38,7 @@ use gateways::Gateways;
 pub use get::{Download, TreeReader, Wholeness};
 use pacing::Pacing;
 pub use progress::Progress;
-pub use put::{LastCheck, Mended, Piece, PutOptions, Stored};
+pub use put::{LastCheck, Mended, Piece, PutOptions, Staged, Stored};
 pub use roots::{Change, RequestName};
 pub use tree::{Child, Part};
 

@@ -1,11 +1,11 @@
 //! Looking up, listing, writing and deleting roots.
 
-use std::{convert::Infallible, future::ready, pin::pin};
+use std::{convert::Infallible, future::ready, pin::pin, sync::Arc};
 
 use futures::{Stream, TryFutureExt, TryStreamExt, stream};
 use gridvault_api::{
-    self as api, Amendment, Condition, Deletion, Key, ListRequest, Listing, Lock, RequestId, Retention, Root,
-    RootRequest, SignedTime, Until, Version,
+    self as api, Amendment, Condition, Deletion, Gateway, Key, ListRequest, Listing, Lock, NewBlock, RequestId,
+    Retention, Root, RootRequest, SignedTime, Until, Version, WriteIntent,
 };
 use gridvault_block::{Address, Epoch, Receipt};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,8 @@ pub struct Change {
     pub lock: Option<Lock>,
     pub held_until_ms: u64,
     pub amend: Option<Amendment>,
+    /// The last blocks of the tree, if they are still to be written. See [`gridvault_api::BlockApi::commit`].
+    pub blocks: Vec<NewBlock>,
 }
 
 /// What the grid knows a root request by, together with its key and its token. Every retry repeats it.
@@ -235,7 +237,10 @@ pub(crate) async fn ask_for(session: &Session, address: Address) -> Result<Optio
 async fn refresh(session: &Session, change: &mut Change) -> Result<()> {
     session.hello().await?;
     if let Some(Retention { receipt, .. }) = &mut change.retain {
-        *receipt = ask_for(session, receipt.address).await?.ok_or(Error::EXPIRED)?;
+        *receipt = match change.blocks.is_empty() {
+            true => ask_for(session, receipt.address).await?.ok_or(Error::EXPIRED)?,
+            false => Receipt::blank(receipt.child(), session.client.gateways.epoch()),
+        };
     }
     Ok(())
 }
@@ -254,12 +259,22 @@ async fn write_named(
 ) -> Result<Option<Root>> {
     let client = &session.client;
     let mut attempts = 0u64;
-    let writing = session.call(|gateway| {
+    let leaves = WriteIntent::of(change().blocks.iter().filter(|block| block.children.is_empty()));
+    let attempt = |gateway: Arc<dyn Gateway>| {
         attempts += 1;
-        let Change { retain, delete, only_if, lock, held_until_ms, amend } = change();
+        let Change { retain, delete, only_if, lock, held_until_ms, amend, blocks } = change();
         let request = RootRequest { id, epoch, key: key.clone(), retain, delete, only_if, lock, held_until_ms, amend };
-        async move { gateway.write_root(request).await }
-    });
+        async move {
+            if blocks.is_empty() {
+                gateway.write_root(request).await
+            } else {
+                gateway.commit(blocks, request, &|| true).await
+            }
+        }
+    };
+    let writing = async {
+        if leaves.addresses.is_empty() { session.call(attempt).await } else { session.write(leaves, attempt).await }
+    };
     // Unlike a receipt, the request's epoch cannot be renewed. So its expiry is postponed while it is in flight.
     let postponing = async {
         let session = Session::new(client);

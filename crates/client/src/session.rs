@@ -18,7 +18,8 @@ use gridvault_block::{Address, Epoch, Salt};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Client, Error, Result, gateways,
+    Client, Error, Result,
+    gateways::{self, Faults},
     get::queue::{self, Moves},
     progress::Counter,
 };
@@ -308,12 +309,12 @@ impl Session {
         Ok(self.grid_info().await?.placement)
     }
 
-    /// Whether some block may be lost. A client that makes many small backups asks only now and then.
-    pub async fn loss_suspected(&self) -> Result<bool> {
-        match self.client.gateways.loss_suspected(Duration::from_secs(1)) {
-            Some(is_so) => Ok(is_so),
-            None => Ok(self.grid_info().await?.loss_suspected),
+    /// A client that makes many small backups asks only now and then.
+    pub async fn faults(&self) -> Result<Faults> {
+        if self.client.gateways.faults(Duration::from_secs(1)).is_none() {
+            self.grid_info().await?;
         }
+        Ok(self.client.gateways.faults(Duration::MAX).unwrap_or_default())
     }
 
     async fn grid_info(&self) -> Result<GridInfo> {
@@ -321,7 +322,7 @@ impl Session {
         let gateways = &self.client.gateways;
         gateways.saw_epoch(grid_info.epoch);
         gateways.set_salt(grid_info.salt);
-        gateways.set_loss_suspected(grid_info.loss_suspected);
+        gateways.set_faults(Faults { loss_suspected: grid_info.loss_suspected, down: grid_info.down.clone() });
         if self.client.options.discover {
             gateways.learn(grid_info.gateways.clone());
         }

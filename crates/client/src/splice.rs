@@ -45,11 +45,11 @@ impl Client {
                 return Ok(receipt);
             }
             let hint = BaseHint::of(key);
-            match store_leaves(&session, hint, false, spliced(&session, salt, &stretches)).await {
+            match store_leaves(&session, hint, false, false, spliced(&session, salt, &stretches)).await {
                 // Either a leaf is damaged and must be sent again, or another program chunked the stream. Copy the data
                 // instead.
                 Err(error) if error.is_expired() || matches!(error, Error::NotAStream) => {}
-                outcome => return outcome,
+                outcome => return outcome.map(|staged| staged.receipt),
             }
         }
         let downloads = stream::iter(stretches).flat_map(|(root, range)| {

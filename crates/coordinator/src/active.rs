@@ -306,6 +306,8 @@ impl Active {
         *shared.bulletin.lock() = Bulletin {
             rebuild_in: self.terms.rebuild_in(&map, &watch),
             outage: Outage::of(&map, &health_view, self.terms.has_old_copies()),
+            down: Bulletin::down(&map, &health_view),
+            suspected: self.losses.suspected(),
         };
         if let Some(audit) = self.schedule.round_due(&map, &health_view) {
             let (epoch, driver) = (map.collection.epoch, shared.clone());

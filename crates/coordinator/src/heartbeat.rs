@@ -67,8 +67,8 @@ async fn test_network(shared: &Shared, node: NodeId) {
 /// Sends one heartbeat and records its outcome. Returns the pause before the next.
 async fn heartbeat(shared: &Shared, node: NodeId, outdated: &Notify) -> Duration {
     let governs = shared.governs();
-    let (map, bulletin) = (shared.map(), *shared.bulletin.lock());
-    let roll = shared.roll_calls.to_announce(&map);
+    let (map, bulletin) = (shared.map(), shared.bulletin.lock().clone());
+    let roll = shared.roll_calls.to_announce();
     let (sent, probe) = {
         let mut watch = shared.watch.lock();
         // Name this coordinator only to a node that it governs. A node that thinks it is being probed never registers,

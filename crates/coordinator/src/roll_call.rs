@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridvault_protocol::{detector::timeouts::SILENT, map::Map, roll_call::Roll};
+use gridvault_protocol::{detector::timeouts::SILENT, roll_call::Roll};
 use gridvault_wire::{
     Fault, ask,
     roll_call::{RECENT, RollCall, RollCaller, TakeRoll},
@@ -20,11 +20,9 @@ pub struct RollCalls {
 }
 
 impl RollCalls {
-    /// The outcome by which gateways may give hits. A loss that comes to light changes the map, so good news holds until
-    /// then. A supernode may recover without that. Given `None`, the next gateway that has a hit asks for a roll call.
-    pub fn to_announce(&self, map: &Map) -> Option<Arc<Roll>> {
-        let (roll, at) = self.last.lock().clone()?;
-        (at.elapsed() < RECENT || (roll.failed.is_empty() && roll.map == map.id())).then_some(roll)
+    /// The outcome by which gateways may give hits.
+    pub fn to_announce(&self) -> Option<Arc<Roll>> {
+        self.last.lock().clone().filter(|(_, at)| at.elapsed() < RECENT).map(|(roll, _)| roll)
     }
 }
 
@@ -39,7 +37,7 @@ pub async fn take_roll(shared: &Shared, TakeRoll(grid): TakeRoll) -> Result<Arc<
     };
     let roll = shared.roll_calls.caller.take(|| shared.map(), ask).await;
     let before = shared.roll_calls.last.lock().replace((roll.clone(), Instant::now()));
-    if before.is_some_and(|(before, _)| before.failed != roll.failed) {
+    if roll.knows_of_a_loss && before.is_none_or(|(before, at)| before != roll || at.elapsed() >= RECENT) {
         shared.suspected.notify_waiters();
     }
     Ok(roll)

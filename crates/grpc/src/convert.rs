@@ -1,5 +1,7 @@
 //! Conversions between the API's types and the generated protobuf messages. Decoding validates every field.
 
+use std::ops::RangeInclusive;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,7 +9,7 @@ use gridvault_api::{
     Amendment, Condition, Deletion, Error, GridInfo, ListRequest, Listing, Lock, NewBlock, Placement, RequestId,
     Result, RootRequest, StoredBlock, Until, Version,
 };
-use gridvault_block::{Address, Block, Child, Codec, Compressed, Domain, Epoch, Receipt, Salt, Subtree};
+use gridvault_block::{Address, Block, Child, Codec, Compressed, Domain, Epoch, Home, Receipt, Salt, Subtree};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::proto::{self, write_root_request};
@@ -179,6 +181,20 @@ impl Wire for StoredBlock {
     }
 }
 
+impl Wire for RangeInclusive<Home> {
+    type Message = proto::Homes;
+
+    fn encode(self) -> proto::Homes {
+        let number = |home: &Home| u16::from_be_bytes(home.0).into();
+        proto::Homes { first: number(self.start()), last: number(self.end()) }
+    }
+
+    fn decode(proto::Homes { first, last }: proto::Homes) -> Result<Self> {
+        let home = |number| u16::try_from(number).map_err(|_| Error::Invalid("a home has 16 bits".into()));
+        Ok(Home(home(first)?.to_be_bytes())..=Home(home(last)?.to_be_bytes()))
+    }
+}
+
 impl Wire for GridInfo {
     type Message = proto::HelloReply;
 
@@ -192,6 +208,7 @@ impl Wire for GridInfo {
             salt: self.salt.encode(),
             placement: placement.into(),
             loss_suspected: self.loss_suspected,
+            down: self.down.encode(),
             epoch: self.epoch.0,
             gateways: self.gateways,
         }
@@ -207,6 +224,7 @@ impl Wire for GridInfo {
             salt: Wire::decode(reply.salt)?,
             placement,
             loss_suspected: reply.loss_suspected,
+            down: Wire::decode(reply.down)?,
             epoch: Epoch(reply.epoch),
             gateways: reply.gateways,
         })

@@ -233,6 +233,16 @@ impl BlockApi for Remote {
         Wire::decode(self.reply(self.blocks().await?.write_root(request.encode()).await)?.root)
     }
 
+    async fn commit(
+        &self,
+        blocks: Vec<NewBlock>,
+        root: RootRequest,
+        _is_awaited: IsAwaited<'_>,
+    ) -> Result<Option<Root>> {
+        let request = proto::CommitRequest { blocks: blocks.encode(), root: Some(root.encode()) };
+        Wire::decode(self.reply(self.blocks().await?.commit(request).await)?.root)
+    }
+
     async fn check(&self, tops: Vec<Address>, _is_awaited: IsAwaited<'_>) -> Result<()> {
         self.reply(self.blocks().await?.check(proto::CheckRequest { tops: tops.encode() }).await).map(drop)
     }

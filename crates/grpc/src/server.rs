@@ -166,6 +166,7 @@ fn classify(method: &str, grant: &Grant) -> Result<(Option<Kind>, OnHangUp), Sta
         "Blocks/Hello" => (Ok(()), Kind::Other, Cancel),
         "Blocks/Admit" => (store(), Kind::Admit, Cancel),
         "Blocks/Write" => (store(), Kind::Write, Cancel),
+        "Blocks/Commit" => (store(), Kind::Write, Finish),
         "Blocks/Query" | "Blocks/Renew" | "Blocks/Derive" => (store(), Kind::Other, Finish),
         "Blocks/Postpone" => (store(), Kind::Other, Cancel),
         "Blocks/WriteRoot" => (grant.require(Role::Append, "store or delete backups"), Kind::Other, Finish),

@@ -144,6 +144,16 @@ impl Blocks for Services {
             .await
     }
 
+    async fn commit(&self, request: Request<CommitRequest>) -> Reply<WriteRootReply> {
+        let admitted = admission_of(&request)?;
+        let (CommitRequest { blocks, root }, is_awaited) = (request.into_inner(), || admitted.is_awaited());
+        reply(async {
+            let root = self.0.commit(Wire::decode(blocks)?, required(root, "a root")?, &is_awaited).await?;
+            Ok(WriteRootReply { root: root.encode() })
+        })
+        .await
+    }
+
     async fn check(&self, request: Request<CheckRequest>) -> Reply<CheckReply> {
         let admitted = admission_of(&request)?;
         let (tops, is_awaited) = (Wire::decode(request.into_inner().tops), || admitted.is_awaited());

@@ -60,7 +60,7 @@ impl CoordinatorLink {
 
     /// The active coordinator's news of the grid. Empty if there is no active coordinator.
     pub fn bulletin(&self) -> Bulletin {
-        self.active().and_then(|_| Some(self.last_heartbeat.lock().as_ref()?.bulletin)).unwrap_or_default()
+        self.active().and_then(|_| Some(self.last_heartbeat.lock().as_ref()?.bulletin.clone())).unwrap_or_default()
     }
 
     /// The roll call that the active coordinator has announced, if any.

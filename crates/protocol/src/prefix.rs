@@ -2,7 +2,7 @@
 
 use std::{fmt, ops::RangeInclusive, str::FromStr};
 
-use gridvault_block::Address;
+use gridvault_block::{Address, Home};
 use serde::{Deserialize, Serialize};
 
 use crate::rows::leading;
@@ -73,6 +73,11 @@ impl Prefix {
             Address(bytes)
         };
         address(self.bits, 0)..=address(self.bits | u64::MAX >> self.length, 0xff)
+    }
+
+    /// The homes that have some address with this prefix.
+    pub fn homes(self) -> RangeInclusive<Home> {
+        self.addresses().start().home()..=self.addresses().end().home()
     }
 
     pub(crate) fn shortened(self, length: u8) -> Self {

@@ -23,12 +23,12 @@ use crate::{
 };
 
 /// The outcome of a roll call.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roll {
-    /// The map with which it began.
-    pub map: MapId,
     /// Covers every supernode that has failed.
     pub failed: Region,
+    /// Some leader has said that a block may be lost. Supernodes also fail for a moment whenever their terms change.
+    pub knows_of_a_loss: bool,
 }
 
 /// A node's answer.

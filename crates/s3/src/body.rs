@@ -1,6 +1,6 @@
 //! Stores a request's body as a tree of blocks, and verifies its length, MD5 and checksums.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use bytes::{Bytes, BytesMut};
 use futures::{
@@ -8,9 +8,10 @@ use futures::{
     future::{BoxFuture, ready},
     stream,
 };
-use gridvault_api::{Key, Root};
+use gridvault_api::{Key, NewBlock, Root};
 use gridvault_block::Receipt;
 use gridvault_client::Client;
+use gridvault_client::Staged;
 use hyper::HeaderMap;
 use s3s::{
     S3Error, S3Request, S3Result, StdError, TrailingHeaders,
@@ -49,6 +50,8 @@ pub struct Body {
 
 pub struct Received {
     pub receipt: Receipt,
+    /// The blocks that are left for the root to carry. A part has none.
+    pub blocks: Vec<NewBlock>,
     pub md5: [u8; 16],
     pub checksum: Option<Checksum>,
 }
@@ -84,25 +87,34 @@ impl Body {
 
     /// Stores the body, but writes no root. After an error, garbage collection therefore frees the blocks.
     ///
-    /// The body will lie at about `offset` in the object `key`. That says where earlier objects may have its data.
-    pub async fn store(mut self, caller: &Caller, key: &Key, offset: u64) -> S3Result<Received> {
+    /// A part will lie at about `part_offset` in the object `key`. That says where earlier objects may have its data.
+    pub async fn store(mut self, caller: &Caller, key: &Key, part_offset: Option<u64>) -> S3Result<Received> {
         let mut digests = Digests::new(self.algorithm);
         // Reserve memory only once some data has arrived, so that a large Content-Length alone holds none. An
         // `aws-chunked` body reserves first, since a single chunk may need it all.
         let must_show = self.is_large() && !self.headers.contains_key("x-amz-decoded-content-length");
         let first = if must_show { self.next_piece(caller, FIRST_PIECE_BYTES, &mut digests).await? } else { None };
-        let (client, _reservation) = caller.memory.transfer(&caller.client, self.bytes).await?;
-        let range = offset..offset.saturating_add(self.bytes);
+        let (client, reservation) = caller.memory.transfer(&caller.client, self.bytes).await?;
+        let (bytes, reservation) = (self.bytes, Arc::new(reservation));
         let rest = stream::try_unfold((&mut self, &mut digests), |(body, digests)| async {
             let piece = body.next_piece(caller, PIECE_BYTES, digests).await.map_err(io::Error::other)?;
             Ok(piece.map(|piece| (piece, (body, digests))))
         });
         let pieces = stream::iter(first.map(Ok)).chain(rest);
-        let receipt = client.store_part(key, range, pieces).await.s3()?;
+        let Staged { receipt, mut blocks } = match part_offset {
+            None => client.stage(key, bytes, pieces).await.s3()?,
+            Some(offset) => {
+                let receipt = client.store_part(key, offset..offset.saturating_add(bytes), pieces).await.s3()?;
+                Staged { receipt, blocks: Vec::new() }
+            }
+        };
+        if let Some(NewBlock { compressed, .. }) = blocks.first_mut() {
+            compressed.bytes = reservation.tie_to(compressed.bytes.clone());
+        }
         let (md5, checksum) = digests.finish().await?;
         self.md5.check(md5)?;
         self.check(checksum.as_ref())?;
-        Ok(Received { receipt, md5, checksum })
+        Ok(Received { receipt, blocks, md5, checksum })
     }
 
     /// Verifies the checksum in the headers and the one in the trailers. No other trailer is understood.

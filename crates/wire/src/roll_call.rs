@@ -35,7 +35,7 @@ const CALL_EVERY: Duration = Duration::from_millis(600);
 /// For this long, an outcome is good enough to give hits by.
 pub const RECENT: Duration = Duration::from_secs(1);
 /// How long a node waits for its disks when it is first asked. A slow disk holds up its node's answer no longer.
-const FIRST_PATIENCE: Duration = Duration::from_millis(150);
+const FIRST_PATIENCE: Duration = Duration::from_millis(250);
 /// The same when it is asked again, because some supernode has not passed.
 pub const LONGEST_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a roll call keeps asking about supernodes that may soon pass. That is about one failover.
@@ -120,7 +120,7 @@ where
 {
     gridvault_protocol::mark("a roll call");
     let (began, mut tally, mut patience) = (Instant::now(), Tally::default(), FIRST_PATIENCE);
-    let mut roll = Roll { map: newest().id(), failed: Region::around([Prefix::ALL]) };
+    let mut roll = Roll { failed: Region::around([Prefix::ALL]), knows_of_a_loss: false };
     let failed_before = |it: &Supernode| last.as_ref().is_some_and(|last| last.failed.overlaps(it.prefix));
     loop {
         let map = newest();
@@ -143,6 +143,7 @@ where
         }
         unproven.retain(|supernode| !tally.passes(supernode));
         roll.failed = Region::around(unproven.iter().map(|supernode| supernode.prefix));
+        roll.knows_of_a_loss = unproven.iter().any(|supernode| tally.is_ruled_out(supernode));
         let may_pass =
             unproven.iter().any(|it| !tally.is_ruled_out(it) && (!failed_before(it) || tally.awaits_a_disk(it)));
         if !may_pass || began.elapsed() >= ASK_AGAIN_FOR {

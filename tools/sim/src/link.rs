@@ -346,15 +346,29 @@ impl BlockApi for Link {
     }
 
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
-        let oldest = request.retain.iter().map(|retention| retention.receipt.epoch).chain([request.epoch]).min();
+        self.commit(Vec::new(), request, &|| true).await
+    }
+
+    async fn commit(&self, blocks: Vec<NewBlock>, request: RootRequest, _: IsAwaited<'_>) -> Result<Option<Root>> {
+        self.grid.transcript.blocks_sent(self.grant.domain, &blocks);
+        self.grid.transcript.count_sent(&blocks);
+        if !blocks.is_empty() {
+            self.cross(blocks.iter().map(|block| &block.compressed)).await?;
+        }
+        let receipts =
+            blocks.iter().flat_map(|block| &block.children).chain(request.retain.iter().map(|it| &it.receipt));
+        let oldest = receipts.map(|receipt| receipt.epoch).chain([request.epoch]).min();
         let right = rights::to_write_root(&self.grant, &request);
         self.call(right, move |link, gateway| async move {
             // A forbidden request stays out of the history, where any effect that it had would then lack a cause.
             if right == Right::No {
-                return gateway.write_root(request).await;
+                return gateway.commit(blocks, request, &|| true).await;
             }
             link.grid.transcript.root_asked(&link.grant, &request);
-            let outcome = gateway.write_root(request.clone()).await;
+            if !blocks.is_empty() {
+                link.transfer(Direction::In, blocks.iter().map(|block| &block.compressed)).await;
+            }
+            let outcome = gateway.commit(blocks, request.clone(), &|| true).await;
             let answer = match &outcome {
                 Ok(root) => Ok(root.as_ref()),
                 Err(error) => match link.final_refusal(&request, error) {

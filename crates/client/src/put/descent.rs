@@ -36,8 +36,11 @@ impl Upload<'_> {
         self.descend(&missing).await
     }
 
-    /// The pointer blocks that are no hits. Fails if a leaf is none.
+    /// The pointer blocks that are no hits. Fails if a leaf is none, or if a block lies in a supernode that is down.
     async fn missing_among<'b>(&self, blocks: &[&'b Pending]) -> Result<Vec<&'b Pending>> {
+        if blocks.iter().any(|block| self.detour.avoids(&block.child.address)) {
+            return Err(Error::EXPIRED);
+        }
         // A claimed pointer block is not waited for, since its writer may be waiting for a turn to descend.
         for leaf in blocks.iter().filter(|block| block.child.subtree.height == 0) {
             leaf.block_ref.wait_while_claimed().await;

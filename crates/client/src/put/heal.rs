@@ -51,10 +51,10 @@ pub(super) struct Healer<'a> {
 }
 
 impl<'a> Healer<'a> {
-    /// `None` if there is nothing to heal. A small stream has made no `hello`, so it finds that out with its batch.
+    /// `None` if there is nothing to heal.
     pub fn new(upload: &'a Upload<'a>, hint: BaseHint<'a>) -> Option<Self> {
         let versions = hint.heal.map(|root| vec![root.clone()]);
-        let may_be_lost = upload.is_small || upload.session.client.gateways.loss_suspected(Duration::MAX) == Some(true);
+        let may_be_lost = upload.session.client.gateways.faults(Duration::MAX).is_some_and(|it| it.loss_suspected);
         (versions.is_some() || may_be_lost).then_some(Self { upload, hint, versions })
     }
 
@@ -67,8 +67,7 @@ impl<'a> Healer<'a> {
             // Leaves that are too few to have been bundled are not worth a call.
             let leaves: usize = batch.segments.iter().map(|segment| segment.children.len()).sum();
             let fewest = fewest_to_bundle(self.upload.session.client.options.chunking, bytes);
-            let is_needed = leaves >= fewest && self.upload.session.loss_suspected().await?;
-            self.versions = (!is_needed).then(Vec::new);
+            self.versions = (leaves < fewest).then(Vec::new);
         }
         if !self.versions.as_ref().is_some_and(Vec::is_empty)
             && let Err(error) = self.try_to_heal(batch, bytes).await
@@ -91,12 +90,13 @@ impl<'a> Healer<'a> {
 
         let start = self.hint.offset.saturating_add(batch.offset);
         let near = start.saturating_sub(bytes)..start.saturating_add(bytes.saturating_mul(2));
+        let is_shared = |leaf: &Address| data.contains_key(&leaf.hash()) && !self.upload.detour.avoids(leaf);
         let (mut shared, mut broken) = (BTreeSet::new(), Vec::new());
         for versions in self.versions.as_deref().unwrap_or_default().chunks(VERSIONS_AT_ONCE) {
             let found = join_all(versions.iter().map(|root| self.leaves_of(root, near.clone()))).await;
             for (root, leaves) in versions.iter().zip(found) {
                 match leaves {
-                    Ok(leaves) => shared.extend(leaves.into_iter().filter(|leaf| data.contains_key(&leaf.hash()))),
+                    Ok(leaves) => shared.extend(leaves.into_iter().filter(is_shared)),
                     Err(error @ Error::TimedOut(_)) => return Err(error),
                     Err(_) => broken.push(root.address),
                 }
@@ -173,10 +173,11 @@ impl Client {
         if session.salt().await? != root.salt {
             return Err(invalid("that version is of another domain"));
         }
-        let upload = Upload::new(&session, root.salt, &progress, false, None);
+        let upload = Upload::new(&session, root.salt, &progress, false, None).await?;
         let step_bytes = STEP_LEAVES * self.options.chunking.mean_leaf_bytes() as u64;
         for start in (0..root.bytes).step_by(step_bytes as usize) {
             let mut leaves = leaves_in(&session, root, start..start.saturating_add(step_bytes), MAX_LEAVES).await?;
+            mended.is_broken |= leaves.extract_if(.., |leaf| upload.detour.avoids(&leaf.child.address)).count() > 0;
             let mut lost = upload.missing(leaves.iter().map(|leaf| leaf.child.address).collect()).await?;
             leaves.retain(|leaf| lost.remove(&leaf.child.address));
             for leaves in leaves.chunks(self.options.chunking.mean_children()) {

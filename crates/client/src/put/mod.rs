@@ -18,12 +18,15 @@
 //! `receipt_table` holds each block's receipt until its parent is stored, and `renewal` keeps the receipt valid.
 //! `reread` lets a backup of a file free the data of unchanged leaves early. `descent` gets the receipts of stored
 //! subtrees while the grid gives no hits on pointer blocks, and `heal` then writes what earlier versions have lost.
+//! `detour` goes round supernodes that are down, and `carry` leaves a small backup's blocks for its commit to write.
 //!
 //! This file runs the stages together, and then writes the root, which commits the backup. The window
 //! (`Options::window_bytes`) provides backpressure: reading stops while that much data is in flight.
 
 mod base;
+mod carry;
 mod descent;
+mod detour;
 mod heal;
 mod homes;
 mod leaves;
@@ -60,6 +63,7 @@ use tokio::{sync::mpsc, time::sleep};
 
 use self::{
     base::{Base, find_candidates, take_over},
+    carry::Held,
     heal::Healer,
     leaves::leaves,
     renewal::keep_receipts_valid,
@@ -73,6 +77,7 @@ use crate::{
     session::{MAX_TRIES, POSTPONE_EVERY, Session},
 };
 pub(crate) use base::BaseHint;
+pub use carry::Staged;
 pub use heal::Mended;
 pub(crate) use leaves::Leaf;
 use reread::Reread;
@@ -263,6 +268,27 @@ impl Client {
         range: Range<u64>,
         source: impl Stream<Item = io::Result<Bytes>> + Send,
     ) -> Result<Receipt> {
+        Ok(self.store_or_stage(key, range, source, false).await?.receipt)
+    }
+
+    /// Like [`Self::store`], for a stream of this length. A small one leaves its last blocks for the root to carry, and so
+    /// need not wait for a check.
+    pub async fn stage(
+        &self,
+        key: &Key,
+        bytes: u64,
+        source: impl Stream<Item = io::Result<Bytes>> + Send,
+    ) -> Result<Staged> {
+        self.store_or_stage(key, 0..bytes, source, true).await
+    }
+
+    async fn store_or_stage(
+        &self,
+        key: &Key,
+        range: Range<u64>,
+        source: impl Stream<Item = io::Result<Bytes>> + Send,
+        may_carry: bool,
+    ) -> Result<Staged> {
         let session = Session::new(self);
         let salt = session.salt().await?;
         let mut input =
@@ -271,10 +297,10 @@ impl Client {
         let hint =
             BaseHint { offset: range.start, max_bytes: range.end.saturating_sub(range.start), ..BaseHint::of(key) };
         if !first.is_last {
-            return store_leaves(&session, hint, false, leaves(self, salt, first, &mut input)).await;
+            return store_leaves(&session, hint, false, false, leaves(self, salt, first, &mut input)).await;
         }
         for _ in 0..MAX_TRIES {
-            match store_leaves(&session, hint, true, leaves(self, salt, first.clone(), &mut input)).await {
+            match store_leaves(&session, hint, true, may_carry, leaves(self, salt, first.clone(), &mut input)).await {
                 Err(error) if error.is_expired() => {}
                 outcome => return outcome,
             }
@@ -310,7 +336,8 @@ impl Put<'_> {
 
     async fn run(&self, first: Portion, input: &mut Source<'_>) -> Result<Root> {
         let (session, is_small) = (self.session, first.is_small_stream());
-        let upload = Upload::new(session, self.salt, &self.options.progress, is_small, self.reread);
+        let upload = Upload::new(session, self.salt, &self.options.progress, is_small, self.reread).await?;
+        *upload.held.lock() = (is_small && self.options.heal.is_none()).then(Held::default);
         let (named, version) = (self.options.base.as_ref(), self.options.base_version);
         let hint = BaseHint { named, version, heal: self.options.heal.as_ref(), ..BaseHint::of(self.key) };
         let mut keeping = pin!(keep_alive(&upload));
@@ -341,7 +368,9 @@ impl Put<'_> {
 
     /// Commits the backup, by writing a root for the tree under `top`. The grid's answer is the acknowledgement.
     async fn commit(&self, upload: &Upload<'_>, top: &Pending) -> Result<Root> {
-        let mut receipt = upload.top_receipt(top).await?;
+        let carried = upload.carried(top).await?;
+        let mut receipt =
+            if carried.is_some() { upload.receipt_or_blank(top) } else { upload.top_receipt(top).await? };
         if let Some(root) = &self.options.heal {
             return heal::check(&self.session.client, root, &receipt).await.map(|()| root.clone());
         }
@@ -359,11 +388,16 @@ impl Put<'_> {
                     metadata: metadata.clone(),
                     began: began.get().copied(),
                 });
-                Change { retain, delete, lock, ..Change::default() }
+                let blocks = carried.as_ref().map_or(Vec::new(), |carried| carried.blocks(upload));
+                Change { retain, delete, lock, blocks, ..Change::default() }
             };
             match roots::write(self.session, self.key, change).await {
                 Ok(Some(root)) => return Ok(root),
                 Ok(None) => return Err(Error::InDoubt(api::Error::Unavailable("the grid named no version".into()))),
+                // The backup is small, so it starts again, in the present epoch.
+                Err(Error::Refused(api::Error::Expired | api::Error::Conflict)) if carried.is_some() => {
+                    return self.session.hello().await.and(Err(Error::EXPIRED));
+                }
                 // No attempt can have taken effect, so a new request cannot create a second version. If the receipt
                 // has been renewed meanwhile, only the request has expired.
                 Err(Error::Refused(api::Error::Expired)) if receipt.epoch > asked_in => {}
@@ -418,19 +452,27 @@ fn invalid(why: impl Into<String>) -> Error {
     Error::Refused(api::Error::Invalid(why.into()))
 }
 
-/// Stores the tree over `leaves` without writing a root, and returns the receipt of its top block.
+/// Stores the tree over `leaves` without writing a root.
 pub(crate) async fn store_leaves(
     session: &Session,
     hint: BaseHint<'_>,
     is_small: bool,
+    may_carry: bool,
     leaves: impl Stream<Item = Result<Vec<Leaf>>> + Send,
-) -> Result<Receipt> {
+) -> Result<Staged> {
     let (salt, progress) = (session.salt().await?, Progress::default());
-    let upload = Upload::new(session, salt, &progress, is_small, None);
-    let storing = async { upload.top_receipt(&store_tree(&upload, hint, leaves).await?).await };
+    let upload = Upload::new(session, salt, &progress, is_small, None).await?;
+    *upload.held.lock() = may_carry.then(Held::default);
+    let storing = async {
+        let top = store_tree(&upload, hint, leaves).await?;
+        Ok(match upload.carried(&top).await? {
+            Some(carried) => Staged { receipt: upload.receipt_or_blank(&top), blocks: carried.blocks(&upload) },
+            None => Staged { receipt: upload.top_receipt(&top).await?, blocks: Vec::new() },
+        })
+    };
     tokio::select! {
         biased;
-        receipt = storing => receipt,
+        staged = storing => staged,
         error = keep_alive(&upload) => Err(error),
     }
 }

@@ -54,7 +54,8 @@ impl<'a> TreeBuilder<'a> {
     pub async fn run(mut self, mut runs: UnboundedReceiver<Run>, waves: UnboundedSender<Wave>) -> Result<Pending> {
         let mut is_first = true;
         loop {
-            let (run, is_last) = self.gather(&mut runs, std::mem::take(&mut is_first)).await;
+            let (run, is_last) = self.gather(&mut runs, is_first).await;
+            let is_whole_tree = std::mem::take(&mut is_first) && is_last;
             let (mut blocks, share) = run.map_or((Vec::new(), None), |run| (run.blocks, Some(run.share)));
             if let Some(homes) = &mut self.homes {
                 homes.place(&mut blocks).await?;
@@ -62,7 +63,7 @@ impl<'a> TreeBuilder<'a> {
             blocks.into_iter().for_each(|block| self.push(block));
             let top = is_last.then(|| self.close());
             // The receiver is dropped only when the whole backup ends.
-            drop(waves.send(Wave { parents: std::mem::take(&mut self.parents), share }));
+            drop(waves.send(Wave { parents: std::mem::take(&mut self.parents), share, is_whole_tree }));
             if let Some(top) = top {
                 return Ok(top);
             }
@@ -112,7 +113,8 @@ impl<'a> TreeBuilder<'a> {
                 Closing::Pointer(pointer) => self.add_parents(Some(pointer)),
                 Closing::Top(top) => return top,
                 Closing::Empty => {
-                    let Leaf { child, data, .. } = Leaf::new(self.upload.salt, Bytes::new());
+                    let Leaf { mut child, data, .. } = Leaf::new(self.upload.salt, Bytes::new());
+                    child.address = self.upload.detour.around(child.address);
                     self.push(self.upload.pending(child, data, Lookup::Due));
                 }
             }
@@ -126,6 +128,7 @@ impl<'a> TreeBuilder<'a> {
             if let Some(home) = in_base.or_else(|| self.homes.as_mut()?.for_pointer(&children)) {
                 itself.address = itself.address.at(home);
             }
+            itself.address = self.upload.detour.around(itself.address);
             let parent = Parent { block_ref: self.upload.receipt_table.block_ref(itself.address), children };
             let pending = self.upload.pending(itself, None, Lookup::Due);
             if parent.block_ref.claim() {

@@ -16,13 +16,16 @@ use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use gridvault_api::{Answer, MAX_ADDRESSES, NewBlock};
 use gridvault_block::{Address, Child, Compressed, Home, Receipt, Salt};
+use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::sleep,
 };
 
 use super::{
+    carry::Held,
     descent::DESCENTS_AT_ONCE,
+    detour::Detour,
     receipt_table::{BlockRef, ReceiptTable, State},
     reread::Reread,
     segments::PERMIT_BYTES,
@@ -126,6 +129,8 @@ pub(super) struct Wave {
     pub parents: Vec<Parent>,
     /// Each missing leaf takes its part of the share with it to the writer.
     pub share: Option<OwnedSemaphorePermit>,
+    /// It is the stream's only wave.
+    pub is_whole_tree: bool,
 }
 
 /// The state that the stages of one backup share.
@@ -147,17 +152,21 @@ pub(super) struct Upload<'a> {
     pub reread: Option<Reread<'a>>,
     /// The gateway did not derive the receipts that it was last asked for.
     pub is_derive_refused: AtomicBool,
+    pub detour: Detour,
+    /// `Some` while the commit may yet be given blocks to carry.
+    pub held: Mutex<Option<Held>>,
 }
 
 impl<'a> Upload<'a> {
-    pub fn new(
+    pub async fn new(
         session: &'a Session,
         salt: Salt,
         progress: &'a Progress,
         is_small: bool,
         reread: Option<Reread<'a>>,
-    ) -> Self {
-        Self {
+    ) -> Result<Self> {
+        let detour = Detour(session.faults().await?.down);
+        Ok(Self {
             session,
             salt,
             receipt_table: Arc::default(),
@@ -169,23 +178,28 @@ impl<'a> Upload<'a> {
             is_all_new: AtomicBool::new(false),
             reread,
             is_derive_refused: AtomicBool::new(false),
-        }
+            detour,
+            held: Mutex::default(),
+        })
     }
 
     /// Whether the data of a leaf is freed as soon as the base is seen to have it. See [`super::reread`].
     pub fn frees_early(&self) -> bool {
-        self.reread.is_some() && !self.is_derive_refused.load(Relaxed)
+        self.reread.is_some() && !self.detour.is_needed() && !self.is_derive_refused.load(Relaxed)
     }
 
     pub fn pending(&self, child: Child, data: Option<Bytes>, lookup: Lookup) -> Pending {
         Pending { child, block_ref: self.receipt_table.block_ref(child.address), data, lookup, parent_home: None }
     }
 
-    /// Returns once every pointer block of the wave has a receipt.
-    pub async fn store(&self, Wave { mut parents, mut share }: Wave) -> Result<()> {
+    /// Returns once every pointer block of the wave has a receipt, or is held back for the commit.
+    pub async fn store(&self, Wave { mut parents, mut share, is_whole_tree }: Wave) -> Result<()> {
         let wave_bytes: u64 = parents.iter().map(Parent::leaf_bytes).sum();
         let answers = self.deduplicate(&mut parents).await?;
         let mut missing = claim_missing(&mut parents, &mut share);
+        if is_whole_tree && self.hold_back(&missing, &mut parents) {
+            return Ok(());
+        }
         let is_all_new = missing.iter().map(|leaf| leaf.data.len() as u64).sum::<u64>() > wave_bytes / 8 * 7;
         self.is_all_new.store(is_all_new, Relaxed);
         let is_expected = |leaf: &NewLeaf| !self.is_small && answers.get(&leaf.address) == Some(&Answer::Expected);

@@ -233,6 +233,7 @@ impl BlockApi for Door {
                 salt: Salt::default(),
                 placement,
                 loss_suspected: state.tells_of_a_loss,
+                down: Vec::new(),
                 epoch: state.epoch,
                 gateways,
             })

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
-use gridvault_api::{Error, IsAwaited, MAX_ADDRESSES, Result};
+use gridvault_api::{Error, IsAwaited, MAX_ADDRESSES, Result, SMALL_WRITE_BYTES};
 use gridvault_block::{Address, Child, Receipt};
 use gridvault_protocol::{manifest::Shape, map::Supernode, region::Region};
 use gridvault_wire::leader::{Vouch, Word};
@@ -16,9 +16,10 @@ use gridvault_wire::leader::{Vouch, Word};
 use super::{Gateway, read::Reader, read_admission::ReadClaim, router::by_supernode};
 use crate::fair_queue::Flow;
 
-/// A tree is small if it has at most this many bytes, in at most [`SMALL_BLOCKS`] distinct blocks.
-const SMALL_BYTES: u64 = 2 << 20;
-const SMALL_BLOCKS: usize = 40;
+/// A tree is small if it has at most this many bytes, in at most [`SMALL_BLOCKS`] distinct blocks. Each of
+/// those may cost 12 disks a read.
+const SMALL_BYTES: u64 = SMALL_WRITE_BYTES as u64;
+pub const SMALL_BLOCKS: usize = 12;
 /// How many pointer blocks a walk reads at a time, if their children are leaves.
 const LOWEST_AT_ONCE: usize = 256;
 /// The same for the others. Their children wait in memory, so this bounds what a hostile tree can take.

@@ -144,6 +144,15 @@ impl BlockApi for Guard {
     }
 
     async fn write_root_while(&self, request: RootRequest, is_awaited: IsAwaited<'_>) -> Result<Option<Root>> {
+        self.commit(Vec::new(), request, is_awaited).await
+    }
+
+    async fn commit(
+        &self,
+        blocks: Vec<NewBlock>,
+        request: RootRequest,
+        is_awaited: IsAwaited<'_>,
+    ) -> Result<Option<Root>> {
         let grant = self.grant()?;
         if request.displaces_versions() {
             grant.may_delete(&request.key)?;
@@ -152,7 +161,7 @@ impl BlockApi for Guard {
             grant.require(Role::Admin, "amend a version")?;
         }
         grant.may_retain(&request.key)?;
-        self.0.write_root_while(request, is_awaited).await
+        self.0.commit(blocks, request, is_awaited).await
     }
 
     async fn check(&self, tops: Vec<Address>, is_awaited: IsAwaited<'_>) -> Result<()> {

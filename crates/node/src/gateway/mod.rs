@@ -4,11 +4,12 @@
 //! This is the trust boundary. `guard` checks the caller's rights, this file checks limits and receipts, and from here
 //! on nodes trust each other. `crate::admission` decides when a write may begin and `read_admission` when a read may,
 //! and `router` takes each request to the right leader. The calls that take several steps have their own files:
-//! `scatter`, `read`, `list`, `leaderless`, `bases`, `check`, `status_poll` and `admin_commands`.
+//! `scatter`, `read`, `list`, `leaderless`, `bases`, `commit`, `check`, `status_poll` and `admin_commands`.
 
 mod admin_commands;
 mod bases;
 mod check;
+mod commit;
 mod confirm;
 mod fail_fast;
 mod guard;
@@ -28,10 +29,10 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Amendment, Answer, BlockApi, Condition, Deletion, Error, Grant,
-    GridInfo, IsAwaited, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_DERIVED,
-    MAX_METADATA_BYTES, MAX_WRITE_BYTES, MAX_WRITE_COST, NewBlock, Pace, ReadIntent, Reserve, Result, Retention, Root,
-    RootRequest, SignedTime, Status, StoredBlock, TokenKey, Version, WriteIntent,
+    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Amendment, Answer, BlockApi, Deletion, Error, Grant, GridInfo,
+    IsAwaited, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_DERIVED, MAX_METADATA_BYTES,
+    MAX_WRITE_BYTES, MAX_WRITE_COST, NewBlock, Pace, ReadIntent, Reserve, Result, Retention, Root, RootRequest,
+    SignedTime, Status, StoredBlock, TokenKey, Version, WriteIntent,
 };
 use gridvault_block::{Address, BadBlock, Block, Child, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_platform::Host;
@@ -39,8 +40,9 @@ use gridvault_protocol::{
     limits::Limits,
     manifest::Shape,
     map::{Leader, Map, Supernode},
+    prefix::Prefix,
 };
-use gridvault_wire::leader::{Admit, Announce, BlockData, BlockWrite, LookUp, Query, Renew, Turn, Write, WriteRoot};
+use gridvault_wire::leader::{Admit, Announce, BlockData, BlockWrite, LookUp, Query, Renew, Turn, Write};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -214,49 +216,6 @@ impl Gateway {
         }
     }
 
-    /// Sends a root request on, unless the tree that it names has failed its check.
-    async fn send_if_held(
-        &self,
-        request: &RootRequest,
-        checked: Result<()>,
-        is_awaited: IsAwaited<'_>,
-    ) -> Result<Option<Root>> {
-        match checked {
-            Ok(()) if is_awaited() => self.send_root(request, is_awaited).await,
-            Ok(()) => Err(Error::Unavailable("the client has hung up".into())),
-            // R2: an earlier attempt may have taken effect, and no later one may. The leader answers all requests of one
-            // id alike, so it is sent one that cannot succeed.
-            Err(lost @ Error::Lost(_)) => {
-                gridvault_protocol::mark("a commit that is refused for a lost block");
-                let doomed = RootRequest { only_if: Some(Condition::Newest(Version(u64::MAX))), ..request.clone() };
-                self.send_root(&doomed, is_awaited)
-                    .await
-                    .map_err(|error| if error == Error::Conflict { lost } else { error })
-            }
-            Err(error) => Err(error),
-        }
-    }
-
-    async fn send_root(&self, request: &RootRequest, is_awaited: IsAwaited<'_>) -> Result<Option<Root>> {
-        let write = |leader| WriteRoot { leader, by: self.grant.clone(), request: request.clone() };
-        let (mut retries, mut in_doubt) = (self.router.retries().for_a_leader(), false);
-        loop {
-            match self.router.ask_leader_of(request.key.address(), write).await {
-                // An earlier attempt may have succeeded, and the leader may since have forgotten its request id. A
-                // definite error would tell the caller that nothing was written.
-                Err(Error::Expired | Error::Denied(_)) if in_doubt => {
-                    return Err(Error::Unavailable("a leader did not answer".into()));
-                }
-                Err(error) => retries.pause(error).await?,
-                made => return made,
-            }
-            if !is_awaited() {
-                return Err(Error::Unavailable("the client has hung up".into()));
-            }
-            in_doubt = true;
-        }
-    }
-
     fn postpone_for<'a>(&self, receipts: impl IntoIterator<Item = &'a Receipt>) {
         if let Some(oldest) = receipts.into_iter().map(|receipt| receipt.epoch).min() {
             self.postponements.note(oldest);
@@ -275,6 +234,7 @@ impl BlockApi for Gateway {
             salt: map.salt_of(domain),
             placement: map.placement(domain),
             loss_suspected: map.loss_suspected,
+            down: self.router.coordinators.bulletin().down.prefixes().map(Prefix::homes).collect(),
             epoch: map.collection.epoch,
             gateways,
         })
@@ -439,23 +399,16 @@ impl BlockApi for Gateway {
     }
 
     async fn write_root_while(&self, request: RootRequest, is_awaited: IsAwaited<'_>) -> Result<Option<Root>> {
-        let map = self.router.map.current()?;
-        check_root_request(&request)?;
-        request.retain.iter().try_for_each(|retention| self.check_receipt(&map, &retention.receipt))?;
-        if let Some(began) = request.retain.as_ref().and_then(|retention| retention.began) {
-            began.check(&map.receipt_key, self.grant.serial, &request.key)?;
-        }
-        let timing = self.meter.begin(|served| &mut served.roots);
-        let checked = match &request.retain {
-            Some(retention) => self.check_trees(&[retention.receipt.child()], is_awaited).await,
-            None => Ok(()),
-        };
-        let root = self.send_if_held(&request, checked, is_awaited).await.inspect(|_| timing.succeeded([]))?;
-        if let Some(root) = root.as_ref().filter(|root| request.retain.is_some() && root.bytes >= self.hint_from_bytes)
-        {
-            bases::add_hints(&self.router, &self.grant, root).await;
-        }
-        Ok(root)
+        self.commit_tree(Vec::new(), request, is_awaited).await
+    }
+
+    async fn commit(
+        &self,
+        blocks: Vec<NewBlock>,
+        request: RootRequest,
+        is_awaited: IsAwaited<'_>,
+    ) -> Result<Option<Root>> {
+        self.commit_tree(blocks, request, is_awaited).await
     }
 
     async fn check(&self, tops: Vec<Address>, is_awaited: IsAwaited<'_>) -> Result<()> {

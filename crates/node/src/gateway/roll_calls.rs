@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use gridvault_api::Result;
 use gridvault_block::Address;
-use gridvault_protocol::{detector::timeouts::SILENT, roll_call::Roll};
+use gridvault_protocol::{detector::timeouts::SILENT, roll_call::Roll, status::Bulletin};
 use gridvault_wire::roll_call::{RECENT, RollCall, RollCaller, TakeRoll};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -57,10 +57,21 @@ impl RollCalls {
         }
     }
 
-    /// An outcome to give hits by, which seldom takes a call. If it is stale, a backup is refused at its commit.
+    /// An outcome to give hits by. It takes no roll call while a coordinator is at work and sees no cause for one. If it
+    /// is wrong, a backup is refused at its commit.
     pub(super) async fn recent(&self, router: &Router) -> Result<Arc<Roll>> {
+        let (map, coordinators) = (router.map.current()?, &router.coordinators);
         let own = self.last.lock().clone().filter(|(_, at)| at.elapsed() < RECENT).map(|(roll, _)| roll);
-        match own.into_iter().chain(router.coordinators.roll()).min_by_key(|roll| roll.failed.is_empty()) {
+        let worst =
+            own.into_iter().chain(coordinators.roll()).max_by_key(|it| (it.knows_of_a_loss, !it.failed.is_empty()));
+        let Bulletin { down, suspected, .. } = coordinators.bulletin();
+        let is_calm = coordinators.active().is_some()
+            && down.is_empty()
+            && suspected.is_empty()
+            && !map.loss_suspected
+            && map.failed_reads.is_empty();
+        match worst {
+            _ if is_calm => Ok(worst.filter(|roll| roll.knows_of_a_loss).unwrap_or_default()),
             Some(roll) => Ok(roll),
             None => self.next(router).await,
         }

@@ -1,6 +1,8 @@
 //! A leader's word on single blocks, for a gateway that checks a tree (R10).
 
-use gridvault_protocol::state::Damage;
+use std::cell::LazyCell;
+
+use gridvault_protocol::{health::ContainerHealth, report::PossibleLoss, state::Damage};
 use gridvault_wire::{
     Fault,
     leader::{Vouch, Word},
@@ -15,15 +17,26 @@ impl Leader {
         self.report().survey.is_some_and(|survey| !survey.undecided)
     }
 
+    /// Whether the blocks that are out of reach could be read only with disks that have been given up.
+    fn expects_no_disk_back(&self) -> bool {
+        let (Some(survey), Ok(map)) = (self.report().survey, self.map.current()) else { return false };
+        let is_final = |loss: &PossibleLoss| {
+            loss.unheard.iter().filter(|(_, holder)| !map.is_forgotten(*holder)).count() < loss.slots_needed
+        };
+        survey.lost_blocks > 0 && survey.endangered_blocks == 0 && survey.possible_losses.iter().all(is_final)
+    }
+
     pub async fn vouch(&self, Vouch { addresses, .. }: Vouch) -> Result<Vec<Word>, Fault> {
         within(OPENING_TIMEOUT, "the leader to survey its disks", self.reach.until_known()).await?;
         self.check_holders().await?;
         // Read afterwards, since a deposed leader must call no block lost, and the attestations confirm the term.
         let state = self.chain.state().await?;
-        let word = |address| match state.index.damage(address) {
+        let is_hopeless = LazyCell::new(|| self.expects_no_disk_back());
+        let is_short = |container| matches!(self.reach.read().of(container), ContainerHealth::Short { .. });
+        let word = |address| match (state.index.get(address), state.index.damage(address)) {
             _ if self.reach.is_sound(&state, address) => Word::Held,
-            Some(Damage::Lost) => Word::Lost,
-            _ if state.index.get(address).is_none() => Word::Lost,
+            (None, _) | (_, Some(Damage::Lost)) => Word::Lost,
+            (Some(entry), None) if is_short(entry.location.container) && *is_hopeless => Word::Lost,
             _ => Word::InDoubt,
         };
         match addresses.iter().all(|address| state.prefix.contains(address)) {

@@ -9,7 +9,10 @@ use gridvault_wire::{
     peer::{CheckDisk, Held, Inventory, TakeInventory},
     roll_call::{Paced, READ_EVERY},
 };
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
 
 use super::{claims::Claims, containers::Checks, read_queue::ReadQueue, replicas::Replicas, sweep::Sweeper};
 use crate::{
@@ -21,6 +24,10 @@ use crate::{
 const DEVICE_CHECKS_AT_ONCE: usize = 256;
 /// How long a failed disk has to show that it still answers reads.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a roll call waits for a busy disk's next sync, before it has the disk read.
+const SYNC_WAIT: Duration = Duration::from_millis(100);
+/// A sync does not show that a disk answers reads, or that its files are still there.
+const BUSY_DISK_READS_EVERY: Duration = Duration::from_secs(5);
 
 pub struct InventoryReader {
     store: Arc<Store>,
@@ -31,7 +38,8 @@ pub struct InventoryReader {
     sweeper: Arc<Sweeper>,
     device_check: SharedCheck,
     device_check_places: Semaphore,
-    roll_call_check: Paced<bool>,
+    /// Gives the time of the last read that showed the disk to work, or `None` if it does not work.
+    roll_call_check: Paced<Option<Instant>>,
 }
 
 impl InventoryReader {
@@ -119,9 +127,18 @@ impl InventoryReader {
     }
 
     /// Like [`Self::check_device`], for a roll call. However many there are, the disk reads for them at a bounded rate.
+    /// A busy disk shows by its next sync that it works, and reads only now and then.
     pub async fn check_device_in_turn(&self) -> bool {
         let Ok(_place) = self.device_check_places.try_acquire() else { return false };
-        self.roll_call_check.run(READ_EVERY, |_| async { self.check_device().await.is_ok() }).await
+        let check = async |last_read: Option<Option<Instant>>| {
+            let last_read = last_read.flatten().filter(|at| at.elapsed() < BUSY_DISK_READS_EVERY);
+            if last_read.is_some() && self.store.syncs_within(SYNC_WAIT).await && self.store.volume.failure().is_none()
+            {
+                return last_read;
+            }
+            self.check_device().await.ok().map(|()| Instant::now())
+        };
+        self.roll_call_check.run(READ_EVERY, check).await.is_some()
     }
 }
 

@@ -6,7 +6,10 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gridvault_protocol::{detector::DiskMeter, report::Timing};
 use gridvault_wire::Fault;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
 
 use super::{Store, Volume};
 
@@ -22,11 +25,18 @@ pub(super) struct Timer {
     started: Instant,
     /// Held during a test write.
     testing: tokio::sync::Mutex<()>,
+    /// When the journal began the last commit that it has synced.
+    synced_from: watch::Sender<Option<Instant>>,
 }
 
 impl Timer {
     pub fn new() -> Self {
-        Self { meter: Mutex::default(), started: Instant::now(), testing: Default::default() }
+        Self {
+            meter: Mutex::default(),
+            synced_from: Default::default(),
+            started: Instant::now(),
+            testing: Default::default(),
+        }
     }
 }
 
@@ -54,6 +64,17 @@ impl Store {
         let outcome = self.run(job).await?;
         self.timer.meter.lock().note_commit(began.elapsed(), self.volume.work() - before, self.timer.started.elapsed());
         Ok(outcome)
+    }
+
+    pub(super) fn note_sync(&self, began: Instant) {
+        self.timer.synced_from.send_replace(Some(began));
+    }
+
+    /// Whether the disk syncs a commit that begins after this call, within `wait`. An idle disk says no at once.
+    pub async fn syncs_within(&self, wait: Duration) -> bool {
+        let (asked, mut synced_from) = (Some(Instant::now()), self.timer.synced_from.subscribe());
+        let is_busy = synced_from.borrow().is_some_and(|began| began.elapsed() < wait);
+        is_busy && timeout(wait, synced_from.wait_for(|began| *began > asked)).await.is_ok()
     }
 
     /// Lets a disk that was found slow show that it has recovered, by a write that nobody waits for.

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::HealthView;
-use crate::{QUORUM, SLOTS, map::Map, prefix::Prefix};
+use crate::{QUORUM, SLOTS, map::Map, prefix::Prefix, region::Region};
 
 pub struct Losses {
     /// The supernodes that may have lost blocks. The children of a split inherit the suspicion.
@@ -17,6 +17,10 @@ impl Losses {
     /// The map does not say which supernode an earlier coordinator suspected, so each has to clear itself.
     pub fn new(map: &Map) -> Self {
         Self { suspected: map.loss_suspected.then_some(Prefix::ALL).into_iter().collect() }
+    }
+
+    pub fn suspected(&self) -> Region {
+        Region::around(self.suspected.iter().copied())
     }
 
     /// Takes in the latest surveys, and says whether a loss is suspected.

@@ -8,14 +8,29 @@ use crate::{
     MAJORITY, QUORUM, SLOTS,
     map::{Holder, Map, Membership, Supernode},
     placement::{Ending, HealthView},
+    region::Region,
 };
 
-/// Its size does not grow with the grid. The default is what a node assumes when it hears no coordinator.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// Its size is bounded, however large the grid. The default is what a node assumes when it hears no coordinator.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bulletin {
     /// The longest that any stand-in may still wait for the disk that it replaced.
     pub rebuild_in: Option<Duration>,
     pub outage: Option<Outage>,
+    /// Covers the supernodes that have fewer than nine peers. Backups go round them.
+    pub down: Region,
+    /// Covers the supernodes that may have lost blocks. While there are any, gateways give hits by roll calls.
+    pub suspected: Region,
+}
+
+impl Bulletin {
+    pub fn down(map: &Map, health_view: &HealthView) -> Region {
+        Region::around(map.supernodes.values().filter(|it| peers_up(it, health_view) < QUORUM).map(|it| it.prefix))
+    }
+}
+
+fn peers_up(supernode: &Supernode, health_view: &HealthView) -> usize {
+    supernode.slots.iter().filter(|slot| health_view.disk(slot.owner).is_some()).count()
 }
 
 /// So few nodes work that failover cannot help, and some requests must fail until an operator acts.
@@ -50,9 +65,9 @@ impl Outage {
                 || member.disks.keys().any(|&disk| health_view.disk(Holder { node, disk }).is_none())
         });
         let working = health_view.working_nodes().len();
-        let peers_up = |it: &Supernode| it.slots.iter().filter(|slot| health_view.disk(slot.owner).is_some()).count();
-        let is_outage = working < SLOTS || map.supernodes.values().any(|supernode| peers_up(supernode) < QUORUM);
-        let lacks_majority = |it: &Supernode| peers_up(it) < MAJORITY && Ending::of(map, it).forgotten > 0;
+        let is_outage =
+            working < SLOTS || map.supernodes.values().any(|supernode| peers_up(supernode, health_view) < QUORUM);
+        let lacks_majority = |it: &Supernode| peers_up(it, health_view) < MAJORITY && Ending::of(map, it).forgotten > 0;
         let standstill = match has_old_copies {
             true => Some(Standstill::OldCopies),
             false => map.supernodes.values().any(lacks_majority).then_some(Standstill::NoMajority),

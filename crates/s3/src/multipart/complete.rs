@@ -155,7 +155,11 @@ async fn join(
     let roots: Vec<_> = parts.into_iter().map(|(_, root)| root).collect();
     let stretches = roots.iter().map(|root| (root.clone(), 0..root.bytes));
     let receipt = client.splice(&key, stretches.collect()).await.s3()?;
-    Ok((Draft { key, description, protection: upload.protection, condition, on_top_of: None }, receipt, roots))
+    Ok((
+        Draft { key, description, protection: upload.protection, condition, on_top_of: None, blocks: Vec::new() },
+        receipt,
+        roots,
+    ))
 }
 
 /// Deletes a completed upload's record, and then its parts. Given those, it lists nothing, since that would ask every

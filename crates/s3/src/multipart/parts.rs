@@ -82,7 +82,7 @@ pub async fn upload(
         (wanted, sent) => wanted.or(sent),
     };
     let offset = likely_offset(caller, &name, input.part_number, body.bytes).await?;
-    let received = body.store(caller, &name.object, offset).await?;
+    let received = body.store(caller, &name.object, Some(offset)).await?;
     let part = Part { md5: received.md5, checksum: received.checksum };
     part.retain(caller, &key, received.receipt).await?;
     let mut headers = HeaderMap::new();

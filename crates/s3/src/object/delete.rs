@@ -93,7 +93,9 @@ impl DeleteRequest {
         let receipt = caller.client.store(key, stream::empty()).await.s3()?;
         let description = Description { is_delete_marker: true, ..Description::default() };
         let (key, protection, condition) = (key.clone(), Protection::default(), self.condition.clone());
-        Draft { key, description, protection, condition, on_top_of: None }.commit(caller, settings, receipt).await
+        Draft { key, description, protection, condition, on_top_of: None, blocks: Vec::new() }
+            .commit(caller, settings, receipt)
+            .await
     }
 
     /// Deletes the version, or all that S3 wrote. Returns the object that was there, or the marker that hides the rest.

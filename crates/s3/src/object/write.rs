@@ -3,7 +3,7 @@
 use std::future::ready;
 
 use futures::try_join;
-use gridvault_api::{self as api, Condition, Facts, Key, Retention, Role, Root, Version, WriteOrder};
+use gridvault_api::{self as api, Condition, Facts, Key, NewBlock, Retention, Role, Root, Version, WriteOrder};
 use gridvault_block::Receipt;
 use gridvault_client::{Change, Error, RequestName};
 use hyper::{HeaderMap, header};
@@ -74,6 +74,8 @@ pub struct Draft {
     /// For a copy onto its own key. The write is a conflict unless this is the key's newest version, and the source still
     /// has the annotation with which it was read.
     pub on_top_of: Option<(Version, Root)>,
+    /// See [`Change::blocks`].
+    pub blocks: Vec<NewBlock>,
 }
 
 impl Draft {
@@ -81,7 +83,14 @@ impl Draft {
         let key = names::object(bucket, name)?;
         caller.may(Role::Append, key.as_str())?;
         let (description, protection) = (Description::given(headers)?, Protection::given(headers)?);
-        Ok(Self { key, description, protection, condition: WriteCondition::given(headers)?, on_top_of: None })
+        Ok(Self {
+            key,
+            description,
+            protection,
+            condition: WriteCondition::given(headers)?,
+            on_top_of: None,
+            blocks: Vec::new(),
+        })
     }
 
     pub async fn commit(self, caller: &Caller, bucket: &Settings, receipt: Receipt) -> S3Result<Object> {
@@ -129,7 +138,8 @@ impl Draft {
                 Some((newest, source)) => Some(Condition::still_with(*newest, source)),
                 None => insists.then(|| Condition::still(version)),
             };
-            let change = Change { retain, delete, only_if, lock, held_until_ms: holds.until_ms(), amend: None };
+            let (held_until_ms, blocks) = (holds.until_ms(), self.blocks.clone());
+            let change = Change { retain, delete, only_if, lock, held_until_ms, amend: None, blocks };
             match client.change_announced(&self.key, change, &announce).await? {
                 Err(Error::Refused(api::Error::Conflict)) if self.on_top_of.is_some() => break,
                 Err(Error::Refused(api::Error::Conflict)) => {}
@@ -184,7 +194,7 @@ pub async fn put(caller: &Caller, mut request: S3Request<PutObjectInput>) -> S3R
         }
         Ok(bucket)
     };
-    let received = body.store(caller, &draft.key, 0);
+    let received = body.store(caller, &draft.key, None);
     let (bucket, received) = if is_large {
         bucket.await?;
         let received = received.await?;
@@ -198,6 +208,7 @@ pub async fn put(caller: &Caller, mut request: S3Request<PutObjectInput>) -> S3R
     received.checksum.iter().for_each(|checksum| checksum.add_to(&mut headers));
     draft.description.etag = Digest { bytes: received.md5, parts: 0 };
     draft.description.checksum = received.checksum;
+    draft.blocks = received.blocks;
     let object = draft.commit(caller, &bucket, received.receipt).await?;
     let (e_tag, version_id, size) = (Some(object.etag()), object.numbered(), Some(length(bytes)));
     Ok(S3Response::with_headers(PutObjectOutput { e_tag, version_id, size, ..Default::default() }, headers))

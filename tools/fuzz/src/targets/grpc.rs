@@ -36,6 +36,7 @@ const METHODS: [&str; 13] = [
     "Blocks/Postpone",
     "Blocks/Read",
     "Blocks/WriteRoot",
+    "Blocks/Commit",
     "Blocks/LookUp",
     "Blocks/List",
     "Operator/Status",
@@ -174,7 +175,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
                 domain: 1,
                 salt: vec![1; 16].into(),
                 placement: 1,
-                loss_suspected: false,
+                loss_suspected: false, down: Vec::new(),
                 epoch: 1,
                 gateways: vec!["a:1".into()],
             }

@@ -38,6 +38,13 @@ impl SimGrid {
         self.run(async { process.run(call(&*gateway)).await.ok_or_else(|| format!("{node} died")) })
     }
 
+    /// Like [`Self::call`], at all running nodes at once.
+    pub fn call_everywhere<T>(&self, call: impl AsyncFn(&dyn Gateway) -> api::Result<T>) -> Vec<api::Result<T>> {
+        let gateways = Vec::from_iter(self.nodes().iter().filter_map(|node| self.grid().gateway(node)));
+        let calls = gateways.iter().map(|(process, gateway)| process.clone().run(call(&**gateway)));
+        self.run(async { Ok(futures::future::join_all(calls).await.into_iter().flatten().collect()) })
+    }
+
     /// Like [`Self::call`], for a lookup that is left running.
     #[expect(clippy::disallowed_methods, reason = "a scenario's own task belongs to no process")]
     pub fn begin_look_up_at(&self, node: &str, key: &api::Key) -> JoinHandle<api::Result<Root>> {

@@ -10,4 +10,3 @@ mod power_cut_undoes_a_setting;
 mod restarts_hold_up_the_mending_of_rot;
 mod restores_at_a_lossy_gateway;
 mod slow_grid_that_does_not_settle;
-mod unchanged_data_in_a_dead_supernode;

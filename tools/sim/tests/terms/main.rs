@@ -4,6 +4,7 @@ mod acknowledging;
 mod attesting;
 mod bad_sectors;
 mod broken_links;
+mod committing;
 mod confirming;
 mod copying;
 mod cuts;

@@ -128,7 +128,8 @@ impl Cache {
     ) -> Result<u64> {
         // The leftmost block is last.
         let mut unvisited: Vec<(Part, Option<Arc<Node>>)> = vec![(top, None)];
-        unvisited.retain(|(top, _)| top.overlaps(&range));
+        let is_wanted = |part: &Part| part.overlaps(&range) && !upload.detour.avoids(&part.child.address);
+        unvisited.retain(|(top, _)| is_wanted(top));
         let mut visited_children = 0;
         while let Some((next, _)) = unvisited.last() {
             if visited_children > self.max_children / 2 {
@@ -166,7 +167,7 @@ impl Cache {
                 visited_children += node.block.children.len();
                 if part.child.subtree.height > 1 && !node.block.children.is_empty() {
                     let below = part.children(&node.block)?.into_iter().rev();
-                    let below = below.filter(|part| !part.is_leaf() && part.overlaps(&range));
+                    let below = below.filter(|part| !part.is_leaf() && is_wanted(part));
                     unvisited.extend(below.map(|part| (part, Some(node.clone()))));
                 }
             }

@@ -209,6 +209,10 @@ impl<'a> Base<'a> {
             let middle = Position { offset: end.offset.saturating_sub(segment.bytes().div_ceil(2)), ..end };
             nodes.extend(self.cache.match_segment(self.upload.salt, segment, middle));
         }
+        // A derived receipt could cover a block in a supernode that is down.
+        if self.upload.detour.is_needed() {
+            return Ok(Vec::new());
+        }
         let mut proofs = BTreeMap::<usize, Proof>::new();
         for node in nodes {
             let top_ref = &self.candidates[node.candidate].top_ref;
@@ -310,12 +314,13 @@ pub(super) async fn take_over(upload: &Upload<'_>, batch: Batch, proofs: Vec<Pro
     let data_bytes = |segment: &Segment| segment.children.iter().flat_map(|leaf| &leaf.data).map(Bytes::len).sum();
     let held_bytes: usize = batch.segments.iter().map::<usize, _>(data_bytes).sum();
     let (mut blocks, mut receipts, mut freed, mut offset) = (Vec::new(), Vec::new(), Vec::new(), batch.offset);
-    for segment in batch.segments {
+    for mut segment in batch.segments {
         if let Some(pointer) = segment.in_base.filter(|pointer| derived.contains_key(&pointer.address)) {
             offset = offset.saturating_add(segment.bytes());
             blocks.push(upload.pending(pointer, None, Lookup::InBase));
             continue;
         }
+        segment.children.iter_mut().for_each(|leaf| leaf.child.address = upload.detour.around(leaf.child.address));
         // A leaf that a splice has taken from a part has no data, so it must stay where it is stored.
         let is_new = |leaf: &&Leaf| !leaf.is_placed && leaf.data.is_some();
         let movable = BTreeSet::from_iter(segment.children.iter().filter(is_new).map(|leaf| leaf.child.address));

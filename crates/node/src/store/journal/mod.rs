@@ -289,6 +289,7 @@ impl Journal {
         let Some(length) = self.store.run_timed(write).await? else { return Ok(None) };
         (self.length, self.last_bypassed) = (self.length + length, bypassed);
         self.sync_times.note(began.elapsed() / syncs);
+        self.store.note_sync(began);
         Ok(Some(()))
     }
 

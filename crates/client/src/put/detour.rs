@@ -1,0 +1,35 @@
+//! Takes a backup round the supernodes that are down.
+//!
+//! A block's home is its writer's choice (R2). So a block that would lie in such a supernode gets another home, where it
+//! is queried and written like any other. Every client chooses the same, so shared data is still stored once.
+
+use std::ops::RangeInclusive;
+
+use gridvault_block::{Address, Home};
+
+/// An odd step visits every home, and this one takes neighbouring homes far apart.
+const STEP: u16 = 0x9e37;
+/// If so many homes in a row are down, nearly the whole grid is, and the backup waits for it.
+const MAX_STEPS: u16 = 64;
+
+/// The homes that were down when the backup began.
+#[derive(Default)]
+pub(super) struct Detour(pub Vec<RangeInclusive<Home>>);
+
+impl Detour {
+    pub fn is_needed(&self) -> bool {
+        !self.0.is_empty()
+    }
+
+    pub fn avoids(&self, address: &Address) -> bool {
+        self.0.iter().any(|down| down.contains(&address.home()))
+    }
+
+    /// Blocks that share a home still share one afterwards.
+    pub fn around(&self, address: Address) -> Address {
+        let first = u16::from_be_bytes(address.home().0);
+        let mut others =
+            (0..MAX_STEPS).map(|step| address.at(Home(first.wrapping_add(step.wrapping_mul(STEP)).to_be_bytes())));
+        others.find(|other| !self.avoids(other)).unwrap_or(address)
+    }
+}

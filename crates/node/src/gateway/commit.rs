@@ -1,0 +1,83 @@
+//! Root requests. One that names a tree goes to its leader only once the tree has passed its check (R10).
+
+use std::collections::BTreeSet;
+
+use futures::future::join;
+use gridvault_api::{Condition, Error, IsAwaited, NewBlock, Result, Root, RootRequest, Version, write_carried};
+use gridvault_block::{Address, Receipt};
+use gridvault_wire::leader::WriteRoot;
+
+use super::{Gateway, bases, check::SMALL_BLOCKS, check_root_request};
+
+impl Gateway {
+    /// Writes `blocks`, of which there may be none, and then applies the request.
+    pub(super) async fn commit_tree(
+        &self,
+        blocks: Vec<NewBlock>,
+        mut request: RootRequest,
+        is_awaited: IsAwaited<'_>,
+    ) -> Result<Option<Root>> {
+        let map = self.router.map.current()?;
+        check_root_request(&request)?;
+        if let Some(began) = request.retain.as_ref().and_then(|retention| retention.began) {
+            began.check(&map.receipt_key, self.grant.serial, &request.key)?;
+        }
+        let carried = BTreeSet::from_iter(blocks.iter().map(|block| block.address));
+        let named = blocks.iter().flat_map(|block| &block.children).chain(request.retain.iter().map(|it| &it.receipt));
+        let stored = Vec::from_iter(named.filter(|receipt| !carried.contains(&receipt.address)).copied());
+        stored.iter().try_for_each(|receipt| self.check_receipt(&map, receipt))?;
+
+        let timing = self.meter.begin(|served| &mut served.roots);
+        // A write's acknowledgement is evidence for its block. A few leaves that were stored before are checked meanwhile.
+        let checked = if let Some(leaves) = few_leaves(&stored) {
+            let (written, checked) = join(write_carried(self, blocks, &mut request), self.check_blocks(leaves)).await;
+            written.map(|()| checked)?
+        } else {
+            write_carried(self, blocks, &mut request).await?;
+            let top = request.retain.as_ref().ok_or_else(|| Error::Invalid("blocks go with a retention".into()))?;
+            self.check_trees(&[top.receipt.child()], is_awaited).await
+        };
+        let root = match checked {
+            Ok(()) => self.send_root(&request, is_awaited).await,
+            Err(lost @ Error::Lost(_)) => self.refuse(&request, lost, is_awaited).await,
+            Err(error) => Err(error),
+        };
+        let root = root.inspect(|_| timing.succeeded([]))?;
+        if let Some(root) = root.as_ref().filter(|root| request.retain.is_some() && root.bytes >= self.hint_from_bytes)
+        {
+            bases::add_hints(&self.router, &self.grant, root).await;
+        }
+        Ok(root)
+    }
+
+    /// R2: an earlier attempt may have taken effect, and no later one may. The leader answers all requests of one id alike,
+    /// so it is sent one that cannot succeed.
+    async fn refuse(&self, request: &RootRequest, why: Error, is_awaited: IsAwaited<'_>) -> Result<Option<Root>> {
+        gridvault_protocol::mark("a commit that is refused for a lost block");
+        let doomed = RootRequest { only_if: Some(Condition::Newest(Version(u64::MAX))), ..request.clone() };
+        self.send_root(&doomed, is_awaited).await.map_err(|error| if error == Error::Conflict { why } else { error })
+    }
+
+    async fn send_root(&self, request: &RootRequest, is_awaited: IsAwaited<'_>) -> Result<Option<Root>> {
+        let write = |leader| WriteRoot { leader, by: self.grant.clone(), request: request.clone() };
+        let (mut retries, mut in_doubt) = (self.router.retries().for_a_leader(), false);
+        while is_awaited() {
+            match self.router.ask_leader_of(request.key.address(), write).await {
+                // An earlier attempt may have succeeded, and the leader may since have forgotten its request id. A
+                // definite error would tell the caller that nothing was written.
+                Err(Error::Expired | Error::Denied(_)) if in_doubt => {
+                    return Err(Error::Unavailable("a leader did not answer".into()));
+                }
+                Err(error) => retries.pause(error).await?,
+                made => return made,
+            }
+            in_doubt = true;
+        }
+        Err(Error::Unavailable("the client has hung up".into()))
+    }
+}
+
+fn few_leaves(receipts: &[Receipt]) -> Option<BTreeSet<Address>> {
+    let leaves = BTreeSet::from_iter(receipts.iter().map(|receipt| receipt.address));
+    (leaves.len() <= SMALL_BLOCKS && receipts.iter().all(|receipt| receipt.subtree.height == 0)).then_some(leaves)
+}

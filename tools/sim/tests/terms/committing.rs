@@ -1,0 +1,235 @@
+//! R10: what a backup's commit rests on, what that costs, and what still commits while part of the grid has failed.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use gridvault_api::{AdminCommand, Error, RequestId, Retention, RootRequest};
+use gridvault_block::{Child, Compressed, Receipt, Subtree};
+use gridvault_protocol::prefix::Prefix;
+use gridvault_sim::{DiskFault, ProcessFault, Shape, SimGrid};
+use gridvault_wire::{control::Probe, peer::Attest};
+
+use crate::{grid, is_offered, key, leaf, parent_of, receipt, write};
+
+/// Enough leaves for a tree to lie in every supernode, and to need a roll call.
+const LARGE: usize = 30_000;
+
+/// A grid of two supernodes, of which the first is to fail.
+struct Halves {
+    grid: SimGrid,
+    first: Prefix,
+    /// The first's peers that the second can spare.
+    victims: Vec<String>,
+    /// A peer of the second.
+    gateway: String,
+}
+
+impl Halves {
+    fn new() -> Self {
+        let mut shape = Shape { nodes: 24, ..Shape::default() };
+        shape.settings.slots_per_node = 1;
+        let grid = SimGrid::new(1, shape);
+        let (first, status) = (grid.supernode().prefix, grid.settle());
+        let [doomed, whole] = &status.supernodes[..] else { panic!("there were to be two supernodes") };
+        let victims = Vec::from_iter(doomed.peers.iter().filter(|peer| !whole.peers.contains(peer)).cloned());
+        grid.expect_losses(true);
+        Self { first, victims, gateway: whole.peers[0].clone(), grid }
+    }
+
+    /// Names of keys that the second supernode has.
+    fn names(&self) -> impl Iterator<Item = String> {
+        (0..).map(|number| format!("key{number}")).filter(|name| !self.first.contains(&key(name).address()))
+    }
+
+    fn new_leaf(&self, is_in_first: bool) -> gridvault_api::NewBlock {
+        let leaves = (0..100).map(|_| self.grid.data(100)).map(|data| leaf(&data, Compressed::raw(data.clone())));
+        leaves.into_iter().find(|leaf| self.first.contains(&leaf.address) == is_in_first).unwrap()
+    }
+}
+
+fn root_over(top: Receipt, name: &str, id: u8) -> RootRequest {
+    RootRequest { retain: Some(Retention::of(top)), ..RootRequest::blank(RequestId([id; 16]), top.epoch, key(name)) }
+}
+
+#[test]
+fn r10_a_backup_that_was_open_when_four_peers_died_does_not_commit() {
+    for has_a_coordinator in [true, false] {
+        let halves @ Halves { grid, victims, gateway, .. } = &Halves::new();
+        let (monday, tuesday) = halves.names().zip(halves.names().skip(1)).next().unwrap();
+        let top = receipt(grid, gateway, grid.back_up(&monday, &grid.data(LARGE)).address);
+        if !has_a_coordinator {
+            grid.strike(&grid.coordinators(), ProcessFault::Kill);
+        }
+        grid.strike(&victims[..4], ProcessFault::Kill);
+        for (id, pause) in [(1, 0), (2, 30)] {
+            grid.wait(Duration::from_secs(pause));
+            let outcome = grid.call(gateway, async |gateway| gateway.write_root(root_over(top, &tuesday, id)).await);
+            assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+        }
+        let found = grid.call(gateway, async |gateway| gateway.look_up(key(&tuesday), None).await);
+        assert!(matches!(found, Err(Error::NotFound(_))));
+    }
+}
+
+#[test]
+fn r10_a_commit_is_refused_for_good_once_the_four_are_given_up() {
+    let grid = grid();
+    grid.expect_losses(true);
+    let peers = grid.peers();
+    let top = receipt(&grid, &peers[0], grid.back_up("monday", &grid.data(LARGE)).address);
+    grid.strike(&peers[1..5], ProcessFault::Kill);
+    grid.wait(Duration::from_secs(30));
+    for node in &peers[1..5] {
+        grid.execute(AdminCommand::Forget { node: node.clone(), accept_data_loss: true });
+    }
+    grid.wait(Duration::from_secs(30));
+    let outcome = grid.call(&peers[0], async |gateway| gateway.write_root(root_over(top, "tuesday", 1)).await);
+    assert!(matches!(outcome, Err(Error::Lost(_))), "{outcome:?}");
+}
+
+#[test]
+fn r10_a_commit_that_carries_blocks_still_checks_its_hits() {
+    let halves @ Halves { grid, first, victims, gateway } = &Halves::new();
+    let (stored, name) = (halves.new_leaf(true), halves.names().next().unwrap());
+    write(grid, gateway, &stored).unwrap();
+    let hit = receipt(grid, gateway, stored.address);
+    let mut parent = parent_of(hit);
+    parent.address = parent.address.at(halves.new_leaf(false).address.home());
+    assert!(!first.contains(&parent.address));
+    let top = Child { address: parent.address, subtree: Subtree::of(0, &[hit.child()]).unwrap() };
+    let request = root_over(Receipt::blank(top, hit.epoch), &name, 1);
+    let commit = || grid.call(gateway, async |it| it.commit(vec![parent.clone()], request.clone(), &|| true).await);
+
+    grid.inject_disk_fault(&victims[..4], DiskFault::Dead);
+    assert!(matches!(commit(), Err(Error::Unavailable(_))));
+}
+
+#[test]
+fn r1_a_commit_takes_a_blank_receipt_only_for_a_block_that_it_carries() {
+    let (grid, data) = (grid(), Bytes::from_static(b"ledger"));
+    let (gateway, block) = (&grid.peers()[0], leaf(&data, Compressed::raw(data.clone())));
+    let child = Child { address: block.address, subtree: Subtree::of(data.len(), &[]).unwrap() };
+    let blank = Receipt::blank(child, grid.epoch());
+    let parent = parent_of(blank);
+    let top =
+        Receipt::blank(Child { address: parent.address, subtree: Subtree::of(0, &[child]).unwrap() }, blank.epoch);
+    let own_child = gridvault_api::NewBlock { children: vec![top], ..parent.clone() };
+    let commit = |blocks| grid.call(gateway, async |it| it.commit(blocks, root_over(top, "key", 1), &|| true).await);
+    for blocks in [vec![], vec![block.clone()], vec![parent.clone()], vec![own_child], vec![block.clone(); 129]] {
+        assert!(matches!(commit(blocks), Err(Error::Invalid(_))));
+    }
+    assert_eq!(commit(vec![parent, block]).unwrap().unwrap().address, top.address);
+}
+
+#[test]
+fn r10_a_small_backup_of_new_data_asks_no_disk_to_attest() {
+    let grid = grid();
+    for bytes in [10, 600] {
+        let content = grid.data(bytes);
+        grid.back_up("monday", &content);
+        assert_eq!((grid.bytes_replied::<Attest>(), grid.times_reached("a roll call")), (0, 0));
+        assert_eq!(grid.restore("monday"), Ok(content));
+    }
+}
+
+#[test]
+fn r10_a_backup_goes_round_a_supernode_that_is_down() {
+    for (dead, bytes) in [(4, 100), (4, 600), (4, LARGE), (usize::MAX, LARGE)] {
+        let halves @ Halves { grid, first, victims, .. } = &Halves::new();
+        let name = halves.names().next().unwrap();
+        let mut contents = (0..20).map(|_| grid.data(bytes));
+        let content = contents.find(|content| first.contains(&grid.first_leaf(&grid.back_up(&name, content)))).unwrap();
+        grid.strike(&victims[..dead.min(victims.len())], ProcessFault::Kill);
+        grid.wait(Duration::from_secs(30));
+        assert!(grid.restore(&name).is_err());
+
+        grid.back_up(&name, &content);
+        assert!(grid.restore(&name) == Ok(content.clone()), "{bytes} bytes, with {dead} peers down");
+        let sent = grid.leaf_bytes_sent();
+        grid.back_up(&name, &content);
+        assert_eq!(grid.leaf_bytes_sent(), sent, "the next night finds them where they went");
+    }
+}
+
+#[test]
+fn r10_a_failed_supernode_costs_no_hit_on_a_segment_that_lies_elsewhere() {
+    let halves @ Halves { grid, victims, gateway, .. } = &Halves::new();
+    let [doomed, safe] = [true, false].map(|is_in_first| {
+        let block = halves.new_leaf(is_in_first);
+        write(grid, gateway, &block).unwrap();
+        let mut parent = parent_of(receipt(grid, gateway, block.address));
+        parent.address = parent.address.at(halves.new_leaf(false).address.home());
+        write(grid, gateway, &parent).unwrap();
+        parent.address
+    });
+    grid.strike(&victims[..4], ProcessFault::Kill);
+    grid.wait(Duration::from_secs(10));
+    assert_eq!([doomed, safe].map(|parent| is_offered(grid, gateway, parent)), [false, true]);
+}
+
+#[test]
+fn r10_while_a_block_stays_lost_only_the_roots_that_need_it_are_refused() {
+    let grid = grid();
+    grid.expect_losses(true);
+    let (peers, ledger) = (grid.peers(), grid.data(LARGE));
+    let top = receipt(&grid, &peers[0], grid.back_up("monday", &ledger).address);
+    let write_root = |id| grid.call(&peers[0], async |it| it.write_root(root_over(top, "copy", id)).await);
+    let copy = write_root(1).unwrap();
+    grid.spoil(&peers[1..7], "container", 0);
+    grid.execute(AdminCommand::Scrub);
+    grid.wait(Duration::from_secs(30));
+    assert!(grid.status().lost_blocks > 0);
+
+    assert!(matches!(write_root(2), Err(Error::Lost(_))));
+    assert_eq!(write_root(1), Ok(copy), "R2: a retry gets the first answer");
+    let other = grid.data(LARGE);
+    grid.back_up("other", &other);
+    assert!(grid.restore("other") == Ok(other) && grid.status().lost_blocks > 0);
+
+    grid.back_up("monday", &ledger);
+    assert!(grid.restore("monday") == Ok(ledger), "a pipe that has the data heals it");
+    assert!(write_root(2).is_err(), "R2: a request that was refused never takes effect");
+    assert!(write_root(3).is_ok());
+}
+
+#[test]
+fn r10_roll_calls_cost_a_disk_at_most_two_reads_a_second() {
+    const SECONDS: u64 = 10;
+    for has_a_coordinator in [true, false] {
+        let grid = grid();
+        let (top, nodes) = (grid.back_up("monday", &grid.data(LARGE)).address, grid.peers());
+        grid.settle();
+        if !has_a_coordinator {
+            grid.strike(&grid.coordinators(), ProcessFault::Kill);
+            grid.wait(Duration::from_secs(5));
+        }
+        // Not the leader, which also reads the pointer blocks of a tree that may be small.
+        let reads = || grid.ask(&nodes[1], &Probe::default()).unwrap().usage.disk_reads;
+        let (before, began) = (reads(), grid.times_reached("a roll call"));
+        let checks = grid.call_everywhere(async |gateway| {
+            let until = tokio::time::Instant::now() + Duration::from_secs(SECONDS);
+            while tokio::time::Instant::now() < until {
+                join_all((0..5).map(|_| gateway.check(vec![top], &|| true)))
+                    .await
+                    .into_iter()
+                    .collect::<Result<(), _>>()?;
+            }
+            Ok(())
+        });
+        assert!(checks.iter().all(Result::is_ok), "{checks:?}");
+        assert!(grid.times_reached("a roll call") > began + SECONDS);
+        assert!(reads() - before <= 2 * (SECONDS + 2), "{} reads", reads() - before);
+    }
+}
+
+#[test]
+fn r10_a_disk_that_is_slow_to_read_fails_no_supernode_even_if_it_leads() {
+    for slow in [0, 1] {
+        let grid = grid();
+        let (peers, top) = (grid.peers(), grid.back_up("monday", &grid.data(LARGE)).address);
+        grid.inject_disk_fault(&peers[slow..=slow], DiskFault::SlowReads(2_500));
+        assert_eq!(grid.call(&peers[2], async |gateway| gateway.check(vec![top], &|| true).await), Ok(()));
+        assert!(is_offered(&grid, &peers[2], top) && !grid.has_reached("a tree that is walked"));
+    }
+}
