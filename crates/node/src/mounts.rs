@@ -152,7 +152,7 @@ impl Node {
         }
         if disk.store.may_recover().await
             || self.renew_if_locked_out(disk).await
-            || is_review_due && self.review_unread_segments(disk).await
+            || is_review_due && self.review_kept_files(disk).await
         {
             return Some(BadSectors::Keep);
         }
@@ -174,18 +174,23 @@ impl Node {
         Peer::mount(self, disk, BadSectors::GiveUpIfNameless).await
     }
 
-    /// R11: frees the segments that a disk has set aside once every block of the grid has 12 fragments without them. Until
-    /// then, returns whether the disk has stopped, to be mounted again and read more of them.
-    async fn review_unread_segments(&self, disk: &Peer) -> bool {
-        if !disk.store.has_unread_segments() {
+    /// Frees the files from before a disk joined again once no block is lost (R20), and the segments that it has set aside
+    /// once every block has 12 fragments (R11). Returns whether the disk has stopped, to be mounted again and read more of those.
+    async fn review_kept_files(&self, disk: &Peer) -> bool {
+        let store = &disk.store;
+        let (has_segments, files) = (store.has_unread_segments(), store.rejoined_files());
+        if !has_segments && files.is_empty() {
             return false;
         }
-        let status = self.gateway().status().await;
-        if status.is_ok_and(|status| status.health == Health::Healthy && status.loss_ruled_out) {
-            // A failure is remembered by the volume.
-            drop(disk.store.free_unread_segments().await);
+        let status = self.gateway().status().await.ok().filter(|status| status.loss_ruled_out);
+        // A failure is remembered by the volume.
+        if !files.is_empty() && status.is_some() {
+            drop(store.free_rejoined_files(files).await);
         }
-        disk.store.stop_if_more_can_be_read().await
+        if has_segments && status.is_some_and(|status| status.health == Health::Healthy) {
+            drop(store.free_unread_segments().await);
+        }
+        has_segments && store.stop_if_more_can_be_read().await
     }
 
     /// R11: whether, in each supernode that the disk may hold fragments of, 9 slots have the log and have caught up. A slot

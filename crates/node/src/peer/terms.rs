@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use gridvault_platform::Host;
 use gridvault_protocol::{
-    frame,
+    QUORUM, SLOTS, frame,
     limits::MAX_MANIFEST_BYTES,
     manifest::Link,
     map::{Map, Position, Supernode, Term},
@@ -130,6 +130,7 @@ impl Terms {
             return Err(Fault::Misdirected);
         }
 
+        self.keep_old_files(map, supernode).await?;
         let holders = Shard::all_of(supernode).map(|shard| shard.holder);
         let sources: Vec<_> = holders.filter_map(|holder| Some((holder, map.endpoint(holder.node)?.into()))).collect();
         self.catch_up.copy_through(replica, shard.holder, supernode.start, &sources).await?;
@@ -142,6 +143,21 @@ impl Terms {
         self.store.commit(edits).await?;
         let mut status = replica.status.lock();
         (status.promise, status.log, status.joined, status.sealed) = (promise, log, Some(shard.term), None);
+        Ok(())
+    }
+
+    /// R20: a disk that has missed a whole term may have the last copies of blocks that have been rewritten since. Only its
+    /// own log says where they lie, and as an owner it is about to lose that log, and those containers.
+    async fn keep_old_files(&self, map: &Map, supernode: &Supernode) -> Result<(), Fault> {
+        let last =
+            self.replicas.lineage(supernode.prefix).iter().map(|replica| replica.last()).max().unwrap_or_default();
+        let has_containers = supernode.prefix.lineage().any(|chain| !self.store.volume.containers_of(chain).is_empty());
+        // A term begins before any survey can have found a loss.
+        let behind = supernode.slots.iter().filter(|slot| slot.unproven || slot.mount.is_none()).count();
+        let may_have_lost_blocks = map.loss_suspected || behind > SLOTS - QUORUM;
+        if may_have_lost_blocks && has_containers && last != Position::default() && last.term < supernode.start.term {
+            self.store.keep_before_rejoining(supernode.prefix, last.term).await?;
+        }
         Ok(())
     }
 

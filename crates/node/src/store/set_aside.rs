@@ -1,11 +1,15 @@
-//! Setting a disk's chains aside, in a folder that the recovery tool reads as a disk, and that no node changes (R20).
+//! Keeping a disk's chains as they are, in a folder that the recovery tool reads as a disk, and that no node changes (R20).
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
 use gridvault_platform::Files;
-use gridvault_protocol::limits::PIECE_BYTES;
+use gridvault_protocol::{limits::PIECE_BYTES, map::Term, prefix::Prefix};
+use gridvault_wire::Fault;
 
-use super::{ChainFile, FileName, Store, Volume};
+use super::{ChainFile, FileName, Store, Volume, space::LEFT_BY_CONTAINERS};
+
+/// The folder of what the disk had of each supernode before it joined that again. The node frees it by itself.
+pub(super) const REJOINED: &str = "rejoined/";
 
 impl Store {
     /// Durably keeps all chains' files as they are now, or else fails the disk.
@@ -20,6 +24,43 @@ impl Store {
              does not list them. They are kept in this folder for the recovery tool, until you delete it"
         );
     }
+
+    /// Durably keeps the files of `prefix` and its ancestors, whose logs end in `term`. A disk without room goes on without
+    /// them, since its supernode may need it to serve at all.
+    pub async fn keep_before_rejoining(&self, prefix: Prefix, term: Term) -> Result<(), Fault> {
+        let keep = move |volume: &Volume| {
+            let folder = format!("{REJOINED}p{prefix}-{}", term.0);
+            if volume.rejoined.lock().contains(&format!("{folder}/{}", FileName::Identity)) {
+                return Ok(());
+            }
+            let files_of =
+                |chain| volume.files_of(chain).into_iter().map(move |(file, _)| FileName::Chain(chain, file));
+            let names = Vec::from_iter(prefix.lineage().flat_map(files_of));
+            let copied = names.iter().filter(|name| !volume.can_link(**name)).filter_map(|name| volume.length(*name));
+            volume.measure_space();
+            if volume.is_overflowing() || copied.sum::<u64>() >= volume.free_bytes_beyond(LEFT_BY_CONTAINERS) {
+                tracing::warn!(disk = volume.label, ?prefix, "there is no room to keep a supernode's old files");
+                return Ok(());
+            }
+            tracing::info!(disk = volume.label, folder, "a supernode's old files are kept until a loss is ruled out");
+            gridvault_protocol::mark("old files that are kept by a disk that joins again");
+            let unfinished = format!("{folder}/");
+            volume.free_rejoined(|path| path.starts_with(&unfinished))?;
+            volume
+                .change(|files| volume.keep_all(files, names, &folder).map(|kept| volume.rejoined.lock().extend(kept)))
+        };
+        self.run(keep).await
+    }
+
+    pub fn rejoined_files(&self) -> BTreeSet<String> {
+        self.volume.rejoined.lock().clone()
+    }
+
+    /// Only for files that were kept before it was found that no block is lost.
+    pub async fn free_rejoined_files(&self, paths: BTreeSet<String>) -> Result<(), Fault> {
+        gridvault_protocol::mark("old files that were kept and are freed");
+        self.run(move |volume| volume.free_rejoined(|path| paths.contains(path)).map(|()| volume.measure_space())).await
+    }
 }
 
 impl Volume {
@@ -33,31 +74,48 @@ impl Volume {
             let unfinished = format!("{folder}/");
             paths.iter().filter(|path| path.starts_with(&unfinished)).try_for_each(|path| files.remove(path))?;
 
-            let mut kept = Vec::new();
-            for name in self.names().into_iter().filter(|name| matches!(name, FileName::Chain(..) | FileName::Map)) {
-                let path = format!("{folder}/{name}");
-                match self.keep_as(files, name, &path) {
-                    // It was released under an earlier map.
-                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                    outcome => outcome.map(|()| kept.push(path))?,
-                }
-            }
-            kept.chunks(16).try_for_each(|paths| files.sync_together(paths))?;
-            let identity = format!("{folder}/{}", FileName::Identity);
-            self.keep_as(files, FileName::Identity, &identity)?;
-            files.sync_if_there(&identity)?;
-            // Otherwise the operator would free no space by deleting the folder.
-            kept.iter().chain([&identity]).for_each(|path| files.close(path));
-            Ok(())
+            let names = self.names().into_iter().filter(|name| matches!(name, FileName::Chain(..) | FileName::Map));
+            self.keep_all(files, names.collect(), &folder).map(drop)
         })?;
         self.measure_space();
         Ok(folder)
     }
 
+    /// Returns the paths that it has made, of which the identity is the last.
+    fn keep_all(&self, files: &dyn Files, names: Vec<FileName>, folder: &str) -> io::Result<Vec<String>> {
+        let mut kept = Vec::new();
+        for name in names {
+            let path = format!("{folder}/{name}");
+            match self.keep_as(files, name, &path) {
+                // It was released under an earlier map.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                outcome => outcome.map(|()| kept.push(path))?,
+            }
+        }
+        kept.chunks(16).try_for_each(|paths| files.sync_together(paths))?;
+        let identity = format!("{folder}/{}", FileName::Identity);
+        self.keep_as(files, FileName::Identity, &identity)?;
+        files.sync_if_there(&identity)?;
+        kept.push(identity);
+        // Otherwise the operator would free no space by deleting the folder.
+        kept.iter().for_each(|path| files.close(path));
+        Ok(kept)
+    }
+
+    /// An identity goes before the files that it vouches for.
+    fn free_rejoined(&self, is_freed: impl Fn(&String) -> bool) -> io::Result<()> {
+        let paths = Vec::from_iter(self.rejoined.lock().extract_if(.., is_freed));
+        self.change(|files| paths.iter().rev().try_for_each(|path| files.remove(path)))
+    }
+
     /// Containers and runs are never overwritten in place, so a hard link keeps them. Logs are, and so are copied.
-    fn keep_as(&self, files: &dyn Files, name: FileName, path: &str) -> io::Result<()> {
+    fn can_link(&self, name: FileName) -> bool {
         use ChainFile::{Container, Run, Unread};
-        if matches!(name, FileName::Chain(_, Container(..) | Run(_) | Unread(..))) && self.patch(name).is_none() {
+        matches!(name, FileName::Chain(_, Container(..) | Run(_) | Unread(..))) && self.patch(name).is_none()
+    }
+
+    fn keep_as(&self, files: &dyn Files, name: FileName, path: &str) -> io::Result<()> {
+        if self.can_link(name) {
             self.write_tail(name)?;
             return files.link(&name.to_string(), path);
         }

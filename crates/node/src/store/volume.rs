@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use super::{
     ChainFile, Edit, FileName,
     overlay::{Overlay, Patch},
+    set_aside::REJOINED,
     space::is_lack_of_space,
     tails::{Tail, Tails},
 };
@@ -57,6 +58,8 @@ pub struct Volume {
     /// Held while a tail is written to its file, so that no other change of that file overtakes it.
     writing_tail: Mutex<()>,
     pub(super) changing_ballast: Mutex<()>,
+    /// The paths of the files in [`REJOINED`].
+    pub(super) rejoined: Mutex<BTreeSet<String>>,
     /// The space reserved by the writes that are under way.
     reserved_bytes: AtomicU64,
     /// The bytes that have been written, with each sync counted as [`SYNC_BYTES`] more.
@@ -101,7 +104,9 @@ struct Sizes {
 impl Volume {
     pub fn open(files: Arc<dyn Files>, counters: Arc<Counters>) -> io::Result<Self> {
         let ours = |(path, length): (String, u64)| Some((FileName::parse(&path)?, length));
-        let lengths: BTreeMap<_, _> = files.list()?.into_iter().filter_map(ours).collect();
+        let (rejoined, others): (Vec<_>, _) =
+            files.list()?.into_iter().partition(|(path, _)| path.starts_with(REJOINED));
+        let lengths: BTreeMap<_, _> = others.into_iter().filter_map(ours).collect();
         let state_bytes = lengths.iter().filter(|(name, _)| is_state(**name)).map(|(_, length)| length).sum();
         let sizes = Sizes {
             used_bytes: lengths.iter().filter(|(name, _)| !name.is_set_aside()).map(|(_, length)| length).sum(),
@@ -121,6 +126,7 @@ impl Volume {
             sizes: Mutex::new(sizes),
             writing_tail,
             changing_ballast,
+            rejoined: Mutex::new(rejoined.into_iter().map(|(path, _)| path).collect()),
             reserved_bytes,
             work_bytes,
             is_overflowing,

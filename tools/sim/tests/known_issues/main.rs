@@ -1,6 +1,5 @@
 //! Scenarios that show the bugs of docs/known-issues.md, and so are expected to fail. `scripts/check/known-issues` runs them.
 
-mod four_disks_that_cannot_append;
 mod hung_disk_and_a_spare_on_probation;
 mod late_setting_through_the_api;
 mod leader_that_is_slow_only_to_read;

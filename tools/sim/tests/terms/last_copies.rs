@@ -153,6 +153,62 @@ fn r20_a_disk_that_returns_to_a_loss_keeps_its_log_and_containers_that_were_rewr
     }
 }
 
+/// With so few nodes, the old disk becomes a peer again.
+#[test]
+fn r20_a_disk_from_before_a_compaction_or_a_split_keeps_its_last_copies_though_it_joins_again() {
+    for (seed, is_split, is_noticed) in [(1, false, true), (2, false, false), (3, true, true), (4, true, false)] {
+        let mut shape = Shape { nodes: 13, ..Shape::default() };
+        (shape.settings.rebuild_after, shape.settings.split_at_bytes) = (Duration::from_secs(2), 150_000);
+        let grid = SimGrid::new(seed, shape);
+        grid.back_up("sunday", &grid.data(60_000));
+        grid.back_up("monday", &grid.data(20_000));
+        grid.wait(A_MINUTE);
+        let (old, peers) = (grid.peers()[1..2].to_vec(), grid.peers());
+        grid.strike(&old, ProcessFault::PowerOff);
+        let before = grid.contents(&old[0], "chains/p/");
+        grid.settle();
+        if is_split {
+            grid.back_up("tuesday", &grid.data(100_000));
+            grid.wait_for_map(|map| map.supernodes.len() > 1);
+        } else {
+            grid.delete("sunday");
+            grid.carry_out(AdminCommand::Collect { audit: false });
+        }
+        grid.settle();
+
+        let dead = &peers[2..6];
+        grid.destroy(dead);
+        if is_noticed {
+            grid.forget_accepting_loss(dead);
+            grid.wait(A_MINUTE);
+        }
+        grid.expect_losses(true);
+        grid.revive(&old);
+        (0..3).for_each(|_| grid.add_node());
+        grid.wait(A_MINUTE);
+        if !is_noticed {
+            grid.forget_accepting_loss(dead);
+        }
+        grid.strike(&old, ProcessFault::PowerOff);
+        grid.revive(&old);
+        grid.wait(5 * A_MINUTE);
+        assert!(grid.status().lost_blocks > 0 && grid.peers().contains(&old[0]), "seed {seed}");
+        let (kept, live) = (grid.contents(&old[0], "rejoined/"), grid.contents(&old[0], "chains/p/"));
+        assert!(is_split || live.get("chains/p/log") != before.get("chains/p/log"), "the disk was to lose its old log");
+        for (name, bytes) in before.iter().filter(|(name, _)| !name.ends_with("promise")) {
+            let is_it = |(path, copy): (&String, &Vec<u8>)| path.ends_with(name) && copy == bytes;
+            assert!(kept.iter().any(is_it), "seed {seed}: {name} is gone");
+        }
+
+        grid.delete("monday");
+        ["sunday", "tuesday"].into_iter().filter(|_| is_split).for_each(|name| _ = grid.delete(name));
+        grid.carry_out(AdminCommand::Collect { audit: false });
+        grid.settle();
+        grid.wait(A_MINUTE);
+        assert!(grid.contents(&old[0], "rejoined/").is_empty(), "seed {seed}");
+    }
+}
+
 #[test]
 fn r20_a_disk_that_was_replaced_long_ago_keeps_its_files_if_it_returns_before_a_loss_has_been_noticed() {
     for only_disks_fail in [false, true] {

@@ -122,6 +122,23 @@ fn r11_no_file_is_replaced_while_four_disks_cannot_append_to_theirs() {
 }
 
 #[test]
+fn r11_four_disks_that_can_never_append_again_serve_restores_and_are_rebuilt_on_added_nodes() {
+    let (grid, peers, ledger) = grid_with_a_backup();
+    (0..64).for_each(|sector| grid.spoil(&peers[1..5], "/log", 512 * sector));
+    drop(grid.try_back_up("tuesday", &grid.data(100)));
+    grid.wait(10 * A_WHILE);
+    let status = grid.status();
+    assert_eq!((status.nodes.iter().flat_map(|node| &node.failed_folders).count(), status.writable), (4, false));
+    assert_eq!(grid.restore_last_known("monday"), Ok(ledger.clone()));
+
+    (0..4).for_each(|_| grid.add_node());
+    grid.wait(A_WHILE);
+    grid.forget_accepting_loss(&peers[1..5]);
+    grid.wait(10 * A_WHILE);
+    assert_works(&grid, ledger, "with four more nodes");
+}
+
+#[test]
 fn r11_a_container_that_is_replaced_to_be_appended_to_gives_its_fragments_back() {
     let (grid, peers, ledger) = grid_with_a_backup();
     grid.expect_losses(true);
