@@ -3,7 +3,7 @@
 use std::{
     fs::{self, DirBuilder},
     io::{self, ErrorKind},
-    os::unix::fs::{DirBuilderExt, MetadataExt, chown},
+    os::unix::fs::{DirBuilderExt, MetadataExt, lchown},
     path::{Path, PathBuf},
 };
 
@@ -12,9 +12,12 @@ use clap::Subcommand;
 use gridvault_os::OsDisk;
 use gridvault_platform::Disk;
 use gridvault_protocol::map::DiskId;
-use nix::sys::statfs::{BTRFS_SUPER_MAGIC, FsType, statfs};
+use nix::{
+    sys::statfs::{BTRFS_SUPER_MAGIC, FsType, statfs},
+    unistd::geteuid,
+};
 
-use crate::commands::console::print;
+use crate::commands::console::{note, print};
 
 /// On a smaller file system, the rounding of each file to whole blocks outgrows a disk's reserve.
 const MIN_FILE_SYSTEM_BYTES: u64 = 32 << 20;
@@ -43,7 +46,12 @@ impl Command {
         let Self::Init { folders, force } = self;
         crate::daemon::security::keep_new_files_private();
         for folder in folders {
-            let outcome = if init(&folder, force)? { "a new disk" } else { "a disk already" };
+            let is_new = init(&folder, force)?;
+            if is_new && fs::metadata(&folder)?.uid() == 0 {
+                let folder = folder.display();
+                note(format_args!("{folder} belongs to root. For the package's node: chown -R gridvault: {folder}"));
+            }
+            let outcome = if is_new { "a new disk" } else { "a disk already" };
             print(format_args!("{} is {outcome}.", folder.display()))?;
         }
         Ok(())
@@ -69,9 +77,12 @@ pub fn init(folder: &Path, force: bool) -> anyhow::Result<bool> {
             disk => disk?,
         };
         let is_new = gridvault_node::init_disk(disk.files(), DiskId(rand::random()), || check_place(&folder, force))?;
-        if is_new && nix::unistd::geteuid().is_root() {
+        // Also if it is a disk already, since an earlier run may have ended just before this.
+        if geteuid().is_root() && fs::symlink_metadata(folder.join(IDENTITY)).is_ok_and(|it| it.uid() == 0) {
             let owner = fs::metadata(&folder)?;
-            chown(folder.join(IDENTITY), Some(owner.uid()), Some(owner.gid()))?;
+            if owner.uid() != 0 {
+                lchown(folder.join(IDENTITY), Some(owner.uid()), Some(owner.gid()))?;
+            }
         }
         io::Result::Ok(is_new)
     };

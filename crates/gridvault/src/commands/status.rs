@@ -304,7 +304,8 @@ fn advice(status: &Status) -> Option<&'static str> {
         "No coordinator is active. Restores go on, and so do backups until a node fails or restarts. Failover, repair and \
          garbage collection wait until one is started."
     } else if status.nodes.iter().any(is_missed) {
-        "Start the nodes that are down. One that is gone for good can be given up with `gridvault node forget NAME`."
+        "Start the nodes that are down. One that runs may be waiting for its drives, and its log then names them. One that \
+         is gone for good can be given up with `gridvault node forget NAME`."
     } else if has_failed_disks {
         "Some disks are missing or have failed. Mount those that are missing. Fix or replace the others, and restart \
          their nodes."

@@ -1,8 +1,10 @@
 //! `gridvault node run`: the storage node daemon.
 
 use std::{
+    convert::Infallible,
     path::PathBuf,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
@@ -12,6 +14,7 @@ use gridvault_os::OsDrive;
 use gridvault_platform::{Drive, Endpoint};
 use gridvault_protocol::map::NodeInfo;
 use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
 
 use super::{
     advertised, coordinator, host_name, listen, options,
@@ -123,7 +126,12 @@ async fn serve(options: Options, security: Security) -> anyhow::Result<()> {
     watched.node.get_or_init(|| node.clone());
     // Whoever has started the node may be about to mount its drives, or to make its disks.
     super::tell_systemd_of_start();
-    node.join().await;
+    tokio::select! {
+        biased;
+        () = node.join() => {}
+        never = hang_up_on(&peers) => match never {},
+        never = hang_up_on(&clients) => match never {},
+    }
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
         name = info.name,
@@ -134,5 +142,14 @@ async fn serve(options: Options, security: Security) -> anyhow::Result<()> {
     tokio::select! {
         outcome = gridvault_grpc::serve(clients, node.gate(security.token_key()), security.gateway_acceptor()?) => Ok(outcome?),
         () = network.serve(peers, info.peer_endpoint, node.clone()) => Ok(()),
+    }
+}
+
+/// A caller would take a second or more to give up on a port that is open and silent.
+async fn hang_up_on(callers: &TcpListener) -> Infallible {
+    loop {
+        if callers.accept().await.is_err() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
     }
 }

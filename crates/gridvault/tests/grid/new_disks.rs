@@ -2,11 +2,13 @@
 
 use std::{
     fs,
+    io::Read,
+    net::TcpStream,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
-use crate::harness::{Grid, MIB, recipe, wait_until, wipe};
+use crate::harness::{Grid, MIB, TIMEOUT, recipe, wait_until, wipe};
 
 fn disk(grid: &Grid, node: &str, number: u8) -> PathBuf {
     grid.folder_of(node).join(format!("disk-{number}"))
@@ -83,6 +85,11 @@ fn a_node_with_a_wiped_folder_keeps_running_until_that_is_made_a_disk() {
     wipe(&disk);
     grid.start(node);
     assert!(is_empty(&disk));
+    for port in &grid.processes().iter().find(|it| it.name == node[0]).unwrap().endpoints[..2] {
+        let mut caller = TcpStream::connect(port).unwrap();
+        caller.set_read_timeout(Some(TIMEOUT)).unwrap();
+        assert_eq!(caller.read(&mut [0]).unwrap(), 0, "it hangs up, and keeps nobody waiting");
+    }
     assert!(grid.run(&init).succeeds().text().contains("a new disk"));
     wait_until("it is up", || grid.status().nodes.iter().all(|node| node.up));
     grid.settle();
@@ -130,6 +137,9 @@ fn what_root_makes_a_disk_belongs_to_the_owner_of_the_folder() {
         return;
     };
     outcome.succeeds();
+    // As a run leaves it that is killed just before its end.
+    grid.shell("chown 0:0 new/identity; gridvault disk init new").succeeds();
+    assert!(grid.run("disk init --force missing").succeeds().stderr.contains("belongs to root"));
     let owners = grid.path("new").read_dir().unwrap().map(|entry| entry.unwrap().metadata().unwrap());
     assert_eq!(Vec::from_iter(owners.map(|file| (file.uid(), file.gid()))), [(4321, 4322)]);
 }
