@@ -201,7 +201,7 @@ fn r20_a_disk_from_before_a_compaction_or_a_split_keeps_its_last_copies_though_i
         }
 
         grid.delete("monday");
-        ["sunday", "tuesday"].into_iter().filter(|_| is_split).for_each(|name| _ = grid.delete(name));
+        ["sunday", "tuesday"].into_iter().filter(|_| is_split).for_each(|name| grid.delete(name));
         grid.carry_out(AdminCommand::Collect { audit: false });
         grid.settle();
         grid.wait(A_MINUTE);
