@@ -32,7 +32,9 @@ disks put back from copies, the grid was `healthy`, denied a backup, and still d
 **What the design on paper missed.** With the record in place, twelve old copies still denied the backup. No term could
 end, but a lookup needs none: all twelve testified to the old term, and a poll believed them. So a gateway that finds more
 than three peers remounted first asks the coordinator. If none answers, it believes the poll, since a restore after a
-power cut must not need a coordinator.
+power cut must not need a coordinator. At first only the active one answered. On real processes with etcd, a site that was
+started from copies then served old bytes in 3 of 4 runs, because all three stood by until the old lease had run out. So any
+coordinator answers, from the registry, and one that has just started says "not yet" for up to 30 s, until that is up.
 
 **Also refused.** `node forget` only warned of unconfirmed blocks, and exited 0, on which a script wipes the disks. They
 now count as a possible loss. `gridvault gc` frees them unless a backup needs them, and `forget` then passes.

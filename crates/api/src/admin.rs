@@ -6,7 +6,9 @@ use async_trait::async_trait;
 use gridvault_block::{Domain, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::{AuditEvent, AuditEventId, Health, Issued, NewToken, Placement, Planned, Result, Serial, Status, Token};
+use crate::{
+    AuditEvent, AuditEventId, Error, Health, Issued, NewToken, Placement, Planned, Result, Serial, Status, Token,
+};
 
 /// The calls that an operator makes.
 #[async_trait]
@@ -26,6 +28,20 @@ pub trait AdminApi: Send + Sync + 'static {
     /// Returns once the command is durably recorded. The grid then carries it out, whatever fails in the meantime. Use
     /// [`AdminReply::is_done`] to learn when it has finished.
     async fn execute(&self, command: AdminCommand) -> Result<AdminReply>;
+
+    /// Like [`Self::execute`], but first fetches a ticket for a command that [needs one](AdminCommand::Set).
+    async fn execute_with_ticket(&self, command: AdminCommand) -> Result<AdminReply> {
+        let Some(setting) = command.setting() else { return self.execute(command).await };
+        let set = |ticket| self.execute(AdminCommand::Set { setting: setting.clone(), ticket });
+        let reply = match set(None).await? {
+            AdminReply::Ticket(ticket) => set(Some(ticket)).await?,
+            reply => reply,
+        };
+        match reply {
+            AdminReply::Ticket(_) => Err(Error::Unavailable("another command has used the ticket".into())),
+            reply => Ok(reply),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,8 +95,9 @@ pub enum AdminCommand {
         number: Option<Domain>,
         placement: Placement,
     },
-    /// Changes a setting, but unlike [`Self::SetBudget`] and [`Self::SetPlacement`] it undoes no later change if it is
-    /// delivered late. Unless `ticket` is the one that is valid now, nothing changes, and the reply is that ticket.
+    /// The only way in which a gateway takes `SetBudget`, `SetPlacement`, `Drain` and `Forget`, since a copy of one that
+    /// a link delivers late would undo what was done since. Unless `ticket` is the one that is valid now, nothing changes,
+    /// and the reply is that ticket.
     Set {
         setting: Setting,
         ticket: Option<u64>,
@@ -101,14 +118,24 @@ pub enum Setting {
         number: Option<Domain>,
         placement: Placement,
     },
+    Drain {
+        node: String,
+    },
+    Forget {
+        node: String,
+        #[serde(default)]
+        accept_data_loss: bool,
+    },
 }
 
 impl AdminCommand {
-    /// The setting that the command changes.
+    /// What the command changes, if it needs a ticket.
     pub fn setting(&self) -> Option<Setting> {
         match self.clone() {
             Self::SetBudget { bytes_per_second } => Some(Setting::Budget { bytes_per_second }),
             Self::SetPlacement { domain, number, placement } => Some(Setting::Placement { domain, number, placement }),
+            Self::Drain { node } => Some(Setting::Drain { node }),
+            Self::Forget { node, accept_data_loss } => Some(Setting::Forget { node, accept_data_loss }),
             Self::Set { setting, .. } => Some(setting),
             _ => None,
         }
@@ -120,6 +147,8 @@ impl AdminCommand {
         match setting {
             Setting::Budget { bytes_per_second } => Self::SetBudget { bytes_per_second },
             Setting::Placement { domain, number, placement } => Self::SetPlacement { domain, number, placement },
+            Setting::Drain { node } => Self::Drain { node },
+            Setting::Forget { node, accept_data_loss } => Self::Forget { node, accept_data_loss },
         }
     }
 }
@@ -152,7 +181,7 @@ pub enum AdminReply {
     Tokens(Vec<Issued>),
     AuditEvents(Vec<AuditEvent>),
     Domains(BTreeMap<String, DomainInfo>),
-    /// For [`AdminCommand::Set`]. It is valid until any setting changes, or another coordinator takes over.
+    /// For [`AdminCommand::Set`]. It is valid for one command, for a minute at most, and at one coordinator.
     Ticket(u64),
 }
 

@@ -54,6 +54,9 @@ pub struct Status {
     pub coordinator: Option<String>,
     /// Set if a coordinator is running but cannot act, because the nodes reject the map in its registry.
     pub ungoverned: Option<Ungoverned>,
+    /// Set while a supernode waits for certain disks, and no others will do. It says which, and what to do.
+    #[serde(default)]
+    pub standstill: Option<String>,
     pub nodes: Vec<NodeStatus>,
     pub supernodes: Vec<SupernodeStatus>,
 }

@@ -4,6 +4,7 @@
 use std::{fmt, str::FromStr, time::Duration};
 
 use data_encoding::{BASE32_NOPAD, HEXLOWER};
+use gridvault_block::ReceiptKey;
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Grant, MAX_KEY_BYTES, Result, Role, Serial};
@@ -121,6 +122,11 @@ impl TokenKey {
         let bytes = postcard::to_extend(&(sender, &token), Vec::new()).expect("a request has only plain fields");
         let mac = blake3::keyed_hash(&key, &bytes);
         NewToken { request: u64::from_le_bytes(std::array::from_fn(|at| mac.as_bytes()[at])), ..token }
+    }
+
+    /// The key that signs a grid's receipts, from the one in its map.
+    pub fn receipt_key(&self, of_map: &ReceiptKey) -> ReceiptKey {
+        ReceiptKey(blake3::derive_key("gridvault 2027-01-08 receipts", [self.0, of_map.0].as_flattened()))
     }
 
     pub fn secret_of(&self, id: &str) -> Secret {

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use gridvault_api::{self as api, AdminCommand, AdminReply, Gateway, Serial, Setting, Status};
+use gridvault_api::{self as api, AdminCommand, AdminReply, Gateway, Serial, Status};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -44,30 +44,11 @@ impl Client {
         if let AdminCommand::RevokeToken { name, serial: serial @ None } = &mut command {
             *serial = Some(self.serial_of(name).await?);
         }
-        match command.setting() {
-            Some(setting) => self.set(&setting).await,
-            None => self.send(&command).await,
-        }
-    }
-
-    /// Takes a ticket first, so that a copy of the request that is delivered late undoes no later setting.
-    async fn set(&self, setting: &Setting) -> Result<AdminReply> {
-        let attempt = |gateway: Arc<dyn Gateway>| async move {
-            let set = |ticket| gateway.execute(AdminCommand::Set { setting: setting.clone(), ticket });
-            let reply = match set(None).await? {
-                AdminReply::Ticket(ticket) => set(Some(ticket)).await?,
-                reply => reply,
-            };
-            match reply {
-                AdminReply::Ticket(_) => Err(api::Error::Unavailable("another command has changed a setting".into())),
-                reply => Ok(reply),
-            }
-        };
-        Session::new(self).call(attempt).await
+        self.send(&command).await
     }
 
     async fn send(&self, command: &AdminCommand) -> Result<AdminReply> {
-        Session::new(self).call(|gateway| async move { gateway.execute(command.clone()).await }).await
+        Session::new(self).call(|gateway| async move { gateway.execute_with_ticket(command.clone()).await }).await
     }
 
     async fn serial_of(&self, name: &str) -> Result<Serial> {

@@ -63,7 +63,7 @@ fn main() {
     let stored = timed("storing it", || encode_map(&map).expect("it can be stored"));
     assert_eq!(*timed("reading it", || decode_map(&stored).expect("it can be read")), map);
     println!("in the registry: {} kB", stored.len() / 1000);
-    timed("status", || status(&map, &reports, None));
+    timed("status", || status(&map, &reports, Default::default()));
     let health_view = timed("a health view", || HealthView::new(&map, &reports));
     timed("a layout", || Layout::new(&map, &health_view));
     timed("a plan", || placement::plan(&map, &health_view));

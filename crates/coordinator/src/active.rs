@@ -27,7 +27,7 @@ use tokio::{
 
 use crate::{
     Coordinator, acknowledged,
-    admin_commands::{self, Answer, PendingCommands, Reply},
+    admin_commands::{self, Answered, PendingCommands, Reply},
     audit_log,
     balancer::Balancer,
     delivery, heartbeat, rebuild,
@@ -243,7 +243,7 @@ impl Active {
     }
 
     /// Returns the map as it should now be, and the answers to admin commands that are due once it is committed.
-    fn draft(&mut self) -> (Map, Vec<(Reply, Answer)>) {
+    fn draft(&mut self) -> (Map, Vec<Answered>) {
         let shared = self.shared.clone();
         let (coordinator, watch) = (&shared.coordinator, shared.snapshot());
         let now_ms = coordinator.platform.host.wall_clock_ms();

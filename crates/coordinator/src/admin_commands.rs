@@ -6,7 +6,6 @@ use std::{sync::Arc, time::Duration};
 use gridvault_api::{AdminCommand, AdminReply, Error};
 use gridvault_protocol::{
     QUORUM, SLOTS,
-    lineage::MapId,
     map::Map,
     placement::{self, Refusal},
 };
@@ -30,10 +29,26 @@ const SPREAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a refused `node forget` is retried. It may arrive just after the node was stopped or others were started,
 /// before the probes have noticed.
 const FORGET_RETRY_FOR: Duration = Duration::from_millis(1500);
+/// A command that has been on its way for longer is no longer what anybody is waiting for.
+const TICKET_LASTS: Duration = Duration::from_secs(60);
 
 pub type Answer = Result<AdminReply, Error>;
 /// The channel for a command's answer. Dropping it tells the gateway to retry.
 pub type Reply = oneshot::Sender<Answer>;
+
+/// An answer that is due once the draft is committed.
+pub struct Answered {
+    reply: Reply,
+    answer: Answer,
+    /// The draft has a setting that this command has changed.
+    is_a_setting: bool,
+}
+
+impl Answered {
+    fn refusal(reply: Reply, error: Error) -> Self {
+        Self { reply, answer: Err(error), is_a_setting: false }
+    }
+}
 
 /// The admin commands that are waiting for the next draft of the map.
 #[derive(Default)]
@@ -41,9 +56,9 @@ pub struct PendingCommands {
     waiting: Vec<(Instant, Submit, Reply)>,
     /// The one check that is under way. Each `node forget` waits for a check that began after it had arrived.
     device_check: Option<oneshot::Receiver<DeviceCheck>>,
-    /// What [`AdminCommand::Set`] must name. Each change of a setting uses it up. It is kept only in memory: to forget
-    /// it costs a retry.
-    ticket: Option<u64>,
+    /// What [`AdminCommand::Set`] must name, and when it was drawn. A command uses it up, even one that is then refused.
+    /// It is kept only in memory: to forget it costs a retry.
+    ticket: Option<(u64, Instant)>,
 }
 
 impl PendingCommands {
@@ -58,21 +73,24 @@ impl PendingCommands {
     }
 
     /// Applies the commands to the draft, and returns the answers to give once it is committed.
-    pub fn draft(&mut self, shared: &Arc<Shared>, map: &mut Map, watch: &Watch, now_ms: u64) -> Vec<(Reply, Answer)> {
+    pub fn draft(&mut self, shared: &Arc<Shared>, map: &mut Map, watch: &Watch, now_ms: u64) -> Vec<Answered> {
         let device_check = self.device_check.as_mut().and_then(|check| check.try_recv().ok());
         let mut answers = Vec::new();
         for (at, mut submitted, reply) in std::mem::take(&mut self.waiting) {
             // The gateway has checked the token too, but may not have heard of its revocation.
             if let Some(Err(revoked)) = submitted.audit_event.as_ref().map(|it| map.access.admits_author_of(it)) {
-                answers.push((reply, Err(revoked)));
+                answers.push(Answered::refusal(reply, revoked));
                 continue;
             }
             if let AdminCommand::Set { ticket, .. } = submitted.command {
-                let valid = *self.ticket.get_or_insert_with(|| shared.coordinator.platform.host.random());
+                self.ticket.take_if(|(_, drawn)| drawn.elapsed() > TICKET_LASTS);
+                let draw = || (shared.coordinator.platform.host.random(), Instant::now());
+                let (valid, _) = *self.ticket.get_or_insert_with(draw);
                 if ticket != Some(valid) {
                     _ = reply.send(Ok(AdminReply::Ticket(valid)));
                     continue;
                 }
+                self.ticket = None;
                 submitted.command = submitted.command.without_ticket();
             }
             let device_check = device_check.as_ref().filter(|check| check.began >= at);
@@ -84,22 +102,22 @@ impl PendingCommands {
             match apply_command(&mut changed, watch, device_check, now_ms, &submitted.command) {
                 Ok(_) if !audit_log::has_room(map) && !is_urgent(&submitted.command, map, &changed) => {
                     let why = "the audit log cannot be written just now, and too many admin commands wait for it";
-                    answers.push((reply, Err(Error::Unavailable(why.into()))));
+                    answers.push(Answered::refusal(reply, Error::Unavailable(why.into())));
                 }
                 Ok(admin_reply) => {
                     *map = changed;
-                    self.ticket.take_if(|_| submitted.command.setting().is_some());
                     if let Some(audit_event) = submitted.audit_event {
                         Arc::make_mut(&mut map.access).audit_events.push(*audit_event);
                     }
-                    answers.push((reply, Ok(admin_reply)));
+                    let is_a_setting = submitted.command.setting().is_some();
+                    answers.push(Answered { reply, answer: Ok(admin_reply), is_a_setting });
                 }
                 Err(Refusal::StillUp(_) | Refusal::WouldLoseData { .. } | Refusal::NoMajority(_))
                     if at.elapsed() < FORGET_RETRY_FOR =>
                 {
                     self.waiting.push((at, submitted, reply))
                 }
-                Err(refusal) => answers.push((reply, Err(refused(refusal)))),
+                Err(refusal) => answers.push(Answered::refusal(reply, refused(refusal))),
             }
         }
         if self.device_check.is_none() || device_check.is_some() {
@@ -115,23 +133,26 @@ fn is_urgent(command: &AdminCommand, before: &Map, after: &Map) -> bool {
     matches!(command, AdminCommand::RevokeToken { .. } | AdminCommand::Forget { .. }) && before != after
 }
 
-/// Answers commands once more than three nodes have `map`. A registry rebuild misses at most three nodes, so the
-/// commands then survive one, unless those nodes lose power before they have saved the map. After a timeout the
-/// registry's copy is enough, unless some node refuses this coordinator.
-pub async fn answer_once_spread(shared: Arc<Shared>, map: Arc<Map>, answers: Vec<(Reply, Answer)>) {
+/// Answers commands once more than three nodes have saved `map`, or all that could. A registry rebuild misses at most
+/// three nodes, so the commands then survive one.
+///
+/// Otherwise a setting gets no answer, and is given again. For the other commands the registry's copy is enough, unless
+/// some node refuses this coordinator: a revocation has its own check, and `gc` must work while no disk has room.
+pub async fn answer_once_spread(shared: Arc<Shared>, map: Arc<Map>, mut answers: Vec<Answered>) {
     let has_spread = || {
         let reports = &shared.watch.lock().reports;
-        let has_it = |id: &MapId| id.is_at_or_after(map.id());
-        reports.values().map(|report| report.governance.acceptor.map).filter(has_it).count()
-            >= reports.len().min(SLOTS - QUORUM + 1)
+        let able = || reports.values().filter(|report| report.disks.iter().any(|disk| !disk.failed));
+        able().filter(|report| report.governance.saved.is_at_or_after(map.id())).count()
+            >= able().count().min(SLOTS - QUORUM + 1)
     };
     let began = Instant::now();
     while !has_spread() && began.elapsed() < SPREAD_TIMEOUT {
         sleep(TICK).await;
     }
-    if has_spread() || shared.governs() {
-        answers.into_iter().for_each(|(reply, answer)| _ = reply.send(answer));
+    if !has_spread() {
+        answers.retain(|answered| !answered.is_a_setting && shared.governs());
     }
+    answers.into_iter().for_each(|Answered { reply, answer, .. }| _ = reply.send(answer));
 }
 
 /// Computes a preview off the main loop. In a large grid that takes seconds, and failover cannot wait so long.

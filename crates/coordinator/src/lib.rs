@@ -104,6 +104,8 @@ pub struct Coordinator {
     /// This coordinator cannot reach most nodes, so it should offer the lease to another.
     blind: AtomicBool,
     warned: Mutex<BTreeMap<String, Instant>>,
+    started: Instant,
+    last_read: acknowledged::LastRead,
     registry_answered: AtomicBool,
     registry_failed: Mutex<Option<Instant>>,
     /// The first map, if this process has made it, and has yet to carry on as its author.
@@ -125,6 +127,8 @@ impl Coordinator {
             active: Mutex::default(),
             blind: AtomicBool::new(false),
             warned: Mutex::default(),
+            started: Instant::now(),
+            last_read: Default::default(),
             registry_answered: AtomicBool::new(false),
             registry_failed: Mutex::default(),
             formed: Mutex::default(),
@@ -166,8 +170,8 @@ impl Coordinator {
         let shared = self.active.lock().upgrade().filter(|shared| shared.governs() && self.ungoverned().is_none())?;
         let map = shared.map();
         let reports = Some(shared.watch.lock()).filter(|watch| watch.knows_all(&map))?.reports.clone();
-        let rebuild_in = shared.bulletin.lock().rebuild_in;
-        Some(self.platform.host.compute(move || gridvault_protocol::status::status(&map, &reports, rebuild_in)).await)
+        let bulletin = *shared.bulletin.lock();
+        Some(self.platform.host.compute(move || gridvault_protocol::status::status(&map, &reports, bulletin)).await)
     }
 
     /// The recent samples of the grid's activity. `None` unless this coordinator is active.
@@ -286,14 +290,7 @@ impl Service for Coordinator {
                 let active = self.active.lock().upgrade().ok_or_else(stands_by);
                 request.serve(async |loss| returning::confirm_loss(&*active?, loss).await).await
             }
-            LastAcknowledged::KIND => {
-                let active = self.active.lock().upgrade();
-                let answer = async |LastAcknowledged { grid, prefix }| {
-                    let active = active.filter(|active| active.map().grid == grid).ok_or_else(stands_by)?;
-                    Ok(active.watch.lock().acknowledged.of(prefix))
-                };
-                request.serve(answer).await
-            }
+            LastAcknowledged::KIND => request.serve(|asked| self.last_acknowledged(asked)).await,
             ProbeNodes::KIND => {
                 let active = self.active.lock().upgrade().ok_or_else(stands_by);
                 request.serve(async |ProbeNodes(nodes)| Ok(heartbeat::ask_after(&*active?, nodes).await)).await

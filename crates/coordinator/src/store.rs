@@ -11,9 +11,9 @@ use gridvault_protocol::{
 };
 
 pub const MAP_KEY: &str = "map";
-const FORMAT: u8 = 5;
-/// Format 5 only adds a variant, so a map of this format is also one of that.
-const LAST_FORMAT: u8 = 4;
+const FORMAT: u8 = 6;
+/// Later formats only add variants, so a map of any from this one on is read as it is.
+const OLDEST_FORMAT: u8 = 4;
 const ACKNOWLEDGED_KEY: &str = "acknowledged";
 const ACKNOWLEDGED_FORMAT: u8 = 1;
 /// The zstd level. A map names the same disks again and again, and lower levels cannot match thousands of them.
@@ -104,7 +104,7 @@ pub fn encode_map(map: &Map) -> Result<Vec<u8>, StoreError> {
 
 pub fn decode_map(bytes: &[u8]) -> Result<Arc<Map>, StoreError> {
     let (format, compressed) = bytes.split_first().ok_or_else(|| format_error("it is empty"))?;
-    if *format != LAST_FORMAT {
+    if !(OLDEST_FORMAT..FORMAT).contains(format) {
         OtherVersion::check("its format", *format, FORMAT).map_err(format_error)?;
     }
     let mut decompressor = zstd::Decoder::with_buffer(compressed).map_err(format_error)?.take(MAX_MAP_BYTES as u64 + 1);

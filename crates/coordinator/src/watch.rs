@@ -101,7 +101,7 @@ impl Watch {
         // `NotRebuilt` can clear by itself, so any other objection takes precedence.
         let graver = self.objection.filter(|objection| *objection != RegistryFault::NotRebuilt);
         self.objection = graver.or(report.objection(map)).or(self.objection);
-        if report.governance.is_bound && report.governance.acceptor.map.author == self.author {
+        if [report.governance.saved, report.governance.acceptor.map].iter().all(|map| map.author == self.author) {
             self.bound.extend(report.disks.iter().map(|disk| Holder { node, disk: disk.id }));
         }
         match self.reports.get(&node) {

@@ -92,6 +92,8 @@ pub struct NodeConfig {
     /// file system. Nothing was measured, and there is no journal entry.
     pub disk_capacity_bytes: Option<u64>,
     pub limits: Limits,
+    /// The secret that all nodes have in their credentials. `None` if the grid asks for no tokens.
+    pub secret: Option<TokenKey>,
 }
 
 /// Owns the parts that its peers, leaders and gateway share. Each of those takes a handle to the parts that it uses.
@@ -146,7 +148,7 @@ impl Node {
     }
 
     fn new(config: NodeConfig, Platform { host, network }: Platform) -> Self {
-        let map = Arc::<LocalMap>::default();
+        let map = Arc::new(LocalMap::new(config.secret.clone()));
         let coordinators = Arc::new(CoordinatorLink::new(network.clone(), config.coordinators.clone()));
         let rpc = Arc::new(Rpc::new(Platform { host: host.clone(), network }, map.clone(), coordinators.clone()));
         Self {
@@ -230,11 +232,11 @@ impl Node {
     pub fn report(&self) -> NodeReport {
         let (peers, process) = (self.peers(), self.host.usage());
         let acceptor = self.map.acceptor();
-        let is_bound = peers.iter().any(|peer| peer.saved_map.is_by(acceptor.map.author));
+        let saved = peers.iter().filter_map(|peer| peer.saved_map.id()).max().unwrap_or_default();
         NodeReport {
             info: self.config.info.clone(),
             map: self.map.current().ok().map(|map| (map.grid, map.version)),
-            governance: Governance { acceptor, is_bound, ungoverned: self.coordinators.ungoverned.lock().clone() },
+            governance: Governance { acceptor, saved, ungoverned: self.coordinators.ungoverned.lock().clone() },
             disks: peers.iter().map(|peer| peer.store.report()).collect(),
             failed_folders: self.failed_folders(),
             leading: self.leaders.reports(),

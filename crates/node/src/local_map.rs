@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use gridvault_api::TokenKey;
+use gridvault_block::ReceiptKey;
 use gridvault_protocol::{delta::MapDelta, lineage::Acceptor, map::Map};
 use gridvault_wire::Fault;
 use parking_lot::Mutex;
@@ -22,9 +24,19 @@ pub struct LocalMap {
     map: watch::Sender<Option<Arc<Map>>>,
     /// The highest generation promised to a rebuild of the registry. Stays locked while a map is being accepted.
     promised: Mutex<u64>,
+    secret: Option<TokenKey>,
 }
 
 impl LocalMap {
+    pub fn new(secret: Option<TokenKey>) -> Self {
+        Self { secret, ..Self::default() }
+    }
+
+    /// The key that signs receipts. The map alone must not give it away: every drive has the map, and drives get retired.
+    pub fn receipt_key(&self, map: &Map) -> ReceiptKey {
+        self.secret.as_ref().map_or_else(|| map.receipt_key.clone(), |secret| secret.receipt_key(&map.receipt_key))
+    }
+
     pub fn current(&self) -> Result<Arc<Map>, Fault> {
         self.map.borrow().clone().ok_or_else(|| {
             Fault::NotNow(

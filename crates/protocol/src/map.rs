@@ -87,6 +87,7 @@ pub struct Map {
     pub version: u64,
     /// The map's ancestry. Two registries can give the same version to different maps, and this tells them apart.
     pub lineage: Lineage,
+    /// Nodes that have credentials sign with a key that they derive from this and from those.
     pub receipt_key: ReceiptKey,
     /// Drawn at random when the grid is formed. See [`Self::salt_of`].
     pub salt: Salt,
@@ -357,14 +358,57 @@ pub struct NodeInfo {
 
 /// A node's entry in the map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredMember", into = "StoredMember")]
 pub struct Member {
     pub info: NodeInfo,
     /// Each disk's capacity in bytes. A disk that has vanished stays until no slot names it, or it is forgotten.
     pub disks: BTreeMap<DiskId, u64>,
     pub membership: Membership,
+    /// The node is forgotten, and had been drained. Unlike one that was given up for dead, it has nothing to bring back.
+    pub retired: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A member as it is encoded.
+#[derive(Serialize, Deserialize)]
+struct StoredMember {
+    info: NodeInfo,
+    disks: BTreeMap<DiskId, u64>,
+    membership: StoredMembership,
+}
+
+#[derive(Serialize, Deserialize)]
+enum StoredMembership {
+    Active,
+    Draining,
+    Forgotten,
+    Retired,
+}
+
+impl From<Member> for StoredMember {
+    fn from(Member { info, disks, membership, retired }: Member) -> Self {
+        let membership = match membership {
+            Membership::Active => StoredMembership::Active,
+            Membership::Draining => StoredMembership::Draining,
+            Membership::Forgotten if retired => StoredMembership::Retired,
+            Membership::Forgotten => StoredMembership::Forgotten,
+        };
+        Self { info, disks, membership }
+    }
+}
+
+impl From<StoredMember> for Member {
+    fn from(StoredMember { info, disks, membership }: StoredMember) -> Self {
+        let (membership, retired) = match membership {
+            StoredMembership::Active => (Membership::Active, false),
+            StoredMembership::Draining => (Membership::Draining, false),
+            StoredMembership::Forgotten => (Membership::Forgotten, false),
+            StoredMembership::Retired => (Membership::Forgotten, true),
+        };
+        Self { info, disks, membership, retired }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Membership {
     Active,
     Draining,

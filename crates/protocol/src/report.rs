@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     QUORUM, SLOTS,
     health::{Unnoted, Unswept},
-    lineage::Acceptor,
+    lineage::{Acceptor, MapId},
     manifest::ContainerId,
     map::{DiskId, GridId, Holder, Map, Membership, Mount, NodeId, NodeInfo, Position, Term},
     prefix::Prefix,
@@ -48,8 +48,8 @@ pub struct NodeReport {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Governance {
     pub acceptor: Acceptor,
-    /// One of the node's disks has saved a map of this generation, so even after a restart the node follows no rival.
-    pub is_bound: bool,
+    /// The newest map that one of its disks has saved. Even after a restart, the node follows no rival of its author.
+    pub saved: MapId,
     /// Set if a coordinator has just answered the node's registration by saying that it cannot govern the node.
     pub ungoverned: Option<Ungoverned>,
 }

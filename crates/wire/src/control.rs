@@ -31,7 +31,7 @@ requests! {
     9: Prepare => Acceptor, on Control;
     13: ProbeNodes => BTreeMap<NodeId, NodeReport>, on Background;
     14: Echo => Bytes, on Copy;
-    15: LastAcknowledged => Position, on Control;
+    15: LastAcknowledged => Option<Position>, on Control;
     19: Form => Formed, on Background;
     71: ConfirmLoss => (), on Background;
 }
@@ -90,7 +90,7 @@ pub struct ConfirmLoss {
 }
 
 /// Before a gateway believes peers that have restarted, it asks every coordinator for a batch that their supernode is
-/// known to have acknowledged (R7). Standby coordinators answer `NotNow`, and so do another grid's.
+/// known to have acknowledged (R7). `None` from one that has just started, and will soon know.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LastAcknowledged {
     pub grid: GridId,

@@ -156,6 +156,7 @@ impl Machine {
             coordinators: vec![COORDINATOR.into()],
             disk_capacity_bytes: None,
             limits: Default::default(),
+            secret: None,
         };
         disk.init_if_empty(|| host.random());
         let node = Node::recover(config, Platform { host, network }, vec![disk.drive(&process)]).await;

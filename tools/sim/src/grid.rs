@@ -398,6 +398,8 @@ impl Grid {
             coordinators: self.coordinators(),
             disk_capacity_bytes: None,
             limits: self.shape.limits,
+            // So that a scenario can sign receipts with the map's key.
+            secret: None,
         };
         disks.iter().for_each(|disk| disk.init_if_empty(|| self.world.dice.any()));
         let drives = disks.iter().map(|disk| disk.drive(&process)).collect();

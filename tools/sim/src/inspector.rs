@@ -54,7 +54,8 @@ pub fn check_margin(grid: &Grid, unsound: &[String]) -> Check<usize> {
     if nodes.clone().any(|(_, node)| node.map().is_some_and(|theirs| !map.covers(theirs.id()))) {
         return Ok(0);
     }
-    let margin = status(&map, &nodes.map(|(id, node)| (id, node.report())).collect(), None).margin.nodes as usize;
+    let margin =
+        status(&map, &nodes.map(|(id, node)| (id, node.report())).collect(), Default::default()).margin.nodes as usize;
     if margin > 0 {
         let blocks = grid.transcript.reachable_from(&grid.transcript.certainly_live());
         let (durable, least) = (DurableDisks::of(grid, &map), QUORUM + margin - unsound.len());

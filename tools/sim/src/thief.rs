@@ -29,7 +29,7 @@ pub async fn steal_an_administrator(owner: &User) -> Check {
     dice.several(dice.within(0..=5), grid.nodes()).iter().for_each(|node| grid.strike(node, ProcessFault::Kill));
     for number in 1..=dice.within(1..=40) {
         let link = thief.link(&dice.pick(grid.nodes()).unwrap_or_default());
-        drop(timeout(dice.millis(1..=500), link.execute(budget(number))).await);
+        drop(timeout(dice.millis(1..=500), link.execute_with_ticket(budget(number))).await);
         sleep(dice.millis(1..=300)).await;
         obeyed.extend(grid.map().map(|map| map.settings.budget_bytes_per_second).filter(|now| *now != usual));
     }

@@ -189,7 +189,8 @@ fn r8_drives_that_die_while_idle_do_not_let_a_node_be_forgotten() {
     grid.strike(&peers[4..5], ProcessFault::Kill);
     grid.wait(A_WHILE / 6);
     let forget = AdminCommand::Forget { node: peers[4].clone(), accept_data_loss: false };
-    let refusal = grid.call(&peers[0], async |gateway| gateway.execute(forget).await).err().map(|it| it.to_string());
+    let refusal =
+        grid.call(&peers[0], async |gateway| gateway.execute_with_ticket(forget).await).err().map(|it| it.to_string());
     assert!(margin == 0 && refusal.as_ref().is_some_and(|it| it.contains("could lose data")), "{margin}, {refusal:?}");
 }
 
@@ -208,7 +209,7 @@ fn r20_a_node_is_forgotten_only_on_the_word_of_drives_that_answer_now() {
         let grid = idle_grid_of_twelve();
         let peers = grid.peers();
         let forget = AdminCommand::Forget { node: peers[4].clone(), accept_data_loss: false };
-        let forget = || grid.call(&peers[0], async |gateway| gateway.execute(forget.clone()).await);
+        let forget = || grid.call(&peers[0], async |gateway| gateway.execute_with_ticket(forget.clone()).await);
         grid.strike(&peers[4..5], ProcessFault::Kill);
         grid.wait(A_WHILE / 6);
         match fault {

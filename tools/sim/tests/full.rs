@@ -370,7 +370,7 @@ fn a_drain_that_the_other_nodes_have_no_room_for_is_refused() {
     fill(&grid, |_| false);
     let (node, nodes) = (grid.nodes().remove(0), grid.nodes());
     let drain = AdminCommand::Drain { node };
-    let refusal = grid.call(&nodes[0], async |gateway| gateway.execute(drain.clone()).await).unwrap_err();
+    let refusal = grid.call(&nodes[0], async |gateway| gateway.execute_with_ticket(drain.clone()).await).unwrap_err();
     assert!(refusal.to_string().contains("no room"), "{refusal}");
     assert!(grid.status().nodes.iter().all(|node| !node.draining));
 

@@ -85,7 +85,13 @@ async fn lone_node(prepare: impl FnOnce(&dyn Files)) -> (Arc<dyn Network>, Arc<d
     prepare(&*files);
     let [name, peer_endpoint, gateway_endpoint, host, rack] = ["node"; 5].map(String::from);
     let info = NodeInfo { name, peer_endpoint, gateway_endpoint, host, rack };
-    let config = NodeConfig { info, coordinators: Vec::new(), disk_capacity_bytes: None, limits: Default::default() };
+    let config = NodeConfig {
+        info,
+        coordinators: Vec::new(),
+        disk_capacity_bytes: None,
+        limits: Default::default(),
+        secret: None,
+    };
     let node = Node::recover(config, process.platform(), vec![disk.drive(&process)]).await.unwrap();
     node.join().await;
     world.wires.listen(&process, node);

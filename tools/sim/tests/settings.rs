@@ -1,9 +1,9 @@
-//! A setting that a stalled link delivers late undoes no later one.
+//! A setting that a stalled link delivers late undoes no later one, and one that is acknowledged is not lost.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use gridvault_api::{AdminCommand, DEFAULT_DOMAIN, Placement};
-use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
+use gridvault_api::{AdminCommand, AdminReply, DEFAULT_DOMAIN, Error, Placement};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::control::Submit;
 use parking_lot::Mutex;
 
@@ -50,4 +50,72 @@ fn a_late_copy_of_a_setting_undoes_no_later_one() {
         assert_eq!(map.settings.budget_bytes_per_second, 2 << 20);
         assert_eq!(Vec::from_iter(map.access.placements.values()), [&Placement::Grouped]);
     }
+}
+
+#[test]
+fn a_command_without_a_ticket_is_refused_and_changes_nothing() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (nodes, dead) = (grid.nodes(), grid.nodes().split_off(15));
+    grid.strike(&dead, ProcessFault::Kill);
+    grid.wait(Duration::from_secs(5));
+    let drain = AdminCommand::Drain { node: nodes[1].clone() };
+    let forget = AdminCommand::Forget { node: dead[0].clone(), accept_data_loss: true };
+    for command in [budget(1), placement(Placement::Exact), forget, drain] {
+        let outcome = || (grid.map().settings.clone(), grid.map().access.placements.clone(), grid.map().nodes.clone());
+        let before = outcome();
+        let answer = grid.call(&nodes[0], async |gateway| gateway.execute(command.clone()).await);
+        assert!(matches!(&answer, Err(Error::Invalid(why)) if why.contains("needs a ticket")), "{answer:?}");
+        assert_eq!(outcome(), before);
+        grid.execute(command);
+        assert_ne!(outcome(), before);
+    }
+}
+
+#[test]
+fn a_late_copy_of_a_forget_does_not_give_up_a_node_that_has_come_back_and_is_restarting() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (gateway, node) = (&grid.nodes()[0], grid.nodes().split_off(15));
+    let forget = AdminCommand::Forget { node: node[0].clone(), accept_data_loss: true };
+    let send = |command: &AdminCommand| grid.call(gateway, async |gateway| gateway.execute(command.clone()).await);
+    let with_ticket = || {
+        let set = |ticket| AdminCommand::Set { setting: forget.setting().unwrap(), ticket };
+        let Ok(AdminReply::Ticket(ticket)) = send(&set(None)) else { panic!("no ticket") };
+        set(Some(ticket))
+    };
+    // Its first copy is carried out, or is refused, or never arrives.
+    for (is_down, arrives) in [(true, true), (false, true), (true, false)] {
+        grid.strike(if is_down { &node } else { &[] }, ProcessFault::Kill);
+        grid.wait(Duration::from_secs(5));
+        let request = with_ticket();
+        if arrives {
+            assert_eq!(send(&request).is_ok(), is_down);
+        }
+        grid.revive(&node);
+        grid.wait(Duration::from_secs(if arrives { 5 } else { 61 }));
+
+        grid.strike(&node, ProcessFault::Kill);
+        grid.wait(Duration::from_secs(5));
+        assert!(matches!(send(&request), Ok(AdminReply::Ticket(_))));
+        assert!(grid.status().nodes.iter().any(|it| it.name == node[0]));
+        grid.revive(&node);
+    }
+}
+
+#[test]
+fn a_budget_that_is_acknowledged_outlasts_a_power_cut_and_the_loss_of_the_registry() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (ledger, command) = (grid.data(100), AdminCommand::SetBudget { bytes_per_second: 123 << 20 });
+    grid.back_up("ledger", &ledger);
+    grid.inject_disk_fault(&grid.nodes(), DiskFault::Stalled);
+    let answer = grid.call(&grid.nodes()[0], async |gateway| gateway.execute_with_ticket(command).await);
+    grid.strike(&grid.coordinators(), ProcessFault::PowerOff);
+    grid.lose_all_unsynced(&grid.nodes());
+    grid.lose_registry();
+    grid.calm();
+    grid.lose_and_rebuild_registry();
+    grid.settle();
+    assert_eq!(grid.restore("ledger"), Ok(ledger));
+
+    let budget = grid.map().settings.budget_bytes_per_second;
+    assert!(answer.is_err() || budget == 123 << 20, "the command succeeded, but the budget is {budget}");
 }

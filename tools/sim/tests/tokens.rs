@@ -18,7 +18,7 @@ const MINUTE_MS: i64 = 60_000;
 const READ_LOG: AdminCommand = AdminCommand::ReadLog { after: AuditEventId { time_ms: 0, nonce: 0 } };
 
 fn order_at(grid: &SimGrid, node: &str, by: &Grant, command: AdminCommand) -> Result<AdminReply, Error> {
-    grid.call_as(node, by.clone(), async |gateway| gateway.execute(command).await)
+    grid.call_as(node, by.clone(), async |gateway| gateway.execute_with_ticket(command).await)
 }
 
 fn order(grid: &SimGrid, by: &Grant, command: AdminCommand) -> Result<AdminReply, Error> {

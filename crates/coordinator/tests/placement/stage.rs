@@ -194,7 +194,7 @@ impl Script {
                 rack: text(""),
             },
             map: node.map.as_ref().map(|map| (map.grid, map.version)),
-            governance: Governance { acceptor: node.acceptor(), is_bound: true, ungoverned: None },
+            governance: Governance { acceptor: node.acceptor(), saved: node.acceptor().map, ungoverned: None },
             disks: vec![DiskReport {
                 id,
                 mount,

@@ -8,6 +8,7 @@ use gridvault_protocol::SLOTS;
 use tokio::time::{Instant, sleep};
 
 use super::console::{self, count, print, size, table};
+use crate::daemon::node::DEFAULT_RACK;
 use crate::{
     connect::{self, GridArgs},
     units::parse_duration,
@@ -137,7 +138,9 @@ fn render(status: &Status, all: bool) -> String {
 
     parts.extend(status.ungoverned.as_ref().map(|ungoverned| ungoverned.advice.clone()));
     parts.extend(status.nodes.iter().any(|node| node.full_disks > 0).then(|| FULL_DISKS_ADVICE.to_owned()));
-    parts.extend(advice(status).map(str::to_owned));
+    let standstill = status.standstill.as_ref().map(|why| format!("Some data cannot be read: {why}."));
+    parts.extend(standstill.or_else(|| advice(status).map(str::to_owned)));
+    parts.extend(rack_warning(status));
     parts.join("\n\n")
 }
 
@@ -280,6 +283,19 @@ fn supernode_row(supernode: &SupernodeStatus) -> Vec<String> {
 }
 
 /// The most urgent thing for the operator to do, if there is any.
+/// A small grid may well stand in one rack, and could then do nothing about it.
+fn rack_warning(status: &Status) -> Option<String> {
+    const LARGE: usize = 2 * SLOTS;
+    let without = status.nodes.iter().filter(|node| node.rack == DEFAULT_RACK).count();
+    (status.nodes.len() >= LARGE && without > 0).then(|| {
+        format!(
+            "Warning: no rack is set for {}. One rack may so have four fragments of a block, and its failure would then \
+             put data out of reach. Set `rack` for each node, and restart it.",
+            count(without, "node")
+        )
+    })
+}
+
 fn advice(status: &Status) -> Option<&'static str> {
     let is_missed = |node: &NodeStatus| !node.up && !node.drained;
     let has_failed_disks = status.nodes.iter().any(|node| node.failed_disks > 0);
@@ -332,6 +348,17 @@ mod tests {
         assert!(says(&status, 7_200).is_some_and(|why| why.ends_with("its round on 1 supernode")));
         status.collection.round_results = 1;
         assert!(says(&status, 7_200).is_some_and(|why| why.contains("the audit")));
+    }
+
+    #[test]
+    fn a_large_grid_without_racks_is_warned_of_and_stays_healthy() {
+        for (nodes, rack, is_warned) in [(24, DEFAULT_RACK, true), (24, "east", false), (16, DEFAULT_RACK, false)] {
+            let mut status = grid(nodes);
+            status.nodes.iter_mut().for_each(|node| node.rack = rack.into());
+            let shown = render(&status, false);
+            assert_eq!(shown.contains("no rack is set for 24 nodes"), is_warned, "{shown}");
+            assert!(shown.contains("healthy"));
+        }
     }
 
     #[test]

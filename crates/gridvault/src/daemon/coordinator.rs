@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
 use gridvault_block::Salt;
 use gridvault_coordinator::{Coordinator, CoordinatorConfig};
@@ -189,9 +189,8 @@ pub async fn rebuild(options: &Options, nodes: Vec<Endpoint>, force: bool) -> an
 /// Any member of a group that may write the folder may be the coordinator. So that group may read what is rebuilt there,
 /// until the coordinator replaces it with a private file. It could have replaced the registry in any case.
 fn share_new_files_with_the_group_of(folder: &Path) {
-    // With an ACL, the mode does not tell what the group may do. With the sticky bit, it could not replace the file.
-    let has_acl = rustix::fs::getxattr(folder, "system.posix_acl_access", &mut [0u8; 0]).is_ok();
-    let Some(folder) = folder.metadata().ok().filter(|it| it.mode() & 0o1022 == 0o020 && !has_acl) else { return };
+    let is_a_groups = |about: &Metadata| about.mode() & 0o020 != 0 && !may_be_anybodys(folder);
+    let Some(folder) = folder.metadata().ok().filter(is_a_groups) else { return };
     let is_inherited = folder.mode() & 0o2000 != 0;
     // Only root can take on a group that is not its first.
     if is_inherited || setegid(Gid::from_raw(folder.gid())).is_ok() {
@@ -199,13 +198,27 @@ fn share_new_files_with_the_group_of(folder: &Path) {
     }
 }
 
+/// Whether users may write the folder for whom no mode of a file in it would do. With an ACL, its own mode does not tell
+/// who they are. With the sticky bit, they could not replace the file.
+fn may_be_anybodys(folder: &Path) -> bool {
+    let has_acl = rustix::fs::getxattr(folder, "system.posix_acl_access", &mut [0u8; 0]).is_ok();
+    has_acl || folder.metadata().is_ok_and(|it| it.mode() & 0o002 != 0 || it.mode() & 0o1020 == 0o1020)
+}
+
 /// New files are private, so the coordinator could not read a registry that another user has rebuilt in its folder. Its
 /// old files tell who it is, or else the folder or the nearest one above it. Root's folders tell nothing, nor do a group's.
 fn check_is_not_anothers(folder: &Path) -> anyhow::Result<()> {
     let folder = std::path::absolute(folder)?;
     let files = folder.read_dir().into_iter().flatten().flatten().filter_map(|entry| entry.metadata().ok());
+    let mut files = files.filter(Metadata::is_file).peekable();
+    ensure!(
+        files.peek().is_some() || !may_be_anybodys(&folder),
+        "several users may write {}, and nothing says which of them is the coordinator, who must read what you write \
+         there; start and stop the coordinator once, and run this as its user",
+        folder.display()
+    );
     let nearest = folder.ancestors().find_map(|it| it.metadata().ok()).filter(|it| it.mode() & 0o020 == 0);
-    let owner = files.filter(Metadata::is_file).chain(nearest).map(|it| it.uid()).find(|owner| *owner != 0);
+    let owner = files.chain(nearest).map(|it| it.uid()).find(|owner| *owner != 0);
     match owner.filter(|owner| *owner != rustix::process::geteuid().as_raw()) {
         None => Ok(()),
         Some(owner) => bail!(

@@ -24,6 +24,7 @@ use super::{
 use crate::units::Size;
 
 const PEER_LISTEN: &str = "127.0.0.1:7411";
+pub const DEFAULT_RACK: &str = "default";
 pub const GATEWAY_LISTEN: &str = "127.0.0.1:7412";
 /// The async tasks only pass messages around. Hashing, erasure coding and disk I/O have their own threads.
 const MAX_THREADS: usize = 8;
@@ -105,7 +106,7 @@ async fn serve(options: Options, security: Security) -> anyhow::Result<()> {
         peer_endpoint: advertised(&peers, options.peer_advertise)?,
         gateway_endpoint: advertised(&clients, options.gateway_advertise)?,
         host: options.host.map_or_else(host_name, Ok)?,
-        rack: options.rack.unwrap_or_else(|| "default".into()),
+        rack: options.rack.unwrap_or_else(|| DEFAULT_RACK.into()),
     };
     let config = NodeConfig {
         info: info.clone(),
@@ -116,6 +117,7 @@ async fn serve(options: Options, security: Security) -> anyhow::Result<()> {
         },
         disk_capacity_bytes: options.capacity.map(|capacity| capacity.bytes() / options.disks.len() as u64),
         limits: Default::default(),
+        secret: security.token_key(),
     };
     let (platform, network) = super::platform(&security)?;
     let watched =

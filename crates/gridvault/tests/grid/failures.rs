@@ -176,14 +176,21 @@ fn what_root_rebuilds_in_a_folder_that_a_group_may_write_is_open_to_that_group_a
         for mode in 2775 775 755 777 1775 750; do
             install -d -g 600 -m $mode $mode
             if [ $mode = 750 ]; then setfacl -m u:501:rwx $mode; fi
-            gridvault coordinator rebuild grid/config/{}.toml --folder $mode --node $node >&2
+            gridvault coordinator rebuild grid/config/{}.toml --folder $mode --node $node >&2 ||
+                echo $mode refused $(ls -A $mode)
             for group in 600 601; do
-                setpriv --reuid 500 --regid $group --clear-groups sh -c ": <>$mode/map.register" && echo $mode $group
+                setpriv --reuid 500 --regid $group --clear-groups sh -c "test -e $mode/map.register && : <>$mode/map.register" && echo $mode $group
             done
         done; true"#,
         coordinator[0]
     );
-    assert_eq!(String::from_utf8(grid.shell(&script).succeeds().stdout).unwrap(), "2775 600\n775 600\n");
+    let said = String::from_utf8(grid.shell(&script).succeeds().stdout).unwrap();
+    assert_eq!(said, "2775 600\n775 600\n777 refused\n1775 refused\n750 refused\n");
+
+    // A file that the coordinator has left says who it is.
+    let node = &grid.processes().into_iter().find(|it| it.name == "node-01").unwrap().endpoints[0];
+    grid.shell("touch 777/lease.register").succeeds();
+    grid.run(&format!("coordinator rebuild grid/config/coordinator-1.toml --folder 777 --node {node}")).succeeds();
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod expiring;
 mod failed_backups;
 mod failures;
 mod gateways;
+mod going_back;
 mod growth;
 mod harness;
 mod inspecting;

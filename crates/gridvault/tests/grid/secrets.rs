@@ -5,7 +5,12 @@ use std::{
     os::unix::fs::PermissionsExt,
 };
 
+use gridvault_api::BlockApi;
+use gridvault_coordinator::{MAP_KEY, decode_map};
 use gridvault_grpc::ClientConfig;
+use gridvault_os::FileRegistry;
+use gridvault_platform::Registry;
+use gridvault_tls::Authority;
 
 use crate::harness::Grid;
 
@@ -40,4 +45,21 @@ fn a_gateway_serves_no_token_in_the_clear_and_a_client_trusts_no_other_authority
         assert_ne!(grid.run("--config wrong.toml --timeout 3s put leaked -- echo secret").code, Some(0));
     }
     grid.run("get leaked").exits(3);
+}
+
+#[tokio::test]
+async fn the_map_which_every_drive_has_is_not_enough_to_sign_a_receipt() {
+    let grid = Grid::up("--nodes 12");
+    grid.run("put monday -- echo monday").succeeds();
+    let gateway = grid.gateway();
+    let root = gateway.look_up("monday".parse().unwrap(), None).await.unwrap();
+    let receipt = gateway.query(vec![root.address]).await.unwrap()[0].unwrap();
+    grid.kill(&grid.names("coordinator"));
+    let (_, stored) =
+        FileRegistry::open(&grid.folder_of("coordinator-1")).unwrap().get(MAP_KEY).await.unwrap().unwrap();
+    let of_map = decode_map(&stored).unwrap().receipt_key.clone();
+
+    assert!(!of_map.issued(&receipt, receipt.domain));
+    let authority = Authority::open(&grid.path("grid/authority")).unwrap();
+    assert!(authority.token_key().receipt_key(&of_map).issued(&receipt, receipt.domain));
 }

@@ -70,10 +70,6 @@ impl AdminCommands<'_> {
                 self.router.retries().run(|| self.audit_events(after)).await.map(AdminReply::AuditEvents)
             }
             AdminCommand::RevokeToken { name, serial } => return self.revoke_token(name, serial).await,
-            AdminCommand::SetPlacement { domain, placement, .. } => {
-                let number = Some(self.number_of(&domain).await?);
-                return self.submit_audited(AdminCommand::SetPlacement { domain, number, placement }).await;
-            }
             AdminCommand::Set { mut setting, ticket } => {
                 if let Setting::Placement { domain, number, .. } = &mut setting {
                     *number = Some(self.number_of(domain).await?);
@@ -83,6 +79,11 @@ impl AdminCommands<'_> {
             command @ AdminCommand::Preview { .. } => {
                 // A preview is not logged. Its event only names the caller, and needs no date.
                 return self.submit(self.audit_event_at(0, command.clone()), command).await;
+            }
+            command if command.setting().is_some() => {
+                let why =
+                    "this command needs a ticket, since a late copy of it could undo a later one; send it in a `set`";
+                return Err(Error::Invalid(why.into()));
             }
             command => return self.submit_audited(command).await,
         }?;

@@ -20,7 +20,7 @@ impl Gateway {
         let map = self.router.map.current()?;
         check_root_request(&request)?;
         if let Some(began) = request.retain.as_ref().and_then(|retention| retention.began) {
-            began.check(&map.receipt_key, self.grant.serial, &request.key)?;
+            began.check(&self.router.map.receipt_key(&map), self.grant.serial, &request.key)?;
         }
         let carried = BTreeSet::from_iter(blocks.iter().map(|block| block.address));
         let named = blocks.iter().flat_map(|block| &block.children).chain(request.retain.iter().map(|it| &it.receipt));

@@ -195,7 +195,7 @@ impl<'a> Asker<'a> {
             testimonies.push(Testimony { last, standing, same_mount });
             witnesses.push((shard.holder.node, testified));
             if let Some(newest) = Poll::of(supernode).newest(&testimonies) {
-                let is_stale = self.are_old_copies(map, supernode, &testimonies, newest).await;
+                let is_stale = self.may_be_old_copies(map, supernode, &testimonies, newest).await;
                 return Ok((!is_stale).then_some((newest, witnesses)));
             }
         }
@@ -204,12 +204,13 @@ impl<'a> Asker<'a> {
     }
 
     /// A poll outnumbers three old copies of disks. If more peers than that have restarted, only a coordinator can know.
-    async fn are_old_copies(&self, map: &Map, supernode: &Supernode, polled: &[Testimony], newest: Newest) -> bool {
+    async fn may_be_old_copies(&self, map: &Map, supernode: &Supernode, polled: &[Testimony], newest: Newest) -> bool {
         if polled.iter().filter(|it| !it.same_mount).count() <= Poll::of(supernode).rolled_back {
             return false;
         }
         let (coordinators, request) =
             (&self.router.coordinators, LastAcknowledged { grid: map.grid, prefix: supernode.prefix });
-        coordinators.ask_active(&request, coordinators.stretched(SILENT)).await.is_ok_and(|last| last > newest.position)
+        let answer = coordinators.ask_active(&request, coordinators.stretched(SILENT)).await;
+        answer.is_ok_and(|last| last.is_none_or(|last| last > newest.position))
     }
 }

@@ -124,7 +124,7 @@ impl Gateway {
 
     /// R1: a receipt is the only proof that a block's whole subtree is stored.
     fn check_receipt(&self, map: &Map, receipt: &Receipt) -> Result<()> {
-        match map.receipt_key.issued(receipt, self.grant.domain) {
+        match self.router.map.receipt_key(map).issued(receipt, self.grant.domain) {
             true => Ok(()),
             false => Err(Error::Invalid(format!("the receipt for {} was not issued by this grid", receipt.address))),
         }
@@ -347,7 +347,7 @@ impl BlockApi for Gateway {
             gridvault_protocol::mark("receipts not derived, for fear of a loss");
             return Ok(None);
         }
-        let key = map.receipt_key.clone();
+        let key = self.router.map.receipt_key(&map);
         let salt = map.salt_of(receipt.domain);
         Ok(Some(self.host.compute(move || key.derive(salt, &receipt, &blocks)).await?))
     }
@@ -442,7 +442,7 @@ impl BlockApi for Gateway {
             Ok(median_time_ms(rpc, coordinators, &peers).await?)
         };
         let time_ms = self.router.retries().run(read).await?;
-        Ok(SignedTime::new(&map.current()?.receipt_key, self.grant.serial, &key, time_ms))
+        Ok(SignedTime::new(&map.receipt_key(&*map.current()?), self.grant.serial, &key, time_ms))
     }
 
     async fn list(&self, request: ListRequest) -> Result<Listing> {

@@ -136,8 +136,8 @@ impl StatusPoll<'_> {
         let map = if is_asked_current { Some(asked.clone()) } else { newer.await.ok() };
         let map = map.filter(|map| map.nodes.keys().eq(asked.nodes.keys()));
         let map = map.ok_or_else(|| Error::Unavailable("this node's map is out of date".into()))?;
-        let rebuild_in = self.router.coordinators.bulletin().rebuild_in;
-        Ok(self.host.compute(move || gridvault_protocol::status::status(&map, &reports, rebuild_in)).await)
+        let bulletin = self.router.coordinators.bulletin();
+        Ok(self.host.compute(move || gridvault_protocol::status::status(&map, &reports, bulletin)).await)
     }
 }
 

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use gridvault_api::{
     Act, AdminCommand, Answer, AuditEvent, Error, Grant, Issued, Key, ListRequest, Listing, Pace, Role, Root, Serial,
 };
-use gridvault_block::{Address, BadBlock, Domain, Epoch, Receipt};
+use gridvault_block::{Address, BadBlock, Domain, Epoch, Receipt, ReceiptKey};
 use gridvault_protocol::{
     locate::{BlockLocation, how_many_fit, pointers_among},
     manifest::{Record, Stamp},
@@ -60,11 +60,11 @@ impl Leader {
     /// No disk is asked, so the gateway may yet withhold a hit, and checks the tree at its commit (R10).
     pub async fn query(&self, Query { token, domain, addresses, .. }: Query) -> Result<Vec<Option<Receipt>>, Fault> {
         let (map, state) = self.ready_for_writers().await?;
-        let mut receipts = vec![None; addresses.len()];
+        let (key, mut receipts) = (self.map.receipt_key(&map), vec![None; addresses.len()]);
         let mut condemned = Vec::new();
         for (index, address) in addresses.iter().enumerate() {
             match self.reach.offer(&state, domain, address) {
-                Offer::Hit(entry) => receipts[index] = Some(sign(&map, *address, entry.shape, state.epoch())),
+                Offer::Hit(entry) => receipts[index] = Some(sign(&key, *address, entry.shape, state.epoch())),
                 Offer::AfterTouch(_) if self.chain.peers.any_full() => {}
                 Offer::AfterTouch(entry) => condemned.push((index, *address, entry.shape)),
                 Offer::Missing => {}
@@ -75,7 +75,7 @@ impl Leader {
             condemned.iter().zip(self.sequencer.propose(touches, Some(token), Pace::Prompt).await?)
         {
             if let Outcome::Touched(epoch) = outcome {
-                receipts[*index] = Some(sign(&map, *address, *shape, epoch));
+                receipts[*index] = Some(sign(&key, *address, *shape, epoch));
             }
         }
         Ok(receipts)
@@ -191,9 +191,10 @@ impl Leader {
         }
 
         let mut outcomes = self.sequencer.propose(items, Some(token), pace).await?.into_iter();
+        let key = self.map.receipt_key(&map);
         let receipt = |Verified { address, shape, is_hit }| {
             let epoch = if is_hit { state.epoch() } else { touched_in(outcomes.next().ok_or(Fault::Fenced)?)? };
-            Ok(sign(&map, address, shape, epoch))
+            Ok(sign(&key, address, shape, epoch))
         };
         blocks.into_iter().map(receipt).collect()
     }
@@ -226,7 +227,8 @@ impl Leader {
     pub async fn renew(&self, Renew { token, mut receipts, .. }: Renew) -> Result<Vec<Receipt>, Fault> {
         // Epochs pass as soon as the term is open, so a renewal must wait for no more than that (R14).
         let (map, state) = self.open_after(async {}).await?;
-        let renewed = |old: Receipt, epoch| map.receipt_key.sign(old.address, old.domain, old.subtree, epoch);
+        let key = self.map.receipt_key(&map);
+        let renewed = |old: Receipt, epoch| key.sign(old.address, old.domain, old.subtree, epoch);
         let (mut touched, mut touches) = (Vec::new(), Vec::new());
         for receipt in &mut receipts {
             if !state.epoch().honours(receipt.epoch) {
@@ -470,8 +472,8 @@ fn verify_and_encode(
     Ok((blocks, items))
 }
 
-fn sign(map: &Map, address: Address, shape: ShapeSummary, epoch: Epoch) -> Receipt {
-    map.receipt_key.sign(address, shape.domain, shape.subtree, epoch)
+fn sign(key: &ReceiptKey, address: Address, shape: ShapeSummary, epoch: Epoch) -> Receipt {
+    key.sign(address, shape.domain, shape.subtree, epoch)
 }
 
 fn touch(address: Address, oldest_receipt: Option<Epoch>) -> Item {

@@ -5,7 +5,7 @@
 use std::{io, sync::Arc};
 
 use gridvault_api::Serial;
-use gridvault_protocol::{delta::MapDelta, frame, limits::MAX_MAP_BYTES, map::Map};
+use gridvault_protocol::{delta::MapDelta, frame, limits::MAX_MAP_BYTES, lineage::MapId, map::Map};
 use gridvault_wire::peer::Shard;
 use tokio::sync::watch;
 
@@ -59,8 +59,8 @@ impl SavedMap {
         first_where(&self.0, |map| map.access.revoked.contains(&serial)).await;
     }
 
-    pub fn is_by(&self, author: u64) -> bool {
-        self.0.borrow().as_ref().is_some_and(|map| map.lineage.author == author)
+    pub fn id(&self) -> Option<MapId> {
+        self.0.borrow().as_ref().map(|map| map.id())
     }
 
     /// Saves the node's map whenever it changes, until the disk fails.

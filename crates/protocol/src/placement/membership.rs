@@ -24,6 +24,11 @@ const IF_BLOCKS_ARE_UNCONFIRMED: &str = "Some are of an interrupted write: `grid
 pub enum Refusal {
     #[error("{0} has the disks of another grid; check which coordinators it is given, and which registry they use")]
     OtherGrid(String),
+    #[error(
+        "{0} was drained and forgotten, and is not let in again. Stop it; or to use the machine anew, empty its disks \
+         and run `gridvault disk init` on them"
+    )]
+    Retired(String),
     #[error("a node named {0} is already running; give the second one another name")]
     NameInUse(String),
     #[error("{name} has a copy of a disk that {owner} is using, so the copy is not used")]
@@ -71,7 +76,7 @@ pub enum Refusal {
     SizeUnknown,
 }
 
-/// Admits a node that has registered: a new node, a known node at a new address, or one that had been given up.
+/// Admits a node that has registered: a new node, a known node at a new address, or one that was given up for dead.
 ///
 /// A disk that another member has is left to [`refresh`], which knows whether that member still uses it.
 pub fn admit(map: &mut Map, report: &NodeReport, is_up: impl Fn(NodeId) -> bool) -> Result<NodeId, Refusal> {
@@ -81,10 +86,18 @@ pub fn admit(map: &mut Map, report: &NodeReport, is_up: impl Fn(NodeId) -> bool)
     }
     let node = named(map, name).unwrap_or(NodeId(map.nodes.get_max().map_or(0, |(last, _)| last.0.saturating_add(1))));
     let info = report.info.clone();
-    let member =
-        map.nodes.entry(node).or_insert(Member { info, disks: BTreeMap::new(), membership: Membership::Active });
+    let member = map.nodes.entry(node).or_insert(Member {
+        info,
+        disks: BTreeMap::new(),
+        membership: Membership::Active,
+        retired: false,
+    });
     if member.membership == Membership::Forgotten {
-        member.membership = Membership::Active;
+        // Disks that have never had a map were made by an operator since, for a new node of that name.
+        if member.retired && (report.map.is_some() || report.disks.is_empty()) {
+            return Err(Refusal::Retired(name.clone()));
+        }
+        (member.membership, member.retired) = (Membership::Active, false);
     } else if member.info.peer_endpoint != report.info.peer_endpoint && is_up(node) {
         return Err(Refusal::NameInUse(name.clone()));
     }
@@ -243,7 +256,12 @@ pub fn forget(
     }
     disks.into_iter().for_each(|holder| remove_disk(map, holder));
     if !health_view.is_up(node) {
-        _ = map.nodes.entry(node).and_modify(|member| member.membership = Membership::Forgotten);
+        // R20: a node that died before its drain was over, or while blocks are lost, may have what the grid needs.
+        let is_needless = cost.supernodes == 0;
+        _ = map.nodes.entry(node).and_modify(|member| {
+            member.retired |= member.membership == Membership::Draining && is_needless;
+            member.membership = Membership::Forgotten;
+        });
     }
     Ok(cost)
 }

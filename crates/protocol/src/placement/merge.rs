@@ -71,7 +71,7 @@ fn import_holder(map: &mut Map, source: &Map, holder: Holder) -> Option<NodeId> 
     if let Some(capacity) = theirs.disks.get(&holder.disk) {
         ours.disks.insert(holder.disk, *capacity);
         if ours.membership == Membership::Forgotten {
-            ours.membership = theirs.membership;
+            (ours.membership, ours.retired) = (theirs.membership, theirs.retired);
         }
     }
     Some(node)

@@ -8,7 +8,9 @@ use super::{
     layout::{Disk, Vacancy, sort_key, tiebreak},
 };
 use crate::{
-    MAJORITY, QUORUM, SLOTS, invariant,
+    MAJORITY, QUORUM, SLOTS,
+    detector::timeouts::SILENT,
+    invariant,
     map::{GENERATION, Holder, Map, Position, Slot, Supernode, Term},
     prefix::Prefix,
     report::{ChainReport, Condition, DiskReport, Spread, Survey},
@@ -253,6 +255,14 @@ impl Draft<'_> {
         self.usable(holder).is_some_and(|disk| !disk.full) && !self.health_view.on_probation.contains(&holder)
     }
 
+    /// Whether a disk that is on probation would take writes just now. It is then better than an owner that takes none.
+    /// One that this very term is replacing would not.
+    fn works_again(&self, holder: Holder) -> bool {
+        self.usable(holder).is_some_and(|disk| !disk.full && disk.timing.stalled_for < SILENT)
+            && !self.health_view.cut_off.contains(&holder.node)
+            && self.ended.slots.iter().all(|slot| slot.owner != holder)
+    }
+
     /// The disk's report, if it may be given a slot. A drained node may not: its operator may be about to remove it.
     fn usable(&self, holder: Holder) -> Option<&DiskReport> {
         self.health_view.disk(holder).filter(|_| !self.layout.is_drained(holder.node))
@@ -478,7 +488,9 @@ impl Draft<'_> {
             let is_roomy = disk.fullness_with(bytes) < NEARLY_FULL && disk.has_room_for(footprint);
             // What makes a disk slow may be its node's network.
             let helps = if slow { holder.node != slot.owner.node } else { is_roomy };
-            (helps && self.is_sound(holder)).then_some((disk.draining, !slot.previous_owners.contains(&holder)))
+            let is_doubtful = !self.is_sound(holder);
+            let is_fit = !is_doubtful || (self.is_unreached(index) && self.works_again(holder));
+            (helps && is_fit).then_some((is_doubtful, disk.draining, !slot.previous_owners.contains(&holder)))
         };
         let (layout, prefix) = (self.layout, self.next.prefix);
         if !slow && layout.roomy.is_empty() {

@@ -81,10 +81,15 @@ impl Outage {
         })
     }
 
+    /// The cause and the cure, if some supernode waits for certain disks.
+    pub fn standstill(&self) -> Option<String> {
+        self.standstill.map(|_| self.to_string())
+    }
+
     /// What to tell a client whose read has failed. `None` if so few nodes are affected that this cannot be the cause.
     pub fn for_readers(&self) -> Option<String> {
         if self.standstill.is_some() {
-            return Some(self.to_string());
+            return self.standstill();
         }
         let (affected, nodes) = (self.down + self.short_of_disks, self.nodes);
         let or_disks = if self.short_of_disks > 0 { " or have missing or failed disks" } else { "" };

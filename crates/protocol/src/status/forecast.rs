@@ -33,7 +33,7 @@ fn obstacle(status: &Status, map: &Map, health_view: &HealthView, plan: &Plan) -
     let is_active = |node: &NodeId| map.nodes.get(node).is_some_and(|member| member.membership == Membership::Active);
     let needs_new_map =
         !plan.is_empty() || map.slots().any(|slot| !health_view.serves(slot) || slot.absent_owner.is_some());
-    if status.supernodes.iter().any(|supernode| supernode.health == Health::Unavailable) {
+    if status.health == Health::Unavailable {
         Some(Obstacle::Fragments)
     } else if health_view.working_nodes().into_iter().filter(is_active).count() < SLOTS {
         Some(Obstacle::Nodes)

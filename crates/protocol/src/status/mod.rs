@@ -29,8 +29,8 @@ use crate::{
 /// A disk that hangs stays a peer if no other can stand in for it. A shorter stall may be a busy machine's.
 const HANGS_AFTER: Duration = Duration::from_secs(30);
 
-/// `reports` holds the nodes that have just answered. `rebuild_in` is from the coordinator's [`Bulletin`].
-pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, rebuild_in: Option<Duration>) -> Status {
+/// `reports` holds the nodes that have just answered.
+pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulletin) -> Status {
     let reports: BTreeMap<_, _> = reports.iter().filter(|(node, report)| report.is_from(**node, map)).collect();
     let mut health_view = HealthView::new(map, reports.clone());
     health_view.mark_unresponsive(|_, disk| hangs(disk));
@@ -40,7 +40,10 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, rebuild_in: Opt
 
     let supernodes: Vec<_> = all().map(|supernode| supernode_status(map, &health_view, supernode)).collect();
     let nodes = node_statuses(map, &health_view, &reports);
-    let health = supernodes.iter().map(|supernode| supernode.health).min().unwrap_or_default();
+    let standstill = bulletin.outage.and_then(|outage| outage.standstill());
+    let worst = supernodes.iter().map(|supernode| supernode.health).min().unwrap_or_default();
+    // Old copies of disks look like any that have just restarted. Only the coordinator knows better.
+    let health = if standstill.is_some() && worst != Health::Healthy { Health::Unavailable } else { worst };
     let plan = plan(map, &health_view);
     let unconfirmed_blocks = total(surveys().flatten().map(|survey| survey.unconfirmed_blocks));
     let ungoverned = ungoverned(&reports);
@@ -96,10 +99,11 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, rebuild_in: Opt
         budget_bytes_per_second: map.settings.budget_bytes_per_second,
         coordinator: coordinator(&reports).filter(|_| ungoverned.is_none()),
         ungoverned,
+        standstill: standstill.filter(|_| health == Health::Unavailable),
         nodes,
         supernodes,
     };
-    forecast(&mut status, map, &health_view, &plan, rebuild_in);
+    forecast(&mut status, map, &health_view, &plan, bulletin.rebuild_in);
     status
 }
 

@@ -122,7 +122,7 @@ impl Caller {
     pub async fn execute(&mut self, command: &AdminCommand) -> Result<AdminReply> {
         let start = now();
         loop {
-            match self.any_gateway().execute(command.clone()).await {
+            match self.any_gateway().execute_with_ticket(command.clone()).await {
                 Err(error) if error.is_retryable() && self.has_time(start) => self.pause(100..500).await,
                 answer => return answer,
             }

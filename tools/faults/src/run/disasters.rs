@@ -95,7 +95,9 @@ impl Nemesis<'_> {
         let hit: BTreeSet<_> = supernodes.filter(|it| is_hit(it)).map(|it| &it.prefix).collect();
         let loss = hit.into_iter().fold(format!("forget {GIVEN_UP}"), |loss, prefix| format!("{loss} {prefix}*"));
         let careful = AdminCommand::Forget { node: lost[0].clone(), accept_data_loss: false };
-        if is_well && let Some(admin_reply) = self.ask(|gateway| async move { gateway.execute(careful).await }) {
+        if is_well
+            && let Some(admin_reply) = self.ask(|gateway| async move { gateway.execute_with_ticket(careful).await })
+        {
             self.note(start, format!("{VIOLATION} a loss that nobody had accepted was not refused: {admin_reply:?}"))?;
         }
         // Until now the nodes were only down, which makes no block lost.

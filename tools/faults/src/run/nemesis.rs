@@ -260,7 +260,9 @@ impl Nemesis<'_> {
     pub fn execute(&mut self, command: AdminCommand) -> Result<Option<AdminReply>> {
         let (start, command) = (now(), &command);
         while now() - start < self.options.settle_seconds * SECOND {
-            if let Some(admin_reply) = self.ask(|gateway| async move { gateway.execute(command.clone()).await }) {
+            if let Some(admin_reply) =
+                self.ask(|gateway| async move { gateway.execute_with_ticket(command.clone()).await })
+            {
                 return Ok(Some(admin_reply));
             }
             sleep(Duration::from_millis(300));

@@ -261,7 +261,7 @@ impl Enemy<'_> {
             Call::Collect(audit) => drop(gateway.execute(AdminCommand::Collect { audit }).await?),
             Call::Scrub => drop(gateway.execute(AdminCommand::Scrub).await?),
             Call::Budget(budget) => {
-                drop(gateway.execute(AdminCommand::SetBudget { bytes_per_second: budget.get() }).await?)
+                drop(gateway.execute_with_ticket(AdminCommand::SetBudget { bytes_per_second: budget.get() }).await?)
             }
             Call::Preview(add, drain) => {
                 let drain = drain.into_iter().map(|node| node_name(usize::from(node % 16))).collect();
@@ -270,7 +270,7 @@ impl Enemy<'_> {
             Call::Remove { node, forget } => {
                 let node = node_name(usize::from(node % 16));
                 gateway
-                    .execute(if forget {
+                    .execute_with_ticket(if forget {
                         AdminCommand::Forget { node, accept_data_loss: true }
                     } else {
                         AdminCommand::Drain { node }

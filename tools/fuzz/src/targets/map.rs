@@ -46,7 +46,7 @@ pub fn run(input: &[u8]) {
     let reports: Vec<NodeReport> = reports.iter().filter_map(|report| decode(report)).collect();
     let of = |name: &str| reports.iter().find(|report| report.info.name == name).cloned();
     let by_node = map.nodes.iter().filter_map(|(node, member)| Some((*node, of(&member.info.name)?))).collect();
-    status(&map, &by_node, None);
+    status(&map, &by_node, Default::default());
     coordinate(Some(stored), reports, settings());
 }
 

@@ -284,7 +284,9 @@ fn r20_a_copy_of_a_disk_that_is_not_in_use_keeps_what_is_released_for_the_origin
 /// Asks at a node that is up, and does not accept a loss.
 pub fn try_to_forget(grid: &SimGrid, gateway: &str, node: &str) -> Result<(), String> {
     let command = AdminCommand::Forget { node: node.into(), accept_data_loss: false };
-    grid.call(gateway, async |gateway| gateway.execute(command).await).map(drop).map_err(|error| error.to_string())
+    grid.call(gateway, async |gateway| gateway.execute_with_ticket(command).await)
+        .map(drop)
+        .map_err(|error| error.to_string())
 }
 
 #[test]

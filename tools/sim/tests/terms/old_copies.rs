@@ -1,7 +1,7 @@
 //! R5: a majority of old copies agree with each other, but the registry knows how far their supernode had got.
 
-use gridvault_api::Health;
-use gridvault_sim::{ProcessFault, SimGrid};
+use gridvault_api::{Error, Health};
+use gridvault_sim::{ProcessFault, Shape, SimGrid};
 
 use crate::majorities::{A_WHILE, assert_nothing_is_lost, back_up_more, grid_of};
 
@@ -11,7 +11,9 @@ fn assert_refuses(grid: &SimGrid) {
     assert!(grid.restore("day0").is_err_and(|why| why.contains("old copies")));
     assert!(grid.try_back_up("stale", &grid.data(100)).is_err_and(|why| why.to_string().contains("old copies")));
     grid.assert_reached("a term whose disks all lack an acknowledged batch");
-    assert_ne!(grid.status().health, Health::Healthy);
+    let status = grid.status();
+    assert_eq!(status.health, Health::Unavailable);
+    assert!(status.standstill.is_some_and(|why| why.contains("old copies")));
 }
 
 #[test]
@@ -78,4 +80,33 @@ fn r5_a_rebuild_of_the_registry_does_not_let_old_copies_go_on() {
     grid.finish(grid.begin_rebuild()).unwrap();
     grid.wait(A_WHILE);
     assert_refuses(&grid);
+}
+
+/// So it is when a whole site is started from copies of its disks, with only the registry as it was.
+#[test]
+fn r7_old_copies_answer_no_lookup_while_the_coordinators_stand_by_or_the_registry_starts() {
+    for is_registry_late in [false, true] {
+        let grid = SimGrid::new(7, Shape { nodes: 12, coordinators: 3, ..Shape::default() });
+        let (nodes, coordinators) = (grid.nodes(), grid.coordinators());
+        grid.back_up("day0", &grid.data(100));
+        let copies = grid.snapshot(&nodes);
+        back_up_more(&grid, 1);
+        grid.wait(A_WHILE / 10);
+        let standing_by =
+            Vec::from_iter(coordinators.iter().filter(|it| Some(*it) != grid.status().coordinator.as_ref()).cloned());
+        grid.strike(&coordinators, ProcessFault::PowerOff);
+        grid.roll_back(copies);
+        if is_registry_late {
+            grid.freeze_registry();
+        }
+        grid.revive(&[standing_by, nodes.clone()].concat());
+        for _ in 0..3 {
+            grid.wait(A_WHILE / 200);
+            let answer = grid.call(&nodes[0], async |gateway| gateway.look_up(crate::key("day0"), None).await);
+            assert!(matches!(answer, Err(Error::Unavailable(_))), "{answer:?}");
+        }
+        grid.resume_registry();
+        grid.wait(A_WHILE);
+        assert_refuses(&grid);
+    }
 }

@@ -237,7 +237,7 @@ fn r8_an_order_is_not_acknowledged_while_a_rebuild_would_forget_it() {
         grid.ask(&node, &Prepare { generation: 1 }).unwrap();
     }
     let command = AdminCommand::SetBudget { bytes_per_second: 12_345 };
-    assert!(grid.call(&grid.nodes()[0], async |gateway| gateway.execute(command.clone()).await).is_err());
+    assert!(grid.call(&grid.nodes()[0], async |gateway| gateway.execute_with_ticket(command.clone()).await).is_err());
     grid.finish(grid.begin_rebuild()).unwrap();
 
     grid.execute(command);

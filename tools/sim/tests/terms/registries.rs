@@ -54,7 +54,7 @@ fn r8_the_status_and_a_refused_command_advise_a_rebuild_though_too_many_nodes_ar
     grid.strike(&peers[8..], ProcessFault::PowerOff);
     assert_governs_nothing(&grid, RegistryFault::Outdated);
     let forget = AdminCommand::Forget { node: peers[11].clone(), accept_data_loss: true };
-    let refusal = grid.call(&peers[0], async |gateway| gateway.execute(forget).await).unwrap_err();
+    let refusal = grid.call(&peers[0], async |gateway| gateway.execute_with_ticket(forget).await).unwrap_err();
     assert!(refusal.to_string().contains("gridvault coordinator rebuild"), "{refusal}");
 }
 

@@ -101,7 +101,7 @@ impl Grid {
     }
 
     fn status(&self) -> Status {
-        crate::status::status(&self.map, &self.up, None)
+        crate::status::status(&self.map, &self.up, Default::default())
     }
 
     fn first(&self) -> Supernode {

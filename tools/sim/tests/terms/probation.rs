@@ -1,5 +1,4 @@
-//! A disk hangs several times, and works again. Then another one hangs. Twelve sound nodes are up, but backups wait until
-//! the probation of the first has ended. See journal 951.
+//! A disk that has hung several times, and works again, stands in for one that hangs now.
 
 use std::time::Duration;
 
@@ -28,7 +27,6 @@ fn back_up_after(earlier_hangs: usize, fault: impl Fn(&SimGrid, &[String])) -> R
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn backups_go_on_though_a_disk_hangs_while_the_only_spare_is_on_probation() {
     let hang = |grid: &SimGrid, node: &[String]| grid.inject_disk_fault(node, DiskFault::Stalled);
     assert_eq!(back_up_after(0, hang), Ok(()), "even if no disk is on probation");
