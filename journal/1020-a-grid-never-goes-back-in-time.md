@@ -36,6 +36,13 @@ power cut must not need a coordinator. At first only the active one answered. On
 started from copies then served old bytes in 3 of 4 runs, because all three stood by until the old lease had run out. So any
 coordinator answers, from the registry, and one that has just started says "not yet" for up to 30 s, until that is up.
 
+**The way out did not work at first.** On real processes with 16 supernodes, the 14 that had written nothing since the copies
+went on with them. Once the originals were back, those 14 called *them* old copies, and neither set would do. The scenarios had
+had one supernode. Now a term that follows more than three restarts is recorded only once the other such terms have been fenced,
+for which it waits 10 s at most, and not while any has old copies. Waiting without a limit would let one dead supernode stop the
+rest after every power cut. So nodes that start slowly can still slip through, and the guide has a way out for that: three nodes at
+a time.
+
 **Also refused.** `node forget` only warned of unconfirmed blocks, and exited 0, on which a script wipes the disks. They
 now count as a possible loss. `gridvault gc` frees them unless a backup needs them, and `forget` then passes.
 

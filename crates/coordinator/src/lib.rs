@@ -170,7 +170,7 @@ impl Coordinator {
         let shared = self.active.lock().upgrade().filter(|shared| shared.governs() && self.ungoverned().is_none())?;
         let map = shared.map();
         let reports = Some(shared.watch.lock()).filter(|watch| watch.knows_all(&map))?.reports.clone();
-        let bulletin = *shared.bulletin.lock();
+        let bulletin = shared.bulletin.lock().clone();
         Some(self.platform.host.compute(move || gridvault_protocol::status::status(&map, &reports, bulletin)).await)
     }
 

@@ -20,6 +20,8 @@ use crate::watch::Watch;
 
 /// After an outage, the first 9 peers to return wait this long for the others before taking stand-ins.
 const REJOIN_GRACE: Duration = Duration::from_secs(3);
+/// After many restarts, a term that has ended waits at most this long for the fencing of the others.
+const OLD_COPIES_SHOW_WITHIN: Duration = Duration::from_secs(10);
 /// After a term that ended in a complaint, complaints about the next are ignored this long. Doubles with each repeat.
 const COMPLAINT_BACKOFF: Duration = Duration::from_millis(250);
 const RETRY_BACKOFF: Duration = Duration::from_millis(25);
@@ -40,6 +42,8 @@ pub struct Failover {
     pub cut: Option<Cut>,
     /// Why the last attempt has failed.
     pub failure: Option<NotEnded>,
+    /// When the last attempt succeeded, if its end [follows restarts](End::follows_restarts).
+    ended_after_restarts: Option<Instant>,
     /// The number of consecutive earlier terms that ended in a complaint.
     streak: u32,
     failed_attempts: u32,
@@ -94,6 +98,7 @@ impl Failover {
             complaint: false,
             cut: None,
             failure: None,
+            ended_after_restarts: None,
             failed_attempts: 0,
             rejoin_deadline: None,
             troubled_since: None,
@@ -157,6 +162,7 @@ impl Failover {
 
     pub fn attempted(&mut self, supernode: &Supernode, end: Result<End, NotEnded>) {
         (self.cut, self.failure) = (end.ok().and_then(|end| end.cut), end.err());
+        self.ended_after_restarts = end.is_ok_and(|end| end.follows_restarts).then(Instant::now);
         let end = end.ok().map(|end| end.position);
         self.failed_attempts += u32::from(end.is_none());
         self.stage = match (end, &supernode.predecessor) {
@@ -164,6 +170,28 @@ impl Failover {
             (Some(end), None) => Stage::Ended(end),
             (Some(end), Some(before)) => Stage::Rescued((before.prefix, before.term), end),
         };
+    }
+
+    /// Whether so many of the term's disks have restarted that they may be old copies, and fencing is about to tell.
+    pub fn is_about_to_show_old_copies(&self, map: &Map, health_view: &HealthView, supernode: &Supernode) -> bool {
+        let up = || supernode.slots.iter().filter(|slot| health_view.disk(slot.owner).is_some());
+        matches!(self.stage, Stage::Running | Stage::Ending)
+            && self.failure.is_none()
+            && up().filter(|slot| !health_view.serves(slot)).count() > SLOTS - QUORUM
+            && Ending::of(map, supernode).is_possible_with(up().count())
+    }
+
+    /// Whether an end that has been found must not be recorded yet.
+    ///
+    /// Old copies of disks show only in the supernodes that have written since. If the others went on with the copies,
+    /// the originals would be out of date as well, and neither set would do.
+    pub fn is_held_back(&mut self, are_old_copies_known: bool, may_they_show: bool) -> bool {
+        let Some(ended) = self.ended_after_restarts else { return false };
+        if are_old_copies_known {
+            // The originals may have a longer log.
+            self.stage = Stage::RetryAt(Instant::now() + backoff(RETRY_BACKOFF, MAX_DOUBLINGS));
+        }
+        are_old_copies_known || (may_they_show && ended.elapsed() < OLD_COPIES_SHOW_WITHIN)
     }
 
     /// Catches up with the map.

@@ -5,7 +5,7 @@ use std::{ops::ControlFlow, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use gridvault_protocol::{
-    SLOTS,
+    QUORUM, SLOTS,
     map::{Cut, Holder, Map, Position, Slot, Supernode},
     placement::{Ending, Fenced, HealthView},
 };
@@ -29,6 +29,8 @@ const GRACE: Duration = Duration::from_millis(100);
 pub struct End {
     pub position: Position,
     pub cut: Option<Cut>,
+    /// More of the disks have been mounted anew than may be old copies.
+    pub follows_restarts: bool,
 }
 
 /// Why an attempt to end a term has failed.
@@ -54,14 +56,15 @@ pub async fn end(shared: &Shared, supernode: &Supernode, slow: &[u8]) -> Result<
     // If the next term has written a batch, all its peers had joined it, so they hold the closing batch.
     let has_closed = |last: Position| predecessor.is_some() && last.term > ended.term;
     if attempt.fence(slow, has_closed).await.is_break() {
-        return Ok(End { position: supernode.start, cut: None });
+        return Ok(End { position: supernode.start, cut: None, follows_restarts: false });
     }
     let answers = attempt.answers();
     let end = ending.end(&answers).ok_or(NotEnded::TooFewAnswers)?;
     // What an earlier term has acknowledged lies before the start, and `adopt` fails unless some disk has the start.
     let goes_back = acknowledged.term >= ended.term && end < acknowledged;
     if !goes_back && attempt.adopt(end).await {
-        return Ok(End { position: end, cut: ending.cut(&map, ended, &answers) });
+        let follows_restarts = answers.iter().filter(|answer| !answer.same_mount).count() > SLOTS - QUORUM;
+        return Ok(End { position: end, cut: ending.cut(&map, ended, &answers), follows_restarts });
     }
     if !goes_back && answers.iter().any(|answer| answer.last >= acknowledged) {
         return Err(NotEnded::TooFewAnswers);

@@ -53,7 +53,15 @@ impl Terms {
         if self.failovers.values().any(|failover| matches!(failover.stage, Stage::Ended(_) | Stage::HandOver)) {
             layout = Layout::new(map, health_view);
         }
+        let has_old_copies = self.has_old_copies();
+        let may_show_old_copies = self.failovers.iter().any(|(prefix, failover)| {
+            map.supernodes.get(prefix).is_some_and(|it| failover.is_about_to_show_old_copies(map, health_view, it))
+        });
         for (&prefix, failover) in &mut self.failovers {
+            let has_ended = matches!(failover.stage, Stage::Ended(_) | Stage::Rescued(..));
+            if has_ended && failover.is_held_back(has_old_copies, may_show_old_copies) {
+                continue;
+            }
             let may_change = || map.supernodes.get(&prefix).is_some_and(|now| watch.has_quorum(map, now));
             match failover.stage {
                 Stage::Running | Stage::Ending | Stage::RetryAt(_) => {}

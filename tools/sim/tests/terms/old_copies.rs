@@ -110,3 +110,45 @@ fn r7_old_copies_answer_no_lookup_while_the_coordinators_stand_by_or_the_registr
         assert_refuses(&grid);
     }
 }
+
+#[test]
+fn r5_supernodes_that_have_written_nothing_since_the_copies_wait_for_the_originals_too() {
+    let grid = grid_of(16, 12);
+    let (nodes, copies) = (grid.nodes(), grid.snapshot(&grid.nodes()));
+    let backups = [("day0".to_owned(), grid.data(20))];
+    grid.back_up("day0", &backups[0].1);
+    grid.wait(A_WHILE / 10);
+    let terms = || Vec::from_iter(grid.map().supernodes.values().map(|supernode| supernode.term));
+    let before = terms();
+    grid.strike(&nodes, ProcessFault::PowerOff);
+    let originals = grid.snapshot(&nodes);
+    grid.roll_back(copies);
+    grid.revive(&nodes);
+    assert_refuses(&grid);
+    assert_eq!(terms(), before);
+
+    grid.roll_back(originals);
+    grid.revive(&nodes);
+    assert_nothing_is_lost(&grid, &backups);
+}
+
+/// The way out even if some supernodes have gone on with the copies.
+#[test]
+fn r5_originals_that_are_put_back_three_nodes_at_a_time_bring_every_backup_back() {
+    let grid = grid_of(16, 12);
+    let (nodes, copies) = (grid.nodes(), grid.snapshot(&grid.nodes()));
+    let backups = back_up_more(&grid, 2);
+    grid.wait(A_WHILE / 10);
+    grid.strike(&nodes, ProcessFault::PowerOff);
+    let originals = Vec::from_iter(nodes.chunks(3).map(|three| grid.snapshot(three)));
+    grid.roll_back(copies);
+    grid.revive(&nodes);
+    assert_refuses(&grid);
+
+    for three in originals {
+        grid.roll_back(three);
+        grid.revive(&nodes);
+        grid.wait(A_WHILE);
+    }
+    assert_nothing_is_lost(&grid, &backups);
+}
