@@ -35,10 +35,13 @@ pub(super) struct Carried {
 
 impl Upload<'_> {
     /// Takes the rest of a tree, if one small call can carry it. Returns whether it has.
+    ///
+    /// The gateway writes one level after another, so a higher tree could outlast the call's timeout in a saturated grid.
     pub fn hold_back(&self, leaves: &[NewLeaf], parents: &mut Vec<Parent>) -> bool {
         let (client, bytes) = (&self.session.client, leaves.iter().map(|leaf| leaf.data.len()).sum::<usize>());
         let fits = bytes <= client.writes.limit(client).min(client.options.write_bytes / 2)
-            && leaves.len() + parents.len() <= MAX_CARRIED;
+            && leaves.len() < MAX_CARRIED
+            && parents.len() <= 1;
         let mut held = self.held.lock();
         let Some(held) = held.as_mut().filter(|_| fits) else { return false };
         held.leaves.extend(leaves.iter().map(|leaf| (leaf.address, leaf.data.clone())));

@@ -16,7 +16,7 @@ use gridvault_wire::leader::{Vouch, Word};
 use super::{Gateway, read::Reader, read_admission::ReadClaim, router::by_supernode};
 use crate::fair_queue::Flow;
 
-/// A tree is small if it has at most this many bytes, in at most [`SMALL_BLOCKS`] distinct blocks. Each of
+/// A tree is small if it has no more than one pointer block, this many bytes and [`SMALL_BLOCKS`] distinct blocks. Each of
 /// those may cost 12 disks a read.
 const SMALL_BYTES: u64 = SMALL_WRITE_BYTES as u64;
 pub const SMALL_BLOCKS: usize = 12;
@@ -91,21 +91,16 @@ impl Gateway {
         self.check_blocks(suspects).await
     }
 
-    async fn blocks_if_small(&self, top: Child) -> Result<Option<BTreeSet<Address>>> {
-        if top.subtree.bytes > SMALL_BYTES {
-            return Ok(None);
-        }
-        let (mut walk, mut blocks) = (Walk::from(&[top]), BTreeSet::from([top.address]));
-        while let pointers @ [_, ..] = &walk.next()[..] {
-            for shape in self.shapes(pointers).await? {
-                walk.add(shape.children());
-                blocks.extend(shape.children().iter().map(|child| child.address));
+    async fn blocks_if_small(&self, Child { address, subtree }: Child) -> Result<Option<BTreeSet<Address>>> {
+        let mut blocks = BTreeSet::from([address]);
+        match subtree.height {
+            0 => {}
+            1 if subtree.bytes <= SMALL_BYTES => {
+                blocks.extend(self.shapes(&[address]).await?.iter().flat_map(Shape::children).map(|leaf| leaf.address));
             }
-            if blocks.len() > SMALL_BLOCKS {
-                return Ok(None);
-            }
+            _ => return Ok(None),
         }
-        Ok(Some(blocks))
+        Ok(Some(blocks).filter(|blocks| blocks.len() <= SMALL_BLOCKS))
     }
 
     /// Like [`Self::check_trees`], for these blocks alone.

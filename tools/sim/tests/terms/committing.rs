@@ -125,7 +125,7 @@ fn r1_a_commit_takes_a_blank_receipt_only_for_a_block_that_it_carries() {
 #[test]
 fn r10_a_small_backup_of_new_data_asks_no_disk_to_attest() {
     let grid = grid();
-    for bytes in [10, 600] {
+    for bytes in [10, 2 * Shape::default().leaf_bytes] {
         let content = grid.data(bytes);
         grid.back_up("monday", &content);
         assert_eq!((grid.bytes_replied::<Attest>(), grid.times_reached("a roll call")), (0, 0));
