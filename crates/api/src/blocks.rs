@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use gridvault_block::{Address, BadBlock, Block, Child, Compressed, Domain, Epoch, Home, Receipt, Salt, Verified};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Key, ListRequest, Listing, Result, Root, RootRequest, SignedTime, Version};
+use crate::{Error, Key, ListRequest, Listing, Result, Root, RootRequest, RootTicket, SignedTime, Version};
 
 /// The most addresses, receipts or blocks in one request.
 pub const MAX_ADDRESSES: usize = 4096;
@@ -175,6 +175,18 @@ pub trait BlockApi: Send + Sync + 'static {
     /// Returns the time by which the locks of `key` are judged. No four clocks can move it, and asking writes nothing.
     async fn time(&self, _key: Key) -> Result<SignedTime> {
         Err(Error::Invalid("this gateway does not tell the time".into()))
+    }
+
+    /// Returns a ticket for root requests on `key`. It is valid until [`Self::void_tickets`], or until the key has another
+    /// leader. Take it before you read whatever the request depends on.
+    async fn ticket(&self, _key: Key) -> Result<RootTicket> {
+        Err(Error::Invalid("this gateway gives no tickets".into()))
+    }
+
+    /// Returns once each request with an earlier ticket of the caller's domain has either taken effect or never will. It
+    /// asks every leader, and writes nothing.
+    async fn void_tickets(&self) -> Result<()> {
+        Err(Error::Invalid("this gateway gives no tickets".into()))
     }
 
     /// Returns one page of roots, sorted by key and then by version.

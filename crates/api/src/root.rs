@@ -223,12 +223,37 @@ pub struct RootRequest {
     /// Only an administrator may amend, and the request must then do nothing else. But an amendment that only lifts a
     /// version's hold may come with the deletion of `Only` that version, and then both happen or neither.
     pub amend: Option<Amendment>,
+    /// A further precondition: that this ticket is still valid. It is judged before the request is logged, and is no part
+    /// of the log, so a message between nodes carries it separately.
+    #[serde(skip)]
+    pub ticket: Option<RootTicket>,
 }
+
+/// See [`crate::BlockApi::ticket`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RootTicket(pub u64);
 
 impl RootRequest {
     /// A request that does nothing, for the caller to fill in.
     pub fn blank(id: RequestId, epoch: Epoch, key: Key) -> Self {
-        Self { id, epoch, key, retain: None, delete: None, only_if: None, lock: None, held_until_ms: 0, amend: None }
+        Self {
+            id,
+            epoch,
+            key,
+            retain: None,
+            delete: None,
+            only_if: None,
+            lock: None,
+            held_until_ms: 0,
+            amend: None,
+            ticket: None,
+        }
+    }
+
+    /// Gives it a condition that never holds. The grid answers all requests of one id alike (R2), so it then gets the answer
+    /// of an earlier attempt, or else keeps every later one from taking effect.
+    pub fn doom(&mut self) {
+        self.only_if = Some(Condition::Newest(Version(u64::MAX)));
     }
 
     /// Whether it deletes versions, or writes one for which S3 would hide or overlook them.

@@ -5,7 +5,7 @@ use std::{convert::Infallible, future::ready, pin::pin, sync::Arc};
 use futures::{Stream, TryFutureExt, TryStreamExt, stream};
 use gridvault_api::{
     self as api, Amendment, Condition, Deletion, Gateway, Key, ListRequest, Listing, Lock, NewBlock, RequestId,
-    Retention, Root, RootRequest, SignedTime, Until, Version, WriteIntent,
+    Retention, Root, RootRequest, RootTicket, SignedTime, Until, Version, WriteIntent,
 };
 use gridvault_block::{Address, Epoch, Receipt};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,7 @@ pub struct Change {
     pub lock: Option<Lock>,
     pub held_until_ms: u64,
     pub amend: Option<Amendment>,
+    pub ticket: Option<RootTicket>,
     /// The last blocks of the tree, if they are still to be written. See [`gridvault_api::BlockApi::commit`].
     pub blocks: Vec<NewBlock>,
 }
@@ -116,6 +117,16 @@ impl Client {
     /// That time as the grid has signed it, for [`crate::PutOptions::began`].
     pub async fn time(&self, key: &Key) -> Result<SignedTime> {
         Session::new(self).call(|gateway| async move { gateway.time(key.clone()).await }).await
+    }
+
+    /// See [`api::BlockApi::ticket`].
+    pub async fn ticket(&self, key: &Key) -> Result<RootTicket> {
+        Session::new(self).call(|gateway| async move { gateway.ticket(key.clone()).await }).await
+    }
+
+    /// See [`api::BlockApi::void_tickets`].
+    pub async fn void_tickets(&self) -> Result<()> {
+        Session::new(self).call(|gateway| async move { gateway.void_tickets().await }).await
     }
 
     /// The backups that a new version of `key` may build on, the likeliest first.
@@ -262,8 +273,9 @@ async fn write_named(
     let leaves = WriteIntent::of(change().blocks.iter().filter(|block| block.children.is_empty()));
     let attempt = |gateway: Arc<dyn Gateway>| {
         attempts += 1;
-        let Change { retain, delete, only_if, lock, held_until_ms, amend, blocks } = change();
-        let request = RootRequest { id, epoch, key: key.clone(), retain, delete, only_if, lock, held_until_ms, amend };
+        let Change { retain, delete, only_if, lock, held_until_ms, amend, ticket, blocks } = change();
+        let request =
+            RootRequest { id, epoch, key: key.clone(), retain, delete, only_if, lock, held_until_ms, amend, ticket };
         async move {
             if blocks.is_empty() {
                 gateway.write_root(request).await

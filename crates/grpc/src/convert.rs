@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gridvault_api::{
     Amendment, Condition, Deletion, Error, GridInfo, ListRequest, Listing, Lock, NewBlock, Placement, RequestId,
-    Result, RootRequest, StoredBlock, Until, Version,
+    Result, RootRequest, RootTicket, StoredBlock, Until, Version,
 };
 use gridvault_block::{Address, Block, Child, Codec, Compressed, Domain, Epoch, Home, Receipt, Salt, Subtree};
 use serde::{Serialize, de::DeserializeOwned};
@@ -283,6 +283,7 @@ impl Wire for RootRequest {
             lock: self.lock.encode(),
             held_until_ms: self.held_until_ms,
             amend: self.amend.encode(),
+            ticket: self.ticket.map(|ticket| ticket.0),
             delete: self.delete.map(|delete| match delete {
                 Deletion::Only(version) => write_root_request::Delete::Only(version.0),
                 Deletion::Through(version) => write_root_request::Delete::Through(version.0),
@@ -309,6 +310,7 @@ impl Wire for RootRequest {
             lock: Wire::decode(request.lock)?,
             held_until_ms: request.held_until_ms,
             amend: Wire::decode(request.amend)?,
+            ticket: request.ticket.map(RootTicket),
             delete: request.delete.map(|delete| match delete {
                 write_root_request::Delete::Only(version) => Deletion::Only(Version(version)),
                 write_root_request::Delete::Through(version) => Deletion::Through(Version(version)),

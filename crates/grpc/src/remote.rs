@@ -11,8 +11,8 @@ use std::{
 use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, GridInfo, IsAwaited, Key, LinkCounts,
-    ListRequest, Listing, NewBlock, Pace, ReadIntent, Result, Root, RootRequest, SignedTime, Status, StoredBlock,
-    Version, WriteIntent,
+    ListRequest, Listing, NewBlock, Pace, ReadIntent, Result, Root, RootRequest, RootTicket, SignedTime, Status,
+    StoredBlock, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Child, Epoch, Receipt};
 use hyper::{Uri, http::uri::Authority};
@@ -259,6 +259,15 @@ impl BlockApi for Remote {
 
     async fn time(&self, key: Key) -> Result<SignedTime> {
         Wire::decode(self.reply(self.blocks().await?.time(proto::TimeRequest { key: key.to_string() }).await)?)
+    }
+
+    async fn ticket(&self, key: Key) -> Result<RootTicket> {
+        let reply = self.reply(self.blocks().await?.ticket(proto::TicketRequest { key: key.to_string() }).await)?;
+        Ok(RootTicket(reply.ticket))
+    }
+
+    async fn void_tickets(&self) -> Result<()> {
+        self.reply(self.blocks().await?.void_tickets(proto::VoidTicketsRequest {}).await).map(drop)
     }
 
     async fn list(&self, request: ListRequest) -> Result<Listing> {

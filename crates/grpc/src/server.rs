@@ -168,6 +168,8 @@ fn classify(method: &str, grant: &Grant) -> Result<(Option<Kind>, OnHangUp), Sta
         "Blocks/Write" => (store(), Kind::Write, Cancel),
         "Blocks/Commit" => (store(), Kind::Write, Finish),
         "Blocks/Query" | "Blocks/Renew" | "Blocks/Derive" => (store(), Kind::Other, Finish),
+        "Blocks/Ticket" => (store(), Kind::Other, Finish),
+        "Blocks/VoidTickets" => (grant.require(Role::Write, "void tickets"), Kind::List, Finish),
         "Blocks/Postpone" => (store(), Kind::Other, Cancel),
         "Blocks/WriteRoot" => (grant.require(Role::Append, "store or delete backups"), Kind::Other, Finish),
         "Blocks/AdmitRead" | "Blocks/ReadsAreMoving" => (read(), Kind::Admit, Cancel),

@@ -180,6 +180,15 @@ impl Blocks for Services {
         reply(async { Ok(self.0.time(key?).await?.encode()) }).await
     }
 
+    async fn ticket(&self, request: Request<TicketRequest>) -> Reply<TicketReply> {
+        let key = request.into_inner().key.try_into();
+        reply(async { Ok(TicketReply { ticket: self.0.ticket(key?).await?.0 }) }).await
+    }
+
+    async fn void_tickets(&self, _: Request<VoidTicketsRequest>) -> Reply<VoidTicketsReply> {
+        reply(async { self.0.void_tickets().await.map(|()| VoidTicketsReply {}) }).await
+    }
+
     type PulseStream = BoxStream<'static, Result<PulseReply, Status>>;
 
     async fn pulse(&self, request: Request<PulseRequest>) -> Reply<Self::PulseStream> {

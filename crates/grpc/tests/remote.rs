@@ -293,6 +293,7 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
                 };
                 let amend = only_if.is_none().then_some(amendment);
                 let request = RootRequest {
+                    ticket: only_if.map(|_| gridvault_api::RootTicket(u64::MAX)),
                     id,
                     epoch: Epoch(5),
                     key: key.clone(),

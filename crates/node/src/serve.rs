@@ -16,7 +16,7 @@ use gridvault_wire::{
     control::{Adopt, Deltas, Echo, Fence, Prepare, Probe, ProbeNodes, SavedMap},
     leader::{
         AddHint, Admit, Announce, AskRelease, FindHints, List, ListConfirmed, Locate, LookUp, Query, Renew, Suspect,
-        Unreadable, Vouch, Write, WriteRoot,
+        TakeTicket, Unreadable, VoidTickets, Vouch, Write, WriteRoot,
     },
     peer::{
         Append, AskBases, AtPeer, Attest, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, ConfirmAll,
@@ -102,6 +102,8 @@ impl Service for Node {
             Vouch => |request| self.leaders.get(request.leader)?.vouch(request).await,
             Locate => |request| self.leaders.get(request.leader)?.locate(request).await,
             WriteRoot => |request| self.leaders.get(request.leader)?.write_root(request).await,
+            TakeTicket => |request| Ok(self.leaders.get(request.leader)?.take_ticket(request)),
+            VoidTickets => |request| self.leaders.get(request.leader)?.void_tickets(request).await,
             LookUp => |request| self.leaders.get(request.leader)?.answer(request).await,
             List => |request| self.leaders.get(request.leader)?.answer(request).await,
             ListConfirmed => |request| Ok(self.leaders.list_confirmed(request)),

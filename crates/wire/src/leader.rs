@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gridvault_api::{AdmitOutcome, Answer, Grant, Key, ListRequest, Listing, Pace, Root, RootRequest, Serial, Version};
+use gridvault_api::{
+    AdmitOutcome, Answer, Grant, Key, ListRequest, Listing, Pace, Root, RootRequest, RootTicket, Serial, Version,
+};
 use gridvault_block::{Address, BadBlock, Codec, Compressed, Domain, Epoch, Receipt};
 use gridvault_platform::Lane;
 use gridvault_protocol::{
@@ -33,6 +35,8 @@ requests! {
     62: ListConfirmed => Vec<Option<Listing>>, on Ask;
     63: Unreadable => bool, on Control;
     82: Vouch => Vec<Word>, on Ask;
+    120: TakeTicket => RootTicket, on Ask;
+    121: VoidTickets => (), on Ask;
 }
 
 /// The deduplication query: returns a receipt for each block that is stored.
@@ -193,6 +197,20 @@ pub struct WriteRoot {
     pub leader: Leader,
     pub by: Arc<Grant>,
     pub request: RootRequest,
+    /// The request's, which its own encoding leaves out.
+    pub ticket: Option<RootTicket>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TakeTicket {
+    pub leader: Leader,
+    pub domain: Domain,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VoidTickets {
+    pub leader: Leader,
+    pub domain: Domain,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -64,6 +64,7 @@ fn retention(name: &str, receipt: Receipt) -> RootRequest {
         lock: None,
         held_until_ms: 0,
         amend: None,
+        ticket: None,
     }
 }
 

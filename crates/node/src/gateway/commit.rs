@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::join;
-use gridvault_api::{Condition, Error, IsAwaited, NewBlock, Result, Root, RootRequest, Version, write_carried};
+use gridvault_api::{Error, IsAwaited, NewBlock, Result, Root, RootRequest, write_carried};
 use gridvault_block::{Address, Receipt};
 use gridvault_wire::leader::WriteRoot;
 
@@ -54,12 +54,14 @@ impl Gateway {
     /// so it is sent one that cannot succeed.
     async fn refuse(&self, request: &RootRequest, why: Error, is_awaited: IsAwaited<'_>) -> Result<Option<Root>> {
         gridvault_protocol::mark("a commit that is refused for a lost block");
-        let doomed = RootRequest { only_if: Some(Condition::Newest(Version(u64::MAX))), ..request.clone() };
+        let mut doomed = request.clone();
+        doomed.doom();
         self.send_root(&doomed, is_awaited).await.map_err(|error| if error == Error::Conflict { why } else { error })
     }
 
     async fn send_root(&self, request: &RootRequest, is_awaited: IsAwaited<'_>) -> Result<Option<Root>> {
-        let write = |leader| WriteRoot { leader, by: self.grant.clone(), request: request.clone() };
+        let write =
+            |leader| WriteRoot { leader, by: self.grant.clone(), request: request.clone(), ticket: request.ticket };
         let (mut retries, mut in_doubt) = (self.router.retries().for_a_leader(), false);
         while is_awaited() {
             match self.router.ask_leader_of(request.key.address(), write).await {

@@ -7,8 +7,8 @@ use std::{pin::Pin, sync::Arc};
 use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Gate, Grant, GridInfo, IsAwaited, Key,
-    ListRequest, Listing, NewBlock, Pace, ReadIntent, Reserve, Result, Role, Root, RootRequest, Serial, SignedTime,
-    Status, StoredBlock, Token, TokenKey, Version, WriteIntent,
+    ListRequest, Listing, NewBlock, Pace, ReadIntent, Reserve, Result, Role, Root, RootRequest, RootTicket, Serial,
+    SignedTime, Status, StoredBlock, Token, TokenKey, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Epoch, Receipt};
 
@@ -182,6 +182,16 @@ impl BlockApi for Guard {
     async fn time(&self, key: Key) -> Result<SignedTime> {
         self.reader()?;
         self.0.time(key).await
+    }
+
+    async fn ticket(&self, key: Key) -> Result<RootTicket> {
+        self.may_store()?;
+        self.0.ticket(key).await
+    }
+
+    async fn void_tickets(&self) -> Result<()> {
+        self.grant()?.require(Role::Write, "void tickets")?;
+        self.0.void_tickets().await
     }
 
     async fn list(&self, mut request: ListRequest) -> Result<Listing> {

@@ -24,6 +24,7 @@ mod roll_calls;
 mod router;
 mod scatter;
 mod status_poll;
+mod tickets;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -32,7 +33,7 @@ use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Amendment, Answer, BlockApi, Deletion, Error, Grant, GridInfo,
     IsAwaited, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_DERIVED, MAX_METADATA_BYTES,
     MAX_WRITE_BYTES, MAX_WRITE_COST, NewBlock, Pace, ReadIntent, Reserve, Result, Retention, Root, RootRequest,
-    SignedTime, Status, StoredBlock, TokenKey, Version, WriteIntent,
+    RootTicket, SignedTime, Status, StoredBlock, TokenKey, Version, WriteIntent,
 };
 use gridvault_block::{Address, BadBlock, Block, Child, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_platform::Host;
@@ -443,6 +444,14 @@ impl BlockApi for Gateway {
         };
         let time_ms = self.router.retries().run(read).await?;
         Ok(SignedTime::new(&map.receipt_key(&*map.current()?), self.grant.serial, &key, time_ms))
+    }
+
+    async fn ticket(&self, key: Key) -> Result<RootTicket> {
+        tickets::take(&self.router, self.grant.domain, &key).await
+    }
+
+    async fn void_tickets(&self) -> Result<()> {
+        tickets::void_all(&self.router, self.grant.domain).await
     }
 
     async fn list(&self, request: ListRequest) -> Result<Listing> {

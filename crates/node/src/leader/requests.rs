@@ -269,13 +269,18 @@ impl Leader {
     // Roots.
 
     /// Writes, amends or deletes a root. A retry gets the same answer as the first attempt (R2).
-    pub async fn write_root(&self, WriteRoot { request, by, .. }: WriteRoot) -> Result<Option<Root>, Fault> {
+    pub async fn write_root(
+        &self,
+        WriteRoot { mut request, by, ticket, .. }: WriteRoot,
+    ) -> Result<Option<Root>, Fault> {
         let (map, state) = self.ready_for_writers().await?;
         // Check the token again: a gateway that is cut off from the coordinator may not know of a revocation.
         map.access.admits(&by)?;
         if !state.prefix.contains(&request.key.address()) {
             return Err(Fault::Misdirected);
         }
+        request.ticket = ticket;
+        self.sequencer.tickets.check(&mut request, by.domain, None);
         let deleted_bytes = state.roots.versions_to_delete(&by, &request).next().map_or(0, |root| root.bytes);
         let locked_at = |time_ms| state.roots.first_locked(&by, &request, time_ms);
         let sets_a_lock = request.lock.is_some() || request.held_until_ms > 0;

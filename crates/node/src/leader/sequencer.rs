@@ -26,6 +26,7 @@ use super::{
     chain::Chain,
     queue::{Proposal, Queue, Receiver, Shares},
     reach::Reach,
+    tickets::Tickets,
 };
 use crate::{Node, local_map::LocalMap, tasks::Tasks, wait::within};
 
@@ -59,6 +60,7 @@ pub struct Sequencer {
     chain: Arc<Chain>,
     reach: Arc<Reach>,
     queue: Arc<Queue>,
+    pub tickets: Tickets,
     /// The position of the closing batch, once the term is being handed over.
     closing: watch::Sender<Option<Position>>,
 }
@@ -75,6 +77,7 @@ impl Sequencer {
             chain,
             reach,
             queue,
+            tickets: Tickets::default(),
             closing: watch::Sender::new(None),
         };
         (sequencer, receiver)
@@ -228,7 +231,10 @@ impl Sequencer {
                 queue.left_over = Some(proposal);
                 break;
             }
-            let Proposal { items, weight, token, pace, reply } = proposal;
+            let Proposal { mut items, weight, token, pace, reply } = proposal;
+            if let [Item::Record(Record::Root { request, stamp })] = &mut items[..] {
+                self.tickets.check(request, stamp.by.domain, Some(state.position.next()));
+            }
             if !fits {
                 gridvault_protocol::mark("blocks that were waiting when a disk filled");
                 drop(reply.send(Err(Error::Full.into())));

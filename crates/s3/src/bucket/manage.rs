@@ -11,7 +11,7 @@ use super::{
 use crate::{
     REGION,
     caller::Caller,
-    errors::{MAX_ATTEMPTS, conflict},
+    errors::{InS3Terms, MAX_ATTEMPTS, conflict},
     multipart, names,
     record::{modified, now_ms, timestamp},
     walk::{Entry, Walk},
@@ -115,7 +115,9 @@ pub async fn set_versioning(caller: &Caller, input: PutBucketVersioningInput) ->
         settings.versioning = versioning;
         Ok(())
     };
-    configure(caller, &input.bucket, set).await
+    configure(caller, &input.bucket, set).await?;
+    // Even if nothing has changed, since an earlier attempt may have ended right here.
+    caller.client.void_tickets().await.s3()
 }
 
 pub async fn versioning(caller: &Caller, bucket: &str) -> S3Result<GetBucketVersioningOutput> {

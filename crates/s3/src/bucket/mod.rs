@@ -11,7 +11,7 @@
 
 pub mod manage;
 
-use gridvault_api::{Condition, Deletion, Role, Root, Version};
+use gridvault_api::{Condition, Deletion, Key, Role, Root, RootTicket, Version};
 use gridvault_client::{Change, Client};
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
@@ -117,6 +117,13 @@ pub async fn versioning(caller: &Caller, bucket: &str) -> S3Result<Versioning> {
         Some(Recorded { stage: Stage::Deleted, .. }) => Err(s3_error!(NoSuchBucket)),
         recorded => Ok(recorded.map_or(Versioning::Never, |recorded| recorded.settings.versioning)),
     }
+}
+
+/// The versioning of an object's bucket, and a ticket for the requests that free versions on the strength of it. Whoever
+/// changes the versioning voids all tickets afterwards, so the ticket is taken first.
+pub async fn versioning_with_ticket(caller: &Caller, object: &Key) -> S3Result<(Versioning, RootTicket)> {
+    let ticket = caller.client.ticket(object).await.s3()?;
+    Ok((versioning(caller, names::bucket_of(object)).await?, ticket))
 }
 
 /// Fails unless the bucket exists, given whether a listing has just shown a key of it.

@@ -105,11 +105,14 @@ impl DeleteRequest {
             self.condition.check(found.as_ref())?;
             let Some(object) = found else { return Ok(None) };
             // Versioning may have been enabled since the request began, in which case this version must be kept.
-            if self.version_id.is_none()
-                && bucket::versioning(caller, names::bucket_of(key)).await? != Versioning::Never
-            {
-                let now = bucket::settings(caller, names::bucket_of(key)).await?;
-                return self.hide(caller, key, &now).await.map(Some);
+            let mut ticket = None;
+            if self.version_id.is_none() {
+                let (versioning, taken) = bucket::versioning_with_ticket(caller, key).await?;
+                if versioning != Versioning::Never {
+                    let now = bucket::settings(caller, names::bucket_of(key)).await?;
+                    return self.hide(caller, key, &now).await.map(Some);
+                }
+                ticket = Some(taken);
             }
             let version = object.root.version;
             let (delete, only_if) = match self.version_id.as_deref() {
@@ -126,7 +129,7 @@ impl DeleteRequest {
             };
             let amend = self.bypass(caller, &object);
             let client = if amend.is_some() { &caller.amend_client } else { &caller.client };
-            let change = Change { delete, only_if, amend, ..Change::default() };
+            let change = Change { delete, only_if, amend, ticket, ..Change::default() };
             if client.change(key, change).await.unless_conflict()?.is_some() {
                 return Ok(Some(object));
             }

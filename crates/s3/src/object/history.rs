@@ -3,7 +3,8 @@
 use std::pin::pin;
 
 use futures::TryStreamExt;
-use gridvault_api::{Deletion, Key, Root, Version};
+use gridvault_api::{Deletion, Key, Root, RootTicket, Version};
+use gridvault_client::Change;
 
 use super::description::{Description, Naming};
 use crate::{bucket::Versioning, caller::Caller, errors::InS3Terms, record::Record};
@@ -28,6 +29,8 @@ pub struct Replacement {
     pub leftovers: Vec<Version>,
     /// What the write may be called, if it lands directly on top of the versions that were seen.
     pub naming: Naming,
+    /// Goes with every request that deletes any of them.
+    pub ticket: Option<RootTicket>,
 }
 
 impl History {
@@ -69,16 +72,22 @@ impl History {
 
     /// The id "null" passes only to a write that removes its holder in the same step. Otherwise it could pass back, and
     /// a deletion that is sent again would delete two versions.
-    pub fn replacement(mut self, versioning: Versioning) -> Replacement {
+    pub fn replacement(mut self, versioning: Versioning, ticket: Option<RootTicket>) -> Replacement {
         let replaced = if versioning == Versioning::Never { self.own.clone() } else { self.nulls.clone() };
         if !self.has_backups && replaced == self.own {
-            return Replacement { delete: self.deletion_of_all(), leftovers: Vec::new(), naming: Naming::Alone };
+            return Replacement {
+                delete: self.deletion_of_all(),
+                leftovers: Vec::new(),
+                naming: Naming::Alone,
+                ticket,
+            };
         }
         let null = self.nulls.pop();
         Replacement {
             delete: null.map(Deletion::Only),
             leftovers: replaced.into_iter().filter(|&version| Some(version) != null).collect(),
             naming: if self.nulls.is_empty() { Naming::Null } else { Naming::Numbered },
+            ticket,
         }
     }
 }
@@ -94,9 +103,10 @@ pub async fn for_each_version(caller: &Caller, key: &Key, mut visit: impl FnMut(
 }
 
 /// The write has succeeded, whatever becomes of this. A version that is locked stays, and the next write tries again.
-pub async fn delete_leftovers(caller: &Caller, key: &Key, leftovers: &[Version]) {
+pub async fn delete_leftovers(caller: &Caller, key: &Key, leftovers: &[Version], ticket: Option<RootTicket>) {
     for &version in leftovers {
-        if let Err(error) = caller.client.delete(key, Deletion::Only(version)).await {
+        let change = Change { delete: Some(Deletion::Only(version)), ticket, ..Change::default() };
+        if let Err(error) = caller.client.change(key, change).await {
             tracing::warn!(%error, %key, %version, "a version that was replaced stays");
         }
     }

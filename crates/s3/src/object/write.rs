@@ -125,7 +125,8 @@ impl Draft {
                 break;
             }
             self.condition.check(newest.as_ref())?;
-            let Replacement { delete, leftovers, naming } = replacement(caller, bucket, newest, may_delete).await?;
+            let Replacement { delete, leftovers, naming, ticket } =
+                replacement(caller, bucket, newest, may_delete).await?;
             // Under heavy contention, an unconditional write stops insisting on being the only version.
             let insists = is_conditional || naming != Naming::Numbered && attempt < MAX_ATTEMPTS / 2;
             self.description.naming = if insists { naming } else { Naming::Numbered };
@@ -139,7 +140,7 @@ impl Draft {
                 None => insists.then(|| Condition::still(version)),
             };
             let (held_until_ms, blocks) = (holds.until_ms(), self.blocks.clone());
-            let change = Change { retain, delete, only_if, lock, held_until_ms, amend: None, blocks };
+            let change = Change { retain, delete, only_if, lock, held_until_ms, amend: None, ticket, blocks };
             match client.change_announced(&self.key, change, &announce).await? {
                 Err(Error::Refused(api::Error::Conflict)) if self.on_top_of.is_some() => break,
                 Err(Error::Refused(api::Error::Conflict)) => {}
@@ -147,7 +148,7 @@ impl Draft {
                 made => {
                     let root = made.s3()?.ok_or_else(|| s3_error!(InternalError))?;
                     bucket::keep(caller, names::bucket_of(&self.key), bucket).await?;
-                    delete_leftovers(caller, &self.key, &leftovers).await;
+                    delete_leftovers(caller, &self.key, &leftovers, ticket).await;
                     return Ok(root.into());
                 }
             }
@@ -162,20 +163,20 @@ async fn replacement(
     newest: Option<Object>,
     may_delete: bool,
 ) -> S3Result<Replacement> {
-    let history = match newest {
-        _ if bucket.versioning == Versioning::Enabled => None,
-        None => Some(History::default()),
+    match newest {
+        _ if bucket.versioning == Versioning::Enabled => {}
+        None => return Ok(History::default().replacement(bucket.versioning, None)),
         // An upload may take hours, so check that versioning is still unchanged. Only versions that were seen before
         // this check may be deleted.
-        Some(Object { root, .. })
-            if may_delete
-                && bucket::settings(caller, names::bucket_of(&root.key)).await?.versioning == bucket.versioning =>
-        {
-            Some(History::up_to(caller, &root).await?)
+        Some(Object { root, .. }) if may_delete => {
+            let (versioning, ticket) = bucket::versioning_with_ticket(caller, &root.key).await?;
+            if versioning == bucket.versioning {
+                return Ok(History::up_to(caller, &root).await?.replacement(versioning, Some(ticket)));
+            }
         }
-        Some(_) => None,
-    };
-    Ok(history.map(|history| history.replacement(bucket.versioning)).unwrap_or_default())
+        Some(_) => {}
+    }
+    Ok(Replacement::default())
 }
 
 pub async fn put(caller: &Caller, mut request: S3Request<PutObjectInput>) -> S3Result<S3Response<PutObjectOutput>> {

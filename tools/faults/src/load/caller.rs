@@ -205,6 +205,7 @@ impl Caller {
             lock: None,
             held_until_ms: 0,
             amend: None,
+            ticket: None,
         }
     }
 

@@ -229,6 +229,7 @@ impl Enemy<'_> {
                     }),
                     held_until_ms: 0,
                     amend: None,
+                    ticket: None,
                 };
                 gateway.write_root(request).await?;
             }

@@ -147,6 +147,14 @@ impl BlockApi for Agreeable {
         Ok(Some(root(request.key)))
     }
 
+    async fn ticket(&self, _: Key) -> Result<gridvault_api::RootTicket> {
+        Ok(gridvault_api::RootTicket(0))
+    }
+
+    async fn void_tickets(&self) -> Result<()> {
+        Ok(())
+    }
+
     async fn time(&self, _: Key) -> Result<gridvault_api::SignedTime> {
         Ok(Default::default())
     }

@@ -29,6 +29,7 @@ mod retiring;
 mod returning;
 mod slow_links;
 mod sparing;
+mod tickets;
 mod unread_journals;
 mod unreadable_logs;
 mod unreadable_pages;

@@ -52,6 +52,14 @@ impl BlockApi for Stalling {
         self.remote.time(key).await
     }
 
+    async fn ticket(&self, key: Key) -> api::Result<api::RootTicket> {
+        self.remote.ticket(key).await
+    }
+
+    async fn void_tickets(&self) -> api::Result<()> {
+        self.remote.void_tickets().await
+    }
+
     async fn query(&self, addresses: Vec<Address>) -> api::Result<Vec<Option<Receipt>>> {
         self.remote.query(addresses).await
     }
@@ -335,6 +343,37 @@ fn a_batch_of_deletions_heeds_versioning_that_is_enabled_meanwhile() {
     assert_eq!(grid.versions("batch/a").first(), Some(&1));
     assert!(!answer.contains("Error"), "{answer}");
     grid.run("get batch/a").exits(3);
+}
+
+#[test]
+fn a_request_that_was_about_to_free_a_version_frees_none_once_versioning_is_enabled() {
+    let grid = Grid::up("");
+    let delete = "aws s3api delete-object --bucket $B --key a";
+    let suspend = KEEP_VERSIONS.replace("Enabled", "Suspended");
+    let frees: fn(&RootRequest) -> bool = |request| is_of_an_object(request) && request.delete.is_some();
+    for (set_up, name) in [(":", "plain"), (&suspend, "suspended")] {
+        for (call, verb) in [(delete, "delete"), (PUT, "put"), (TOUCH, "copy")] {
+            let bucket = format!("{name}-{verb}");
+            let shell = Shell::new(&grid).with("B", &bucket);
+            shell.run(&format!("aws s3 mb s3://$B; {set_up}; {PUT}"));
+            let answer = overtake(&shell, call, frees, KEEP_VERSIONS);
+            assert!(!answer.contains("error"), "{bucket}: {answer}");
+            assert_eq!(grid.versions(&format!("{bucket}/a")), [1, 2], "{bucket}");
+        }
+    }
+}
+
+/// A backup lies under the versions that the put replaces, so it deletes them one by one, after its own commit.
+#[test]
+fn a_put_leaves_what_it_has_yet_to_free_once_versioning_is_enabled() {
+    let grid = Grid::up("");
+    grid.token("appender", "--role append");
+    let shell = Shell::new(&grid).with("B", "leftovers");
+    shell.run(&format!(
+        "aws s3 mb s3://$B; echo backup | gridvault put $B/a; export $(gridvault s3 env --config appender.toml | grep KEY); {PUT}"
+    ));
+    overtake(&shell, PUT, |request| is_of_an_object(request) && request.retain.is_none(), KEEP_VERSIONS);
+    assert_eq!(grid.versions("leftovers/a"), [1, 2, 3]);
 }
 
 #[test]
