@@ -21,17 +21,17 @@ fn assert_refused(grid: &SimGrid, name: &str) {
     assert!(grid.restore(name).is_err_and(|error| error.contains("gave up waiting")));
 }
 
-#[test]
-fn r7_a_key_whose_last_write_is_in_doubt_is_restored_on_request_with_no_leader_or_coordinator() {
+/// `prevent_failover` strikes while the key's new version is on all peers, and has not been acknowledged.
+fn key_in_doubt_is_restored_on_request(prevent_failover: impl Fn(&SimGrid)) {
     let grid = SimGrid::new(7, Shape::default());
     let (peers, [other, old, new]) = (grid.peers(), [(); 3].map(|()| grid.data(100)));
     grid.back_up("other", &other);
     grid.back_up("ledger", &old);
-    grid.strike(&grid.coordinators(), ProcessFault::Kill);
     grid.hold(Leg::Reply, |_, append| has_root(&append));
     let backup = grid.begin_back_up("ledger", &new, Duration::ZERO);
-    grid.wait(Duration::from_secs(2));
+    grid.wait(Duration::from_millis(800));
     backup.abort();
+    prevent_failover(&grid);
     grid.strike(&peers[..1], ProcessFault::Kill);
     grid.let_go();
     assert_eq!(grid.restore("other"), Ok(other));
@@ -45,8 +45,17 @@ fn r7_a_key_whose_last_write_is_in_doubt_is_restored_on_request_with_no_leader_o
 }
 
 #[test]
+fn r7_a_key_whose_last_write_is_in_doubt_is_restored_on_request_with_no_leader_or_coordinator() {
+    key_in_doubt_is_restored_on_request(|grid| grid.strike(&grid.coordinators(), ProcessFault::Kill));
+}
+
+#[test]
+fn r7_a_key_whose_last_write_is_in_doubt_is_restored_on_request_while_no_disk_can_be_written() {
+    key_in_doubt_is_restored_on_request(|grid| grid.inject_disk_fault(&grid.nodes(), DiskFault::KeptFullCopyOnWrite));
+}
+
+#[test]
 fn r7_backups_are_restored_on_request_while_file_systems_that_copy_on_write_are_kept_full() {
-    let mut refusals = 0;
     for (full, fault) in
         [(6, DiskFault::KeptFull)].into_iter().chain((4..=12).map(|full| (full, DiskFault::KeptFullCopyOnWrite)))
     {
@@ -60,12 +69,11 @@ fn r7_backups_are_restored_on_request_while_file_systems_that_copy_on_write_are_
         grid.wait(Duration::from_secs(20));
         // Whether the peers can prove an answer depends on how far the failover has come.
         match grid.restore("monday") {
-            Err(error) if fault != DiskFault::KeptFull && error.contains("gave up waiting") => refusals += 1,
+            Err(error) if fault != DiskFault::KeptFull && error.contains("gave up waiting") => {}
             restored => assert_eq!(restored, Ok(ledger.clone()), "{full} disks, {fault:?}"),
         }
         assert_eq!(grid.restore_last_known("monday"), Ok(ledger));
     }
-    assert!(refusals > 0, "no run needed the last known log");
 }
 
 #[test]
