@@ -483,6 +483,9 @@ pub struct Slot {
     /// No survey has yet seen `mount` with all that the slot should have, so the disk may be an old one (R8). This is
     /// how the map carries what a mount has shown from one term into the next. Never set without a mount.
     pub unproven: bool,
+    /// The mount under which the newest previous owner had all of the slot, when that went to `mount`. While both mounts
+    /// last, the two disks have everything between them. Never set without a mount.
+    pub moved_from: Option<Mount>,
     /// Earlier owners that may still have fragments, oldest first. They are dropped once the owner has caught up.
     pub previous_owners: Vec<Holder>,
     /// Those of the previous owners that had been dropped, and were put back to be read for damaged blocks (R20).
@@ -508,30 +511,38 @@ enum StoredMount {
     Down,
     Proven(Mount),
     Unproven(Mount),
+    Moving { mount: Mount, unproven: bool, from: Mount },
 }
 
 impl From<Slot> for StoredSlot {
-    fn from(Slot { owner, mount, unproven, previous_owners, strays, absent_owner }: Slot) -> Self {
-        let mount = mount.map_or(StoredMount::Down, if unproven { StoredMount::Unproven } else { StoredMount::Proven });
+    fn from(Slot { owner, mount, unproven, moved_from, previous_owners, strays, absent_owner }: Slot) -> Self {
+        let mount = match (mount, moved_from) {
+            (None, _) => StoredMount::Down,
+            (Some(mount), Some(from)) => StoredMount::Moving { mount, unproven, from },
+            (Some(mount), None) if unproven => StoredMount::Unproven(mount),
+            (Some(mount), None) => StoredMount::Proven(mount),
+        };
         Self { owner, mount, previous_owners, strays, absent_owner }
     }
 }
 
 impl From<StoredSlot> for Slot {
     fn from(StoredSlot { owner, mount, previous_owners, strays, absent_owner }: StoredSlot) -> Self {
-        let (mount, unproven) = match mount {
-            StoredMount::Down => (None, false),
-            StoredMount::Proven(mount) => (Some(mount), false),
-            StoredMount::Unproven(mount) => (Some(mount), true),
+        let (mount, unproven, moved_from) = match mount {
+            StoredMount::Down => (None, false, None),
+            StoredMount::Proven(mount) => (Some(mount), false, None),
+            StoredMount::Unproven(mount) => (Some(mount), true, None),
+            StoredMount::Moving { mount, unproven, from } => (Some(mount), unproven, Some(from)),
         };
-        Self { owner, mount, unproven, previous_owners, strays, absent_owner }
+        Self { owner, mount, unproven, moved_from, previous_owners, strays, absent_owner }
     }
 }
 
 impl Slot {
     /// A slot that has had no other owner.
     pub fn new(owner: Holder, mount: Option<Mount>) -> Self {
-        Self { owner, mount, unproven: false, previous_owners: Vec::new(), strays: Vec::new(), absent_owner: None }
+        let (unproven, moved_from, previous_owners, strays, absent_owner) = Default::default();
+        Self { owner, mount, unproven, moved_from, previous_owners, strays, absent_owner }
     }
 
     /// Whether `holder` is a stray. The grid had stopped relying on that disk before it came back, so its silence or
@@ -542,6 +553,7 @@ impl Slot {
 
     /// Drops the previous owners that `keep` rejects.
     pub fn retain_previous_owners(&mut self, keep: impl Fn(Holder) -> bool) {
+        self.moved_from.take_if(|_| !self.previous_owners.last().is_some_and(|newest| keep(*newest)));
         self.previous_owners.retain(|holder| keep(*holder));
         self.strays.retain(|stray| self.previous_owners.iter().any(|holder| holder.disk == *stray));
     }

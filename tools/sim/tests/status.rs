@@ -400,3 +400,50 @@ fn a_grid_is_not_writable_while_a_disk_hangs_that_has_no_stand_in() {
         assert!(grid.settle().writable);
     }
 }
+
+/// A grid with data, which has just been given four more nodes.
+fn growing_grid(seed: u64) -> SimGrid {
+    let mut shape = Shape { nodes: 13, ..Shape::default() };
+    (shape.settings.slots_per_node, shape.settings.container_bytes) = (3, 16 << 10);
+    let grid = SimGrid::new(seed, shape);
+    grid.back_up("monday", &grid.data(100_000));
+    grid.settle();
+    (0..4).for_each(|_| grid.add_node());
+    grid
+}
+
+#[test]
+fn adding_nodes_to_a_healthy_grid_never_lowers_its_margin() {
+    for seed in 0..3 {
+        let (grid, mut has_moved) = (growing_grid(seed), false);
+        for _ in 0..1500 {
+            assert_eq!(grid.true_margin(), 3, "seed {seed}: {:#?}", grid.status().supernodes);
+            has_moved |= grid.map().slots().any(|slot| !slot.previous_owners.is_empty());
+            grid.wait(Duration::from_millis(5));
+        }
+        assert!(has_moved && grid.settle().margin.nodes == 3);
+    }
+}
+
+#[test]
+fn r8_a_slot_that_is_moving_counts_only_while_both_its_disks_keep_their_mounts() {
+    for restarts_the_source in [false, true] {
+        let grid = growing_grid(7);
+        grid.hold(Leg::Request, |_, _: TakeInventory| true);
+        grid.wait_for_map(|map| map.slots().any(|slot| slot.moved_from.is_some()));
+        grid.wait(Duration::from_millis(200));
+        assert_eq!(grid.true_margin(), 3);
+
+        let map = grid.map();
+        let slot = map.slots().find(|slot| slot.moved_from.is_some()).unwrap();
+        let holder = if restarts_the_source { slot.previous_owners[0] } else { slot.owner };
+        let node = [map.nodes[&holder.node].info.name.clone()];
+        let supernode = map.supernodes.values().position(|it| it.slots.contains(slot)).unwrap();
+        grid.strike(&node, ProcessFault::PowerOff);
+        grid.revive(&node);
+        for _ in 0..20 {
+            grid.wait(Duration::from_millis(100));
+            assert!(grid.true_margin() < 3 && grid.status().supernodes[supernode].fragments < 12);
+        }
+    }
+}

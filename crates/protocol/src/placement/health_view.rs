@@ -13,6 +13,9 @@ use crate::{
     report::{ChainReport, Condition, Contents, DiskReport, NodeReport, Spread, Survey},
 };
 
+/// The nodes that must both last for a slot to count. They differ only while it is not known how far a move has got.
+pub type Keepers = [NodeId; 2];
+
 #[derive(Clone, Debug, Default)]
 pub struct HealthView {
     up: IdMap<NodeId, ()>,
@@ -187,24 +190,32 @@ impl HealthView {
         live.filter(|(holder, _)| !self.unresponsive.contains(holder)).map(|(holder, _)| holder.node)
     }
 
-    /// Each set of nodes on which some of the supernode's blocks depend. The margin and `node forget` go by this, so it
+    /// The previous owner that has whatever the slot's owner lacks, if both still work. See [`Slot::moved_from`].
+    pub(super) fn source_of(&self, slot: &Slot) -> Option<Holder> {
+        let (source, mount) = (*slot.previous_owners.last()?, slot.moved_from?);
+        (self.serves(slot) && self.mount(source) == Some(mount) && self.responds(source)).then_some(source)
+    }
+
+    /// Each set of slots on which some of the supernode's blocks depend. The margin and `node forget` go by this, so it
     /// has only what a disk that works now has shown under its present mount: in this term's survey or, until there is
     /// one, in an earlier term's.
-    pub fn holdings(&self, supernode: &Supernode) -> Vec<Vec<NodeId>> {
+    pub fn holdings(&self, supernode: &Supernode) -> Vec<Vec<Keepers>> {
         let survey = self.survey(supernode);
         let has_joined = |index: usize| survey.is_some_and(|survey| !survey.unjoined.contains(&(index as u8)));
         // Roots are in the log. An owner that has not been seen to join has it too, unless the map shows it as behind.
-        let has_log =
-            |(index, slot): &(usize, &Slot)| self.serves(slot) && (has_joined(*index) || !self.is_behind(slot));
-        let log = supernode.slots.iter().enumerate().filter(has_log).map(|(_, slot)| slot.owner);
-        let log = log.filter(|owner| self.responds(*owner)).map(|owner| owner.node).collect();
+        let keepers_of_log = |(index, slot): (usize, &Slot)| match has_joined(index) || !self.is_behind(slot) {
+            _ if !self.serves(slot) || !self.responds(slot.owner) => None,
+            true => Some([slot.owner.node; 2]),
+            false => Some([slot.owner.node, self.source_of(slot)?.node]),
+        };
+        let log = supernode.slots.iter().enumerate().filter_map(keepers_of_log).collect();
         let verified = |spread: &Spread| {
             let mut spread = *spread;
             for (index, fragment) in (0..).zip(&mut spread) {
                 let is_unverified = survey.is_some_and(|survey| survey.unverified.contains(&index));
                 fragment.take_if(|(holder, _)| is_unverified && *holder == supernode.slots[usize::from(index)].owner);
             }
-            self.holding(&spread).collect()
+            self.holding(&spread).map(|node| [node; 2]).collect()
         };
         let spreads = survey.iter().flat_map(|survey| survey.spreads.iter().chain(&survey.unconfirmed_spreads));
         spreads.map(verified).chain([log]).collect()

@@ -6,7 +6,12 @@
 use std::collections::BTreeSet;
 
 use super::HealthView;
-use crate::{QUORUM, SLOTS, map::Map, prefix::Prefix, region::Region};
+use crate::{
+    QUORUM, SLOTS,
+    map::{Map, Slot},
+    prefix::Prefix,
+    region::Region,
+};
 
 pub struct Losses {
     /// The supernodes that may have lost blocks. The children of a split inherit the suspicion.
@@ -26,7 +31,8 @@ impl Losses {
     /// Takes in the latest surveys, and says whether a loss is suspected.
     pub fn review(&mut self, map: &Map, health_view: &HealthView) -> bool {
         let suspected = map.supernodes.values().filter(|supernode| {
-            let exposed = supernode.slots.iter().filter(|slot| health_view.is_behind(slot)).count() > SLOTS - QUORUM;
+            let is_exposed = |slot: &&Slot| health_view.is_behind(slot) && health_view.source_of(slot).is_none();
+            let exposed = supernode.slots.iter().filter(is_exposed).count() > SLOTS - QUORUM;
             let was_suspected = || supernode.prefix.lineage().any(|prefix| self.suspected.contains(&prefix));
             match health_view.survey(supernode) {
                 Some(survey) if survey.suspects_a_loss() || (survey.undecided && was_suspected()) => true,

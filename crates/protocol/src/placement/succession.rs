@@ -128,6 +128,14 @@ fn mark_unproven(next: &mut Supernode, ended: &Supernode, survey: Option<&Survey
         let survey = survey.filter(|survey| !survey.unjoined.contains(&(index as u8)));
         let is_short = survey.is_some_and(|survey| survey.spreads.iter().any(lacks));
         slot.unproven = slot.mount.is_some() && (before.unproven || slot.mount != before.mount || is_short);
+
+        let was_whole = !before.unproven && !is_short && before.previous_owners.is_empty();
+        let has_a_gap = survey.is_some_and(|survey| survey.spreads.iter().any(|spread| spread[index].is_none()));
+        slot.moved_from = match slot.previous_owners.last() {
+            _ if slot.mount.is_none() || has_a_gap => None,
+            Some(newest) if *newest == before.owner => before.mount.filter(|_| was_whole),
+            _ => slot.moved_from.filter(|_| (slot.owner, slot.mount) == (before.owner, before.mount)),
+        };
     }
 }
 

@@ -82,14 +82,16 @@ pub fn margin(map: &Map, health_view: &HealthView) -> Margin {
         for (&node, member) in &map.nodes {
             domains.insert(node, *firsts.entry(domain(&member.info)).or_insert(node));
         }
-        let each = holdings.iter().map(|nodes| {
-            let mut holding: Vec<_> = nodes.iter().filter_map(|node| domains.get(node)).collect();
+        let each = holdings.iter().map(|slots| {
+            let keepers = slots.iter().map(|keepers| keepers.each_ref().map(|node| domains.get(node)));
+            let distinct = keepers.flat_map(|[one, other]| [one, other.filter(|_| other != one)]);
+            let mut holding: Vec<_> = distinct.flatten().collect();
             holding.sort_unstable();
             let mut held: Vec<_> = holding.chunk_by(|one, next| one == next).map(<[_]>::len).collect();
             held.sort_unstable();
-            let mut left = nodes.len();
+            let mut left = slots.len();
             let survives = |lost: &&usize| {
-                left -= **lost;
+                left = left.saturating_sub(**lost);
                 left >= QUORUM
             };
             held.iter().rev().take_while(survives).count() as u32

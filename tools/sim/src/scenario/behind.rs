@@ -92,6 +92,12 @@ impl SimGrid {
             .expect("a copy can be recovered")
     }
 
+    /// How many nodes may fail, by the reports of this very instant. Checks that the disks bear that out.
+    #[track_caller]
+    pub fn true_margin(&self) -> usize {
+        self.run(async { inspector::check_margin(self.grid(), &[]) })
+    }
+
     /// What `gridvault inspect` would find if the power failed now, and all that is unsynced were lost.
     pub fn inspect(&self) -> FragmentCount {
         let disks = self.nodes().into_iter().flat_map(|node| self.act(|grid| grid.disks(&node)));
