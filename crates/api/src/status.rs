@@ -214,6 +214,10 @@ pub struct NodeStatus {
     /// The folders that the node was given, and that it cannot write to. One stays here after its data has been rebuilt.
     #[serde(default)]
     pub failed_folders: Vec<FailedFolder>,
+    /// The folders whose disks have been found slow to read or to write. Other disks stand in for them where they can.
+    /// One stays here until it has been quick for about a minute.
+    #[serde(default)]
+    pub slow_folders: Vec<String>,
 }
 
 /// A folder whose disk is absent, has failed or hangs.

@@ -162,6 +162,7 @@ fn node(number: u64, disks: u64) -> NodeReport {
         served,
         pinged: Vec::new(),
         unnoted: Default::default(),
+        slow_folders: Vec::new(),
         unswept: Vec::new(),
         governance: Default::default(),
     }

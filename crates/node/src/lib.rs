@@ -239,6 +239,7 @@ impl Node {
             governance: Governance { acceptor, saved, ungoverned: self.coordinators.ungoverned.lock().clone() },
             disks: peers.iter().map(|peer| peer.store.report()).collect(),
             failed_folders: self.failed_folders(),
+            slow_folders: peers.iter().filter(|it| it.store.is_found_slow()).map(|it| it.store.disk.label()).collect(),
             leading: self.leaders.reports(),
             oldest_receipt: self.postponements.oldest(),
             coordinator: self.coordinators.active().map(|(name, _)| name),

@@ -63,7 +63,7 @@ impl Node {
     pub(crate) fn failed_folders(&self) -> Vec<FailedFolder> {
         let mut reasons = self.absent_disks.lock().clone();
         for Peer { store, .. } in self.peers.read().iter().map(Arc::as_ref) {
-            let hang = || hangs(&store.report()).then(|| "it completes no writes".to_owned());
+            let hang = || hangs(&store.report()).then(|| "its reads or its writes hang".to_owned());
             let reason = store.volume.failure().map(io::Error::to_string).or_else(hang);
             reasons.extend(reason.map(|reason| (store.disk.label(), reason)));
         }

@@ -138,6 +138,10 @@ impl Node {
         if let Some(name) = coordinator {
             self.coordinators.note_heartbeat(name, latency, bulletin, roll);
             self.rpc.set_suspects(&suspects);
+            self.peers().iter().for_each(|peer| peer.store.note_verdict(slow_disks.contains(&peer.store.id)));
+        }
+        for peer in self.peers().into_iter().filter(|peer| peer.store.begin_test_read_if_due()) {
+            self.host.spawn(async move { peer.store.finish_test_read().await });
         }
         for peer in self.peers().into_iter().filter(|peer| slow_disks.contains(&peer.store.id)) {
             self.host.spawn(async move { peer.store.time_test_write().await });

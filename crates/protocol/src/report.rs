@@ -28,6 +28,8 @@ pub struct NodeReport {
     /// The disks that the node could open.
     pub disks: Vec<DiskReport>,
     pub failed_folders: Vec<FailedFolder>,
+    /// See [`gridvault_api::NodeStatus::slow_folders`].
+    pub slow_folders: Vec<String>,
     pub leading: Vec<ChainReport>,
     /// The epoch of the oldest receipt that a running backup has recently reported through this node's gateway.
     pub oldest_receipt: Option<Epoch>,
@@ -121,8 +123,10 @@ pub struct Timing {
     pub commit: Duration,
     /// The longest that a recent commit took, with its time in the queue.
     pub delay: Duration,
-    /// For how long commits have been waiting while the disk completed nothing.
+    /// For how long commits have been waiting while the disk completed nothing, or a read has hung.
     pub stalled_for: Duration,
+    /// The service time of one read, if reads are slow, and otherwise zero. See [`crate::detector::ReadMeter`].
+    pub read: Duration,
 }
 
 /// A leader's report on its supernode.

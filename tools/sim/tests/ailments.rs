@@ -48,6 +48,31 @@ fn scrubs_go_on_though_a_node_restarts_more_often_than_one_takes() {
     grid.watch_fragments(Duration::from_millis(100));
 }
 
+#[test]
+fn rot_is_mended_though_another_node_restarts_before_it_has_checked_its_files() {
+    for seed in 1..=6 {
+        let mut shape = Shape { nodes: 12, ..Shape::default() };
+        (shape.settings.scrub_every, shape.settings.container_bytes) = (MINUTE, 16 << 10);
+        shape.settings.budget_bytes_per_second = 4_000;
+        let grid = SimGrid::new(seed, shape);
+        grid.back_up("monday", &grid.data(500_000));
+        (0..30).for_each(|_| grid.wait(MINUTE));
+
+        let node = &grid.peers()[5..6];
+        let keep_restarting = || {
+            for _ in 0..30 {
+                grid.strike(node, ProcessFault::Kill);
+                grid.revive(node);
+                grid.wait(MINUTE);
+            }
+        };
+        keep_restarting();
+        grid.rot_containers(&grid.peers()[8..9]);
+        keep_restarting();
+        grid.watch_fragments(Duration::from_millis(100));
+    }
+}
+
 /// Also returns the peers. Those from the sixth on have their fragments of the block.
 fn grid_with_a_lost_block() -> (SimGrid, Vec<String>) {
     let mut shape = Shape { nodes: 15, hardware: Some(Hardware::HARD_DISK), ..Shape::default() };
@@ -174,6 +199,61 @@ fn a_disk_that_is_slow_only_to_read_stops_no_backup_restore_repair_or_collection
         };
         assert!((0..20).any(has_recovered_a_minute_later), "{case}: {:?} in {}", grid.status().health, grid.epoch());
     }
+}
+
+#[test]
+fn backups_go_on_though_the_leaders_disk_is_very_slow_to_read() {
+    let limits = Limits { log_backlog_bytes: 8 << 10, ..Limits::default() };
+    let mut shape = Shape { hardware: Some(Hardware::HARD_DISK), limits, ..Shape::default() };
+    shape.settings.checkpoint_after_bytes = 1 << 10;
+    let grid = SimGrid::new(7, shape);
+    grid.back_up("monday", &grid.data(4_000));
+    grid.inject_disk_fault(&grid.peers()[..1], DiskFault::SlowReads(30_000));
+    let failed = (0..20).filter(|day| grid.try_back_up(&day.to_string(), &grid.data(4_000)).is_err()).count();
+    assert!(failed <= 1, "{failed} of 20 backups have failed");
+}
+
+fn nodes_with_a_slow_disk(grid: &SimGrid) -> Vec<String> {
+    grid.status().nodes.into_iter().filter(|node| !node.slow_folders.is_empty()).map(|node| node.name).collect()
+}
+
+#[test]
+fn a_disk_that_is_slow_to_read_or_hangs_is_replaced_and_named_until_it_is_well() {
+    for (ailing, milliseconds) in [(0, 500), (5, 500), (5, 2_500), (0, 100_000), (5, 100_000)] {
+        let grid = SimGrid::new(7, Shape { hardware: Some(Hardware::HARD_DISK), ..Shape::default() });
+        let (ailing, ledger) = (&grid.peers()[ailing..=ailing], grid.data(100_000));
+        grid.back_up("monday", &ledger);
+        grid.settle();
+        grid.inject_disk_fault(ailing, DiskFault::SlowReads(milliseconds));
+        let case = format!("with reads of {milliseconds} ms at {ailing:?}");
+        assert!(grid.restore("monday") == Ok(ledger.clone()), "{case}");
+        grid.wait(MINUTE / 2);
+        for _ in 0..20 {
+            assert!(!grid.peers().contains(&ailing[0]), "{case}");
+            assert_eq!(nodes_with_a_slow_disk(&grid), ailing, "{case}");
+            grid.wait(MINUTE / 4);
+        }
+
+        grid.calm();
+        // The device has yet to finish the reads that it has begun.
+        let is_back_a_minute_later = |_| {
+            grid.wait(MINUTE);
+            grid.peers().contains(&ailing[0]) && nodes_with_a_slow_disk(&grid).is_empty()
+        };
+        assert!((0..60).any(is_back_a_minute_later), "{case}");
+    }
+}
+
+#[test]
+fn no_disk_is_replaced_for_the_queues_of_many_restores() {
+    let grid = SimGrid::new(7, Shape { hardware: Some(Hardware::HARD_DISK), ..Shape::default() });
+    (0..40).for_each(|day| drop(grid.back_up(&day.to_string(), &grid.data(100_000))));
+    grid.settle();
+    let term = grid.supernode().term;
+    for _ in 0..10 {
+        assert_eq!(grid.restore_all(), Ok(40));
+    }
+    assert_eq!((grid.supernode().term, nodes_with_a_slow_disk(&grid)), (term, Vec::new()));
 }
 
 #[test]

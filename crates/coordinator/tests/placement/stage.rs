@@ -214,6 +214,7 @@ impl Script {
             served: Default::default(),
             pinged: Vec::new(),
             unnoted: Default::default(),
+            slow_folders: Vec::new(),
             unswept: Vec::new(),
         }
     }

@@ -130,6 +130,10 @@ fn render(status: &Status, all: bool) -> String {
         all,
     ));
 
+    let slow_rows =
+        |node: &NodeStatus| Vec::from_iter(node.slow_folders.iter().map(|it| vec![node.name.clone(), it.clone()]));
+    parts.extend(listing(&["NODE", "SLOW DISK"], status.nodes.iter().flat_map(slow_rows).collect(), &[], all));
+
     let is_notable = |one: &&SupernodeStatus| one.health != Health::Healthy || !one.writable || one.moving_slots > 0;
     let mut supernodes: Vec<_> = status.supernodes.iter().filter(|one| all || is_notable(one)).collect();
     supernodes.sort_by_key(|supernode| supernode.fragments);
@@ -325,6 +329,9 @@ fn advice(status: &Status) -> Option<&'static str> {
     } else if has_failed_disks {
         "Some disks are missing or have failed. Mount those that are missing. Fix or replace the others, and restart \
          their nodes."
+    } else if status.nodes.iter().any(|node| !node.slow_folders.is_empty()) {
+        "Some disks are slow, and other disks stand in for them where they can. Look at their drives, and at the load on \
+         their nodes. One that is quick again comes back by itself."
     } else {
         return None;
     })
@@ -384,6 +391,14 @@ mod tests {
         status.nodes[777].full_disks = 1;
         let shown = render(&status, false);
         assert!(["node-777", "(1 FULL)", "other files"].iter().all(|part| shown.contains(part)), "{shown}");
+    }
+
+    #[test]
+    fn a_slow_disk_is_named_by_its_node_and_its_folder() {
+        let mut status = Status { coordinator: Some("one".into()), ..grid(1000) };
+        status.nodes[777].slow_folders.push("/srv/disk7".into());
+        let shown = render(&status, false);
+        assert!(["node-777  /srv/disk7", "Some disks are slow"].iter().all(|part| shown.contains(part)), "{shown}");
     }
 
     #[test]

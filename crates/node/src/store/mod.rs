@@ -183,6 +183,7 @@ impl Store {
         &self,
         job: impl FnOnce(&Volume) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Fault> {
+        let _running = self.begin_job();
         let (volume, running) = (self.volume.clone(), self.jobs.clone().read_owned().await);
         let job = move |_: &dyn Files| {
             let _running = running;

@@ -1,9 +1,17 @@
-//! Times a disk's commits for the failure detector. See [`DiskMeter`].
+//! Times a disk's commits and reads for the failure detector. See [`DiskMeter`] and [`ReadMeter`].
 
-use std::{io, pin::pin, time::Duration};
+use std::{
+    io,
+    pin::pin,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use gridvault_protocol::{detector::DiskMeter, report::Timing};
+use gridvault_protocol::{
+    detector::{DiskMeter, Job, ReadMeter},
+    report::Timing,
+};
 use gridvault_wire::Fault;
 use parking_lot::Mutex;
 use tokio::{
@@ -11,7 +19,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Store, Volume};
+use super::{FileName, Store, Volume};
 
 /// About as large as a small commit, since that is what its time is compared with.
 const TEST_WRITE: [u8; 1024] = [0; _];
@@ -22,6 +30,9 @@ const CHECK_EVERY: Duration = Duration::from_secs(5);
 
 pub(super) struct Timer {
     meter: Mutex<DiskMeter>,
+    reads: Mutex<ReadMeter>,
+    /// The coordinator's last word.
+    is_found_slow: AtomicBool,
     started: Instant,
     /// Held during a test write.
     testing: tokio::sync::Mutex<()>,
@@ -31,12 +42,8 @@ pub(super) struct Timer {
 
 impl Timer {
     pub fn new() -> Self {
-        Self {
-            meter: Mutex::default(),
-            synced_from: Default::default(),
-            started: Instant::now(),
-            testing: Default::default(),
-        }
+        let (meter, reads, is_found_slow, synced_from, testing) = Default::default();
+        Self { meter, reads, is_found_slow, synced_from, started: Instant::now(), testing }
     }
 }
 
@@ -49,7 +56,44 @@ impl Drop for Waiting<'_> {
     }
 }
 
+/// A job that somebody waits for.
+pub(super) struct Running<'a>(&'a Timer, Job);
+
+impl Drop for Running<'_> {
+    fn drop(&mut self) {
+        self.0.reads.lock().end_job(self.1, self.0.started.elapsed());
+    }
+}
+
 impl Store {
+    pub(super) fn begin_job(&self) -> Running<'_> {
+        Running(&self.timer, self.timer.reads.lock().begin_job(self.timer.started.elapsed()))
+    }
+
+    /// If this returns true, [`Self::finish_test_read`] must follow.
+    pub fn begin_test_read_if_due(&self) -> bool {
+        let (mut reads, now) = (self.timer.reads.lock(), self.timer.started.elapsed());
+        let is_due = reads.is_test_due(now) && self.volume.failure().is_none();
+        if is_due {
+            reads.begin_test(self.volume.read_counts(), now);
+        }
+        is_due
+    }
+
+    pub async fn finish_test_read(&self) {
+        // A read that fails is not slow, and is found in other ways.
+        drop(self.run(|volume| volume.read_uncached(FileName::Identity)).await);
+        self.timer.reads.lock().end_test(self.volume.read_counts(), self.timer.started.elapsed());
+    }
+
+    pub fn note_verdict(&self, is_slow: bool) {
+        self.timer.is_found_slow.store(is_slow, Relaxed);
+    }
+
+    pub fn is_found_slow(&self) -> bool {
+        self.timer.is_found_slow.load(Relaxed)
+    }
+
     pub(super) fn begin_wait(&self) -> Waiting<'_> {
         self.timer.meter.lock().begin_wait(self.volume.work(), self.timer.started.elapsed());
         Waiting(&self.timer, Instant::now())
@@ -127,6 +171,9 @@ impl Store {
     }
 
     pub(super) fn timing(&self) -> Timing {
-        self.timer.meter.lock().timing(self.volume.work(), self.timer.started.elapsed())
+        let now = self.timer.started.elapsed();
+        let commits = self.timer.meter.lock().timing(self.volume.work(), now);
+        let (read, hangs_for) = self.timer.reads.lock().timing(self.volume.read_counts(), now);
+        Timing { read, stalled_for: commits.stalled_for.max(hangs_for), ..commits }
     }
 }

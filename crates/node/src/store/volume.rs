@@ -14,6 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_platform::{Files, Reach, Space, Stretch};
+use gridvault_protocol::detector::ReadCounts;
 use gridvault_protocol::{manifest::ContainerId, prefix::Prefix};
 use parking_lot::Mutex;
 
@@ -64,6 +65,7 @@ pub struct Volume {
     reserved_bytes: AtomicU64,
     /// The bytes that have been written, with each sync counted as [`SYNC_BYTES`] more.
     work_bytes: AtomicU64,
+    read_counts: Mutex<ReadCounts>,
     /// Whether commits go to the journal's overflow, because the file system is full.
     is_overflowing: AtomicBool,
     failure: OnceLock<io::Error>,
@@ -129,6 +131,7 @@ impl Volume {
             rejoined: Mutex::new(rejoined.into_iter().map(|(path, _)| path).collect()),
             reserved_bytes,
             work_bytes,
+            read_counts: Mutex::default(),
             is_overflowing,
             failure,
             unreadable,
@@ -299,7 +302,9 @@ impl Volume {
         self.counters.reads.fetch_add(1, Relaxed);
         // The tail is taken first, since it may be written and dropped during the read.
         let tail = self.tail(name);
-        let mut bytes = self.files.read(&name.to_string(), offset, length)?;
+        let note =
+            |error: &io::Error| self.read_counts.lock().errors += u64::from(error.kind() != io::ErrorKind::NotFound);
+        let mut bytes = self.files.read(&name.to_string(), offset, length).inspect_err(note)?;
         if let Some(tail) = tail {
             let filled = bytes.len();
             bytes.resize(length.min(filled + tail.length), 0);
@@ -375,7 +380,9 @@ impl Volume {
     fn read_scattered_unpatched(&self, files: &mut [(String, Vec<Stretch>)], reach: Reach) {
         let tail = |(path, _): &(String, _)| self.tail(FileName::parse(path)?);
         let tails = if self.has_tails() { Vec::from_iter(files.iter().map(tail)) } else { Vec::new() };
-        self.counters.reads.fetch_add(self.files.read_scattered(files, reach) as u64, Relaxed);
+        let requests = self.files.read_scattered(files, reach) as u64;
+        self.counters.reads.fetch_add(requests, Relaxed);
+        self.read_counts.lock().requests += requests;
         for ((_, stretches), tail) in files.iter_mut().zip(tails) {
             for Stretch { offset, buffer, outcome } in stretches {
                 if let (Some(tail), Some(Ok(filled))) = (&tail, outcome) {
@@ -610,6 +617,10 @@ impl Volume {
     /// A running count of the work that the disk has completed, in syncs and MiB written.
     pub(super) fn work(&self) -> u64 {
         self.work_bytes.load(Relaxed) / SYNC_BYTES
+    }
+
+    pub(super) fn read_counts(&self) -> ReadCounts {
+        *self.read_counts.lock()
     }
 
     fn change_durably(&self, change: impl FnOnce(&dyn Files) -> io::Result<()>) -> io::Result<()> {

@@ -32,6 +32,7 @@
 //! started, and all the timeouts are in [`timeouts`].
 
 mod meters;
+mod read_meter;
 mod slow;
 #[cfg(test)]
 mod tests;
@@ -49,6 +50,7 @@ use self::{
 };
 pub use self::{
     meters::{DiskMeter, Link},
+    read_meter::{Job, ReadCounts, ReadMeter},
     slow::Slowness,
     timeouts::Latency,
 };

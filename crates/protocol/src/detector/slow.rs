@@ -3,7 +3,7 @@
 //! A disk is *slow* if one of three delays is far above its median among the disks that have slots. None of them grows
 //! with a queue, so disks under different loads can be compared:
 //!
-//! - its service time;
+//! - its service time, for a commit or for a read;
 //! - the time for which it has completed nothing, while commits were waiting;
 //! - the time by which its node is late with heartbeats, beyond what it has spent computing.
 //!
@@ -20,8 +20,8 @@ use std::{
 use super::{
     Detector, MIN_WITNESSES, Node,
     timeouts::{
-        CUT_OFF, FORGIVEN_AFTER, LATE, PROBATION, REPLACE_EVERY, SLOW_HEARTBEAT, SLOW_SYNC, SLOWEST_SYNC, STALLED,
-        STUCK,
+        CUT_OFF, FORGIVEN_AFTER, LATE, PROBATION, REPLACE_EVERY, SLOW_HEARTBEAT, SLOW_READ, SLOW_SYNC, SLOWEST_SYNC,
+        STALLED, STUCK,
     },
 };
 use crate::{
@@ -97,7 +97,7 @@ impl Detector {
         let exceeds = |delay: Duration, allowance, usual| delay.saturating_sub(allowance) / SLOW_FACTOR > usual;
 
         let mut slowness = Slowness::default();
-        for (holder, Timing { typical, stalled_for, .. }, node) in disks() {
+        for (holder, Timing { typical, stalled_for, read, commit: own_commit, .. }, node) in disks() {
             let tested = self.disks.get(&holder).filter(|disk| disk.is_tested);
             // A busy node is as late to see that a commit is done as it is to see a heartbeat.
             let allowance = SLOW_SYNC + node.round_trips.mean();
@@ -106,7 +106,9 @@ impl Detector {
             let is_no_faster = |then: Duration| typical > then / 2 && typical.saturating_sub(allowance) > service;
             let has_slow_syncs = exceeds(typical, allowance, if tested.is_some() { commit } else { service })
                 || tested.and_then(|disk| disk.found_slow_at).is_some_and(is_no_faster);
+            // A read may have to wait for a commit, and the commits are judged by themselves.
             if has_slow_syncs
+                || exceeds(read, SLOW_READ + own_commit + node.round_trips.mean(), service)
                 || exceeds(stalled_for, self.latency.pad(STALLED), wait)
                 || exceeds(node.idle_delays.typical(), self.latency.stretch(SLOW_HEARTBEAT), heartbeat)
             {

@@ -30,6 +30,12 @@ pub const STUCK: Duration = Duration::from_secs(6);
 pub const SLOW_SYNC: Duration = Duration::from_millis(20);
 /// A sound disk takes no longer than this for one small sync, even if it is limited to 100 operations a second.
 pub const SLOWEST_SYNC: Duration = Duration::from_millis(100);
+/// A disk is never *slow* to read while one read takes less than this.
+pub const SLOW_READ: Duration = Duration::from_millis(100);
+/// Reads count as slow, or as hanging, once they have been so for this long. A drive may have had to spin up.
+pub const SLOW_READS_LAST: Duration = Duration::from_secs(10);
+/// For this long after a read has failed, slow reads are put down to bad sectors.
+pub const READ_ERRORS_EXPLAIN: Duration = Duration::from_secs(120);
 /// A node is never *slow* while it answers heartbeats within this time.
 pub const SLOW_HEARTBEAT: Duration = Duration::from_millis(100);
 /// While many disks seem slow, only one of them is replaced in this time.

@@ -124,9 +124,13 @@ impl TaskPlanner<'_> {
 
         // An overdue checkpoint throttles backups, and repairs can take hours. So only critical repairs go before it.
         let least_urgent = if self.checkpoint_overdue { Urgency::Critical } else { Urgency::High };
-        let (urgent, repairs): (Vec<_>, Vec<_>) = self
+        let (urgent, mut repairs): (Vec<_>, Vec<_>) = self
             .repairs(&rewrites)
             .partition(|task| matches!(task, MaintenanceTask::Fill { urgency, .. } if *urgency >= least_urgent));
+        // A node that keeps restarting always has files to verify. That must not keep the others from finding their rot.
+        if !repairs.is_empty() {
+            repairs.splice(..0, self.most_overdue_scrub());
+        }
         let reexaminations = self.reexaminations(writable).filter(|_| self.reexamine).collect();
         let has_none_to_spare = |spread: &Spread| spread.iter().flatten().count() <= QUORUM;
         let [first, second] = match self.unconfirmed.iter().any(has_none_to_spare) {
@@ -307,6 +311,18 @@ impl TaskPlanner<'_> {
         tasks.splice(..0, logs);
         tasks.sort_by_key(|(rank, _)| *rank);
         (tasks.into_iter().map(|(_, task)| task).collect(), scrubbed)
+    }
+
+    /// The check of the files that have waited longest, if a whole pass has gone by without them.
+    fn most_overdue_scrub(&self) -> Option<MaintenanceTask> {
+        let missed_a_pass = |owner: &Possession| match *owner {
+            Possession::Holds(checked) => checked.filter(|checked| checked.saturating_add(1) < self.scrub.pass),
+            _ => None,
+        };
+        let last_check = |finding: &Finding| finding.owners.iter().filter_map(missed_a_pass).min();
+        let overdue = self.repairable().filter_map(|finding| Some((last_check(finding)?, finding)));
+        let (_, finding) = overdue.min_by_key(|(checked, _)| *checked)?;
+        self.fill(finding, self.owners_where(|slot, _| missed_a_pass(&finding.owners[slot]).is_some()), Urgency::Low)
     }
 
     pub fn wants_checkpoint(&self) -> bool {

@@ -210,6 +210,7 @@ fn node_statuses(map: &Map, health_view: &HealthView, reports: &BTreeMap<&NodeId
             drained: draining && !held.contains(&node) && report.is_none_or(|report| is_swept(map, report)),
             usage: report.map(|report| report.usage).unwrap_or_default(),
             mounts: disks.iter().map(|disk| disk.mount.0).collect(),
+            slow_folders: report.map(|report| report.slow_folders.clone()).unwrap_or_default(),
             failed_folders: report.map(|report| report.failed_folders.clone()).unwrap_or_default(),
         }
     });

@@ -1,8 +1,8 @@
 //! Scenarios that show the bugs of docs/known-issues.md, and so are expected to fail. `scripts/check/known-issues` runs them.
 
-mod leader_that_is_slow_only_to_read;
 mod lost_blocks_keep_disks_full;
 mod overload_with_another_seed;
-mod restarts_hold_up_the_mending_of_rot;
+mod lost_blocks_keep_disks_full;
+mod overload_with_another_seed;
 mod restores_at_a_lossy_gateway;
 mod slow_grid_that_does_not_settle;

@@ -101,8 +101,12 @@ impl Backlog {
 pub fn hold_back(tasks: &mut Vec<MaintenanceTask>, lingering: &[Kind], checkpoint_needs_budget: bool) -> bool {
     let (due, lingers) = (tasks.len(), |task: &MaintenanceTask| lingering.contains(&Kind::of(task)));
     // After a restart, a disk can take an hour to check all its logs, and one that hangs never seals its checkpoint.
-    // That is no reason for other work to wait. But an overdue checkpoint gets the budget while it is written (R19).
-    let makes_way = |kind| kind == Kind::CheckLog || (kind == Kind::Checkpoint && !checkpoint_needs_budget);
+    // That is no reason for other work to wait, and nor is a scheduled scrub. But an overdue checkpoint gets the budget
+    // while it is written (R19).
+    let makes_way = |kind| match kind {
+        Kind::Checkpoint => !checkpoint_needs_budget,
+        kind => matches!(kind, Kind::CheckLog | Kind::Fill(Urgency::Low)),
+    };
     tasks.retain(|task| !lingers(task) || !makes_way(Kind::of(task)));
     tasks.truncate(tasks.iter().position(lingers).unwrap_or(due));
     tasks.len() < due
@@ -134,9 +138,11 @@ impl Reconciler {
         mut tasks: Vec<MaintenanceTask>,
         lingerer: &Lingerer<'a>,
     ) -> SliceResult {
-        // A scheduled scrub comes last, is in no hurry, and is nearly always under way. It runs one task at a time, to
+        // A scheduled scrub is in no hurry, and is nearly always under way. It runs one task at a time, to
         // hold less memory.
-        let unhurried = matches!(tasks.first(), Some(MaintenanceTask::Fill { urgency: Urgency::Low, .. }));
+        let is_scrub = |task: &MaintenanceTask| Kind::of(task) == Kind::Fill(Urgency::Low);
+        let unhurried = tasks.first().is_some_and(is_scrub)
+            && tasks.iter().all(|task| is_scrub(task) || Kind::of(task) == Kind::CheckLog);
         let at_once = if unhurried { 1 } else { TASKS_AT_ONCE };
         let compulsory = count_compulsory(&tasks);
         let is_damaged = |task: &MaintenanceTask| matches!(task, MaintenanceTask::FillDamaged { .. });

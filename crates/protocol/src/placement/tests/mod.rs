@@ -48,6 +48,7 @@ fn node(number: u64, rack: u64, capacity_bytes: u64) -> NodeReport {
         served: Default::default(),
         pinged: Vec::new(),
         unnoted: Default::default(),
+        slow_folders: Vec::new(),
         unswept: Vec::new(),
         governance: Default::default(),
     }

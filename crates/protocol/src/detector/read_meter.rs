@@ -1,0 +1,147 @@
+//! Measures how quickly a disk reads.
+//!
+//! The time of ordinary reads says little: most come from a cache, and others rightly take seconds. So a job that is
+//! late only prompts a *test read*, of one page and from the device. Test reads go on for as long as each is slow.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use super::timeouts::{READ_ERRORS_EXPLAIN, SLOW_READ, SLOW_READS_LAST};
+
+/// The pause after a test read that was quick, and after one that was slow.
+const PAUSE_IF_QUICK: Duration = Duration::from_secs(10);
+const PAUSE_IF_SLOW: Duration = Duration::from_secs(1);
+
+/// Running counts of a disk's reads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ReadCounts {
+    /// The requests for fragments that went to the device.
+    pub requests: u64,
+    pub errors: u64,
+}
+
+/// Any work on one of the disk's threads, known by when it was queued.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Job(Duration, u64);
+
+#[derive(Clone, Copy, Debug)]
+struct Test {
+    began: Duration,
+    jobs_ahead: u64,
+    requests: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct ReadMeter {
+    jobs: BTreeSet<Job>,
+    jobs_begun: u64,
+    had_a_late_job: bool,
+    test: Option<Test>,
+    next_test: Duration,
+    /// Since when every test read has been slow, and the service time of the quickest.
+    slow: Option<(Duration, Duration)>,
+    errors: u64,
+    /// A bad sector holds the device up for seconds. Repair mends that, and a disk that is replaced gets no repairs.
+    excused_until: Duration,
+}
+
+impl ReadMeter {
+    pub fn begin_job(&mut self, now: Duration) -> Job {
+        self.jobs_begun += 1;
+        let job = Job(now, self.jobs_begun);
+        self.jobs.insert(job);
+        job
+    }
+
+    /// Also for a job that nobody waits for any more.
+    pub fn end_job(&mut self, job: Job, now: Duration) {
+        self.jobs.remove(&job);
+        self.had_a_late_job |= is_late(job, now);
+    }
+
+    pub fn is_test_due(&self, now: Duration) -> bool {
+        let is_suspect =
+            self.slow.is_some() || self.had_a_late_job || self.jobs.first().is_some_and(|it| is_late(*it, now));
+        is_suspect && self.test.is_none() && now >= self.next_test
+    }
+
+    pub fn begin_test(&mut self, counts: ReadCounts, now: Duration) {
+        self.test = Some(Test { began: now, jobs_ahead: self.jobs.len() as u64, requests: counts.requests });
+    }
+
+    /// The time is divided by all that the read may have queued behind, which gives the service time.
+    pub fn end_test(&mut self, counts: ReadCounts, now: Duration) {
+        let Some(Test { began, jobs_ahead, requests }) = self.test.take() else { return };
+        let service = now.saturating_sub(began).div_f64((1 + jobs_ahead + counts.requests - requests) as f64);
+        let (since, quickest) = self.slow.unwrap_or((began, service));
+        self.slow = (service > SLOW_READ).then_some((since, service.min(quickest)));
+        self.next_test = now + if self.slow.is_some() { PAUSE_IF_SLOW } else { PAUSE_IF_QUICK };
+        self.had_a_late_job = false;
+    }
+
+    /// [`Timing::read`](crate::report::Timing::read), and for how long a read has hung. Both are zero until the trouble
+    /// has lasted.
+    pub fn timing(&mut self, counts: ReadCounts, now: Duration) -> (Duration, Duration) {
+        if std::mem::replace(&mut self.errors, counts.errors) != counts.errors {
+            self.excused_until = now + READ_ERRORS_EXPLAIN;
+        }
+        let has_lasted = |since: Duration| now >= self.excused_until.max(since + SLOW_READS_LAST);
+        let read = self.slow.filter(|(since, _)| has_lasted(*since)).map(|(_, quickest)| quickest);
+        let hangs = self.test.filter(|test| has_lasted(test.began) && test.requests == counts.requests);
+        (read.unwrap_or_default(), hangs.map_or(Duration::ZERO, |test| now - test.began))
+    }
+}
+
+fn is_late(Job(queued, _): Job, now: Duration) -> bool {
+    now > queued + SLOW_READ
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(10);
+
+    /// Runs a disk for a minute, with `queue` jobs that never end. A test read takes `latency(now)`, and the device
+    /// completes so many `requests` in each tick. Returns the number of test reads, and the worst timing.
+    fn measure(queue: usize, counts: ReadCounts, latency: impl Fn(Duration) -> Duration) -> (u32, [Duration; 2]) {
+        let (mut meter, mut test_ends, mut tests, mut worst) = (ReadMeter::default(), None, 0, [Duration::ZERO; 2]);
+        (0..queue).for_each(|_| _ = meter.begin_job(Duration::ZERO));
+        for tick in 0..6000 {
+            let now = TICK * tick;
+            let counts = ReadCounts { requests: counts.requests * u64::from(tick), errors: counts.errors };
+            if test_ends.take_if(|end| *end <= now).is_some() {
+                meter.end_test(counts, now);
+            }
+            if meter.is_test_due(now) {
+                meter.begin_test(counts, now);
+                (test_ends, tests) = (Some(now + latency(now)), tests + 1);
+            }
+            let (read, hangs) = meter.timing(counts, now);
+            worst = [worst[0].max(read), worst[1].max(hangs)];
+        }
+        (tests, worst)
+    }
+
+    const QUIET: ReadCounts = ReadCounts { requests: 0, errors: 0 };
+    const FINE: [Duration; 2] = [Duration::ZERO; 2];
+
+    #[test]
+    fn a_disk_is_tested_only_if_it_is_late_and_then_seldom() {
+        assert_eq!(measure(0, QUIET, |_| TICK), (0, FINE));
+        assert_eq!(measure(1, QUIET, |_| TICK), (6, FINE));
+    }
+
+    #[test]
+    fn reads_that_stay_slow_or_hang_are_reported() {
+        assert_eq!(measure(1, QUIET, |_| 250 * TICK).1, [125 * TICK, Duration::ZERO]);
+        assert!(measure(1, QUIET, |_| 100_000 * TICK).1[1] > Duration::from_secs(50));
+    }
+
+    #[test]
+    fn neither_a_queue_nor_a_bad_sector_nor_a_short_stall_is_slowness() {
+        assert_eq!(measure(16, QUIET, |_| 100 * TICK).1, FINE);
+        assert_eq!(measure(4, ReadCounts { requests: 1, ..QUIET }, |_| 1500 * TICK).1, FINE);
+        assert_eq!(measure(1, ReadCounts { errors: 1, ..QUIET }, |_| 3000 * TICK).1, FINE);
+        assert_eq!(measure(1, QUIET, |now| if now < 100 * TICK { 700 * TICK } else { TICK }).1, FINE);
+    }
+}
