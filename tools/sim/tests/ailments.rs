@@ -235,10 +235,10 @@ fn a_disk_that_is_slow_to_read_or_hangs_is_replaced_and_named_until_it_is_well()
         }
 
         grid.calm();
-        // The device has yet to finish the reads that it has begun.
+        // A device that hung has yet to finish the reads that it began. Its slot has been rebuilt by then.
         let is_back_a_minute_later = |_| {
             grid.wait(MINUTE);
-            grid.peers().contains(&ailing[0]) && nodes_with_a_slow_disk(&grid).is_empty()
+            (grid.peers().contains(&ailing[0]) || milliseconds == 100_000) && nodes_with_a_slow_disk(&grid).is_empty()
         };
         assert!((0..60).any(is_back_a_minute_later), "{case}");
     }

@@ -397,11 +397,15 @@ fn a_loss_that_no_coordinator_has_heard_of_costs_no_whole_version() {
     let rotting = grid.peers(0);
     grid.kill(&grid.names("coordinator"));
     rotting[..4].iter().for_each(|node| rot(&grid.folder_of(node).join("disk-1/chains"), 200_000, 1000));
-    grid.run("verify dump --version 2").exits(1);
+    // Only a coordinator can say that no drive with the lost fragments has come back.
+    let doubt = grid.run("verify dump --version 2 --timeout 5s").exits(75);
+    assert!(doubt.stdout.is_empty(), "{}", doubt.text());
     wait_until("the leaders know of the loss", || grid.status().lost_blocks > 0);
 
     assert!(grid.run("expire dump --keep-last 1").succeeds().stderr.contains("version 2 is not whole"));
     assert_eq!(grid.run("get dump --version 1").succeeds().stdout, b"good");
+    grid.start(&grid.names("coordinator"));
+    grid.run("verify dump --version 2").exits(1);
 }
 
 #[test]

@@ -92,6 +92,8 @@ impl Detector {
             delays.get(delays.len() / 2).copied().unwrap_or_default()
         };
         let (service, commit) = (median(|disk, _| disk.mean), median(|disk, _| disk.commit));
+        // A disk that has made few commits has no typical time for one yet.
+        let usual_commit = commit.max(service);
         let wait = median(|disk, _| disk.delay.max(disk.stalled_for));
         let heartbeat = median(|_, node| node.idle_delays.mean());
         let exceeds = |delay: Duration, allowance, usual| delay.saturating_sub(allowance) / SLOW_FACTOR > usual;
@@ -104,7 +106,7 @@ impl Detector {
             // A test write is like a whole commit. But load makes the others' commits longer, which must not pass for
             // a recovery: the disk must also have got faster itself.
             let is_no_faster = |then: Duration| typical > then / 2 && typical.saturating_sub(allowance) > service;
-            let has_slow_syncs = exceeds(typical, allowance, if tested.is_some() { commit } else { service })
+            let has_slow_syncs = exceeds(typical, allowance, if tested.is_some() { usual_commit } else { service })
                 || tested.and_then(|disk| disk.found_slow_at).is_some_and(is_no_faster);
             // A read may have to wait for a commit, and the commits are judged by themselves.
             if has_slow_syncs

@@ -5,7 +5,7 @@ mod rewrites;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,11 @@ pub enum MaintenanceTask {
         urgency: Urgency,
         /// Set if the container's last blocks cannot be repaired: for each slot, the offset at which to stop.
         up_to: Option<[u32; SLOTS]>,
+    },
+    /// Verify files that a whole scrub pass has left out, beside the repairs and at their pace.
+    OverdueScrub {
+        container: ContainerId,
+        slots: Vec<u8>,
     },
     /// Fill a container on all 12 owners, and then record which of its damaged blocks are complete after all.
     Reexamine(ContainerId),
@@ -193,7 +198,7 @@ impl TaskPlanner<'_> {
         }
     }
 
-    /// Containers with the fewest fragments first.
+    /// Containers with the fewest fragments first, and among those the ones with the most files to verify.
     fn repairs(&self, rewrites: &[MaintenanceTask]) -> impl Iterator<Item = MaintenanceTask> {
         let mut rewritten = BTreeSet::<ContainerId>::new();
         for task in rewrites {
@@ -202,7 +207,8 @@ impl TaskPlanner<'_> {
             }
         }
         let mut findings: Vec<_> = self.repairable().collect();
-        findings.sort_by_key(|finding| finding.fragments());
+        let unproven = |finding: &Finding| finding.owners.iter().filter(|it| **it == Possession::Unproven).count();
+        findings.sort_by_key(|finding| (finding.fragments(), Reverse(unproven(finding))));
         findings.into_iter().filter_map(move |finding| {
             let suspects = self.suspects.range((finding.id, 0)..=(finding.id, u8::MAX)).count();
             let urgency = match finding.fragments().saturating_sub(QUORUM) {
@@ -320,9 +326,13 @@ impl TaskPlanner<'_> {
             _ => None,
         };
         let last_check = |finding: &Finding| finding.owners.iter().filter_map(missed_a_pass).min();
-        let overdue = self.repairable().filter_map(|finding| Some((last_check(finding)?, finding)));
+        let overdue = self.in_reach().filter_map(|finding| Some((last_check(finding)?, finding)));
         let (_, finding) = overdue.min_by_key(|(checked, _)| *checked)?;
-        self.fill(finding, self.owners_where(|slot, _| missed_a_pass(&finding.owners[slot]).is_some()), Urgency::Low)
+        let slots = self.owners_where(|slot, _| missed_a_pass(&finding.owners[slot]).is_some());
+        Some(match self.is_open(finding.id) {
+            true => MaintenanceTask::Close,
+            false => MaintenanceTask::OverdueScrub { container: finding.id, slots },
+        })
     }
 
     pub fn wants_checkpoint(&self) -> bool {

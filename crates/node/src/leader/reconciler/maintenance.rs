@@ -77,6 +77,12 @@ impl Reconciler {
             MaintenanceTask::Fill { container, slots, urgency, up_to } => {
                 return Ok(self.fill_in_place(state, *container, &blocks, slots, *urgency, *up_to).await?.rotten_slots);
             }
+            MaintenanceTask::OverdueScrub { container, slots } => {
+                return Ok(self
+                    .fill_in_place(state, *container, &blocks, slots, Urgency::Normal, None)
+                    .await?
+                    .rotten_slots);
+            }
             MaintenanceTask::FillDamaged { container, slots } => {
                 gridvault_protocol::mark("damaged blocks repaired while an owner is away");
                 let filled = self.fill_in_place(state, *container, &blocks, slots, Urgency::High, None).await?;

@@ -44,6 +44,7 @@ pub type Lingerer<'a> = UnboundedSender<BoxFuture<'a, ()>>;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     Fill(Urgency),
+    OverdueScrub,
     Reexamination,
     Rewrite,
     Close,
@@ -56,6 +57,7 @@ impl Kind {
         match task {
             MaintenanceTask::Fill { urgency, .. } => Self::Fill(*urgency),
             MaintenanceTask::Reexamine(_) | MaintenanceTask::FillDamaged { .. } => Self::Reexamination,
+            MaintenanceTask::OverdueScrub { .. } => Self::OverdueScrub,
             MaintenanceTask::Rewrite(_) => Self::Rewrite,
             MaintenanceTask::Close => Self::Close,
             MaintenanceTask::CheckLog(_) => Self::CheckLog,
@@ -101,11 +103,11 @@ impl Backlog {
 pub fn hold_back(tasks: &mut Vec<MaintenanceTask>, lingering: &[Kind], checkpoint_needs_budget: bool) -> bool {
     let (due, lingers) = (tasks.len(), |task: &MaintenanceTask| lingering.contains(&Kind::of(task)));
     // After a restart, a disk can take an hour to check all its logs, and one that hangs never seals its checkpoint.
-    // That is no reason for other work to wait, and nor is a scheduled scrub. But an overdue checkpoint gets the budget
-    // while it is written (R19).
+    // That is no reason for other work to wait, and nor is a scrub. But an overdue checkpoint gets the budget while it
+    // is written (R19).
     let makes_way = |kind| match kind {
         Kind::Checkpoint => !checkpoint_needs_budget,
-        kind => matches!(kind, Kind::CheckLog | Kind::Fill(Urgency::Low)),
+        kind => matches!(kind, Kind::CheckLog | Kind::OverdueScrub),
     };
     tasks.retain(|task| !lingers(task) || !makes_way(Kind::of(task)));
     tasks.truncate(tasks.iter().position(lingers).unwrap_or(due));
@@ -138,11 +140,9 @@ impl Reconciler {
         mut tasks: Vec<MaintenanceTask>,
         lingerer: &Lingerer<'a>,
     ) -> SliceResult {
-        // A scheduled scrub is in no hurry, and is nearly always under way. It runs one task at a time, to
+        // A scheduled scrub comes last, is in no hurry, and is nearly always under way. It runs one task at a time, to
         // hold less memory.
-        let is_scrub = |task: &MaintenanceTask| Kind::of(task) == Kind::Fill(Urgency::Low);
-        let unhurried = tasks.first().is_some_and(is_scrub)
-            && tasks.iter().all(|task| is_scrub(task) || Kind::of(task) == Kind::CheckLog);
+        let unhurried = matches!(tasks.first(), Some(MaintenanceTask::Fill { urgency: Urgency::Low, .. }));
         let at_once = if unhurried { 1 } else { TASKS_AT_ONCE };
         let compulsory = count_compulsory(&tasks);
         let is_damaged = |task: &MaintenanceTask| matches!(task, MaintenanceTask::FillDamaged { .. });
@@ -248,6 +248,7 @@ fn count_worth_listing(state: &State, tasks: &[MaintenanceTask], at_once: usize)
 fn containers_of(task: &MaintenanceTask) -> &[ContainerId] {
     match task {
         MaintenanceTask::Fill { container, .. }
+        | MaintenanceTask::OverdueScrub { container, .. }
         | MaintenanceTask::Reexamine(container)
         | MaintenanceTask::FillDamaged { container, .. } => std::slice::from_ref(container),
         MaintenanceTask::Rewrite(sources) => sources,
