@@ -115,7 +115,8 @@ impl Detector {
                 || exceeds(node.idle_delays.typical(), self.latency.stretch(SLOW_HEARTBEAT), heartbeat)
             {
                 let must_last = commit.min(SLOWEST_SYNC) * FILES_PER_SLOT * *slots.get(&holder).unwrap_or(&0);
-                let service_time = has_slow_syncs.then_some(typical);
+                // A test write that slow reads have held up sets no mark. The disk might never get twice as fast.
+                let service_time = (has_slow_syncs && tested.is_none()).then_some(typical);
                 slowness.disks.insert(holder, Evidence { failures: SLOW_FAILURES, must_last, service_time });
             }
         }
