@@ -90,6 +90,7 @@ impl Commit {
             tally.note(holder.node, presence);
         }
         let slots = std::array::from_fn(mounted).map(|(owner, mount)| Slot {
+            moved_from: None,
             owner,
             mount: Some(mount),
             unproven: false,
