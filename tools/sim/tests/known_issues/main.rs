@@ -2,7 +2,5 @@
 
 mod lost_blocks_keep_disks_full;
 mod overload_with_another_seed;
-mod lost_blocks_keep_disks_full;
-mod overload_with_another_seed;
 mod restores_at_a_lossy_gateway;
 mod slow_grid_that_does_not_settle;
