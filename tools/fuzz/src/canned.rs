@@ -20,7 +20,8 @@ impl BlockApi for Canned {
             domain: Domain::SHARED,
             salt: Default::default(),
             placement: Default::default(),
-            loss_suspected: false, down: Vec::new(),
+            loss_suspected: false,
+            down: Vec::new(),
             epoch: Epoch::FIRST,
             gateways: Vec::new(),
         })

@@ -175,7 +175,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
                 domain: 1,
                 salt: vec![1; 16].into(),
                 placement: 1,
-                loss_suspected: false, down: Vec::new(),
+                loss_suspected: false,
+                down: Vec::new(),
                 epoch: 1,
                 gateways: vec!["a:1".into()],
             }

@@ -111,7 +111,8 @@ impl BlockApi for Agreeable {
             domain: Domain::SHARED,
             salt: Default::default(),
             placement: Default::default(),
-            loss_suspected: false, down: Vec::new(),
+            loss_suspected: false,
+            down: Vec::new(),
             epoch: Epoch::FIRST,
             gateways: Vec::new(),
         })

@@ -3,9 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use arbitrary::{Arbitrary, Unstructured};
+use gridvault_api::expiry::{Judge, Policy, TimeZone};
 use gridvault_api::{Root, StoredBlock, Version};
 use gridvault_block::{Block, Child, Compressed, Salt, Subtree};
-use gridvault_api::expiry::{Judge, Policy, TimeZone};
 use gridvault_client::Progress;
 
 use crate::{
@@ -66,8 +66,10 @@ pub fn run(input: &[u8]) {
     let (address, _, bytes) = built[built.len() - 1];
     let (key, bytes) = ("tree".parse().unwrap(), lie.map_or(bytes, extreme));
     let root = Root { version: Version(1), address, bytes, time_ms, ..Root::blank(key) };
-    let policy = Policy { last: 1, hourly: 1, daily: 1, weekly: 1, monthly: 1, yearly: 1, within: Some(Default::default()) };
-    Judge { policy, now_ms: 0, zone: TimeZone::UTC, trusts_dates: false, trusts_appends: false }.verdict(&mut [root.clone()], |_| false);
+    let policy =
+        Policy { last: 1, hourly: 1, daily: 1, weekly: 1, monthly: 1, yearly: 1, within: Some(Default::default()) };
+    Judge { policy, now_ms: 0, zone: TimeZone::UTC, trusts_dates: false, trusts_appends: false }
+        .verdict(&mut [root.clone()], |_| false);
     simulate(async |world| {
         let (client, start) = (client(world, Arc::new(canned)), start % bytes.max(1));
         let (mut download, mut read) = (client.get(&root, start..u64::MAX), 0);
