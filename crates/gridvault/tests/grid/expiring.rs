@@ -1,6 +1,10 @@
 //! `expire` goes by the grid's clocks and the user's calendar, and a stolen `append` token cannot steer it.
 
-use std::fs;
+use std::{
+    fs,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+};
 
 use crate::harness::{Grid, MIB, recipe};
 
@@ -104,4 +108,38 @@ fn a_grid_that_cannot_write_still_says_what_would_expire() {
     grid.kill(&grid.names("node")[3..4]);
     let lines = grid.command("expire --keep-last 2 --dry-run --json").argument("").run().json_lines();
     assert_eq!(Vec::from_iter(lines.iter().map(|line| line["keep"] == true)), [false, true, true].repeat(2));
+}
+
+#[test]
+fn expiry_beside_backups_and_dying_nodes_always_leaves_the_newest() {
+    let grid = Grid::up("--nodes 16 --epoch-every 2s");
+    let (keys, nodes, is_over) = (["db", "mail", "web"], grid.names("node"), AtomicBool::new(false));
+    let nights = thread::scope(|scope| {
+        let (grid, is_over) = (&grid, &is_over);
+        let until_over = move || (0..).take_while(move |turn| *turn < 4 || !is_over.load(Relaxed));
+        let writers = [0, 1, 2].map(|client| {
+            let back_up = move |night: u64| grid.back_up(keys[client], recipe(night * 3 + client as u64, 3 * MIB));
+            scope.spawn(move || Vec::from_iter(until_over().map(back_up)))
+        });
+        let expire = move || grid.command("expire --keep-last 2").argument("").run().succeeds();
+        scope.spawn(move || until_over().for_each(|_| drop(expire())));
+        let nodes = &nodes;
+        let faults = scope.spawn(move || {
+            for victims in nodes.chunks(2).take(3) {
+                grid.kill(victims);
+                grid.run("gc").succeeds();
+                grid.start(victims);
+            }
+        });
+        let outcome = faults.join();
+        is_over.store(true, Relaxed);
+        outcome.unwrap();
+        writers.map(|writer| writer.join().unwrap())
+    });
+    grid.command("expire --keep-last 2").argument("").run().succeeds();
+    grid.run("gc --audit").succeeds();
+    for (key, nights) in keys.into_iter().zip(nights) {
+        assert_eq!(grid.versions(key).len(), 2);
+        grid.assert_restores(&nights[nights.len() - 2..]);
+    }
 }

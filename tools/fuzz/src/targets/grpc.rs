@@ -28,7 +28,7 @@ use tokio::{
 
 use crate::canned::Canned;
 
-const METHODS: [&str; 13] = [
+const METHODS: [&str; 14] = [
     "Blocks/Hello",
     "Blocks/Query",
     "Blocks/Write",
