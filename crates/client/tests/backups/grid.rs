@@ -345,6 +345,12 @@ impl BlockApi for Door {
         self.serve("look_up", |state| state.roots.iter().rfind(is_meant).cloned().ok_or(missing)).await
     }
 
+    /// Looks only at the top blocks.
+    async fn check(&self, tops: Vec<Address>, _: gridvault_api::IsAwaited<'_>) -> Result<()> {
+        let is_whole = |state: &State| tops.iter().all(|top| state.blocks.contains_key(top));
+        self.serve("check", |state| is_whole(state).then_some(()).ok_or(Error::Lost("a block is lost".into()))).await
+    }
+
     /// All versions, two to a page.
     async fn list(&self, request: ListRequest) -> Result<Listing> {
         self.serve("list", |state| {

@@ -15,7 +15,7 @@ use futures::{StreamExt, stream};
 use grid::{Fault, Grid, WINDOW_BYTES};
 use gridvault_api::{Deletion, Key, Root, Version};
 use gridvault_block::{Address, Block, Child, Subtree};
-use gridvault_client::{Chunking, Client, Error, Options, Piece, Progress, PutOptions, Result, Stored};
+use gridvault_client::{Chunking, Client, Error, Options, Piece, Progress, PutOptions, Result, Stored, Wholeness};
 
 fn noise(seed: &str, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
@@ -80,6 +80,24 @@ async fn a_reader_fetches_no_pointer_block_twice_and_a_hole_only_at_its_start() 
         assert_eq!(bytes, data[start as usize..].iter().take(1).copied().collect::<Vec<_>>());
         assert!(grid.state().read.len() <= 1, "only the leaf is fetched");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_versions_are_checked_in_one_call_and_a_broken_one_is_singled_out() {
+    let (grid, mut roots) = (Grid::default(), Vec::new());
+    let client = grid.client();
+    for number in 0..300 {
+        roots.push(put(&client, &noise(&number.to_string(), 20)).await.unwrap().root);
+    }
+    let roots = Vec::from_iter(&roots);
+    grid.state().calls.clear();
+    assert_eq!(client.check_trees(&roots).await, vec![Wholeness::Whole; 300]);
+    assert_eq!(grid.state().calls, ["check"]);
+
+    grid.state().blocks.remove(&roots[77].address);
+    let mut found = client.check_trees(&roots).await;
+    assert!(matches!(found.remove(77), Wholeness::Broken(_)));
+    assert_eq!(found, vec![Wholeness::Whole; 299]);
 }
 
 #[tokio::test(start_paused = true)]
