@@ -5,7 +5,7 @@ nodes, with every node up. An operator who goes by the margin could restart noth
 
 **Cause.** For the log, a slot that had changed owner counted only once a survey had seen the new owner join. A term has no survey at
 first, and its first is taken before the peers join and may stand for as long as a fill lasts. The previous owner had the log all
-along, and counted for nothing, since the map did not say under which mount it had been proven ([162](162-the-margin-trusted-an-old-disk.md)).
+along, and counted for nothing, since the map did not say under which mount it had been proven ([162](162-margin-trusts-an-old-disk.md)).
 
 | Option | Why not |
 |---|---|
