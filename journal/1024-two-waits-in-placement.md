@@ -8,7 +8,8 @@ cost is one more failover if the spare hangs again.
 **A full grid waited for `--rebuild-after`** ([928](928-full-grid-ignores-added-nodes.md)). A change of schedule made the scenario of
 928 fail at seed 6, in the case that was left open: up to three full owners were expected back, and no slot moved meanwhile. A
 disk that holds over three quarters of its capacity in the grid's own files gets no room by waiting, so it is now replaced for
-good. One that other programs have filled is still expected back, which spares copying its slots for a passing shortage.
+good. One that other programs have filled is still expected back, which spares copying its slots for a passing shortage. 928's
+script, which had failed 3 of 4 runs, passed 3 of 3.
 
 **A rebuild in a folder that anybody may write** ([901](901-rebuild-in-a-groups-folder.md)) left a registry that the coordinator could not
 read. 901 would not refuse, since the coordinator's own user looks the same. But there is a way out for that user: once the
@@ -17,4 +18,5 @@ make belongs to whoever runs it, and nothing can say otherwise.
 
 **Seen, and not mended.** If other programs fill every file system while a batch is in flight, up to three peers get stand-ins that
 have not yet noticed that they are full too. Those cannot copy the log. After one more failure the term cannot end until there
-is room. `r13_peers_that_restart_one_by_one…` met that under two of three schedules.
+is room. `r13_peers_that_restart_one_by_one…` met that under two of three schedules, and then waits in vain for a failover.
+With 12 seeds of those steps, every backup was restored meanwhile, and the grid recovered once it had room.

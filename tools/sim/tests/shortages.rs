@@ -179,3 +179,21 @@ fn r13_a_deletion_in_the_overflow_outlasts_a_bad_sector_in_either_copy() {
         assert!(grid.restore(&backups[0].0).is_err());
     }
 }
+
+/// Peers that notice first may get stand-ins that are just as full, and cannot copy the log. The term then cannot end.
+#[test]
+fn r13_backups_are_restored_though_all_file_systems_fill_during_a_batch_and_a_peer_then_dies() {
+    for seed in 0..12 {
+        let mut shape = Shape { nodes: 20, disk_bytes: 8 << 20, ..Shape::default() };
+        shape.settings.checkpoint_after_bytes = 1 << 20;
+        let grid = SimGrid::new(seed, shape);
+        let backups = [("ledger".to_owned(), grid.data(200_000))];
+        grid.back_up(&backups[0].0, &backups[0].1);
+        grid.inject_disk_fault(&grid.nodes(), DiskFault::KeptFull);
+        grid.wait(A_MOMENT);
+        grid.strike(&grid.peers()[..1], ProcessFault::Kill);
+        grid.wait(A_MOMENT);
+        assert_all_restore(&grid, &backups);
+        assert_recovers(&grid, &backups);
+    }
+}
