@@ -113,8 +113,8 @@ impl InventoryReader {
         if shard.is_owners(&self.claims.claim(&shard).await?) {
             self.replicas.get(shard.prefix)?.check_joined(shard.term)?;
         }
-        let works = self.reads.run(|volume| Ok(volume.works())).await?;
-        works.then_some(self.store.mount).ok_or_else(|| Fault::NotNow("the disk has failed, or answers no read".into()))
+        // Shared, since a drain has all leaders ask at once, and a read for each would outlast their patience for good.
+        self.check_device().await.map(|()| self.store.mount)
     }
 
     /// Succeeds if the disk has not failed, and answers a read that begins after the call. Writers wait for this, so it

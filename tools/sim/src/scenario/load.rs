@@ -145,6 +145,21 @@ impl fmt::Display for Measured {
 }
 
 impl SimGrid {
+    /// Sends one request to a node's peer port many times at once, and counts those that succeed in time.
+    pub fn ask_at_once<R: gridvault_wire::Request>(
+        &self,
+        node: &str,
+        request: &R,
+        times: usize,
+        limit: Duration,
+    ) -> usize {
+        self.with(async |user| {
+            let network = user.process.platform().network.clone();
+            let asked = (0..times).map(|_| gridvault_wire::ask(&*network, node, request, limit));
+            Ok(futures::future::join_all(asked).await.iter().flatten().count())
+        })
+    }
+
     /// Starts all the writers at once. Until they have finished, others look keys up, make small backups and ask for
     /// the status, each at a steady rate however long the answers take.
     pub fn begin_load(&self, tokens: &[Writers]) -> JoinHandle<Measured> {

@@ -3,4 +3,3 @@
 mod lost_blocks_keep_disks_full;
 mod overload_with_another_seed;
 mod restores_at_a_lossy_gateway;
-mod slow_grid_that_does_not_settle;
