@@ -209,6 +209,11 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 950 [One full disk stops all backups while three other slots catch up](950-a-full-disk-stops-backups-while-three-slots-catch-up.md)
 - 951 [A hung disk stops all backups while the only spare is on probation](951-a-hung-disk-waits-for-the-spares-probation.md)
 - 953 [A grid of slow machines did not settle](953-a-slow-grid-does-not-settle.md)
+- 1020 [A grid never goes back in time](1020-a-grid-never-goes-back-in-time.md)
+- 1021 [Only a command forms a grid](1021-only-a-command-forms-a-grid.md)
+- 1022 [A late command does nothing, and an acknowledged one stays](1022-a-late-command-does-nothing.md)
+- 1023 [Retired nodes, and grids without racks](1023-retired-nodes-and-racks.md)
+- 1024 [Two waits in placement, and a folder of everybody](1024-two-waits-in-placement.md)
 
 ## Bugs: losses, and what the grid vouches for
 
@@ -289,6 +294,11 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 902 [A folder that was made in a bare mount point became a new disk](902-folder-made-in-a-bare-mount-point.md)
 - 911 [A slow mount kept a disk failed for half a minute](911-a-slow-mount-keeps-a-disk-failed.md)
 - 936 [A disk that failed to cut a log was never mounted again](936-a-failed-cut-is-never-remounted.md)
+- 1040 [Only `disk init` makes a disk](1040-only-disk-init-makes-a-disk.md)
+- 1041 [A fragment is believed for its checksum, wherever it lies](1041-fragments-behind-damage.md)
+- 1042 [Any surviving log can be read on request](1042-last-known.md)
+- 1043 [One silent name server of two stopped the grid](1043-a-silent-name-server.md)
+- 1044 [A drive from before a compaction kept its last copies only until it was used](1044-drives-from-before-a-compaction.md)
 
 ## Bugs: garbage collection, growth and full grids
 
@@ -318,6 +328,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 811 [Compaction used the last inodes](811-compaction-uses-the-last-inodes.md)
 - 928 [A full grid that had lost three nodes did not use those that were added](928-full-grid-ignores-added-nodes.md)
 - 952 [A disk with no room fetches a last batch at each try](952-a-last-batch-is-fetched-without-room.md)
+- 1157 [The checks before a release used up the disks that they checked](1157-the-checks-before-a-release-used-up-the-disks.md)
 
 ## Bugs: restores and lookups
 
@@ -345,6 +356,12 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 683 [`expire` took no news of a loss for good news](683-expire-takes-no-news-for-good-news.md)
 - 792 [A bitmap built on another machine's backup, whose number followed the time](792-bitmap-builds-on-another-vm.md)
 - 900 [A bitmap guessed which keys are backups of one disk](900-bitmap-guesses-which-keys-are-one-disk.md)
+- 1000 [Typed roots](1000-typed-roots.md)
+- 1001 [Where keys lie, and whose history a key has](1001-where-keys-lie.md)
+- 1002 [Retention by plain fields, the grid's time and the user's days](1002-retention-by-plain-fields.md)
+- 1003 [A pipe replaces nothing, and a prefix needs a domain](1003-pipes-and-prefixes.md)
+- 1004 [A wrong time server ends no lock](1004-a-wrong-time-server.md)
+- 1005 [One cached reader of trees](1005-one-cached-reader-of-trees.md)
 
 ## Bugs: directories
 
@@ -375,6 +392,11 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 770 [A backup let go of what left a moving folder during its last scan](770-backup-lets-go-of-what-leaves-a-moving-folder.md)
 - 840 [On an overlay, an old file that kept moving was left out silently](840-overlay-moved-file-counts-as-new.md)
 - 922 [On an overlay, a hard-linked file that kept moving was still left out silently](922-overlay-hard-linked-file-counts-as-new.md)
+- 1100 [A directory's backup left things out, or in, without a word](1100-what-a-directory-backup-leaves-out.md)
+- 1101 [A restore removed what it was not asked to, synced nothing, and trusted any writer](1101-what-a-restore-may-harm.md)
+- 1102 [Silence from the kernel was taken for "nothing moved"](1102-moves-need-proof.md)
+- 1103 [A stamp is believed only on the volume on which it was read](1103-stamps-hold-on-one-volume.md)
+- 1104 [A missing mount, a torn file and a deleted secret, each with exit 0](1104-three-unsafe-defaults-of-directories.md)
 
 ## Bugs: S3
 
@@ -417,6 +439,10 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 841 [A late put whose endpoint was killed brought its bucket back without settings](841-killed-put-leaves-a-bucket-without-settings.md)
 - 921 [A deleted bucket's tombstone made S3 reads wait for a write](921-tombstone-makes-s3-reads-need-a-write.md)
 - 927 [While a loss was suspected, planted versions held up a key's backups](927-planted-tree-stalls-backups-during-a-loss.md)
+- 1120 [S3 read some requests otherwise than their clients meant them](1120-s3-names-as-the-client-meant-them.md)
+- 1121 [A deleted bucket stays deleted](1121-a-deleted-bucket-stays-deleted.md)
+- 1122 [`put` names the bitmaps](1122-put-names-the-bitmaps.md)
+- 1123 [A ticket stops a deletion that outlasts the start of versioning](1123-a-ticket-stops-a-late-deletion.md)
 
 ## Bugs: tokens and hostile clients
 
