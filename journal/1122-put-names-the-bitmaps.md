@@ -17,14 +17,19 @@ and the export. `--bitmap` reads the whole disk, so old jobs stay right.
 | Its arguments | The words after `--export-with` | After `--`: `--json` at the end of the line went to the hook. One string: needs a shell's quoting |
 | Where the two hooks live | In the program | In the package: a copied binary would lack them |
 | Which bitmaps a hook removes | All of this grid's, but the old one | One series for each key: dated keys would leave a bitmap each night |
-| A bitmap without depths | Used if the hook says `vouched` | Always: a careless hook would bring [246](246-bitmap-of-a-backing-file-gives-a-wrong-disk.md) back |
+| A bitmap without depths | Used if the hook describes the backing files | Always: a careless hook would bring [246](246-bitmap-of-a-backing-file-gives-a-wrong-disk.md) back |
 | The seventh night | The cutter compares each unmarked leaf as it goes | Compare two trees afterwards: `--replace` has deleted one by then |
 
 **Under libvirt 9.0 and QEMU 7.2,** with a disk of 64 MiB and 64 KiB changed, a night read 0.6 to 1.0 MB. So it did after `put`
-was killed, after its hook was killed too, after a clean restart, and under a new external snapshot. After a crash of QEMU
+was killed, after its hook was killed too, and after a clean restart. After a crash of QEMU
 it read everything once. libvirt then refuses to delete the checkpoint, whose bitmap is gone, so the hook has it forget that.
 No job, checkpoint or bitmap was left. A wrong guess: the first try at a crash during a backup hung for five minutes. That was
 the script's own second backup, waiting silently for the first one's lock, so the hook now says that it waits.
+
+**A backing file that changes** was missed at first. A test on real processes wrote to one, or swapped it by `rebase -u`, and got
+a wrong disk with exit code 0: the overlay's bitmap marks neither, and the chain is as deep as before. The hooks now print a hash
+of the backing files' paths, inodes, sizes and ctimes, and another hash means a full read. A backing device or network image has
+no such times, and is read whole each night. In return, the `qemu` hook needs no depths, so an overlay's old data is not read again.
 
 **An export that is being written** was stored torn. One that its server does not call read-only is now read twice, as a
 device is. Holes are asked for again, and read only where they have been filled.

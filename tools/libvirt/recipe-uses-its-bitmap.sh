@@ -134,7 +134,14 @@ cheap_night "the night after"
 
 must virsh snapshot-create-as vm overlay --disk-only --no-metadata
 night "under a new overlay"
-cheap_night "the night after"
+# Dropping the old checkpoint has written to what is now a backing file.
+night "the night after"
+cheap_night "the next night"
+must virsh managedsave vm
+must qemu-io -f qcow2 -c "write -P 99 60M 4k" home/vm.qcow2
+must qemu-io -f raw -c "write -P 99 60M 4k" disk.raw
+must virsh start vm --paused
+night "after a write to the backing file"
 
 must virsh managedsave vm
 left=$(qemu-img info --backing-chain home/vm.overlay)

@@ -21,7 +21,7 @@ struct Checkpoint {
     bitmap: u128,
     /// Leaves can be taken over only from a version that was cut by the same rule.
     mean_leaf_bytes: u64,
-    chain_depth: Option<u32>,
+    backing: String,
     /// How many versions in a row, up to this one, have been read by their bitmaps.
     unchecked: u8,
     /// The first of those, unless it is this one.
@@ -40,9 +40,8 @@ pub struct Bitmaps {
     prefix: String,
     new: u128,
     previous: Option<(Root, Checkpoint)>,
-    /// How many images of a backing chain hold the disk's data, if its server says. An overlay that lacks a bitmap is
-    /// exported with that of its backing file, which marks none of its writes.
-    pub chain_depth: Option<u32>,
+    /// Describes the disk's backing files. No bitmap marks a change to those, so it is used only while this stays the same.
+    pub backing: String,
 }
 
 /// A series of versions, each of which took over from the one before it whatever a bitmap did not mark.
@@ -63,7 +62,7 @@ impl Client {
         let is_cut_alike = |it: &Checkpoint| it.mean_leaf_bytes == self.options.chunking.mean_leaf_bytes() as u64;
         let previous = newest.and_then(|root| Checkpoint::of(&root).filter(is_cut_alike).map(|it| (root, it)));
         let new = u128::from(self.host.random()) << 64 | u128::from(self.host.random());
-        Ok(Bitmaps { prefix, new, previous, chain_depth: None })
+        Ok(Bitmaps { prefix, new, previous, backing: String::new() })
     }
 
     /// The metadata of the new version, which takes leaves over unchecked if `is_unchecked`.
@@ -72,7 +71,7 @@ impl Client {
         let checkpoint = Checkpoint {
             bitmap: bitmaps.new,
             mean_leaf_bytes: self.options.chunking.mean_leaf_bytes() as u64,
-            chain_depth: bitmaps.chain_depth,
+            backing: bitmaps.backing.clone(),
             unchecked: before.as_ref().map_or(0, |before| before.count) + u8::from(is_unchecked),
             first_unchecked: before.map(|before| before.first),
         };
@@ -111,7 +110,7 @@ impl Bitmaps {
             Err(FullRead::NotOffered)
         } else if root.bytes != disk.bytes() {
             Err(FullRead::Resized(root.bytes))
-        } else if checkpoint.chain_depth != self.chain_depth {
+        } else if checkpoint.backing != self.backing {
             Err(FullRead::OtherChain)
         } else {
             Ok(root)

@@ -57,7 +57,7 @@ pub enum FullRead {
     NotOffered,
     #[error("the disk had {0} bytes at that checkpoint, and has another size now")]
     Resized(u64),
-    #[error("the disk's backing chain is not known to be as at that checkpoint, so the bitmap may be a backing file's")]
+    #[error("the disk's backing files are not known to be as they were at the last backup")]
     OtherChain,
     #[error("the disk has changed near byte {0}, which the bitmap does not mark")]
     Unmarked(u64),

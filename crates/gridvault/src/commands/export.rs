@@ -113,17 +113,21 @@ async fn put_with_hook(
 async fn put_changes(
     client: &Client,
     key: &Key,
-    Ready { uri, is_vouched }: Ready,
+    Ready { uri, backing }: Ready,
     mut bitmaps: Bitmaps,
     options: PutOptions,
 ) -> anyhow::Result<StoredDisk> {
     let mut export = connect(client, &uri, bitmaps.old_name().as_deref()).await?;
     let is_offered = export.bitmap().is_some();
-    if !is_vouched {
-        bitmaps.chain_depth = export.measure_chain().await.with_context(|| format!("cannot read {uri}"))?;
-    }
+    bitmaps.backing = match backing {
+        Some(word) => word,
+        None => {
+            let depth = export.measure_chain().await.with_context(|| format!("cannot read {uri}"))?;
+            format!("depth {}", depth.unwrap_or(0))
+        }
+    };
     if is_offered && export.bitmap().is_none() {
-        note("warning: the bitmap may be a backing file's; the hook must vouch for it, or offer qemu:allocation-depth");
+        note("warning: the bitmap may be a backing file's; the hook neither describes those nor offers their depths");
     } else if is_offered && bitmaps.is_check_due() {
         note("Comparing the whole disk with its last version, as every seventh backup does.");
     }

@@ -26,16 +26,17 @@ pub struct Hook {
 #[derive(Debug, PartialEq)]
 pub struct Ready {
     pub uri: String,
-    /// The hook promises that the old bitmap, if it is offered, is the disk's own and not a backing file's.
-    pub is_vouched: bool,
+    /// A word that changes whenever a backing file does. With it, the hook promises that the old bitmap, if it is offered,
+    /// is the disk's own and not a backing file's.
+    pub backing: Option<String>,
 }
 
 impl Ready {
     fn parse(line: &[u8]) -> anyhow::Result<Self> {
         let text = str::from_utf8(line).ok().and_then(|text| text.strip_suffix('\n'));
         match text.unwrap_or_default().split_whitespace().collect::<Vec<_>>()[..] {
-            [uri] | [uri, "vouched"] if uri.starts_with("nbd") => {
-                Ok(Self { uri: uri.into(), is_vouched: text.is_some_and(|text| text.trim() != uri) })
+            [uri, ref rest @ ..] if uri.starts_with("nbd") && rest.len() <= 1 => {
+                Ok(Self { uri: uri.into(), backing: rest.first().map(|&word| word.into()) })
             }
             _ if line.is_empty() => bail!("it has printed no URI"),
             _ => bail!("its first line must be an NBD URI, and is {:.200?}", String::from_utf8_lossy(line)),
@@ -99,11 +100,11 @@ mod tests {
 
     #[test]
     fn only_a_whole_line_with_a_uri_says_that_an_export_is_ready() {
-        for (line, is_vouched) in [("nbd://a/b\n", false), (" nbd://a/b \r\n", false), ("nbd://a/b vouched\n", true)] {
-            assert_eq!(Ready::parse(line.as_bytes()).unwrap(), Ready { uri: "nbd://a/b".into(), is_vouched });
-        }
-        for line in [&b"nbd://a/b"[..], b"\n", b"Starting\n", b"nbd://a b\n", b"nbd://a vouched too\n", b"nbd://\xff\n"]
+        for (line, backing) in [("nbd://a/b\n", None), (" nbd://a/b \r\n", None), ("nbd://a/b 7f\n", Some("7f".into()))]
         {
+            assert_eq!(Ready::parse(line.as_bytes()).unwrap(), Ready { uri: "nbd://a/b".into(), backing });
+        }
+        for line in [&b"nbd://a/b"[..], b"\n", b"Starting\n", b"nbd://a b c\n", b"nbd://\xff\n"] {
             assert!(Ready::parse(line).is_err(), "{line:?}");
         }
     }

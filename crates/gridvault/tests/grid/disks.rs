@@ -435,6 +435,22 @@ fn the_bitmap_of_a_backing_file_is_not_believed_for_a_new_overlay() {
     assert!(!back_up(&grid, "vm", "").1);
 }
 
+#[test]
+fn a_backing_file_that_is_written_or_swapped_means_a_full_read() {
+    let grid = Grid::up("");
+    create_disk(&grid, 64 * MIB, 64 * MIB);
+    grid.shell("mv disk.qcow2 base.qcow2; qemu-img create -f qcow2 -F qcow2 -b base.qcow2 disk.qcow2").succeeds();
+    back_up(&grid, "vm", "");
+    for change in [
+        "qemu-io -c 'write -P 2 20M 4k' base.qcow2",
+        "cp base.qcow2 new.qcow2; qemu-io -c 'write -P 3 20M 4k' new.qcow2; qemu-img rebase -u -F qcow2 -b new.qcow2 disk.qcow2",
+    ] {
+        grid.shell(change).succeeds();
+        assert!(back_up(&grid, "vm", "--replace").1, "{change}");
+        assert!(!back_up(&grid, "vm", "").1, "{change}");
+    }
+}
+
 /// Unlike the shipped hook, this one puts its bitmaps into the backing file, and does not look whose it exports.
 #[test]
 fn no_write_to_an_overlay_is_missed_for_the_bitmap_of_its_backing_file() {
