@@ -2,6 +2,8 @@
 
 *2027-01-05*
 
+Overturned by [1060](1060-a-backup-is-checked-as-it-commits.md).
+
 **How it showed.** Four nodes of 18 died. Backups of last night's data, begun in that moment or half a minute later,
 exited 0 and could not be restored. Their clients still had the data.
 

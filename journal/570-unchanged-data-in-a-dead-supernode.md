@@ -2,6 +2,8 @@
 
 *2027-01-05*
 
+Overturned by [1061](1061-going-round-a-supernode-that-is-down.md).
+
 **How it shows.** A backup fails while a supernode that has some of its data is down, though another could store that data
 ([185](185-backup-acknowledged-on-unreachable-blocks.md)). `tools/sim/tests/known_issues/unchanged_data_in_a_dead_supernode.rs` shows it.
 
