@@ -15,12 +15,10 @@ use std::{
 use bytes::{Buf, Bytes};
 use futures::{StreamExt, future::join_all};
 use gridvault_api::{Key, ListRequest, Root};
-use gridvault_block::{Address, MAX_DATA_BYTES, Receipt};
+use gridvault_block::{Address, ContentHash, MAX_DATA_BYTES, Receipt};
 
 use super::{
-    BaseHint,
-    homes::fewest_to_bundle,
-    invalid,
+    BaseHint, invalid,
     segments::{Batch, Segment},
     upload::Upload,
     writer::NewLeaf,
@@ -63,12 +61,6 @@ impl<'a> Healer<'a> {
     /// The backup does not depend on those. If one cannot be reached, or takes no write, it heals nothing more.
     pub async fn heal(&mut self, batch: &mut Batch) -> Result<()> {
         let bytes = batch.segments.iter().map(Segment::bytes).sum();
-        if self.versions.is_none() && self.upload.is_small {
-            // Leaves that are too few to have been bundled are not worth a call.
-            let leaves: usize = batch.segments.iter().map(|segment| segment.children.len()).sum();
-            let fewest = fewest_to_bundle(self.upload.session.client.options.chunking, bytes);
-            self.versions = (leaves < fewest).then(Vec::new);
-        }
         if !self.versions.as_ref().is_some_and(Vec::is_empty)
             && let Err(error) = self.try_to_heal(batch, bytes).await
         {
@@ -93,7 +85,7 @@ impl<'a> Healer<'a> {
         let is_shared = |leaf: &Address| data.contains_key(&leaf.hash()) && !self.upload.detour.avoids(leaf);
         let (mut shared, mut broken) = (BTreeSet::new(), Vec::new());
         for versions in self.versions.as_deref().unwrap_or_default().chunks(VERSIONS_AT_ONCE) {
-            let found = join_all(versions.iter().map(|root| self.leaves_of(root, near.clone()))).await;
+            let found = join_all(versions.iter().map(|root| self.leaves_of(root, near.clone(), &data))).await;
             for (root, leaves) in versions.iter().zip(found) {
                 match leaves {
                     Ok(leaves) => shared.extend(leaves.into_iter().filter(is_shared)),
@@ -116,9 +108,15 @@ impl<'a> Healer<'a> {
         Ok(())
     }
 
-    async fn leaves_of(&self, root: &Root, range: Range<u64>) -> Result<Vec<Address>> {
-        // The top of so small a version may be a leaf, which cannot be read if it is lost.
-        if root.bytes <= self.longest_leaf() {
+    async fn leaves_of(
+        &self,
+        root: &Root,
+        range: Range<u64>,
+        data: &BTreeMap<ContentHash, Bytes>,
+    ) -> Result<Vec<Address>> {
+        // The top may be a leaf, which cannot be read if it is lost. No shorter stream is cut.
+        let shortest_cut = self.upload.session.client.options.chunking.mean_leaf_bytes() as u64 * 3 / 2;
+        if root.bytes < shortest_cut || data.contains_key(&root.address.hash()) {
             return Ok(vec![root.address]);
         }
         if range.start >= root.bytes {
@@ -146,10 +144,6 @@ impl<'a> Healer<'a> {
         roots.retain(|root| root.salt == self.upload.salt && tops.insert(root.address));
         roots.truncate(MAX_VERSIONS);
         Ok(roots)
-    }
-
-    fn longest_leaf(&self) -> u64 {
-        self.upload.session.client.options.chunking.longest_leaf() as u64
     }
 }
 

@@ -224,7 +224,7 @@ impl<'a> Homes<'a> {
 
 /// The fewest new leaves that are bundled in a wave which spans this many bytes: 16 to 64. A few sparse changes are most
 /// likely an update that other machines have too.
-pub(super) fn fewest_to_bundle(chunking: Chunking, wave_bytes: u64) -> usize {
+fn fewest_to_bundle(chunking: Chunking, wave_bytes: u64) -> usize {
     let mean = chunking.mean_children() as u64;
     (wave_bytes / chunking.mean_leaf_bytes() as u64 / SPARSE).clamp((mean / 4).max(2), mean) as usize
 }

@@ -28,20 +28,26 @@ impl Gateway {
         stored.iter().try_for_each(|receipt| self.check_receipt(&map, receipt))?;
 
         let timing = self.meter.begin(|served| &mut served.roots);
-        // A write's acknowledgement is evidence for its block. A few leaves that were stored before are checked meanwhile.
-        let checked = if let Some(leaves) = few_leaves(&stored) {
-            let (written, checked) = join(write_carried(self, blocks, &mut request), self.check_blocks(leaves)).await;
-            written.map(|()| checked)?
-        } else {
-            write_carried(self, blocks, &mut request).await?;
-            let top = request.retain.as_ref().ok_or_else(|| Error::Invalid("blocks go with a retention".into()))?;
-            self.check_trees(&[top.receipt.child()], is_awaited).await
-        };
+        let checked = self.write_and_check(blocks, &stored, &mut request, is_awaited).await;
+        // The receipts of carried blocks are this gateway's own. If only those have expired, another attempt gets new ones.
+        let oldest = stored.iter().map(|receipt| receipt.epoch).fold(request.epoch, Ord::min);
+        let may_retry =
+            || !carried.is_empty() && self.router.map.current().is_ok_and(|it| it.collection.epoch.honours(oldest));
         let root = match checked {
             Ok(()) => self.send_root(&request, is_awaited).await,
-            Err(lost @ Error::Lost(_)) => self.refuse(&request, lost, is_awaited).await,
+            Err(Error::Expired) if !may_retry() => self.refuse(&request, Error::NeverApplied, is_awaited).await,
+            Err(lost @ Error::Lost(_)) => {
+                gridvault_protocol::mark("a commit that is refused for a lost block");
+                self.refuse(&request, lost, is_awaited).await
+            }
             Err(error) => Err(error),
         };
+        let root = root.map_err(|error| match error {
+            Error::Expired | Error::NeverApplied if may_retry() => {
+                Error::Unavailable("an epoch has just passed".into())
+            }
+            error => error,
+        });
         let root = root.inspect(|_| timing.succeeded([]))?;
         if let Some(root) = root.as_ref().filter(|root| request.retain.is_some() && root.bytes >= self.hint_from_bytes)
         {
@@ -50,10 +56,27 @@ impl Gateway {
         Ok(root)
     }
 
+    /// `stored` has the receipts of the blocks that `blocks` and the request name, other than `blocks` themselves.
+    async fn write_and_check(
+        &self,
+        blocks: Vec<NewBlock>,
+        stored: &[Receipt],
+        request: &mut RootRequest,
+        is_awaited: IsAwaited<'_>,
+    ) -> Result<()> {
+        // A write's acknowledgement is evidence for its block. A few leaves that were stored before are checked meanwhile.
+        if let Some(leaves) = few_leaves(stored) {
+            let (written, checked) = join(write_carried(self, blocks, request), self.check_blocks(leaves)).await;
+            return written.and(checked);
+        }
+        write_carried(self, blocks, request).await?;
+        let tops = Vec::from_iter(request.retain.iter().map(|retention| retention.receipt.child()));
+        self.check_trees(&tops, is_awaited).await
+    }
+
     /// R2: an earlier attempt may have taken effect, and no later one may. The leader answers all requests of one id alike,
     /// so it is sent one that cannot succeed.
     async fn refuse(&self, request: &RootRequest, why: Error, is_awaited: IsAwaited<'_>) -> Result<Option<Root>> {
-        gridvault_protocol::mark("a commit that is refused for a lost block");
         let mut doomed = request.clone();
         doomed.doom();
         self.send_root(&doomed, is_awaited).await.map_err(|error| if error == Error::Conflict { why } else { error })

@@ -117,7 +117,9 @@ impl Draft {
         let mut may_delete = caller.grant.role >= Role::Write;
         for attempt in 0..MAX_ATTEMPTS {
             // First assume that the key is new, as most are. A wrong guess only costs a conflict and a retry.
+            // For a large object, that would be a second wait for the grid's check.
             let is_known = self.on_top_of.is_some()
+                || receipt.subtree.bytes > api::SMALL_WRITE_BYTES as u64
                 || !matches!(self.condition, WriteCondition::Anything | WriteCondition::Nothing);
             let newest = if attempt > 0 || is_known { Object::look_up(caller, &self.key, None).await? } else { None };
             let version = newest.as_ref().map(|object| object.root.version);

@@ -153,6 +153,29 @@ fn r10_a_backup_goes_round_a_supernode_that_is_down() {
 }
 
 #[test]
+fn r6_a_small_version_that_went_round_a_supernode_is_healed_like_any_other() {
+    for bytes in [100, 700] {
+        let halves @ Halves { grid, first, victims, .. } = &Halves::new();
+        let name = halves.names().next().unwrap();
+        let mut contents = (0..20).map(|_| grid.data(bytes));
+        let content =
+            contents.find(|content| first.contains(&grid.first_leaf(&grid.back_up("probe", content)))).unwrap();
+        grid.strike(&victims[..4], ProcessFault::Kill);
+        grid.wait(Duration::from_secs(30));
+        let monday = grid.back_up(&name, &content);
+        grid.calm();
+        grid.settle();
+        grid.wait(Duration::from_secs(5));
+        grid.rot_containers(&grid.nodes());
+        grid.execute(AdminCommand::Scrub);
+        grid.wait(Duration::from_secs(30));
+        assert!(grid.read(&monday).is_err());
+        grid.back_up(&name, &content);
+        assert_eq!(grid.read(&monday), Ok(()));
+    }
+}
+
+#[test]
 fn r10_a_failed_supernode_costs_no_hit_on_a_segment_that_lies_elsewhere() {
     let halves @ Halves { grid, victims, gateway, .. } = &Halves::new();
     let [doomed, safe] = [true, false].map(|is_in_first| {
