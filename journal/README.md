@@ -260,6 +260,11 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 881 [Full disks could not note a failed read](881-full-disks-cannot-note-a-failed-read.md)
 - 890 [An idle leader heard late of a failed read](890-idle-leader-hears-late-of-a-failed-read.md)
 - 912 [The checks before a release made sound disks seem slow, and the grid never settled](912-releases-make-sound-disks-seem-slow.md)
+- 1080 [One answer to "can this be read?"](1080-one-answer-to-can-this-be-read.md)
+- 1081 ["Lost" is said only once the grid has taken it in](1081-lost-is-said-once-the-grid-has-taken-it-in.md)
+- 1082 [The margin while slots move](1082-the-margin-while-slots-move.md)
+- 1083 [A disk that is slow to read, or whose reads hang](1083-a-disk-that-is-slow-to-read.md)
+- 1084 [Scrubs beside a node that keeps restarting](1084-scrubs-beside-a-node-that-keeps-restarting.md)
 
 ## Bugs: disks and their files
 
