@@ -17,6 +17,9 @@ A disk keeps a supernode's files in `rejoined/` if it has missed a whole term, a
 needs all 12 peers, so one that has missed less has missed none. The code is that of `set-aside/`. The node frees the folder once every leader has
 ruled out a loss, and `recover.py` reads it unasked.
 
+On real processes, with 12 backups, a compaction and then four losses, the grid could read none. `recover.py` got all 12 back, and none once
+`rejoined/` had been deleted. A first try got none either way, since the old drive's stand-in had survived and so had the same slot.
+
 **Cost.** A hard link and a sync for each container, and a copy of the log, before such a disk joins; that was not timed. Compaction frees none of
 those containers while any block of the grid is lost.
 

@@ -105,7 +105,10 @@ impl Volume {
 
     /// Whether this read fails each of `tries` times, while a read of some other file succeeds each time.
     fn fails_alone(&self, name: FileName, offset: u64, length: usize, tries: usize) -> bool {
-        let others = self.control_files(Some(name));
+        let is_gone = |file| self.read_uncached(file).is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+        let mut others = self.control_files(Some(name));
+        // A file that exists in the overlay alone says nothing about the device.
+        others.retain(|other| self.patch(*other).is_none() || !is_gone(*other));
         // A disk that has no other file has nothing to lose.
         let Some(&control) = others.iter().find(|other| self.is_readable(**other)) else { return others.is_empty() };
         (0..tries).all(|_| self.read(name, offset, length).is_err() && self.is_readable(control))

@@ -370,6 +370,27 @@ fn r11_disks_keep_their_names_though_they_can_read_no_map_either() {
 }
 
 #[test]
+fn a_new_disk_whose_other_files_are_all_in_its_overflow_outlasts_a_bad_sector_in_its_identity() {
+    let (grid, _, _) = grid_with_blocks(1);
+    let (coordinators, old) = (grid.coordinators(), grid.nodes());
+    // Until it has joined, a disk has no file but its identity.
+    grid.strike(&coordinators, ProcessFault::Kill);
+    grid.add_node();
+    let new = Vec::from_iter(grid.nodes().into_iter().filter(|node| !old.contains(node)));
+    grid.wait(A_WHILE);
+    grid.inject_disk_fault(&new, DiskFault::KeptFull);
+    grid.wait(A_WHILE);
+    grid.revive(&coordinators);
+    grid.wait(A_WHILE);
+    assert!(grid.bytes_of(&new[0], "map") == 0 && grid.durable_copy(&new[0]).saved_map().is_some());
+    grid.strike(&new, ProcessFault::PowerOff);
+    grid.spoil(&new, "identity", 0);
+    grid.calm();
+    grid.wait(A_WHILE);
+    assert!(grid.settle().nodes.iter().all(|node| node.up && node.failed_folders.is_empty()));
+}
+
+#[test]
 fn r11_a_direct_write_that_only_seems_to_lie_in_bad_sectors_at_a_mount_is_not_cut_off() {
     let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
     let (nodes, data) = (grid.nodes(), grid.data(5_000));
