@@ -309,9 +309,9 @@ impl Session {
         Ok(self.grid_info().await?.placement)
     }
 
-    /// A client that makes many small backups asks only now and then.
+    /// A client that makes many small backups asks only now and then, unless some supernode was down.
     pub async fn faults(&self) -> Result<Faults> {
-        if self.client.gateways.faults(Duration::from_secs(1)).is_none() {
+        if self.client.gateways.faults(Duration::from_secs(1)).is_none_or(|faults| !faults.down.is_empty()) {
             self.grid_info().await?;
         }
         Ok(self.client.gateways.faults(Duration::MAX).unwrap_or_default())

@@ -303,12 +303,17 @@ impl Active {
         let slowness = watch.detector.find_slowness(&map, &health_view);
         shared.watch.lock().review_slowness(slowness, &mut health_view);
         shared.watch.lock().seek_absent_nodes(&map);
+        let down = Bulletin::down(&map, &health_view);
+        let is_news = shared.bulletin.lock().down != down;
         *shared.bulletin.lock() = Bulletin {
             rebuild_in: self.terms.rebuild_in(&map, &watch),
             outage: Outage::of(&map, &health_view, self.terms.has_old_copies()),
-            down: Bulletin::down(&map, &health_view),
+            down,
             suspected: self.losses.suspected(),
         };
+        if is_news {
+            shared.suspected.notify_waiters();
+        }
         if let Some(audit) = self.schedule.round_due(&map, &health_view) {
             let (epoch, driver) = (map.collection.epoch, shared.clone());
             self.spawn_for_event(async move { Event::Concluded(epoch, round::run(&driver, epoch, audit).await) });

@@ -37,7 +37,7 @@ pub struct Shared {
     pub logged: Mutex<BTreeSet<AuditEventId>>,
     /// Wakes the main loop for an immediate step.
     pub wake: Notify,
-    /// Has every node sent a heartbeat at once, to name the first suspect to its witnesses, or a roll call's news.
+    /// Has every node sent a heartbeat at once, to name the first suspect to its witnesses, or to tell gateways of a change that concerns backups.
     pub suspected: Notify,
     /// Limits how many whole maps are being sent at once.
     pub deliveries: Semaphore,

@@ -27,6 +27,9 @@ use crate::{
     trust::Trust,
 };
 
+/// How long the last catalog may make no progress while some supernode is down.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(10);
+
 #[derive(Clone, Debug, Default)]
 pub struct BackupOptions {
     /// Options for the stream. Their metadata is ignored, since the root's metadata marks the backup as a directory.
@@ -176,7 +179,7 @@ impl Backup<'_> {
         series.retain(|root| self.follows(root));
         let mut own = series.iter().filter(|root| !read_all && token.is_none_or(|token| token == root.token));
         let previous = match own.find_map(|root| Some((root, Trust::of(root)?))) {
-            Some((root, trust)) => Some((root.clone(), trust, Encoded::fetch(self.client, root).await?)),
+            Some((root, trust)) => Some((root.clone(), trust, self.catalog_of(root).await?)),
             None => None,
         };
         let newest = match series.into_iter().next() {
@@ -187,9 +190,26 @@ impl Backup<'_> {
         let mount_points = match (newest, &previous) {
             (None, _) => Vec::new(),
             (Some(newest), Some((root, _, old))) if newest.address == root.address => expected_after(old)?,
-            (Some(newest), _) => expected_after(&Encoded::fetch(self.client, &newest).await?)?,
+            (Some(newest), _) => expected_after(&self.catalog_of(&newest).await?)?,
         };
         Ok((previous, mount_points))
+    }
+
+    /// A catalog that lies in a supernode that is down counts as lost, so that the backup can go round that supernode.
+    async fn catalog_of(&self, root: &Root) -> Result<Encoded> {
+        use gridvault_client::{
+            Error::{Broken, TimedOut},
+            Options,
+        };
+        if !self.client.has_a_supernode_down().await? {
+            return Encoded::fetch(self.client, root).await;
+        }
+        let options = self.client.options();
+        let hasty = self.client.with_options(Options { timeout: options.timeout.min(OUTAGE_TIMEOUT), ..options });
+        match Encoded::fetch(&hasty, root).await {
+            Err(Error::Grid(TimedOut(cause))) => Err(Error::Grid(Broken(cause.to_string()))),
+            outcome => outcome,
+        }
     }
 
     fn follows(&self, root: &Root) -> bool {

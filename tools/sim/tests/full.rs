@@ -197,12 +197,18 @@ fn r14_receipts_are_renewed_while_the_disks_are_full() {
     let (node, block) = (grid.nodes().remove(0), leaf(grid.data(900)));
     let address = block.address;
     let mut receipts = grid.call(&node, async |gateway| gateway.write(vec![block], Pace::Prompt).await).unwrap();
+    let is_full = || grid.status().nodes.iter().any(|node| node.full_disks > 0);
     fill(&grid, |_| false);
     while grid.epoch().0 < 8 {
+        assert!(is_full());
         receipts = grid.call(&node, async |gateway| gateway.renew(receipts).await).unwrap();
         grid.wait(A_WHILE / 2);
+        // Collecting what the failed backup had sent may make room.
+        if !is_full() {
+            fill(&grid, |status| status.nodes.iter().any(|node| node.full_disks > 0));
+        }
     }
-    assert!(grid.status().nodes.iter().any(|node| node.full_disks > 0));
+    assert!(is_full());
     assert!(grid.call(&node, async |gateway| gateway.read(vec![address]).await).is_ok());
 }
 

@@ -7,10 +7,19 @@ use std::ops::RangeInclusive;
 
 use gridvault_block::{Address, Home};
 
+use crate::{Client, Result, session::Session};
+
 /// An odd step visits every home, and this one takes neighbouring homes far apart.
 const STEP: u16 = 0x9e37;
 /// If so many homes in a row are down, nearly the whole grid is, and the backup waits for it.
 const MAX_STEPS: u16 = 64;
+
+impl Client {
+    /// Whether a backup that began now would have to go round some supernode.
+    pub async fn has_a_supernode_down(&self) -> Result<bool> {
+        Ok(!Session::new(self).faults().await?.down.is_empty())
+    }
+}
 
 /// The homes that were down when the backup began.
 #[derive(Default)]

@@ -24,8 +24,14 @@ pub struct Bulletin {
 }
 
 impl Bulletin {
+    /// Owners that have been given up do not count against a supernode, since its term is about to end. A backup had better
+    /// wait for that, and heal what they took with them.
     pub fn down(map: &Map, health_view: &HealthView) -> Region {
-        Region::around(map.supernodes.values().filter(|it| peers_up(it, health_view) < QUORUM).map(|it| it.prefix))
+        let is_down = |supernode: &&Supernode| {
+            let up = peers_up(supernode, health_view);
+            up < MAJORITY || up + Ending::of(map, supernode).forgotten < QUORUM
+        };
+        Region::around(map.supernodes.values().filter(is_down).map(|supernode| supernode.prefix))
     }
 }
 
