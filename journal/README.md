@@ -265,6 +265,8 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1082 [The margin while slots move](1082-the-margin-while-slots-move.md)
 - 1083 [A disk that is slow to read, or whose reads hang](1083-a-disk-that-is-slow-to-read.md)
 - 1084 [Scrubs beside a node that keeps restarting](1084-scrubs-beside-a-node-that-keeps-restarting.md)
+- 1060 [A backup is checked as it commits](1060-a-backup-is-checked-as-it-commits.md)
+- 1061 [Going round a supernode that is down](1061-going-round-a-supernode-that-is-down.md)
 
 ## Bugs: disks and their files
 
