@@ -98,16 +98,28 @@ impl Catalog {
         ancestors.iter().rev().map(|&index| self.entries[index].os_name()).collect()
     }
 
-    /// The indexes of what `path` names and of all that lies under it. A name may also be given as it is [`escaped`].
+    /// The indexes of what `path` names and of all that lies under it. A name may also be given as it is [`escaped`],
+    /// and is refused if it then has two meanings.
     pub fn find(&self, path: &Path) -> Result<Range<usize>> {
+        self.find_by(path, |name, given| name == given || given.contains(&b'\\') && escaped(name).as_bytes() == given)
+    }
+
+    /// The same for a path that no user has typed.
+    pub(crate) fn find_exactly(&self, path: &Path) -> Result<Range<usize>> {
+        self.find_by(path, |name, given| name == given)
+    }
+
+    fn find_by(&self, path: &Path, is_meant: impl Fn(&[u8], &[u8]) -> bool) -> Result<Range<usize>> {
         let absent = || self.missing(path).pop().map_or_else(|| Error::NoSuchPath(path.into()), Error::Missing);
         let mut found = 0..self.entries.len();
         for step in steps(path) {
             let (parent, name) = (found.start, step.as_os_str().as_bytes());
-            let children = || (parent + 1..found.end).filter(|&index| self.parents[index] == parent);
-            let as_listed = || children().find(|&index| escaped(&self.entries[index].name).as_bytes() == name);
-            let start =
-                children().find(|&index| *self.entries[index].name == *name).or_else(as_listed).ok_or_else(absent)?;
+            let children = (parent + 1..found.end).filter(|&index| self.parents[index] == parent);
+            let mut meant = children.filter(|&index| is_meant(&self.entries[index].name, name));
+            let start = meant.next().ok_or_else(absent)?;
+            if meant.next().is_some() {
+                return Err(Error::TwoMeanings(escaped(name)));
+            }
             let end = (start + 1..found.end).find(|&index| self.entries[index].depth <= self.entries[start].depth);
             found = start..end.unwrap_or(found.end);
         }

@@ -8,7 +8,7 @@ use std::{
     fmt::Debug,
     fs,
     os::unix::fs::MetadataExt,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -21,6 +21,8 @@ use crate::{Error, Result};
 
 /// The largest list of patterns. It holds some 30,000.
 pub const MAX_LIST_BYTES: usize = 1 << 20;
+/// What is dropped around a pattern. A web page gives the last for a space.
+const BLANKS: [char; 4] = [' ', '\t', '\n', '\u{a0}'];
 
 /// Recognises a directory in which the grid that takes the backup keeps its own data. To store that would make the grid
 /// grow by its own size with each backup.
@@ -48,8 +50,10 @@ impl Pattern {
             return Err(Error::Pattern(name.into(), "a list of patterns may have at most 1 MiB".into()));
         }
         let (name, (text, ..)) = (Arc::<str>::from(name), encoding_rs::UTF_8.decode(bytes));
-        // Among line feeds a carriage return is a character, as in the name that macOS gives a folder's icon.
-        let lines = text.split(if text.contains('\n') { '\n' } else { '\r' }).zip(1..);
+        // Before a line feed one carriage return ends the line. Any other is a character, as in the name that macOS
+        // gives a folder's icon.
+        let lines = text.split(if text.contains('\n') { '\n' } else { '\r' });
+        let lines = lines.map(|line| line.strip_suffix('\r').unwrap_or(line)).zip(1..);
         let patterns = lines.filter(|(text, _)| !text.trim_start().starts_with('#'));
         Ok(patterns.map(|(text, line)| Self { text: text.into(), line: Some((name.clone(), line)) }).collect())
     }
@@ -58,8 +62,11 @@ impl Pattern {
     fn translate(&self, top: &Path) -> Result<Option<String>, String> {
         let text = trim(&self.text);
         let (negation, body) = text.split_at(usize::from(text.starts_with('!')));
-        if body.is_empty() {
+        let is_doubtful = |c: char| c.is_whitespace() && (c != '\r' || self.line.is_none());
+        if body.trim().is_empty() {
             return Ok(None);
+        } else if text.starts_with(is_doubtful) || text.strip_suffix(is_doubtful).is_some_and(|it| !escapes_next(it)) {
+            return Err(r"it begins or ends with unusual white space; remove that, or write \ before it".into());
         } else if let Some(why) = misunderstanding(body) {
             return Err(why.into());
         }
@@ -79,6 +86,12 @@ impl Pattern {
 
     /// A shell completes a path from the current directory or from the root, and not from the backup's top.
     fn without_top<'a>(&self, path: &'a str, top: &Path) -> Result<&'a str, String> {
+        if let Some(rest) = path.strip_prefix("./").filter(|_| self.line.is_none())
+            && let Some(here) = subfolder_that_has(rest, top)
+        {
+            let (from_here, from_top) = (Path::new("/").join(here).join(rest), format!("/{rest}"));
+            return Err(format!("`./` may be the current folder or the top; write {from_here:?} or {from_top:?}"));
+        }
         let Some((prefix, rest)) = split_at_top(path, top) else { return Ok(path) };
         let is_in_tree = || top.join(prefix.trim_start_matches('/')).is_dir();
         match self.line.is_none() && prefix.starts_with('/') {
@@ -104,10 +117,14 @@ impl std::fmt::Display for Pattern {
 
 /// Drops the blanks around a pattern, except a last one that is escaped.
 fn trim(text: &str) -> &str {
-    let text = text.trim_start();
-    let end = text.trim_end().len();
-    let is_escaped = text[..end].bytes().rev().take_while(|&byte| byte == b'\\').count() % 2 == 1;
-    &text[..end + usize::from(is_escaped && text[end..].starts_with(' '))]
+    let text = text.trim_start_matches(BLANKS);
+    let end = text.trim_end_matches(BLANKS).len();
+    let escaped = text[end..].chars().next().filter(|_| escapes_next(&text[..end]));
+    &text[..end + escaped.map_or(0, char::len_utf8)]
+}
+
+fn escapes_next(text: &str) -> bool {
+    text.bytes().rev().take_while(|&byte| byte == b'\\').count() % 2 == 1
 }
 
 /// Recognises the syntax of other programs, which here would match nothing.
@@ -127,6 +144,14 @@ fn misunderstanding(pattern: &str) -> Option<&'static str> {
         }
         _ => return None,
     })
+}
+
+/// The current directory's path from `top`, if it lies below that and `pattern` may match in it.
+fn subfolder_that_has(pattern: &str, top: &Path) -> Option<PathBuf> {
+    let here = fs::canonicalize(".").ok()?.strip_prefix(fs::canonicalize(top).ok()?).ok()?.to_owned();
+    let first = pattern.split('/').find(|step| !matches!(*step, "" | "."))?;
+    let is_listed = || fs::read_dir(".").into_iter().flatten().flatten().any(|it| it.file_name() == first);
+    (here != Path::new("") && (first.contains(['*', '?', '[', '\\']) || is_listed())).then_some(here)
 }
 
 /// If a part of `path` leads to `top` from the current directory, that part and the rest.

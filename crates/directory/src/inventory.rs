@@ -54,7 +54,7 @@ pub(crate) struct Seen {
     pub is_untraceable: bool,
     /// A directory of another file system, which is stored empty and never touched.
     pub is_beyond: bool,
-    /// A directory whose mount or device is not that of the one above it.
+    /// A directory whose mount was not that of the one above it, at any time that it was looked at.
     pub is_mount_point: bool,
     /// Which of the [`Volumes`] a file lies on. `None` if its stamp holds on any.
     pub volume_group: Option<u8>,
@@ -220,21 +220,26 @@ impl Inventory {
     /// Adds a later scan. A file that has been read under its path is not read again, however it has changed.
     pub fn merge(mut self, mut later: Self) -> Self {
         // `replaced_depth` is that of an entry which is no directory, where the other scan may have found one.
-        let (mut merged, mut replaced_depth) = (Vec::new(), None);
+        // `arrival_depth` is that of a directory on which something has been mounted since the earlier scan.
+        let (mut merged, mut replaced_depth, mut arrival_depth) = (Vec::new(), None, None);
         for pair in align(&self.catalog.entries, &later.catalog.entries) {
             let old = pair.0.map(|index| (take(&mut self.catalog.entries[index]), self.seen[index]));
             let new = pair.1.map(|index| (take(&mut later.catalog.entries[index]), later.seen[index]));
             let depth = old.as_ref().or(new.as_ref()).map(|(entry, _)| entry.depth);
             replaced_depth = replaced_depth.filter(|&replaced| depth > Some(replaced));
+            let [was_mounted, is_mounted] = [&old, &new].map(|it| it.as_ref().is_some_and(|it| it.1.is_mount_point));
+            let has_arrived = old.is_some() && is_mounted && !was_mounted;
+            arrival_depth = arrival_depth.filter(|&arrival| depth > Some(arrival)).or(depth.filter(|_| has_arrived));
             let ((entry, seen), is_former) = match (old, new) {
                 _ if replaced_depth.is_some() => continue,
-                (Some(old), Some(new)) if stands_for(&old, &new) => (old, false),
+                (Some(old), Some(new)) if arrival_depth.is_none() && stands_for(&old, &new) => (old, false),
                 (_, Some(new)) => (new, false),
                 (Some(old), None) if old.0.is_directory() || old.1.state == State::Kept => (old, true),
                 _ => continue,
             };
             replaced_depth = depth.filter(|_| !entry.is_directory());
-            merged.push((entry, Seen { is_former, ..seen }));
+            let is_mount_point = entry.is_directory() && (was_mounted || is_mounted);
+            merged.push((entry, Seen { is_former, is_mount_point, ..seen }));
         }
         let (entries, seen) = merged.into_iter().unzip();
         self.problems.append(&mut later.problems);

@@ -58,6 +58,10 @@ pub enum Error {
     Unrestorable(&'static str),
     #[error("it holds no {0:?}; `gridvault files` lists what it does")]
     NoSuchPath(PathBuf),
+    #[error(
+        "the path fits two names, one as it is and one as it is listed; write '{0}' for the first and the bytes themselves for the second, or name their directory"
+    )]
+    TwoMeanings(String),
     #[error("nothing is stored or deleted, since a backup that replaces others must be complete: {0}")]
     Incomplete(Problem),
     #[error("it could not be read when the backup was made: {0}")]

@@ -43,7 +43,7 @@ pub(crate) fn check(inventory: &mut Inventory, expected: &[PathBuf]) {
             || problems.iter().any(|it| it.severity == Severity::Loss && relative(it).starts_with(&path));
     }
     let is_empty = |path: &&PathBuf| {
-        let alone = catalog.find(path).ok().filter(|found| found.len() == 1).map(|found| found.start);
+        let alone = catalog.find_exactly(path).ok().filter(|found| found.len() == 1).map(|found| found.start);
         alone.is_some_and(|it| catalog.entries[it].is_directory() && !seen[it].is_beyond) && !emptied.contains(*path)
     };
     // A mount that has broken cannot even be looked up, and may be gone by the next backup.

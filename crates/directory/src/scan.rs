@@ -83,7 +83,12 @@ fn depth_first(first: Found, levels: Vec<Vec<Option<Vec<Found>>>>) -> (Vec<Entry
         };
         if entry.is_directory() {
             match levels[usize::from(entry.depth)].next().flatten() {
-                Some(listing) => open.push(listing.into_iter()),
+                Some(listing) => {
+                    // It may have been mounted since it was found, as opening it makes an automounter do.
+                    let listed_on = |found: &Found| found.covered_mount.unwrap_or(found.seen.mount);
+                    seen.is_mount_point |= listing.iter().any(|it| !it.seen.is_beyond && listed_on(it) != seen.mount);
+                    open.push(listing.into_iter());
+                }
                 None => seen.state = State::Gone,
             }
         }
@@ -235,7 +240,7 @@ impl Scan<'_> {
         let own_mount = if entry.is_directory() { mount_of(directory, name.as_ref())? } else { mount };
         let is_new = self.moves.is_some_and(|moves| !moves.age.is_old(directory, name, &entry));
         let is_untraceable = is_untraceable(directory, name, &entry);
-        let is_mount_point = entry.is_directory() && (stat.st_dev, own_mount) != (device, mount);
+        let is_mount_point = own_mount != mount;
         Ok(Some(Found {
             seen: Seen { is_new, is_untraceable, is_mount_point, volume_group, ..Seen::new(&entry, &stat, own_mount) },
             entry,

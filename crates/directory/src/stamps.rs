@@ -59,11 +59,9 @@ impl Stamps {
     }
 }
 
-/// Whether a file whose pages may be dirty could change just now, and keep its `stamp`.
+/// Whether a local file whose pages may be dirty could change just now, and keep its `stamp`.
 pub(crate) fn may_change_unseen(stamp: Stamp, file: &OwnedFd, kind: FileSystem) -> bool {
-    is_in_tick(stamp, SystemTime::now())
-        || kind == FileSystem::Overlay
-        || kind.is_local() && is_open_for_writing(file) != Some(false)
+    is_in_tick(stamp, SystemTime::now()) || kind == FileSystem::Overlay || is_open_for_writing(file) != Some(false)
 }
 
 /// The stamp of a file in a snapshot of btrfs. It changes even if one write has been under way since an earlier snapshot.

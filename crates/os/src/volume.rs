@@ -51,7 +51,10 @@ impl Mounts {
         let mut fields = line.unwrap_or_default().rsplit(' ');
         let (options, source) = (fields.next().unwrap_or_default(), fields.next());
         let on_one_device = |driver: &str| {
-            let device = fs::canonicalize(format!("/sys/dev/block/{}:{}", stat.stx_dev_major, stat.stx_dev_minor)).ok();
+            // Containers may hide /sys/dev/block, which has the devices by number.
+            let number = format!("{}:{}\n", stat.stx_dev_major, stat.stx_dev_minor);
+            let has_number = |device: &PathBuf| fs::read_to_string(device.join("dev")).is_ok_and(|it| it == number);
+            let device = devices_in("/sys/class/block".as_ref()).into_iter().find(has_number);
             let superblock = device.as_deref().and_then(Path::file_name).map(|name| Path::new(driver).join(name));
             (superblock, Vec::from_iter(device))
         };

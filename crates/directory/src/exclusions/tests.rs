@@ -45,6 +45,26 @@ fn a_comment_may_be_in_any_encoding_and_an_escaped_blank_stays() {
 }
 
 #[test]
+fn white_space_that_is_part_of_a_name_excludes_no_other_name() {
+    let names = ["Icon", "Icon\r", "memo", "memo\u{3000}"];
+    let excluded = |patterns| {
+        let exclusions = Exclusions::new("/".as_ref(), patterns)?;
+        Ok::<_, Error>(Vec::from_iter(
+            names.into_iter().filter(|it| exclusions.excludes("".as_ref(), it.as_ref(), true)),
+        ))
+    };
+    let by_list = |text: &str| excluded(Pattern::list("list", text.as_bytes()).unwrap());
+    for list in [".DS_Store\nIcon\r\r\n\x0c\n", "Icon[\r]\r\n", "._*\nIcon\r\r"] {
+        assert_eq!(by_list(list).unwrap(), ["Icon\r"], "{list:?}");
+    }
+    assert_eq!(by_list("Icon\r\nmemo\\\u{3000} \n").unwrap(), ["Icon", "memo\u{3000}"]);
+    assert_eq!(excluded(vec![Pattern::typed("Icon\\\r")]).unwrap(), ["Icon\r"]);
+    for doubtful in [by_list("memo\u{3000}\n"), by_list("\u{3000}memo\n"), excluded(vec![Pattern::typed("Icon\r")])] {
+        assert!(doubtful.unwrap_err().to_string().contains("white space"));
+    }
+}
+
+#[test]
 fn what_could_match_nothing_is_refused_with_its_line_and_the_reason() {
     for (line, reason) in [
         (&b"Schl\xfcssel"[..], "UTF-8"),

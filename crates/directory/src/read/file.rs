@@ -92,16 +92,19 @@ impl Reader<'_, '_> {
         let telling = scanned.zip(self.stamps).filter(|&(stamp, stamps)| {
             !is_another && stamp.changed == now.changed && stamps.shows_new_writes(stamp, &source, stat.st_dev, kind)
         });
-        let may_hide = telling.is_none() && may_change_unseen(now, &source, kind);
+        // No sync or lease reaches a program that has mapped the file on a server.
+        let may_hide = !kind.is_local() || telling.is_none() && may_change_unseen(now, &source, kind);
         let stamp = telling.filter(|&(stamp, stamps)| !stamps.may_have_late_writes(stamp, &source, kind));
         let source = UncachedFile::new(source.into(), &stat);
 
         let after = self.read_once(&source, kind, &stat, stamp.is_some(), &mut fresh)?;
-        let is_steady = !may_hide && is_same(&stat, &after);
-        if !is_steady && (was_cut_short(&stat, &after, &fresh) || !self.reads_the_same(&source, kind, &fresh)?) {
+        let is_steady = is_same(&stat, &after);
+        let is_sound = is_steady && !may_hide
+            || !was_cut_short(&stat, &after, &fresh) && self.reads_the_same(&source, kind, &fresh)?;
+        if !is_sound {
             fresh.is_torn = !self.read_anew(&source, kind, after, &mut fresh)?;
         }
-        let stamp = stamp.filter(|_| is_steady && failure.is_none()).map(|(stamp, _)| stamp);
+        let stamp = stamp.filter(|_| is_steady && is_sound && failure.is_none()).map(|(stamp, _)| stamp);
         fresh.file_mut().into_iter().for_each(|file| file.stamp = stamp);
         let failure = failure.map(|why| self.options.missing_attributes(&directory.join(entry.os_name()), why));
         self.output.problems.extend(failure);

@@ -1,6 +1,9 @@
 //! A backup of a directory leaves out what its user meant it to, and names all else that it leaves out.
 
-use crate::odd_files::{assert_prints, through_fuse};
+use crate::{
+    harness::Grid,
+    odd_files::{assert_prints, through_fuse},
+};
 
 #[test]
 fn an_exclusion_means_what_its_writer_meant_or_is_refused() {
@@ -64,4 +67,16 @@ fn attributes_that_cannot_be_read_cost_no_content() {
         gridvault restore share out || echo $?; cat out/{list,get}; getfattr --only-values -n user.good out/get; echo
         gridvault backup share view --allow-missing-attributes --replace; restored share list"#;
     assert_prints(&(through_fuse(WITHOUT_ATTRIBUTES) + script), "1 3 1 1 2 good 1");
+}
+
+#[test]
+fn a_pattern_that_may_begin_in_the_current_folder_or_at_the_top_is_refused() {
+    let grid = Grid::up("--nodes 12");
+    grid.shell("mkdir home; cd home; mkdir -p alice/tmp tmp cache; touch alice/tmp/junk tmp/wanted cache/old")
+        .succeeds();
+    let refused = grid.shell("cd home/alice; gridvault backup home .. --exclude ./tmp 2>&1; test $? != 0").succeeds();
+    assert!(refused.text().contains(r#"write "/alice/tmp" or "/tmp""#), "{}", refused.text());
+    grid.shell("cd home/alice; gridvault backup home .. --exclude /alice/tmp --exclude ./cache").succeeds();
+    let listed = grid.run("files home").succeeds().text();
+    assert_eq!(["wanted", "junk", "old"].map(|name| listed.contains(name)), [true, false, false]);
 }

@@ -70,6 +70,19 @@ fn a_file_that_keeps_changing_is_stored_marked_and_named_and_retires_nothing() {
     assert_prints(&(changing_under_fuse(change) + script), r#"1 1 1,2 "incomplete":false "torn":true 1 1 3"#);
 }
 
+/// As when a program on the server has mapped the file.
+#[test]
+fn a_remote_file_that_changes_and_keeps_its_times_is_read_again_or_marked() {
+    let change = r#"
+        if n == 1 or os.path.exists("busy"): file.write(b"%d" % n), file.seek(-1, 2), file.write(b"%d" % (n % 10))
+    def getattr(self, path, fh=None): return super().getattr(path) | {"st_ctime": 1.5, "st_mtime": 1.5}"#;
+    let script = r#"
+        gridvault backup db view; restored db table | tr -d '\0'; echo; touch busy
+        gridvault backup db view --replace || echo $?; gridvault files db --json | grep -o '"torn":\w*'
+        gridvault ls db --versions --json | wc -l"#;
+    assert_prints(&(changing_under_fuse(change) + script), r#"11 1 "torn":true 2"#);
+}
+
 /// The writer sets the start and then the end of the file. Once a mapped page is dirty, that moves no time.
 #[test]
 fn a_backup_that_exits_0_holds_no_mixture_of_a_file_that_is_written_or_mapped() {

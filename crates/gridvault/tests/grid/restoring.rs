@@ -42,6 +42,15 @@ fn every_listed_path_can_be_restored_and_every_date_is_the_files() {
     }
 }
 
+#[test]
+fn a_path_that_is_one_files_name_and_anothers_listing_is_refused() {
+    let script = r#"
+        mkdir in; echo first >in/$'n\n'; echo second >'in/n\n'; gridvault backup odd in
+        gridvault restore odd out 'n\n' 2>said || echo $?; grep -cF "write 'n\\\\n'" said; test ! -e out
+        gridvault restore odd one $'n\n'; gridvault restore odd two 'n\\n'; cat one/* two/*"#;
+    assert_prints(script, "1 1 first second");
+}
+
 /// A copy of the image is what a power cut would leave.
 #[test]
 fn what_a_restore_has_written_outlasts_a_power_cut() {

@@ -1,6 +1,6 @@
 //! Which file systems' times a backup of a directory believes, and what it does when a mount is missing.
 
-use crate::odd_files::assert_prints;
+use crate::odd_files::{assert_prints, through_fuse};
 
 /// `nights N ARGUMENTS` prints how many files the last of N backups has read. `reboot` gives the kernel another id.
 const NIGHTS: &str = r#"
@@ -24,6 +24,14 @@ fn an_unchanged_tree_is_not_read_again_in_a_new_mount_namespace_or_after_a_reboo
             echo 2 >in/file; read_files $kind in; restored $kind file; umount in; rm $kind.img
         done"#;
     assert_nights(script, &["0 0 0 1 2"; 3].join(" "));
+}
+
+#[test]
+fn nor_in_a_container_that_hides_the_numbers_of_devices() {
+    let script = r#"
+        new_ext4 in; echo 1 >in/file; sleep 0.1
+        for night in 1 2 3; do unshare --mount bash -ec "mount -t tmpfs none /sys/dev/block; read_files all in"; done"#;
+    assert_nights(script, "1 1 0");
 }
 
 #[test]
@@ -147,4 +155,51 @@ fn a_missing_mount_is_noticed_under_a_dated_key_and_with_another_token() {
         gridvault token create heir --role append --domain default --out heir.toml
         gridvault --config heir.toml backup srv/2027-01-02 srv || echo $?"#;
     assert_prints(script, "1");
+}
+
+/// The drive is mounted as a file of another mount is read, which is after the first scan.
+#[test]
+fn a_mount_that_arrives_during_a_backup_is_stored_and_expected() {
+    let quirks = r#"
+    def read(self, path, size, offset, fh):
+        os.system("mountpoint -q srv/data || mount --bind drive srv/data")
+        return os.pread(fh, size, offset)"#;
+    let script = r#"
+        mkdir -p srv/{data,other} drive; echo 1 >real/file; mount --bind view srv/other
+        echo covered >srv/data/db; echo precious >drive/db; chmod 700 drive
+        gridvault backup srv srv --replace; restored srv data/db; stat -c %a out/data
+        umount srv/data; rm srv/data/db; mount --bind real srv/other
+        gridvault backup srv srv --replace || echo $?; gridvault files srv --version 1 | grep -o data/db"#;
+    assert_prints(&(through_fuse(quirks) + script), "precious 700 1 data/db");
+}
+
+/// Like an automounter's, it comes after its directory was found and before that is listed, and goes once it is read.
+#[test]
+fn so_is_one_that_is_there_only_while_it_is_used() {
+    let quirks = r#"
+    libc, BIND, DETACH = __import__("ctypes").CDLL(None), 4096, 2
+    def getattr(self, path, fh=None):
+        if path.endswith("/other") and os.path.exists("armed"):
+            os.unlink("armed"), self.libc.mount(b"drive", b"srv/data", None, self.BIND, None)
+        return super().getattr(path)
+    def read(self, path, size, offset, fh):
+        self.libc.umount2(b"srv/data", self.DETACH)
+        return os.pread(fh, size, offset)"#;
+    let script = r#"
+        mkdir -p srv/{data,other} drive real/{other,drive}; touch srv/motd; echo precious >real/drive/db
+        mount --bind view/drive drive; mount --bind view/other srv/other; sleep 0.1; touch armed
+        gridvault backup srv srv; restored srv data/db
+        gridvault backup srv srv --replace || echo $?"#;
+    assert_prints(&(through_fuse(quirks) + script), "precious 1");
+}
+
+#[test]
+fn a_subvolume_may_be_emptied_unless_it_is_mounted() {
+    let script = r#"
+        truncate -s 200M btrfs.img; mkfs.btrfs -q btrfs.img >&2; mkdir in; mount -o loop btrfs.img in
+        btrfs -q subvolume create in/spool; btrfs -q subvolume create in/@home; mkdir in/home
+        touch in/{motd,spool/job,@home/notes}; mount --bind in/@home in/home; gridvault backup all in
+        rm in/spool/job; gridvault backup all in --replace; echo $?
+        umount in/home; gridvault backup all in --replace || echo $?"#;
+    assert_prints(script, "0 1");
 }
