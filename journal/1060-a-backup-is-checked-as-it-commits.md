@@ -48,6 +48,10 @@ gateway has the leader remember it by sending the same request with a condition 
 The 48 of a roll call are shared by all backups that wait for it. In `bench small` on 24 nodes, by turns, 128ae735 made 169
 and 188 backups a second, and 12a22738 (a less optimised build) 189 and 184.
 
+One run each of `bench night --clients 100 --size 512MiB --nights 4` on 60 nodes: later nights took 18.8 reads a MiB and 12.1
+CPU s a GB at 128ae735, and 0.70 and 11.0 at 673a10d5. But the three nights took 3.5 s instead of 1.6, since each of those
+small backups waits for a roll call.
+
 **What it costs.** Backups that follow one another wait up to 0.6 s each, unless they have at most 512 KiB, or are at most
 2 MiB and nearly all new. So does each part of an S3 upload. While a supernode has failed, each commit reads its tree's
 pointer blocks, which must end within the client's timeout, and a hit on a segment reads one. Nothing remembers that a
