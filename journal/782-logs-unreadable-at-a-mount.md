@@ -24,7 +24,7 @@ Giving no answer to the fence would need no new field, but one bad sector would 
 
 **Cost.** `LogEnd` has one more field. If bad sectors that never pass lie in more than five of a supernode's logs, or in more
 than two while three peers are down, it takes no writes until an operator steps in
-([operations.md](../docs/operations.md#replace-a-disk)). The disk copies the whole log, and needs room for it beside the old.
+([recovery.md](../docs/recovery.md#a-file-that-cannot-be-read)). The disk copies the whole log, and needs room for it beside the old.
 Restores of that supernode wait too.
 
 **Attacked.** A tester, on real processes, found that only a fence had the log read again, so without a coordinator restores stayed

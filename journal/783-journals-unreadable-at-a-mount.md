@@ -18,7 +18,7 @@ unmounted by the same rule, for all supernodes of its node, and a node that has 
 
 **Cost.** A mount reads the journal once more, mostly from the cache; not measured. A disk with a real bad sector there is
 failed for some seconds, and for as long as three of its fellow owners are down or in the same state
-([operations.md](../docs/operations.md#replace-a-disk)).
+([recovery.md](../docs/recovery.md#a-file-that-cannot-be-read)).
 
 **Attacked.** A tester, on real processes, lost backups in two ways.
 
