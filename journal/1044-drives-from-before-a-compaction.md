@@ -20,6 +20,9 @@ ruled out a loss, and `recover.py` reads it unasked.
 On real processes, with 12 backups, a compaction and then four losses, the grid could read none. `recover.py` got all 12 back, and none once
 `rejoined/` had been deleted. A first try got none either way, since the old drive's stand-in had survived and so had the same slot.
 
+The first version failed the disk if one of those files could not be read, as `set-aside/` does. Four random runs in 600 found that, each as a
+needless file on a disk that no longer swept. Now a link that fails becomes a copy around the bad sectors, and any other error fails only that try to join.
+
 **Cost.** A hard link and a sync for each container, and a copy of the log, before such a disk joins; that was not timed. Compaction frees none of
 those containers while any block of the grid is lost.
 

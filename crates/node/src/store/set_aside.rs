@@ -6,7 +6,10 @@ use gridvault_platform::Files;
 use gridvault_protocol::{limits::PIECE_BYTES, map::Term, prefix::Prefix};
 use gridvault_wire::Fault;
 
-use super::{ChainFile, FileName, Store, Volume, space::LEFT_BY_CONTAINERS};
+use super::{
+    ChainFile, FileName, Store, Volume,
+    space::{LEFT_BY_CONTAINERS, is_lack_of_space},
+};
 
 /// The folder of what the disk had of each supernode before it joined that again. The node frees it by itself.
 pub(super) const REJOINED: &str = "rejoined/";
@@ -30,7 +33,9 @@ impl Store {
     pub async fn keep_before_rejoining(&self, prefix: Prefix, term: Term) -> Result<(), Fault> {
         let keep = move |volume: &Volume| {
             let folder = format!("{REJOINED}p{prefix}-{}", term.0);
-            if volume.rejoined.lock().contains(&format!("{folder}/{}", FileName::Identity)) {
+            let identity = format!("{folder}/{}", FileName::Identity);
+            let warn_of_no_room = || tracing::warn!(disk = volume.label, folder, "there is no room to keep old files");
+            if volume.rejoined.lock().contains(&identity) {
                 return Ok(());
             }
             let files_of =
@@ -39,15 +44,27 @@ impl Store {
             let copied = names.iter().filter(|name| !volume.can_link(**name)).filter_map(|name| volume.length(*name));
             volume.measure_space();
             if volume.is_overflowing() || copied.sum::<u64>() >= volume.free_bytes_beyond(LEFT_BY_CONTAINERS) {
-                tracing::warn!(disk = volume.label, ?prefix, "there is no room to keep a supernode's old files");
+                warn_of_no_room();
                 return Ok(());
             }
             tracing::info!(disk = volume.label, folder, "a supernode's old files are kept until a loss is ruled out");
             gridvault_protocol::mark("old files that are kept by a disk that joins again");
             let unfinished = format!("{folder}/");
             volume.free_rejoined(|path| path.starts_with(&unfinished))?;
-            volume
-                .change(|files| volume.keep_all(files, names, &folder).map(|kept| volume.rejoined.lock().extend(kept)))
+            let paths = names.iter().map(|name| format!("{folder}/{name}"));
+            volume.rejoined.lock().extend(paths);
+            // A file that cannot be read just now fails this try to join, and not the disk.
+            let mut kept = Ok(());
+            volume.change(|files| {
+                kept = volume.keep_all(files, names, &folder);
+                Ok(())
+            })?;
+            match kept {
+                Ok(()) => _ = volume.rejoined.lock().insert(identity),
+                Err(error) if is_lack_of_space(&error) => warn_of_no_room(),
+                Err(error) => return Err(error),
+            }
+            Ok(())
         };
         self.run(keep).await
     }
@@ -75,14 +92,14 @@ impl Volume {
             paths.iter().filter(|path| path.starts_with(&unfinished)).try_for_each(|path| files.remove(path))?;
 
             let names = self.names().into_iter().filter(|name| matches!(name, FileName::Chain(..) | FileName::Map));
-            self.keep_all(files, names.collect(), &folder).map(drop)
+            self.keep_all(files, names.collect(), &folder)
         })?;
         self.measure_space();
         Ok(folder)
     }
 
-    /// Returns the paths that it has made, of which the identity is the last.
-    fn keep_all(&self, files: &dyn Files, names: Vec<FileName>, folder: &str) -> io::Result<Vec<String>> {
+    /// The identity comes last.
+    fn keep_all(&self, files: &dyn Files, names: Vec<FileName>, folder: &str) -> io::Result<()> {
         let mut kept = Vec::new();
         for name in names {
             let path = format!("{folder}/{name}");
@@ -99,7 +116,7 @@ impl Volume {
         kept.push(identity);
         // Otherwise the operator would free no space by deleting the folder.
         kept.iter().for_each(|path| files.close(path));
-        Ok(kept)
+        Ok(())
     }
 
     /// An identity goes before the files that it vouches for.
@@ -117,7 +134,11 @@ impl Volume {
     fn keep_as(&self, files: &dyn Files, name: FileName, path: &str) -> io::Result<()> {
         if self.can_link(name) {
             self.write_tail(name)?;
-            return files.link(&name.to_string(), path);
+            match files.link(&name.to_string(), path) {
+                // Where a link is a copy, a bad sector fails it.
+                Err(error) if error.kind() != io::ErrorKind::NotFound => files.remove(path)?,
+                linked => return linked,
+            }
         }
         let mut offsets = (0..self.length(name).unwrap_or(0)).step_by(PIECE_BYTES);
         offsets.try_for_each(|offset| files.write(path, offset, &self.salvage(name, offset, PIECE_BYTES)?.bytes))

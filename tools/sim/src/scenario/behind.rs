@@ -120,11 +120,11 @@ impl SimGrid {
         (!disks.is_empty()).then(|| (disks.len(), self.act(|_| FragmentCount::take(&disks)).expect("they have a map")))
     }
 
-    /// The durable files of a node's first disk whose paths begin with `folder`.
+    /// The durable files of a node's first disk whose paths begin with `folder`, but for those with bad sectors.
     pub fn contents(&self, node: &str, folder: &str) -> std::collections::BTreeMap<String, Vec<u8>> {
         let files = self.grid().disks(node)[0].durable_copy();
         let paths = files.list().unwrap().into_iter().filter(|(path, _)| path.starts_with(folder));
-        paths.map(|(path, length)| (path.clone(), files.read(&path, 0, length as usize).unwrap())).collect()
+        paths.filter_map(|(path, length)| Some((path.clone(), files.read(&path, 0, length as usize).ok()?))).collect()
     }
 
     /// The names of the files that a node's first disk has for a chain.

@@ -183,6 +183,8 @@ fn r20_a_disk_from_before_a_compaction_or_a_split_keeps_its_last_copies_though_i
             grid.wait(A_MINUTE);
         }
         grid.expect_losses(true);
+        // A bad sector in one file must neither fail the disk nor cost it the others.
+        grid.spoil(&old, "container-1-0.", 0);
         grid.revive(&old);
         (0..3).for_each(|_| grid.add_node());
         grid.wait(A_MINUTE);
@@ -193,9 +195,12 @@ fn r20_a_disk_from_before_a_compaction_or_a_split_keeps_its_last_copies_though_i
         grid.revive(&old);
         grid.wait(5 * A_MINUTE);
         assert!(grid.status().lost_blocks > 0 && grid.peers().contains(&old[0]), "seed {seed}");
-        let (kept, live) = (grid.contents(&old[0], "rejoined/"), grid.contents(&old[0], "chains/p/"));
+        assert!(grid.status().nodes.iter().all(|node| node.failed_folders.is_empty()), "seed {seed}");
+        let (kept, live) = (grid.contents(&old[0], "rejoined/"), grid.contents(&old[0], "chains/p/log"));
         assert!(is_split || live.get("chains/p/log") != before.get("chains/p/log"), "the disk was to lose its old log");
-        for (name, bytes) in before.iter().filter(|(name, _)| !name.ends_with("promise")) {
+        for (name, bytes) in
+            before.iter().filter(|(name, _)| !name.ends_with("promise") && !name.contains("container-1-0."))
+        {
             let is_it = |(path, copy): (&String, &Vec<u8>)| path.ends_with(name) && copy == bytes;
             assert!(kept.iter().any(is_it), "seed {seed}: {name} is gone");
         }
