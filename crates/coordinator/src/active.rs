@@ -274,7 +274,8 @@ impl Active {
         let is_blind = is_blind(&map, &health_view);
         // Another coordinator may reach the owners that this one has been unable to replace.
         let misses_alone = watch.misses_alone(&map);
-        coordinator.blind.store(is_blind || misses_alone, Ordering::Relaxed);
+        coordinator.tenure.blind.store(is_blind || misses_alone, Ordering::Relaxed);
+        coordinator.tenure.owes_a_command.fetch_or(self.commands.has_a_ticket_out(), Ordering::Relaxed);
         let is_blind =
             is_blind || (!health_view.disputed.is_empty() && map.slots().any(|slot| watch.is_down(slot.owner.node)));
 

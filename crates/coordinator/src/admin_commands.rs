@@ -72,6 +72,10 @@ impl PendingCommands {
         self.waiting.is_empty()
     }
 
+    pub fn has_a_ticket_out(&self) -> bool {
+        self.ticket.is_some_and(|(_, drawn)| drawn.elapsed() <= TICKET_LASTS)
+    }
+
     /// Applies the commands to the draft, and returns the answers to give once it is committed.
     pub fn draft(&mut self, shared: &Arc<Shared>, map: &mut Map, watch: &Watch, now_ms: u64) -> Vec<Answered> {
         let device_check = self.device_check.as_mut().and_then(|check| check.try_recv().ok());

@@ -27,6 +27,17 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
 /// A coordinator that cannot reach most nodes, or peers that all others reach, leaves the lease unrenewed during these
 /// seconds of every ten, so that a better connected one can take over.
 const OFFERED: std::ops::Range<u64> = 1..4;
+const OFFER_EVERY: u64 = 10;
+
+/// What the active coordinator tells the keeper of its lease.
+#[derive(Default)]
+pub struct Tenure {
+    /// It cannot reach enough nodes to be useful.
+    pub blind: AtomicBool,
+    /// It has given out a ticket while blind. Only it can honour that, and in an outage the command takes longer than
+    /// blind coordinators leave each other. So it leaves out its first offer, but no other.
+    pub owes_a_command: AtomicBool,
+}
 
 pub struct Lease {
     registry: Arc<dyn Registry>,
@@ -62,19 +73,23 @@ impl Lease {
     }
 
     /// Renews the lease, and returns when it is lost.
-    pub async fn keep(&self, blind: &AtomicBool, complain: impl Fn(&RegistryError)) {
+    pub async fn keep(&self, tenure: &Tenure, complain: impl Fn(&RegistryError)) {
+        let Tenure { blind, owes_a_command } = tenure;
         blind.store(false, Ordering::Relaxed);
         let (mut renewed, mut sighted) = (Instant::now(), Instant::now());
         while renewed.elapsed() < GIVE_UP_AFTER {
             sleep(RENEW_EVERY).await;
             if !blind.load(Ordering::Relaxed) {
                 sighted = Instant::now();
+                owes_a_command.store(false, Ordering::Relaxed);
             }
             let Ok(lease) = with_timeout(self.registry.get(KEY)).await.inspect_err(&complain) else { continue };
             if lease.as_ref().is_some_and(|(_, holder)| *holder != self.signature) {
                 return;
             }
-            let offered = OFFERED.contains(&(sighted.elapsed().as_secs() % 10));
+            let blind_for = sighted.elapsed().as_secs();
+            let is_put_off = blind_for < OFFER_EVERY && owes_a_command.load(Ordering::Relaxed);
+            let offered = OFFERED.contains(&(blind_for % OFFER_EVERY)) && !is_put_off;
             if offered || self.sign(lease.map(|(revision, _)| revision), &complain).await {
                 renewed = Instant::now();
             }

@@ -70,7 +70,7 @@ use tokio::{
 
 use crate::{
     active::{Active, Event},
-    lease::Lease,
+    lease::{Lease, Tenure},
     registrations::Registrations,
     shared::Shared,
     store::Store,
@@ -101,8 +101,7 @@ pub struct Coordinator {
     /// Like `active`, a weak handle that is dead unless this coordinator is active.
     events: Mutex<mpsc::WeakSender<Event>>,
     active: Mutex<Weak<Shared>>,
-    /// This coordinator cannot reach most nodes, so it should offer the lease to another.
-    blind: AtomicBool,
+    tenure: Tenure,
     warned: Mutex<BTreeMap<String, Instant>>,
     started: Instant,
     last_read: acknowledged::LastRead,
@@ -125,7 +124,7 @@ impl Coordinator {
             registrations: Registrations::default(),
             events: Mutex::new(mpsc::channel(1).0.downgrade()),
             active: Mutex::default(),
-            blind: AtomicBool::new(false),
+            tenure: Tenure::default(),
             warned: Mutex::default(),
             started: Instant::now(),
             last_read: Default::default(),
@@ -186,7 +185,7 @@ impl Coordinator {
             tracing::info!("this coordinator is now the active one");
             tokio::select! {
                 biased;
-                () = lease.keep(&self.blind, complain) => tracing::info!("this coordinator now stands by"),
+                () = lease.keep(&self.tenure, complain) => tracing::info!("this coordinator now stands by"),
                 () = self.govern() => {}
             }
             self.note_fault(None);

@@ -119,3 +119,26 @@ fn a_budget_that_is_acknowledged_outlasts_a_power_cut_and_the_loss_of_the_regist
     let budget = grid.map().settings.budget_bytes_per_second;
     assert!(answer.is_err() || budget == 123 << 20, "the command succeeded, but the budget is {budget}");
 }
+
+/// The coordinators reach too few nodes, and so hand each other the lease. Each call waits for the dead peers' clocks.
+#[test]
+fn commands_are_answered_while_most_nodes_are_silent() {
+    let grid = SimGrid::new(7, Shape { coordinators: 2, ..Shape::default() });
+    grid.back_up("ledger", &grid.data(100));
+    let dead = grid.peers().split_off(5);
+    grid.strike(&dead, ProcessFault::PowerOff);
+    grid.wait(Duration::from_secs(10));
+    let gateway = &grid.peers()[0];
+    // An operator may have to repeat a command that meets a change of coordinators, but only once.
+    let give = |command: AdminCommand| {
+        let attempt = || grid.call(gateway, async |gateway| gateway.execute_with_ticket(command.clone()).await);
+        attempt().or_else(|error| if matches!(error, Error::Unavailable(_)) { attempt() } else { Err(error) })
+    };
+    for mebibytes in 1..=10 {
+        assert_eq!(give(budget(mebibytes)), Ok(AdminReply::Done));
+        assert_eq!(grid.map().settings.budget_bytes_per_second, mebibytes << 20);
+        let answer = give(AdminCommand::Forget { node: dead[0].clone(), accept_data_loss: false });
+        assert!(matches!(answer, Err(Error::Invalid(_))), "{answer:?}");
+        grid.wait(Duration::from_millis(700 * mebibytes));
+    }
+}
