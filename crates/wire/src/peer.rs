@@ -312,6 +312,8 @@ pub struct FragmentsRead {
     pub unread: Vec<u32>,
     /// The disk takes no writes. So what it lacks may still be in a journal that it could not replay.
     pub has_failed: bool,
+    /// The disk has lately answered some client's read with [`Fault::Queued`](crate::Fault::Queued).
+    pub has_a_queue: bool,
     #[serde(deserialize_with = "gridvault_block::zero_copy::bytes")]
     pub bytes: Bytes,
 }

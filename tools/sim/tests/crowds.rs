@@ -48,6 +48,15 @@ fn p1_large_restores_from_hard_disks_all_finish() {
     }
 }
 
+/// Most gateways get two or three of the restores, and see the others only in the queues at the disks.
+#[test]
+fn p1_a_crowd_that_is_spread_thinly_over_the_gateways_keeps_its_places() {
+    for down in [3, 0] {
+        let (grid, root) = grid_with_a_backup(SCATTERED, 12, 200, down);
+        assert_all_finish(&grid, &root, crowd(30));
+    }
+}
+
 #[test]
 fn p1_600_small_restores_from_hard_disks_all_finish() {
     for down in [3, 0] {

@@ -38,7 +38,8 @@ const TICKET_COUNTS_FOR: Duration = Duration::from_secs(1);
 const STANDSTILL: Duration = Duration::from_secs(10);
 /// A read that takes less widens the window by its cost, and any other narrows it.
 const QUICK: Duration = Duration::from_secs(2);
-/// A gateway is *crowded* while this many streams wait at it, and for five minutes more.
+/// A gateway is *crowded* while this many streams wait at it or its reads meet a queue at a disk, and for five minutes
+/// more.
 const CROWD: usize = 3;
 const CROWDED_FOR: Duration = Duration::from_secs(300);
 /// How long a read waits at a gateway that is not crowded, before it is sent to another.
@@ -138,7 +139,7 @@ impl ReadAdmission {
     /// other, and is served. In a crowd it stays, since the other gateways have their crowds too.
     fn sends_on(&self, read: &ReadClaim) -> bool {
         let classes = &mut self.state.lock().classes;
-        let is_crowded = classes.iter().flat_map(|class| class.crowded_at).any(|at| at.elapsed() < CROWDED_FOR);
+        let is_crowded = classes.iter().flat_map(Class::last_crowded).any(|at| at.elapsed() < CROWDED_FOR);
         let is_it = |it: &Waiter| it.claim.first == read.first && it.turn.is_closed();
         let waiter = classes[read.class()].waiting.find(read.flow, is_it);
         !is_crowded && waiter.and_then(|it| it.since.take_if(|since| since.elapsed() >= SEND_ON_AFTER)).is_some()
@@ -206,6 +207,7 @@ impl ReadPermit<'_> {
 impl Drop for ReadPermit<'_> {
     fn drop(&mut self) {
         let class = &mut self.admission.state.lock().classes[self.class];
+        class.crowded_at = class.last_crowded();
         class.admitted.remove(&self.number);
         class.admit_waiters();
     }
@@ -234,6 +236,12 @@ impl Default for Class {
 }
 
 impl Class {
+    /// A gateway may have got few of a crowd's clients. It then learns of the others from the queues at the disks.
+    fn last_crowded(&self) -> Option<Instant> {
+        let running = self.admitted.values().flat_map(|it| &it.running);
+        running.filter_map(|progress| progress.last_queued()).chain(self.crowded_at).max()
+    }
+
     /// Forgets the clients that have gone, and admits reads in place of what has left the window.
     fn tick(&mut self) {
         if Instant::now() < self.next_tick {

@@ -48,15 +48,27 @@ const LONGEST_INSISTENCE: Duration = Duration::from_secs(5);
 
 /// When a read last got fragments or bytes of them, or moved up in a disk's queue.
 #[derive(Default)]
-pub struct Progress(Mutex<Option<Instant>>);
+pub struct Progress {
+    last: Mutex<Option<Instant>>,
+    /// When a holder last said that reads queue at its disk: this one, or others.
+    queued: Mutex<Option<Instant>>,
+}
 
 impl Progress {
     pub fn note(&self) {
-        *self.0.lock() = Some(Instant::now());
+        *self.last.lock() = Some(Instant::now());
     }
 
     pub fn last(&self) -> Option<Instant> {
-        *self.0.lock()
+        *self.last.lock()
+    }
+
+    pub fn note_queue(&self) {
+        *self.queued.lock() = Some(Instant::now());
+    }
+
+    pub fn last_queued(&self) -> Option<Instant> {
+        *self.queued.lock()
     }
 }
 
@@ -166,7 +178,11 @@ impl BlockReader {
         let (node, mut moved) = (request.holder.node, Instant::now());
         loop {
             let asked = Instant::now();
-            match self.rpc.download_patiently(node, &request, LONGEST_STANDSTILL, || progress.note()).await {
+            let answer = self.rpc.download_patiently(node, &request, LONGEST_STANDSTILL, || progress.note()).await;
+            if matches!(answer, Err(Fault::Queued { .. }) | Ok(FragmentsRead { has_a_queue: true, .. })) {
+                progress.note_queue();
+            }
+            match answer {
                 Err(Fault::Queued { has_moved: true }) => {
                     moved = Instant::now();
                     progress.note();

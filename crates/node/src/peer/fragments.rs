@@ -114,7 +114,8 @@ fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> (Fragmen
         filled += stretch.end - stretch.start;
     }
     let has_errors = has_errors | add_earlier_copies(volume, &files, &mut places, &mut bytes);
-    (FragmentsRead { places, unread, has_failed: volume.failure().is_some(), bytes: bytes.into() }, has_errors)
+    let has_failed = volume.failure().is_some();
+    (FragmentsRead { places, unread, has_failed, has_a_queue: false, bytes: bytes.into() }, has_errors)
 }
 
 /// A fill leaves zeros for the sectors that it could not read, and keeps the earlier file ([`Volume::side_files`]). So each
@@ -211,7 +212,8 @@ impl FragmentReader {
         }
         let turns = if request.reach == Reach::Around { &self.restores } else { &self.small_reads };
         let _turn = turns.take(request.waited).await?;
-        self.read(request, None).await
+        let read = self.read(request, None).await?;
+        Ok(FragmentsRead { has_a_queue: turns.has_a_queue(), ..read })
     }
 
     /// Reads fragments for a repair or a move, and charges them to the budget for background work (R13).

@@ -34,6 +34,7 @@ struct State {
     waiting: BTreeSet<Place>,
     arrivals: u64,
     last_finished: Option<Instant>,
+    last_put_off: Option<Instant>,
 }
 
 /// A request that is waiting at its place, or else running.
@@ -53,8 +54,14 @@ impl ReadTurns {
         if timeout(ANSWER_AFTER, self.is_served(turn.place)).await == Ok(true) {
             return Ok(turn);
         }
+        self.state.lock().last_put_off = Some(Instant::now());
         let has_moved = self.state.lock().last_finished.is_some_and(|at| at.elapsed() <= ANSWER_AFTER);
         Err(Fault::Queued { has_moved })
+    }
+
+    /// Whether some read has had to ask again, so lately that it may still be waiting.
+    pub fn has_a_queue(&self) -> bool {
+        self.state.lock().last_put_off.is_some_and(|at| at.elapsed() <= 2 * ANSWER_AFTER)
     }
 
     fn enter(&self, waited: Duration) -> Turn<'_> {
