@@ -15,6 +15,9 @@ slowness.
 | Or a disk has answered this gateway with `Queued` | 1 of 16. The first four reads are never queued: the others queue behind them. |
 | **Or a disk's reply says that it has so answered anybody in the last 4 s** | None of 7, among them all that had failed |
 
+On narrow links no disk has a queue, and with 100 tokens 1 seed of 12 still failed: at a gateway with four clients, two were
+served and two waited. So the streams that are served count towards the three as well. That seed and 7 others then passed.
+
 **Test.** `p1_a_crowd_that_is_spread_thinly_over_the_gateways_keeps_its_places` has 30 clients. It failed with 3 of 3 seeds
 before, and passes with 8 of 8.
 

@@ -9,7 +9,11 @@
 //! - An unused ticket and a read that stands still leave the window, so they hold up the others for a moment at most.
 //! - A read that waits long where there is no crowd is sent to another gateway, since this one may be what is slow.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use gridvault_api::{AdmitOutcome, Error, LARGE_READ_BLOCKS, Result, Serial, TRANSFER_TIMEOUT};
 use gridvault_block::Address;
@@ -38,8 +42,8 @@ const TICKET_COUNTS_FOR: Duration = Duration::from_secs(1);
 const STANDSTILL: Duration = Duration::from_secs(10);
 /// A read that takes less widens the window by its cost, and any other narrows it.
 const QUICK: Duration = Duration::from_secs(2);
-/// A gateway is *crowded* while this many streams wait at it or its reads meet a queue at a disk, and for five minutes
-/// more.
+/// A gateway is *crowded* while this many streams compete for a window or its reads meet a queue at a disk, and for
+/// five minutes more.
 const CROWD: usize = 3;
 const CROWDED_FOR: Duration = Duration::from_secs(300);
 /// How long a read waits at a gateway that is not crowded, before it is sent to another.
@@ -275,10 +279,21 @@ impl Class {
             *count += 1;
         }
         self.admit_waiters();
-        if self.waiting.flows() >= CROWD {
+        if self.has_a_crowd() {
             self.crowded_at = Some(Instant::now());
         }
         Ok(())
+    }
+
+    /// Whether enough streams wait, together with those that they wait for.
+    fn has_a_crowd(&mut self) -> bool {
+        let waiting = self.waiting.flows();
+        if waiting == 0 || waiting >= CROWD {
+            return waiting > 0;
+        }
+        let served = self.admitted.values().filter(|it| it.is_in_window()).map(|it| it.claim.flow);
+        let others = served.filter(|flow| self.waiting.find(*flow, |_| true).is_none());
+        waiting + BTreeSet::from_iter(others.map(|flow| (flow.token, flow.stream))).len() >= CROWD
     }
 
     /// Hands out tickets while there is room. A read may overshoot the window, so that one of any size gets in.
@@ -358,7 +373,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_read_that_waits_long_is_sent_on_once_and_never_from_a_crowd() {
-        for (streams, refusals) in [(1, 1), (CROWD as u8, 0)] {
+        for (streams, refusals) in [(1, 1), (CROWD as u8 - 1, 0), (CROWD as u8, 0)] {
             let admission = ReadAdmission::default();
             let running = admission.begin(claim(1, 0, MOST_COST)).await.unwrap();
             let mut answers = Vec::new();
