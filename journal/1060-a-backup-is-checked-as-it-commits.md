@@ -62,3 +62,10 @@ With the check taken out, 12 of the 18 random runs of old data below seed 100 fa
 
 **States.** Gone: the gateway's poll and its memory of the last one, the leaders' word in attestations, and the bulletin's
 flag for the whole grid. New: a roll call's outcome, and the bulletin's two lists of prefixes. A block has no new state.
+
+## On a quiet machine
+
+2cc8b638 took turns with 128ae735, three runs each; docs/performance.md has the table. On 240 processes a later GB cost the grid 12.7, 12.5 and
+13.9 CPU s, against 28.9, 26.0 and 28.6, and made 0.7 to 0.8 reads a MiB, against 25 to 29. `bench small` did not change. The price is the wait
+for a roll call: a put of a stored 8 MiB took 523 to 525 ms in a row of six, against 61 to 80, and later nights of half a second ran at 54% of
+their rate. Letting a lone commit start a roll call at once, within the same two reads a second on average, has not been tried.

@@ -93,3 +93,22 @@ Keys, the times and total sizes of versions, each leaf's plain length, its compr
 leaves are equal under one secret, and where and how much a stream has changed. A stream of under 32 KiB shows its exact
 length. Somebody who can both write into a tenant's data and watch the grid learns from compressed lengths, as with any
 compression before encryption. A header's size is the writer's word, so quotas must count stored bytes.
+
+## What the review changed
+
+[1141](1141-attacking-the-packed-leaf.md) attacked all of the above. Where this section differs from it, this section holds.
+
+| Finding | Decision |
+|---|---|
+| With plain lengths in view, a grid confirms any known file that compresses, with no key: it cuts its guess where it sees cuts, and compares compressed lengths. Two leaves picked one file of 40. | My claim for keyed cuts was too wide. `security.md` must state this leak. A secret gets a `raw` setting, with no compression and no deltas, for tenants who must hide which files they have. Keyed cuts stay, since that setting is worthless without them, and data that does not compress needs them by default. Their cost must be measured against the 20% that a secret may add. |
+| Zeros that pad a file compress away. Every root shows its exact size. | No padding of files. Both leaks are stated. |
+| P had no field, and periodic data is cut alike under any key. | P is over GF(2⁶⁴). The layout of empty space is a stated leak. |
+| 0.1.0 ignores `secret =`, and would upload plain text. | A domain that requires a secret refuses plain leaves and the queries of a client that has not declared one, not only roots. A sealing client never asks for a plain address. |
+| An unsealed packed leaf without bases, or a list over plain leaves, escapes the 64. | The grid refuses both. |
+| 0.1.0 calls a sound packed version broken. | The gateway gives such a root only to a client that says that it reads them, and tells others to upgrade. |
+| Some 30 places compare a height with a number, and the commit check must follow bases. | The first step of the work makes a height a type, with separate questions for "is a piece of the stream" and "has children". |
+| A leaf of one byte could need 31 MiB. | A reader refuses a leaf whose needed blocks hold over 64 times its size, or 1 MiB if that is more; a delta has at least 4 KiB. It applies the grid's rule for zstd frames too. |
+| A lost list would count as a lost block. | The commit check and the count of losses skip lists. A list is exempt from the rule on lengths, and refused as a piece of the stream. |
+| A false list gives wrong bytes without an error. | A sealed base's MAC is checked before its lists are believed. |
+| The sealed start would be the grid's word, and the payload lies open. | The payload is sealed, but for its marks, and holds the client's own clock, which is the time that a reader prints. |
+| `has_deltas` is the writer's word. | The grid sets it from the top's receipt. |

@@ -159,6 +159,10 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 105 [Queues in the simulator](105-queues-in-the-simulator.md)
 - 106 [Overload on separate machines, and a cheaper flush](106-overload-on-separate-machines.md)
 - 1153 [Runs of the fault tests up to 0.1.0](1153-runs-of-the-fault-tests-before-0.1.0.md)
+- 1140 [Attacking the changes after 0.1.0, on real processes](1140-attacking-the-changes-after-0.1.0.md)
+- 1141 [Attacking the design of the packed leaf](1141-attacking-the-packed-leaf.md)
+- 1150 [A quicker test loop, and 60 mutations in place of 539](1150-the-test-loop.md)
+- 1165 [A page for disasters](1165-a-page-for-disasters.md)
 
 ## Code review and terminology
 
@@ -214,6 +218,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1022 [A late command does nothing, and an acknowledged one stays](1022-a-late-command-does-nothing.md)
 - 1023 [Retired nodes, and grids without racks](1023-retired-nodes-and-racks.md)
 - 1024 [Two waits in placement, and a folder of everybody](1024-two-waits-in-placement.md)
+- 1180 [A ticket outlasted its coordinator's turn](1180-tickets-outlast-a-blind-coordinators-turn.md)
 
 ## Bugs: losses, and what the grid vouches for
 
@@ -346,6 +351,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 604 [A restore stays at a gateway that loses packets](604-a-restore-stays-at-a-gateway-that-loses-packets.md)
 - 688 [`get KEY /dev/fd/3` left its caller with nothing](688-get-replaces-an-open-file.md)
 - 812 [Old disks stopped restores without a leader](812-old-disks-stop-leaderless-restores.md)
+- 1181 [A gateway that gets few of a crowd's clients missed the crowd](1181-a-gateway-misses-a-crowd.md)
 
 ## Bugs: streams, virtual disks and retention
 
@@ -404,6 +410,8 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1102 [Silence from the kernel was taken for "nothing moved"](1102-moves-need-proof.md)
 - 1103 [A stamp is believed only on the volume on which it was read](1103-stamps-hold-on-one-volume.md)
 - 1104 [A missing mount, a torn file and a deleted secret, each with exit 0](1104-three-unsafe-defaults-of-directories.md)
+- 1105 [A mount that came late was forgotten, and a remote file was believed](1105-late-mounts-and-remote-files.md)
+- 1106 [Three kinds of text had two meanings, and the wrong one was taken](1106-names-with-two-meanings.md)
 
 ## Bugs: S3
 
