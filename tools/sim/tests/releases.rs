@@ -182,6 +182,12 @@ fn a_block_that_is_killed_while_it_is_being_rewritten_stays_dead() {
     let (grid, root) = thirteen();
     grid.hold(Leg::Reply, |_, _: Fill| true);
     split(&grid);
+    // The children's first moves end their terms, and with those the rewrites that are being held.
+    let terms = || Vec::from_iter(grid.map().supernodes.values().map(|supernode| supernode.term));
+    let mut before = Vec::new();
+    while std::mem::replace(&mut before, terms()) != before {
+        grid.wait(4 * A_WHILE);
+    }
     grid.delete("tuesday");
     let killing = grid.epoch().0 + 5;
     grid.execute(AdminCommand::Collect { audit: true });

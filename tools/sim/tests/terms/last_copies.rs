@@ -156,7 +156,8 @@ fn r20_a_disk_that_returns_to_a_loss_keeps_its_log_and_containers_that_were_rewr
 /// With so few nodes, the old disk becomes a peer again.
 #[test]
 fn r20_a_disk_from_before_a_compaction_or_a_split_keeps_its_last_copies_though_it_joins_again() {
-    for (seed, is_split, is_noticed) in [(1, false, true), (2, false, false), (3, true, true), (4, true, false)] {
+    let cases = [(1, false, true), (2, false, false), (3, true, true), (4, true, false)];
+    for ((seed, is_split, is_noticed), is_spoilt) in cases.into_iter().flat_map(|case| [(case, false), (case, true)]) {
         let mut shape = Shape { nodes: 13, ..Shape::default() };
         (shape.settings.rebuild_after, shape.settings.split_at_bytes) = (Duration::from_secs(2), 150_000);
         let grid = SimGrid::new(seed, shape);
@@ -184,7 +185,9 @@ fn r20_a_disk_from_before_a_compaction_or_a_split_keeps_its_last_copies_though_i
         }
         grid.expect_losses(true);
         // A bad sector in one file must neither fail the disk nor cost it the others.
-        grid.spoil(&old, "container-1-0.", 0);
+        if is_spoilt {
+            grid.spoil(&old, "container-1-0.", 0);
+        }
         grid.revive(&old);
         (0..3).for_each(|_| grid.add_node());
         grid.wait(A_MINUTE);
@@ -198,8 +201,9 @@ fn r20_a_disk_from_before_a_compaction_or_a_split_keeps_its_last_copies_though_i
         assert!(grid.status().nodes.iter().all(|node| node.failed_folders.is_empty()), "seed {seed}");
         let (kept, live) = (grid.contents(&old[0], "rejoined/"), grid.contents(&old[0], "chains/p/log"));
         assert!(is_split || live.get("chains/p/log") != before.get("chains/p/log"), "the disk was to lose its old log");
-        for (name, bytes) in
-            before.iter().filter(|(name, _)| !name.ends_with("promise") && !name.contains("container-1-0."))
+        for (name, bytes) in before
+            .iter()
+            .filter(|(name, _)| !(name.ends_with("promise") || is_spoilt && name.contains("container-1-0.")))
         {
             let is_it = |(path, copy): (&String, &Vec<u8>)| path.ends_with(name) && copy == bytes;
             assert!(kept.iter().any(is_it), "seed {seed}: {name} is gone");
