@@ -76,7 +76,10 @@ async fn complete_once(caller: &Caller, request: &S3Request<CompleteMultipartUpl
                 Some(newest) if !is_it(&newest) => Object::newest_that(caller, &name.object, is_it).await?,
                 newest => newest,
             };
-            return made.ok_or_else(|| s3_error!(NoSuchUpload));
+            let made = made.ok_or_else(|| s3_error!(NoSuchUpload))?;
+            // A deletion of the bucket may be what has taken the record.
+            bucket::keep(caller, &input.bucket, &bucket).await?;
+            return Ok(made);
         };
         match recorded.settle(caller, &name).await? {
             Fate::Open => {}

@@ -1,7 +1,7 @@
 //! Requests that stall just before a root request, while another endpoint's clients overtake them.
 
 use std::{
-    sync::{Arc, mpsc},
+    sync::{Arc, LazyLock, mpsc},
     thread,
 };
 
@@ -98,6 +98,16 @@ impl AdminApi for Stalling {
 
 /// Runs `slow` until it stalls, then all of `quick`, and then the rest of `slow`, whose output it returns.
 fn overtake(shell: &Shell, slow: &str, stalls_at: fn(&RootRequest) -> bool, quick: &str) -> String {
+    stall(shell, slow, stalls_at, |_| drop(shell.run(quick)))
+}
+
+/// Like [`overtake`], but `meanwhile` is given a function that runs the rest of `slow`, in case it should end sooner.
+fn stall(
+    shell: &Shell,
+    slow: &str,
+    stalls_at: fn(&RootRequest) -> bool,
+    meanwhile: impl FnOnce(&(dyn Fn() -> String + Sync)) + Send,
+) -> String {
     let (runtime, gate) = (Runtime::new().unwrap(), Arc::new(Semaphore::new(0)));
     let config = ClientConfig::read(&shell.grid.path("grid/client.toml")).unwrap();
     let (host, (ended, has_stalled)) = (runtime.block_on(async { OsHost::current() }), mpsc::channel());
@@ -116,10 +126,12 @@ fn overtake(shell: &Shell, slow: &str, stalls_at: fn(&RootRequest) -> bool, quic
     thread::scope(|scope| {
         let slow = scope.spawn(|| (stalling.run(&format!("{slow} 2>&1 || true")), ended.send(false)).0);
         assert!(has_stalled.recv().unwrap(), "it never stalled: {}", slow.join().unwrap());
-        let overtaken = scope.spawn(|| shell.run(quick)).join();
-        gate.close();
-        assert!(overtaken.is_ok(), "this failed: {quick}");
-        slow.join().unwrap()
+        let answer = LazyLock::new(|| (gate.close(), slow.join().unwrap()).1);
+        let finish = || String::clone(&answer);
+        let overtaken = thread::scope(|scope| scope.spawn(|| meanwhile(&finish)).join());
+        let answer = finish();
+        assert!(overtaken.is_ok(), "what ran meanwhile has failed");
+        answer
     })
 }
 
@@ -293,6 +305,22 @@ const COMPLETE: &str =
 const PUT_NEWER: &str = "aws s3 cp --quiet newer s3://$B/a";
 /// After this, the grid has forgotten the earlier requests.
 const COLLECT: &str = "gridvault gc; gridvault gc";
+
+/// The deletion misses the new version, ends before the completion can thwart it, and takes the upload's record along.
+#[test]
+fn a_completion_that_outlasts_its_bucket_and_its_record_is_not_acknowledged() {
+    let grid = Grid::up("");
+    let shell = Shell::new(&grid).with("B", "gone");
+    shell.run(&format!("aws s3api create-bucket --bucket $B --object-lock-enabled-for-bucket; {BEGIN_UPLOAD}"));
+    let deletes = |request: &RootRequest| request.retain.as_ref().is_some_and(|it| it.metadata.starts_with(b"gvd"));
+    let thwarts = |request: &RootRequest| request.key.is_reserved() && !request.key.as_str().contains("/uploads/");
+    stall(&shell, DELETE_BUCKET, deletes, |finish_deletion| {
+        let answer = stall(&shell, COMPLETE, thwarts, |_| assert_eq!(finish_deletion(), ""));
+        assert!(answer.contains("ServiceUnavailable"), "{answer}");
+    });
+    assert_eq!(grid.versions("gone/a"), [1]);
+    shell.run(&format!("grep NoSuchBucket <({COMPLETE} 2>&1)"));
+}
 
 #[test]
 fn an_upload_whose_completion_the_grid_has_forgotten_is_not_completed_again() {
