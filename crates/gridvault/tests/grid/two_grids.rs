@@ -78,6 +78,7 @@ async fn no_grid_forms_by_itself_and_a_second_tells_no_client_that_its_backup_do
     // A rebuild says which grid is meant.
     grid.kill(&new);
     grid.local("rebuild").succeeds();
+    grid.start(&new);
     grid.run_as("db1", "put tuesday").succeeds();
 }
 
