@@ -1,4 +1,4 @@
-//! Faults that take an operator to mend, or that an operator causes. Each follows `docs/operations.md`, under load.
+//! Faults that take an operator to mend, or that an operator causes. Each follows `docs/recovery.md`, under load.
 
 use std::{cell::RefCell, collections::BTreeSet, fs};
 
