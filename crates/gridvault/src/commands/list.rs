@@ -1,16 +1,20 @@
 //! `gridvault ls`: lists keys and their versions.
 
-use std::pin::pin;
+use std::{pin::pin, time::Duration};
 
 use futures::{StreamExt, TryStreamExt};
 use gridvault_api::{RESERVED_KEYS, rfc3339};
 use serde_json::json;
+use tokio::{sync::OnceCell, time::timeout};
 
 use super::{
     console::{print, shown, size},
     target::{DomainArg, LastKnownArg},
 };
 use crate::connect::GridArgs;
+
+/// A listing goes on without the grid's time after this long, and then calls no lock ended.
+const WAIT_FOR_THE_TIME: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,6 +43,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         true => scope.client.list_last_known(&prefix, args.versions).left_stream(),
         false => scope.client.list(&prefix, args.versions).right_stream(),
     });
+    let now_ms = OnceCell::new();
     while let Some(root) = roots.try_next().await.map_err(|error| args.last_known.advise(error))? {
         let is_marker = gridvault_s3::is_delete_marker(&root);
         if root.key.is_reserved() && !prefix.starts_with(RESERVED_KEYS) || is_marker && !args.versions {
@@ -55,6 +60,14 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
             })
             .to_string()
         } else {
+            let ask = || async { timeout(WAIT_FOR_THE_TIME, scope.client.time_ms(&root.key)).await.ok()?.ok() };
+            let lock = match locked_until {
+                None => String::new(),
+                Some(time) => match now_ms.get_or_init(ask).await {
+                    Some(now_ms) if root.locked_until_ms <= *now_ms => format!("  (lock ended {time})"),
+                    _ => format!("  (lock until {time})"),
+                },
+            };
             format!(
                 "{}  {:>10}  {:>6}  {}{}{}{}",
                 rfc3339(root.time_ms),
@@ -63,7 +76,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                 shown(&root.key),
                 if root.is_incomplete() { "  (incomplete)" } else { "" },
                 domains.suffix(root.domain).await?,
-                locked_until.map(|time| format!("  (lock until {time})")).unwrap_or_default()
+                lock
             )
         };
         if !print(line)? {

@@ -6,7 +6,7 @@ use std::{
     thread,
 };
 
-use crate::harness::{Grid, MIB, recipe};
+use crate::harness::{Grid, MIB, recipe, wait_until};
 
 const DAY: i64 = 24 * 3600;
 
@@ -61,6 +61,16 @@ fn a_client_s_clock_judges_no_lock() {
     let said = grid.shell(&format!("{} FAKETIME=+2h gridvault expire '' --keep-last 1", faketime())).succeeds();
     assert!(said.text().contains("(locked)"), "{}", said.text());
     assert_eq!([grid.versions("a").len(), grid.versions("b").len()], [2, 1]);
+}
+
+#[test]
+fn ls_tells_an_ended_lock_from_one_in_force_by_the_grid_s_clocks() {
+    let grid = Grid::up("--nodes 12");
+    grid.run("put a --lock-for 1s").succeeds();
+    grid.run("put b --lock-for 1h").succeeds();
+    let ls = |shift: &str| grid.shell(&format!("{} FAKETIME={shift} gridvault ls", faketime())).succeeds().text();
+    wait_until("the short lock has ended", || ls("-2h").contains("a  (lock ended 2"));
+    assert!(ls("+2h").contains("b  (lock until 2"));
 }
 
 #[test]
