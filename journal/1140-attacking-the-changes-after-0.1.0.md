@@ -17,7 +17,8 @@ restored, among 28 that were open. That is a weak signal, so one pass of that ph
 
 At d0cbe01b, a debug build on a machine with a load of 66, seed 1355 kept all 48 promises in 16,630 calls. That was its only run.
 The slowest of 200 restores in a crowd took 234 s, and the median about 96 s, on links that could carry them in 80 s had repair and the other clients
-not shared them. The phase for old copies came later, and passed alone.
+not shared them. At d425246b, with the phase for old copies added, seed 1418 kept all 49 in 17,167 calls, also in its only run.
+Its slowest restore in the crowd took 210 s.
 
 ## What broke
 
