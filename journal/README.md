@@ -163,6 +163,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1141 [Attacking the design of the packed leaf](1141-attacking-the-packed-leaf.md)
 - 1150 [A quicker test loop, and 60 mutations in place of 539](1150-the-test-loop.md)
 - 1165 [A page for disasters](1165-a-page-for-disasters.md)
+- 1160 [Attack the cures for directories, disks and S3, and review the changed fault tests](1160-attack-directories-disks-and-s3.md)
 
 ## Code review and terminology
 
@@ -311,6 +312,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1042 [Any surviving log can be read on request](1042-last-known.md)
 - 1043 [One silent name server of two stopped the grid](1043-a-silent-name-server.md)
 - 1044 [A drive from before a compaction kept its last copies only until it was used](1044-drives-from-before-a-compaction.md)
+- 1158 [A disk that had lost its identity stayed absent after one slow try](1158-a-nameless-disk-waited-too-long.md)
 
 ## Bugs: garbage collection, growth and full grids
 
@@ -458,6 +460,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1121 [A deleted bucket stays deleted](1121-a-deleted-bucket-stays-deleted.md)
 - 1122 [`put` names the bitmaps](1122-put-names-the-bitmaps.md)
 - 1123 [A ticket stops a deletion that outlasts the start of versioning](1123-a-ticket-stops-a-late-deletion.md)
+- 1124 [A completion was acknowledged in a deleted bucket](1124-completion-in-a-deleted-bucket.md)
 
 ## Bugs: tokens and hostile clients
 

@@ -76,7 +76,9 @@ impl Node {
             tokio::time::sleep(pause.max(REMOUNT_EVERY)).await;
             let began = Instant::now();
             outcome = self.take_in(&*drive, self.open(&*drive).await).await;
-            pause = pause_after(began);
+            // A disk that waits for others has spent that time asking them, and they may be back at any moment.
+            let awaits_others = outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock);
+            pause = if awaits_others { Duration::ZERO } else { pause_after(began) };
         }
         if let Ok(peer) = outcome {
             self.keep_mounted(peer).await;

@@ -295,6 +295,25 @@ fn a_slow_mount_does_not_keep_a_disk_failed_that_may_give_its_bad_sectors_up() {
 }
 
 #[test]
+fn a_slow_mount_does_not_keep_a_disk_absent_that_may_take_a_new_identity() {
+    let (grid, peers, _) = grid_with_blocks(1);
+    // With three others down it may not.
+    grid.strike(&peers[1..5], ProcessFault::Kill);
+    grid.spoil(&peers[1..2], "identity", 0);
+    grid.revive(&peers[1..2]);
+    grid.wait(Duration::from_secs(1));
+    grid.assert_reached("a mount that keeps what it could not read");
+    grid.inject_disk_fault(&peers[1..2], DiskFault::Stalled);
+    grid.wait(A_WHILE);
+    let is_up = || grid.status().nodes.iter().any(|node| node.name == peers[1] && node.up && node.failed_disks == 0);
+    grid.calm();
+    assert!(!is_up());
+    grid.revive(&peers[2..5]);
+    grid.wait(A_WHILE / 2);
+    assert!(is_up());
+}
+
+#[test]
 fn r11_a_stand_in_is_no_reason_to_give_a_journal_up() {
     for first_returns in [true, false] {
         let mut shape = Shape { nodes: 16, ..Shape::default() };
