@@ -68,6 +68,8 @@ pub enum Refusal {
     Conflict,
     Denied,
     NotFound,
+    /// The tree had a lost block, which no state of the key explains.
+    LostBlock,
 }
 
 /// The model of one key.
@@ -256,6 +258,7 @@ impl Model {
         let extension = change.lock.as_ref().and_then(|(version, end)| Some((self.version(by, (*version)?), end)));
         match why {
             Refusal::Conflict => self.conflicts(by, change),
+            Refusal::LostBlock => true,
             Refusal::NotFound => extension.is_some_and(|(live, _)| live.is_none()),
             // An expired lock may still refuse one attempt. The final checks of the run make sure that locks end.
             Refusal::Denied => {

@@ -208,7 +208,9 @@ impl Link {
     fn final_refusal(&self, request: &RootRequest, error: &Error) -> Option<Refusal> {
         match error {
             // That is how a leader remembers that it has refused a tree with a lost block.
-            Error::Conflict if request.only_if.is_none() && self.grid.transcript.is_beyond_the_promise() => None,
+            Error::Conflict if request.only_if.is_none() && self.grid.transcript.is_beyond_the_promise() => {
+                Some(Refusal::LostBlock)
+            }
             Error::Conflict => Some(Refusal::Conflict),
             Error::NotFound(_) => Some(Refusal::NotFound),
             Error::Denied(_) if self.grid.transcript.may_be_revoked(self.grant.serial) => None,
