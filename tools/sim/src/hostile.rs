@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// The token of [`Attack::PileUpRefusals`], and its quota. Nothing else is sent under that serial number.
-pub const CRAMPED: Serial = Serial(u32::MAX - 1);
+pub const CRAMPED: Serial = Serial(u32::MAX - 3);
 pub const CRAMPED_ROOM_BYTES: u64 = 1 << 10;
 /// Likewise for [`Attack::PileUpHints`].
 pub const HOARDER: Serial = Serial(u32::MAX - 2);

@@ -93,5 +93,6 @@ fn r7_the_longest_log_answers_though_most_are_old_or_empty() {
         grid.wait(Duration::from_secs(5));
         assert!(matches!(list(&grid, &nodes[0], false), Err(Error::Unavailable(_))));
         assert_eq!(list(&grid, &nodes[0], true).map(|roots| roots.len()), Ok(2), "seed {seed}");
+        grid.assert_reached("a lookup of what was last known");
     }
 }

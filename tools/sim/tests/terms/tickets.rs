@@ -46,6 +46,7 @@ fn r2_a_void_ticket_stops_a_late_request_but_does_not_change_the_answer_to_a_ret
     let fresh = deletion(&grid, "fresh");
     assert_eq!([&early, &late, &fresh].map(|request| send(&grid, request)), [Ok(()), Err(Error::Conflict), Ok(())]);
     assert_eq!(["early", "late", "fresh"].map(|name| newest(&grid, name)), [None, Some(Version(1)), None]);
+    grid.assert_reached("a root request whose ticket is void");
 }
 
 #[test]
