@@ -16,7 +16,7 @@ use gridvault_platform::{Host, Lane, Network, Platform};
 use gridvault_protocol::{
     detector::{
         Link,
-        timeouts::{GIVE_UP, PING_EVERY, SILENT},
+        timeouts::{GIVE_UP, LATE, PING_EVERY, SILENT},
     },
     map::{Map, NodeId},
     report::Pinged,
@@ -171,6 +171,27 @@ impl Rpc {
         }
         self.shunned.add(node);
         Fault::Unreachable("a node answers no pings".into())
+    }
+
+    /// Runs beside a call. Once this node has found itself cut off, it allows `node` the time of one ping. To find each
+    /// node silent afresh would keep every client here for seconds, though another gateway could serve it.
+    pub async fn if_still_cut_off(self: &Arc<Self>, node: NodeId) -> Option<Fault> {
+        let is_hopeless = || self.is_cut_off() && !self.has_answered_within(node, GIVE_UP);
+        let _watch = is_hopeless().then(|| self.watch(node))?;
+        sleep(self.coordinators.stretched(LATE)).await;
+        is_hopeless().then(|| {
+            gridvault_protocol::mark("a call that a cut-off gateway gives up at once");
+            self.shunned.add(node);
+            Fault::Unreachable("a node answers no pings".into())
+        })
+    }
+
+    /// Whether some node has lately been given up, no coordinator is heard, and no node answers but this one itself.
+    fn is_cut_off(&self) -> bool {
+        let answers = |(link, _): &&(Link, _)| link.has_answered_within(GIVE_UP, self.started.elapsed());
+        self.coordinators.active().is_none()
+            && !self.shunned.is_empty()
+            && self.links.lock().values().filter(answers).count() <= 1
     }
 
     /// Whether the node is being watched, and is no longer worth waiting for. Its answers to pings may be lost on a

@@ -17,6 +17,10 @@ impl Shunned {
         self.0.lock().insert(node, Instant::now() + SHUN_FOR);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().values().all(|until| *until <= Instant::now())
+    }
+
     pub fn contains(&self, node: NodeId) -> bool {
         self.0.lock().get(&node).is_some_and(|until| Instant::now() < *until)
     }

@@ -352,6 +352,8 @@ pub struct Fill {
     /// The slots whose owners the leader does not hear either. They may be gone for good, so a fill does not fail for
     /// their silence, but names the fragments that it cannot get without them.
     pub absent: [bool; SLOTS],
+    /// Previous owners that are asked only for what cannot be decoded.
+    pub last_resorts: Vec<Holder>,
 }
 
 /// One fragment that a [`Fill`] must put at `offset`.

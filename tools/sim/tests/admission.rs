@@ -266,3 +266,28 @@ fn a_write_that_is_carried_over_keeps_each_blocks_own_fragments_and_is_durable_o
         assert_eq!(stored[0].compressed, block.compressed);
     }
 }
+
+#[test]
+fn a_gateway_that_has_found_itself_cut_off_keeps_no_later_client_and_serves_again_once_it_is_back() {
+    let grid = SimGrid::new(7, Shape::default());
+    let root = grid.back_up("kept", &grid.data(100));
+    let (gateway, leaf) = (grid.peers().split_off(11), grid.first_leaf(&root));
+    let query = || {
+        grid.call(&gateway[0], async |gateway| {
+            let began = tokio::time::Instant::now();
+            Ok((gateway.query(vec![leaf]).await.is_ok(), began.elapsed()))
+        })
+        .unwrap()
+    };
+    grid.isolate(&gateway);
+    assert!(!query().0);
+    for _ in 0..10 {
+        let (is_served, took) = query();
+        assert!(!is_served && took < Duration::from_secs(1), "it took {took:?}");
+        grid.wait(Duration::from_secs(1));
+    }
+    grid.assert_reached("a call that a cut-off gateway gives up at once");
+    grid.calm();
+    grid.wait(Duration::from_secs(2));
+    assert!(query().0);
+}

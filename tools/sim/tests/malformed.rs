@@ -124,7 +124,8 @@ async fn a_peer_refuses_places_that_no_container_has() {
     for (slot, offset) in [(0, u32::MAX), (12, 0)] {
         let shard = Shard { holder, prefix: Prefix::ALL, term: Term(1), slot };
         let (urgency, absent) = (Urgency::Normal, Default::default());
-        let fill = Fill { shard, container, length: offset, wanted: Vec::new(), urgency, absent };
+        let fill =
+            Fill { shard, container, length: offset, wanted: Vec::new(), urgency, absent, last_resorts: Vec::new() };
         assert!(matches!(ask(&*network, "node", &fill, TIMEOUT).await, Err(Fault::Malformed(_))));
         let manifest = frame::encode(&Link { position: Position::default(), previous: Position::default() }).into();
         let append = Append {

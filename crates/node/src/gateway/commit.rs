@@ -7,7 +7,7 @@ use gridvault_api::{Error, IsAwaited, NewBlock, Result, Root, RootRequest, write
 use gridvault_block::{Address, Receipt};
 use gridvault_wire::leader::WriteRoot;
 
-use super::{Gateway, bases, check::SMALL_BLOCKS, check_root_request};
+use super::{Gateway, bases, check::SMALL_BLOCKS, check_root_request, router::supernode_of, scatter::has_successor};
 
 impl Gateway {
     /// Writes `blocks`, of which there may be none, and then applies the request.
@@ -87,13 +87,21 @@ impl Gateway {
             |leader| WriteRoot { leader, by: self.grant.clone(), request: request.clone(), ticket: request.ticket };
         let (mut retries, mut in_doubt) = (self.router.retries().for_a_leader(), false);
         while is_awaited() {
-            match self.router.ask_leader_of(request.key.address(), write).await {
+            let map = self.router.map.current()?;
+            let supernode = supernode_of(&map, &request.key.address())?;
+            match self.router.ask_leader(supernode, write).await {
                 // An earlier attempt may have succeeded, and the leader may since have forgotten its request id. A
                 // definite error would tell the caller that nothing was written.
                 Err(Error::Expired | Error::Denied(_)) if in_doubt => {
                     return Err(Error::Unavailable("a leader did not answer".into()));
                 }
-                Err(error) => retries.pause(error).await?,
+                Err(error) => {
+                    // The failover is over. A client that began again elsewhere would write the carried blocks again.
+                    if has_successor(&self.router, supernode) {
+                        retries.start_afresh();
+                    }
+                    retries.pause(error).await?;
+                }
                 made => return made,
             }
             in_doubt = true;

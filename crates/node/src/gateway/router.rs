@@ -82,6 +82,7 @@ impl Router {
             reply = self.rpc.ask(node, request, TIMEOUT) => Ok(reply?),
             fault = sleep(WATCH_AFTER).then(|()| self.rpc.until_silent(node)) => Err(fault.into()),
             _ = sleep(WATCH_AFTER).then(|()| self.map.wait_until(is_deposed)) => Err(Fault::Fenced.into()),
+            Some(fault) = self.rpc.if_still_cut_off(node) => Err(fault.into()),
         }
     }
 }

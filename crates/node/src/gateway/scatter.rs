@@ -104,7 +104,7 @@ pub async fn scatter_noting<'a, T: Clone, A, R: Request<Reply = Vec<A>>>(
 ///
 /// A change of term is not this gateway's fault, and in a growing grid some term is always ending, so a client that
 /// started again elsewhere would do no better. But resending to an unreachable leader would only repeat the wait.
-fn has_successor(router: &Router, asked: &Supernode) -> bool {
+pub fn has_successor(router: &Router, asked: &Supernode) -> bool {
     let is_new = |now: &Supernode| now.term != asked.term && !is_leader_unreachable(router, now);
     router.map.current().is_ok_and(|newest| newest.supernodes.get(&asked.prefix).is_none_or(is_new))
 }

@@ -309,7 +309,7 @@ impl Filler {
         let _lock = lock.lock().await;
         let (supernode, pass) = (self.claims.claim(&shard).await?, scrub_pass(&self.map));
 
-        let share = self.share_of_room(&request);
+        let (share, last_resorts) = (self.share_of_room(&request), request.last_resorts.clone());
         let mut image = self.store.run(move |volume| Ok(Image::from_disk(volume, request))).await?;
         // The leader asks for these whether or not they fit. They must not be fetched again and again in vain.
         let is_unplanned = image.old_gap.is_some() || image.wanted.iter().any(|wanted| wanted.damaged);
@@ -335,8 +335,9 @@ impl Filler {
         let mut unreadable = Vec::new();
         let mut previous_owners: Vec<_> =
             Shard::all_of(&supernode).filter(|other| other.slot == shard.slot && *other != shard).collect();
-        let mut consulted: BTreeSet<_> = previous_owners.iter().map(|previous_owner| previous_owner.holder).collect();
         let all_previous_owners = previous_owners.clone();
+        previous_owners.retain(|it| image.missing.is_empty() || !last_resorts.contains(&it.holder));
+        let mut consulted: BTreeSet<_> = previous_owners.iter().map(|previous_owner| previous_owner.holder).collect();
         while !image.missing.is_empty() {
             self.progress.note_step();
             let step = image.step(self.step_bytes);

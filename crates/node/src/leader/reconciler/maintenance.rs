@@ -227,7 +227,11 @@ impl Reconciler {
         let absent = self.absent_owners();
         let fill = async |slot: u8| {
             let (shard, (length, wanted)) = (self.chain.peers.shards[usize::from(slot)], share(slot));
-            let request = Fill { shard, container, length, wanted, urgency, absent };
+            // Commits wait until a term's last batch has been reexamined (R10), so that waits for no silent node.
+            let is_awaited = wanted.iter().any(|it| it.damaged);
+            let unheard = self.reach.read().unheard().to_vec().into_iter();
+            let last_resorts = unheard.filter(|it| is_awaited && it.0 == slot).map(|(_, holder)| holder).collect();
+            let request = Fill { shard, container, length, wanted, urgency, absent, last_resorts };
             self.ask_owner(shard, &request).await
         };
         let mut result = FillResult { filled: Filled { absent, ..Filled::default() }, ..FillResult::default() };
