@@ -268,6 +268,12 @@ impl Map {
         led.map(|supernode| supernode.prefix.share()).sum::<f64>() * members as f64
     }
 
+    pub fn has_a_member_that_leads_nothing(&self) -> bool {
+        let leaders =
+            std::collections::BTreeSet::from_iter(self.supernodes.values().map(|it| it.leading_slot().owner.node));
+        self.nodes.iter().any(|(node, member)| member.membership == Membership::Active && !leaders.contains(node))
+    }
+
     /// The supernodes under `prefix`: the one with exactly that prefix, or those that it has since split into.
     pub fn descendants(&self, prefix: Prefix) -> impl Iterator<Item = &Supernode> {
         self.supernodes

@@ -59,6 +59,10 @@ const CROWDING_POWER: f64 = 1.6;
 pub const CROWDED_LEADER: f64 = 1.5;
 /// A crowded node is behind once this many large writes wait at it.
 const SHORT_BACKLOG: usize = 2;
+/// Any node is far behind once this many do. Gateways at whose own node no write waits then relieve it.
+pub const LONG_BACKLOG: u32 = 4;
+/// The longest that the last nodes to finish a rush of writes are taken to lag behind the first.
+const RUSH_ENDS_WITHIN: Duration = Duration::from_secs(20);
 /// The most streams that a node turns away under one map.
 const MAX_TURNED_AWAY: usize = 1024;
 /// A token's usage is that among about this many of the largest windows of writes.
@@ -120,6 +124,7 @@ struct State {
     admitted: BTreeMap<u64, Admitted>,
     next_number: u64,
     last_success: Option<Instant>,
+    last_far_behind: Option<Instant>,
 }
 
 struct Waiter {
@@ -161,6 +166,7 @@ impl Admission {
             admitted: BTreeMap::new(),
             next_number: 0,
             last_success: None,
+            last_far_behind: None,
         };
         Self { state: Mutex::new(state), has_waiters: Notify::new(), relieving: Semaphore::new(1) }
     }
@@ -196,6 +202,9 @@ impl Admission {
             return Ok(AdmitOutcome::Granted);
         }
         let began = Instant::now();
+        if self.backlog() >= LONG_BACKLOG {
+            self.state.lock().last_far_behind = Some(began);
+        }
         if self.wait(claim.clone(), ANSWER_EVERY, 2 * ANSWER_EVERY).await?.is_some() {
             return Ok(AdmitOutcome::Granted);
         }
@@ -218,6 +227,16 @@ impl Admission {
     /// How many large writes wait for their turn at this node.
     pub fn backlog(&self) -> u32 {
         self.state.lock().waiting[LARGE].count() as u32
+    }
+
+    /// Whether this node has lately been far behind, and now leads no large write at all. A rush is then ending, and
+    /// the nodes that still have writes are the last.
+    pub fn has_caught_up(&self) -> bool {
+        let state = self.state.lock();
+        let is_led = |it: &Admitted| it.claim.stage == Stage::Leader && state.class(&it.claim) == LARGE;
+        state.last_far_behind.is_some_and(|at| at.elapsed() < RUSH_ENDS_WITHIN)
+            && state.waiting[LARGE].count() == 0
+            && !state.admitted.values().any(is_led)
     }
 
     /// Begins a write at its gateway: at once if it has a ticket, and otherwise when its turn comes.

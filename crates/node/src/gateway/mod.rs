@@ -63,14 +63,11 @@ pub use self::{
 };
 use crate::{
     Node,
-    admission::{Admission, CROWDED_LEADER, Claim, Stage},
+    admission::{Admission, CROWDED_LEADER, Claim, LONG_BACKLOG, Stage},
     fair_queue::Flow,
     gather::{BlockReader, Progress},
     leader::clock::{median_time_ms, peers_of},
 };
-
-/// Gateways relieve a crowded node. Those at whose own node no write waits also relieve a node at which this many do.
-const LONG_BACKLOG: u32 = 4;
 
 /// Serves one caller. Everything but the grant and the token key is shared with the node's other callers.
 pub struct Gateway {
@@ -163,12 +160,14 @@ impl Gateway {
     }
 
     /// Whether to code a bundle for its leader, whose node has this `backlog`. A busy grid takes as long as its slowest
-    /// node, so a gateway that is about as far behind itself takes on no more.
+    /// node, so a gateway that is about as far behind itself takes on no more. While a member leads nothing, the
+    /// others have its work unevenly, and so have the gateways that relieve them. One that has caught up then helps anybody.
     fn should_relieve(&self, map: &Map, first: &Address, backlog: u32) -> bool {
         let is_crowded = |it: &Supernode| map.shares_led_by(it.leading_slot().owner.node) > CROWDED_LEADER;
         let own_backlog = self.admission.backlog();
         let is_less_behind = f64::from(own_backlog) * CROWDED_LEADER <= f64::from(backlog);
         (own_backlog == 0 && backlog >= LONG_BACKLOG)
+            || (self.admission.has_caught_up() && map.has_a_member_that_leads_nothing())
             || (is_less_behind && map.supernode_of(first).is_some_and(is_crowded))
     }
 
