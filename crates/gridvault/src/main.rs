@@ -25,9 +25,16 @@ use std::{io::ErrorKind, process::ExitCode};
 use clap::{CommandFactory, Parser, Subcommand};
 use tokio::runtime::Builder;
 
+/// The release, and the commit that it was built from.
+static VERSION: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| {
+    let commit =
+        git_version::git_version!(args = ["--always", "--abbrev=8", "--exclude=*"], fallback = "unknown commit");
+    format!("{} ({commit})", env!("CARGO_PKG_VERSION"))
+});
+
 /// A deduplicating, erasure-coded store for backups.
 #[derive(Parser)]
-#[command(name = "gridvault", version, after_help = exit::HELP)]
+#[command(name = "gridvault", version = VERSION.as_str(), after_help = exit::HELP)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
