@@ -14,7 +14,7 @@ And 76 of 167 commits had to rewrite mutation patches, which CI only checked to 
 | Clippy, the Python example and the check of the fuzzers run beside the tests | They are off the critical path. |
 | The expected failures run at night | Up to 15 minutes |
 
-Each change was not timed by itself. docs/testing.md has the time of the whole.
+Each change was not timed by itself. The whole took 13.5 minutes, on a machine that other builds and tests shared.
 
 **A trap.** The fault test and the Python example each ran `cargo build --bin gridvault`. Without the tests' features that is another program,
 and it would replace the one that other tests were running. They now build it as its own tests do.

@@ -220,6 +220,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1023 [Retired nodes, and grids without racks](1023-retired-nodes-and-racks.md)
 - 1024 [Two waits in placement, and a folder of everybody](1024-two-waits-in-placement.md)
 - 1180 [A ticket outlasted its coordinator's turn](1180-tickets-outlast-a-blind-coordinators-turn.md)
+- 1182 [Three waits after a failover](1182-three-waits-after-a-failover.md)
 
 ## Bugs: losses, and what the grid vouches for
 
