@@ -60,7 +60,7 @@ pub fn unmark(marked: Bytes) -> (Facts, Bytes) {
 ///
 /// Metadata that would be taken for that of another kind gets its own kind's mark before it. So whatever it holds, a
 /// reader who goes by the marks agrees with one who goes by the fields.
-pub fn mark(facts: &Facts, metadata: &[u8]) -> (Bytes, Range<usize>) {
+pub fn marked(facts: &Facts, metadata: &[u8]) -> (Bytes, Range<usize>) {
     let order =
         facts.order.map(|it| [ORDER, it.epoch.0.to_le_bytes(), it.boot.to_le_bytes(), it.uptime_ms.to_le_bytes()]);
     let (first, last) = (incomplete_mark(facts.completeness), order.as_ref().map_or(&[][..], |it| it.as_flattened()));
@@ -100,7 +100,7 @@ mod tests {
         for written in tricky_metadata() {
             let (facts, metadata) = unmark(written.clone().into());
             assert_eq!(facts.check(), Ok(()));
-            assert_eq!(mark(&facts, &metadata).0, written);
+            assert_eq!(marked(&facts, &metadata).0, written);
             assert_eq!(marked_bytes(&facts, &metadata), written.len());
         }
     }
@@ -115,7 +115,7 @@ mod tests {
         });
         for facts in all.filter(|facts| facts.check().is_ok()) {
             for metadata in tricky_metadata() {
-                let (marked, place) = mark(&facts, &metadata);
+                let (marked, place) = super::marked(&facts, &metadata);
                 assert_eq!(marked[place], metadata);
                 let (read, _) = unmark(marked);
                 assert_eq!((read.kind, read.completeness), (facts.kind, facts.completeness), "{metadata:?}");

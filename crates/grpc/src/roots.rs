@@ -86,7 +86,7 @@ impl Wire for (Facts, Bytes) {
 
     fn encode(self) -> Self::Message {
         let (facts, metadata) = self;
-        let (marked, place) = marks::mark(&facts, &metadata);
+        let (marked, place) = marks::marked(&facts, &metadata);
         let kind = match facts.kind {
             Kind::Stream => proto::Kind::Stream,
             Kind::Directory => proto::Kind::Directory,

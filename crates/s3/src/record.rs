@@ -27,7 +27,7 @@ pub trait Record: Serialize + DeserializeOwned {
     /// `None` for a root that some other program wrote. The marks are read too. They make a record count only in a root
     /// of its kind, and an untyped one may end in a user's bytes that were taken for a write order.
     fn of(root: &Root) -> Option<Self> {
-        postcard::from_bytes(marks::mark(&root.facts, &root.metadata).0.strip_prefix(Self::MAGIC)?).ok()
+        postcard::from_bytes(marks::marked(&root.facts, &root.metadata).0.strip_prefix(Self::MAGIC)?).ok()
     }
 }
 
