@@ -415,6 +415,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1104 [A missing mount, a torn file and a deleted secret, each with exit 0](1104-three-unsafe-defaults-of-directories.md)
 - 1105 [A mount that came late was forgotten, and a remote file was believed](1105-late-mounts-and-remote-files.md)
 - 1106 [Three kinds of text had two meanings, and the wrong one was taken](1106-names-with-two-meanings.md)
+- 1107 [A hard-linked file of an overlay was still left out, once](1107-an-untraceable-file-is-lost-until-a-scan-is-exact.md)
 
 ## Bugs: S3
 

@@ -126,9 +126,8 @@ impl Source {
             inventory.kept().for_each(|inode| _ = untraceable.remove(&inode));
             age.all_traced = age.all_traced.or(is_all.then(SystemTime::now));
             for (inode, path) in untraceable.into_iter().filter(|_| !is_exact) {
-                // Its copy needs a scan that sees it move, and one more.
-                let Fugitive { scans_to_go, .. } = fugitives.remove(&inode).unwrap_or_default();
-                fugitives.insert(inode, Fugitive { path, escapes: 2, scans_to_go: scans_to_go.max(2) });
+                // Nothing links its copy to it, so only a scan during which nothing changes shows that none is hiding.
+                fugitives.insert(inode, Fugitive { path, escapes: 2, scans_to_go: MAX_SCANS });
                 age.all_traced = None;
                 has_seen_all_before &= scans + 1 >= MAX_SCANS;
             }
