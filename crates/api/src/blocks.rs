@@ -41,6 +41,8 @@ pub type IsAwaited<'a> = &'a (dyn Fn() -> bool + Sync);
 /// request.
 ///
 /// A gateway retries by itself across a leader failover, and returns a retryable error after a few seconds.
+///
+/// No call has a default body, so that a wrapper cannot leave one out unawares.
 #[async_trait]
 pub trait BlockApi: Send + Sync + 'static {
     /// Returns what a client must know before it starts.
@@ -52,23 +54,17 @@ pub trait BlockApi: Send + Sync + 'static {
 
     /// Like [`Self::query`], but also announces that the caller will soon write the missing blocks. Other clients are
     /// then told to expect those blocks, which may save them from sending the same data.
-    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        Ok(self.query(addresses).await?.into_iter().map(Answer::from).collect())
-    }
+    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>>;
 
     /// Like [`Self::announce`], for blocks that the caller will not write at these addresses. It learns what other
     /// clients have announced, and makes none of them wait.
-    async fn probe(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        Ok(self.query(addresses).await?.into_iter().map(Answer::from).collect())
-    }
+    async fn probe(&self, addresses: Vec<Address>) -> Result<Vec<Answer>>;
 
     /// Waits, for a few seconds at most, until the grid has room for a write. Once the turn is granted, send the write
     /// to the same gateway, with its blocks in the same order. Until then, call again at once to keep the place.
     ///
     /// A write that has not asked first waits for the same turn, but fails as `Overloaded` if that takes long.
-    async fn admit(&self, _intent: WriteIntent) -> Result<AdmitOutcome> {
-        Ok(AdmitOutcome::Granted)
-    }
+    async fn admit(&self, intent: WriteIntent) -> Result<AdmitOutcome>;
 
     /// Returns once every block is durable on 12 nodes. After an error, any of the blocks may or may not be stored.
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>>;
@@ -98,15 +94,11 @@ pub trait BlockApi: Send + Sync + 'static {
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch>;
 
     /// Like [`Self::admit`], for a read.
-    async fn admit_read(&self, _intent: ReadIntent) -> Result<AdmitOutcome> {
-        Ok(AdmitOutcome::Granted)
-    }
+    async fn admit_read(&self, intent: ReadIntent) -> Result<AdmitOutcome>;
 
     /// Whether the gateway's reads are making progress. While they are, one that takes long is only waiting for busy
     /// disks or links, and to send it again would add to their load.
-    async fn reads_are_moving(&self) -> Result<bool> {
-        Ok(false)
-    }
+    async fn reads_are_moving(&self) -> Result<bool>;
 
     /// Returns the requested blocks in order. The reply stops early once it exceeds [`MAX_READ_BYTES`], but always has
     /// at least one block.
@@ -114,9 +106,7 @@ pub trait BlockApi: Send + Sync + 'static {
 
     /// Like [`Self::read`], for a server that bounds its memory. A gateway calls `reserve` as soon as it knows the
     /// blocks' sizes, and before it fetches them.
-    async fn read_within(&self, addresses: Vec<Address>, _reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
-        self.read(addresses).await
-    }
+    async fn read_within(&self, addresses: Vec<Address>, reserve: Reserve<'_>) -> Result<Vec<StoredBlock>>;
 
     /// Applies a root request once, however often it is sent. Returns the new version, if the request creates one.
     ///
@@ -125,9 +115,7 @@ pub trait BlockApi: Send + Sync + 'static {
 
     /// Like [`Self::write_root`], for a server that lets the call end although its client has hung up. From then on a
     /// gateway begins no further attempt, so that the request does not take effect long after its client has gone.
-    async fn write_root_while(&self, request: RootRequest, _is_awaited: IsAwaited<'_>) -> Result<Option<Root>> {
-        self.write_root(request).await
-    }
+    async fn write_root_while(&self, request: RootRequest, is_awaited: IsAwaited<'_>) -> Result<Option<Root>>;
 
     /// Writes the last `blocks` of a small tree, and then applies the request that names the tree. Those blocks need no
     /// check, since they are acknowledged after the request has come in. Their limits are those of one write, and
@@ -137,21 +125,16 @@ pub trait BlockApi: Send + Sync + 'static {
     async fn commit(
         &self,
         blocks: Vec<NewBlock>,
-        mut request: RootRequest,
+        request: RootRequest,
         is_awaited: IsAwaited<'_>,
-    ) -> Result<Option<Root>> {
-        crate::write_carried(self, blocks, &mut request).await?;
-        self.write_root_while(request, is_awaited).await
-    }
+    ) -> Result<Option<Root>>;
 
     /// Succeeds if, for each block under `tops`, there was a moment after this call when nine working disks held it, and no
     /// loss of it was known (R10). It reads no data. Fails as `Lost` if a block is lost or is not stored.
     ///
     /// A large tree waits up to a second for evidence that all callers share, so ask about many trees at once, up to
     /// [`MAX_ADDRESSES`]. The gateway stops working once `is_awaited` says no.
-    async fn check(&self, _tops: Vec<Address>, _is_awaited: IsAwaited<'_>) -> Result<()> {
-        Err(Error::Invalid("this gateway checks no trees".into()))
-    }
+    async fn check(&self, tops: Vec<Address>, is_awaited: IsAwaited<'_>) -> Result<()>;
 
     /// Returns the given version of the key, or its newest version for `None`. Deleted versions are not found.
     ///
@@ -165,43 +148,28 @@ pub trait BlockApi: Send + Sync + 'static {
     ///
     /// Call it once, before a large backup. It costs a constant number of calls to supernodes. It is only advice: it
     /// may miss a backup, or return one with unrelated content.
-    async fn bases(&self, key: Key) -> Result<Vec<Root>> {
-        match self.look_up(key, None).await {
-            Err(Error::NotFound(_)) => Ok(Vec::new()),
-            newest => Ok(vec![newest?]),
-        }
-    }
+    async fn bases(&self, key: Key) -> Result<Vec<Root>>;
 
     /// Returns the time by which the locks of `key` are judged. No four clocks can move it, and asking writes nothing.
-    async fn time(&self, _key: Key) -> Result<SignedTime> {
-        Err(Error::Invalid("this gateway does not tell the time".into()))
-    }
+    async fn time(&self, key: Key) -> Result<SignedTime>;
 
     /// Returns a ticket for root requests on `key`. It is valid until [`Self::void_tickets`], or until the key has another
     /// leader. Take it before you read whatever the request depends on.
-    async fn ticket(&self, _key: Key) -> Result<RootTicket> {
-        Err(Error::Invalid("this gateway gives no tickets".into()))
-    }
+    async fn ticket(&self, key: Key) -> Result<RootTicket>;
 
     /// Returns once each request with an earlier ticket of the caller's domain has either taken effect or never will. It
     /// asks every leader, and writes nothing.
-    async fn void_tickets(&self) -> Result<()> {
-        Err(Error::Invalid("this gateway gives no tickets".into()))
-    }
+    async fn void_tickets(&self) -> Result<()>;
 
     /// Returns one page of roots, sorted by key and then by version.
     async fn list(&self, request: ListRequest) -> Result<Listing>;
 
     /// For a server to report to its client: how many requests the gateway has sent to supernodes' leaders for this
     /// caller since the last time it was asked, retries included.
-    fn take_leader_calls(&self) -> u64 {
-        0
-    }
+    fn take_leader_calls(&self) -> u64;
 
     /// For a client to tell a slow link from a gateway that is stuck or busy. `None` if no link is watched.
-    fn link_counts(&self) -> Option<LinkCounts> {
-        None
-    }
+    fn link_counts(&self) -> Option<LinkCounts>;
 }
 
 /// What has happened so far on the link to a gateway.

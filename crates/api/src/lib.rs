@@ -15,6 +15,7 @@ mod error;
 pub mod expiry;
 mod facts;
 pub mod marks;
+pub mod plain;
 mod root;
 mod status;
 mod stems;

@@ -278,6 +278,20 @@ impl BlockApi for Remote {
         let (congested_bytes, broken_calls) = (self.congested_bytes.load(Relaxed), self.broken_calls.load(Relaxed));
         Some(LinkCounts { congested_bytes, broken_calls })
     }
+
+    /// The gateway bounds its own memory.
+    async fn read_within(&self, addresses: Vec<Address>, _: gridvault_api::Reserve<'_>) -> Result<Vec<StoredBlock>> {
+        self.read(addresses).await
+    }
+
+    /// The gateway sees for itself when its client hangs up.
+    async fn write_root_while(&self, request: RootRequest, _: IsAwaited<'_>) -> Result<Option<Root>> {
+        self.write_root(request).await
+    }
+
+    fn take_leader_calls(&self) -> u64 {
+        0
+    }
 }
 
 #[async_trait]

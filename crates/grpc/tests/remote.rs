@@ -88,6 +88,11 @@ fn heaviest_write() -> Vec<NewBlock> {
 
 #[async_trait]
 impl BlockApi for Mirror {
+    gridvault_api::plain_calls! {
+        announce, probe, admit, admit_read, reads_are_moving, commit, check, bases, time, ticket, void_tickets,
+        take_leader_calls, link_counts
+    }
+
     async fn hello(&self) -> Result<GridInfo> {
         self.failure.clone().map_or(
             Ok(GridInfo {

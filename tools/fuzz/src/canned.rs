@@ -15,6 +15,11 @@ fn refuse<T>() -> Result<T> {
 
 #[async_trait]
 impl BlockApi for Canned {
+    gridvault_api::plain_calls! {
+        announce, probe, admit, admit_read, reads_are_moving, read_within, write_root_while, commit, check, bases, time,
+        ticket, void_tickets, take_leader_calls, link_counts
+    }
+
     async fn hello(&self) -> Result<GridInfo> {
         Ok(GridInfo {
             domain: Domain::SHARED,

@@ -223,6 +223,8 @@ impl Link {
 
 #[async_trait]
 impl BlockApi for Link {
+    gridvault_api::plain_calls!(read_within, write_root_while, ticket, void_tickets, take_leader_calls);
+
     async fn hello(&self) -> Result<GridInfo> {
         self.call(Right::Yes, |link, gateway| async move { link.judge("hello", None, gateway.hello().await) }).await
     }

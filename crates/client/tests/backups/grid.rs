@@ -224,6 +224,11 @@ impl Door {
 
 #[async_trait]
 impl BlockApi for Door {
+    gridvault_api::plain_calls! {
+        admit_read, reads_are_moving, read_within, write_root_while, commit, bases, time, ticket, void_tickets,
+        take_leader_calls
+    }
+
     async fn hello(&self) -> Result<GridInfo> {
         let gateways = ["a", "b", "c"].map(String::from).into();
         self.serve("hello", |state| {

@@ -719,6 +719,11 @@ struct ListingCounts {
 
 #[async_trait]
 impl BlockApi for CountedListings {
+    gridvault_api::plain_calls! {
+        announce, probe, admit, admit_read, reads_are_moving, read_within, write_root_while, commit, check, bases, time,
+        ticket, void_tickets, take_leader_calls, link_counts
+    }
+
     async fn list(&self, request: api::ListRequest) -> api::Result<api::Listing> {
         self.counts.most.fetch_max(self.counts.now.fetch_add(1, SeqCst) + 1, SeqCst);
         tokio::time::sleep(Duration::from_millis(200)).await;

@@ -207,6 +207,10 @@ impl BlockApi for Guard {
     fn take_leader_calls(&self) -> u64 {
         self.0.take_leader_calls()
     }
+
+    fn link_counts(&self) -> Option<gridvault_api::LinkCounts> {
+        None
+    }
 }
 
 #[async_trait]

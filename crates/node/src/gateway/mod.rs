@@ -460,6 +460,10 @@ impl BlockApi for Gateway {
     fn take_leader_calls(&self) -> u64 {
         self.router.leader_calls.swap(0, Relaxed)
     }
+
+    fn link_counts(&self) -> Option<gridvault_api::LinkCounts> {
+        None
+    }
 }
 
 #[async_trait]

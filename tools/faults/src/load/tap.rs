@@ -80,6 +80,10 @@ fn held(receipts: &[Receipt]) -> Vec<Held> {
 
 #[async_trait]
 impl BlockApi for Tap {
+    gridvault_api::plain_calls! {
+        probe, read_within, write_root_while, commit, check, time, ticket, void_tickets, take_leader_calls
+    }
+
     fn link_counts(&self) -> Option<gridvault_api::LinkCounts> {
         self.remote.link_counts()
     }

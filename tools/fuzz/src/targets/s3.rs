@@ -106,6 +106,11 @@ fn root(key: Key) -> Root {
 
 #[async_trait]
 impl BlockApi for Agreeable {
+    gridvault_api::plain_calls! {
+        announce, probe, admit, admit_read, reads_are_moving, read_within, write_root_while, commit, check, bases,
+        take_leader_calls, link_counts
+    }
+
     async fn hello(&self) -> Result<GridInfo> {
         Ok(GridInfo {
             domain: Domain::SHARED,

@@ -28,6 +28,11 @@ async fn repeat<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Resul
 
 #[async_trait]
 impl BlockApi for Retrying {
+    gridvault_api::plain_calls! {
+        probe, admit, admit_read, reads_are_moving, read_within, write_root_while, commit, check, time, ticket,
+        void_tickets, take_leader_calls, link_counts
+    }
+
     async fn hello(&self) -> Result<GridInfo> {
         repeat(|| self.0.hello()).await
     }

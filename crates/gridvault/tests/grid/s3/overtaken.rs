@@ -29,6 +29,11 @@ struct Stalling {
 
 #[async_trait]
 impl BlockApi for Stalling {
+    gridvault_api::plain_calls! {
+        announce, probe, admit, admit_read, reads_are_moving, read_within, write_root_while, commit, check, bases,
+        take_leader_calls, link_counts
+    }
+
     async fn write_root(&self, request: RootRequest) -> api::Result<Option<api::Root>> {
         if (self.stalls_at)(&request) {
             let _ = (self.stalled.send(true), self.gate.acquire().await.map(SemaphorePermit::forget));
