@@ -21,6 +21,7 @@ mod pacing;
 mod progress;
 mod put;
 mod roots;
+mod sealer;
 mod session;
 mod splice;
 mod subtrees;

@@ -15,7 +15,6 @@ use gridvault_block::{Receipt, Salt};
 
 use crate::{
     Chunking, Client, Error, Part, Result,
-    chunking::Chunker,
     get::fetch::{read, wanted},
     put::{BaseHint, Leaf, store_leaves},
     roots::ask_for,
@@ -143,7 +142,8 @@ async fn join(session: &Session, salt: Salt, before: Arc<Stretch>, after: Arc<St
     } else {
         recut(session, salt, chunking, &before, &after).await?
     };
-    let hash = move || seam.into_iter().map(|data| Leaf::new(salt, data)).collect::<Vec<_>>();
+    let sealer = session.client.sealer(salt);
+    let hash = move || seam.into_iter().map(|data| sealer.leaf(data)).collect::<Vec<_>>();
     let mut leaves = host.compute(hash).await;
     let kept = after.leaves.iter().filter(|leaf| (resumed..after.unsure_from).contains(&leaf.offset));
     // A part may have stored a leaf again that the base has at another home. The base's copy is then the one to keep.
@@ -163,7 +163,7 @@ async fn recut(
     let reaches = REACHES.map(|leaves| end.min(start.saturating_add(leaves * chunking.mean_leaf_bytes() as u64)));
     let tail = before.read(session, salt, before.unsure_from..before.range.end);
     let (tail, head) = futures::future::try_join(tail, after.read(session, salt, start..reaches[0])).await?;
-    let (mut chunker, mut leaves, mut read_to) = (Chunker::new(chunking), Vec::new(), reaches[0]);
+    let (mut chunker, mut leaves, mut read_to) = (session.client.sealer(salt).chunker(), Vec::new(), reaches[0]);
     [tail.clone(), head].into_iter().for_each(|piece| chunker.push(piece, &mut leaves));
     for reach in reaches {
         chunker.push(after.read(session, salt, read_to..reach).await?, &mut leaves);
@@ -186,7 +186,7 @@ async fn recut(
     // less.
     let forced = after.first_cut();
     let head = after.read(session, salt, start..forced).await?;
-    let (mut chunker, mut leaves) = (Chunker::new(chunking), Vec::new());
+    let (mut chunker, mut leaves) = (session.client.sealer(salt).chunker(), Vec::new());
     [tail, head].into_iter().for_each(|piece| chunker.push(piece, &mut leaves));
     chunker.finish(&mut leaves);
     Ok((leaves, forced))

@@ -9,13 +9,19 @@ use std::{collections::VecDeque, io, ops::Range};
 
 use bytes::{Bytes, BytesMut};
 use gridvault_api::Root;
-use gridvault_block::{ContentHash, Salt};
+use gridvault_block::Salt;
 
 use super::{
     Disk, FullRead,
     reader::{Ranges, Reader},
 };
-use crate::{Chunking, Part, Piece, chunking::Chunker, put::Leaf, session::Session, subtrees::leaves_in};
+use crate::{
+    Chunking, Part, Piece,
+    chunking::Chunker,
+    sealer::{LeafId, Sealer},
+    session::Session,
+    subtrees::leaves_in,
+};
 
 /// Extents and old leaves are loaded for this many mean leaves at a time (512 MiB), which bounds their memory.
 const STEP_LEAVES: u64 = 8192;
@@ -34,6 +40,8 @@ pub(super) enum Sample {
 pub(super) struct Cutter<'a> {
     session: Session,
     chunking: Chunking,
+    /// Has the salt of the previous version.
+    sealer: Sealer,
     disk: &'a dyn Disk,
     reader: Reader<'a>,
     previous: Option<Root>,
@@ -53,8 +61,8 @@ pub(super) struct Cutter<'a> {
     /// The last unmarked leaves that may hold data, which are compared at the end. A disk that has shrunk and grown
     /// again has lost the last of its data, and its bitmap does not show that. The later of the two may be only zeros.
     last_data: [Option<Part>; 2],
-    /// The hash of the longest leaf of zeros, if there is a previous version.
-    hash_of_zeros: Option<ContentHash>,
+    /// The id of the longest leaf of zeros.
+    id_of_zeros: LeafId,
 }
 
 impl<'a> Cutter<'a> {
@@ -62,7 +70,8 @@ impl<'a> Cutter<'a> {
         let (previous, sample) = previous.map_or((None, Sample::All), |(root, sample)| (Some(root), sample));
         let options = session.client.options;
         let reader = Reader::new(disk, options);
-        let hash_of_zeros = previous.as_ref().map(|it| Leaf::new(it.salt, reader.zeros.clone()).child.address.hash());
+        let sealer = session.client.sealer(previous.as_ref().map_or(Salt::default(), |root| root.salt));
+        let id_of_zeros = sealer.id(&reader.zeros);
         Self {
             session,
             chunking: options.chunking,
@@ -74,12 +83,13 @@ impl<'a> Cutter<'a> {
             loaded_to: 0,
             dirty: Ranges::default(),
             old_leaves: VecDeque::new(),
-            chunker: Chunker::new(options.chunking),
+            chunker: sealer.chunker(),
             chunked_to: 0,
             new_leaves: VecDeque::new(),
             next_sample: 0,
             last_data: [None; 2],
-            hash_of_zeros,
+            id_of_zeros,
+            sealer,
         }
     }
 
@@ -155,7 +165,7 @@ impl<'a> Cutter<'a> {
     /// Compares an unmarked leaf with the disk if it is in a hole or in the sample, and keeps `last_data` up to date.
     async fn check(&mut self, leaf: Part) -> io::Result<()> {
         let (range, longest) = (leaf.range(), self.reader.zeros.len());
-        let is_longest_zeros = self.hash_of_zeros == Some(leaf.child.address.hash());
+        let is_longest_zeros = Some(self.id_of_zeros) == LeafId::of(leaf.child);
         if self.reader.holes.cover(&range) {
             return match is_longest_zeros {
                 true => Ok(()),
@@ -184,15 +194,14 @@ impl<'a> Cutter<'a> {
     }
 
     fn compare(&self, leaf: Part, actual: Bytes) -> io::Result<()> {
-        let salt = self.previous.as_ref().map_or(Salt::default(), |root| root.salt);
-        match Leaf::new(salt, actual).child.address.hash() == leaf.child.address.hash() {
+        match Some(self.sealer.id(&actual)) == LeafId::of(leaf.child) {
             true => Ok(()),
             false => Err(io::Error::other(FullRead::Unmarked(leaf.offset))),
         }
     }
 
     fn skip_to(&mut self, position: u64) {
-        (self.position, self.chunked_to, self.chunker) = (position, position, Chunker::new(self.chunking));
+        (self.position, self.chunked_to, self.chunker) = (position, position, self.sealer.chunker());
     }
 
     /// Gives the chunker the next piece of the disk.

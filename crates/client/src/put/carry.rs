@@ -63,7 +63,8 @@ impl Upload<'_> {
         if leaves.is_empty() && parents.is_empty() {
             return Ok(None);
         }
-        let compress = |(address, data)| NewBlock { address, children: Vec::new(), compressed: Compressed::new(&data) };
+        let sealer = self.sealer.clone();
+        let compress = move |(address, data)| sealer.block(address, &data);
         let leaves = self.session.client.host.compute(move || leaves.into_iter().map(compress).collect()).await;
         let carried = Carried { leaves, parents };
         self.progress.sent.add(carried.blocks(self).iter().map(NewBlock::weight).sum::<usize>() as u64);

@@ -180,7 +180,7 @@ impl Client {
                     let address = leaf.child.address;
                     let is_possible = leaf.child.subtree.bytes <= MAX_DATA_BYTES as u64;
                     let data = if is_possible { read(leaf.range()).await } else { None };
-                    let data = data.filter(|data| Address::of(root.salt, &[], data).hash() == address.hash());
+                    let data = data.and_then(|content| upload.sealer.remake(leaf.child, content));
                     mended.is_broken |= data.is_none();
                     found.extend(data.map(|data| NewLeaf { address, data, share: None }));
                 }

@@ -16,18 +16,26 @@ use std::{
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use gridvault_block::{Address, Salt, Subtree};
+use gridvault_block::Salt;
 use gridvault_platform::{Completion, Host, completion};
 use parking_lot::Mutex;
 
 use super::source::{Fetch, Piece, Portion, Source};
-use crate::{Client, Options, Result, chunking::Chunker, tree::Child};
+use crate::{
+    Client, Options, Result,
+    chunking::Chunker,
+    sealer::{LeafId, Sealer},
+    tree::Child,
+};
 
 /// Enough concurrent jobs to hash as fast as one core can read.
 const MAX_JOBS: usize = 4;
 
 /// A leaf with its data, or a subtree that is already stored, which has no data here.
+#[derive(Clone)]
 pub(crate) struct Leaf {
+    /// `None` for a stored subtree whose address does not tell it.
+    pub id: Option<LeafId>,
     pub child: Child,
     pub data: Option<Bytes>,
     /// The address is where an earlier backup has the block. Otherwise the block may move to another home.
@@ -37,17 +45,13 @@ pub(crate) struct Leaf {
 }
 
 impl Leaf {
-    pub fn new(salt: Salt, data: Bytes) -> Self {
-        let subtree = Subtree { height: 0, bytes: data.len() as u64 };
-        Self::hashed(Child { address: Address::of(salt, &[], &data), subtree }, data)
-    }
-
-    fn hashed(child: Child, data: Bytes) -> Self {
-        Self { child, data: Some(data), is_placed: false, is_freed: false }
+    /// The leaf with this `content`, whose id is `id`, and which the block `child` holds.
+    pub fn known(id: LeafId, child: Child, content: Bytes) -> Self {
+        Self { id: Some(id), child, data: Some(content), is_placed: false, is_freed: false }
     }
 
     pub fn stored(child: Child) -> Self {
-        Self { child, data: None, is_placed: true, is_freed: false }
+        Self { id: LeafId::of(child), child, data: None, is_placed: true, is_freed: false }
     }
 }
 
@@ -58,9 +62,10 @@ pub(super) fn leaves<'a>(
     first: Portion,
     source: &'a mut Source<'_>,
 ) -> impl Stream<Item = Result<Vec<Leaf>>> + Send + 'a {
-    let queue = JobQueue { idle: Some(Chunker::new(client.options.chunking)), next: 0, waiting: BTreeMap::new() };
+    let sealer = client.sealer(salt);
+    let queue = JobQueue { idle: Some(sealer.chunker()), next: 0, waiting: BTreeMap::new() };
     let pipeline =
-        Arc::new(Pipeline { host: client.host.clone(), salt, queue: Mutex::new(queue), has_ended: false.into() });
+        Arc::new(Pipeline { host: client.host.clone(), sealer, queue: Mutex::new(queue), has_ended: false.into() });
     let jobs =
         stream::unfold((pipeline, 0, Some(first), source), move |(pipeline, number, first, source)| async move {
             let reads_ahead = first.is_none() && matches!(source, Source::Seekable { .. });
@@ -100,7 +105,7 @@ impl Options {
 /// The jobs of one stream, which take turns to use its chunker.
 struct Pipeline {
     host: Arc<dyn Host>,
-    salt: Salt,
+    sealer: Sealer,
     queue: Mutex<JobQueue>,
     /// Once one portion has reached the end, later portions are ignored. A growing file may have data there, after a
     /// gap.
@@ -172,7 +177,7 @@ impl Pipeline {
             false => cut(&mut chunker, portion),
         });
         self.start(self.change(|queue| queue.idle = Some(chunker)));
-        finish.send(cut.map(|cut| hash(self.salt, cut)));
+        finish.send(cut.map(|cut| hash(&self.sealer, cut)));
     }
 }
 
@@ -191,20 +196,23 @@ fn cut(chunker: &mut Chunker, portion: Portion) -> Vec<Piece> {
     cut
 }
 
-fn hash(salt: Salt, cut: Vec<Piece>) -> Vec<Leaf> {
+fn hash(sealer: &Sealer, cut: Vec<Piece>) -> Vec<Leaf> {
     let mut leaves: Vec<Leaf> = Vec::with_capacity(cut.len());
+    let mut last_content = None::<Bytes>;
     for piece in cut {
+        let content = if let Piece::Leaf(content) = &piece { Some(content.clone()) } else { None };
         leaves.push(match (piece, leaves.last()) {
             // Comparing is far cheaper than hashing, and a run of one byte gives the same leaf again and again.
             (Piece::Leaf(data), Some(last))
-                if last.data.as_deref().is_some_and(|it| ptr::eq(it, &*data) || it == data) =>
+                if last_content.as_deref().is_some_and(|it| ptr::eq(it, &*data) || it == data) =>
             {
-                Leaf::hashed(last.child, data)
+                last.clone()
             }
-            (Piece::Leaf(data), _) => Leaf::new(salt, data),
+            (Piece::Leaf(data), _) => sealer.leaf(data),
             (Piece::Stored(child), _) => Leaf::stored(child),
             (Piece::Data(_) | Piece::Cut | Piece::Omission | Piece::NoFiles, _) => continue,
         });
+        last_content = content;
     }
     leaves
 }

@@ -8,7 +8,6 @@ use std::{io, ops::Range};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridvault_block::Address;
 
 use super::{
     upload::{Pending, Upload, unknown},
@@ -29,10 +28,10 @@ impl Upload<'_> {
             let mut missing = Vec::new();
             for (leaf, offset) in leaves.iter().filter(|(leaf, _)| leaf.block_ref.claim()) {
                 let data = reread(*offset..offset + leaf.child.subtree.bytes).await.map_err(Error::Input)?;
-                if Address::of(self.salt, &[], &data).hash() != leaf.child.address.hash() {
+                let Some(data) = self.sealer.remake(leaf.child, data) else {
                     let why = format!("it has changed at byte {offset}, where the grid has lost its copy; try again");
                     return Err(Error::Input(io::Error::other(why)));
-                }
+                };
                 missing.push(NewLeaf { address: leaf.child.address, data, share: None });
             }
             self.write_leaves(missing).await?;

@@ -129,7 +129,9 @@ impl<'a> Batcher<'a> {
                     return Ok(self.close());
                 }
                 // Of a segment's identical leaves, only the first keeps its data.
-                let is_first = |leaf: &Leaf| leaf.child.address == address && (leaf.data.is_some() || leaf.is_freed);
+                let is_first = |leaf: &Leaf| {
+                    (leaf.id, leaf.child.address) == (next.id, address) && (leaf.data.is_some() || leaf.is_freed)
+                };
                 let is_repeat = self.open.iter().any(is_first);
                 let is_freed = !is_repeat && next.data.is_some() && may_free(address);
                 let trim = |leaf: Leaf| Leaf { data: leaf.data.filter(|_| !is_repeat && !is_freed), is_freed, ..leaf };

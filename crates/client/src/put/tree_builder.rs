@@ -113,7 +113,7 @@ impl<'a> TreeBuilder<'a> {
                 Closing::Pointer(pointer) => self.add_parents(Some(pointer)),
                 Closing::Top(top) => return top,
                 Closing::Empty => {
-                    let Leaf { mut child, data, .. } = Leaf::new(self.upload.salt, Bytes::new());
+                    let Leaf { mut child, data, .. } = self.upload.sealer.leaf(Bytes::new());
                     child.address = self.upload.detour.around(child.address);
                     self.push(self.upload.pending(child, data, Lookup::Due));
                 }

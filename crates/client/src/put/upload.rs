@@ -34,6 +34,7 @@ use super::{
 use crate::{
     Error, Progress, Result,
     pacing::CALLS_AT_ONCE,
+    sealer::Sealer,
     session::{MAX_TRIES, Session, check_answer_count},
 };
 
@@ -137,6 +138,7 @@ pub(super) struct Wave {
 pub(super) struct Upload<'a> {
     pub session: &'a Session,
     pub salt: Salt,
+    pub sealer: Sealer,
     pub receipt_table: Arc<ReceiptTable>,
     pub compressed_memory: Semaphore,
     /// The turns that writes of leaves take while their size is limited by the link.
@@ -169,6 +171,7 @@ impl<'a> Upload<'a> {
         Ok(Self {
             session,
             salt,
+            sealer: session.client.sealer(salt),
             receipt_table: Arc::default(),
             compressed_memory: Semaphore::new(MAX_COMPRESSED_BYTES / PERMIT_BYTES),
             link_turns: Semaphore::new(CALLS_AT_ONCE),

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use gridvault_api::{self as api, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, WriteIntent};
-use gridvault_block::{Address, Compressed, Home};
+use gridvault_block::{Address, Home};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{segments::PERMIT_BYTES, upload::Upload};
-use crate::{Result, pacing::Pacing};
+use crate::{Result, pacing::Pacing, sealer::Sealer};
 
 /// The data in one job of compression.
 const JOB_BYTES: usize = 2 << 20;
@@ -41,8 +41,11 @@ impl Upload<'_> {
         let memory = self.compressed_memory.acquire_many((data_bytes(&leaves) / PERMIT_BYTES) as u32).await;
         let host = &self.session.client.host;
         let jobs = split_evenly(leaves, JOB_BYTES, |leaf| leaf.data.len()).into_iter();
-        let compressed =
-            join_all(jobs.map(|leaves| host.compute(|| Vec::from_iter(leaves.into_iter().map(compress_leaf))))).await;
+        let compress = |leaves: Vec<NewLeaf>| {
+            let sealer = self.sealer.clone();
+            host.compute(move || Vec::from_iter(leaves.into_iter().map(|leaf| compress_leaf(&sealer, leaf))))
+        };
+        let compressed = join_all(jobs.map(compress)).await;
         let (blocks, _shares): (Vec<_>, Vec<_>) = compressed.into_iter().flatten().unzip();
         let compressed_bytes: usize = blocks.iter().map(|block| block.compressed.bytes.len()).sum();
         let _memory = memory.ok().and_then(|mut memory| memory.split(compressed_bytes / PERMIT_BYTES));
@@ -138,10 +141,14 @@ fn split_evenly<T>(items: Vec<T>, limit: usize, weight: impl Fn(&T) -> usize) ->
 }
 
 /// Returns the leaf as it is sent, and as much of its share of the window as it still needs.
-fn compress_leaf(NewLeaf { address, data, share }: NewLeaf) -> (NewBlock, Option<OwnedSemaphorePermit>) {
-    let compressed = Compressed::new(&data);
+fn compress_leaf(
+    sealer: &Sealer,
+    NewLeaf { address, data, share }: NewLeaf,
+) -> (NewBlock, Option<OwnedSemaphorePermit>) {
+    let mut block = sealer.block(address, &data);
+    let compressed = &mut block.compressed;
     // The copy frees memory: the bytes are a slice of the source's buffer, or of a buffer sized for the worst case.
-    let compressed = Compressed { bytes: Bytes::copy_from_slice(&compressed.bytes), ..compressed };
+    compressed.bytes = Bytes::copy_from_slice(&compressed.bytes);
     let share = share.and_then(|mut share| share.split(share.num_permits().min(compressed.bytes.len() / PERMIT_BYTES)));
-    (NewBlock { address, children: Vec::new(), compressed }, share)
+    (block, share)
 }
