@@ -21,8 +21,12 @@ use rayon::prelude::*;
 use rustix::fs::{AtFlags, Stat, StatxFlags, statat, statx};
 
 use crate::{
-    Catalog, Entry, Problem, Stamp, Time, boundary::Glimpse, cursor::Cursor, metadata::describe_stamp,
-    stamps::is_settled_by, trust::Volumes,
+    Catalog, Entry, Problem, Stamp, Time,
+    boundary::Glimpse,
+    cursor::Cursor,
+    metadata::{describe, describe_stamp},
+    stamps::{is_in_tick, is_settled_by},
+    trust::Volumes,
 };
 
 pub(crate) struct Inventory {
@@ -52,6 +56,8 @@ pub(crate) struct Seen {
     pub is_former: bool,
     /// See [`is_untraceable`].
     pub is_untraceable: bool,
+    /// Its inode number may have passed to another file, so this entry does not show that that one is stored.
+    pub has_lost_its_number: bool,
     /// A directory of another file system, which is stored empty and never touched.
     pub is_beyond: bool,
     /// A directory whose mount was not that of the one above it, at any time that it was looked at.
@@ -96,6 +102,11 @@ impl Seen {
         Self { identity, changed: stamp.changed, mount, state, ..Self::default() }
     }
 
+    /// The device and inode of the thing that this entry is sure to store.
+    pub fn kept_as(&self) -> Option<(u64, u64)> {
+        (self.state == State::Kept && !self.has_lost_its_number).then(|| self.identity.device_and_inode())
+    }
+
     pub fn beyond(glimpse: &Glimpse) -> Self {
         let identity = Identity { device: glimpse.device(), inode: glimpse.0.stx_ino, modified: None };
         Self { identity, mount: glimpse.mount().unwrap_or(identity.device), is_beyond: true, ..Self::default() }
@@ -113,16 +124,18 @@ pub(crate) fn mount_of(directory: impl AsFd, name: &Path) -> io::Result<u64> {
     }
 }
 
+/// When `name` was made, or `directory` itself if the name is empty.
+pub(crate) fn birth(directory: &OwnedFd, name: &OsStr) -> Option<Time> {
+    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::EMPTY_PATH;
+    let about = statx(directory, name, flags, StatxFlags::BTIME).ok()?;
+    let made = Time { seconds: about.stx_btime.tv_sec, nanoseconds: about.stx_btime.tv_nsec };
+    (about.stx_mask & StatxFlags::BTIME.bits() != 0).then_some(made)
+}
+
 /// Whether `name`, or `directory` itself if the name is empty, was made before `time`. Where that is not recorded,
 /// whether it was last modified before then. On an overlay, what comes from a lower layer is old whenever it was copied up.
 fn is_older(directory: &OwnedFd, name: &OsStr, entry: &Entry, time: SystemTime) -> bool {
-    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::EMPTY_PATH;
-    let made = match statx(directory, name, flags, StatxFlags::BTIME) {
-        Ok(about) if about.stx_mask & StatxFlags::BTIME.bits() != 0 => {
-            Time { seconds: about.stx_btime.tv_sec, nanoseconds: about.stx_btime.tv_nsec }
-        }
-        _ => entry.modified,
-    };
+    let made = birth(directory, name).unwrap_or(entry.modified);
     made <= Time::of(time) || is_from_a_lower_layer(directory, name).unwrap_or(entry.modified <= Time::of(time))
 }
 
@@ -141,11 +154,26 @@ pub(crate) struct Age {
 }
 
 impl Age {
-    pub fn is_old(self, directory: &OwnedFd, name: &OsStr, entry: &Entry) -> bool {
-        let may_be_a_copy = || !entry.is_directory() && FileSystem::of(directory) == FileSystem::Overlay;
-        is_older(directory, name, entry, self.began)
-            || may_be_a_copy() && self.all_traced.is_none_or(|time| is_older(directory, name, entry, time))
+    /// Whether it counts as old, and yet may have the inode number of something that was deleted during the backup. All
+    /// else that counts as old has had its number from the start, or since before `all_traced`.
+    pub fn may_reuse_a_number(self, directory: &OwnedFd, name: &OsStr, stat: &Stat) -> bool {
+        let stamp = describe_stamp(stat);
+        let is_late = |changed| changed >= Time::of(self.began) || is_in_tick(Stamp { changed, ..stamp }, self.began);
+        self.all_traced.is_none()
+            && is_late(stamp.changed)
+            && may_be_a_copy(directory, &describe(stat))
+            && birth(directory, name).is_none_or(is_late)
     }
+
+    pub fn is_old(self, directory: &OwnedFd, name: &OsStr, entry: &Entry) -> bool {
+        is_older(directory, name, entry, self.began)
+            || may_be_a_copy(directory, entry)
+                && self.all_traced.is_none_or(|time| is_older(directory, name, entry, time))
+    }
+}
+
+fn may_be_a_copy(directory: &OwnedFd, entry: &Entry) -> bool {
+    !entry.is_directory() && FileSystem::of(directory) == FileSystem::Overlay
 }
 
 impl Inventory {
@@ -154,9 +182,16 @@ impl Inventory {
         (0..self.seen.len()).filter(move |&index| self.seen[index].state == state)
     }
 
-    /// The device and inode of each entry that is to be stored.
+    /// The device and inode of each entry that is to be stored, if they are still its own.
     pub fn kept(&self) -> impl Iterator<Item = (u64, u64)> {
-        self.those(State::Kept).map(|index| self.seen[index].identity.device_and_inode())
+        self.seen.iter().filter_map(Seen::kept_as)
+    }
+
+    /// Notes that these inode numbers [may have been reused](Age::may_reuse_a_number) since the entries were made.
+    pub fn doubt(&mut self, numbers: &HashSet<(u64, u64)>) {
+        for seen in &mut self.seen {
+            seen.has_lost_its_number |= numbers.contains(&seen.identity.device_and_inode());
+        }
     }
 
     /// The device, inode and path of each [untraceable](is_untraceable) file that has not been given up.
@@ -269,6 +304,7 @@ impl Inventory {
 fn stands_for((old, was): &(Entry, Seen), (new, is): &(Entry, Seen)) -> bool {
     let is_same_file = old.file().is_some()
         && new.file().is_some()
+        && !was.has_lost_its_number
         && was.identity.device_and_inode() == is.identity.device_and_inode();
     was.state != State::Gone && (is_same_file || was.mount != is.mount)
 }

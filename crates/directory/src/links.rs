@@ -7,9 +7,8 @@ use std::{collections::HashMap, io, os::fd::OwnedFd, time::SystemTime};
 
 use gridvault_os::FileSystem;
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, StatxFlags, statx};
 
-use crate::{Entry, Stamp, Time, entry::LinkIdentity, moves::Inode, stamps::is_in_tick};
+use crate::{Entry, Stamp, Time, entry::LinkIdentity, inventory::birth, moves::Inode, stamps::is_in_tick};
 
 /// Where inodes prove nothing, each name of a file that keeps changing looks like another file. Only so many are read.
 const MAX_CHANGED_NAMES: usize = 16;
@@ -35,7 +34,7 @@ impl Links {
         [scanned, fresh]: [&Entry; 2],
     ) -> io::Result<Option<usize>> {
         let Some(times) = fresh.file().and(fresh.link_identity()) else { return Ok(None) };
-        let first = match birth(file, inode) {
+        let first = match telling_birth(file, inode) {
             Some(made) => *self.by_birth.lock().entry((inode, made)).or_insert(index),
             None => {
                 let first = *self.by_times.lock().entry(times).or_insert(index);
@@ -55,10 +54,7 @@ impl Links {
 }
 
 /// When the file was made, if that tells it from all others with its device and inode.
-fn birth(file: &OwnedFd, (_, inode): Inode) -> Option<Time> {
+fn telling_birth(file: &OwnedFd, (_, inode): Inode) -> Option<Time> {
     FileSystem::of(file).keeps_true_inodes().then_some(())?;
-    let about = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::BTIME).ok()?;
-    let made = Time { seconds: about.stx_btime.tv_sec, nanoseconds: about.stx_btime.tv_nsec };
-    let has_time = about.stx_mask & StatxFlags::BTIME.bits() != 0;
-    (has_time && !is_in_tick(Stamp { inode, changed: made }, SystemTime::now())).then_some(made)
+    birth(file, "".as_ref()).filter(|&changed| !is_in_tick(Stamp { inode, changed }, SystemTime::now()))
 }

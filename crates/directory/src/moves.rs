@@ -71,6 +71,7 @@ pub(crate) struct Moves {
     max_watches: usize,
     pub age: Age,
     log: Mutex<Log>,
+    reused_numbers: Mutex<HashSet<Inode>>,
 }
 
 /// What has been moved, by itself or with a directory, and is still in the tree, if it is older than the backup.
@@ -110,7 +111,21 @@ impl Moves {
             max_watches: limits.min().unwrap_or(8192) / 2,
             age,
             log: Mutex::default(),
+            reused_numbers: Mutex::default(),
         }
+    }
+
+    /// Whether the backup must follow `name`, or `directory` itself if the name is empty.
+    pub fn meet(&self, directory: &OwnedFd, name: &OsStr, stat: &Stat) -> bool {
+        if self.age.may_reuse_a_number(directory, name, stat) {
+            self.reused_numbers.lock().insert(inode_of(stat));
+        }
+        self.age.is_old(directory, name, &describe(stat))
+    }
+
+    /// Of the things that have been met since the last call, those that [may reuse a number](Age::may_reuse_a_number).
+    pub fn take_reused_numbers(&self) -> HashSet<Inode> {
+        take(&mut self.reused_numbers.lock())
     }
 
     /// Keeps the kernel's queue short during `work`.
@@ -283,7 +298,7 @@ impl Search<'_> {
         if whole.parent().is_none() {
             // It is outside this mount, or the kernel has dropped its name from its cache and it may be anywhere.
             let stat = fstat(thing)?;
-            if stat.st_nlink > 0 && self.moves.age.is_old(thing, "".as_ref(), &describe(&stat)) {
+            if stat.st_nlink > 0 && self.moves.meet(thing, "".as_ref(), &stat) {
                 self.things.entry(inode_of(&stat)).or_default();
             }
         } else if let Some(path) = whole.strip_prefix(top).ok().filter(|path| path.parent().is_some())
@@ -313,7 +328,7 @@ impl Search<'_> {
         if is_untraceable(thing, "".as_ref(), &entry) {
             self.log.untraceable.insert(inode, path.into());
         }
-        let is_old = self.moves.age.is_old(thing, "".as_ref(), &entry);
+        let is_old = self.moves.meet(thing, "".as_ref(), &stat);
         if is_old && self.things.insert(inode, path.into()).is_some() {
             self.repeats += 1;
         }

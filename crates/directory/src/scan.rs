@@ -238,7 +238,7 @@ impl Scan<'_> {
             *target = fs::readlinkat(directory, name, Vec::new())?.into_bytes().into();
         }
         let own_mount = if entry.is_directory() { mount_of(directory, name.as_ref())? } else { mount };
-        let is_new = self.moves.is_some_and(|moves| !moves.age.is_old(directory, name, &entry));
+        let is_new = self.moves.is_some_and(|moves| !moves.meet(directory, name, &stat));
         let is_untraceable = is_untraceable(directory, name, &entry);
         let is_mount_point = own_mount != mount;
         Ok(Some(Found {

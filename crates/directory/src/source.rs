@@ -90,7 +90,8 @@ impl Source {
     /// it was once kept.
     ///
     /// An untraceable file of an overlay escapes as a copy that looks new. So all of an overlay's files count as old until
-    /// a scan has seen all moves, and again whenever such a file is out of sight.
+    /// a scan has seen all moves, and again whenever such a file is out of sight. Until then, a file that was made during
+    /// the backup is safe only if it has stayed in its place, since it may have the number of one that was kept and deleted.
     fn follow_changes(&mut self, mut inventory: Inventory) -> Result<Inventory> {
         let mut fugitives = Fugitives::new();
         note_escapes(&inventory, HashMap::new(), &mut fugitives, 2);
@@ -110,6 +111,7 @@ impl Source {
                 fugitive.scans_to_go = if is_exact { 0 } else { fugitive.scans_to_go.saturating_sub(1) };
             }
             let Moved { things: moved, is_all, restless: unwatched } = moves.moved(&self.top, &self.options)?;
+            inventory.doubt(&moves.take_reused_numbers());
             is_certain = is_all || is_exact;
             has_seen_all_before |= is_all && scans < MAX_SCANS;
             kept_and_moved = moved.keys().copied().filter(|inode| once_kept.contains(inode)).collect();
@@ -118,7 +120,7 @@ impl Source {
             // A file is safe under a former name too. But a former directory may lack some of what it held.
             for (entry, seen) in inventory.catalog.entries.iter().zip(&inventory.seen) {
                 let inode = seen.identity.device_and_inode();
-                if still.contains(&inode) || (seen.state == State::Kept && !entry.is_directory()) {
+                if still.contains(&inode) || (seen.kept_as().is_some() && !entry.is_directory()) {
                     fugitives.entry(inode).and_modify(|found| found.scans_to_go = 0);
                 }
             }
@@ -157,12 +159,13 @@ impl Source {
     }
 
     /// Adds a scan, and reads what it has found. Also returns whether no name came or went meanwhile.
-    fn scan_again(&mut self, inventory: Inventory, moves: &Moves) -> Result<(Inventory, bool)> {
+    fn scan_again(&mut self, mut inventory: Inventory, moves: &Moves) -> Result<(Inventory, bool)> {
         let scanned = SystemTime::now();
         let later = scan(&self.top, &self.options, Some(moves))?;
         if later.seen.len() == 1 && rustix::fs::fstat(&self.top).map_err(io::Error::from)?.st_nlink == 0 {
             return Err(io::Error::other("the directory itself was deleted during the backup").into());
         }
+        inventory.doubt(&moves.take_reused_numbers());
         let mut inventory = inventory.merge(later);
         // These files may have been written since their file system was synced, so they get no stamps.
         self.read(&mut inventory, None)?;

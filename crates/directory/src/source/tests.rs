@@ -1,5 +1,7 @@
 //! Changes a tree at chosen moments of a backup's scans.
 
+mod overlay;
+
 use std::{fmt, fs};
 
 use parking_lot::Mutex;
