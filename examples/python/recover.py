@@ -307,6 +307,8 @@ class Grid:
                 self.note_root(root, *(root[field] for field in Root._fields[:-2]))
 
     def note_root(self, described, *fields):
+        if "facts" in described and described["facts"]["completeness"][0] == "Unfinished":
+            return
         if (root := Root(*fields, *kind_and_completeness(described))).kind != "DeleteMarker":
             self.roots.add(root)
 

@@ -1,17 +1,17 @@
 //! Authentication and authorization: roles, the grant that a token carries, and the permission checks on it.
 
-use std::{fmt, pin::Pin, str::FromStr, sync::Arc, time::Duration};
+use std::{cmp::Ordering, fmt, pin::Pin, str::FromStr, sync::Arc, time::Duration};
 
 use gridvault_block::Domain;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Gateway, Key, RESERVED_KEYS, Result, is_under};
+use crate::{BUCKET_KEYS, Error, Gateway, Key, RESERVED_KEYS, Result, Root, is_under};
 
 /// The name of [`Domain::SHARED`], which holds every token that was not given another domain.
 pub const DEFAULT_DOMAIN: &str = "default";
 
-/// What a token may do. Each role includes the permissions of the roles listed before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// What a token may do. Each role includes the permissions of those that compare as less.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     /// See the status and the metrics, but no keys or data.
@@ -24,18 +24,45 @@ pub enum Role {
     Write,
     /// Run admin commands, and read in every domain.
     Admin,
+    /// Between `Append` and `Write`: add copies of another grid's versions, with their ids and dates.
+    Copy,
+    /// Between `Write` and `Admin`: an administrator who acts in one domain. No token has it. See [`Grant::within`].
+    DomainAdmin,
+}
+
+impl Ord for Role {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let rank = |role: &Self| match role {
+            Self::Watch => 0,
+            Self::Read => 1,
+            Self::Append => 2,
+            Self::Copy => 3,
+            Self::Write => 4,
+            Self::DomainAdmin => 5,
+            Self::Admin => 6,
+        };
+        rank(self).cmp(&rank(other))
+    }
+}
+
+impl PartialOrd for Role {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Role {
-    pub const ALL: [Self; 5] = [Self::Watch, Self::Read, Self::Append, Self::Write, Self::Admin];
+    /// The roles that a token can have.
+    pub const ALL: [Self; 6] = [Self::Watch, Self::Read, Self::Append, Self::Copy, Self::Write, Self::Admin];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Watch => "watch",
             Self::Read => "read",
             Self::Append => "append",
+            Self::Copy => "copy",
             Self::Write => "write",
-            Self::Admin => "admin",
+            Self::Admin | Self::DomainAdmin => "admin",
         }
     }
 }
@@ -51,7 +78,7 @@ impl FromStr for Role {
 
     fn from_str(name: &str) -> Result<Self> {
         let role = Self::ALL.into_iter().find(|role| role.name() == name);
-        role.ok_or_else(|| Error::Invalid("the roles are watch, read, append, write and admin".into()))
+        role.ok_or_else(|| Error::Invalid("the roles are watch, read, append, copy, write and admin".into()))
     }
 }
 
@@ -105,8 +132,8 @@ impl Grant {
         if self.role == Role::Admin { Domain::ANY } else { self.domain }
     }
 
-    /// Narrows the grant for a caller who asks to act in one domain. An administrator becomes a writer of that domain,
-    /// and sees no other. Any other token may name only its own domain.
+    /// Narrows the grant for a caller who asks to act in one domain. An administrator then gives no admin commands,
+    /// and sees no other domain. Any other token may name only its own domain.
     pub fn within(self, domain: Domain) -> Result<Self> {
         if domain == Domain::ANY {
             return Err(Error::Invalid(format!("no domain has the number {}", domain.0)));
@@ -114,7 +141,7 @@ impl Grant {
         if domain != self.domain {
             self.require(Role::Admin, "act in another domain")?;
         }
-        Ok(Self { role: self.role.min(Role::Write), domain, ..self })
+        Ok(Self { role: self.role.min(Role::DomainAdmin), domain, ..self })
     }
 
     /// Fails unless the grant has at least `role`. `act` completes the error message "may not ...".
@@ -127,15 +154,24 @@ impl Grant {
         }
     }
 
-    /// Fails unless the grant may lock or hold a version that already exists, and that the token `writer` wrote. A
-    /// stolen `append` token must not be able to keep other tokens' backups from expiring.
-    pub fn may_protect(&self, writer: Serial) -> Result<()> {
-        if writer == self.serial { Ok(()) } else { self.require(Role::Write, "lock or hold what another token wrote") }
+    /// Fails unless the grant may lock or hold a version that already exists. A stolen `append` token must not be
+    /// able to keep other tokens' backups from expiring. A `copy` token looks after its predecessors' copies too.
+    pub fn may_protect(&self, root: &Root) -> Result<()> {
+        if root.token == self.serial || self.role == Role::Copy && root.is_copy() {
+            Ok(())
+        } else {
+            self.require(Role::Write, "lock or hold what another token wrote")
+        }
     }
 
-    /// Fails unless `key`, which may also be a key prefix, lies under the grant's prefix.
+    /// Whether `key`, which may also be a key prefix, lies under the grant's prefix. A bucket's record goes with its bucket.
+    pub fn covers(&self, key: &str) -> bool {
+        let covers_bucket = |bucket| is_under(&format!("{bucket}/"), &self.prefix);
+        is_under(key, &self.prefix) || key.strip_prefix(BUCKET_KEYS).is_some_and(covers_bucket)
+    }
+
     pub fn may_name(&self, key: &str) -> Result<()> {
-        match is_under(key, &self.prefix) {
+        match self.covers(key) {
             true => Ok(()),
             false => Err(Error::Denied(format!("the token {} is only for keys under {:?}", self.name, self.prefix))),
         }
@@ -144,6 +180,14 @@ impl Grant {
     pub fn may_retain(&self, key: &Key) -> Result<()> {
         self.require(Role::Append, "store backups")?;
         self.may_change(key)
+    }
+
+    /// A copy states its own date, and false dates steer retention. So the role `write` is not enough.
+    pub fn may_copy(&self, key: &Key) -> Result<()> {
+        if self.role != Role::Copy {
+            self.require(Role::DomainAdmin, "store copies, which takes the role copy")?;
+        }
+        if key.as_str().starts_with(BUCKET_KEYS) { self.may_name(key.as_str()) } else { self.may_change(key) }
     }
 
     pub fn may_delete(&self, key: &Key) -> Result<()> {

@@ -134,6 +134,8 @@ pub trait BlockApi: Send + Sync + 'static {
     ///
     /// A large tree waits up to a second for evidence that all callers share, so ask about many trees at once, up to
     /// [`MAX_ADDRESSES`]. The gateway stops working once `is_awaited` says no.
+    ///
+    /// Without any `tops`, it fails as `Lost` if some block of the grid may be lost.
     async fn check(&self, tops: Vec<Address>, is_awaited: IsAwaited<'_>) -> Result<()>;
 
     /// Returns the given version of the key, or its newest version for `None`. Deleted versions are not found.

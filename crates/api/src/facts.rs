@@ -32,11 +32,14 @@ impl Facts {
     pub fn check(&self) -> Result<()> {
         let invalid = |why: &str| Err(Error::Invalid(why.into()));
         let Self { kind, completeness, has_files, order: _, has_deltas, seal, origin } = self;
-        if *completeness == Completeness::Unfinished || *has_deltas || seal.is_some() || origin.is_some() {
-            return invalid("this grid takes no version that is unfinished, sealed, copied or made of deltas");
+        if *has_deltas || seal.is_some() {
+            return invalid("this grid takes no version that is sealed or made of deltas");
         }
         if *completeness == Completeness::Incomplete && !matches!(kind, Kind::Stream | Kind::Directory) {
             return invalid("only a stream or a directory can be incomplete");
+        }
+        if *completeness == Completeness::Unfinished && origin.is_some() {
+            return invalid("an unfinished root cannot be copied");
         }
         if has_files.is_some() && *kind != Kind::Directory {
             return invalid("only a directory has files");
@@ -68,7 +71,8 @@ pub enum Completeness {
     Complete,
     /// It lacks something that its writer could not read. Retention never lets it take the place of a complete version.
     Incomplete,
-    /// What an interrupted backup had stored.
+    /// What an interrupted backup or copy had stored. It is no version of its key, and only a listing of
+    /// [`crate::Shelf::Unfinished`] shows it. The next root of the same key and token takes its place.
     Unfinished,
 }
 

@@ -24,6 +24,8 @@ pub const MAX_LISTING_BYTES: usize = 512 << 10;
 /// Keys with this prefix hold the records of services such as the S3 endpoint. Only an administrator, or a token whose
 /// own prefix begins with it, may write them.
 pub const RESERVED_KEYS: &str = ".gridvault/";
+/// The reserved keys that hold the settings of S3 buckets. The rest of such a key is the bucket's name.
+pub const BUCKET_KEYS: &str = ".gridvault/s3/buckets/";
 
 /// The name of a backup: 1 to [`MAX_KEY_BYTES`] bytes of UTF-8, without NUL.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -107,8 +109,8 @@ pub struct Root {
     pub address: Address,
     /// The total size of the data in the tree's leaves.
     pub bytes: u64,
-    /// When the leader accepted the root, in milliseconds since 1970. Use it to compare different keys only: the
-    /// versions of one key are ordered by `version`, whatever the clocks say.
+    /// When the root was accepted, in milliseconds since 1970: for a copy, by its first grid. Use it to compare different
+    /// keys only: the versions of one key go by [`Root::order`], whatever the clocks say.
     pub time_ms: u64,
     /// When the backup began by the grid's clocks, if its writer proved that with a [`SignedTime`]. Otherwise `time_ms`.
     pub began_ms: u64,
@@ -119,7 +121,7 @@ pub struct Root {
     pub annotation: Bytes,
     /// The domain of the tree's blocks. Only an administrator sees roots of other domains than its own.
     pub domain: Domain,
-    /// The domain's salt, which a reader needs to check the blocks against their addresses.
+    /// The salt of the tree, which a reader needs to check the blocks against their addresses.
     pub salt: Salt,
     /// The token that wrote the root.
     pub token: Serial,
@@ -129,6 +131,19 @@ pub struct Root {
     pub locked_until_ms: u64,
     /// Like `locked_until_ms`, except that an administrator can change or lift a hold with an [`Amendment`].
     pub held_until_ms: u64,
+    /// When this grid accepted the root. It is never before `time_ms`, and is later only for a copy.
+    pub arrived_ms: u64,
+    /// Set in a copy that was not its key's newest version when it arrived.
+    pub behind: Option<Behind>,
+}
+
+/// The place of a copy that is older than its number says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Behind {
+    /// It is just older than this version, which may be gone.
+    pub version: Version,
+    /// Orders the copies that are behind one version.
+    pub rank: u64,
 }
 
 impl Root {
@@ -151,7 +166,18 @@ impl Root {
             by_append: false,
             locked_until_ms: 0,
             held_until_ms: 0,
+            arrived_ms: 0,
+            behind: None,
         }
+    }
+
+    /// Sorts the versions of one key and domain, the oldest first.
+    pub fn order(&self) -> (Behind, Version) {
+        (self.behind.unwrap_or(Behind { version: self.version, rank: u64::MAX }), self.version)
+    }
+
+    pub fn is_copy(&self) -> bool {
+        self.facts.origin.is_some()
     }
 
     pub fn is_incomplete(&self) -> bool {
@@ -220,7 +246,8 @@ pub struct RootRequest {
     /// The end of the hold on the new version, or 0 for none. [`crate::Grant::longest_lock`] limits holds as well as
     /// locks.
     pub held_until_ms: u64,
-    /// Only an administrator may amend, and the request must then do nothing else. But an amendment that only lifts a
+    /// An administrator may amend any version, and a `copy` token a copy, if that shortens no hold.
+    /// The request must then do nothing else. But an amendment that only lifts a
     /// version's hold may come with the deletion of `Only` that version, and then both happen or neither.
     pub amend: Option<Amendment>,
     /// A further precondition: that this ticket is still valid. It is judged before the request is logged, and is no part
@@ -256,14 +283,16 @@ impl RootRequest {
         self.only_if = Some(Condition::Newest(Version(u64::MAX)));
     }
 
-    /// Whether it deletes versions, or writes one for which S3 would hide or overlook them.
+    /// Whether it deletes versions, or writes one for which S3 would hide or overlook them. A copy may hide,
+    /// as its original did.
     pub fn displaces_versions(&self) -> bool {
         let hides = self.retain.as_ref().is_some_and(|retention| match retention.facts.kind {
+            _ if retention.facts.origin.is_some() => false,
             Kind::DeleteMarker => true,
             Kind::NullObject => self.only_if != Some(Condition::Absent),
             Kind::Stream | Kind::Directory | Kind::Object => false,
         });
-        hides || self.delete.is_some()
+        hides || matches!(self.delete, Some(Deletion::Only(_) | Deletion::Through(_)))
     }
 
     /// The id of the version that this request makes, if `token` sends it. A writer knows it before it sends.
@@ -274,7 +303,7 @@ impl RootRequest {
 
     /// The total length of the key, the metadata and the annotations. The other fields have a fixed size.
     pub fn variable_bytes(&self) -> usize {
-        let retained = self.retain.as_ref().map_or(0, Retention::metadata_bytes);
+        let retained = self.retain.as_ref().map_or(0, |it| it.metadata_bytes() + it.annotation.len());
         let amended = self.amend.as_ref().map_or(0, |amendment| amendment.was.len() + amendment.annotation.len());
         self.key.0.len() + retained + amended
     }
@@ -349,12 +378,27 @@ pub struct Retention {
     pub metadata: Bytes,
     /// What [`crate::BlockApi::time`] told this token about this key when the backup began.
     pub began: Option<SignedTime>,
+    /// The salt of the tree, which must be one of the domain's. `None` for the domain's own.
+    pub salt: Option<Salt>,
+    /// Only a copy may come with one.
+    pub annotation: Bytes,
 }
 
 impl Retention {
     /// A complete stream without metadata.
     pub fn of(receipt: Receipt) -> Self {
-        Self { receipt, facts: Facts::default(), metadata: Bytes::new(), began: None }
+        Self {
+            receipt,
+            facts: Facts::default(),
+            metadata: Bytes::new(),
+            began: None,
+            salt: None,
+            annotation: Bytes::new(),
+        }
+    }
+
+    pub fn is_unfinished(&self) -> bool {
+        self.facts.completeness == Completeness::Unfinished
     }
 
     /// What a writer means who states no facts, and may have put marks into the metadata.
@@ -392,14 +436,26 @@ pub enum Until {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Deletion {
     Only(Version),
+    /// That version, those with lower numbers, and the copies that are older than it.
     Through(Version),
+    /// The unfinished root with this number. Its own token may delete it, whatever its role.
+    Unfinished(Version),
 }
 
 impl Deletion {
+    /// The deletion of this root alone.
+    pub fn of(root: &Root) -> Self {
+        match root.facts.completeness {
+            Completeness::Unfinished => Self::Unfinished(root.version),
+            Completeness::Complete | Completeness::Incomplete => Self::Only(root.version),
+        }
+    }
+
     pub fn names(self, version: Version) -> bool {
         match self {
             Self::Only(only) => version == only,
             Self::Through(highest) => version <= highest,
+            Self::Unfinished(_) => false,
         }
     }
 }
@@ -430,6 +486,19 @@ pub struct ListRequest {
     pub last_known: bool,
     /// Ask only the supernode of the key that equals `prefix`, so that the others may be down. Longer keys may be missing.
     pub for_one_key: bool,
+    /// Any but the default needs `all_versions`.
+    pub shelf: Shelf,
+}
+
+/// What a listing shows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shelf {
+    #[default]
+    Versions,
+    Unfinished,
+    /// The copies that have been deleted, as far as the grid remembers. Each has only its key, number, id, start and domain, and
+    /// as `time_ms` the time of its deletion.
+    DeletedCopies,
 }
 
 impl ListRequest {

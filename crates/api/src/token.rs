@@ -194,6 +194,8 @@ impl NewToken {
         std::iter::once(&self.name).chain(&self.domain).try_for_each(|name| Self::check_name(name))?;
         let why = if self.prefix.len() > MAX_KEY_BYTES {
             format!("a prefix has at most {MAX_KEY_BYTES} bytes")
+        } else if !Role::ALL.contains(&self.role) {
+            "no token can have that role".into()
         } else if self.role == Role::Admin && (!self.prefix.is_empty() || self.domain.is_some()) {
             "an administrator can make any token, and so cannot be confined; use the role write".into()
         } else if self.role == Role::Watch && (!self.prefix.is_empty() || self.domain.is_some()) {

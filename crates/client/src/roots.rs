@@ -140,6 +140,12 @@ impl Client {
         self.pages(ListRequest { prefix: prefix.to_owned(), all_versions, ..ListRequest::default() })
     }
 
+    /// What interrupted backups and copies have left under the keys that begin with `prefix`.
+    pub fn list_unfinished(&self, prefix: &str) -> impl Stream<Item = Result<Root>> + Send + use<> {
+        let prefix = prefix.to_owned();
+        self.pages(ListRequest { prefix, all_versions: true, shelf: api::Shelf::Unfinished, ..ListRequest::default() })
+    }
+
     /// Like [`Self::list`], with the risks of [`ListRequest::last_known`].
     pub fn list_last_known(&self, prefix: &str, all_versions: bool) -> impl Stream<Item = Result<Root>> + Send + use<> {
         self.pages(ListRequest { prefix: prefix.to_owned(), all_versions, last_known: true, ..ListRequest::default() })

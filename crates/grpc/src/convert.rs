@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gridvault_api::{
     Amendment, Condition, Deletion, Error, GridInfo, ListRequest, Listing, Lock, NewBlock, Placement, RequestId,
-    Result, RootRequest, RootTicket, StoredBlock, Until, Version,
+    Result, RootRequest, RootTicket, Shelf, StoredBlock, Until, Version,
 };
 use gridvault_block::{Address, Block, Child, Codec, Compressed, Domain, Epoch, Home, Receipt, Salt, Subtree};
 use serde::{Serialize, de::DeserializeOwned};
@@ -287,6 +287,7 @@ impl Wire for RootRequest {
             delete: self.delete.map(|delete| match delete {
                 Deletion::Only(version) => write_root_request::Delete::Only(version.0),
                 Deletion::Through(version) => write_root_request::Delete::Through(version.0),
+                Deletion::Unfinished(number) => write_root_request::Delete::Unfinished(number.0),
             }),
             only_if_newest: self.only_if.map(|condition| match condition {
                 Condition::Absent => 0,
@@ -314,6 +315,7 @@ impl Wire for RootRequest {
             delete: request.delete.map(|delete| match delete {
                 write_root_request::Delete::Only(version) => Deletion::Only(Version(version)),
                 write_root_request::Delete::Through(version) => Deletion::Through(Version(version)),
+                write_root_request::Delete::Unfinished(number) => Deletion::Unfinished(Version(number)),
             }),
             only_if: match (request.only_if_newest, request.only_if_annotated) {
                 (newest, None) => newest.map(|newest| Condition::still((newest > 0).then_some(Version(newest)))),
@@ -332,18 +334,30 @@ impl Wire for ListRequest {
     type Message = proto::ListRequest;
 
     fn encode(self) -> proto::ListRequest {
-        let Self { prefix, all_versions, after, after_domain, limit, partial, last_known, for_one_key } = self;
+        let Self { prefix, all_versions, after, after_domain, limit, partial, last_known, for_one_key, shelf } = self;
+        let shelf = match shelf {
+            Shelf::Versions => proto::Shelf::Versions,
+            Shelf::Unfinished => proto::Shelf::Unfinished,
+            Shelf::DeletedCopies => proto::Shelf::DeletedCopies,
+        };
         let domain = after_domain.map(|domain| domain.0);
         let after =
             after.map(|(key, Version(version))| proto::list_request::After { key: key.to_string(), version, domain });
-        proto::ListRequest { prefix, all_versions, after, limit, partial, last_known, for_one_key }
+        proto::ListRequest { prefix, all_versions, after, limit, partial, last_known, for_one_key, shelf: shelf.into() }
     }
 
     fn decode(request: proto::ListRequest) -> Result<Self> {
-        let proto::ListRequest { prefix, all_versions, after, limit, partial, last_known, for_one_key } = request;
+        let proto::ListRequest { prefix, all_versions, after, limit, partial, last_known, for_one_key, shelf } =
+            request;
+        let shelf = match proto::Shelf::try_from(shelf) {
+            Ok(proto::Shelf::Versions) => Shelf::Versions,
+            Ok(proto::Shelf::Unfinished) if all_versions => Shelf::Unfinished,
+            Ok(proto::Shelf::DeletedCopies) if all_versions => Shelf::DeletedCopies,
+            _ => return Err(Error::Invalid("that shelf is unknown, or needs all_versions".into())),
+        };
         let after_domain = after.as_ref().and_then(|after| after.domain).map(Domain);
         let after = after.map(|after| after.key.try_into().map(|key| (key, Version(after.version)))).transpose()?;
-        Ok(Self { prefix, all_versions, after, after_domain, limit, partial, last_known, for_one_key })
+        Ok(Self { prefix, all_versions, after, after_domain, limit, partial, last_known, for_one_key, shelf })
     }
 }
 

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use gridvault_api::{
-    Completeness, Error, Facts, Kind, Result, Retention, Root, Serial, SignedTime, Version, VersionId, WriteOrder,
-    marks,
+    Behind, Completeness, Error, Facts, Kind, Origin, Result, Retention, Root, Serial, SignedTime, Version, VersionId,
+    WriteOrder, marks,
 };
 use gridvault_block::{Domain, Epoch};
 
@@ -34,6 +34,8 @@ impl Wire for Root {
             by_append: self.by_append,
             locked_until_ms: self.locked_until_ms,
             held_until_ms: self.held_until_ms,
+            arrived_ms: self.arrived_ms,
+            behind: self.behind.map(|Behind { version, rank }| proto::Behind { version: version.0, rank }),
         }
     }
 
@@ -60,6 +62,8 @@ impl Wire for Root {
             by_append: root.by_append,
             locked_until_ms: root.locked_until_ms,
             held_until_ms: root.held_until_ms,
+            arrived_ms: root.arrived_ms.max(root.time_ms),
+            behind: root.behind.map(|proto::Behind { version, rank }| Behind { version: Version(version), rank }),
         })
     }
 }
@@ -69,14 +73,28 @@ impl Wire for Retention {
 
     fn encode(self) -> proto::Retention {
         let (facts, metadata) = (self.facts, self.metadata).encode();
-        proto::Retention { receipt: Some(self.receipt.encode()), facts, metadata, began: self.began.encode() }
+        proto::Retention {
+            receipt: Some(self.receipt.encode()),
+            facts,
+            metadata,
+            began: self.began.encode(),
+            salt: self.salt.encode(),
+            annotation: self.annotation,
+        }
     }
 
     fn decode(retention: proto::Retention) -> Result<Self> {
         // Copied, since a root lives long, and a slice would keep the whole of the request's buffer alive with it.
         let (facts, metadata) = Wire::decode((retention.facts, Bytes::copy_from_slice(&retention.metadata)))?;
         let receipt = required(retention.receipt, "a retention's receipt")?;
-        Ok(Self { receipt, facts, metadata, began: Wire::decode(retention.began)? })
+        Ok(Self {
+            receipt,
+            facts,
+            metadata,
+            began: Wire::decode(retention.began)?,
+            salt: Wire::decode(retention.salt)?,
+            annotation: Bytes::copy_from_slice(&retention.annotation),
+        })
     }
 }
 
@@ -98,6 +116,8 @@ impl Wire for (Facts, Bytes) {
         let facts = proto::Facts {
             kind: kind.into(),
             incomplete: facts.completeness != Completeness::Complete,
+            unfinished: facts.completeness == Completeness::Unfinished,
+            origin: facts.origin.map(|origin| origin.encode()),
             has_files: facts.has_files,
             order: facts.order.map(order),
             leading_mark_bytes: place.start as u32,
@@ -119,11 +139,34 @@ impl Wire for (Facts, Bytes) {
         let start = facts.leading_mark_bytes as usize;
         let end = marked.len().checked_sub(facts.trailing_mark_bytes as usize).filter(|end| start <= *end);
         let end = end.ok_or_else(|| Error::Invalid("a version's marks are longer than its metadata".into()))?;
-        let completeness = if facts.incomplete { Completeness::Incomplete } else { Completeness::Complete };
+        let completeness = match (facts.unfinished, facts.incomplete) {
+            (true, _) => Completeness::Unfinished,
+            (false, true) => Completeness::Incomplete,
+            (false, false) => Completeness::Complete,
+        };
+        let origin = Option::<Origin>::decode(facts.origin)?.map(Box::new);
         let order = |proto::WriteOrder { epoch, boot, uptime_ms }| WriteOrder { epoch: Epoch(epoch), boot, uptime_ms };
-        let facts =
-            Facts { completeness, has_files: facts.has_files, order: facts.order.map(order), ..Facts::of(kind) };
+        let facts = Facts {
+            completeness,
+            origin,
+            has_files: facts.has_files,
+            order: facts.order.map(order),
+            ..Facts::of(kind)
+        };
         Ok((facts, marked.slice(start..end)))
+    }
+}
+
+impl Wire for Origin {
+    type Message = proto::Origin;
+
+    fn encode(self) -> proto::Origin {
+        let Self { grid, id, version, began_ms, time_ms } = self;
+        proto::Origin { grid, id: Bytes::copy_from_slice(&id.0), version: version.0, began_ms, time_ms }
+    }
+
+    fn decode(proto::Origin { grid, id, version, began_ms, time_ms }: proto::Origin) -> Result<Self> {
+        Ok(Self { grid, id: VersionId(exactly(&id, "a version's id")?), version: Version(version), began_ms, time_ms })
     }
 }
 

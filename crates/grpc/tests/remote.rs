@@ -74,6 +74,8 @@ fn root_telling(key: Key, question: impl std::fmt::Debug) -> Root {
         locked_until_ms: 6,
         held_until_ms: 7,
         annotation: "noted".into(),
+        arrived_ms: 8,
+        behind: Some(gridvault_api::Behind { version: Version(9), rank: 10 }),
     }
 }
 
@@ -278,9 +280,23 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
     same!(renew(vec![receipt(addresses[1])]));
     same!(postpone(Epoch(7)));
     same!(read(addresses));
-    for delete in [None, Some(Deletion::Only(Version(0))), Some(Deletion::Through(Version(4)))] {
+    for delete in [
+        None,
+        Some(Deletion::Only(Version(0))),
+        Some(Deletion::Through(Version(4))),
+        Some(Deletion::Unfinished(Version(1))),
+    ] {
         let began = Some(SignedTime { time_ms: 1, mac: [2; 16] });
-        let typed = Retention { receipt: receipt(addresses[2]), facts: facts(), metadata: "note".into(), began };
+        let id = gridvault_api::VersionId([3; 16]);
+        let origin = gridvault_api::Origin { grid: 1, id, version: Version(2), began_ms: 4, time_ms: 5 };
+        let typed = Retention {
+            receipt: receipt(addresses[2]),
+            facts: Facts { origin: Some(origin.into()), ..facts() },
+            metadata: "note".into(),
+            began,
+            salt: Some(Salt([6; 16])),
+            annotation: "tags".into(),
+        };
         for retain in [None, Some(Retention::of(receipt(addresses[2]))), Some(typed)] {
             let annotated = Condition::Annotated { newest: Version(4), version: Version(3), hash: [5; 32] };
             for only_if in [None, Some(Condition::Absent), Some(Condition::Newest(Version(4))), Some(annotated)] {
@@ -325,7 +341,8 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
         limit: 3,
         partial: true,
         last_known: true,
-        for_one_key: true
+        for_one_key: true,
+        shelf: gridvault_api::Shelf::Unfinished
     }));
     same!(status());
     same!(execute(AdminCommand::Collect { audit: true }));

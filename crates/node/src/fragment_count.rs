@@ -166,7 +166,8 @@ impl FragmentCount {
         logs: &BTreeMap<Prefix, Logged>,
         children: &BTreeMap<Address, Children>,
     ) -> BTreeSet<Address> {
-        let mut waiting: Vec<_> = logs.values().flat_map(|it| it.state.roots.live()).map(|root| root.address).collect();
+        let mut waiting: Vec<_> =
+            logs.values().flat_map(|it| it.state.roots.keeping()).map(|root| root.address).collect();
         let mut seen = BTreeSet::new();
         while let Some(address) = waiting.pop() {
             let logged = map.supernode_of(&address).and_then(|supernode| logs.get(&supernode.prefix));

@@ -167,7 +167,7 @@ impl Record {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub by: Arc<Grant>,
-    /// The salt of that grant's domain.
+    /// The salt of the request's tree, which is one of those of that grant's domain.
     pub salt: Salt,
     /// The time by the leader's clock, unless that clock is far from its peers'.
     pub time_ms: u64,

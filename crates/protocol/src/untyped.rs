@@ -75,7 +75,7 @@ pub(crate) fn fill_in(root: Root) -> Root {
     let Root { key, version, address, time_ms, salt, token, .. } = &root;
     let parts = [&salt.0[..], &address.0, &version.0.to_le_bytes(), &time_ms.to_le_bytes(), key.as_str().as_bytes()];
     let id = VersionId::from_parts("gridvault untyped version id", &parts);
-    Root { id, began_ms: *time_ms, by_append: *token != Grant::founder().serial, ..root }
+    Root { id, began_ms: *time_ms, arrived_ms: *time_ms, by_append: *token != Grant::founder().serial, ..root }
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@
 use gridvault_api::Key;
 use s3s::{S3Result, s3_error};
 
-pub const BUCKETS: &str = ".gridvault/s3/buckets/";
+pub const BUCKETS: &str = gridvault_api::BUCKET_KEYS;
 pub const UPLOADS: &str = ".gridvault/s3/uploads/";
 pub const PARTS: &str = ".gridvault/s3/parts/";
 /// Separates an object's key from an upload's id. It sorts first, so uploads are listed in the order of their objects.

@@ -117,7 +117,7 @@ impl Judge {
     }
 
     fn is_on_probation(&self, root: &Root) -> bool {
-        let age = Duration::from_millis(self.now_ms.saturating_sub(root.time_ms));
+        let age = Duration::from_millis(self.now_ms.saturating_sub(root.time_ms.max(root.arrived_ms)));
         root.by_append && !self.trusts_appends && age < PROBATION
     }
 

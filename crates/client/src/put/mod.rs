@@ -383,10 +383,11 @@ impl Put<'_> {
                 receipt = top.block_ref.state().receipt().filter(|new| new.epoch > receipt.epoch).unwrap_or(receipt);
                 let PutOptions { metadata, began, .. } = self.options;
                 let retain = Some(Retention {
-                    receipt,
                     facts: facts.clone(),
                     metadata: metadata.clone(),
                     began: began.get().copied(),
+                    salt: Some(self.salt),
+                    ..Retention::of(receipt)
                 });
                 let blocks = carried.as_ref().map_or(Vec::new(), |carried| carried.blocks(upload));
                 Change { retain, delete, lock, blocks, ..Change::default() }

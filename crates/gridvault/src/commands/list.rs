@@ -3,7 +3,7 @@
 use std::{pin::pin, time::Duration};
 
 use futures::{StreamExt, TryStreamExt};
-use gridvault_api::{RESERVED_KEYS, rfc3339};
+use gridvault_api::{Completeness, RESERVED_KEYS, rfc3339};
 use serde_json::json;
 use tokio::{sync::OnceCell, time::timeout};
 
@@ -24,8 +24,12 @@ pub struct Args {
     // Off by default, for a short list; turn it on to find an older version. Not measured, and no journal entry.
     #[arg(long)]
     versions: bool,
+    /// List what interrupted backups and copies have left, and is being kept for the next try
+    // Off by default, since those are no backups. Set it to see what takes space (journal 1261).
+    #[arg(long, conflicts_with_all = ["versions", "last_known"])]
+    unfinished: bool,
     /// Print one JSON object a line, with key, version, bytes, time (RFC 3339), address, locked_until, token, domain,
-    /// delete_marker, incomplete, id and began
+    /// delete_marker, incomplete, id, began and origin
     // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
     #[arg(long)]
     json: bool,
@@ -40,8 +44,9 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let mut domains = scope.domain_names();
     let prefix = args.prefix.unwrap_or_default();
     let mut roots = pin!(match args.last_known.last_known {
-        true => scope.client.list_last_known(&prefix, args.versions).left_stream(),
-        false => scope.client.list(&prefix, args.versions).right_stream(),
+        _ if args.unfinished => scope.client.list_unfinished(&prefix).boxed(),
+        true => scope.client.list_last_known(&prefix, args.versions).boxed(),
+        false => scope.client.list(&prefix, args.versions).boxed(),
     });
     let now_ms = OnceCell::new();
     while let Some(root) = roots.try_next().await.map_err(|error| args.last_known.advise(error))? {
@@ -52,11 +57,15 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         let locked_until = (root.locked_until_ms > 0).then(|| root.lock_ends());
         let line = if args.json {
             let (time, address) = (rfc3339(root.time_ms), root.address.to_string());
+            let origin = root.facts.origin.as_ref().map(|origin| {
+                let (grid, copied) = (format!("{:016x}", origin.grid), rfc3339(root.arrived_ms));
+                json!({"grid": grid, "version": origin.version, "copied": copied})
+            });
             json!({
                 "key": root.key, "version": root.version, "bytes": root.bytes, "time": time, "address": address,
                 "locked_until": locked_until, "token": root.token, "domain": domains.of(root.domain).await?,
                 "delete_marker": is_marker, "incomplete": root.is_incomplete(), "id": root.id.to_string(),
-                "began": rfc3339(root.began_ms),
+                "began": rfc3339(root.began_ms), "origin": origin,
             })
             .to_string()
         } else {
@@ -69,12 +78,17 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                 },
             };
             format!(
-                "{}  {:>10}  {:>6}  {}{}{}{}",
+                "{}  {:>10}  {:>6}  {}{}{}{}{}",
                 rfc3339(root.time_ms),
                 if is_marker { "deleted".into() } else { size(root.bytes) },
                 format!("v{}", root.version),
                 shown(&root.key),
-                if root.is_incomplete() { "  (incomplete)" } else { "" },
+                match root.facts.completeness {
+                    Completeness::Complete => "",
+                    Completeness::Incomplete => "  (incomplete)",
+                    Completeness::Unfinished => "  (unfinished)",
+                },
+                if root.is_copy() { "  (copy)" } else { "" },
                 domains.suffix(root.domain).await?,
                 lock
             )

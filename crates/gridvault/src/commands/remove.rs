@@ -1,11 +1,12 @@
 //! `gridvault rm`: deletes one version of a key, or all versions so far.
 
 use anyhow::Context;
-use gridvault_api::{Deletion, Key, Version};
+use futures::TryStreamExt;
+use gridvault_api::{Deletion, Error, Key, Root, Version};
 
 use super::{
-    console::{note, shown},
-    target::{DomainArg, parse_version},
+    console::{note, shown, size},
+    target::{DomainArg, Scope, parse_version},
 };
 use crate::connect::GridArgs;
 
@@ -16,12 +17,19 @@ pub struct Args {
     /// Only this version
     #[arg(long, value_name = "V", value_parser = parse_version)]
     version: Option<Version>,
+    /// Delete no version, but free what interrupted backups or copies of the key have left
+    // Off by default: without those blocks, the next try starts from nothing. Set it to make room (journal 1261).
+    #[arg(long, conflicts_with = "version")]
+    unfinished: bool,
     #[command(flatten)]
     domain: DomainArg,
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let (scope, key) = (args.domain.connect(grid).await?, shown(&args.key));
+    if args.unfinished {
+        return free_unfinished(&scope, &args.key).await.with_context(|| format!("cannot free {key}"));
+    }
     // The grid would refuse too, but only if there is such a key.
     if let Some(grant) = scope.config.grant() {
         grant.may_delete(&args.key).with_context(|| format!("cannot remove {key}"))?;
@@ -32,8 +40,28 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         scope.client.delete(&args.key, delete).await.map(|()| delete)
     };
     match remove.await.with_context(|| format!("cannot remove {key}"))? {
-        Deletion::Only(version) => note(format_args!("Deleted {key} version {version}")),
+        Deletion::Only(version) | Deletion::Unfinished(version) => {
+            note(format_args!("Deleted {key} version {version}"))
+        }
         Deletion::Through(version) => note(format_args!("Deleted {key} up to version {version}")),
+    }
+    Ok(())
+}
+
+async fn free_unfinished(scope: &Scope, key: &Key) -> anyhow::Result<()> {
+    let mut roots: Vec<Root> = scope.client.list_unfinished(key.as_str()).try_collect().await?;
+    roots.retain(|root| root.key == *key);
+    anyhow::ensure!(!roots.is_empty(), Error::NotFound("it has nothing unfinished".into()));
+    anyhow::ensure!(
+        roots.iter().all(|it| it.domain == roots[0].domain),
+        "several domains have it; --domain chooses one"
+    );
+    // The token's own comes first, since it may be the only one that the token can free.
+    let own = scope.config.grant().map(|grant| grant.serial);
+    roots.sort_by_key(|root| Some(root.token) != own);
+    for root in roots {
+        scope.client.delete(key, Deletion::of(&root)).await?;
+        note(format_args!("Freed the unfinished {} of {}", size(root.bytes), shown(key)));
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::join;
-use gridvault_api::{Error, IsAwaited, NewBlock, Result, Root, RootRequest, write_carried};
+use gridvault_api::{Error, IsAwaited, NewBlock, Result, Retention, Root, RootRequest, write_carried};
 use gridvault_block::{Address, Receipt};
 use gridvault_wire::leader::WriteRoot;
 
@@ -64,6 +64,10 @@ impl Gateway {
         request: &mut RootRequest,
         is_awaited: IsAwaited<'_>,
     ) -> Result<()> {
+        // It promises nothing, and what is built on it will be checked.
+        if request.retain.as_ref().is_some_and(Retention::is_unfinished) {
+            return write_carried(self, blocks, request).await;
+        }
         // A write's acknowledgement is evidence for its block. A few leaves that were stored before are checked meanwhile.
         if let Some(leaves) = few_leaves(stored) {
             let (written, checked) = join(write_carried(self, blocks, request), self.check_blocks(leaves)).await;

@@ -157,10 +157,13 @@ impl BlockApi for Guard {
         if request.displaces_versions() {
             grant.may_delete(&request.key)?;
         }
-        if request.amend.is_some() {
+        if request.amend.is_some() && grant.may_copy(&request.key).is_err() {
             grant.require(Role::Admin, "amend a version")?;
         }
-        grant.may_retain(&request.key)?;
+        match request.retain.as_ref().and_then(|retention| retention.facts.origin.as_ref()) {
+            Some(_) => grant.may_copy(&request.key)?,
+            None => grant.may_retain(&request.key)?,
+        }
         self.0.commit(blocks, request, is_awaited).await
     }
 

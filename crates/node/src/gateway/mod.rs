@@ -413,6 +413,12 @@ impl BlockApi for Gateway {
 
     async fn check(&self, tops: Vec<Address>, is_awaited: IsAwaited<'_>) -> Result<()> {
         check_count(tops.len())?;
+        if tops.is_empty() {
+            return match self.roll_calls.next(&self.router).await?.knows_of_a_loss {
+                true => Err(Error::Lost("some block of this grid may be lost".into())),
+                false => Ok(()),
+            };
+        }
         let mut trees = Vec::new();
         // A few at a time, since a shape comes with its children.
         for tops in tops.chunks(256) {
@@ -542,8 +548,23 @@ fn check_root_request(request: &RootRequest) -> Result<()> {
     if request.held_until_ms > 0 && retain.is_none() {
         return invalid("a hold goes with a retention, or is set by an amendment");
     }
+    if retain.as_ref().is_some_and(Retention::is_unfinished)
+        && (delete.is_some() || lock.is_some() || request.held_until_ms > 0)
+    {
+        return invalid("an unfinished root deletes nothing, and cannot be locked or held");
+    }
+    match retain {
+        Some(copy) if copy.facts.origin.is_some() && delete.is_some() => return invalid("a copy deletes nothing"),
+        Some(own) if own.facts.origin.is_none() && !own.annotation.is_empty() => {
+            return invalid("only a copy comes with an annotation");
+        }
+        _ => {}
+    }
     let amended = amend.iter().flat_map(|amendment| [amendment.was.len(), amendment.annotation.len()]);
-    if amended.chain(retain.as_ref().map(Retention::metadata_bytes)).any(|bytes| bytes > MAX_METADATA_BYTES) {
+    if amended
+        .chain(retain.iter().flat_map(|it| [it.metadata_bytes(), it.annotation.len()]))
+        .any(|bytes| bytes > MAX_METADATA_BYTES)
+    {
         return invalid(&format!("a root's metadata or annotation is over the limit of {MAX_METADATA_BYTES} bytes"));
     }
     retain.iter().try_for_each(|retention| retention.facts.check())

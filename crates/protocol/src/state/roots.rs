@@ -4,27 +4,31 @@
 //! Every version belongs to a domain, and to the token that wrote it. A caller sees the versions of its own domain. An
 //! administrator sees all domains, so for an administrator one key can name several different backups.
 
+mod copies;
 mod rows;
+mod unfinished;
 mod versions;
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     convert::identity,
     ops::{Bound, RangeInclusive},
     time::Duration,
 };
 
-use bytes::Bytes;
 use gridvault_api::{
-    Act, Amendment, AuditEvent, AuditEventId, Deletion, Error, Grant, Key, ListRequest, Listing, Result, Retention,
-    Role, Root, RootRequest, Serial, Until, Version, is_under,
+    Act, Amendment, AuditEvent, AuditEventId, Completeness, Deletion, Error, Grant, Key, ListRequest, Listing, Result,
+    Retention, Role, Root, RootRequest, Serial, Shelf, Until, Version,
 };
 use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::rows::RootRow;
-use self::versions::Versions;
+use self::{
+    copies::{Tombstone, Tombstones},
+    versions::Versions,
+};
 use super::{AuditEvents, Hints, KeySizes, Outcome, Requests, filtered, requests::weight};
 use crate::{
     manifest::Stamp,
@@ -56,6 +60,11 @@ pub struct Roots {
     pub sizes: KeySizes,
     pub audit_events: AuditEvents,
     pub hints: Hints,
+    /// This table and the next are stored only as rows.
+    #[serde(skip)]
+    unfinished: OrdMap<(Key, Version), Root>,
+    #[serde(skip)]
+    tombstones: Tombstones,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,16 +84,31 @@ impl History {
         self.live.values().filter(move |root| readable.sees(root.domain))
     }
 
+    fn of_domain(&self, domain: Domain) -> impl DoubleEndedIterator<Item = &Root> {
+        self.live.values().filter(move |root| root.domain == domain)
+    }
+
+    fn newest_in(&self, domain: Domain) -> Option<&Root> {
+        // A version that is behind no other is newer than all with lower numbers.
+        let late = self.of_domain(domain).rev().take_while(|root| root.behind.is_some());
+        late.chain(self.of_domain(domain).rfind(|root| root.behind.is_none())).max_by_key(|root| root.order())
+    }
+
     fn newest(&self, by: &Grant) -> Option<&Root> {
-        self.seen_by(by).rfind(|root| root.domain == by.domain).or_else(|| self.seen_by(by).next_back())
+        self.newest_in(by.domain).or_else(|| self.newest_in(self.seen_by(by).next_back()?.domain))
     }
 
     /// The newest version in each domain that the caller sees, in the order of the domains.
     fn newest_of_each_domain(&self, by: &Grant) -> Vec<&Root> {
-        let (mut domains, most) = (BTreeSet::new(), if by.readable() == by.domain { 1 } else { usize::MAX });
-        let mut newest: Vec<_> = self.seen_by(by).rev().filter(|root| domains.insert(root.domain)).take(most).collect();
-        newest.sort_unstable_by_key(|root| root.domain);
-        newest
+        if by.readable() == by.domain {
+            return self.newest_in(by.domain).into_iter().collect();
+        }
+        let mut newest = BTreeMap::new();
+        for root in self.live.values() {
+            let known = newest.entry(root.domain).or_insert(root);
+            *known = std::cmp::max_by_key(*known, root, |root| root.order());
+        }
+        newest.into_values().collect()
     }
 
     /// The place in `request`'s listing up to which this key has been listed, given the last version that was.
@@ -102,13 +126,21 @@ impl History {
         self.live.get(&version).filter(|root| by.readable().sees(root.domain))
     }
 
-    /// The domain and the range of versions that a deletion covers. The domain is that of the version that `delete`
+    /// The domain and the range of numbers that a deletion covers. The domain is that of the version that `delete`
     /// names, or the caller's if there is no such version.
-    fn named(&self, by: &Grant, delete: Deletion) -> (Domain, RangeInclusive<Version>) {
-        let (Deletion::Only(last) | Deletion::Through(last)) = delete;
-        let domain = self.version(by, last).map_or(by.domain, |root| root.domain);
-        let first = if delete == Deletion::Only(last) { last } else { Version::default() };
-        (domain, first..=last)
+    fn named(&self, by: &Grant, delete: Deletion) -> Option<(Domain, RangeInclusive<Version>)> {
+        let numbers = match delete {
+            Deletion::Only(only) => only..=only,
+            Deletion::Through(last) => Version::default()..=last,
+            Deletion::Unfinished(_) => return None,
+        };
+        Some((self.version(by, *numbers.end()).map_or(by.domain, |root| root.domain), numbers))
+    }
+
+    /// The copies that a deletion covers beyond its range of numbers.
+    fn late_copies<'a>(&'a self, by: &Grant, delete: Deletion) -> impl Iterator<Item = &'a Root> + use<'a> {
+        let named = if let Deletion::Through(last) = delete { self.version(by, last) } else { None };
+        named.into_iter().flat_map(|root| self.live.late_behind(root))
     }
 }
 
@@ -129,12 +161,21 @@ impl Roots {
     }
 
     pub fn list(&self, by: &Grant, request: &ListRequest, max_bytes: usize) -> Listing {
+        let roots = match request.shelf {
+            Shelf::Versions => return self.list_versions(by, request, max_bytes),
+            Shelf::Unfinished => listed(&self.unfinished, by, request, |root| root.domain, |root, _| root.clone()),
+            Shelf::DeletedCopies => listed(&self.tombstones, by, request, |it| it.domain, Tombstone::listed),
+        };
+        Listing::page_of(&roots, request.page_size(), max_bytes)
+    }
+
+    fn list_versions(&self, by: &Grant, request: &ListRequest, max_bytes: usize) -> Listing {
         let after = request.after.as_ref().map(|(key, version)| (key, *version));
         let first = after.map_or("", |(key, _)| key.as_str()).max(&request.prefix);
         let keys = self.keys.range::<_, str>((Bound::Included(first), Bound::Unbounded));
         let roots = keys
             .take_while(|(key, _)| key.as_str().starts_with(&request.prefix))
-            .filter(|(key, _)| is_under(key.as_str(), &by.prefix))
+            .filter(|(key, _)| by.covers(key.as_str()))
             .flat_map(|(key, history)| {
                 let all = request.all_versions.then(|| history.seen_by(by));
                 let newest = (!request.all_versions).then(|| history.newest_of_each_domain(by));
@@ -150,6 +191,11 @@ impl Roots {
         self.keys.values().flat_map(|history| history.live.values())
     }
 
+    /// Every root that keeps a tree from garbage collection: the live versions, and the unfinished roots.
+    pub fn keeping(&self) -> impl Iterator<Item = &Root> {
+        self.live().chain(self.unfinished.values())
+    }
+
     pub fn logical_bytes(&self) -> u64 {
         self.logical_bytes.try_into().unwrap_or(u64::MAX)
     }
@@ -160,18 +206,24 @@ impl Roots {
         by: &Grant,
         request: &RootRequest,
     ) -> impl Iterator<Item = &'a Root> + use<'a> {
-        let named = self.keys.get(&request.key).zip(request.delete).map(|(history, delete)| {
-            let (domain, versions) = history.named(by, delete);
-            history.live.range(versions).map(|(_, root)| root).filter(move |root| root.domain == domain)
+        let named = self.keys.get(&request.key).zip(request.delete).and_then(|(history, delete)| {
+            let (domain, versions) = history.named(by, delete)?;
+            let in_range = history.live.range(versions).map(|(_, root)| root).filter(move |root| root.domain == domain);
+            Some(in_range.chain(history.late_copies(by, delete)))
         });
-        named.into_iter().flatten()
+        let unfinished = match request.delete {
+            Some(Deletion::Unfinished(number)) => self.unfinished(by, &request.key, number),
+            _ => None,
+        };
+        named.into_iter().flatten().chain(unfinished)
     }
 
     /// The oldest version that the request would delete, and that is locked or held at `now_ms`.
     pub fn first_locked(&self, by: &Grant, request: &RootRequest, now_ms: u64) -> Option<&Root> {
         let history = self.keys.get(&request.key)?;
-        let (domain, versions) = history.named(by, request.delete?);
-        history.live.first_locked(domain, versions, now_ms)
+        let (domain, versions) = history.named(by, request.delete?)?;
+        let mut late = history.late_copies(by, request.delete?);
+        history.live.first_locked(domain, versions, now_ms).or_else(|| late.find(|root| root.is_locked(now_ms)))
     }
 
     /// The root changes of the previous epoch, which the reference counts do not include yet.
@@ -182,7 +234,7 @@ impl Roots {
     /// Amounts that add up, for each tree, to its number of roots when this epoch began. An audit starts from these.
     pub fn frozen(&self) -> impl Iterator<Item = (Address, i64)> {
         let since = self.changes.iter().map(|((_, top), change)| (*top, change.saturating_neg()));
-        self.live().map(|root| (root.address, 1)).chain(since)
+        self.keeping().map(|root| (root.address, 1)).chain(since)
     }
 
     /// Dry-runs a request before it is logged. Returns the roots as the request would leave them, or else the outcome
@@ -219,9 +271,7 @@ impl Roots {
         is_full: bool,
     ) -> Result<(), Box<Outcome>> {
         let locked = self.first_locked(&stamp.by, request, stamp.witnessed_ms.unwrap_or(0));
-        let delete = locked
-            .or_else(|| self.versions_to_delete(&stamp.by, request).next())
-            .map(|root| Deletion::Only(root.version));
+        let delete = locked.or_else(|| self.versions_to_delete(&stamp.by, request).next()).map(Deletion::of);
         self.screen(&RootRequest { delete, ..request.clone() }, stamp, epoch, is_full).map(drop)
     }
 
@@ -290,16 +340,23 @@ impl Roots {
         }
         let held_until_ms = match request.held_until_ms {
             0 => 0,
+            // A copy keeps even a legal hold, which has no end. An administrator can lift it.
+            time_ms if request.retain.as_ref().is_some_and(|it| it.facts.origin.is_some()) => time_ms,
             time_ms => end_of(Until::At { time_ms }, stamp)?,
         };
+        if let Some(there) = self.same_version(request)? {
+            crate::mark("a version that is copied twice");
+            self.drop_predecessor_of(&Root { token: by.serial, ..there.clone() });
+            return Ok(Some(there));
+        }
         self.delete(request, stamp)?;
-        let Some(Retention { receipt, facts, metadata, began }) = request.retain.clone() else { return Ok(None) };
-        let history =
-            self.keys.entry(key.clone()).or_insert(History { last: self.floor, live: Versions::default(), bytes: 0 });
-        history.last.0 = history.last.0.saturating_add(1);
-        let root = finish(Root {
+        let Some(Retention { receipt, facts, metadata, began, annotation, salt: _ }) = request.retain.clone() else {
+            return Ok(None);
+        };
+        let last = self.keys.get(key).map_or(self.floor, |history| history.last);
+        let mut root = finish(Root {
             key: key.clone(),
-            version: history.last,
+            version: Version(last.0.saturating_add(1)),
             id: request.version_id(by.serial),
             address: receipt.address,
             bytes: receipt.subtree.bytes,
@@ -307,14 +364,25 @@ impl Roots {
             began_ms: began.map_or(stamp.time_ms, |began| began.time_ms),
             facts,
             metadata,
-            annotation: Bytes::new(),
+            annotation,
             domain: receipt.domain,
             salt: stamp.salt,
             token: by.serial,
             by_append: by.role == Role::Append,
             locked_until_ms,
             held_until_ms,
+            arrived_ms: stamp.time_ms,
+            behind: None,
         });
+        if root.facts.completeness == Completeness::Unfinished {
+            return Ok(Some(self.keep_unfinished(root)));
+        }
+        self.drop_predecessor_of(&root);
+        let history = self.keys.entry(key.clone()).or_insert(History { last, live: Versions::default(), bytes: 0 });
+        if let Some(origin) = root.facts.origin.clone() {
+            root = copies::as_copy(root, &origin, || history.of_domain(receipt.domain));
+        }
+        history.last = root.version;
         history.live.insert(root.clone());
         self.count(&root, 1);
         self.note_change(&root, 1);
@@ -325,8 +393,31 @@ impl Roots {
         Ok(Some(root))
     }
 
+    /// If the request is for a copy, the version that has its id already. Fails if no such copy may be made.
+    fn same_version(&self, request: &RootRequest) -> Result<Option<Root>> {
+        let Some((Retention { receipt, facts, .. }, history)) =
+            request.retain.as_ref().zip(self.keys.get(&request.key))
+        else {
+            return Ok(None);
+        };
+        let Some(origin) = &facts.origin else { return Ok(None) };
+        // A copied record could turn off the versioning of a bucket that is in use here.
+        let has_own_record =
+            || request.key.is_reserved() && history.of_domain(receipt.domain).any(|root| !root.is_copy());
+        match history.of_domain(receipt.domain).rfind(|root| root.id == origin.id) {
+            Some(root) if root.address != receipt.address => {
+                Err(Error::Invalid(format!("version {} has the same id, and other content", root.version)))
+            }
+            None if has_own_record() => Err(Error::Denied("this bucket has settings of its own here".into())),
+            same => Ok(same.cloned()),
+        }
+    }
+
     fn delete(&mut self, request: &RootRequest, stamp: &Stamp) -> Result<()> {
         let key = request.key.clone();
+        if let Some(Deletion::Unfinished(number)) = request.delete {
+            return self.delete_unfinished(&stamp.by, &key, number);
+        }
         // With no witnessed time, every lock stands.
         if let Some(locked) = self.first_locked(&stamp.by, request, stamp.witnessed_ms.unwrap_or(0)).cloned() {
             self.log(request, stamp, Act::Thwarted { key, domain: locked.domain, version: locked.version });
@@ -339,6 +430,10 @@ impl Roots {
             self.keys.get_mut(&key).into_iter().for_each(|history| history.live.remove(root.version));
             self.count(root, -1);
             self.note_change(root, -1);
+            if root.is_copy() {
+                let tombstone = Tombstone { domain, id: root.id, began_ms: root.began_ms, deleted_ms: stamp.time_ms };
+                self.tombstones.insert((key.clone(), root.version), tombstone);
+            }
         }
         let (first, last, versions) = (first.version, last.version, doomed.len() as u64);
         let bytes = doomed.iter().fold(0, |sum: u64, root| sum.saturating_add(root.bytes));
@@ -369,7 +464,7 @@ impl Roots {
         let key = request.key.clone();
         let root = self.look_up(&stamp.by, &key, Some(version));
         let root = root.ok_or_else(|| Error::NotFound(format!("there is no version {version} of {key}")))?;
-        stamp.by.may_protect(root.token)?;
+        stamp.by.may_protect(root)?;
         if until_ms < root.locked_until_ms {
             return Err(Error::Denied(format!("the lock lasts until {}, and cannot be shortened", root.lock_ends())));
         }
@@ -385,6 +480,11 @@ impl Roots {
         let old = self.look_up(&stamp.by, &key, Some(version)).filter(|root| root.annotation == was);
         let old = old.filter(|root| was_held_until_ms.is_none_or(|was| was == root.held_until_ms));
         let old = old.ok_or(Error::Conflict)?.clone();
+        match stamp.by.role {
+            Role::Copy | Role::DomainAdmin if !old.is_copy() => stamp.by.require(Role::Admin, "amend a version")?,
+            Role::Copy if held_until_ms < old.held_until_ms => stamp.by.require(Role::Admin, "shorten a hold")?,
+            _ => {}
+        }
         let root = Root { annotation, held_until_ms, ..old.clone() };
         self.keys.get_mut(&key).into_iter().for_each(|history| history.live.insert(root.clone()));
         self.count(&old, -1);
@@ -413,10 +513,13 @@ impl Roots {
     }
 
     fn count(&mut self, root: &Root, change: i64) {
-        self.logical_bytes = self.logical_bytes.saturating_add_signed(i128::from(change) * i128::from(root.bytes));
         let bytes = weight(&root.key, root.variable_bytes());
         let charged = self.root_bytes.entry(root.token).or_default();
         *charged = charged.saturating_add_signed(change * bytes as i64);
+        if root.facts.completeness == Completeness::Unfinished {
+            return;
+        }
+        self.logical_bytes = self.logical_bytes.saturating_add_signed(i128::from(change) * i128::from(root.bytes));
         if let Some(history) = self.keys.get_mut(&root.key) {
             let before = history.bytes;
             history.bytes = before.saturating_add_signed(change * bytes as i64);
@@ -434,6 +537,7 @@ impl Roots {
         self.root_bytes = filtered(&self.root_bytes, |_, bytes| *bytes > 0);
         self.requests.retain(|_, asked_in| Requests::remembers(asked_in, epoch));
         self.hints.retain(|_| true);
+        copies::forget_oldest(&mut self.tombstones);
         if self.frozen_changes.values().any(|change| *change <= 0) {
             self.forget_empty_keys();
         }
@@ -457,7 +561,9 @@ impl Roots {
         self.frozen_changes = filtered(&self.frozen_changes, |(key, _), _| ours(key));
         (self.logical_bytes, self.root_bytes) = Default::default();
         self.requests.retain(|key, _| ours(key));
-        self.keys.clone().values().flat_map(|history| history.live.values()).for_each(|root| self.count(root, 1));
+        self.unfinished = filtered(&self.unfinished, |(key, _), _| ours(key));
+        self.tombstones = filtered(&self.tombstones, |(key, _), _| ours(key));
+        self.clone().keeping().for_each(|root| self.count(root, 1));
         self.audit_events.narrow(prefix);
         self.hints.retain(|stem| prefix.contains(stem));
     }
@@ -472,4 +578,23 @@ fn end_of(until: Until, stamp: &Stamp) -> Result<u64> {
         Until::At { time_ms } => time_ms,
     };
     stamp.by.may_lock_for(Duration::from_millis(end_ms.saturating_sub(now_ms))).map(|()| end_ms)
+}
+
+/// Up to a page and one more of the entries of `table` that `request` asks for, as roots.
+fn listed<T: Clone>(
+    table: &OrdMap<(Key, Version), T>,
+    by: &Grant,
+    request: &ListRequest,
+    domain: fn(&T) -> Domain,
+    root: fn(&T, (Key, Version)) -> Root,
+) -> Vec<Root> {
+    // No entry has the number 0.
+    let before = request.prefix.parse().ok().map(|first| (first, Version(0))).max(request.after.clone());
+    let entries = table.range((before.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+    entries
+        .take_while(|((key, _), _)| key.as_str().starts_with(&request.prefix))
+        .filter(|((key, _), entry)| by.covers(key.as_str()) && by.readable().sees(domain(entry)))
+        .take(request.page_size() + 1)
+        .map(|(name, entry)| root(entry, name.clone()))
+        .collect()
 }

@@ -37,12 +37,13 @@ impl History {
     /// A listing asks every supernode, so it is spared for the usual object, which is its key's only version.
     pub async fn up_to(caller: &Caller, newest: &Root) -> s3s::S3Result<Self> {
         let mut history = Self::default();
-        if Description::of(newest).is_some_and(|description| description.naming == Naming::Alone) {
+        // A copy has not replaced what its original did.
+        if !newest.is_copy() && Description::of(newest).is_some_and(|description| description.naming == Naming::Alone) {
             history.add(newest);
             return Ok(history);
         }
         let add_if_older = |root: Root| {
-            if root.version < newest.version {
+            if root.order() < newest.order() {
                 history.add(&root);
             }
         };

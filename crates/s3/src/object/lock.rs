@@ -145,7 +145,7 @@ async fn until_it_finds_a_version<Attempt: Future<Output = S3Result<bool>>>(
 async fn try_to_set_retention(caller: &Caller, input: &PutObjectRetentionInput) -> S3Result<bool> {
     let object = lockable(caller, &input.bucket, &input.key, input.version_id.as_deref()).await?;
     caller.may(Role::Append, object.root.key.as_str())?;
-    caller.grant.may_protect(object.root.token).map_err(|why| s3_error!(AccessDenied, "{why}"))?;
+    caller.grant.may_protect(&object.root).map_err(|why| s3_error!(AccessDenied, "{why}"))?;
     let ObjectLockRetention { mode, retain_until_date } = input.retention.clone().unwrap_or_default();
     let retention = retention(mode.as_ref().map(ObjectLockRetentionMode::as_str), retain_until_date)?;
     let now_ms = caller.client.time_ms(&object.root.key).await.s3()?;

@@ -136,7 +136,7 @@ impl Draft {
             let order = WriteOrder { epoch: receipt.epoch, boot, uptime_ms: uptime.as_millis() as u64 };
             let facts = Facts { order: Some(order), ..Facts::of(self.description.kind()) };
             let retain =
-                Some(Retention { receipt, metadata: self.description.encode_for(&facts)?, facts, began: None });
+                Some(Retention { metadata: self.description.encode_for(&facts)?, facts, ..Retention::of(receipt) });
             let only_if = match &self.on_top_of {
                 Some((newest, source)) => Some(Condition::still_with(*newest, source)),
                 None => insists.then(|| Condition::still(version)),

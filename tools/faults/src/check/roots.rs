@@ -185,7 +185,7 @@ impl<'a> History<'a> {
             let first = match request.sent.delete {
                 Some(Deletion::Only(version)) => only.entry(version).or_insert(NEVER),
                 Some(Deletion::Through(version)) => through.entry(version).or_insert(NEVER),
-                None => continue,
+                None | Some(Deletion::Unfinished(_)) => continue,
             };
             *first = request.start.min(*first);
         }

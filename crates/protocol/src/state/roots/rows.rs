@@ -6,7 +6,7 @@ use gridvault_api::{Key, Root, Version};
 use gridvault_block::Address;
 use serde::{Deserialize, Serialize};
 
-use super::{History, Roots, Versions};
+use super::{History, Roots, Tombstone, Versions};
 use crate::state::{
     Hint,
     requests::{Answered, Name},
@@ -32,6 +32,8 @@ enum Row {
     Hint(Hint),
     Live(Root),
     Answer(Name, Answered),
+    Unfinished(Root),
+    Tombstone((Key, Version), Tombstone),
 }
 
 impl Roots {
@@ -44,7 +46,10 @@ impl Roots {
         let changes = take(&mut self.changes).into_iter().map(|(id, change)| Row::Change(id, change));
         let frozen = take(&mut self.frozen_changes).into_iter().map(|(id, change)| Row::FrozenChange(id, change));
         let answers = take(&mut self.requests).into_answers().map(|(id, answered)| Row::Answer(id, answered));
-        keys.chain(changes).chain(frozen).chain(answers).chain(self.hints.take().map(Row::Hint)).map(RootRow)
+        let unfinished = take(&mut self.unfinished).into_iter().map(|(_, root)| Row::Unfinished(root));
+        let tombstones = take(&mut self.tombstones).into_iter().map(|(name, it)| Row::Tombstone(name, it));
+        let roots = keys.chain(unfinished).chain(tombstones);
+        roots.chain(changes).chain(frozen).chain(answers).chain(self.hints.take().map(Row::Hint)).map(RootRow)
     }
 
     pub fn restore(&mut self, RootRow(row): RootRow) {
@@ -63,6 +68,8 @@ impl Roots {
             Row::UntypedLive(root) => self.restore(RootRow(Row::Live(root.into()))),
             Row::UntypedAnswer(id, answered) => self.requests.insert(id, answered.into()),
             Row::Hint(hint) => self.hints.insert(hint),
+            Row::Unfinished(root) => drop(self.unfinished.insert((root.key.clone(), root.version), root)),
+            Row::Tombstone(name, tombstone) => drop(self.tombstones.insert(name, tombstone)),
         }
     }
 }

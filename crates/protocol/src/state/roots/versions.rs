@@ -18,6 +18,8 @@ pub struct Versions {
     roots: OrdMap<Version, Root>,
     /// An index of the versions that have a lock or a hold, even an expired one. It is rebuilt from `roots` on loading.
     locks: Locks,
+    /// How many of the versions are older than their numbers say. Mostly none, and then nothing is scanned for them.
+    late: usize,
 }
 
 impl Versions {
@@ -28,13 +30,21 @@ impl Versions {
         if until_ms > 0 {
             self.locks = set(self.locks.take(), place(root.domain, root.version), until_ms);
         }
+        self.late += usize::from(root.behind.is_some());
         self.roots.insert(root.version, root);
     }
 
     pub fn remove(&mut self, version: Version) {
         if let Some(root) = self.roots.remove(&version) {
             self.locks = set(self.locks.take(), place(root.domain, version), 0);
+            self.late -= usize::from(root.behind.is_some());
         }
+    }
+
+    /// The copies in the domain of `root` that are older than it, although their numbers are higher.
+    pub fn late_behind<'a>(&'a self, root: &'a Root) -> impl Iterator<Item = &'a Root> {
+        let above = self.roots.range(root.version..).map(|(_, other)| other).take_while(|_| self.late > 0);
+        above.filter(|other| other.domain == root.domain && other.order() < root.order())
     }
 
     /// The oldest of these versions that is in this domain, and is locked or held at this time.
