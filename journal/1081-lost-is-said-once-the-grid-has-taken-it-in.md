@@ -3,6 +3,8 @@
 Ends [881](881-full-disks-cannot-note-a-failed-read.md), [890](890-idle-leader-hears-late-of-a-failed-read.md) and
 [925](925-verify-condemns-what-returned-drives-hold.md).
 
+[1240](1240-a-failed-read-is-kept-by-the-owners.md) brings the marks back, for the time until the map has a note.
+
 **Problem.** The verdict ran ahead of the grid. A quarantine was sent once and never confirmed, so a client could be told of a loss,
 back the data up again, and get a hit on the lost block. And `verify` slept 8 s in place of asking whether a drive had come back.
 

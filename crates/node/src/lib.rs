@@ -22,6 +22,7 @@ mod budget;
 mod contact;
 mod coordinator_link;
 mod expected;
+mod failed_reads;
 mod fair_queue;
 mod fragment_count;
 mod gateway;
@@ -109,7 +110,7 @@ pub struct Node {
 
     /// A peer for each mounted disk.
     peers: RwLock<Vec<Arc<Peer>>>,
-    /// The failed reads that this node's gateway and leaders know of, until the map has them.
+    /// The failed reads that this node's gateway, leaders and disks know of, until the map has them.
     unnoted: Arc<Mutex<Unnoted>>,
     /// For the folder of each other disk, why that is not mounted.
     absent_disks: Mutex<BTreeMap<String, String>>,

@@ -20,8 +20,8 @@ use gridvault_wire::{
     },
     peer::{
         Append, AskBases, AtPeer, Attest, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, ConfirmAll,
-        CopyFragments, Fill, Find, IsAppending, Join, Ping, ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,
-        TellEnd, Testify,
+        CopyFragments, Fill, Find, IsAppending, Join, MarkFailedReads, Ping, ReadFragments, ReadLog, ReadRun, Sweep,
+        TakeInventory, TellEnd, Testify,
     },
     reject,
     roll_call::RollCall,
@@ -74,6 +74,7 @@ impl Service for Node {
             Confirm => |request| self.peer(request.0.holder)?.terms.confirm(request),
             ConfirmAll => |request| Ok(self.confirm_all(request)),
             Attest => |request| self.attest(request).await,
+            MarkFailedReads => |request| self.mark_failed_reads(request).await,
             Checkpointing => |request| self.peer(request.0.holder)?.checkpoints.checkpoint(request).await,
             Compare => |request| self.peer(request.holder)?.log_reader.compare(request).await,
             ReadLog => |request| self.peer(request.holder)?.log_reader.read_log(request).await,

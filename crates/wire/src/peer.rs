@@ -18,7 +18,7 @@ use gridvault_protocol::{
     leaderless::{Newest, Standing},
     locate::BlockLocation,
     manifest::{ContainerId, Location},
-    map::{Holder, Mount, Position, Supernode, Term},
+    map::{Holder, Mount, NodeId, Position, Supernode, Term},
     prefix::Prefix,
 };
 pub use gridvault_protocol::{
@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     access::{ReadDomains, ReadTokens},
-    leader::{List, LookUp},
+    leader::{List, LookUp, Unreadable},
     rpc::requests,
 };
 
@@ -39,6 +39,7 @@ requests! {
     22: Confirm => (), on Control;
     36: ConfirmAll => Vec<bool>, on Ask;
     70: Attest => Attestation, on Control;
+    72: MarkFailedReads => (), on Ask;
     38: IsAppending => bool, on Append;
 
     24: Compare => Comparison, on Read;
@@ -161,6 +162,15 @@ pub struct Attest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Attestation {
     pub mount: Mount,
+}
+
+/// Has an owner keep on its disk that reads of these containers have failed, until the map has noted that (R10).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MarkFailedReads {
+    pub shard: Shard,
+    pub containers: Vec<ContainerId>,
+    /// To be passed on, if the sender could not reach the leader.
+    pub for_leader: Option<(NodeId, Unreadable)>,
 }
 
 /// Polls a peer for a lookup without a leader (R7). It refuses if it knows of a later term or of another `start`, or that

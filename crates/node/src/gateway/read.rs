@@ -1,6 +1,6 @@
 //! A client's read: locate the blocks, at their leaders or else at any peer, and then gather nine fragments of each.
 
-use std::{convert::Infallible, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_api::{Error, Grant, LARGE_READ_BLOCKS, MAX_READ_BYTES, Reserve, Result, StoredBlock};
@@ -26,15 +26,16 @@ use super::{
     fail_fast::until_out_of_reach,
     router::{Router, by_supernode, supernode_of},
 };
-use crate::gather::{BlockReader, Progress, Purpose, Shortfall};
+use crate::{
+    failed_reads::{REPORT_TIMEOUT, tell_owners},
+    gather::{BlockReader, Progress, Purpose, Shortfall},
+};
 
 /// Blocks are located this many at a time. A reply lists each block's children, and ends early if they are very many.
 const WINDOW: usize = 512;
 /// A leader has this long to locate blocks, and then as long again to answer a ping, before its peers are asked too.
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
 const FIND_TIMEOUT: Duration = Duration::from_secs(1);
-/// For a leader to take the report of a failed read.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Who has said where blocks lie.
@@ -275,16 +276,20 @@ impl Reader<'_> {
         Ok(short)
     }
 
-    /// R10: tells the leaders, or else the coordinator by this node's heartbeats. Returns whether the grid has taken all
-    /// of them in.
+    /// R10: tells the leaders. Until the grid has taken a failure in, the owners and this node's heartbeats keep it too.
+    /// Returns whether it has taken all of them in.
     async fn report_failed_reads(&self, map: &Map, reads: Vec<FailedRead>) -> Result<bool> {
         let report = async |(supernode, indexes): (&Supernode, Vec<usize>)| {
             let reads = Vec::from_iter(indexes.into_iter().map(|index| reads[index]));
             let told = self.router.ask_leader(supernode, |leader| Unreadable { leader, reads: reads.clone() });
-            if let Ok(Ok(is_taken_in)) = timeout(REPORT_TIMEOUT, told).await {
-                return is_taken_in;
-            }
-            reads.iter().for_each(|read| self.router.unnoted.lock().add(supernode.prefix, read.location.container));
+            let untold = match timeout(REPORT_TIMEOUT, told).await {
+                Ok(Ok(true)) => return true,
+                Ok(Ok(false)) => &[][..],
+                _ => &reads,
+            };
+            let containers = Vec::from_iter(BTreeSet::from_iter(reads.iter().map(|read| read.location.container)));
+            untold.iter().for_each(|read| self.router.unnoted.lock().add(supernode.prefix, read.location.container));
+            tell_owners(&self.router.rpc, supernode, &containers, untold).await;
             false
         };
         let groups = by_supernode(map, reads.iter().map(|read| read.address).enumerate())?;

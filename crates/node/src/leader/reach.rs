@@ -3,10 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use gridvault_block::{Address, Domain};
+use gridvault_platform::Host;
 use gridvault_protocol::{
     health::{Effect, Event, SupernodeHealth, Unnoted},
+    manifest::ContainerId,
     map::Supernode,
-    prefix::Prefix,
     state::{Offer, State},
 };
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -15,14 +16,16 @@ use tokio::{
     time::Instant,
 };
 
-use crate::Node;
+use crate::{Node, failed_reads::tell_owners, rpc::Rpc};
 
 pub struct Reach {
     health: RwLock<SupernodeHealth>,
     is_known: watch::Sender<bool>,
     survey_due: Notify,
     began: Instant,
-    prefix: Prefix,
+    supernode: Supernode,
+    host: Arc<dyn Host>,
+    rpc: Arc<Rpc>,
     unnoted: Arc<Mutex<Unnoted>>,
 }
 
@@ -33,20 +36,33 @@ impl Reach {
             is_known: watch::Sender::default(),
             survey_due: Notify::new(),
             began: Instant::now(),
-            prefix: supernode.prefix,
+            supernode: supernode.clone(),
+            host: node.host.clone(),
+            rpc: node.rpc.clone(),
             unnoted: node.unnoted.clone(),
         }
     }
 
     pub fn handle(&self, event: Event) {
+        // A gateway tells the owners itself, before it answers its client.
+        let are_owners_told = matches!(event, Event::ReadFailed(..));
         let mut health = self.health.write();
         for effect in health.handle(event, self.now()) {
             match effect {
                 Effect::Survey => self.ask_for_a_survey(),
-                Effect::Report(container) => self.unnoted.lock().add(self.prefix, container),
+                Effect::Report(container) => self.report(container, are_owners_told),
             }
         }
         self.is_known.send_if_modified(|was_known| std::mem::replace(was_known, health.is_known()) != *was_known);
+    }
+
+    fn report(&self, container: ContainerId, are_owners_told: bool) {
+        let mut unnoted = self.unnoted.lock();
+        if !are_owners_told && !unnoted.contains(self.supernode.prefix, container) {
+            let (rpc, supernode) = (self.rpc.clone(), self.supernode.clone());
+            self.host.spawn(async move { tell_owners(&rpc, &supernode, &[container], &[]).await });
+        }
+        unnoted.add(self.supernode.prefix, container);
     }
 
     pub fn read(&self) -> RwLockReadGuard<'_, SupernodeHealth> {

@@ -43,9 +43,9 @@ use gridvault_wire::{Fault, peer::Shard};
 
 use self::{
     checkpoints::Checkpoints, claims::Claims, cuts::Cuts, fill::Filler, fragments::FragmentReader,
-    inventory::InventoryReader, log_reader::LogReader, log_scrubber::LogScrubber, read_queue::ReadQueue,
-    replica::Promise, replicas::Replicas, saved_map::SavedMap, state_reader::StateReader, sweep::Sweeper, terms::Terms,
-    witness::Witness,
+    inventory::InventoryReader, log_reader::LogReader, log_scrubber::LogScrubber, quarantine_marks::QuarantineMarks,
+    read_queue::ReadQueue, replica::Promise, replicas::Replicas, saved_map::SavedMap, state_reader::StateReader,
+    sweep::Sweeper, terms::Terms, witness::Witness,
 };
 use crate::{
     Node,
@@ -82,6 +82,8 @@ pub struct Peer {
     pub fragment_reader: FragmentReader,
     /// Tells leaders what the disk has. Answers `TakeInventory` and `CheckDisk`.
     pub inventory: InventoryReader,
+    /// Keeps failed reads until the map has them. Answers `MarkFailedReads`.
+    pub quarantine_marks: Arc<QuarantineMarks>,
     /// Repairs and rewrites containers. Answers `Fill`.
     pub filler: Filler,
     /// Deletes the files that leaders have released. Answers `Sweep`.
@@ -124,7 +126,6 @@ impl Peer {
         tasks.spawn(witness.clone().keep_forgetting());
         tasks.spawn(saved_map.clone().keep_up_to_date(store.clone(), node.map.clone(), cuts));
         tasks.spawn(sweeper.clone().run());
-        quarantine_marks::move_to_the_map(node, &store, &tasks);
         tasks.spawn(rewrite_own_files(store.clone(), replicas.clone(), node.map.clone()));
         Ok(Arc::new(Self {
             terms: Arc::new(Terms::new(node, &store, &replicas, &saved_map, &checks, &sweeper)),
@@ -132,6 +133,7 @@ impl Peer {
             state_reader: StateReader::new(node, &store, &replicas, &reads, &checkpoints, &log_scrubber),
             fragment_reader: FragmentReader::new(node, &reads),
             inventory: InventoryReader::new(&store, &replicas, &reads, &claims, &checks, &sweeper),
+            quarantine_marks: QuarantineMarks::load(node, &store, &tasks),
             filler: Filler::new(node, &store, &claims, &checks, &sweeper),
             store,
             saved_map,

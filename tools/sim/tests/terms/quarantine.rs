@@ -341,3 +341,37 @@ fn r10_a_failed_read_outlasts_the_loss_of_the_registry() {
     wait_for_writes(&grid, &peers[7]);
     assert_eq!(offers(&grid, &peers[7], [&child, &parent]), [false; 2]);
 }
+
+#[test]
+fn r10_a_read_that_fails_without_a_coordinator_outlasts_its_gateway_and_its_leader() {
+    for do_they_return in [true, false] {
+        let (grid, peers, child, parent) = stored_tree(14);
+        grid.strike(&grid.coordinators(), ProcessFault::Kill);
+        hold_repairs(&grid);
+        grid.spoil(&peers[1..5], "container", 0);
+        assert!(matches!(read(&grid, &peers[6], child.address), Err(Error::Unavailable(_))));
+
+        grid.lose_all_unsynced(&peers);
+        grid.revive(&[&peers[1..6], &peers[7..]].concat());
+        if do_they_return {
+            grid.revive(&[peers[0].clone(), peers[6].clone()]);
+        }
+        grid.revive(&grid.coordinators());
+        grid.wait(2 * A_WHILE);
+        wait_for_writes(&grid, &peers[7]);
+        assert_eq!(offers(&grid, &peers[7], [&child, &parent]), [false; 2]);
+        let mut files = peers[1..6].iter().flat_map(|peer| grid.chain_files(peer, grid.supernode().prefix));
+        assert!(!files.any(|file| file.starts_with("quarantine-")), "the map has the note");
+    }
+}
+
+#[test]
+fn r10_without_a_coordinator_the_owners_tell_the_leader_of_a_failed_read() {
+    let (grid, peers, child, _) = stored_tree(12);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    hold_repairs(&grid);
+    grid.spoil(&peers[1..5], "container", 0);
+    grid.cut(&peers[6..7], &peers[..1]);
+    assert!(read(&grid, &peers[6], child.address).is_err());
+    assert!(!is_offered(&grid, &peers[7], child.address));
+}
