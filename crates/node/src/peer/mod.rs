@@ -50,7 +50,7 @@ use self::{
 use crate::{
     Node,
     local_map::LocalMap,
-    store::{BadSectors, Store},
+    store::{FileName, Store},
     tasks::Tasks,
 };
 
@@ -92,8 +92,8 @@ pub struct Peer {
 }
 
 impl Peer {
-    /// Recovers a disk, and starts its background tasks.
-    pub async fn mount(node: &Node, disk: Arc<dyn Disk>, bad_sectors: BadSectors) -> io::Result<Arc<Self>> {
+    /// Recovers a disk, and starts its background tasks. See [`Store::open`] for `give_up`.
+    pub async fn mount(node: &Node, disk: Arc<dyn Disk>, give_up: Option<FileName>) -> io::Result<Arc<Self>> {
         let tasks = Tasks::new(node.host.clone());
         let (store, promises) = Store::open(
             &tasks,
@@ -101,7 +101,7 @@ impl Peer {
             node.config.disk_capacity_bytes,
             node.config.limits,
             node.counters.clone(),
-            bad_sectors,
+            give_up,
         )
         .await?;
         let volume = store.volume.clone();

@@ -79,7 +79,7 @@ impl Witness {
             return Err(Fault::Misdirected);
         }
         let unread = self.replicas.get(shard.prefix).ok().filter(|replica| replica.has_unread_rest());
-        if self.store.kept.is_some() || unread.is_some() {
+        if self.store.volume.life().may_hide_commits() || unread.is_some() {
             // Without a coordinator, no fence has it read again.
             unread.into_iter().for_each(|replica| self.host.spawn(replica.read_rest_of_log(self.store.clone())));
             return Err(Fault::Disk("it cannot read all of its log".into()));

@@ -7,7 +7,7 @@
 
 use std::io;
 
-use super::{FileName, MAX_WHOLE_BYTES, Store, Volume, journal::overflow::Overflow, space::is_lack_of_space};
+use super::{FileName, MAX_WHOLE_BYTES, Reason, Store, Volume, journal::overflow::Overflow, space::is_lack_of_space};
 
 pub const SECTOR_BYTES: usize = 512;
 /// A read that has failed is repeated in pieces of this size, and only a piece that fails is read sector by sector.
@@ -157,17 +157,17 @@ impl Volume {
         outcome.inspect_err(|error| {
             if !is_resource_exhaustion(error) && self.failure().is_none() {
                 gridvault_protocol::mark("a disk that cannot read what it has written");
-                self.unreadable.get_or_init(|| name);
-                self.fail(io::Error::other(format!("it cannot read what it has just written: {error}")));
+                let why = format!("it cannot read what it has just written: {error}");
+                self.stop(Reason::Unreadable(name), io::Error::other(why));
             }
         })
     }
 
-    /// Whether the disk has failed because it could not read a file, and can now read that file.
-    pub(super) fn reads_again(&self) -> bool {
+    /// Whether a file that has stopped the disk can be read now.
+    pub(super) fn reads_again(&self, name: FileName) -> bool {
         // A remount that failed half way has deleted the file.
         let is_gone = |error: io::Error| error.kind() == io::ErrorKind::NotFound && self.answers_reads();
-        self.unreadable.get().is_some_and(|name| self.read_from_device(*name).map_or_else(is_gone, |()| true))
+        self.read_from_device(name).map_or_else(is_gone, |()| true)
     }
 
     fn read_from_device(&self, name: FileName) -> io::Result<()> {

@@ -7,7 +7,7 @@ use gridvault_protocol::{frame, map::DiskId, prefix::Prefix};
 use gridvault_wire::Fault;
 use serde::{Deserialize, Serialize};
 
-use super::{ChainFile, Edit, FileName, MAX_WHOLE_BYTES, Store, Volume};
+use super::{ChainFile, Edit, FileName, MAX_WHOLE_BYTES, Reason, Store, Volume};
 
 /// Raised with every change to the files that an older node would misread.
 const FORMAT: u32 = 10;
@@ -29,9 +29,11 @@ impl Store {
         self.commit_identity(self.id).await
     }
 
-    /// Makes this a new disk in the eyes of the grid, from its next mount on. It keeps all its files.
+    /// Makes this a new disk in the eyes of the grid, and stops it, to be mounted as that. It keeps all its files.
     pub async fn renew_id(&self) -> Result<(), Fault> {
-        self.commit_identity(DiskId(self.host.random())).await
+        self.commit_identity(DiskId(self.host.random())).await?;
+        self.volume.stop(Reason::Passing, io::Error::other("it has a new id, and is mounted again under that"));
+        Ok(())
     }
 
     async fn commit_identity(&self, disk: DiskId) -> Result<(), Fault> {
@@ -78,13 +80,10 @@ pub(super) fn keep_or_renew(volume: &Volume, known: Option<DiskId>, fresh: DiskI
     Ok((fresh, promises))
 }
 
-/// Whether bad sectors hide a promise, so that [`keep_or_renew`] would give up the disk's id.
-pub(super) fn has_unread_promise(volume: &Volume) -> io::Result<bool> {
-    let is_unread = |(chain, bytes): (Prefix, Vec<u8>)| {
-        frame::decode_either::<()>(&bytes).is_err()
-            && volume.has_bad_sectors(FileName::Chain(chain, ChainFile::Promise))
-    };
-    Ok(read_promises(volume)?.into_iter().any(is_unread))
+/// A promise that bad sectors hide, so that [`keep_or_renew`] would give up the disk's id.
+pub(super) fn unread_promise(volume: &Volume) -> io::Result<Option<FileName>> {
+    let corrupt = read_promises(volume)?.into_iter().filter(|(_, bytes)| frame::decode_either::<()>(bytes).is_err());
+    Ok(corrupt.map(|(chain, _)| FileName::Chain(chain, ChainFile::Promise)).find(|file| volume.has_bad_sectors(*file)))
 }
 
 /// Fails on a read error that may be transient, which is no reason to change the disk's id.

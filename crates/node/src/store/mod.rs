@@ -6,18 +6,20 @@
 
 mod bad_sectors;
 mod ballast;
-mod blocked;
 mod edit;
 mod generation;
 mod identity;
 mod journal;
+mod life;
 mod name;
 mod overlay;
+mod recovery;
 mod set_aside;
 mod space;
 mod spill;
 mod tails;
 mod timing;
+mod unreadable;
 mod volume;
 
 use std::{io, sync::Arc};
@@ -37,13 +39,13 @@ pub use self::{
     edit::{DirectWrite, Edit},
     identity::{Promises, init_disk, read_identity},
     journal::{recall, replay, unread::recall_unread},
+    life::{Event, Life, Reason},
     name::{ChainFile, FileName},
-    space::may_pass,
     volume::{Counters, MAX_WHOLE_BYTES, Reservation, Volume, copy_of},
 };
 use self::{
-    journal::{Journal, Request, Unreplayed, overflow, unread},
-    space::is_lack_of_space,
+    journal::{Journal, Request, unread},
+    recovery::{Recovered, Recovery},
     timing::Timer,
 };
 use crate::tasks::Tasks;
@@ -54,34 +56,12 @@ const MAX_LONG_JOBS: usize = 4;
 /// A large file is synced as it grows, because a single sync at its end would hold up the journal's for seconds.
 const SYNC_EVERY_BYTES: u64 = 16 << 20;
 
-/// What a mount does about bad sectors in the files that no other disk has: the identity, the promises and the journal.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum BadSectors {
-    /// The disk opens as failed, and changes nothing, since the errors may pass (R11).
-    Keep,
-    /// The disk gets a new id, or is rolled back to the part of its journal that can be read (R8). The rest is set aside.
-    GiveUp,
-    /// The same if the disk still cannot read its identity. Under its old id, it has yet to be allowed a rollback.
-    GiveUpIfNameless,
-    /// Like `GiveUp`, and this file is first replaced by what can be read of it, since a bad sector has blocked a change.
-    Unblock(FileName),
-}
-
-/// What a disk could not read, and has failed in order to [keep](BadSectors::Keep).
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Kept {
-    /// The store's id is then made up, and must not be shown to the grid.
-    Identity,
-    PromiseOrJournal,
-}
-
 pub struct Store {
     pub id: DiskId,
     pub mount: Mount,
     pub volume: Arc<Volume>,
     pub disk: Arc<dyn Disk>,
     pub limits: Limits,
-    pub kept: Option<Kept>,
     obstacles: unread::Obstacles,
     host: Arc<dyn Host>,
     capacity_bytes: u64,
@@ -96,63 +76,24 @@ pub struct Store {
 }
 
 impl Store {
-    /// Deletes leftover drafts and replays the journal. If a write fails meanwhile, the store opens as overflowing or
-    /// as failed, and can still be read. Also returns the promises that the disk's id was checked against.
+    /// Mounts a disk. If a write fails meanwhile, the store opens as read-only. Also returns the promises that the disk's id
+    /// was checked against.
+    ///
+    /// What cannot be read is given up only with `give_up`, which names the file that stopped the last mount. A store that
+    /// opens with an unreadable identity has a made-up id, and must not be shown to the grid.
     pub async fn open(
         tasks: &Tasks,
         disk: Arc<dyn Disk>,
         capacity_bytes: Option<u64>,
         limits: Limits,
         counters: Arc<Counters>,
-        bad_sectors: BadSectors,
+        give_up: Option<FileName>,
     ) -> io::Result<(Arc<Self>, Promises)> {
         let host = tasks.host.clone();
         let (files, label, fresh) = (disk.files(), disk.label(), DiskId(host.random()));
-        let recover = move |_: &dyn Files| {
-            files.reopen();
-            let open = || Volume::open(files.clone(), counters.clone()).map(|volume| volume.labelled(&label));
-            let mut volume = open()?;
-            let known = read_identity(&volume)?;
-            if known.is_none() && !identity::has_been_a_disk(&volume, &files.list()?)? {
-                return Err(io::Error::new(io::ErrorKind::NotFound, "it is blank"));
-            }
-            let kept = match bad_sectors {
-                BadSectors::GiveUp | BadSectors::Unblock(_) => None,
-                BadSectors::GiveUpIfNameless if known.is_none() => None,
-                _ => keep_what_is_unread(&volume, known, &limits)?,
-            };
-            if let BadSectors::Unblock(file) = bad_sectors {
-                // If it fails, the disk is failed or blocked as before.
-                drop(blocked::unblock(&volume, file, &limits));
-            }
-            let recovered =
-                volume.drafts().try_for_each(|draft| volume.remove(draft)).and_then(|()| replay(&volume, &limits));
-            let recovered = recovered.and_then(|()| unread::take_back(&volume, &limits));
-            let (mut unreplayed, mut obstacles) = Default::default();
-            match volume.failure().map(copy_of) {
-                None => obstacles = recovered?,
-                Some(failure) => {
-                    files.reopen();
-                    let (unreadable, blocked) = (volume.unreadable, volume.blocked);
-                    volume = open()?;
-                    (volume.unreadable, volume.blocked) = (unreadable, blocked);
-                    unreplayed = do_without_replay(&volume, failure, &limits)?;
-                    if volume.is_overflowing() {
-                        obstacles = unread::untried(&volume);
-                    }
-                }
-            }
-            // The journal may have had a new id.
-            let known = known.and(read_identity(&volume)?).or(known).or(kept.map(|_| fresh));
-            let (id, promises) = identity::keep_or_renew(&volume, known, fresh)?;
-            overflow::allocate(&volume, true);
-            volume.adjust_ballast();
-            if kept.is_none() && !volume.is_overflowing() && !volume.takes_commits(FileName::Draft(fresh.0)) {
-                volume.overflow_if_possible();
-            }
-            io::Result::Ok((Mutex::new(generation::load(&volume)?), volume, id, promises, unreplayed, kept, obstacles))
-        };
-        let (generation, volume, id, promises, unreplayed, kept, obstacles) = disk.run(recover).await?;
+        let recovery = Recovery { files, label, counters, limits, fresh, give_up };
+        let Recovered { volume, id, promises, generation, unreplayed, obstacles } =
+            disk.run(move |_: &dyn Files| recovery.run()).await?;
 
         let (journal, requests) = mpsc::channel(MAX_WAITING_COMMITS);
         let capacity_bytes = capacity_bytes.unwrap_or(volume.space().total_bytes);
@@ -164,14 +105,13 @@ impl Store {
             volume,
             disk,
             limits,
-            kept,
             obstacles,
             host,
             capacity_bytes,
             journal,
             jobs,
             long_jobs,
-            generation,
+            generation: Mutex::new(generation),
             timer: Timer::new(),
         });
         tasks.spawn(Journal::new(store.clone(), unreplayed).run(requests));
@@ -281,8 +221,7 @@ impl Store {
         answer.await.map_err(|_| Fault::Disk("it has been unmounted".into()))
     }
 
-    /// Waits for the running jobs of a failed store. Later jobs are harmless, since a failed volume refuses all
-    /// changes.
+    /// Waits for the running jobs. Later jobs are harmless if the store has stopped, since it then refuses all changes.
     pub async fn quiesce(&self) {
         drop(self.jobs.write().await);
     }
@@ -299,31 +238,4 @@ impl Store {
             timing: self.timing(),
         }
     }
-}
-
-/// Fails the disk if its recovery would give up what lies in bad sectors.
-fn keep_what_is_unread(volume: &Volume, known: Option<DiskId>, limits: &Limits) -> io::Result<Option<Kept>> {
-    let (kept, what) = match known {
-        None if volume.has_bad_sectors(FileName::Identity) => (Kept::Identity, "identity"),
-        Some(_) if identity::has_unread_promise(volume)? => (Kept::PromiseOrJournal, "promises"),
-        Some(_) if journal::has_unread_part(volume, limits)? => (Kept::PromiseOrJournal, "journal"),
-        _ => return Ok(None),
-    };
-    gridvault_protocol::mark("a mount that keeps what it could not read");
-    volume.fail(io::Error::other(format!("it cannot read all of its {what}, and waits until enough other disks work")));
-    Ok(Some(kept))
-}
-
-/// Shows what the journal has on a disk whose replay has failed. If that was for lack of space, the disk overflows.
-fn do_without_replay(volume: &Volume, failure: io::Error, limits: &Limits) -> io::Result<Unreplayed> {
-    if is_lack_of_space(&failure) {
-        volume.overflow_if_possible();
-    }
-    if !volume.is_overflowing() {
-        volume.fail(failure);
-    } else if let Err(error) = journal::secure(volume, limits) {
-        volume.fail(error);
-    }
-    gridvault_protocol::mark("a mount without a replay");
-    recall(volume, limits)
 }

@@ -59,6 +59,11 @@ impl FileName {
         )
     }
 
+    /// Whether no repair could bring back what the file holds.
+    pub(super) fn is_on_no_other_disk(self) -> bool {
+        matches!(self, Self::Identity | Self::Journal(_) | Self::Overflow(_) | Self::Chain(_, ChainFile::Promise))
+    }
+
     pub(super) fn is_container(self) -> bool {
         matches!(self, Self::Chain(_, ChainFile::Container(..)))
     }

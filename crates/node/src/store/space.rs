@@ -10,7 +10,7 @@ use std::io;
 use gridvault_protocol::survey::Room;
 use gridvault_wire::Fault;
 
-use super::{FileName, Store, Volume, is_resource_exhaustion, journal::overflow, volume::Reservation};
+use super::{FileName, Store, Volume, journal::overflow, volume::Reservation};
 
 /// Each kind of write must leave `1 / N` of the file system free. See [`Volume::free_bytes_beyond`].
 const LEFT_BY_REPAIRS: u64 = 12;
@@ -23,11 +23,6 @@ const LEFT_BY_LOGS: u64 = 1024;
 pub(super) const LEFT_BY_COMMITS: u64 = 2048;
 /// Enough to tell whether a file system gives out space at all.
 const PROBE_BYTES: u64 = 64 << 10;
-
-/// Whether an error tells of a shortage of space, descriptors or memory, and so says nothing against the device.
-pub fn may_pass(error: &io::Error) -> bool {
-    is_lack_of_space(error) || is_resource_exhaustion(error)
-}
 
 pub(super) fn is_lack_of_space(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
@@ -210,12 +205,5 @@ impl Store {
             }
             reserved => reserved.map(Some),
         }
-    }
-
-    /// Whether the disk has failed for a reason that may have passed, so that a remount is worth trying. A failed write
-    /// of the device counts until the node restarts.
-    pub async fn may_recover(&self) -> bool {
-        self.volume.failure().is_some_and(may_pass)
-            || self.volume.unreadable.get().is_some() && self.run(|volume| Ok(volume.reads_again())).await == Ok(true)
     }
 }

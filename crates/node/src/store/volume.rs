@@ -1,14 +1,14 @@
 //! File I/O on one disk, by typed file names. A volume caches the files' lengths and accounts for free space.
 //!
 //! A volume is fail-stop: after the first write or sync that fails, it refuses all further changes, and only serves
-//! reads. If the error was one that passes, the disk is mounted again, with a new volume.
+//! reads. See [`Life`].
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -19,7 +19,7 @@ use gridvault_protocol::{manifest::ContainerId, prefix::Prefix};
 use parking_lot::Mutex;
 
 use super::{
-    ChainFile, Edit, FileName,
+    ChainFile, Edit, Event, FileName, Life, Reason,
     overlay::{Overlay, Patch},
     set_aside::REJOINED,
     space::is_lack_of_space,
@@ -66,13 +66,9 @@ pub struct Volume {
     /// The bytes that have been written, with each sync counted as [`SYNC_BYTES`] more.
     work_bytes: AtomicU64,
     read_counts: Mutex<ReadCounts>,
-    /// Whether commits go to the journal's overflow, because the file system is full.
-    is_overflowing: AtomicBool,
+    life: Mutex<Life>,
+    /// The error that has stopped the volume. It is set under the lock of `life`.
     failure: OnceLock<io::Error>,
-    /// If the disk has failed because it could not read a file back, or a page that it had to change: that file.
-    pub(super) unreadable: OnceLock<FileName>,
-    /// In the second case, that file again.
-    pub(super) blocked: OnceLock<FileName>,
 }
 
 /// Space set aside for a write. Keep it until the write is done and the free space has been measured again.
@@ -119,8 +115,7 @@ impl Volume {
             overlay: Overlay::default(),
             bad_sectors: BTreeMap::new(),
         };
-        let (writing_tail, changing_ballast, reserved_bytes, work_bytes, is_overflowing, failure, unreadable) =
-            Default::default();
+        let (writing_tail, changing_ballast, reserved_bytes, work_bytes, failure) = Default::default();
         Ok(Self {
             label: String::new(),
             files,
@@ -132,10 +127,8 @@ impl Volume {
             reserved_bytes,
             work_bytes,
             read_counts: Mutex::default(),
-            is_overflowing,
+            life: Mutex::new(Life::Serving),
             failure,
-            unreadable,
-            blocked: OnceLock::new(),
         })
     }
 
@@ -260,25 +253,38 @@ impl Volume {
         self.failure.get()
     }
 
-    /// Refuses all further changes.
+    pub fn life(&self) -> Life {
+        *self.life.lock()
+    }
+
+    /// Whether commits go to the journal's overflow.
+    pub(super) fn is_overflowing(&self) -> bool {
+        self.life() == Life::ReadOnly(Reason::Full)
+    }
+
+    /// Stops the volume because a change has failed.
     pub(super) fn fail(&self, error: io::Error) {
+        self.stop(Reason::for_failed_change(&error), error);
+    }
+
+    /// Refuses all further changes.
+    pub(super) fn stop(&self, reason: Reason, error: io::Error) {
+        let mut life = self.life.lock();
+        *life = life.after(Event::Stopped(reason));
         self.failure.get_or_init(|| {
             tracing::error!(disk = self.label, %error, "a disk has failed, and takes no more writes");
             error
         });
     }
 
-    pub fn is_overflowing(&self) -> bool {
-        self.is_overflowing.load(Relaxed)
-    }
-
     pub(super) fn set_overflowing(&self, is_overflowing: bool) {
-        let disk = &self.label;
-        match (self.is_overflowing.swap(is_overflowing, Relaxed), is_overflowing) {
-            (false, true) => {
+        let (disk, life) = (&self.label, &mut *self.life.lock());
+        match (std::mem::replace(life, life.after(if is_overflowing { Event::Filled } else { Event::Drained })), *life)
+        {
+            (Life::Serving, Life::ReadOnly(_)) => {
                 tracing::warn!(disk, "a disk's file system is full; it serves reads, and takes no new blocks")
             }
-            (true, false) => tracing::info!(disk, "a disk's file system has space again"),
+            (Life::ReadOnly(_), Life::Serving) => tracing::info!(disk, "a disk's file system has space again"),
             _ => {}
         }
     }
@@ -538,13 +544,12 @@ impl Volume {
         Ok(())
     }
 
-    /// Notes that the disk is about to fail only because a file cannot be read. It is mounted again once that passes, or
-    /// once it may go on without the page.
+    /// Stops the volume because a change needs a page that cannot be read.
     fn blame_unreadable(&self, name: FileName, error: io::Error) -> io::Error {
         gridvault_protocol::mark("a change that an unreadable page blocks");
-        self.unreadable.get_or_init(|| name);
-        self.blocked.get_or_init(|| name);
-        io::Error::other(format!("it cannot change {name}, since it cannot read a part of it: {error}"))
+        let error = io::Error::other(format!("it cannot change {name}, since it cannot read a part of it: {error}"));
+        self.stop(Reason::Unreadable(name), copy_of(&error));
+        error
     }
 
     /// Durably sets space aside for a file, if the file system gives it. A refusal harms no data, and fails no disk.

@@ -14,7 +14,7 @@ use gridvault_protocol::{frame, limits::Limits, map::Term, prefix::Prefix};
 use gridvault_wire::Fault;
 
 use super::segment::{Entry, FRAME_OVERHEAD_BYTES, flush, read_frames, unread_in_journal};
-use crate::store::{ChainFile, Edit, FileName, MAX_WHOLE_BYTES, Store, Volume};
+use crate::store::{ChainFile, Edit, FileName, MAX_WHOLE_BYTES, Reason, Store, Volume};
 
 /// So many places of each damaged stretch are tried, and at most [`MAX_OBSTACLES`] are watched.
 const PROBES: u64 = 8;
@@ -201,20 +201,20 @@ impl Store {
         !segments_of(&self.volume).is_empty()
     }
 
-    /// Whether a new mount would get past one of this mount's [`Obstacles`]. If so, the disk takes no more writes.
-    pub async fn stop_if_more_can_be_read(&self) -> bool {
+    /// Stops the disk if a new mount would get past one of this mount's [`Obstacles`].
+    pub async fn stop_if_more_can_be_read(&self) {
         let (obstacles, piece_bytes) = (self.obstacles.clone(), self.limits.piece_bytes);
         let look = move |volume: &Volume| {
             let is_readable = |(file, stretch): &(FileName, Range<u64>)| {
                 volume.length(*file).is_some() && can_get_further(volume, *file, stretch.clone(), piece_bytes)
             };
-            let has_passed = !volume.is_overflowing() && obstacles.iter().any(is_readable);
-            if has_passed {
-                volume.fail(io::Error::other("it can read more of its old journal now, and is mounted again for that"));
+            if !volume.is_overflowing() && obstacles.iter().any(is_readable) {
+                let why = "it can read more of its old journal now, and is mounted again for that";
+                volume.stop(Reason::Passing, io::Error::other(why));
             }
-            Ok(has_passed)
+            Ok(())
         };
-        self.run(look).await == Ok(true)
+        drop(self.run(look).await);
     }
 
     /// Only for when every block is known to have all its fragments without them.
