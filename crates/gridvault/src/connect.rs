@@ -12,7 +12,7 @@ use anyhow::Context;
 use gridvault_api::Gateway;
 use gridvault_block::Domain;
 use gridvault_client::{Client, Options};
-use gridvault_grpc::{ClientConfig, ClientCredentials, Remote, Traffic};
+use gridvault_grpc::{ClientConfig, ClientCredentials, Limit, Remote, Traffic};
 use gridvault_os::OsHost;
 use gridvault_protocol::{QUORUM, SLOTS};
 
@@ -28,6 +28,12 @@ pub struct GridArgs {
     /// Give up once this long has passed without progress [default: 5m]
     #[arg(long, global = true, value_parser = parse_duration, value_name = "DURATION")]
     pub timeout: Option<Duration>,
+
+    /// Send at most this many bytes a second, such as 10MiB, and receive at most as many; 0 for no limit [default: `limit`
+    /// in the client's configuration]
+    // Off by default. See `ClientConfig::limit` for when to set it (journal 1262).
+    #[arg(long, global = true, value_name = "RATE")]
+    pub limit: Option<Limit>,
 }
 
 impl GridArgs {
@@ -78,6 +84,7 @@ impl GridArgs {
             discover: config.discover,
             ..Options::default()
         };
+        let config = ClientConfig { limit: self.limit.clone().or(config.limit.clone()), ..config.clone() };
         let pass = adjust(config.credentials().context("cannot use the client's configuration")?);
         Ok(client(OsHost::current(), config.gateways.clone(), pass, options, traffic))
     }

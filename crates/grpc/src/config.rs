@@ -12,6 +12,8 @@ use gridvault_tls::Connector;
 use hyper::header::HeaderValue;
 use serde::{Deserialize, Serialize};
 
+use crate::Limit;
+
 /// The contents of `client.toml`. It refers to no other file, so it can be copied anywhere.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -25,6 +27,8 @@ pub struct ClientConfig {
     pub token: Option<Token>,
     /// The certificate of the grid's authority, in PEM. Without it there is no TLS.
     pub authority: Option<String>,
+    /// Off by default, since a backup should be as short as it can be. Set it for a link that others need too (journal 1262).
+    pub limit: Option<Limit>,
 }
 
 fn on() -> bool {
@@ -37,6 +41,7 @@ pub struct ClientCredentials {
     pub(crate) tls: Connector,
     pub(crate) authorization: Option<HeaderValue>,
     pub(crate) domain: Option<Domain>,
+    pub(crate) limit: Option<Limit>,
     /// The first grid that any copy of these credentials has reached. They are used with no other.
     grid: Arc<OnceLock<u64>>,
 }
@@ -107,6 +112,6 @@ impl ClientConfig {
             Some(_) if tls.is_none() => return Err(io::Error::other("a token is never sent without an `authority`")),
             Some(token) => Some(bearer(token).ok_or_else(|| io::Error::other("the token is damaged"))?),
         };
-        Ok(ClientCredentials { tls: Connector(tls), authorization, ..Default::default() })
+        Ok(ClientCredentials { tls: Connector(tls), authorization, limit: self.limit.clone(), ..Default::default() })
     }
 }

@@ -62,12 +62,16 @@ impl Congestion {
         }
     }
 
-    pub fn note_sent(&self, bytes: u64) {
+    /// `is_limited` says that the client's own limit holds the next bytes back, which is as a slow link would.
+    pub fn note_sent(&self, bytes: u64, is_limited: bool) {
         self.sent_bytes.fetch_add(bytes, Relaxed);
+        if is_limited {
+            self.count(bytes);
+        }
     }
 
-    pub fn note_received(&self, bytes: u64) {
-        if self.last_beat.lock().is_some_and(|beat| beat.at.elapsed() > LATE_AFTER) {
+    pub fn note_received(&self, bytes: u64, is_limited: bool) {
+        if is_limited || self.last_beat.lock().is_some_and(|beat| beat.at.elapsed() > LATE_AFTER) {
             self.count(bytes);
         }
     }

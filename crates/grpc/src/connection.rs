@@ -71,7 +71,8 @@ impl Connection {
         credentials: &ClientCredentials,
         congestion: Arc<Congestion>,
     ) -> Result<Self> {
-        let connect = async { credentials.tls.connect(Socket::connect(address, congestion.clone()).await?).await };
+        let socket = Socket::connect(address, congestion.clone(), credentials.limit.as_ref());
+        let connect = async { credentials.tls.connect(socket.await?).await };
         let socket = connect.await.map_err(|error| unreachable(endpoint, error))?;
         let (sender, driver) = Builder::new(TokioExecutor::new())
             .max_frame_size(FRAME_BYTES)

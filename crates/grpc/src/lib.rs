@@ -13,6 +13,7 @@ mod convert;
 mod errors;
 mod header_table;
 mod intake;
+mod limit;
 mod postponing;
 mod remote;
 mod roots;
@@ -24,6 +25,7 @@ mod streams;
 use std::time::Duration;
 
 pub use config::{ClientConfig, ClientCredentials};
+pub use limit::Limit;
 pub use remote::Remote;
 pub use server::serve;
 pub use socket::Traffic;

@@ -15,12 +15,12 @@ use std::{
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
     net::TcpStream,
     time::{Instant, Sleep, sleep, timeout},
 };
 
-use crate::{PULSE_EVERY, congestion::Congestion};
+use crate::{Limit, PULSE_EVERY, congestion::Congestion, limit::Throttle};
 
 /// A gateway that has sent nothing for this long, not even its heartbeat, is considered dead.
 const LONGEST_SILENCE: Duration = Duration::from_millis(1400);
@@ -123,7 +123,7 @@ impl Traffic {
     }
 }
 
-/// A client's socket, which counts its traffic and fails when the gateway falls silent.
+/// A client's socket, which counts and limits its traffic, and fails when the gateway falls silent.
 pub struct Socket {
     stream: TcpStream,
     traffic: Arc<Traffic>,
@@ -134,6 +134,8 @@ pub struct Socket {
     heard_at: Instant,
     overdue: bool,
     backed_up: bool,
+    sending: Throttle,
+    receiving: Throttle,
 }
 
 impl Socket {
@@ -144,11 +146,12 @@ impl Socket {
         Ok(addresses)
     }
 
-    pub async fn connect(address: SocketAddr, congestion: Arc<Congestion>) -> io::Result<Self> {
+    pub async fn connect(address: SocketAddr, congestion: Arc<Congestion>, limit: Option<&Limit>) -> io::Result<Self> {
         let traffic = congestion.traffic.clone();
         let connected = timeout(traffic.opening_timeout() + GRACE_PERIOD, TcpStream::connect(address)).await;
         let stream = connected.inspect_err(|_| traffic.note_failed_opening())??;
         stream.set_nodelay(true)?;
+        let [sending, receiving] = Limit::throttles(limit);
         Ok(Self {
             stream,
             opening_timeout: traffic.opening_timeout(),
@@ -158,6 +161,8 @@ impl Socket {
             heard_at: Instant::now(),
             overdue: false,
             backed_up: false,
+            sending,
+            receiving,
         })
     }
 
@@ -194,12 +199,14 @@ impl Socket {
 impl AsyncRead for Socket {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context<'_>, into: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let before = into.filled().len();
-        if Pin::new(&mut self.stream).poll_read(context, into)?.is_pending() {
+        let allowance = ready!(self.receiving.poll_allowance(context));
+        if Pin::new(&mut (&mut self.stream).take(allowance as u64)).poll_read(context, into)?.is_pending() {
             return self.poll_silence(context);
         }
         let bytes = (into.filled().len() - before) as u64;
         self.traffic.received.fetch_add(bytes, Relaxed);
-        self.congestion.note_received(bytes);
+        let is_limited = self.receiving.spend(bytes as usize);
+        self.congestion.note_received(bytes, is_limited);
         self.heard();
         Poll::Ready(Ok(()))
     }
@@ -215,7 +222,15 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let Poll::Ready(written) = Pin::new(&mut self.stream).poll_write_vectored(context, slices)? else {
+        let allowance = ready!(self.sending.poll_allowance(context));
+        let stream = Pin::new(&mut self.stream);
+        let written = match slices.iter().find(|slice| !slice.is_empty()) {
+            Some(first) if slices.iter().map(|slice| slice.len()).sum::<usize>() > allowance => {
+                stream.poll_write(context, &first[..first.len().min(allowance)])?
+            }
+            _ => stream.poll_write_vectored(context, slices)?,
+        };
+        let Poll::Ready(written) = written else {
             // HTTP/2 stops reading while it has a frame that it cannot write, so the timeout is checked here too.
             self.backed_up = true;
             return self.poll_silence(context);
@@ -225,7 +240,8 @@ impl AsyncWrite for Socket {
             self.heard();
         }
         self.traffic.sent.fetch_add(written as u64, Relaxed);
-        self.congestion.note_sent(written as u64);
+        let is_limited = self.sending.spend(written);
+        self.congestion.note_sent(written as u64, is_limited);
         Poll::Ready(Ok(written))
     }
 
@@ -263,7 +279,7 @@ mod tests {
             congestion.note_beat(0);
             sleep(LATE).await;
             for _ in 0..packets {
-                congestion.note_received(1400);
+                congestion.note_received(1400, false);
                 sleep(Duration::from_millis(every_ms)).await;
             }
             congestion.traffic.timeout()

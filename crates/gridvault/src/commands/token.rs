@@ -54,7 +54,8 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct Create {
     name: String,
-    /// watch: status and metrics; read: get and ls too; append: put too; write: rm and --replace too; admin: all
+    /// watch: status and metrics; read: get and ls too; append: put too; copy: be the target of a sync too; write: all
+    /// that append may, and rm and --replace; admin: all
     #[arg(long, value_parser = roles())]
     role: Role,
     /// Only this key and the keys under it: web1 matches web1/etc but not web10, and web1- matches every key that

@@ -159,7 +159,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     };
     let facts = Some(Facts { kind: 1, leading_mark_bytes: 1, trailing_mark_bytes: 1, ..Facts::default() });
     let began = Some(TimeReply { time_ms: 1, mac: short.clone() });
-    let retain = Some(Retention { receipt: Some(receipt.clone()), facts, metadata: short.clone(), began });
+    let retain =
+        Some(Retention { receipt: Some(receipt.clone()), facts, metadata: short.clone(), began, ..Default::default() });
     let delete = Some(write_root_request::Delete::Only(1));
     let after = Some(list_request::After { key: key.clone(), version: 1, domain: Some(0) });
     let document = |json: &str| Document { json: json.into() }.encode_to_vec();
