@@ -7,7 +7,8 @@ use gridvault_block::{Domain, Epoch};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuditEvent, AuditEventId, Error, Health, Issued, NewToken, Placement, Planned, Result, Serial, Status, Token,
+    AuditEvent, AuditEventId, DomainChange, DomainSettings, Error, Health, Issued, NewToken, Placement, Planned,
+    Result, Serial, Status, Token,
 };
 
 /// The calls that an operator makes.
@@ -95,12 +96,20 @@ pub enum AdminCommand {
         number: Option<Domain>,
         placement: Placement,
     },
-    /// The only way in which a gateway takes `SetBudget`, `SetPlacement`, `Drain` and `Forget`, since a copy of one that
+    /// The only way in which a gateway takes a command that has a [`Setting`], since a copy of one that
     /// a link delivers late would undo what was done since. Unless `ticket` is the one that is valid now, nothing changes,
     /// and the reply is that ticket.
     Set {
         setting: Setting,
         ticket: Option<u64>,
+    },
+    /// Change a domain's settings: all of `changes`, or none.
+    SetDomain {
+        domain: String,
+        /// Filled in by the gateway, from the domain's name.
+        #[serde(default)]
+        number: Option<Domain>,
+        changes: Vec<DomainChange>,
     },
 }
 
@@ -126,6 +135,13 @@ pub enum Setting {
         #[serde(default)]
         accept_data_loss: bool,
     },
+    Domain {
+        domain: String,
+        /// Filled in by the gateway, from the domain's name.
+        #[serde(default)]
+        number: Option<Domain>,
+        changes: Vec<DomainChange>,
+    },
 }
 
 impl AdminCommand {
@@ -134,6 +150,7 @@ impl AdminCommand {
         match self.clone() {
             Self::SetBudget { bytes_per_second } => Some(Setting::Budget { bytes_per_second }),
             Self::SetPlacement { domain, number, placement } => Some(Setting::Placement { domain, number, placement }),
+            Self::SetDomain { domain, number, changes } => Some(Setting::Domain { domain, number, changes }),
             Self::Drain { node } => Some(Setting::Drain { node }),
             Self::Forget { node, accept_data_loss } => Some(Setting::Forget { node, accept_data_loss }),
             Self::Set { setting, .. } => Some(setting),
@@ -147,6 +164,7 @@ impl AdminCommand {
         match setting {
             Setting::Budget { bytes_per_second } => Self::SetBudget { bytes_per_second },
             Setting::Placement { domain, number, placement } => Self::SetPlacement { domain, number, placement },
+            Setting::Domain { domain, number, changes } => Self::SetDomain { domain, number, changes },
             Setting::Drain { node } => Self::Drain { node },
             Setting::Forget { node, accept_data_loss } => Self::Forget { node, accept_data_loss },
         }
@@ -154,10 +172,12 @@ impl AdminCommand {
 }
 
 /// One domain in the reply to [`AdminCommand::ListDomains`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DomainInfo {
     pub number: Domain,
     pub placement: Placement,
+    #[serde(default)]
+    pub settings: DomainSettings,
 }
 
 /// The reply to an admin command. For a command that runs in the background, it identifies the work, so that

@@ -71,7 +71,9 @@ impl Act {
             | Self::Locked { domain, .. }
             | Self::Held { domain, .. }
             | Self::Annotated { domain, .. } => Some(*domain),
-            Self::Ordered(AdminCommand::SetPlacement { number, .. }) => *number,
+            Self::Ordered(AdminCommand::SetPlacement { number, .. } | AdminCommand::SetDomain { number, .. }) => {
+                *number
+            }
             Self::Ordered(_) | Self::Dropped { .. } => None,
         }
     }

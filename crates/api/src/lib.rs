@@ -11,6 +11,7 @@ mod admin;
 mod audit_event;
 mod blocks;
 mod carried;
+mod domain;
 mod error;
 pub mod expiry;
 mod facts;
@@ -30,6 +31,7 @@ pub use blocks::{
     ReadIntent, Reserve, SMALL_WRITE_BYTES, StoredBlock, TRANSFER_TIMEOUT, WriteIntent,
 };
 pub use carried::{MAX_CARRIED, write_carried};
+pub use domain::{DomainChange, DomainSettings, KeptPolicy, MAX_POLICIES};
 pub use error::{Error, Result};
 pub use facts::{Completeness, Facts, Kind, Origin, Seal, SignedTime, VersionId, WriteOrder};
 pub use root::{

@@ -199,6 +199,10 @@ fn apply_command(
             Arc::make_mut(&mut map.access).placements.extend(number.map(|domain| (domain, *placement)));
             AdminReply::Done
         }
+        AdminCommand::SetDomain { number, changes, .. } => {
+            number.iter().try_for_each(|domain| map.domains.change(*domain, changes))?;
+            AdminReply::Done
+        }
         // These commands are answered elsewhere, and never get here.
         AdminCommand::Preview { .. }
         | AdminCommand::CreateToken(_)

@@ -13,7 +13,7 @@ use crate::{
 pub struct MapDelta {
     /// The only map that the delta applies to.
     base: MapId,
-    /// The newer map, without the nodes and supernodes that have not changed.
+    /// The newer map, without the nodes, supernodes and domains that have not changed.
     #[serde(with = "Map")]
     changed: Map,
 }
@@ -23,7 +23,8 @@ impl MapDelta {
     pub fn between(old: &Map, new: &Map) -> Option<Self> {
         let follows = old.grid == new.grid && !old.nodes.diff(&new.nodes).any(|it| matches!(it, DiffItem::Remove(..)));
         let (nodes, supernodes) = (changed(&old.nodes, &new.nodes), changed(&old.supernodes, &new.supernodes));
-        follows.then(|| Self { base: old.id(), changed: new.with(nodes, supernodes) })
+        let domains = new.domains.changed_since(&old.domains);
+        follows.then(|| Self { base: old.id(), changed: new.with(nodes, supernodes, domains) })
     }
 
     /// The version that it applies to.
@@ -58,7 +59,7 @@ impl Map {
             }
             self.nodes.extend(changed.nodes.clone());
             self.supernodes.extend(changed.supernodes.clone());
-            self = changed.with(self.nodes, self.supernodes);
+            self = changed.with(self.nodes, self.supernodes, self.domains.with(&changed.domains));
         }
         covers_once(&self.supernodes).then_some(self)
     }

@@ -21,6 +21,7 @@ pub mod access;
 pub mod checkpoint;
 pub mod delta;
 pub mod detector;
+pub mod domains;
 pub mod erasure;
 pub mod frame;
 pub mod health;

@@ -10,7 +10,9 @@ use gridvault_block::{Address, Domain, Epoch, ReceiptKey, Salt};
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{SLOTS, access::Access, health::FailedReads, invariant, lineage::Lineage, prefix::Prefix};
+use crate::{
+    SLOTS, access::Access, domains::Domains, health::FailedReads, invariant, lineage::Lineage, prefix::Prefix,
+};
 
 /// Each generation (one run of a coordinator) starts its map versions and its new terms at a fresh multiple of this
 /// number. Another registry may have handed out the numbers in between, and a term must never have two leaders. See
@@ -106,6 +108,7 @@ pub struct Map {
     /// These stay for good, since a disk may return at any time.
     pub cuts: Vec<Cut>,
     pub access: Arc<Access>,
+    pub domains: Domains,
 }
 
 /// The record of a term that was ended with under 9 answers, because an operator had given the other disks up. Those may
@@ -153,13 +156,24 @@ enum StoredLoss {
     Suspected,
     WithCuts { suspected: bool, cuts: Vec<Cut> },
     WithFailedReads { suspected: bool, cuts: Vec<Cut>, failed_reads: FailedReads },
+    Format6 { suspected: bool, cuts: Vec<Cut>, failed_reads: FailedReads, added: AddedInFormat6 },
+}
+
+/// The fields that the maps of earlier formats lack.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct AddedInFormat6 {
+    domains: Domains,
 }
 
 impl From<Map> for StoredMap {
     fn from(map: Map) -> Self {
         let Map { grid, version, lineage, receipt_key, salt, settings, nodes, supernodes, .. } = map;
         let Map { collection, scrub, loss_suspected, failed_reads, cuts, access, .. } = map;
+        let added = AddedInFormat6 { domains: map.domains };
         let loss = match loss_suspected {
+            suspected if added != AddedInFormat6::default() => {
+                StoredLoss::Format6 { suspected, cuts, failed_reads, added }
+            }
             suspected if !failed_reads.is_empty() => StoredLoss::WithFailedReads { suspected, cuts, failed_reads },
             suspected if !cuts.is_empty() => StoredLoss::WithCuts { suspected, cuts },
             true => StoredLoss::Suspected,
@@ -173,11 +187,16 @@ impl From<StoredMap> for Map {
     fn from(map: StoredMap) -> Self {
         let StoredMap { grid, version, lineage, receipt_key, salt, settings, nodes, supernodes, .. } = map;
         let StoredMap { collection, scrub, loss, access, .. } = map;
+        let mut added = AddedInFormat6::default();
         let (loss_suspected, cuts, failed_reads) = match loss {
             StoredLoss::Unsuspected => (false, Vec::new(), FailedReads::default()),
             StoredLoss::Suspected => (true, Vec::new(), FailedReads::default()),
             StoredLoss::WithCuts { suspected, cuts } => (suspected, cuts, FailedReads::default()),
             StoredLoss::WithFailedReads { suspected, cuts, failed_reads } => (suspected, cuts, failed_reads),
+            StoredLoss::Format6 { suspected, cuts, failed_reads, added: stored } => {
+                added = stored;
+                (suspected, cuts, failed_reads)
+            }
         };
         Self {
             grid,
@@ -194,6 +213,7 @@ impl From<StoredMap> for Map {
             failed_reads,
             cuts,
             access,
+            domains: added.domains,
         }
     }
 }
@@ -304,12 +324,18 @@ impl Map {
         invariant!("R17", to >= from, "the next map takes the epoch back from {from} to {to}");
     }
 
-    /// A copy of this map with the given nodes and supernodes.
-    pub(crate) fn with(&self, nodes: OrdMap<NodeId, Member>, supernodes: OrdMap<Prefix, Supernode>) -> Self {
+    /// A copy of this map with the given nodes, supernodes and domains.
+    pub(crate) fn with(
+        &self,
+        nodes: OrdMap<NodeId, Member>,
+        supernodes: OrdMap<Prefix, Supernode>,
+        domains: Domains,
+    ) -> Self {
         let (settings, collection, scrub) = (self.settings.clone(), self.collection.clone(), self.scrub.clone());
         Self {
             nodes,
             supernodes,
+            domains,
             settings,
             collection,
             scrub,

@@ -11,6 +11,7 @@ use std::{
 
 pub use jiff::tz::TimeZone;
 use jiff::{Timestamp, civil::Date};
+use serde::{Deserialize, Serialize};
 
 use self::order::{other_readings, sort_as_written, surely_newer};
 use crate::Root;
@@ -27,7 +28,8 @@ const MAX_SKEW_MS: u64 = 60_000;
 /// newest of a period, since it may have the only copy of some data. Not good are an incomplete backup, a directory
 /// without files, an S3 delete marker, and an empty backup in a series of several keys: as the first version of its key,
 /// that was accepted without `--allow-empty`, so its source may have failed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Policy {
     pub last: usize,
     pub hourly: usize,

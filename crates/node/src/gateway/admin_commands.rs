@@ -71,7 +71,8 @@ impl AdminCommands<'_> {
             }
             AdminCommand::RevokeToken { name, serial } => return self.revoke_token(name, serial).await,
             AdminCommand::Set { mut setting, ticket } => {
-                if let Setting::Placement { domain, number, .. } = &mut setting {
+                if let Setting::Placement { domain, number, .. } | Setting::Domain { domain, number, .. } = &mut setting
+                {
                     *number = Some(self.number_of(domain).await?);
                 }
                 return self.submit_audited(AdminCommand::Set { setting, ticket }).await;
@@ -253,7 +254,8 @@ impl AdminCommands<'_> {
         let read = |leader| ReadDomains { leader, readable };
         let domains = Asker::new(self.router, self.grant).ask_about(ADMIN_ADDRESS, read).await?;
         let map = self.router.map.current()?;
-        let describe = |number| DomainInfo { number, placement: map.placement(number) };
+        let describe =
+            |number| DomainInfo { number, placement: map.placement(number), settings: map.domains.of(number).clone() };
         Ok(domains.into_iter().map(|(name, number)| (name, describe(number))).collect())
     }
 

@@ -38,6 +38,7 @@ pub fn form(
         loss_suspected: false,
         failed_reads: Default::default(),
         cuts: Vec::new(),
+        domains: Default::default(),
         access: Arc::new(Access { revoked: [Serial::NAMELESS].into(), ..Access::default() }),
     };
     let admitted = nodes.iter().filter_map(|report| Some((admit(&mut map, report, |_| true).ok()?, report)));

@@ -22,6 +22,8 @@ const IF_BLOCKS_ARE_UNCONFIRMED: &str = "Some are of an interrupted write: `grid
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
+    #[error(transparent)]
+    Invalid(#[from] gridvault_api::Error),
     #[error("{0} has the disks of another grid; check which coordinators it is given, and which registry they use")]
     OtherGrid(String),
     #[error(

@@ -1,17 +1,15 @@
 //! `gridvault domain`: lists the deduplication domains, and changes their settings.
 
+mod set;
+
 use std::collections::BTreeMap;
 
 use anyhow::{Context, bail};
-use gridvault_api::{AdminCommand, AdminReply, DomainInfo, Placement};
+use gridvault_api::{AdminCommand, AdminReply, DomainInfo};
 use gridvault_client::Client;
 use serde_json::json;
 
-use super::{
-    admin_commands::execute_by_name,
-    console::{note, print},
-};
-use crate::units::placements;
+use super::console::print;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -19,11 +17,8 @@ pub enum Command {
     Set {
         #[arg(value_name = "D")]
         name: String,
-        /// exact: each block goes by its own hash, so every duplicate is found; grouped: neighbouring new blocks stay
-        /// together, which is faster on a large grid. Blocks that are stored stay where they are
-        // `exact` is off by default. See `Placement::Exact` for its gain and when to choose it (journal 108 and 128).
-        #[arg(long, value_parser = placements())]
-        placement: Placement,
+        #[command(flatten)]
+        set: set::Set,
     },
     /// List the domains that the token can see, with their settings
     #[command(alias = "ls")]
@@ -37,11 +32,7 @@ pub enum Command {
 
 pub async fn run(client: &Client, command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Set { name, placement } => {
-            let command = AdminCommand::SetPlacement { domain: name.clone(), number: None, placement };
-            execute_by_name(client, command).await.with_context(|| format!("cannot change the domain {name}"))?;
-            note(format_args!("The domain {name} now has {placement} placement"));
-        }
+        Command::Set { name, set } => set.run(client, &name).await?,
         Command::List { json } => {
             let domains = list(client).await?;
             if !json {
