@@ -111,6 +111,10 @@ pub enum AdminCommand {
         number: Option<Domain>,
         changes: Vec<DomainChange>,
     },
+    /// Vouch for the nodes' wall clocks. It is refused unless they are near the caller's, so a late copy does no harm.
+    ConfirmClocks {
+        time_ms: u64,
+    },
 }
 
 /// What [`AdminCommand::Set`] changes.

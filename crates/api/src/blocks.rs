@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use gridvault_block::{Address, BadBlock, Block, Child, Compressed, Domain, Epoch, Home, Receipt, Salt, Verified};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Key, ListRequest, Listing, Result, Root, RootRequest, RootTicket, SignedTime, Version};
+use crate::{Error, GridTime, Key, ListRequest, Listing, Result, Root, RootRequest, RootTicket, Version};
 
 /// The most addresses, receipts or blocks in one request.
 pub const MAX_ADDRESSES: usize = 4096;
@@ -153,7 +153,7 @@ pub trait BlockApi: Send + Sync + 'static {
     async fn bases(&self, key: Key) -> Result<Vec<Root>>;
 
     /// Returns the time by which the locks of `key` are judged. No four clocks can move it, and asking writes nothing.
-    async fn time(&self, key: Key) -> Result<SignedTime>;
+    async fn time(&self, key: Key) -> Result<GridTime>;
 
     /// Returns a ticket for root requests on `key`. It is valid until [`Self::void_tickets`], or until the key has another
     /// leader. Take it before you read whatever the request depends on.

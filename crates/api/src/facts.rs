@@ -124,6 +124,15 @@ impl fmt::Display for VersionId {
     }
 }
 
+/// What the clocks of a key's peers say.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct GridTime {
+    /// The time by which versions are dated.
+    pub signed: SignedTime,
+    /// The time by which locks and probations end. A wrong time server does not move it ahead.
+    pub earliest_ms: u64,
+}
+
 /// A reading of the grid's clocks, signed for one token and one key. With it, a writer proves when its backup began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedTime {

@@ -33,14 +33,14 @@ pub use blocks::{
 pub use carried::{MAX_CARRIED, write_carried};
 pub use domain::{DomainChange, DomainSettings, KeptPolicy, MAX_POLICIES};
 pub use error::{Error, Result};
-pub use facts::{Completeness, Facts, Kind, Origin, Seal, SignedTime, VersionId, WriteOrder};
+pub use facts::{Completeness, Facts, GridTime, Kind, Origin, Seal, SignedTime, VersionId, WriteOrder};
 pub use root::{
     Amendment, BUCKET_KEYS, Behind, Condition, Deletion, Key, LAST_TIME_MS, ListRequest, Listing, Lock, MAX_KEY_BYTES,
     MAX_LISTED, MAX_LISTING_BYTES, MAX_METADATA_BYTES, RESERVED_KEYS, RequestId, Retention, Root, RootRequest,
     RootTicket, Shelf, Until, Version, is_under, rfc3339,
 };
 pub use status::{
-    CollectionStatus, FailedFolder, Health, Margin, NodeStatus, Obstacle, Planned, RegistryFault, Status,
+    ClockStatus, CollectionStatus, FailedFolder, Health, Margin, NodeStatus, Obstacle, Planned, RegistryFault, Status,
     SupernodeStatus, Ungoverned, Usage,
 };
 pub use stems::Stems;

@@ -4,6 +4,8 @@
 use gridvault_block::Epoch;
 use serde::{Deserialize, Serialize};
 
+use crate::rfc3339;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub health: Health,
@@ -57,6 +59,9 @@ pub struct Status {
     /// Set while a supernode waits for certain disks, and no others will do. It says which, and what to do.
     #[serde(default)]
     pub standstill: Option<String>,
+    /// The median of the nodes' clocks. `None` if fewer than nine answer.
+    #[serde(default)]
+    pub clock: Option<ClockStatus>,
     pub nodes: Vec<NodeStatus>,
     pub supernodes: Vec<SupernodeStatus>,
 }
@@ -70,6 +75,30 @@ impl Status {
     /// died.
     pub fn may_be_cut_off(&self) -> bool {
         self.health == Health::Unavailable && 2 * self.nodes_up() <= self.nodes.len()
+    }
+}
+
+/// The grid's two accounts of the time, in milliseconds since 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockStatus {
+    pub wall_ms: u64,
+    /// By the time that the nodes have seen pass.
+    pub guarded_ms: u64,
+}
+
+impl ClockStatus {
+    /// What to tell an operator, if the two differ.
+    pub fn doubt(self) -> Option<String> {
+        const TOLERATED_MS: u64 = 10_000;
+        let way = if self.wall_ms > self.guarded_ms { "ahead, or the grid was off for long" } else { "back" };
+        let (wall, guarded) = (rfc3339(self.wall_ms), rfc3339(self.guarded_ms));
+        (self.wall_ms.abs_diff(self.guarded_ms) > TOLERATED_MS).then(|| {
+            format!(
+                "the nodes' clocks have been set {way}: they say {wall}, and by the time that the grid has seen pass it \
+                 is {guarded}. Locks and retention go by whichever keeps a version longer. If the clocks are right, run \
+                 `gridvault clock --confirm`"
+            )
+        })
     }
 }
 

@@ -4,8 +4,8 @@ use std::{convert::Infallible, future::ready, pin::pin, sync::Arc};
 
 use futures::{Stream, TryFutureExt, TryStreamExt, stream};
 use gridvault_api::{
-    self as api, Amendment, Condition, Deletion, Gateway, Key, ListRequest, Listing, Lock, NewBlock, RequestId,
-    Retention, Root, RootRequest, RootTicket, SignedTime, Until, Version, WriteIntent,
+    self as api, Amendment, Condition, Deletion, Gateway, GridTime, Key, ListRequest, Listing, Lock, NewBlock,
+    RequestId, Retention, Root, RootRequest, RootTicket, SignedTime, Until, Version, WriteIntent,
 };
 use gridvault_block::{Address, Epoch, Receipt};
 use serde::{Deserialize, Serialize};
@@ -109,13 +109,18 @@ impl Client {
         newest_own(&Session::new(self), key).await
     }
 
-    /// The time by which the locks of `key` are judged, in milliseconds since 1970.
+    /// The time by which versions of `key` are dated, in milliseconds since 1970.
     pub async fn time_ms(&self, key: &Key) -> Result<u64> {
         Ok(self.time(key).await?.time_ms)
     }
 
     /// That time as the grid has signed it, for [`crate::PutOptions::began`].
     pub async fn time(&self, key: &Key) -> Result<SignedTime> {
+        Ok(self.grid_time(key).await?.signed)
+    }
+
+    /// Also has the time by which the locks of `key` end.
+    pub async fn grid_time(&self, key: &Key) -> Result<GridTime> {
         Session::new(self).call(|gateway| async move { gateway.time(key.clone()).await }).await
     }
 

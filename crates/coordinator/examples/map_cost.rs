@@ -165,6 +165,7 @@ fn node(number: u64, disks: u64) -> NodeReport {
         slow_folders: Vec::new(),
         unswept: Vec::new(),
         governance: Default::default(),
+        clock: Default::default(),
     }
 }
 

@@ -6,6 +6,7 @@ use std::{sync::Arc, time::Duration};
 use gridvault_api::{AdminCommand, AdminReply, Error};
 use gridvault_protocol::{
     QUORUM, SLOTS,
+    clock::ClockReading,
     map::Map,
     placement::{self, Refusal},
 };
@@ -201,6 +202,10 @@ fn apply_command(
         }
         AdminCommand::SetDomain { number, changes, .. } => {
             number.iter().try_for_each(|domain| map.domains.change(*domain, changes))?;
+            AdminReply::Done
+        }
+        AdminCommand::ConfirmClocks { time_ms } => {
+            map.time.confirm(ClockReading::of_grid(watch.reports.values()), *time_ms)?;
             AdminReply::Done
         }
         // These commands are answered elsewhere, and never get here.

@@ -10,8 +10,8 @@ use std::{
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, GridInfo, IsAwaited, Key, LinkCounts,
-    ListRequest, Listing, NewBlock, Pace, ReadIntent, Result, Root, RootRequest, RootTicket, SignedTime, Status,
+    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, GridInfo, GridTime, IsAwaited, Key,
+    LinkCounts, ListRequest, Listing, NewBlock, Pace, ReadIntent, Result, Root, RootRequest, RootTicket, Status,
     StoredBlock, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Child, Epoch, Receipt};
@@ -257,7 +257,7 @@ impl BlockApi for Remote {
         Wire::decode(self.reply(self.blocks().await?.bases(request).await)?.roots)
     }
 
-    async fn time(&self, key: Key) -> Result<SignedTime> {
+    async fn time(&self, key: Key) -> Result<GridTime> {
         Wire::decode(self.reply(self.blocks().await?.time(proto::TimeRequest { key: key.to_string() }).await)?)
     }
 

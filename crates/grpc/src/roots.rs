@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use gridvault_api::{
-    Behind, Completeness, Error, Facts, Kind, Origin, Result, Retention, Root, Serial, SignedTime, Version, VersionId,
-    WriteOrder, marks,
+    Behind, Completeness, Error, Facts, GridTime, Kind, Origin, Result, Retention, Root, Serial, SignedTime, Version,
+    VersionId, WriteOrder, marks,
 };
 use gridvault_block::{Domain, Epoch};
 
@@ -174,12 +174,24 @@ impl Wire for SignedTime {
     type Message = proto::TimeReply;
 
     fn encode(self) -> proto::TimeReply {
-        proto::TimeReply { time_ms: self.time_ms, mac: Bytes::copy_from_slice(&self.mac) }
+        proto::TimeReply { time_ms: self.time_ms, mac: Bytes::copy_from_slice(&self.mac), earliest_ms: 0 }
     }
 
     /// A time without a signature is good for telling the time, and for nothing else.
     fn decode(time: proto::TimeReply) -> Result<Self> {
         let mac = if time.mac.is_empty() { [0; 16] } else { exactly(&time.mac, "a time's signature")? };
         Ok(Self { time_ms: time.time_ms, mac })
+    }
+}
+
+impl Wire for GridTime {
+    type Message = proto::TimeReply;
+
+    fn encode(self) -> proto::TimeReply {
+        proto::TimeReply { earliest_ms: self.earliest_ms, ..self.signed.encode() }
+    }
+
+    fn decode(time: proto::TimeReply) -> Result<Self> {
+        Ok(Self { earliest_ms: time.earliest_ms, signed: Wire::decode(time)? })
     }
 }

@@ -51,6 +51,7 @@ use std::{
 use gridvault_api::{Gate, Grant, TokenKey, Usage};
 use gridvault_platform::{Drive, Endpoint, Host, Platform};
 use gridvault_protocol::{
+    clock::GuardedClock,
     health::Unnoted,
     limits::Limits,
     map::{Holder, Map, NodeInfo},
@@ -101,7 +102,7 @@ pub struct NodeConfig {
 pub struct Node {
     config: NodeConfig,
     host: Arc<dyn Host>,
-    clock: leader::clock::NodeClock,
+    clock: Mutex<GuardedClock>,
     map: Arc<LocalMap>,
     coordinators: Arc<CoordinatorLink>,
     rpc: Arc<Rpc>,
@@ -170,7 +171,7 @@ impl Node {
             admission: Arc::new(Admission::new(config.limits)),
             read_admission: Arc::default(),
             config,
-            clock: leader::clock::NodeClock::new(host.clone()),
+            clock: GuardedClock::new(host.wall_clock_ms(), host.uptime_ms()).into(),
             host,
             map,
             coordinators,
@@ -216,6 +217,8 @@ impl Node {
         let mut version = 0;
         loop {
             let map = self.map.newer_than(version).await;
+            // The guarded time counts from the moment at which a record of it arrives.
+            self.read_clock();
             self.unnoted.lock().follow(&map);
             self.leaders.follow(&self, &map, &self.peers());
             self.admission.note_leading(self.leaders.shares(&map));
@@ -238,6 +241,7 @@ impl Node {
             info: self.config.info.clone(),
             map: self.map.current().ok().map(|map| (map.grid, map.version)),
             governance: Governance { acceptor, saved, ungoverned: self.coordinators.ungoverned.lock().clone() },
+            clock: self.read_clock(),
             disks: peers.iter().map(|peer| peer.store.report()).collect(),
             failed_folders: self.failed_folders(),
             slow_folders: peers.iter().filter(|it| it.store.is_found_slow()).map(|it| it.store.disk.label()).collect(),

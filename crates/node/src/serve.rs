@@ -60,7 +60,7 @@ impl Service for Node {
             RollCall => |request| self.answer_roll_call(request).await,
             Ping => |_ping| Ok(()),
             Echo => |request| Ok(request.0),
-            ReadClock => |_request| Ok(self.clock.read()),
+            ReadClock => |_request| Ok(self.read_clock()),
             AwaitRevocation => |request| self.until_revoked(request).await,
             Deltas => |request| Ok(self.map.apply_deltas(&request.0)),
             Prepare => |request| self.promise(request.generation).await,

@@ -19,6 +19,7 @@
 
 pub mod access;
 pub mod checkpoint;
+pub mod clock;
 pub mod delta;
 pub mod detector;
 pub mod domains;

@@ -11,7 +11,8 @@ use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    SLOTS, access::Access, domains::Domains, health::FailedReads, invariant, lineage::Lineage, prefix::Prefix,
+    SLOTS, access::Access, clock::RecordedTime, domains::Domains, health::FailedReads, invariant, lineage::Lineage,
+    prefix::Prefix,
 };
 
 /// Each generation (one run of a coordinator) starts its map versions and its new terms at a fresh multiple of this
@@ -109,6 +110,7 @@ pub struct Map {
     pub cuts: Vec<Cut>,
     pub access: Arc<Access>,
     pub domains: Domains,
+    pub time: RecordedTime,
 }
 
 /// The record of a term that was ended with under 9 answers, because an operator had given the other disks up. Those may
@@ -163,13 +165,14 @@ enum StoredLoss {
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct AddedInFormat6 {
     domains: Domains,
+    time: RecordedTime,
 }
 
 impl From<Map> for StoredMap {
     fn from(map: Map) -> Self {
         let Map { grid, version, lineage, receipt_key, salt, settings, nodes, supernodes, .. } = map;
         let Map { collection, scrub, loss_suspected, failed_reads, cuts, access, .. } = map;
-        let added = AddedInFormat6 { domains: map.domains };
+        let added = AddedInFormat6 { domains: map.domains, time: map.time };
         let loss = match loss_suspected {
             suspected if added != AddedInFormat6::default() => {
                 StoredLoss::Format6 { suspected, cuts, failed_reads, added }
@@ -214,6 +217,7 @@ impl From<StoredMap> for Map {
             cuts,
             access,
             domains: added.domains,
+            time: added.time,
         }
     }
 }

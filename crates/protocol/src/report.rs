@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     QUORUM, SLOTS,
+    clock::ClockReading,
     health::{Unnoted, Unswept},
     lineage::{Acceptor, MapId},
     manifest::ContainerId,
@@ -25,6 +26,7 @@ pub struct NodeReport {
     /// The grid and the version of the node's newest map, if it has one.
     pub map: Option<(GridId, u64)>,
     pub governance: Governance,
+    pub clock: ClockReading,
     /// The disks that the node could open.
     pub disks: Vec<DiskReport>,
     pub failed_folders: Vec<FailedFolder>,

@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use gridvault_api::{AuditEvent, AuditEventId, Grant, Issued, NewToken, Serial};
 use gridvault_block::Domain;
-use gridvault_protocol::map::{GridId, Leader};
+use gridvault_protocol::{
+    clock::ClockReading,
+    map::{GridId, Leader},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::rpc::requests;
@@ -83,11 +86,3 @@ pub struct AwaitRevocation {
 /// Asks any node for the time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadClock;
-
-/// Two accounts of the time, in milliseconds since 1970. They differ by the steps that the wall clock has been given.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ClockReading {
-    pub wall_ms: u64,
-    /// The wall clock when the node started, plus the time for which it has run.
-    pub steady_ms: u64,
-}

@@ -25,6 +25,9 @@ use crate::{
 /// Every key of a random run begins with one of these.
 pub const PREFIXES: [&str; 2] = ["db/", "db2/"];
 
+/// A node that starts with a wrong clock goes on from the map's record of the time, which is no older than this.
+const RECORD_AGE_MS: u64 = 3_600_000;
+
 #[derive(Clone, Copy, Debug)]
 pub enum AccessActivity {
     BackUpLocked,
@@ -143,8 +146,8 @@ pub async fn end_locks(administrator: &User, roots: &[Root]) -> Check {
     }
     if let Some(last_ms) = roots.iter().map(|root| root.locked_until_ms).max().filter(|end_ms| *end_ms > 0) {
         grid.nodes().iter().for_each(|node| grid.process(node).set_clock_error(0));
-        // A node that started with a slow clock goes by that until it restarts. Only five such can delay a lock's end.
-        let delay_ms = if grid.transcript.clocks_are_right() { 0 } else { grid.world.most_behind_ms() };
+        // Only five slow clocks can set the guarded time back, and so delay a lock's end.
+        let delay_ms = if grid.transcript.clocks_are_right() { 0 } else { grid.world.most_behind_ms() + RECORD_AGE_MS };
         grid.world.skip_to(last_ms.saturating_add(delay_ms));
     }
     Ok(())

@@ -13,9 +13,9 @@ use std::{
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Gateway, Grant, GridInfo, IsAwaited,
-    Key, LinkCounts, ListRequest, Listing, MAX_BASES, NewBlock, Pace, ReadIntent, Result, Role, Root, RootRequest,
-    SignedTime, Status, StoredBlock, Token, Version, WriteIntent,
+    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Gateway, Grant, GridInfo, GridTime,
+    IsAwaited, Key, LinkCounts, ListRequest, Listing, MAX_BASES, NewBlock, Pace, ReadIntent, Result, Role, Root,
+    RootRequest, Status, StoredBlock, Token, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Compressed, Domain, Epoch, Receipt};
 use tokio::time::{sleep, timeout};
@@ -315,7 +315,7 @@ impl BlockApi for Link {
         self.slow_link.as_ref().map(|link| link.counts()).or(self.grid.shape.replies_trickle.then_some(counts))
     }
 
-    async fn time(&self, key: Key) -> Result<SignedTime> {
+    async fn time(&self, key: Key) -> Result<GridTime> {
         self.call(
             self.needs(Role::Read),
             |link, gateway| async move { link.judge("time", None, gateway.time(key).await) },

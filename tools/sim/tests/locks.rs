@@ -35,6 +35,14 @@ fn deletion(grid: &SimGrid, root: &Root, id: u8) -> RootRequest {
     RootRequest { delete: Some(Deletion::Through(root.version)), ..request(grid, root, id) }
 }
 
+fn restart_all(grid: &SimGrid, clock_error_ms: i64) {
+    let everybody = [grid.nodes(), grid.coordinators()].concat();
+    grid.strike(&everybody, ProcessFault::Kill);
+    grid.set_clock_error(&everybody, clock_error_ms);
+    grid.revive(&everybody);
+    grid.settle();
+}
+
 #[test]
 fn four_wrong_clocks_neither_shorten_a_lock_nor_make_it_last_for_ever() {
     for (when_locking, afterwards) in [(-YEAR_MS, 0), (0, YEAR_MS), (-YEAR_MS, YEAR_MS), (YEAR_MS, -YEAR_MS)] {
@@ -73,6 +81,40 @@ fn a_wrong_time_server_neither_ends_a_lock_nor_shortens_a_new_one() {
         grid.wait(LENGTH);
         assert_eq!(send(&grid, &deletion(&grid, &root, 2)), Ok(None));
     }
+}
+
+#[test]
+fn nodes_that_all_start_with_wrong_clocks_neither_end_a_lock_nor_shorten_a_new_one() {
+    for (when_locking, afterwards) in [(0, YEAR_MS), (0, 7_200_000), (-YEAR_MS, 0)] {
+        let grid = SimGrid::new(7, Shape::default());
+        restart_all(&grid, when_locking);
+        let root = lock(&grid, "ledger");
+        // A second start must not take the first for proof.
+        for id in [1, 2] {
+            restart_all(&grid, afterwards);
+            assert!(matches!(send(&grid, &deletion(&grid, &root, id)), Err(Error::Denied(_))), "{afterwards}");
+        }
+        assert_eq!(grid.status().clock.unwrap().doubt().is_some(), afterwards > 0);
+        grid.wait(2 * LENGTH);
+        assert_eq!(send(&grid, &deletion(&grid, &root, 3)), Ok(None));
+    }
+}
+
+#[test]
+fn after_a_year_without_power_locks_end_once_the_clocks_are_confirmed() {
+    let grid = SimGrid::new(7, Shape::default());
+    let root = lock(&grid, "ledger");
+    restart_all(&grid, YEAR_MS);
+    grid.lose_and_rebuild_registry();
+    grid.settle();
+    assert!(grid.try_execute(AdminCommand::ConfirmClocks { time_ms: root.time_ms }).is_err());
+    let Err(Error::Denied(why)) = send(&grid, &deletion(&grid, &root, 1)) else { panic!("the lock has ended") };
+    assert!(why.contains("clock --confirm"), "{why}");
+
+    grid.execute(AdminCommand::ConfirmClocks { time_ms: root.time_ms + YEAR_MS as u64 });
+    assert_eq!(grid.settle().clock.unwrap().doubt(), None);
+    restart_all(&grid, YEAR_MS);
+    assert_eq!(send(&grid, &deletion(&grid, &root, 2)), Ok(None));
 }
 
 #[test]

@@ -47,6 +47,8 @@ pub struct Judge {
     pub policy: Policy,
     /// By the grid's clocks.
     pub now_ms: u64,
+    /// See [`crate::GridTime::earliest_ms`].
+    pub earliest_ms: u64,
     /// Says when hours and days begin.
     pub zone: TimeZone,
     /// Whether a date alone may tell which of two keys is the newer.
@@ -112,14 +114,14 @@ impl Judge {
             spare(&mut verdict, kept.enumerate(), Reason::Probation);
         }
         for (root, reasons) in series.iter().zip(&mut verdict) {
-            reasons.extend(root.is_locked(self.now_ms).then_some(Reason::Locked));
+            reasons.extend(root.is_locked(self.earliest_ms).then_some(Reason::Locked));
         }
         keep_markers(series, &mut verdict);
         verdict
     }
 
     fn is_on_probation(&self, root: &Root) -> bool {
-        let age = Duration::from_millis(self.now_ms.saturating_sub(root.time_ms.max(root.arrived_ms)));
+        let age = Duration::from_millis(self.earliest_ms.saturating_sub(root.time_ms.max(root.arrived_ms)));
         root.by_append && !self.trusts_appends && age < PROBATION
     }
 

@@ -209,6 +209,7 @@ impl Script {
             leading: leading.collect(),
             oldest_receipt: node.oldest_receipt,
             coordinator: None,
+            clock: Default::default(),
             sweep_due: false,
             usage: Default::default(),
             served: Default::default(),

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_api::{
-    self as api, Deletion, Role, Root, Version,
+    self as api, ClockStatus, Deletion, Role, Root, Version,
     expiry::{Judge, Policy, Reason, TimeZone, Verdict},
     is_under, rfc3339,
 };
@@ -118,11 +118,15 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         note(format_args!("Leaving keys such as {} alone: they are not under {}/", shown(&other.key), args.prefix));
     }
     roots.retain(|root| is_under(root.key.as_str(), &args.prefix));
-    let now_ms = match roots.first() {
-        Some(root) => client.time_ms(&root.key).await.context("cannot learn the grid's time")?,
-        None => 0,
+    let time = match roots.first() {
+        Some(root) => client.grid_time(&root.key).await.context("cannot learn the grid's time")?,
+        None => Default::default(),
     };
-    let judge = Judge { policy, now_ms, zone, trusts_dates: args.trust_dates, trusts_appends: args.now };
+    let (now_ms, earliest_ms) = (time.signed.time_ms, time.earliest_ms);
+    if let Some(doubt) = (ClockStatus { wall_ms: now_ms, guarded_ms: earliest_ms }).doubt() {
+        note(format_args!("warning: {doubt}"));
+    }
+    let judge = Judge { policy, now_ms, earliest_ms, zone, trusts_dates: args.trust_dates, trusts_appends: args.now };
 
     // Each domain has its own series. Otherwise one domain's versions could displace those of another.
     roots.sort_by_key(|root| root.domain);

@@ -69,7 +69,9 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
             })
             .to_string()
         } else {
-            let ask = || async { timeout(WAIT_FOR_THE_TIME, scope.client.time_ms(&root.key)).await.ok()?.ok() };
+            let ask = || async {
+                timeout(WAIT_FOR_THE_TIME, scope.client.grid_time(&root.key)).await.ok()?.ok().map(|it| it.earliest_ms)
+            };
             let lock = match locked_until {
                 None => String::new(),
                 Some(time) => match now_ms.get_or_init(ask).await {

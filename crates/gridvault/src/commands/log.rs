@@ -91,6 +91,7 @@ fn describe(act: &Act) -> String {
         Act::Ordered(AdminCommand::CreateToken(token)) => format!("created the {} token {}", token.role, token.name),
         Act::Ordered(AdminCommand::RevokeToken { name, .. }) => format!("revoked the token {}", name.escape_debug()),
         Act::Ordered(AdminCommand::SetPlacement { placement, .. }) => format!("chose {placement} placement"),
+        Act::Ordered(AdminCommand::ConfirmClocks { time_ms }) => format!("confirmed that it was {}", rfc3339(*time_ms)),
         Act::Ordered(command) => format!("ran the admin command {}", json!(command)),
     }
 }

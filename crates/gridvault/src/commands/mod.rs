@@ -2,6 +2,7 @@
 
 pub mod admin_commands;
 mod backup;
+mod clock;
 pub mod console;
 mod domain;
 mod expire;
@@ -58,6 +59,8 @@ pub enum Command {
     Gc(admin_commands::GcArgs),
     /// Show or set each node's rate limit for background work: repair, rebalancing and scrubbing
     Budget(admin_commands::BudgetArgs),
+    /// Show the grid's time, or confirm the nodes' clocks after they were set or the grid was off
+    Clock(clock::Args),
     /// Create, list and revoke clients' access tokens
     #[command(subcommand)]
     Token(token::Command),
@@ -85,6 +88,7 @@ impl Command {
             Self::Release(args) => release::run(grid, args).await,
             Self::Token(command) => token::run(grid, command).await,
             Self::Domain(command) => domain::run(&grid.client()?, command).await,
+            Self::Clock(args) => clock::run(&grid.client()?, args).await,
             Self::Log(args) => log::run(grid, args).await,
             Self::Gc(args) => admin_commands::gc(&grid.client()?, args).await,
             Self::Budget(args) => admin_commands::budget(&grid.client()?, args).await,

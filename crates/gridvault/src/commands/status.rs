@@ -144,6 +144,7 @@ fn render(status: &Status, all: bool) -> String {
     parts.extend(status.nodes.iter().any(|node| node.full_disks > 0).then(|| FULL_DISKS_ADVICE.to_owned()));
     let standstill = status.standstill.as_ref().map(|why| format!("Some data cannot be read: {why}."));
     parts.extend(standstill.or_else(|| advice(status).map(str::to_owned)));
+    parts.extend(status.clock.and_then(|clock| clock.doubt()).map(|doubt| format!("Warning: {doubt}.")));
     parts.extend(rack_warning(status));
     parts.join("\n\n")
 }

@@ -81,12 +81,18 @@ fn a_wrong_time_server_ends_no_lock() {
     }
     grid.shell("./clock 'next year'").succeeds();
     assert!(grid.run("rm a").exits(77).stderr.contains("set ahead"));
-    grid.command("expire --keep-last 1").argument("").run().exits(77);
+    assert!(grid.command("expire --keep-last 1").argument("").run().succeeds().text().contains("(locked)"));
     assert_eq!([grid.versions("a").len(), grid.versions("b").len()], [2, 1]);
 
     // Nodes that start with such clocks cannot tell that from a year without power.
     grid.local("down").succeeds();
     grid.shell(&format!("{} FAKETIME=+365d gridvault local up --dir grid", faketime())).succeeds();
+    grid.kill(&grid.peers(0)[..1]);
+    assert!(grid.run("status").text().contains("clock --confirm"));
+    grid.run("clock --confirm").exits(1);
+    grid.up_again();
+    assert!(grid.run("rm a").exits(77).stderr.contains("clock --confirm"));
+    grid.shell(&format!("{} FAKETIME=+365d gridvault clock --confirm", faketime())).succeeds();
     grid.run("rm a").succeeds();
 }
 
@@ -97,8 +103,17 @@ fn an_append_token_s_versions_push_none_out_for_a_week() {
     for key in ["db", "web"].repeat(4) {
         grid.run_as("victim", &format!("put {key}")).succeeds();
     }
-    let expire_after =
-        |seconds: i64| grid.shell(&format!("./clock '{seconds} seconds'; gridvault expire db --keep-last 3"));
+    // Neither clocks that were behind nor clocks that are ahead shorten the week.
+    grid.shell("./clock 'last year'").succeeds();
+    (0..2).for_each(|_| drop(grid.run_as("victim", "put mail").succeeds()));
+    for time in ["now", "next year"] {
+        grid.shell(&format!("./clock '{time}'; gridvault expire '' --keep-last 1")).succeeds();
+        assert_eq!([grid.versions("db").len(), grid.versions("mail").len()], [4, 2]);
+    }
+    let expire_after = |seconds: i64| {
+        let confirm = format!("{} FAKETIME=+{seconds} gridvault clock --confirm", faketime());
+        grid.shell(&format!("./clock '{seconds} seconds'; {confirm} && gridvault expire db --keep-last 3"))
+    };
     assert!(expire_after(7 * DAY - 600).succeeds().stderr.contains("--now"));
     assert_eq!(grid.versions("db").len(), 4);
     grid.run_as("victim", "expire db --keep-last 9").exits(77);

@@ -6,9 +6,9 @@ use std::{pin::Pin, sync::Arc};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Gate, Grant, GridInfo, IsAwaited, Key,
-    ListRequest, Listing, NewBlock, Pace, ReadIntent, Reserve, Result, Role, Root, RootRequest, RootTicket, Serial,
-    SignedTime, Status, StoredBlock, Token, TokenKey, Version, WriteIntent,
+    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Gate, Grant, GridInfo, GridTime,
+    IsAwaited, Key, ListRequest, Listing, NewBlock, Pace, ReadIntent, Reserve, Result, Role, Root, RootRequest,
+    RootTicket, Serial, Status, StoredBlock, Token, TokenKey, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Epoch, Receipt};
 
@@ -182,7 +182,7 @@ impl BlockApi for Guard {
         self.0.bases(key).await
     }
 
-    async fn time(&self, key: Key) -> Result<SignedTime> {
+    async fn time(&self, key: Key) -> Result<GridTime> {
         self.reader()?;
         self.0.time(key).await
     }

@@ -31,9 +31,9 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Amendment, Answer, BlockApi, Deletion, Error, Grant, GridInfo,
-    IsAwaited, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_DERIVED, MAX_METADATA_BYTES,
-    MAX_WRITE_BYTES, MAX_WRITE_COST, NewBlock, Pace, ReadIntent, Reserve, Result, Retention, Root, RootRequest,
-    RootTicket, SignedTime, Status, StoredBlock, TokenKey, Version, WriteIntent,
+    GridTime, IsAwaited, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_DERIVED,
+    MAX_METADATA_BYTES, MAX_WRITE_BYTES, MAX_WRITE_COST, NewBlock, Pace, ReadIntent, Reserve, Result, Retention, Root,
+    RootRequest, RootTicket, SignedTime, Status, StoredBlock, TokenKey, Version, WriteIntent,
 };
 use gridvault_block::{Address, BadBlock, Block, Child, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_platform::Host;
@@ -66,7 +66,7 @@ use crate::{
     admission::{Admission, CROWDED_LEADER, Claim, LONG_BACKLOG, Stage},
     fair_queue::Flow,
     gather::{BlockReader, Progress},
-    leader::clock::{median_time_ms, peers_of},
+    leader::clock::{peers_of, quorum_reading},
 };
 
 /// Serves one caller. Everything but the grant and the token key is shared with the node's other callers.
@@ -441,14 +441,15 @@ impl BlockApi for Gateway {
         bases::find(&self.router, &self.grant, &key).await
     }
 
-    async fn time(&self, key: Key) -> Result<SignedTime> {
+    async fn time(&self, key: Key) -> Result<GridTime> {
         let Router { map, coordinators, rpc, .. } = &self.router;
         let read = || async {
             let peers = peers_of(supernode_of(&*map.current()?, &key.address())?);
-            Ok(median_time_ms(rpc, coordinators, &peers).await?)
+            Ok(quorum_reading(rpc, coordinators, &peers).await?)
         };
-        let time_ms = self.router.retries().run(read).await?;
-        Ok(SignedTime::new(&map.receipt_key(&*map.current()?), self.grant.serial, &key, time_ms))
+        let reading = self.router.retries().run(read).await?;
+        let signed = SignedTime::new(&map.receipt_key(&*map.current()?), self.grant.serial, &key, reading.wall_ms);
+        Ok(GridTime { signed, earliest_ms: reading.earliest_ms() })
     }
 
     async fn ticket(&self, key: Key) -> Result<RootTicket> {

@@ -1,22 +1,20 @@
 //! The time by which roots and admin commands are dated, and retention locks expire. It is checked against a quorum of
 //! the peers' clocks, so that clock skew on one node can neither lift a lock early nor misdate a backup.
 //!
-//! Nodes that follow one time server are one clock. So a lock also goes by the time that nodes have seen pass, which no
-//! step of their wall clocks changes.
+//! Nodes that follow one time server are one clock. So a lock also goes by the
+//! [guarded time](gridvault_protocol::clock).
 
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use gridvault_api::{Root, rfc3339};
+use gridvault_api::{ClockStatus, Grant, Role, Root};
 use gridvault_platform::Host;
 use gridvault_protocol::{
     QUORUM, SLOTS,
+    clock::ClockReading,
     map::{NodeId, Supernode},
 };
-use gridvault_wire::{
-    Fault,
-    access::{ClockReading, ReadClock},
-};
+use gridvault_wire::{Fault, access::ReadClock};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -28,51 +26,16 @@ const MAX_SKEW: Duration = Duration::from_secs(10);
 /// The peers' clocks are read again after this long.
 const QUORUM_TIME_LASTS: Duration = Duration::from_secs(60);
 
-/// A node's own clocks.
-pub struct NodeClock {
-    host: Arc<dyn Host>,
-    started_ms: u64,
-    uptime_then_ms: u64,
-}
-
-impl NodeClock {
-    pub fn new(host: Arc<dyn Host>) -> Self {
-        Self { started_ms: host.wall_clock_ms(), uptime_then_ms: host.uptime_ms(), host }
-    }
-
-    pub fn read(&self) -> ClockReading {
-        let steady_ms = self.started_ms.saturating_add(self.host.uptime_ms().saturating_sub(self.uptime_then_ms));
-        ClockReading { wall_ms: self.host.wall_clock_ms(), steady_ms }
+impl Node {
+    pub(crate) fn read_clock(&self) -> ClockReading {
+        let mut clock = self.clock.lock();
+        clock.read(self.map().map(|map| map.time).unwrap_or_default(), self.host.wall_clock_ms(), self.host.uptime_ms())
     }
 }
 
-/// The times by which locks go. Nothing says whether a step has spoilt the clocks or mended them, so each use takes the
-/// one that keeps a version for longer.
-#[derive(Clone, Copy)]
-pub struct LockTimes(ClockReading);
-
-impl LockTimes {
-    /// By this, a lock has ended or not.
-    pub fn earliest_ms(self) -> u64 {
-        self.0.wall_ms.min(self.0.steady_ms)
-    }
-
-    /// From this, a new lock counts.
-    pub fn latest_ms(self) -> u64 {
-        self.0.wall_ms.max(self.0.steady_ms)
-    }
-
-    /// Why `root` is still locked, if the wall clocks say that it is not.
-    pub fn excuse_for(self, root: &Root) -> Option<String> {
-        let step = Duration::from_millis(self.0.wall_ms.saturating_sub(self.0.steady_ms));
-        (step > MAX_SKEW && !root.is_locked(self.0.wall_ms)).then(|| {
-            format!(
-                "the nodes' clocks have been set ahead, and without that it would be {}; if they are right, restart the \
-                 nodes with `gridvault node roll`",
-                rfc3339(self.0.steady_ms)
-            )
-        })
-    }
+/// Why `root` is still locked, if the wall clocks say that it is not.
+pub fn excuse_for(root: &Root, times: ClockReading) -> Option<String> {
+    ClockStatus::from(times).doubt().filter(|_| !root.is_locked(times.wall_ms))
 }
 
 pub struct Clock {
@@ -81,7 +44,7 @@ pub struct Clock {
     rpc: Arc<Rpc>,
     peers: [NodeId; SLOTS],
     /// The peers' median time when it was last read for a date, and when that was.
-    last_reading: Mutex<Option<(u64, Instant)>>,
+    last_reading: Mutex<Option<(ClockReading, Instant)>>,
 }
 
 impl Clock {
@@ -98,19 +61,28 @@ impl Clock {
     /// The time to put on a new root: this node's if it is near the peers' median, or else that median. Expiry goes by
     /// this date, so one wrong clock must not make tonight's backup look like the oldest.
     pub async fn date_ms(&self) -> Result<u64, Fault> {
+        self.date_by(|reading| reading.wall_ms).await
+    }
+
+    /// The date of a root request. A probation counts from its version's date, so clocks that are behind must not set that.
+    pub async fn date_for(&self, by: &Grant) -> Result<u64, Fault> {
+        if by.role < Role::Write { self.date_by(ClockReading::latest_ms).await } else { self.date_ms().await }
+    }
+
+    async fn date_by(&self, account: fn(ClockReading) -> u64) -> Result<u64, Fault> {
         let own_if_near = |time_ms| own_if_near(&*self.host, time_ms);
         let lately = self.last_reading.lock().filter(|(_, at)| at.elapsed() < QUORUM_TIME_LASTS);
-        let expected_ms = lately.map(|(time_ms, at)| time_ms.saturating_add(at.elapsed().as_millis() as u64));
+        let expected_ms = lately.map(|(reading, at)| account(reading).saturating_add(at.elapsed().as_millis() as u64));
         if let Some(own_ms) = expected_ms.and_then(own_if_near) {
             return Ok(own_ms);
         }
-        let time_ms = median_time_ms(&self.rpc, &self.coordinators, &self.peers).await?;
-        *self.last_reading.lock() = Some((time_ms, Instant::now()));
-        Ok(own_if_near(time_ms).unwrap_or(time_ms))
+        let reading = self.lock_times().await?;
+        *self.last_reading.lock() = Some((reading, Instant::now()));
+        Ok(own_if_near(account(reading)).unwrap_or(account(reading)))
     }
 
-    pub async fn lock_times(&self) -> Result<LockTimes, Fault> {
-        quorum_reading(&self.rpc, &self.coordinators, &self.peers).await.map(LockTimes)
+    pub async fn lock_times(&self) -> Result<ClockReading, Fault> {
+        quorum_reading(&self.rpc, &self.coordinators, &self.peers).await
     }
 }
 
@@ -129,28 +101,19 @@ pub async fn median_time_ms(rpc: &Rpc, coordinators: &CoordinatorLink, peers: &[
     Ok(quorum_reading(rpc, coordinators, peers).await?.wall_ms)
 }
 
-async fn quorum_reading(
+pub async fn quorum_reading(
     rpc: &Rpc,
     coordinators: &CoordinatorLink,
     peers: &[NodeId; SLOTS],
 ) -> Result<ClockReading, Fault> {
     let clocks = read_clocks(rpc, peers, coordinators.stretched(CLOCK_TIMEOUT)).await;
-    let reading = median(&clocks).filter(|_| clocks.len() == QUORUM);
+    let reading = ClockReading::median(&clocks).filter(|_| clocks.len() == QUORUM);
     reading.ok_or_else(|| Fault::NotNow(format!("this needs the clocks of {QUORUM} peers, and fewer answer")))
 }
 
 /// Like [`median_time_ms`], but makes do with fewer than nine clocks. `None` if no peer answers.
 pub async fn median_of_those_up_ms(rpc: &Rpc, peers: &[NodeId; SLOTS]) -> Option<u64> {
-    Some(median(&read_clocks(rpc, peers, CLOCK_TIMEOUT).await)?.wall_ms)
-}
-
-fn median(clocks: &[ClockReading]) -> Option<ClockReading> {
-    let of = |time_ms: fn(&ClockReading) -> u64| {
-        let mut times = Vec::from_iter(clocks.iter().map(time_ms));
-        times.sort_unstable();
-        times.get(times.len() / 2).copied()
-    };
-    Some(ClockReading { wall_ms: of(|clock| clock.wall_ms)?, steady_ms: of(|clock| clock.steady_ms)? })
+    Some(ClockReading::median(&read_clocks(rpc, peers, CLOCK_TIMEOUT).await)?.wall_ms)
 }
 
 /// The clocks of the first nine peers that answer, or of fewer.

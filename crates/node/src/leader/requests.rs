@@ -31,6 +31,7 @@ use super::{
     Leader, Leaders,
     batch::Item,
     chain::OPENING_TIMEOUT,
+    clock::excuse_for,
     sequencer::{not_writable, raced},
 };
 use crate::{
@@ -286,10 +287,10 @@ impl Leader {
         let sets_a_lock = request.lock.is_some() || request.held_until_ms > 0;
         let times = if sets_a_lock || locked_at(0).is_some() { Some(self.clock.lock_times().await?) } else { None };
         let obstacle = times.and_then(|times| locked_at(times.earliest_ms()));
-        let excuse = times.zip(obstacle).and_then(|(times, locked)| times.excuse_for(locked));
+        let excuse = times.zip(obstacle).and_then(|(times, locked)| excuse_for(locked, times));
         let witnessed_ms =
             times.map(|it| if sets_a_lock && obstacle.is_none() { it.latest_ms() } else { it.earliest_ms() });
-        let stamp = Stamp { salt: map.salt_of(by.domain), by, time_ms: self.clock.date_ms().await?, witnessed_ms };
+        let stamp = Stamp { salt: map.salt_of(by.domain), time_ms: self.clock.date_for(&by).await?, by, witnessed_ms };
         let bytes = request.retain.as_ref().map_or(deleted_bytes, |retain| retain.receipt.subtree.bytes);
         let pace = if bytes >= LARGE_BYTES { Pace::Bulk } else { Pace::Prompt };
         let outcome = match state.roots.screen_on_arrival(&request, &stamp, state.epoch(), self.chain.peers.any_full())

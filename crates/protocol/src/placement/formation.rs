@@ -38,9 +38,11 @@ pub fn form(
         loss_suspected: false,
         failed_reads: Default::default(),
         cuts: Vec::new(),
+        time: Default::default(),
         domains: Default::default(),
         access: Arc::new(Access { revoked: [Serial::NAMELESS].into(), ..Access::default() }),
     };
+    map.time.refresh(nodes);
     let admitted = nodes.iter().filter_map(|report| Some((admit(&mut map, report, |_| true).ok()?, report)));
     let reports: Vec<_> = admitted.collect();
     let health_view = HealthView::new(&map, reports.iter().map(|(node, report)| (node, *report)));

@@ -21,6 +21,7 @@ use self::{
 };
 use crate::{
     SLOTS,
+    clock::ClockReading,
     map::{Holder, Map, Membership, NodeId, Supernode},
     placement::{HealthView, plan},
     report::{Condition, Contents, DiskReport, NodeReport, Survey},
@@ -99,6 +100,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
         budget_bytes_per_second: map.settings.budget_bytes_per_second,
         coordinator: coordinator(&reports).filter(|_| ungoverned.is_none()),
         ungoverned,
+        clock: ClockReading::of_grid(reports.values().copied()).map(Into::into),
         standstill: standstill.filter(|_| health == Health::Unavailable),
         nodes,
         supernodes,

@@ -161,7 +161,7 @@ impl BlockApi for Agreeable {
         Ok(())
     }
 
-    async fn time(&self, _: Key) -> Result<gridvault_api::SignedTime> {
+    async fn time(&self, _: Key) -> Result<gridvault_api::GridTime> {
         Ok(Default::default())
     }
 

@@ -53,7 +53,7 @@ impl BlockApi for Stalling {
         self.remote.look_up(key, version).await
     }
 
-    async fn time(&self, key: Key) -> api::Result<api::SignedTime> {
+    async fn time(&self, key: Key) -> api::Result<api::GridTime> {
         self.remote.time(key).await
     }
 

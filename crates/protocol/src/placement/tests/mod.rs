@@ -43,6 +43,7 @@ fn node(number: u64, rack: u64, capacity_bytes: u64) -> NodeReport {
         leading: Vec::new(),
         oldest_receipt: None,
         coordinator: Some("coordinator".into()),
+        clock: Default::default(),
         sweep_due: false,
         usage: Default::default(),
         served: Default::default(),
