@@ -8,7 +8,7 @@ use gridvault_block::Domain;
 use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::MAX_MAP_BYTES;
+use crate::{frame, limits::MAX_MAP_BYTES};
 
 /// The settings' share of the longest map.
 const MAX_BYTES: usize = MAX_MAP_BYTES / 6;
@@ -60,6 +60,10 @@ impl Domains {
         changed.0.iter().for_each(|(domain, settings)| self.set(*domain, settings.clone()));
         self
     }
+}
+
+fn encoded_bytes(value: &impl Serialize) -> usize {
+    frame::encode(value).len()
 }
 
 #[cfg(test)]

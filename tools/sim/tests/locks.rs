@@ -124,7 +124,7 @@ fn four_wrong_clocks_do_not_move_the_time_that_a_gateway_tells() {
     for error in [YEAR_MS, -YEAR_MS] {
         grid.set_clock_error(&grid.peers()[..4], error);
         let time_ms =
-            grid.call(&grid.peers()[0], async |gateway| gateway.time(root.key.clone()).await).unwrap().time_ms;
+            grid.call(&grid.peers()[0], async |gateway| gateway.time(root.key.clone()).await).unwrap().signed.time_ms;
         assert!(time_ms.abs_diff(root.time_ms) < 60_000, "{error}");
     }
 }

@@ -49,7 +49,7 @@ async fn when_a_backup_began_is_the_grid_s_word() {
     let (appender, other) = (grid.token("appender", "--role append"), grid.token("other", "--role append"));
     let plain = Retention::of(empty_tree(&grid, &appender).await);
     let begun = |time| Retention { began: Some(time), ..plain.clone() };
-    let time = appender.0.time(key("db")).await.unwrap();
+    let time = appender.0.time(key("db")).await.unwrap().signed;
 
     let backdated = SignedTime { time_ms: time.time_ms - 1, ..time };
     for (gateway, name, time) in [(&appender, "db", backdated), (&appender, "web", time), (&other, "db", time)] {
