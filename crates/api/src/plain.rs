@@ -66,7 +66,7 @@ macro_rules! plain_calls {
         });
     };
     (@time) => {
-        $crate::plain_calls!(@fn time<>(_this, _key: $crate::Key) -> $crate::SignedTime {
+        $crate::plain_calls!(@fn time<>(_this, _key: $crate::Key) -> $crate::GridTime {
             Err($crate::Error::Invalid("this gateway does not tell the time".into()))
         });
     };
