@@ -122,6 +122,13 @@ impl PendingCommands {
                 {
                     self.waiting.push((at, submitted, reply))
                 }
+                // The clocks may have been set right since the last heartbeats.
+                Err(_)
+                    if matches!(submitted.command, AdminCommand::ConfirmClocks { .. })
+                        && at.elapsed() < FORGET_RETRY_FOR =>
+                {
+                    self.waiting.push((at, submitted, reply))
+                }
                 Err(refusal) => answers.push(Answered::refusal(reply, refused(refusal))),
             }
         }

@@ -364,6 +364,8 @@ impl Grid {
     fn install(self: &Arc<Self>, name: &str, disks: Vec<Arc<SimDisk>>) {
         tracing::info!("Start {name}");
         let process = Process::on(&self.world, name, self.shape.hardware.filter(|_| !disks.is_empty()));
+        // A wrong clock outlasts a restart.
+        process.set_clock_error(self.machines.lock().get(name).map_or(0, |old| old.process.clock_error_ms()));
         let machine = Machine { disks: disks.clone(), process: process.clone(), node: None, destroyed: false };
         let before = self.machines.lock().insert(name.to_owned(), machine);
         drop(before);

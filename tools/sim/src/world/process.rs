@@ -114,6 +114,10 @@ impl Process {
         }
     }
 
+    pub fn clock_error_ms(&self) -> i64 {
+        self.state.lock().clock_error_ms
+    }
+
     pub fn set_clock_error(&self, milliseconds: i64) {
         self.state.lock().clock_error_ms = milliseconds;
         let mut clocks = self.world.clocks.lock();

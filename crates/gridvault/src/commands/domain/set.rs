@@ -10,7 +10,7 @@ use crate::{
 };
 
 #[derive(clap::Args)]
-#[group(required = true)]
+#[group(id = "settings", required = true)]
 pub struct Set {
     /// exact: each block goes by its own hash, so every duplicate is found; grouped: neighbouring new blocks stay
     /// together, which is faster on a large grid. Blocks that are stored stay where they are
