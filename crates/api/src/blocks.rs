@@ -3,7 +3,9 @@
 use std::{fmt, ops::RangeInclusive, str::FromStr, time::Duration};
 
 use async_trait::async_trait;
-use gridvault_block::{Address, BadBlock, Block, Child, Compressed, Domain, Epoch, Home, Receipt, Salt, Verified};
+use gridvault_block::{
+    Address, BadBlock, Block, Child, Codec, Compressed, Domain, Epoch, Home, Receipt, Salt, Verified,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, GridTime, Key, ListRequest, Listing, Result, Root, RootRequest, RootTicket, Version};
@@ -344,8 +346,18 @@ pub struct StoredBlock {
 }
 
 impl StoredBlock {
+    /// Whether a reader must know the format of packed leaves to make sense of this block.
+    pub fn shows_a_packed_leaf(&self) -> bool {
+        let shows = |child: &Child| child.subtree.height.is_packed() || child.subtree.height.has_deltas();
+        self.compressed.codec == Codec::Packed || self.children.iter().any(shows)
+    }
+
     /// Decompresses the block and checks that it hashes to the requested address (R2).
     pub fn verify(self, salt: Salt, address: Address) -> Result<Verified, BadBlock> {
-        Block { data: self.compressed.decompress()?, children: self.children }.verify(salt, address)
+        Block { data: self.compressed.decompress()?, children: self.children }.verify_decoded(
+            self.compressed.codec,
+            salt,
+            address,
+        )
     }
 }

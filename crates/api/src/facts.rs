@@ -15,7 +15,7 @@ pub struct Facts {
     /// Whether a directory holds anything but directories. `None` if its writer did not say, and for other kinds.
     pub has_files: Option<bool>,
     pub order: Option<WriteOrder>,
-    /// Whether any leaf is a delta, and so keeps the bytes of its base alive.
+    /// Whether any leaf is a delta, and so keeps the bytes of its base alive. The grid sets it, from the top's receipt.
     pub has_deltas: bool,
     pub seal: Option<Box<Seal>>,
     /// Set in a copy of another grid's version.
@@ -27,19 +27,18 @@ impl Facts {
         Self { kind, ..Self::default() }
     }
 
-    /// Refuses facts that contradict each other, and those that the stored format has room for but that the grid cannot
-    /// honour.
+    /// Refuses facts that contradict each other.
     pub fn check(&self) -> Result<()> {
         let invalid = |why: &str| Err(Error::Invalid(why.into()));
-        let Self { kind, completeness, has_files, order: _, has_deltas, seal, origin } = self;
-        if *has_deltas || seal.is_some() {
-            return invalid("this grid takes no version that is sealed or made of deltas");
-        }
+        let Self { kind, completeness, has_files, order: _, has_deltas: _, seal, origin } = self;
         if *completeness == Completeness::Incomplete && !matches!(kind, Kind::Stream | Kind::Directory) {
             return invalid("only a stream or a directory can be incomplete");
         }
         if *completeness == Completeness::Unfinished && origin.is_some() {
             return invalid("an unfinished root cannot be copied");
+        }
+        if seal.is_some() && !matches!(kind, Kind::Stream | Kind::Directory) {
+            return invalid("only a stream or a directory can be sealed");
         }
         if has_files.is_some() && *kind != Kind::Directory {
             return invalid("only a directory has files");

@@ -5,13 +5,13 @@ use std::ops::Deref;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Salt, Subtree};
+use crate::{Address, Codec, Salt, Subtree};
 
 /// The most bytes in one block, before compression.
 pub const MAX_DATA_BYTES: usize = 1 << 20;
 /// The most children of one block.
 pub const MAX_CHILDREN: usize = 1024;
-/// The greatest height of a tree. A leaf has height 0.
+/// The greatest [level](crate::Height::level) of a tree.
 pub const MAX_HEIGHT: u8 = 32;
 
 /// A block as its parent describes it. The description is under the parent's hash, and the grid stores a parent only
@@ -22,7 +22,21 @@ pub struct Child {
     pub subtree: Subtree,
 }
 
-/// A node of a Merkle tree: data, and children. A block without children is a leaf, and any other is a pointer block.
+impl Child {
+    /// Children as their parent's address hashes them.
+    pub fn describe(children: &[Self]) -> Vec<u8> {
+        let mut described = Vec::with_capacity(size_of_val(children));
+        for Child { address, subtree } in children {
+            described.extend(address.0);
+            described.push(subtree.height.0);
+            described.extend(subtree.bytes.to_le_bytes());
+        }
+        described
+    }
+}
+
+/// A node of a Merkle tree: data, and children. Unless it is packed, a block without children is a leaf, and any other
+/// is a pointer block.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Block {
     pub children: Vec<Child>,
@@ -40,7 +54,12 @@ impl Block {
     }
 
     pub fn verify(self, salt: Salt, expected: Address) -> Result<Verified, BadBlock> {
-        expected.check(self.address(salt)).map(|()| Verified(self))
+        self.verify_decoded(Codec::Raw, salt, expected)
+    }
+
+    /// The same for a block that has come with `codec`. If that is [`Codec::Packed`], its data is not its content.
+    pub fn verify_decoded(self, codec: Codec, salt: Salt, expected: Address) -> Result<Verified, BadBlock> {
+        expected.check(Address::of_decoded(codec, salt, &self.children, &self.data)).map(|()| Verified(self))
     }
 }
 
@@ -55,21 +74,32 @@ impl Address {
 
     /// The address of the block that has these children and this data, at the home that its own hash gives.
     pub fn of(salt: Salt, children: &[Child], data: &[u8]) -> Self {
+        Self::hashed(b"gridvault v2", salt, children, data)
+    }
+
+    /// The same for a packed leaf. Its hash has another key, so that no reader can take its data for content.
+    pub fn of_packed(salt: Salt, bases: &[Child], data: &[u8]) -> Self {
+        Self::hashed(b"gridvault p1", salt, bases, data)
+    }
+
+    /// The address of a block that has come with `codec`, given its decompressed data.
+    pub fn of_decoded(codec: Codec, salt: Salt, children: &[Child], data: &[u8]) -> Self {
+        match codec {
+            Codec::Raw | Codec::Zstd => Self::of(salt, children, data),
+            Codec::Packed => Self::of_packed(salt, children, data),
+        }
+    }
+
+    fn hashed(kind: &[u8; 12], salt: Salt, children: &[Child], data: &[u8]) -> Self {
         // The salt and the number of children go into the key rather than in front of the data. That keeps the
         // encoding unambiguous, and a leaf aligned to BLAKE3's chunks, which it needs for its full speed.
         let mut key = [0; 32];
-        key[..12].copy_from_slice(b"gridvault v2");
+        key[..12].copy_from_slice(kind);
         key[12..28].copy_from_slice(&salt.0);
         key[28..].copy_from_slice(&u32::try_from(children.len()).unwrap_or(u32::MAX).to_le_bytes());
         let mut hasher = blake3::Hasher::new_keyed(&key);
         // BLAKE3 hashes several chunks at once only within one update.
-        let mut described = Vec::with_capacity(size_of_val(children));
-        for Child { address, subtree } in children {
-            described.extend(address.0);
-            described.push(subtree.height);
-            described.extend(subtree.bytes.to_le_bytes());
-        }
-        hasher.update(data).update(&described);
+        hasher.update(data).update(&Child::describe(children));
         Self(hasher.finalize().into())
     }
 }
@@ -111,13 +141,15 @@ pub enum BadBlock {
     UnusualFrame(&'static str),
     #[error("block number {0} is not the receipt's block, or a pointer block under it")]
     Unrelated(usize),
+    #[error("a packed leaf {0}")]
+    BadlyPacked(&'static str),
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    const CHILD: Child = Child { address: Address([7; 32]), subtree: Subtree { height: 0, bytes: 5 } };
+    const CHILD: Child = Child { address: Address([7; 32]), subtree: Subtree::leaf(5) };
 
     #[test]
     fn a_child_cannot_pose_as_data() {

@@ -29,6 +29,8 @@ thread_local! {
 pub enum Codec {
     Raw,
     Zstd,
+    /// The bytes are the data of a packed leaf, which begins with a [`crate::Header`].
+    Packed,
 }
 
 /// A block's data as it is sent and stored. The address is computed from the uncompressed data, so it does not depend
@@ -57,6 +59,10 @@ impl Compressed {
         Self { codec: Codec::Raw, data_bytes: data.len().try_into().unwrap_or(u32::MAX), bytes: data }
     }
 
+    pub fn packed(data: Bytes) -> Self {
+        Self { codec: Codec::Packed, ..Self::raw(data) }
+    }
+
     /// Decompresses a block that may be stored already, and so takes any zstd. Never allocates more than
     /// [`MAX_DATA_BYTES`], so a decompression bomb is harmless.
     pub fn decompress(&self) -> Result<Bytes, BadBlock> {
@@ -82,7 +88,7 @@ impl Compressed {
             return Err(BadBlock::TooLarge(largest));
         }
         let data = match self.codec {
-            Codec::Raw => Some(self.bytes.clone()),
+            Codec::Raw | Codec::Packed => Some(self.bytes.clone()),
             Codec::Zstd => {
                 let mut data = Vec::with_capacity(declared);
                 decode(&mut data)?.then(|| data.into())

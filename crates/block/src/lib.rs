@@ -8,10 +8,14 @@
 mod address;
 mod block;
 mod compressed;
+mod height;
+mod packed;
 mod receipt;
 pub mod zero_copy;
 
 pub use address::{Address, ContentHash, Domain, Home, Salt};
 pub use block::{BadBlock, Block, Child, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Verified};
 pub use compressed::{Codec, Compressed};
-pub use receipt::{Epoch, Receipt, ReceiptKey, Subtree};
+pub use height::{Height, Subtree};
+pub use packed::{Header, MAX_BASES, MAX_DEPTH};
+pub use receipt::{Epoch, Receipt, ReceiptKey};

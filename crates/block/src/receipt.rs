@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fmt};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, BadBlock, Block, Child, Domain, MAX_CHILDREN, MAX_HEIGHT, Salt};
+use crate::{Address, BadBlock, Block, Child, Domain, Salt, Subtree};
 
 /// A period of garbage collection, four hours by default. Reference counts are updated once in each epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -28,32 +28,6 @@ impl Epoch {
 impl fmt::Display for Epoch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
-    }
-}
-
-/// The height and size of the tree under a block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Subtree {
-    pub height: u8,
-    /// The total data in the leaves. A leaf counts once for each reference to it, and pointer blocks' data does not
-    /// count.
-    pub bytes: u64,
-}
-
-impl Subtree {
-    /// The subtree of a block with this much data and these children. Fails if the tree would exceed a limit.
-    pub fn of(data_bytes: usize, children: &[Child]) -> Result<Self, BadBlock> {
-        let Some(highest) = children.iter().map(|child| child.subtree.height).max() else {
-            return Ok(Self { height: 0, bytes: data_bytes as u64 });
-        };
-        if children.len() > MAX_CHILDREN {
-            return Err(BadBlock::TooManyChildren(children.len()));
-        }
-        if highest >= MAX_HEIGHT {
-            return Err(BadBlock::TooHigh);
-        }
-        let bytes = children.iter().try_fold(0u64, |sum, child| sum.checked_add(child.subtree.bytes));
-        Ok(Self { height: highest + 1, bytes: bytes.ok_or(BadBlock::TreeTooLarge)? })
     }
 }
 
@@ -89,7 +63,7 @@ impl ReceiptKey {
         let mut signed = [0; 53];
         signed[..32].copy_from_slice(&address.0);
         signed[32..36].copy_from_slice(&domain.0.to_le_bytes());
-        signed[36] = subtree.height;
+        signed[36] = subtree.height.0;
         signed[37..45].copy_from_slice(&subtree.bytes.to_le_bytes());
         signed[45..].copy_from_slice(&epoch.0.to_le_bytes());
         let mut mac = [0; 16];
@@ -120,7 +94,7 @@ impl ReceiptKey {
                 return Err(BadBlock::Unrelated(number));
             }
             for &Child { address, subtree } in &block.children {
-                vouched_for.extend((subtree.height > 0).then(|| address.hash()));
+                vouched_for.extend((!subtree.height.is_leaf()).then(|| address.hash()));
                 derived.push(self.sign(address, domain, subtree, epoch));
             }
         }
@@ -137,11 +111,12 @@ impl fmt::Debug for ReceiptKey {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Height, MAX_HEIGHT};
 
     const KEY: ReceiptKey = ReceiptKey([1; 32]);
 
     fn receipt(height: u8, bytes: u64) -> Receipt {
-        KEY.sign(Address([2; 32]), Domain(3), Subtree { height, bytes }, Epoch(4))
+        KEY.sign(Address([2; 32]), Domain(3), Subtree { height: Height(height), bytes }, Epoch(4))
     }
 
     #[test]
@@ -151,8 +126,8 @@ mod tests {
         for forged in [
             Receipt { address: Address([9; 32]), ..good },
             Receipt { domain: Domain(9), ..good },
-            Receipt { subtree: Subtree { height: 0, bytes: 10 }, ..good },
-            Receipt { subtree: Subtree { height: 1, bytes: 9 }, ..good },
+            Receipt { subtree: Subtree::leaf(10), ..good },
+            Receipt { subtree: Subtree { height: Height(1), bytes: 9 }, ..good },
             Receipt { epoch: Epoch(9), ..good },
         ] {
             assert!(!KEY.issued(&forged, Domain(3)) && !KEY.issued(&forged, Domain(9)));
@@ -178,7 +153,7 @@ mod tests {
         assert_eq!(derive(top_receipt, &[&low]), Err(BadBlock::Unrelated(0)));
         assert_eq!(derive(low_receipt, &[&low, &top]), Err(BadBlock::Unrelated(1)));
         assert_eq!(KEY.derive(Salt([9; 16]), &top_receipt, std::slice::from_ref(&top)), Err(BadBlock::Unrelated(0)));
-        for forged in [Subtree { height: 1, bytes: 10 }, Subtree { height: 0, bytes: 11 }] {
+        for forged in [Subtree { height: Height(1), bytes: 10 }, Subtree::leaf(11)] {
             let mut lying = low.clone();
             lying.children[0].subtree = forged;
             assert_eq!(derive(top_receipt, &[&top, &lying]), Err(BadBlock::Unrelated(1)));
@@ -188,7 +163,7 @@ mod tests {
     #[test]
     fn trees_are_bounded() {
         let child = |height, bytes| receipt(height, bytes).child();
-        assert_eq!(Subtree::of(5, &[child(0, 10), child(2, 1)]), Ok(Subtree { height: 3, bytes: 11 }));
+        assert_eq!(Subtree::of(5, &[child(0, 10), child(2, 1)]), Ok(Subtree { height: Height(3), bytes: 11 }));
         assert_eq!(Subtree::of(0, &[child(MAX_HEIGHT, 1)]), Err(BadBlock::TooHigh));
         assert_eq!(Subtree::of(0, &[child(0, u64::MAX); 2]), Err(BadBlock::TreeTooLarge));
         assert_eq!(Subtree::of(0, &[child(0, 1); 1025]), Err(BadBlock::TooManyChildren(1025)));

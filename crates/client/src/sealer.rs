@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use gridvault_api::NewBlock;
-use gridvault_block::{Address, Child, Compressed, ContentHash, Salt, Subtree};
+use gridvault_block::{Address, Child, Compressed, ContentHash, Height, Salt, Subtree};
 
 use crate::{Chunking, Client, chunking::Chunker, put::Leaf};
 
@@ -16,7 +16,7 @@ pub(crate) struct LeafId(pub ContentHash);
 impl LeafId {
     /// The id of a stored leaf, if its address tells it.
     pub fn of(child: Child) -> Option<Self> {
-        (child.subtree.height == 0).then(|| Self(child.address.hash()))
+        (child.subtree.height == Height::LEAF).then(|| Self(child.address.hash()))
     }
 }
 
@@ -45,7 +45,7 @@ impl Sealer {
     /// The leaf that holds `content`, at the home of its own hash.
     pub fn leaf(&self, content: Bytes) -> Leaf {
         let (address, bytes) = (Address::of(self.salt, &[], &content), content.len() as u64);
-        Leaf::known(LeafId(address.hash()), Child { address, subtree: Subtree { height: 0, bytes } }, content)
+        Leaf::known(LeafId(address.hash()), Child { address, subtree: Subtree::leaf(bytes) }, content)
     }
 
     /// The data of the block `leaf`, if `content` gives that very block.

@@ -32,7 +32,7 @@ impl Client {
                 let children = match *pointer == top {
                     true if !is_of_a_stream(&block) => return Err(Error::NotAStream),
                     true if block.children.is_empty() && block.data.len() as u64 == root.bytes => {
-                        let subtree = Subtree { height: 0, bytes: root.bytes };
+                        let subtree = Subtree::leaf(root.bytes);
                         vec![Part { child: Child { subtree, ..top.child }, ..top }]
                     }
                     _ => pointer.children(&block)?,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use gridvault_api::Root;
 pub use gridvault_block::Child;
-use gridvault_block::{Address, Block, MAX_DATA_BYTES, MAX_HEIGHT, Salt, Subtree};
+use gridvault_block::{Address, Block, Height, MAX_DATA_BYTES, MAX_HEIGHT, Salt, Subtree};
 
 use crate::{Chunking, Error, Result};
 
@@ -19,7 +19,7 @@ pub struct Part {
 impl Part {
     /// The whole tree under `root`. A root does not record its tree's height, so the maximum is assumed.
     pub(crate) fn top(root: &Root) -> Self {
-        let subtree = Subtree { height: MAX_HEIGHT, bytes: root.bytes };
+        let subtree = Subtree { height: Height(MAX_HEIGHT), bytes: root.bytes };
         Self { offset: 0, child: Child { address: root.address, subtree } }
     }
 
@@ -28,7 +28,7 @@ impl Part {
     }
 
     pub(crate) fn is_leaf(&self) -> bool {
-        self.child.subtree.height == 0
+        self.child.subtree.height.is_leaf()
     }
 
     pub(crate) fn overlaps(&self, range: &Range<u64>) -> bool {
@@ -76,10 +76,10 @@ fn children_of(parent: Child, block: &Block) -> Result<&[Child]> {
     }
     let mut total = 0u128;
     for Subtree { height, bytes } in block.children.iter().map(|child| child.subtree) {
-        if height >= parent.subtree.height.min(MAX_HEIGHT) {
+        if height.level() >= parent.subtree.height.level().min(MAX_HEIGHT) {
             return Err(broken("has a child that is no lower than itself"));
         }
-        if bytes == 0 || (height == 0 && bytes > MAX_DATA_BYTES as u64) {
+        if bytes == 0 || (height.is_leaf() && bytes > MAX_DATA_BYTES as u64) {
             return Err(broken("has a child of an impossible size"));
         }
         total += u128::from(bytes);
@@ -118,7 +118,7 @@ impl<T> Builder<T> {
 
     /// Adds a block. If that completes a pointer block, the caller must push the returned block next.
     pub fn push(&mut self, child: Child, companion: T) -> Option<Pointer<T>> {
-        let height = usize::from(child.subtree.height);
+        let height = usize::from(child.subtree.height.level());
         self.edge.resize_with(self.edge.len().max(height + 1), Vec::new);
         self.edge[height].push((child, companion));
         self.chunking.ends_pointer(self.edge[height].len(), child.address).then(|| self.complete(height))
@@ -147,7 +147,7 @@ impl<T> Builder<T> {
         let bytes = described.iter().map(|child| child.subtree.bytes).sum();
         let itself = Child {
             address: Address::of(self.salt, &described, &[]),
-            subtree: Subtree { height: height as u8 + 1, bytes },
+            subtree: Subtree { height: Height::over(&described), bytes },
         };
         Pointer { itself, children }
     }
@@ -159,7 +159,7 @@ mod tests {
 
     fn leaf(number: u32) -> Child {
         let address = Address::of(Salt::default(), &[], &number.to_le_bytes());
-        Child { address, subtree: Subtree { height: 0, bytes: 4 } }
+        Child { address, subtree: Subtree::leaf(4) }
     }
 
     /// Every pointer block with its number of children. The last is the top.
@@ -198,7 +198,7 @@ mod tests {
     fn identical_children_still_make_a_low_tree() {
         for number in 0..50 {
             let (top, _) = *pointers(Chunking::new(16, 2), [number; 1024]).last().unwrap();
-            assert_eq!(top.subtree, Subtree { height: 10, bytes: 4096 });
+            assert_eq!(top.subtree, Subtree { height: Height(10), bytes: 4096 });
         }
     }
 
@@ -212,7 +212,7 @@ mod tests {
 
     #[test]
     fn a_pointer_block_that_lies_is_refused() {
-        let child = |height, bytes| Child { subtree: Subtree { height, bytes }, ..leaf(0) };
+        let child = |height, bytes| Child { subtree: Subtree { height: Height(height), bytes }, ..leaf(0) };
         let pointer_block = |children: &[Child]| Block { children: children.to_vec(), data: Bytes::new() };
         let honest = [child(0, 4), child(1, 6)];
         assert_eq!(children_of(child(2, 10), &pointer_block(&honest)).unwrap(), honest);

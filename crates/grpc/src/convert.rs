@@ -9,7 +9,7 @@ use gridvault_api::{
     Amendment, Condition, Deletion, Error, GridInfo, ListRequest, Listing, Lock, NewBlock, Placement, RequestId,
     Result, RootRequest, RootTicket, Shelf, StoredBlock, Until, Version,
 };
-use gridvault_block::{Address, Block, Child, Codec, Compressed, Domain, Epoch, Home, Receipt, Salt, Subtree};
+use gridvault_block::{Address, Block, Child, Codec, Compressed, Domain, Epoch, Height, Home, Receipt, Salt, Subtree};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::proto::{self, write_root_request};
@@ -77,7 +77,7 @@ impl Wire for Receipt {
         proto::Receipt {
             address: self.address.encode(),
             domain: self.domain.0,
-            height: self.subtree.height.into(),
+            height: self.subtree.height.0.into(),
             subtree_bytes: self.subtree.bytes,
             epoch: self.epoch.0,
             mac: Bytes::copy_from_slice(&self.mac),
@@ -100,7 +100,7 @@ impl Wire for Child {
 
     fn encode(self) -> proto::Child {
         let Subtree { height, bytes } = self.subtree;
-        proto::Child { address: self.address.encode(), height: height.into(), subtree_bytes: bytes }
+        proto::Child { address: self.address.encode(), height: height.0.into(), subtree_bytes: bytes }
     }
 
     fn decode(child: proto::Child) -> Result<Self> {
@@ -110,7 +110,7 @@ impl Wire for Child {
 
 fn subtree(height: u32, bytes: u64) -> Result<Subtree> {
     Ok(Subtree {
-        height: height.try_into().map_err(|_| Error::Invalid("a block's height is too great".into()))?,
+        height: height.try_into().map(Height).map_err(|_| Error::Invalid("a block's height is too great".into()))?,
         bytes,
     })
 }
@@ -134,6 +134,7 @@ impl Wire for Compressed {
         let codec = match self.codec {
             Codec::Raw => proto::Codec::Raw,
             Codec::Zstd => proto::Codec::Zstd,
+            Codec::Packed => proto::Codec::Packed,
         };
         proto::Compressed { codec: codec.into(), data_bytes: self.data_bytes, payload: self.bytes }
     }
@@ -142,6 +143,7 @@ impl Wire for Compressed {
         let codec = match compressed.codec.try_into() {
             Ok(proto::Codec::Raw) => Codec::Raw,
             Ok(proto::Codec::Zstd) => Codec::Zstd,
+            Ok(proto::Codec::Packed) => Codec::Packed,
             Err(_) => return Err(Error::Invalid(format!("there is no codec {}", compressed.codec))),
         };
         Ok(Self { codec, data_bytes: compressed.data_bytes, bytes: compressed.payload })

@@ -225,7 +225,7 @@ impl BlockApi for Remote {
     }
 
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
-        let request = proto::ReadRequest { addresses: addresses.encode() };
+        let request = proto::ReadRequest { addresses: addresses.encode(), reads_packed: true };
         Wire::decode(self.reply(self.blocks().await?.read(request).await)?.blocks)
     }
 

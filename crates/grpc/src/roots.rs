@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use gridvault_api::{
-    Behind, Completeness, Error, Facts, GridTime, Kind, Origin, Result, Retention, Root, Serial, SignedTime, Version,
-    VersionId, WriteOrder, marks,
+    Behind, Completeness, Error, Facts, GridTime, Kind, Origin, Result, Retention, Root, Seal, Serial, SignedTime,
+    Version, VersionId, WriteOrder, marks,
 };
 use gridvault_block::{Domain, Epoch};
 
@@ -120,6 +120,8 @@ impl Wire for (Facts, Bytes) {
             origin: facts.origin.map(|origin| origin.encode()),
             has_files: facts.has_files,
             order: facts.order.map(order),
+            has_deltas: facts.has_deltas,
+            seal: facts.seal.as_ref().map(|seal| [&seal.secret[..], &seal.mac].concat()).unwrap_or_default().into(),
             leading_mark_bytes: place.start as u32,
             trailing_mark_bytes: (marked.len() - place.end) as u32,
         };
@@ -139,6 +141,11 @@ impl Wire for (Facts, Bytes) {
         let start = facts.leading_mark_bytes as usize;
         let end = marked.len().checked_sub(facts.trailing_mark_bytes as usize).filter(|end| start <= *end);
         let end = end.ok_or_else(|| Error::Invalid("a version's marks are longer than its metadata".into()))?;
+        let seal = match facts.seal.split_first_chunk() {
+            None if facts.seal.is_empty() => None,
+            None => return Err(Error::Invalid("a version's seal is cut short".into())),
+            Some((secret, mac)) => Some(Box::new(Seal { secret: *secret, mac: exactly(mac, "a version's MAC")? })),
+        };
         let completeness = match (facts.unfinished, facts.incomplete) {
             (true, _) => Completeness::Unfinished,
             (false, true) => Completeness::Incomplete,
@@ -151,6 +158,8 @@ impl Wire for (Facts, Bytes) {
             origin,
             has_files: facts.has_files,
             order: facts.order.map(order),
+            has_deltas: facts.has_deltas,
+            seal,
             ..Facts::of(kind)
         };
         Ok((facts, marked.slice(start..end)))

@@ -133,8 +133,19 @@ impl Blocks for Services {
 
     async fn read(&self, request: Request<ReadRequest>) -> Reply<ReadReply> {
         let admitted = admission_of(&request)?;
-        let (addresses, reserve) = (Wire::decode(request.into_inner().addresses), |bytes| admitted.reserve(bytes));
-        reply(async { Ok(ReadReply { blocks: self.0.read_within(addresses?, &reserve).await?.encode() }) }).await
+        let (ReadRequest { addresses, reads_packed }, reserve) =
+            (request.into_inner(), |bytes| admitted.reserve(bytes));
+        reply(async {
+            let blocks = self.0.read_within(Wire::decode(addresses)?, &reserve).await?;
+            // Such a caller would call a sound backup broken, and its user might then delete it.
+            if !reads_packed && blocks.iter().any(gridvault_api::StoredBlock::shows_a_packed_leaf) {
+                return Err(Error::Invalid(
+                    "this backup is sealed or has deltas; upgrade this client to read it".into(),
+                ));
+            }
+            Ok(ReadReply { blocks: blocks.encode() })
+        })
+        .await
     }
 
     async fn write_root(&self, request: Request<WriteRootRequest>) -> Reply<WriteRootReply> {

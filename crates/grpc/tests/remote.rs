@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_api::{Completeness, Facts, IsAwaited, Kind, Pace, SignedTime, WriteOrder, *};
-use gridvault_block::{Address, Block, Child, Compressed, Domain, Epoch, Receipt, Salt, Subtree};
+use gridvault_block::{Address, Block, Child, Compressed, Domain, Epoch, Height, Receipt, Salt, Subtree};
 use gridvault_grpc::{Remote, Traffic, proto};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use prost::Message;
@@ -46,7 +46,7 @@ struct Mirror {
 
 /// A receipt in which every number has its longest encoding.
 fn receipt(address: Address) -> Receipt {
-    let subtree = Subtree { height: 32, bytes: u64::MAX };
+    let subtree = Subtree { height: Height(32), bytes: u64::MAX };
     Receipt { address, domain: Domain(u32::MAX), subtree, epoch: Epoch(u64::MAX - 1), mac: [9; 16] }
 }
 

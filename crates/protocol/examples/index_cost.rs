@@ -8,7 +8,7 @@
 
 use std::{ops::Bound, sync::LazyLock, time::Instant};
 
-use gridvault_block::{Address, Codec, Domain, Home, Subtree};
+use gridvault_block::{Address, Codec, Domain, Height, Home, Subtree};
 use gridvault_protocol::{
     checkpoint::{Delta, Reader, Run, Writer},
     erasure::Payload,
@@ -65,8 +65,8 @@ fn block(number: u64) -> (Shape, Location) {
     let container = ContainerId { term: Term(1 + number / 200_000), number: (number % 200_000 / 2000) as u32 };
     let offset = (number % 2000) as u32 * 3700;
     let (subtree, children) = match number % 64 {
-        0 => (Subtree { height: 1, bytes: 4 << 20 }, Some([].into())),
-        _ => (Subtree { height: 0, bytes: data_bytes.into() }, None),
+        0 => (Subtree { height: Height(1), bytes: 4 << 20 }, Some([].into())),
+        _ => (Subtree::leaf(data_bytes.into()), None),
     };
     (Shape { domain: Domain::SHARED, subtree, children }, Location { container, offset, payload })
 }

@@ -10,7 +10,7 @@
 use std::{collections::HashMap, error::Error, fs::File, io, os::unix::fs::FileExt, sync::Arc, time::Instant};
 
 use gridvault_api::{Deletion, RequestId, Retention, RootRequest, Version};
-use gridvault_block::{Address, Child, Codec, Domain, ReceiptKey, Salt, Subtree};
+use gridvault_block::{Address, Child, Codec, Domain, Height, ReceiptKey, Salt, Subtree};
 use gridvault_protocol::{
     erasure::Payload,
     limits::Limits,
@@ -63,7 +63,7 @@ impl Grid {
     }
 
     fn store(&mut self, name: [u64; 4], height: u8, children: Vec<Address>) -> Address {
-        let subtree = Subtree { height: height.saturating_sub(1), bytes: 0 };
+        let subtree = Subtree { height: Height(height.saturating_sub(1)), bytes: 0 };
         let children: Vec<_> = children.into_iter().map(|address| Child { address, subtree }).collect();
         let address = Address::of(Salt::default(), &children, name.map(u64::to_le_bytes).as_flattened());
         let at = supernode(&address);
@@ -74,7 +74,8 @@ impl Grid {
             let location = Location { container: ContainerId { term: Term(1), number }, offset, payload };
             let children = (height > 0).then(|| Arc::from(children));
             self.children.extend(children.clone().map(|children| (address, children)));
-            let shape = Shape { domain: Domain::SHARED, subtree: Subtree { height, bytes: 0 }, children };
+            let shape =
+                Shape { domain: Domain::SHARED, subtree: Subtree { height: Height(height), bytes: 0 }, children };
             self.waiting[at].push(Record::Block { address, shape, location, oldest_receipt: None });
         }
         address
@@ -91,7 +92,7 @@ impl Grid {
         let pointers = (0..FAN_OUT).map(pointer).collect();
         let top = self.store([0; 4], 2, pointers);
         let epoch = self.states[0].epoch();
-        let receipt = ReceiptKey([0; 32]).sign(top, Domain::SHARED, Subtree { height: 2, bytes: 0 }, epoch);
+        let receipt = ReceiptKey([0; 32]).sign(top, Domain::SHARED, Subtree { height: Height(2), bytes: 0 }, epoch);
         let key = format!("backup-{backup}").parse().expect("a valid key");
         let request = RootRequest {
             retain: Some(Retention::of(receipt)),

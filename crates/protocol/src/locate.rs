@@ -27,7 +27,7 @@ impl BlockLocation {
         let mut children = children.into_iter();
         let of = |entry: &Option<Entry>| {
             let Entry { shape, location, .. } = (*entry)?;
-            let children = if shape.is_leaf() { None } else { Some(children.next()??) };
+            let children = if shape.has_children() { Some(children.next()??) } else { None };
             Some(Self {
                 shape: Shape { domain: shape.domain, subtree: shape.subtree, children },
                 copies: vec![location],
@@ -52,7 +52,7 @@ pub fn how_many_fit(children: impl ExactSizeIterator<Item = usize>) -> usize {
 }
 
 pub fn pointers_among(addresses: &[Address], entries: &[Option<Entry>]) -> Vec<Address> {
-    let pointers = addresses.iter().zip(entries).filter(|(_, entry)| entry.is_some_and(|it| !it.shape.is_leaf()));
+    let pointers = addresses.iter().zip(entries).filter(|(_, entry)| entry.is_some_and(|it| it.shape.has_children()));
     pointers.map(|(address, _)| *address).collect()
 }
 
@@ -71,7 +71,7 @@ impl Mentions {
             match record {
                 Record::Block { address, shape, .. } => {
                     self.all.insert((tag(address), batch));
-                    self.pointers.extend((!shape.is_leaf()).then_some((tag(address), batch)));
+                    self.pointers.extend((shape.has_children()).then_some((tag(address), batch)));
                 }
                 Record::Healed { address, .. } => drop(self.all.insert((tag(address), batch))),
                 Record::Rewrite { copies, .. } => self.all.extend(copies.iter().map(|(it, _)| (tag(it), batch))),

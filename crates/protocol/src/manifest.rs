@@ -51,7 +51,7 @@ impl Location {
 pub struct Shape {
     pub domain: Domain,
     pub subtree: Subtree,
-    /// `None` for a leaf, which spares most blocks an allocation.
+    /// `None` if there are none, which spares most blocks an allocation.
     pub children: Option<Arc<[Child]>>,
 }
 
@@ -63,8 +63,9 @@ impl Shape {
         self.children.as_deref().unwrap_or_default()
     }
 
-    pub fn is_leaf(&self) -> bool {
-        self.children.is_none()
+    /// To a supernode, a delta is like a pointer block.
+    pub fn has_children(&self) -> bool {
+        self.children.is_some()
     }
 }
 

@@ -285,7 +285,7 @@ impl Visited {
             frozen_count: count,
             frozen_counted: counted,
             frozen_condemned: condemned.is_some(),
-            leaf: entry.shape.is_leaf(),
+            leaf: !entry.shape.has_children(),
             children: entry.shape.children,
             touched: entry.touched.last,
         }

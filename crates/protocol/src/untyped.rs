@@ -80,6 +80,8 @@ pub(crate) fn fill_in(root: Root) -> Root {
 
 #[cfg(test)]
 mod tests {
+    use gridvault_block::Height;
+
     use gridvault_api::{Kind, Role};
     use gridvault_block::Subtree;
 
@@ -97,7 +99,7 @@ mod tests {
     #[test]
     fn an_untyped_root_is_the_same_from_a_log_and_from_a_checkpoint() {
         let marked = [&b"incomplete gridvault directory 1\0gvorder"[..], &[1; 24]].concat();
-        let (address, subtree, none) = (Address([7; 32]), Subtree { height: 1, bytes: 99 }, None::<u8>);
+        let (address, subtree, none) = (Address([7; 32]), Subtree { height: Height(1), bytes: 99 }, None::<u8>);
         let receipt = Receipt { address, domain: Domain::SHARED, subtree, epoch: Epoch::FIRST, mac: [0; 16] };
         let request = ([3u8; 16], 1u64, "home", Some((receipt, &marked)), none, none, none, 0u64, none);
         let by = Grant { serial: Serial(5), role: Role::Write, ..Grant::founder() };

@@ -25,7 +25,7 @@ use gridvault_protocol::{
 };
 
 const PAYLOAD: Payload = Payload { codec: Codec::Raw, data_bytes: 9, compressed_bytes: 9, digest: 0 };
-const SUBTREE: Subtree = Subtree { height: 0, bytes: 9 };
+const SUBTREE: Subtree = Subtree::leaf(9);
 /// What an operator's `gc` waits for.
 const EPOCHS_TO_KILL: usize = 5;
 

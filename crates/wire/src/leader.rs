@@ -142,7 +142,12 @@ impl BlockWrite {
     /// Checks the block against its address, unless that has been done.
     pub fn verify(&self, map: &Map) -> Result<(), BadBlock> {
         let Self { address, shape, data: BlockData::Unverified(compressed), .. } = self else { return Ok(()) };
-        address.check(Address::of(map.salt_of(shape.domain), shape.children(), &compressed.decompress_new()?))
+        address.check(Address::of_decoded(
+            compressed.codec,
+            map.salt_of(shape.domain),
+            shape.children(),
+            &compressed.decompress_new()?,
+        ))
     }
 }
 

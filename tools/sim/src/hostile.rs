@@ -17,8 +17,8 @@ use gridvault_api::{
     Until, Version,
 };
 use gridvault_block::{
-    Address, Block, Child, Codec, Compressed, Domain, Epoch, Home, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Receipt,
-    Subtree,
+    Address, Block, Child, Codec, Compressed, Domain, Epoch, Height, Home, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT,
+    Receipt, Subtree,
 };
 
 use crate::{
@@ -211,7 +211,7 @@ fn forge(user: &User, genuine: Receipt) -> Receipt {
         Receipt { address: live_blocks(user, 1).pop().unwrap_or(Address([0; 32])), ..genuine },
         Receipt { address: genuine.address.at(edge_home(dice)), ..genuine },
         Receipt { domain: Domain::ANY, ..genuine },
-        Receipt { subtree: Subtree { height: 1, ..genuine.subtree }, ..genuine },
+        Receipt { subtree: Subtree { height: Height(1), ..genuine.subtree }, ..genuine },
         Receipt { subtree: Subtree { bytes: u64::MAX, ..genuine.subtree }, ..genuine },
         Receipt { epoch: genuine.epoch.next(), ..genuine },
     ];
@@ -267,7 +267,7 @@ async fn derive_wrongly(user: &User) -> Result<()> {
         ("another block", receipt, vec![foreign_block.clone()]),
         ("an unrelated block", receipt, vec![block.clone(), foreign_block]),
         ("a child at another home", receipt, vec![with_child(Child { address: moved, ..child })]),
-        ("a forged shape", receipt, vec![with_child(Child { subtree: Subtree { height: 0, bytes: 1 }, ..child })]),
+        ("a forged shape", receipt, vec![with_child(Child { subtree: Subtree::leaf(1), ..child })]),
         ("too many blocks", receipt, vec![block; MAX_ADDRESSES + 1]),
     ] {
         let derive =
@@ -280,7 +280,7 @@ async fn derive_wrongly(user: &User) -> Result<()> {
 
 async fn send_wrong_bytes(user: &User) -> Result<()> {
     let sound = block(user, user.grid.world.dice.bytes(300).into(), Vec::new());
-    let (leaf, subtree) = (new_leaf(user).await?, Subtree { height: 0, bytes: 1 });
+    let (leaf, subtree) = (new_leaf(user).await?, Subtree::leaf(1));
     let repacked = |compressed| NewBlock { compressed, ..sound.clone() };
     let mut blocks = vec![
         repacked(Compressed { codec: Codec::Zstd, ..sound.compressed.clone() }),
@@ -326,7 +326,7 @@ async fn repeat_a_block(user: &User) -> Result<()> {
 /// Each level names the one below it once, so that the height reaches its limit, or 16 times, so that the size does.
 async fn build_tower(user: &User, key: Key) -> Result<()> {
     let (width, mut top) = (if user.grid.world.dice.chance(0.5) { 1 } else { 16 }, new_leaf(user).await?);
-    while top.subtree.height < MAX_HEIGHT && top.subtree.bytes.checked_mul(width as u64).is_some() {
+    while top.subtree.height.level() < MAX_HEIGHT && top.subtree.bytes.checked_mul(width as u64).is_some() {
         top = store(user, Bytes::new(), vec![top; width]).await?;
     }
     must_refuse(user, "a tree beyond the limits", write(user, block(user, Bytes::new(), vec![top; width])).await);

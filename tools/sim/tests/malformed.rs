@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use gridvault_api::{AdminCommand, NewBlock, Pace, RequestId, Retention, RootRequest};
-use gridvault_block::{Address, Compressed, Domain, Receipt, Salt, Subtree};
+use gridvault_block::{Address, Compressed, Domain, Height, Receipt, Salt, Subtree};
 use gridvault_node::{Node, NodeConfig, inspect::Inspector};
 use gridvault_platform::{Files, Network};
 use gridvault_protocol::{
@@ -165,7 +165,7 @@ fn root_request(key: &str, receipt: Receipt) -> RootRequest {
 fn a_root_on_a_block_that_was_never_stored_stops_collection_and_the_status_says_so() {
     let grid = SimGrid::new(7, Shape::default());
     // The blocks of a small tree would be asked about one by one, and the root refused.
-    let (gateway, subtree) = (&grid.nodes()[0], Subtree { height: 1, bytes: 4 << 20 });
+    let (gateway, subtree) = (&grid.nodes()[0], Subtree { height: Height(1), bytes: 4 << 20 });
     let forged = grid.map().receipt_key.sign(Address([7; 32]), Domain::SHARED, subtree, grid.epoch());
     grid.call(gateway, async |gateway| gateway.write_root(root_request("forged", forged)).await).unwrap();
     grid.execute(AdminCommand::Collect { audit: false });

@@ -26,7 +26,7 @@ pub(crate) type Wanted = (Address, Option<u64>);
 
 /// A parent gives the size of a leaf, and a stream's pointer block has no data. Only the top could be either.
 pub(crate) fn wanted<'a>(parts: impl IntoIterator<Item = &'a Part>) -> Vec<Wanted> {
-    let data_bytes = |part: &Part| match part.child.subtree.height {
+    let data_bytes = |part: &Part| match part.child.subtree.height.level() {
         0 => Some(part.child.subtree.bytes),
         MAX_HEIGHT => None,
         _ => Some(0),

@@ -92,11 +92,11 @@ impl Plan {
             let (height, bytes) = (part.child.subtree.height, part.child.subtree.bytes);
             if part.offset >= self.range.start && part.range().end <= self.range.end {
                 let place = (part.offset - self.range.start) as usize;
-                match self.originals.entry((part.child.address, height, bytes)) {
+                match self.originals.entry((part.child.address, height.0, bytes)) {
                     Entry::Vacant(original) => _ = original.insert(place),
                     Entry::Occupied(original) => {
                         let original = *original.get()..original.get() + bytes as usize;
-                        self.repeats.push(Repeat { height, original, place });
+                        self.repeats.push(Repeat { height: height.level(), original, place });
                         continue;
                     }
                 }

@@ -7,7 +7,7 @@ use std::{
 
 use futures::{StreamExt, stream};
 use gridvault_api::{self as api, Gateway, MAX_ADDRESSES, Root};
-use gridvault_block::{Address, Child};
+use gridvault_block::{Address, Child, Height};
 use parking_lot::Mutex;
 
 use super::{cut_short, fetch::read};
@@ -35,8 +35,8 @@ impl Visited {
     pub fn is_first(&self, Child { address, subtree }: Child) -> bool {
         let seen = &mut *self.0.lock();
         let is_first = match subtree.height {
-            0 => seen.leaves.insert((subtree.bytes, address)),
-            height => seen.pointers.insert((subtree.bytes, height, address)),
+            Height::LEAF => seen.leaves.insert((subtree.bytes, address)),
+            height => seen.pointers.insert((subtree.bytes, height.0, address)),
         };
         if seen.leaves.len() > MAX_REMEMBERED_LEAVES {
             seen.leaves.pop_first();

@@ -42,7 +42,7 @@ impl Upload<'_> {
             return Err(Error::EXPIRED);
         }
         // A claimed pointer block is not waited for, since its writer may be waiting for a turn to descend.
-        for leaf in blocks.iter().filter(|block| block.child.subtree.height == 0) {
+        for leaf in blocks.iter().filter(|block| block.child.subtree.height.is_leaf()) {
             leaf.block_ref.wait_while_claimed().await;
         }
         let unproven = blocks.iter().filter(|block| block.block_ref.state().receipt().is_none());
@@ -51,7 +51,7 @@ impl Upload<'_> {
             asked.remove(&hit.address);
         }
         let missing = Vec::from_iter(blocks.iter().copied().filter(|block| asked.remove(&block.child.address)));
-        if missing.iter().any(|block| block.child.subtree.height == 0) { Err(Error::EXPIRED) } else { Ok(missing) }
+        if missing.iter().any(|block| block.child.subtree.height.is_leaf()) { Err(Error::EXPIRED) } else { Ok(missing) }
     }
 
     fn descend<'f>(&'f self, pointers: &'f [&Pending]) -> BoxFuture<'f, Result<()>> {

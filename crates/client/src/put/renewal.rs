@@ -85,7 +85,8 @@ async fn query_again(session: &Session, receipt_table: &ReceiptTable, expired: &
     // A missing leaf's data may still be in memory, so the task that needs it decides. The data under a missing pointer
     // block is long gone, so the backup fails now rather than after reading the rest of the stream.
     let gone = receipt_table.older_than(expired.first().map_or(Epoch::default(), |receipt| receipt.epoch.next()));
-    let is_vital = |receipt: &Receipt| receipt.subtree.height > 0 && !receipt_table.is_optional(&receipt.address);
+    let is_vital =
+        |receipt: &Receipt| !receipt.subtree.height.is_leaf() && !receipt_table.is_optional(&receipt.address);
     if gone.iter().any(|receipt| is_vital(receipt) && expired.contains(receipt)) {
         return Err(Error::EXPIRED);
     }

@@ -125,7 +125,7 @@ impl<'a> Batcher<'a> {
         loop {
             while let Some(next) = self.hashed.as_slice().first() {
                 let Child { address, subtree } = next.child;
-                if subtree.height > 0 && !self.open.is_empty() {
+                if !subtree.height.is_leaf() && !self.open.is_empty() {
                     return Ok(self.close());
                 }
                 // Of a segment's identical leaves, only the first keeps its data.
@@ -137,7 +137,7 @@ impl<'a> Batcher<'a> {
                 let trim = |leaf: Leaf| Leaf { data: leaf.data.filter(|_| !is_repeat && !is_freed), is_freed, ..leaf };
                 self.open.extend(self.hashed.next().map(trim));
                 self.copy_if_sparse();
-                if subtree.height > 0 || self.chunking.ends_pointer(self.open.len(), address) {
+                if !subtree.height.is_leaf() || self.chunking.ends_pointer(self.open.len(), address) {
                     return Ok(self.close());
                 }
             }

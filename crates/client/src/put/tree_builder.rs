@@ -96,10 +96,10 @@ impl<'a> TreeBuilder<'a> {
     }
 
     fn push(&mut self, block: Pending) {
-        while let Some(pointer) = self.builder.close_below(block.child.subtree.height) {
+        while let Some(pointer) = self.builder.close_below(block.child.subtree.height.level()) {
             self.add_parents(Some(pointer));
         }
-        if block.child.subtree.height > 0 && block.lookup != Lookup::InBase {
+        if !block.child.subtree.height.is_leaf() && block.lookup != Lookup::InBase {
             self.upload.progress.done.add(block.child.subtree.bytes);
         }
         let completed = self.builder.push(block.child, block);

@@ -109,12 +109,12 @@ pub(super) struct Parent {
 impl Parent {
     /// The total size of the children that are leaves, and do not count as done yet.
     pub fn leaf_bytes(&self) -> u64 {
-        let leaves = self.children.iter().filter(|it| it.child.subtree.height == 0 && it.lookup != Lookup::InBase);
+        let leaves = self.children.iter().filter(|it| it.child.subtree.height.is_leaf() && it.lookup != Lookup::InBase);
         leaves.map(|leaf| leaf.child.subtree.bytes).sum()
     }
 
     fn height(&self) -> Option<u8> {
-        self.children.iter().map(|block| block.child.subtree.height).max()
+        self.children.iter().map(|block| block.child.subtree.height.level()).max()
     }
 
     /// Whether a query for this block is likely to save more than it costs. A changed segment of the base is not
@@ -300,7 +300,7 @@ impl<'a> Upload<'a> {
 
     /// Returns the receipt for the top block of a tree. If that is a leaf which the grid lacks, it is written first.
     pub async fn top_receipt(&self, top: &Pending) -> Result<Receipt> {
-        match top.child.subtree.height {
+        match top.child.subtree.height.level() {
             0 => drop(self.query(&unknown([top])).await?),
             _ => self.query_subtrees(&[top]).await?,
         }

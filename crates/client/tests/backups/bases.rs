@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use bytes::Bytes;
 use futures::{future::join_all, stream};
 use gridvault_api::{self as api, Key, Placement, Retention, Root};
-use gridvault_block::{Block, Child, Epoch, Home, MAX_DATA_BYTES, Subtree};
+use gridvault_block::{Block, Child, Epoch, Height, Home, MAX_DATA_BYTES, Subtree};
 use gridvault_client::{Change, Chunking, Client, Error, Options, Piece, PutOptions, Stored};
 
 use crate::{
@@ -254,7 +254,7 @@ async fn a_planted_version_of_endless_pointer_blocks_does_not_hold_up_a_backup_d
     for children in [1; 24].into_iter().chain([1024, 1024]) {
         top = (grid.plant(crate::pointer(&vec![top; children])), top.1 + 1, top.2 * children as u64);
     }
-    let planted = Child { address: top.0, subtree: Subtree { height: top.1, bytes: top.2 } };
+    let planted = Child { address: top.0, subtree: Subtree { height: Height(top.1), bytes: top.2 } };
     let pieces = stream::iter([Ok(Piece::Stored(planted))]);
     grid.state().blocks.get_mut(&planted.address).unwrap().1 = planted.subtree;
     grid.client_number(1).put_pieces(&ledger(), pieces, PutOptions::default()).await.unwrap();
@@ -317,10 +317,10 @@ async fn a_gateway_that_refuses_to_derive_costs_only_time() {
 async fn a_hostile_base_is_read_only_in_proportion_to_the_stream() {
     for fan_out in [2, 1024] {
         let grid = grid_with(Placement::Grouped);
-        let mut top = Child { address: grid.plant(Block::leaf("x")), subtree: Subtree { height: 0, bytes: 1 } };
-        while top.subtree.bytes < 1 << 50 && top.subtree.height < 32 {
+        let mut top = Child { address: grid.plant(Block::leaf("x")), subtree: Subtree::leaf(1) };
+        while top.subtree.bytes < 1 << 50 && top.subtree.height.level() < 32 {
             let address = grid.plant(Block { children: vec![top; fan_out], data: Default::default() });
-            let subtree = Subtree { height: top.subtree.height + 1, bytes: top.subtree.bytes * fan_out as u64 };
+            let subtree = Subtree { height: Height::over(&[top]), bytes: top.subtree.bytes * fan_out as u64 };
             top = Child { address, subtree };
         }
         grid.state().roots.push(Root { key: ledger(), ..root_of(top.address, top.subtree.bytes) });
@@ -333,12 +333,13 @@ async fn a_hostile_base_is_read_only_in_proportion_to_the_stream() {
 async fn a_hostile_base_of_tiny_leaves_costs_a_fraction_of_the_stream() {
     let grid = grid_with(Placement::Grouped);
     let leaves = (0..=255).map(|byte| grid.plant(Block::leaf(vec![byte])));
-    let mut level: Vec<_> = leaves.map(|address| Child { address, subtree: Subtree { height: 0, bytes: 1 } }).collect();
+    let mut level: Vec<_> = leaves.map(|address| Child { address, subtree: Subtree::leaf(1) }).collect();
     for (height, width) in [(1, 1024), (2, 64), (3, 64), (4, 64)] {
         // Neighbours differ, so no reply leaves one out.
         let pointer = |number: usize| {
             let children = Vec::from_iter(level.iter().copied().cycle().skip(number).take(width));
-            let subtree = Subtree { height, bytes: children.iter().map(|child| child.subtree.bytes).sum() };
+            let subtree =
+                Subtree { height: Height(height), bytes: children.iter().map(|child| child.subtree.bytes).sum() };
             Child { address: grid.plant(Block { children, data: Bytes::new() }), subtree }
         };
         level = (0..64).map(pointer).collect();
@@ -356,10 +357,10 @@ async fn a_hostile_base_of_tiny_leaves_costs_a_fraction_of_the_stream() {
 #[tokio::test(start_paused = true)]
 async fn a_hostile_base_whose_pointer_blocks_have_data_is_given_up_unread() {
     let grid = grid_with(Placement::Grouped);
-    let leaf = Child { address: grid.plant(Block::leaf("x")), subtree: Subtree { height: 0, bytes: 1 } };
+    let leaf = Child { address: grid.plant(Block::leaf("x")), subtree: Subtree::leaf(1) };
     let padded = |number| {
         let address = grid.plant(Block { children: vec![leaf; 8], data: vec![number; MAX_DATA_BYTES].into() });
-        Child { address, subtree: Subtree { height: 1, bytes: 8 } }
+        Child { address, subtree: Subtree { height: Height(1), bytes: 8 } }
     };
     let top = grid.plant(Block { children: (0..=255).map(padded).collect(), data: Default::default() });
     grid.state().roots.push(root_of(top, 256 * 8));

@@ -105,7 +105,7 @@ impl Grid {
     pub fn plant(&self, block: Block) -> Address {
         let address = block.address(Salt::default());
         let stored = StoredBlock { children: block.children, compressed: Compressed::new(&block.data) };
-        self.state().blocks.insert(address, (stored, Subtree { height: 0, bytes: 0 }));
+        self.state().blocks.insert(address, (stored, Subtree::leaf(0)));
         address
     }
 }
@@ -250,7 +250,7 @@ impl BlockApi for Door {
         self.serve("query", |state| {
             state.asked.extend(&addresses);
             let suspects_a_loss = state.suspects_a_loss;
-            let is_hit = |receipt: &Receipt| receipt.subtree.height == 0 || !suspects_a_loss;
+            let is_hit = |receipt: &Receipt| receipt.subtree.height.is_leaf() || !suspects_a_loss;
             Ok(addresses.iter().map(|address| state.receipt(*address).filter(is_hit)).collect())
         })
         .await

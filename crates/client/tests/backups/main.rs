@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use grid::{Fault, Grid, WINDOW_BYTES};
 use gridvault_api::{Deletion, Key, Root, Version};
-use gridvault_block::{Address, Block, Child, Subtree};
+use gridvault_block::{Address, Block, Child, Height, Subtree};
 use gridvault_client::{Chunking, Client, Error, Options, Piece, Progress, PutOptions, Result, Stored, Wholeness};
 
 fn noise(seed: &str, length: usize) -> Vec<u8> {
@@ -302,7 +302,7 @@ fn root_of(address: Address, bytes: u64) -> Root {
 
 /// Builds a pointer block as `docs/streams.md` specifies it.
 fn pointer(children: &[(Address, u8, u64)]) -> Block {
-    let child = |&(address, height, bytes)| Child { address, subtree: Subtree { height, bytes } };
+    let child = |&(address, height, bytes)| Child { address, subtree: Subtree { height: Height(height), bytes } };
     Block { children: children.iter().map(child).collect(), data: Default::default() }
 }
 

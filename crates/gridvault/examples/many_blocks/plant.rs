@@ -16,7 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use gridvault_block::{Block, Compressed, Domain, Subtree};
+use gridvault_block::{Block, Compressed, Domain, Height, Subtree};
 use gridvault_node::inspect::Inspector;
 use gridvault_os::OsDisk;
 use gridvault_platform::Disk;
@@ -74,7 +74,8 @@ pub fn plant(dir: &Path, backups: u64) -> Result<()> {
             let mut add = |height: u8, block: Block| {
                 let (address, bytes) = (block.address(trees::salt()), 9 * FAN_OUT.pow(height.into()));
                 let children = (height > 0).then(|| block.children.into());
-                let shape = Shape { domain: Domain::SHARED, subtree: Subtree { height, bytes }, children };
+                let shape =
+                    Shape { domain: Domain::SHARED, subtree: Subtree { height: Height(height), bytes }, children };
                 let prefix = map.supernode_of(&address).expect("they cover every address").prefix;
                 shares.entry(prefix).or_default().push((address, shape, Encoded::new(&Compressed::raw(block.data))));
             };
@@ -122,7 +123,7 @@ impl Bed {
         let link = Link { position: Position { number: previous.number + 1, ..previous }, previous };
         let mut manifest = Manifest { link, records: blocks.iter().map(record).collect() };
         self.state.apply(&manifest);
-        manifest.records.retain(|record| matches!(record, Record::Block { shape, .. } if !shape.is_leaf()));
+        manifest.records.retain(|record| matches!(record, Record::Block { shape, .. } if shape.has_children()));
         self.delta.scan(&manifest)?;
         Ok(())
     }

@@ -62,7 +62,7 @@ async fn bad_blocks_are_refused_and_not_stored() {
         ("bomb that lies", NewBlock { compressed: Compressed { data_bytes: 1000, ..bomb.compressed }, ..zeros(1000) }),
         ("not zstd", NewBlock { compressed: garbled, ..block(salt, "garbled", &[]) }),
         ("forged MAC", block(salt, "a", &[Receipt { mac: [0; 16], ..leaf }])),
-        ("forged size", block(salt, "b", &[Receipt { subtree: Subtree { height: 0, bytes: 5 }, ..leaf }])),
+        ("forged size", block(salt, "b", &[Receipt { subtree: Subtree::leaf(5), ..leaf }])),
         ("forged epoch", block(salt, "c", &[Receipt { epoch: Epoch(1 << 40), ..leaf }])),
         ("pointer to nothing", block(salt, "d", &[leaf, nothing])),
         ("too many children", block(salt, "e", &vec![leaf; MAX_CHILDREN + 1])),

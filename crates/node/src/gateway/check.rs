@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use gridvault_api::{Error, IsAwaited, MAX_ADDRESSES, Result, SMALL_WRITE_BYTES};
-use gridvault_block::{Address, Child, Receipt};
+use gridvault_block::{Address, Child, Height, Receipt, Subtree};
 use gridvault_protocol::{manifest::Shape, map::Supernode, region::Region};
 use gridvault_wire::leader::{Vouch, Word};
 
@@ -24,12 +24,16 @@ pub const SMALL_BLOCKS: usize = 12;
 const LOWEST_AT_ONCE: usize = 256;
 /// The same for the others. Their children wait in memory, so this bounds what a hostile tree can take.
 const HIGHER_AT_ONCE: usize = 8;
+/// The same for those whose children are deltas.
+const OVER_DELTAS_AT_ONCE: usize = 32;
+/// A query reads at most this many pointer blocks and deltas. A hit that needs more is withheld.
+const MAX_READ_FOR_HITS: usize = 4 * MAX_ADDRESSES;
 /// A walk remembers this many pointer blocks, so as not to read a repeated subtree again.
 const MAX_REMEMBERED: usize = 1 << 14;
 
-/// The pointer blocks of a tree that are still to be read, by height.
+/// The pointer blocks and deltas of a tree that are still to be read, by level and height.
 struct Walk {
-    pending: BTreeSet<(u8, Address)>,
+    pending: BTreeSet<(u8, u8, Address)>,
     seen: BTreeSet<Address>,
 }
 
@@ -41,22 +45,26 @@ impl Walk {
     }
 
     fn add(&mut self, children: &[Child]) {
-        for Child { address, subtree } in children.iter().filter(|child| child.subtree.height > 0) {
+        for Child { address, subtree } in children.iter().filter(|child| child.subtree.height.has_children()) {
             if self.seen.len() >= MAX_REMEMBERED {
                 self.seen.clear();
             }
             if self.seen.insert(*address) {
-                self.pending.insert((subtree.height, *address));
+                self.pending.insert((subtree.height.level(), subtree.height.0, *address));
             }
         }
     }
 
     /// Takes some of the lowest. Empty at the end.
     fn next(&mut self) -> Vec<Address> {
-        let count = if self.pending.first().is_some_and(|it| it.0 == 1) { LOWEST_AT_ONCE } else { HIGHER_AT_ONCE };
-        let height = self.pending.first().map(|(height, _)| *height);
-        let lowest = self.pending.extract_if(.., |it| Some(it.0) == height).take(count);
-        lowest.map(|(_, address)| address).collect()
+        let kind = |(level, height, _): &(u8, u8, Address)| (*level, Height(*height).has_deltas());
+        let lowest = self.pending.first().map(kind);
+        let count = match lowest {
+            Some((0, _) | (1, false)) => LOWEST_AT_ONCE,
+            Some((1, true)) => OVER_DELTAS_AT_ONCE,
+            _ => HIGHER_AT_ONCE,
+        };
+        self.pending.extract_if(.., |it| Some(kind(it)) == lowest).take(count).map(|(.., address)| address).collect()
     }
 }
 
@@ -82,7 +90,7 @@ impl Gateway {
             }
             for shape in self.shapes(pointers).await? {
                 walk.add(shape.children());
-                suspects.extend(within(failed, shape.children()));
+                suspects.extend(needed(&shape).filter(|child| failed.contains(child)));
                 if suspects.len() >= MAX_ADDRESSES {
                     self.check_blocks(std::mem::take(&mut suspects)).await?;
                 }
@@ -94,9 +102,9 @@ impl Gateway {
     async fn blocks_if_small(&self, Child { address, subtree }: Child) -> Result<Option<BTreeSet<Address>>> {
         let mut blocks = BTreeSet::from([address]);
         match subtree.height {
-            0 => {}
-            1 if subtree.bytes <= SMALL_BYTES => {
-                blocks.extend(self.shapes(&[address]).await?.iter().flat_map(Shape::children).map(|leaf| leaf.address));
+            height if !height.has_children() => {}
+            Height(1) if subtree.bytes <= SMALL_BYTES => {
+                blocks.extend(self.shapes(&[address]).await?.iter().flat_map(needed));
             }
             _ => return Ok(None),
         }
@@ -155,7 +163,7 @@ impl Gateway {
     /// backup that learns of a loss only then has let go of the data that would heal it.
     ///
     /// While a supernode has failed, a hit is checked as a commit is. A pointer block over other pointer blocks is no hit
-    /// then, so that no query walks far.
+    /// then, so that no query walks far. Nor is one that has lost its list, so that the backup writes that again.
     pub(super) async fn unsafe_hits(&self, hits: Vec<Receipt>) -> Result<BTreeSet<Address>> {
         if hits.is_empty() {
             return Ok(BTreeSet::new());
@@ -164,22 +172,45 @@ impl Gateway {
         if failed.is_empty() {
             return Ok(BTreeSet::new());
         }
-        let of_height =
-            |height| Vec::from_iter(hits.iter().filter(|it| it.subtree.height == height).map(|it| it.address));
-        let mut withheld = BTreeSet::from_iter(hits.iter().filter(|it| it.subtree.height > 1).map(|it| it.address));
-        let own = BTreeSet::from_iter(hits.iter().map(|hit| hit.address).filter(|hit| failed.contains(hit)));
-        withheld.extend(self.doubts(&own).await?.into_keys());
-        for pointers in of_height(1).chunks(LOWEST_AT_ONCE) {
-            let Ok(shapes) = self.shapes(pointers).await else {
-                withheld.extend(pointers);
+        let (high, low): (Vec<_>, Vec<_>) =
+            hits.iter().map(Receipt::child).partition(|it| it.subtree.height.level() > 1);
+        let mut withheld = BTreeSet::from_iter(high.iter().map(|it| it.address));
+        withheld.extend(self.doubts(&within(failed, &low).collect()).await?.into_keys());
+        let (mut walk, mut read, mut deltas) = (Walk::from(&low), 0, Vec::new());
+        while let parents @ [_, ..] = &walk.next()[..] {
+            read += parents.len();
+            let shapes = if read <= MAX_READ_FOR_HITS { self.shapes(parents).await.ok() } else { None };
+            let Some(shapes) = shapes else {
+                withheld.extend(parents);
                 continue;
             };
             let doubts = self.doubts(&shapes.iter().flat_map(|it| within(failed, it.children())).collect()).await?;
-            let is_doubted = |shape: &Shape| shape.children().iter().any(|leaf| doubts.contains_key(&leaf.address));
-            withheld.extend(pointers.iter().zip(&shapes).filter(|(_, shape)| is_doubted(shape)).map(|it| it.0));
+            for (parent, shape) in parents.iter().zip(&shapes) {
+                if deltas.len() > MAX_READ_FOR_HITS
+                    || shape.children().iter().any(|it| doubts.contains_key(&it.address))
+                {
+                    withheld.insert(*parent);
+                    continue;
+                }
+                walk.add(shape.children());
+                let below = shape.children().iter().filter(|child| child.subtree.height.has_children());
+                deltas.extend(below.map(|delta| (delta.subtree.height.depth(), delta.address, *parent)));
+            }
+        }
+        // A doubt rises from the shallowest deltas to all that are built on them.
+        deltas.sort_unstable();
+        for (_, delta, parent) in deltas {
+            if withheld.contains(&delta) {
+                withheld.insert(parent);
+            }
         }
         Ok(withheld)
     }
+}
+
+/// The children without which a restore fails. It reads no list.
+fn needed(shape: &Shape) -> impl Iterator<Item = Address> {
+    shape.children().iter().filter(|child| child.subtree != Subtree::LIST).map(|child| child.address)
 }
 
 fn within<'a>(region: &'a Region, children: &'a [Child]) -> impl Iterator<Item = Address> + 'a {

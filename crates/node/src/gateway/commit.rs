@@ -116,5 +116,6 @@ impl Gateway {
 
 fn few_leaves(receipts: &[Receipt]) -> Option<BTreeSet<Address>> {
     let leaves = BTreeSet::from_iter(receipts.iter().map(|receipt| receipt.address));
-    (leaves.len() <= SMALL_BLOCKS && receipts.iter().all(|receipt| receipt.subtree.height == 0)).then_some(leaves)
+    (leaves.len() <= SMALL_BLOCKS && receipts.iter().all(|receipt| !receipt.subtree.height.has_children()))
+        .then_some(leaves)
 }

@@ -136,7 +136,7 @@ impl Gateway {
             return Err(BadBlock::TooLarge(largest).into());
         }
         let described: Vec<_> = children.iter().map(Receipt::child).collect();
-        let subtree = Subtree::of(compressed.data_bytes as usize, &described)?;
+        let subtree = Subtree::of_block(&compressed, &described)?;
         children.iter().try_for_each(|receipt| self.check_receipt(map, receipt))?;
         let oldest_receipt = children.iter().map(|receipt| receipt.epoch).min();
         let children = (!children.is_empty()).then(|| described.into());
@@ -320,7 +320,7 @@ impl BlockApi for Gateway {
         };
         let receipts = self.host.detach(write).await?;
         self.postpone_for(&receipts);
-        timing.succeeded(receipts.iter().filter(|it| it.subtree.height == 0).map(|leaf| leaf.subtree.bytes));
+        timing.succeeded(receipts.iter().filter(|it| it.subtree.height.is_leaf()).map(|leaf| leaf.subtree.bytes));
         Ok(receipts)
     }
 

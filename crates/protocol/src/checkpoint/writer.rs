@@ -48,7 +48,7 @@ impl Delta {
             match record {
                 Record::Block { address, shape, .. } => {
                     note(address)?;
-                    if !shape.is_leaf() {
+                    if shape.has_children() {
                         let children = postcard::to_stdvec(shape.children()).map_err(io::Error::other)?;
                         self.children.insert(*address, self.workspace.keep(children)?);
                     }

@@ -4,7 +4,7 @@
 //! read. So entering an epoch rewrites no entry: touches age, round results take effect and condemned blocks disappear
 //! lazily, in [`Entry::read`].
 
-use gridvault_block::{Codec, Domain, Epoch, MAX_DATA_BYTES, Subtree};
+use gridvault_block::{Codec, Domain, Epoch, Height, MAX_DATA_BYTES, Subtree};
 
 use super::EpochState;
 use crate::{
@@ -65,24 +65,19 @@ pub struct ShapeSummary {
 }
 
 impl ShapeSummary {
-    pub fn is_leaf(&self) -> bool {
-        self.leaf
+    pub fn has_children(&self) -> bool {
+        !self.leaf
     }
 
     fn plain(data_bytes: u32) -> Self {
-        Self {
-            domain: Domain::SHARED,
-            subtree: Subtree { height: 0, bytes: data_bytes.into() },
-            leaf: true,
-            children: 0,
-        }
+        Self { domain: Domain::SHARED, subtree: Subtree::leaf(data_bytes.into()), leaf: true, children: 0 }
     }
 }
 
 impl From<&Shape> for ShapeSummary {
     fn from(shape: &Shape) -> Self {
         let children = shape.children().len().try_into().unwrap_or(u16::MAX);
-        Self { domain: shape.domain, subtree: shape.subtree, leaf: shape.is_leaf(), children }
+        Self { domain: shape.domain, subtree: shape.subtree, leaf: !shape.has_children(), children }
     }
 }
 
@@ -129,7 +124,8 @@ impl Entry {
         let wide = sizes.iter().zip(SIZES).any(|(size, (_, width))| size >> width != 0);
         let has_shape = self.shape != ShapeSummary::plain(payload.data_bytes);
         let zstd = match payload.codec {
-            Codec::Raw => 0,
+            // Its height tells a packed leaf.
+            Codec::Raw | Codec::Packed => 0,
             Codec::Zstd => ZSTD,
         };
         let mut word = zstd | u64::from(ref_count_kind(self.next_ref_count())) << REF_COUNT_SHIFT;
@@ -145,7 +141,7 @@ impl Entry {
         }
         if has_shape {
             let ShapeSummary { domain, subtree, leaf, children } = self.shape;
-            let kind = u64::from(children) << 9 | u64::from(subtree.height) << 1 | u64::from(leaf);
+            let kind = u64::from(children) << 9 | u64::from(subtree.height.0) << 1 | u64::from(leaf);
             varint::put_all(to, [domain.0.into(), kind, subtree.bytes]);
         }
         write_ref_count(self.next_ref_count(), to);
@@ -193,15 +189,18 @@ impl Entry {
         if compressed_bytes as usize > MAX_DATA_BYTES {
             return None;
         }
-        let codec = if word & ZSTD == 0 { Codec::Raw } else { Codec::Zstd };
-        let payload = Payload { codec, data_bytes, compressed_bytes, digest };
-        let location = Location { container, offset, payload };
         let mut shape = ShapeSummary::plain(data_bytes);
         if word & HAS_SHAPE != 0 {
             let (domain, kind) = (Domain(varint::take(bytes)? as u32), varint::take(bytes)?);
-            let subtree = Subtree { height: (kind >> 1) as u8, bytes: varint::take(bytes)? };
+            let subtree = Subtree { height: Height((kind >> 1) as u8), bytes: varint::take(bytes)? };
             shape = ShapeSummary { domain, subtree, leaf: kind & 1 != 0, children: (kind >> 9) as u16 };
         }
+        let codec = match word & ZSTD {
+            0 if shape.subtree.height.is_packed() => Codec::Packed,
+            0 => Codec::Raw,
+            _ => Codec::Zstd,
+        };
+        let location = Location { container, offset, payload: Payload { codec, data_bytes, compressed_bytes, digest } };
         let ref_count = read_ref_count((word >> REF_COUNT_SHIFT) as u8, bytes)?;
         let mut entry = Self { shape, location, ref_count, round_result: None, touched: Touches::default() };
         if word & MARKED == 0 {

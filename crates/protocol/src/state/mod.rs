@@ -212,7 +212,7 @@ impl State {
                 Offer::Hit(entry)
             }
             Some(entry) if entry.touched.lately() => Offer::Hit(entry),
-            Some(entry) if entry.shape.is_leaf() => Offer::AfterTouch(entry),
+            Some(entry) if !entry.shape.has_children() => Offer::AfterTouch(entry),
             // A condemned pointer block: its children may have been killed. Only their receipts can show otherwise.
             Some(_) => Offer::Missing,
         }

@@ -17,8 +17,8 @@ use std::{
 };
 
 use gridvault_api::{
-    Act, Amendment, AuditEvent, AuditEventId, Completeness, Deletion, Error, Grant, Key, ListRequest, Listing, Result,
-    Retention, Role, Root, RootRequest, Serial, Shelf, Until, Version,
+    Act, Amendment, AuditEvent, AuditEventId, Completeness, Deletion, Error, Facts, Grant, Key, ListRequest, Listing,
+    Result, Retention, Role, Root, RootRequest, Serial, Shelf, Until, Version,
 };
 use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
@@ -362,7 +362,7 @@ impl Roots {
             bytes: receipt.subtree.bytes,
             time_ms: stamp.time_ms,
             began_ms: began.map_or(stamp.time_ms, |began| began.time_ms),
-            facts,
+            facts: Facts { has_deltas: receipt.subtree.height.has_deltas(), ..facts },
             metadata,
             annotation,
             domain: receipt.domain,

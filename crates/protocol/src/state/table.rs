@@ -282,6 +282,8 @@ impl fmt::Debug for Table {
 
 #[cfg(test)]
 mod tests {
+    use gridvault_block::Height;
+
     use std::collections::BTreeMap;
 
     use gridvault_block::{Domain, Epoch, Salt, Subtree};
@@ -327,7 +329,10 @@ mod tests {
             (location.offset, location.payload.digest) = (self.number() as u32, self.number());
             (location.payload.data_bytes, location.payload.compressed_bytes) =
                 (self.number() as u32, self.number() as u32 >> 12);
-            let subtree = Subtree { height: self.number() as u8, bytes: self.number() };
+            let subtree = Subtree { height: Height(self.number() as u8), bytes: self.number() };
+            if subtree.height.is_packed() {
+                location.payload.codec = gridvault_block::Codec::Packed;
+            }
             let children = self.number().is_multiple_of(2).then(|| [].into());
             let shape = (&Shape { domain: Domain(self.number() as u32), subtree, children }).into();
             let round_result = self.number().is_multiple_of(3).then(|| self.ref_count());

@@ -4,7 +4,7 @@ use gridvault_api::{
     Act, Amendment, Condition, Deletion, Key, ListRequest, Lock, RequestId, Retention, Role, RootRequest, Serial,
     Until, Version,
 };
-use gridvault_block::{Child, Codec, ReceiptKey, Salt, Subtree};
+use gridvault_block::{Child, Codec, Height, ReceiptKey, Salt, Subtree};
 
 use super::*;
 use crate::{
@@ -16,7 +16,7 @@ use crate::{
 
 /// The size of every fragment in these tests.
 pub const FRAGMENT: u32 = 14;
-const SUBTREE: Subtree = Subtree { height: 0, bytes: 90 };
+const SUBTREE: Subtree = Subtree::leaf(90);
 
 /// A leader with no peers: it keeps each manifest, and applies it at once.
 #[derive(Clone)]
@@ -133,7 +133,7 @@ pub fn child_at(address: Address) -> Child {
 }
 
 pub fn pointer(number: u32, child: u32, location: Location, receipt: u64) -> Record {
-    let subtree = Subtree { height: 1, ..SUBTREE };
+    let subtree = Subtree { height: Height(1), ..SUBTREE };
     let shape = Shape { domain: Domain::SHARED, subtree, children: Some([child_at(address(child))].into()) };
     Record::Block { address: address(number), shape, location, oldest_receipt: Some(Epoch(receipt)) }
 }

@@ -66,7 +66,9 @@ impl Tap {
     /// The address that the block would have at `home`.
     fn hash(&self, block: &StoredBlock, home: Home) -> Id {
         let data = block.compressed.decompress();
-        data.map_or(Id(0), |data| Address::of(self.salt, &block.children, &data).at(home).into())
+        data.map_or(Id(0), |data| {
+            Address::of_decoded(block.compressed.codec, self.salt, &block.children, &data).at(home).into()
+        })
     }
 }
 

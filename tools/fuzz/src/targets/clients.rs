@@ -175,7 +175,7 @@ impl Enemy<'_> {
             }
             Call::Forge { of, epoch, height, bytes } => {
                 let mut forged = self.held(of);
-                (forged.epoch.0, forged.subtree.height, forged.subtree.bytes) = (epoch.get(), height, bytes.get());
+                (forged.epoch.0, forged.subtree.height.0, forged.subtree.bytes) = (epoch.get(), height, bytes.get());
                 assert!(gateway.renew(vec![forged]).await.is_err() || self.is_genuine(&forged));
                 self.write(vec![forged; 2], Compressed::raw(Bytes::new()), 1).await?;
             }

@@ -131,7 +131,7 @@ pub fn run(input: &[u8]) {
             10 => drop(client.execute(AdminCommand::Scrub).await),
             11 => drop(client.bases(key).await),
             _ => {
-                let subtree = Subtree { height: 0, bytes: 1 };
+                let subtree = Subtree::leaf(1);
                 let receipt = ReceiptKey([0; 32]).sign(addresses[0], Domain::SHARED, subtree, Epoch::FIRST);
                 drop(client.derive(receipt, vec![Block { children: vec![receipt.child()], data: Bytes::new() }]).await);
             }

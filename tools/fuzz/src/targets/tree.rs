@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use arbitrary::{Arbitrary, Unstructured};
 use gridvault_api::expiry::{Judge, Policy, TimeZone};
 use gridvault_api::{Root, StoredBlock, Version};
-use gridvault_block::{Block, Child, Compressed, Salt, Subtree};
+use gridvault_block::{Height, Block, Child, Compressed, Salt, Subtree};
 use gridvault_client::Progress;
 
 use crate::{
@@ -40,7 +40,7 @@ pub fn run(input: &[u8]) {
     let mut built = vec![(Block::leaf("missing").address(Salt::default()), 0u8, 7u64)];
     for part in parts.into_iter().take(48) {
         let earlier = |back: u8| built[built.len() - 1 - usize::from(back) % built.len()];
-        let child = |(address, height, bytes)| Child { address, subtree: Subtree { height, bytes } };
+        let child = |(address, height, bytes)| Child { address, subtree: Subtree { height: Height(height), bytes } };
         let pointer = |children: Vec<(_, u8, u64)>| {
             let height = children.iter().map(|child| child.1.saturating_add(1)).max().unwrap_or(0);
             let bytes = children.iter().fold(0u64, |sum, child| sum.wrapping_add(child.2));

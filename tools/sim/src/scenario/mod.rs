@@ -75,6 +75,21 @@ impl SimGrid {
         self.begin(name, |user| async move { user.back_up_from(&key, &content, source, false).await })
     }
 
+    /// Writes one block, as a client does.
+    pub fn store(&self, block: &gridvault_api::NewBlock) -> gridvault_api::Result<gridvault_block::Receipt> {
+        let write =
+            |link: Link| async move { Ok(link.write(vec![block.clone()], gridvault_api::Pace::Prompt).await?[0]) };
+        self.with(async |user| Ok(user.call(write).await))
+    }
+
+    /// Writes a root for a tree that has been stored block by block.
+    pub fn retain(&self, name: &str, top: gridvault_block::Receipt) -> gridvault_api::Result<Option<Root>> {
+        use gridvault_api::{RequestId, Retention, RootRequest};
+        let retain = Some(Retention::from_marks(top, self.grid().transcript.begin_backup(None)));
+        let request = &RootRequest { retain, ..RootRequest::blank(RequestId(top.mac), top.epoch, key(name)) };
+        self.with(async |user| Ok(user.call(|link| async move { link.write_root(request.clone()).await }).await))
+    }
+
     pub fn write_tree(&self, tree: WideTree) -> gridvault_api::Result<()> {
         self.with(async |user| Ok(tree.write(user).await))
     }

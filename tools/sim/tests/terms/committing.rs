@@ -16,17 +16,17 @@ use crate::{grid, is_offered, key, leaf, parent_of, receipt, write};
 const LARGE: usize = 30_000;
 
 /// A grid of two supernodes, of which the first is to fail.
-struct Halves {
-    grid: SimGrid,
+pub struct Halves {
+    pub grid: SimGrid,
     first: Prefix,
     /// The first's peers that the second can spare.
-    victims: Vec<String>,
+    pub victims: Vec<String>,
     /// A peer of the second.
-    gateway: String,
+    pub gateway: String,
 }
 
 impl Halves {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let mut shape = Shape { nodes: 24, ..Shape::default() };
         shape.settings.slots_per_node = 1;
         let grid = SimGrid::new(1, shape);
@@ -38,7 +38,7 @@ impl Halves {
     }
 
     /// Names of keys that the second supernode has.
-    fn names(&self) -> impl Iterator<Item = String> {
+    pub fn names(&self) -> impl Iterator<Item = String> {
         (0..).map(|number| format!("key{number}")).filter(|name| !self.first.contains(&key(name).address()))
     }
 

@@ -20,6 +20,7 @@ mod leaderless;
 mod lost_blocks;
 mod majorities;
 mod old_copies;
+mod packed;
 mod presumed_lost;
 mod probation;
 mod quarantine;
@@ -69,7 +70,7 @@ fn parent_of(child: Receipt) -> NewBlock {
 
 /// The address that [`parent_of`] will have, once `leaf` has a receipt.
 fn address_above(leaf: &NewBlock) -> Address {
-    let subtree = Subtree { height: 0, bytes: leaf.compressed.data_bytes.into() };
+    let subtree = Subtree::leaf(leaf.compressed.data_bytes.into());
     Address::of(Salt::default(), &[Child { address: leaf.address, subtree }], &[])
 }
 

@@ -104,7 +104,7 @@ impl Cache {
         if parents.len() == segment.children.len() {
             let children: Vec<_> = segment.children.iter().map(|leaf| leaf.child).collect();
             if let Some((pointer, parent)) = self.find(Address::of(salt, &children, &[]), near)
-                && pointer.subtree.height == 1
+                && pointer.subtree.height.level() == 1
             {
                 segment.in_base = Some(pointer);
                 return vec![parent.clone()];
@@ -165,7 +165,7 @@ impl Cache {
                     self.insert(node.clone());
                 }
                 visited_children += node.block.children.len();
-                if part.child.subtree.height > 1 && !node.block.children.is_empty() {
+                if part.child.subtree.height.level() > 1 && !node.block.children.is_empty() {
                     let below = part.children(&node.block)?.into_iter().rev();
                     let below = below.filter(|part| !part.is_leaf() && is_wanted(part));
                     unvisited.extend(below.map(|part| (part, Some(node.clone()))));
