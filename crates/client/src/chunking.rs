@@ -57,6 +57,11 @@ impl Chunking {
         4 * self.mean_leaf_bytes
     }
 
+    /// The start of `data`, if that alone decides where its first leaf ends, and holds all of that leaf.
+    pub(crate) fn window(self, data: &[u8]) -> Option<&[u8]> {
+        data.get(..self.lookahead_bytes(0) as usize).filter(|window| !is_run_of_one_byte(window))
+    }
+
     /// The length of the first leaf in `data`, or `None` if more data is needed to decide.
     pub fn first_leaf(self, data: &[u8], at_end: bool) -> Option<usize> {
         let (shortest, furthest) = (self.mean_leaf_bytes / 2, self.mean_leaf_bytes * 3 / 2);
@@ -110,19 +115,44 @@ pub(crate) struct Chunker {
     chunking: Chunking,
     /// The bytes left over from earlier pieces, which begin the next leaf.
     carried: Vec<u8>,
+    /// Those are known to be all zeros.
+    is_in_zeros: bool,
 }
 
 impl Chunker {
     pub fn new(chunking: Chunking) -> Self {
-        Self { chunking, carried: Vec::new() }
+        Self { chunking, carried: Vec::new(), is_in_zeros: false }
     }
 
-    pub fn push(&mut self, mut piece: Bytes, leaves: &mut Vec<Bytes>) {
+    /// Whether pushing these `zeros` would make a leaf of just as many, and leave the chunker as it is.
+    pub fn takes_as_a_leaf(&mut self, zeros: &[u8]) -> bool {
+        self.is_in_zeros = self.is_in_zeros || zeros.starts_with(&self.carried);
+        self.is_in_zeros && zeros.len() == self.chunking.longest_leaf()
+    }
+
+    pub fn push(&mut self, piece: Bytes, leaves: &mut Vec<Bytes>) {
+        let chunking = self.chunking;
+        self.push_with(piece, leaves, |data, at_end| chunking.first_leaf(data, at_end));
+    }
+
+    pub fn finish(&mut self, leaves: &mut Vec<Bytes>) {
+        let chunking = self.chunking;
+        self.finish_with(leaves, |data, at_end| chunking.first_leaf(data, at_end));
+    }
+
+    /// `first_leaf` stands in for [`Chunking::first_leaf`]. Each length that it returns makes one leaf.
+    pub fn push_with(
+        &mut self,
+        mut piece: Bytes,
+        leaves: &mut Vec<Bytes>,
+        mut first_leaf: impl FnMut(&[u8], bool) -> Option<usize>,
+    ) {
+        self.is_in_zeros = false;
         while !self.carried.is_empty() && !piece.is_empty() {
             let carried = self.carried.len();
             let borrowed = piece.len().min(self.chunking.mean_leaf_bytes);
             self.carried.extend_from_slice(&piece[..borrowed]);
-            let Some(length) = self.chunking.first_leaf(&self.carried, false) else {
+            let Some(length) = first_leaf(&self.carried, false) else {
                 piece.advance(borrowed);
                 continue;
             };
@@ -131,15 +161,15 @@ impl Chunker {
             self.carried.truncate(carried);
             self.carried.drain(..length.min(carried));
         }
-        while let Some(length) = self.chunking.first_leaf(&piece, false) {
+        while let Some(length) = first_leaf(&piece, false) {
             leaves.push(piece.split_to(length));
         }
         self.carried.extend_from_slice(&piece);
     }
 
-    pub fn finish(&mut self, leaves: &mut Vec<Bytes>) {
+    pub fn finish_with(&mut self, leaves: &mut Vec<Bytes>, mut first_leaf: impl FnMut(&[u8], bool) -> Option<usize>) {
         let mut rest = Bytes::from(std::mem::take(&mut self.carried));
-        while let Some(length @ 1..) = self.chunking.first_leaf(&rest, true) {
+        while let Some(length @ 1..) = first_leaf(&rest, true) {
             leaves.push(rest.split_to(length));
         }
     }

@@ -12,9 +12,11 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod admin;
+pub mod cache;
 mod chunking;
 mod disk;
 mod error;
+mod fingerprint;
 mod gateways;
 mod get;
 mod pacing;
@@ -32,9 +34,11 @@ use std::{fmt::Display, sync::Arc, time::Duration};
 use gridvault_api::Gateway;
 use gridvault_platform::Host;
 
+pub use cache::{Cache, CacheDraft, CacheFile, MemoryCache};
 pub use chunking::Chunking;
 pub use disk::{Bitmaps, Disk, Extents, FullRead, ReadTwice, Unchecked, is_note_of_reuse};
 pub use error::{Error, Result};
+pub use fingerprint::{Fingerprint, Fingerprinter};
 use gateways::Gateways;
 pub use get::{Download, TreeReader, Wholeness};
 use pacing::Pacing;

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 #[derive(Debug, Default)]
 pub struct Progress {
     pub(crate) read: Counter,
+    pub(crate) hashed: Counter,
     pub(crate) done: Counter,
     pub(crate) new: Counter,
     pub(crate) sent: Counter,
@@ -25,6 +26,11 @@ impl Progress {
     /// Bytes read from the source.
     pub fn read_bytes(&self) -> u64 {
         self.read.get()
+    }
+
+    /// Bytes that had to be hashed, since the cache did not know them.
+    pub fn hashed_bytes(&self) -> u64 {
+        self.hashed.get()
     }
 
     /// Bytes that are known to be stored, or that have been verified.

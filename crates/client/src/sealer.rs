@@ -38,13 +38,38 @@ impl Sealer {
         Chunker::new(self.chunking)
     }
 
+    /// See [`Chunking::first_leaf`].
+    pub fn first_leaf(&self, data: &[u8], at_end: bool) -> Option<usize> {
+        self.chunking.first_leaf(data, at_end)
+    }
+
+    /// See [`Chunking::window`].
+    pub fn window<'a>(&self, data: &'a [u8]) -> Option<&'a [u8]> {
+        self.chunking.window(data)
+    }
+
+    /// Two sealers have the same rules only if they cut and name all content alike.
+    pub fn rules(&self) -> Vec<u8> {
+        format!("{} {}", self.name(b""), self.chunking.mean_leaf_bytes()).into_bytes()
+    }
+
+    /// The id of `content`, at the home of its own hash.
+    pub fn name(&self, content: &[u8]) -> Address {
+        Address::of(self.salt, &[], content)
+    }
+
     pub fn id(&self, content: &[u8]) -> LeafId {
-        LeafId(Address::of(self.salt, &[], content).hash())
+        LeafId(self.name(content).hash())
     }
 
     /// The leaf that holds `content`, at the home of its own hash.
     pub fn leaf(&self, content: Bytes) -> Leaf {
-        let (address, bytes) = (Address::of(self.salt, &[], &content), content.len() as u64);
+        self.leaf_named(self.name(&content), content)
+    }
+
+    /// Like [`Self::leaf`], given the [name](Self::name) of `content`.
+    pub fn leaf_named(&self, address: Address, content: Bytes) -> Leaf {
+        let bytes = content.len() as u64;
         Leaf::known(LeafId(address.hash()), Child { address, subtree: Subtree::leaf(bytes) }, content)
     }
 

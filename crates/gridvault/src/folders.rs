@@ -10,6 +10,11 @@ pub fn default_local() -> anyhow::Result<PathBuf> {
     Ok(data.context("there is no home folder; set XDG_DATA_HOME, or pass --dir or --config")?.join("gridvault"))
 }
 
+/// Where programs keep their caches.
+pub fn caches() -> Option<PathBuf> {
+    base("XDG_CACHE_HOME", ".cache").filter(|folder| folder.is_absolute())
+}
+
 fn base(variable: &str, under_home: &str) -> Option<PathBuf> {
     let chosen = env::var_os(variable).map(PathBuf::from).filter(|folder| folder.is_absolute());
     chosen.or_else(|| Some(env::home_dir()?.join(under_home)))

@@ -7,6 +7,7 @@
 mod allocator;
 mod authority;
 mod bench;
+mod cache;
 mod commands;
 mod connect;
 mod daemon;

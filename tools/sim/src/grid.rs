@@ -20,6 +20,7 @@ use gridvault_wire::{Request, control::Form, decode_reply, leader::AskRelease, p
 use parking_lot::Mutex;
 
 use crate::{
+    caches::Caches,
     inspector,
     oracle::Oracle,
     starts::Starts,
@@ -92,6 +93,7 @@ pub struct Grid {
     pub shape: Shape,
     pub registry: Arc<SimRegistry>,
     pub transcript: Transcript,
+    pub(crate) caches: Caches,
     machines: Mutex<BTreeMap<String, Machine>>,
     known: Mutex<Known>,
     oracle: Mutex<Oracle>,
@@ -128,7 +130,18 @@ impl Grid {
             let registry = observed_registry(world, grid.clone());
             let grid = grid.clone();
             world.wires.observe(move |request, reply| grid.upgrade().iter().for_each(|it| it.overhear(request, reply)));
-            Self { world: world.clone(), shape, registry, transcript, machines, known, oracle, starts, spill_memories }
+            Self {
+                world: world.clone(),
+                shape,
+                registry,
+                transcript,
+                caches: Caches::default(),
+                machines,
+                known,
+                oracle,
+                starts,
+                spill_memories,
+            }
         });
         for name in grid.coordinators() {
             grid.install(&name, Vec::new());

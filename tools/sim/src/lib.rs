@@ -10,6 +10,7 @@
 mod access;
 mod attrition;
 mod bad_pages;
+mod caches;
 mod crowd;
 mod destruction;
 mod full;

@@ -42,6 +42,8 @@ pub struct Bitmaps {
     previous: Option<(Root, Checkpoint)>,
     /// Describes the disk's backing files. No bitmap marks a change to those, so it is used only while this stays the same.
     pub backing: String,
+    /// Compare the whole disk, whether or not it is this backup's turn.
+    pub read_all: bool,
 }
 
 /// A series of versions, each of which took over from the one before it whatever a bitmap did not mark.
@@ -62,7 +64,7 @@ impl Client {
         let is_cut_alike = |it: &Checkpoint| it.mean_leaf_bytes == self.options.chunking.mean_leaf_bytes() as u64;
         let previous = newest.and_then(|root| Checkpoint::of(&root).filter(is_cut_alike).map(|it| (root, it)));
         let new = u128::from(self.host.random()) << 64 | u128::from(self.host.random());
-        Ok(Bitmaps { prefix, new, previous, backing: String::new() })
+        Ok(Bitmaps { prefix, new, previous, backing: String::new(), read_all: false })
     }
 
     /// The metadata of the new version, which takes leaves over unchecked if `is_unchecked`.
@@ -92,7 +94,7 @@ impl Bitmaps {
 
     /// Whether it is this backup's turn to compare all that the old bitmap leaves unmarked.
     pub fn is_check_due(&self) -> bool {
-        self.unchecked().is_some_and(|versions| versions.count >= MAX_UNCHECKED)
+        self.read_all || self.unchecked().is_some_and(|versions| versions.count >= MAX_UNCHECKED)
     }
 
     /// The versions since the disk was last read whole. Any of them lacks the writes that its bitmap has missed.

@@ -93,7 +93,7 @@ impl<'a> Cutter<'a> {
         }
     }
 
-    /// Returns the next leaf. The error wraps a [`FullRead`] if the bitmap is found to be wrong.
+    /// Returns the next piece. The error wraps a [`FullRead`] if the bitmap is found to be wrong.
     pub async fn next(&mut self) -> io::Result<Option<Piece>> {
         while self.position < self.disk.bytes() {
             self.advance().await?;
@@ -102,7 +102,9 @@ impl<'a> Cutter<'a> {
                 return Ok(Some(Piece::Leaf(leaf)));
             }
             let longest = self.position..self.position.saturating_add(self.chunking.longest_leaf() as u64);
-            if let Some(leaf) = self.unchanged_leaf() {
+            if self.previous.is_none() {
+                return self.uncut_piece(longest).await.map(Some);
+            } else if let Some(leaf) = self.unchanged_leaf() {
                 self.check(leaf).await?;
                 self.skip_to(leaf.range().end);
                 return Ok(Some(Piece::Stored(leaf.child)));
@@ -117,6 +119,13 @@ impl<'a> Cutter<'a> {
             self.compare(leaf, actual)?;
         }
         Ok(None)
+    }
+
+    /// With no leaves to take over, the cutting is left to the put, which has the cache and other cores for it.
+    async fn uncut_piece(&mut self, longest: Range<u64>) -> io::Result<Piece> {
+        let data = self.reader.read(longest.start..longest.end.min(self.disk.bytes())).await?;
+        self.position += data.len() as u64;
+        Ok(if self.reader.holes.cover(&longest) { Piece::Zeros(data) } else { Piece::Data(data) })
     }
 
     /// Forgets what lies before the position, and makes sure that half a step beyond it is described.

@@ -2,12 +2,11 @@
 //!
 //! Chunking is sequential, because each cut depends on the previous cut, but it is fast. So a job reads and chunks its
 //! portion, passes the chunker to the next job, and then hashes the data while it is still in its core's cache. No
-//! thread ever blocks on another. Reading takes longer than chunking, so if the source is seekable, a job reads before
-//! its turn.
+//! thread ever blocks on another. If the source is seekable, a job reads before its turn. If it is still early then, it
+//! [guesses](Guesses) its cuts, which leaves next to nothing for its turn. So one file is scanned on many cores.
 
 use std::{
     collections::BTreeMap,
-    ptr,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -16,17 +15,14 @@ use std::{
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use gridvault_block::Salt;
 use gridvault_platform::{Completion, Host, completion};
 use parking_lot::Mutex;
 
-use super::source::{Fetch, Piece, Portion, Source};
-use crate::{
-    Client, Options, Result,
-    chunking::Chunker,
-    sealer::{LeafId, Sealer},
-    tree::Child,
+use super::{
+    scanner::{Guesses, Scanner},
+    source::{Fetch, Portion, Source},
 };
+use crate::{Client, Options, Result, chunking::Chunker, sealer::LeafId, tree::Child};
 
 /// Enough concurrent jobs to hash as fast as one core can read.
 const MAX_JOBS: usize = 4;
@@ -58,14 +54,13 @@ impl Leaf {
 /// Returns the leaves of the portion `first` and of the rest of `source`, in order.
 pub(super) fn leaves<'a>(
     client: &'a Client,
-    salt: Salt,
+    scanner: Scanner,
     first: Portion,
     source: &'a mut Source<'_>,
 ) -> impl Stream<Item = Result<Vec<Leaf>>> + Send + 'a {
-    let sealer = client.sealer(salt);
-    let queue = JobQueue { idle: Some(sealer.chunker()), next: 0, waiting: BTreeMap::new() };
+    let queue = JobQueue { idle: Some(scanner.sealer.chunker()), next: 0, waiting: BTreeMap::new() };
     let pipeline =
-        Arc::new(Pipeline { host: client.host.clone(), sealer, queue: Mutex::new(queue), has_ended: false.into() });
+        Arc::new(Pipeline { host: client.host.clone(), scanner, queue: Mutex::new(queue), has_ended: false.into() });
     let jobs =
         stream::unfold((pipeline, 0, Some(first), source), move |(pipeline, number, first, source)| async move {
             let reads_ahead = first.is_none() && matches!(source, Source::Seekable { .. });
@@ -75,8 +70,8 @@ pub(super) fn leaves<'a>(
             };
             let (finish, finished) = completion();
             match reads_ahead {
-                true => pipeline.read_and_join(number, Job { fetch, finish }),
-                false => pipeline.join(number, Job { fetch, finish }),
+                true => pipeline.read_and_join(number, fetch, finish),
+                false => pipeline.join(number, Job { fetch, guesses: Guesses::default(), finish }),
             }
             Some((finished, (pipeline, number + 1, None, source)))
         });
@@ -105,7 +100,7 @@ impl Options {
 /// The jobs of one stream, which take turns to use its chunker.
 struct Pipeline {
     host: Arc<dyn Host>,
-    sealer: Sealer,
+    scanner: Scanner,
     queue: Mutex<JobQueue>,
     /// Once one portion has reached the end, later portions are ignored. A growing file may have data there, after a
     /// gap.
@@ -121,6 +116,10 @@ struct JobQueue {
 }
 
 impl JobQueue {
+    fn is_turn_of(&self, number: u64) -> bool {
+        self.next == number && self.idle.is_some()
+    }
+
     fn begin(&mut self) -> Option<(Job, Chunker)> {
         let chunker = self.idle.take_if(|_| self.waiting.contains_key(&self.next))?;
         let job = self.waiting.remove(&self.next)?;
@@ -131,6 +130,7 @@ impl JobQueue {
 
 struct Job {
     fetch: Fetch,
+    guesses: Guesses,
     finish: Completion<Result<Vec<Leaf>>>,
 }
 
@@ -142,11 +142,13 @@ impl Pipeline {
 
     /// Reads a job's portion, and then queues the job. Its turn has usually come by then, so it continues on the same
     /// core.
-    fn read_and_join(self: &Arc<Self>, number: u64, Job { fetch, finish }: Job) {
+    fn read_and_join(self: &Arc<Self>, number: u64, fetch: Fetch, finish: Completion<Result<Vec<Leaf>>>) {
         let pipeline = self.clone();
         self.host.compute_boxed(Box::new(move || {
             let portion = fetch();
-            let job = Job { fetch: Box::new(|| portion), finish };
+            let is_early = !pipeline.queue.lock().is_turn_of(number);
+            let guesses = portion.as_ref().ok().filter(|_| is_early).map(|portion| pipeline.scanner.guess(portion));
+            let job = Job { fetch: Box::new(|| portion), guesses: guesses.unwrap_or_default(), finish };
             if let Some((job, chunker)) = pipeline.change(|queue| drop(queue.waiting.insert(number, job))) {
                 pipeline.take(job, chunker);
             }
@@ -168,51 +170,15 @@ impl Pipeline {
     }
 
     /// Runs a job whose turn has come: chunks its portion, passes the chunker on, and then hashes the leaves.
-    fn take(self: &Arc<Self>, Job { fetch, finish }: Job, mut chunker: Chunker) {
+    fn take(self: &Arc<Self>, Job { fetch, guesses, finish }: Job, mut chunker: Chunker) {
         if !finish.is_awaited() {
             return;
         }
         let cut = fetch().map(|portion| match self.has_ended.fetch_or(portion.is_last, Relaxed) {
             true => Vec::new(),
-            false => cut(&mut chunker, portion),
+            false => self.scanner.cut(&mut chunker, portion, &guesses),
         });
         self.start(self.change(|queue| queue.idle = Some(chunker)));
-        finish.send(cut.map(|cut| hash(&self.sealer, cut)));
+        finish.send(cut.map(|cut| self.scanner.name(cut)));
     }
-}
-
-/// Chunks a portion. Each returned piece is one leaf, or a subtree that is already stored.
-fn cut(chunker: &mut Chunker, portion: Portion) -> Vec<Piece> {
-    let (mut cut, mut leaves) = (Vec::new(), Vec::new());
-    for piece in portion.pieces {
-        match &piece {
-            Piece::Data(data) => chunker.push(data.clone(), &mut leaves),
-            Piece::Cut | Piece::Leaf(_) | Piece::Stored(_) => chunker.finish(&mut leaves),
-            Piece::Omission | Piece::NoFiles => {}
-        }
-        cut.extend(leaves.drain(..).map(Piece::Leaf));
-        cut.extend(matches!(piece, Piece::Leaf(_) | Piece::Stored(_)).then_some(piece));
-    }
-    cut
-}
-
-fn hash(sealer: &Sealer, cut: Vec<Piece>) -> Vec<Leaf> {
-    let mut leaves: Vec<Leaf> = Vec::with_capacity(cut.len());
-    let mut last_content = None::<Bytes>;
-    for piece in cut {
-        let content = if let Piece::Leaf(content) = &piece { Some(content.clone()) } else { None };
-        leaves.push(match (piece, leaves.last()) {
-            // Comparing is far cheaper than hashing, and a run of one byte gives the same leaf again and again.
-            (Piece::Leaf(data), Some(last))
-                if last_content.as_deref().is_some_and(|it| ptr::eq(it, &*data) || it == data) =>
-            {
-                last.clone()
-            }
-            (Piece::Leaf(data), _) => sealer.leaf(data),
-            (Piece::Stored(child), _) => Leaf::stored(child),
-            (Piece::Data(_) | Piece::Cut | Piece::Omission | Piece::NoFiles, _) => continue,
-        });
-        last_content = content;
-    }
-    leaves
 }

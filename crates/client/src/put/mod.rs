@@ -8,7 +8,8 @@
 //!
 //! A block passes through the files in this order:
 //!
-//! 1. `source` reads the stream a buffer at a time (a *portion*), and `leaves` chunks and hashes it.
+//! 1. `source` reads the stream a buffer at a time (a *portion*), and `leaves` has a `scanner` chunk and hash it on
+//!    several cores, unless `memo` finds the result in the client's cache.
 //! 2. `segments` groups the leaves by the pointer block that they will share, and passes them on in *batches*.
 //! 3. `base` finds a batch's blocks in an earlier backup, and takes over those that have not changed.
 //! 4. `tree_builder` gathers batches into a *wave*, has `homes` choose where its new leaves go, and builds its pointer
@@ -30,9 +31,11 @@ mod detour;
 mod heal;
 mod homes;
 mod leaves;
+mod memo;
 mod receipt_table;
 mod renewal;
 mod reread;
+mod scanner;
 mod segments;
 mod source;
 mod tree_builder;
@@ -66,14 +69,16 @@ use self::{
     carry::Held,
     heal::Healer,
     leaves::leaves,
+    memo::Memo,
     renewal::keep_receipts_valid,
+    scanner::Scanner,
     segments::Batcher,
     source::{Input, Portion, Seekable, Source},
     tree_builder::TreeBuilder,
     upload::{Pending, Upload},
 };
 use crate::{
-    Change, Client, Error, Progress, Result, roots,
+    Cache, Change, Client, Error, Progress, Result, roots,
     session::{MAX_TRIES, POSTPONE_EVERY, Session},
 };
 pub(crate) use base::BaseHint;
@@ -137,6 +142,11 @@ pub struct PutOptions {
     /// is read, so that no mixture is stored (journal 232). Neither the gain nor the cost of a second reading was
     /// measured.
     pub last_check: Option<Arc<dyn LastCheck>>,
+    /// Where to remember how the stream was cut and named, for the next backup of its key.
+    ///
+    /// Off by default, since this crate has no files of its own. Set it for backups that recur: it saves a third of a later
+    /// night's CPU time (journal 1221).
+    pub cache: Option<Arc<dyn Cache>>,
     /// The counters that the put updates. Do not share them between puts.
     pub progress: Arc<Progress>,
 }
@@ -296,11 +306,14 @@ impl Client {
         let first = input.first(self).await?;
         let hint =
             BaseHint { offset: range.start, max_bytes: range.end.saturating_sub(range.start), ..BaseHint::of(key) };
+        let scanner = || Scanner::without_cache(self.sealer(salt));
         if !first.is_last {
-            return store_leaves(&session, hint, false, false, leaves(self, salt, first, &mut input)).await;
+            return store_leaves(&session, hint, false, false, leaves(self, scanner(), first, &mut input)).await;
         }
         for _ in 0..MAX_TRIES {
-            match store_leaves(&session, hint, true, may_carry, leaves(self, salt, first.clone(), &mut input)).await {
+            match store_leaves(&session, hint, true, may_carry, leaves(self, scanner(), first.clone(), &mut input))
+                .await
+            {
                 Err(error) if error.is_expired() => {}
                 outcome => return outcome,
             }
@@ -342,7 +355,7 @@ impl Put<'_> {
         let hint = BaseHint { named, version, heal: self.options.heal.as_ref(), ..BaseHint::of(self.key) };
         let mut keeping = pin!(keep_alive(&upload));
         let storing = async {
-            let top = store_tree(&upload, hint, leaves(&session.client, self.salt, first, input)).await?;
+            let top = self.store(&upload, hint, first, input).await?;
             if let Some(check) = self.options.last_check.clone() {
                 check.run().await.map_err(Error::Input)?;
             }
@@ -364,6 +377,28 @@ impl Put<'_> {
             root = self.commit(&upload, &top) => root,
             never = keeping => never,
         }
+    }
+
+    /// Stores the stream's tree, with the help of the cache.
+    async fn store<'u>(
+        &self,
+        upload: &'u Upload<'u>,
+        hint: BaseHint<'_>,
+        first: Portion,
+        input: &mut Source<'_>,
+    ) -> Result<Pending> {
+        let (client, ground) = (&self.session.client, survey(upload, hint).await?);
+        let memo = match self.options.cache.clone().filter(|_| !first.is_last) {
+            Some(cache) => Some(Arc::new(Memo::open(client, cache, &upload.sealer, self.key, &ground.1).await)),
+            None => None,
+        };
+        let scanner =
+            Scanner { sealer: upload.sealer.clone(), memo: memo.clone(), progress: self.options.progress.clone() };
+        let top = store_tree(upload, hint, ground, leaves(client, scanner, first, input)).await?;
+        if let Some(memo) = memo {
+            client.host.compute(move || memo.publish()).await;
+        }
+        Ok(top)
     }
 
     /// Commits the backup, by writing a root for the tree under `top`. The grid's answer is the acknowledgement.
@@ -465,7 +500,7 @@ pub(crate) async fn store_leaves(
     let upload = Upload::new(session, salt, &progress, is_small, None).await?;
     *upload.held.lock() = may_carry.then(Held::default);
     let storing = async {
-        let top = store_tree(&upload, hint, leaves).await?;
+        let top = store_tree(&upload, hint, survey(&upload, hint).await?, leaves).await?;
         Ok(match upload.carried(&top).await? {
             Some(carried) => Staged { receipt: upload.receipt_or_blank(&top), blocks: carried.blocks(&upload) },
             None => Staged { receipt: upload.top_receipt(&top).await?, blocks: Vec::new() },
@@ -486,18 +521,23 @@ async fn keep_alive(upload: &Upload<'_>) -> Error {
     keep_receipts_valid(&upload.session.client, &upload.receipt_table).await
 }
 
+/// Asks the grid how it places blocks, and what the stream may build on.
+async fn survey(upload: &Upload<'_>, hint: BaseHint<'_>) -> Result<(Placement, Vec<Root>)> {
+    // A small stream has too few blocks to gain from a base or from bundles, and they would cost it round trips.
+    match upload.is_small {
+        true => Ok((Placement::Exact, Vec::new())),
+        false => try_join(upload.session.placement(), find_candidates(upload.session, upload.salt, hint)).await,
+    }
+}
+
 /// Returns the top block of the tree once every block under it is stored.
 async fn store_tree<'u>(
     upload: &'u Upload<'u>,
     hint: BaseHint<'_>,
+    (placement, candidates): (Placement, Vec<Root>),
     leaves: impl Stream<Item = Result<Vec<Leaf>>> + Send,
 ) -> Result<Pending> {
     let session = upload.session;
-    // A small stream has too few blocks to gain from a base or from bundles, and they would cost it round trips.
-    let (placement, candidates) = match upload.is_small {
-        true => (Placement::Exact, Vec::new()),
-        false => try_join(session.placement(), find_candidates(session, upload.salt, hint)).await?,
-    };
     // The window limits how much these channels can hold. A receiver is dropped only when the whole backup ends.
     let (batches, to_take_over) = mpsc::unbounded_channel();
     let (runs, to_build_on) = mpsc::unbounded_channel();

@@ -22,6 +22,8 @@ use crate::{Client, Error, Options, Progress, Result, tree::Child};
 #[derive(Clone, Debug)]
 pub enum Piece {
     Data(Bytes),
+    /// As many zeros as the longest leaf has. Clones of one buffer that follow each other are hardly looked at.
+    Zeros(Bytes),
     /// Ends a leaf here, so that what follows is cut as if it began the stream.
     Cut,
     /// One whole leaf, from a source that has done the chunking itself. Clones of one buffer that follow each other
@@ -185,6 +187,11 @@ impl<'a> Input<'a> {
                         bytes += if is_repeat { MARK_BYTES } else { data.len().max(MARK_BYTES) };
                         self.progress.read.add(data.len() as u64);
                         pieces.extend((!data.is_empty()).then_some(Piece::Leaf(data)));
+                    }
+                    Some(Piece::Zeros(zeros)) => {
+                        bytes += if matches!(pieces.last(), Some(Piece::Zeros(_))) { MARK_BYTES } else { zeros.len() };
+                        self.progress.read.add(zeros.len() as u64);
+                        pieces.push(Piece::Zeros(zeros));
                     }
                     Some(mark) => {
                         bytes += MARK_BYTES;

@@ -95,10 +95,19 @@ impl Grid {
 
     /// Clients with different numbers draw different random numbers.
     pub fn client_number(&self, number: u64) -> Client {
+        self.client_on(OneThread { draws: (number << 32).into(), shuffles_jobs: false })
+    }
+
+    /// Its jobs overtake one another, as they do on several cores.
+    pub fn client_with_shuffled_jobs(&self, number: u64) -> Client {
+        self.client_on(OneThread { draws: (number << 32).into(), shuffles_jobs: true })
+    }
+
+    fn client_on(&self, host: OneThread) -> Client {
         let grid = self.clone();
         let options = Options { chunking: Chunking::new(256, 4), window_bytes: WINDOW_BYTES, ..Options::default() };
         let connect = move |name: &str| Ok(Arc::new(Door { grid: grid.clone(), name: name.into() }) as _);
-        Client::new(Arc::new(OneThread { draws: (number << 32).into() }), vec!["a".into()], connect, options)
+        Client::new(Arc::new(host), vec!["a".into()], connect, options)
     }
 
     /// Stores a block as a hostile client might.
@@ -386,6 +395,7 @@ impl AdminApi for Door {
 
 struct OneThread {
     draws: AtomicU64,
+    shuffles_jobs: bool,
 }
 
 impl Host for OneThread {
@@ -394,7 +404,13 @@ impl Host for OneThread {
     }
 
     fn compute_boxed(&self, job: Job) {
-        tokio::spawn(async { job() });
+        let turns = if self.shuffles_jobs { self.random() % 8 } else { 0 };
+        tokio::spawn(async move {
+            for _ in 0..turns {
+                tokio::task::yield_now().await;
+            }
+            job();
+        });
     }
 
     fn wall_clock_ms(&self) -> u64 {

@@ -1,6 +1,7 @@
 //! Tests of backup and restore against a fake grid, on a virtual clock.
 
 mod bases;
+mod cache;
 mod disks;
 mod faults;
 mod grid;

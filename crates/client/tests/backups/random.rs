@@ -24,19 +24,19 @@ use crate::{
 /// In so long, a client renews its receipts in spite of any run of faults that is likely here.
 const LONG_EPOCH: Duration = Duration::from_secs(200);
 
-struct Dice(u64);
+pub struct Dice(pub u64);
 
 impl Dice {
-    fn below(&mut self, limit: usize) -> usize {
+    pub fn below(&mut self, limit: usize) -> usize {
         self.0 = xxhash_rust::xxh3::xxh3_64(&self.0.to_le_bytes());
         self.0 as usize % limit.max(1)
     }
 
-    fn one_in(&mut self, count: usize) -> bool {
+    pub fn one_in(&mut self, count: usize) -> bool {
         self.below(count) == 0
     }
 
-    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         choices[self.below(choices.len())]
     }
 
@@ -45,7 +45,7 @@ impl Dice {
     }
 
     /// Up to `most` bytes of noise, of one byte, of a short period, or of a few pieces in any order.
-    fn data(&mut self, most: usize) -> Vec<u8> {
+    pub fn data(&mut self, most: usize) -> Vec<u8> {
         let (length, seed) = (self.below(most + 1), self.below(usize::MAX).to_string());
         match self.below(6) {
             0 => vec![self.below(2) as u8; length],
@@ -55,7 +55,7 @@ impl Dice {
         }
     }
 
-    fn edit(&mut self, data: &mut Vec<u8>, most: usize) {
+    pub fn edit(&mut self, data: &mut Vec<u8>, most: usize) {
         let start = self.below(data.len());
         let range = start..start + self.below(most.min(data.len() - start));
         let inserted = match self.below(5) {

@@ -35,12 +35,6 @@ pub struct Args {
     // /proc and network mounts out. Nothing was measured, and there is no journal entry.
     #[arg(long, short = 'x')]
     one_file_system: bool,
-    /// Read all files, even those that have not changed since the key's newest version
-    // Catches changes that a file's times do not show, and drops the dead bytes of shared leaves. Off by default, since
-    // it reads every file each night: without it, an unchanged tree of 1.2 GiB took 0.24 s (journal 042). Turn it on
-    // in the cases that docs/directories.md lists. Its gain and its cost were not measured.
-    #[arg(long)]
-    read_all: bool,
     /// Only warn of files and folders that kept changing [default: exit 1, and replace no other version]
     // Off by default, since such a file may be a mixture, and a moved one missing. Turn it on for a busy tree of which
     // no snapshot can be had (journal 1102 and 1104).
@@ -76,7 +70,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         exclusions: exclusions.clone(),
         own_store: Some(Arc::new(OwnFolder { top: args.dir.clone(), config: config.clone() })),
         one_file_system: args.one_file_system,
-        read_all: args.read_all,
+        read_all: args.version.read_all,
         allow_missing_attributes: args.allow_missing_attributes,
         allow_changing: args.allow_changing,
         frozen_snapshot: args.frozen_snapshot,

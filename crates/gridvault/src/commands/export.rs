@@ -56,6 +56,7 @@ impl ExportArgs {
         client: &Client,
         config: &ClientConfig,
         key: &Key,
+        read_all: bool,
         options: PutOptions,
     ) -> anyhow::Result<StoredDisk> {
         if self.bitmap.is_some() || self.checkpoint.is_some() {
@@ -66,7 +67,7 @@ impl ExportArgs {
         }
         let putting = match &self.nbd {
             Some(uri) => put_whole(client, key, uri, options).await,
-            None => put_with_hook(client, config, key, &self.export_with, options).await,
+            None => put_with_hook(client, config, key, &self.export_with, read_all, options).await,
         };
         putting.with_context(|| format!("cannot store {}", shown(key)))
     }
@@ -90,13 +91,15 @@ async fn put_with_hook(
     config: &ClientConfig,
     key: &Key,
     hook: &[OsString],
+    read_all: bool,
     options: PutOptions,
 ) -> anyhow::Result<StoredDisk> {
     // A hook removes the stale bitmaps with this prefix, and so leaves those of a backup to another grid alone.
     let grid = config.token.as_ref().and_then(|token| token.stated_grid());
     let prefix = format!("gridvault-{:016x}-", grid.unwrap_or(0));
     let (base, token) = (options.base.as_ref().unwrap_or(key), config.grant().map(|grant| grant.serial));
-    let bitmaps = client.name_bitmaps(prefix.clone(), base, token).await?;
+    let mut bitmaps = client.name_bitmaps(prefix.clone(), base, token).await?;
+    bitmaps.read_all = read_all;
 
     let mut hook = Hook::start(hook, &prefix, &bitmaps)?;
     let put = async { put_changes(client, key, hook.until_ready().await?, bitmaps, options).await }.await;
@@ -128,7 +131,7 @@ async fn put_changes(
     };
     if is_offered && export.bitmap().is_none() {
         note("warning: the bitmap may be a backing file's; the hook neither describes those nor offers their depths");
-    } else if is_offered && bitmaps.is_check_due() {
+    } else if is_offered && bitmaps.is_check_due() && !bitmaps.read_all {
         note("Comparing the whole disk with its last version, as every seventh backup does.");
     }
     let (bar, progress) = (console::bar(Some(export.bytes())), options.progress.clone());

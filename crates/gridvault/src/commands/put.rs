@@ -91,6 +91,12 @@ pub struct VersionArgs {
     // lost blocks in a version whose data is still at hand (journal 089). The gain was not measured.
     #[arg(long, value_name = "N")]
     base_version: Option<u64>,
+    /// Read and hash everything: believe no file's times and no bitmap, and use no cache
+    // Catches changes that a file's times do not show, and drops the dead bytes of shared leaves. Off by default, since
+    // it reads every file each night: without it, an unchanged tree of 1.2 GiB took 0.24 s (journal 042). Turn it on
+    // in the cases that docs/directories.md and docs/cache.md list.
+    #[arg(long)]
+    pub read_all: bool,
 }
 
 impl VersionArgs {
@@ -109,6 +115,7 @@ impl VersionArgs {
             heal = Some(found.with_context(|| format!("cannot heal {}", shown(key)))?);
         }
         Ok(PutOptions {
+            cache: if self.read_all || heal.is_some() { None } else { crate::cache::of_this_user() },
             heal,
             began: ask_the_time(client, key),
             uptime: Some(gridvault_os::uptime),
@@ -136,7 +143,8 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let done = done(&options);
     let started = Instant::now();
     let (stored, read_bytes, trouble) = if args.export.names_a_disk() {
-        let StoredDisk { stored, read_bytes, trouble } = args.export.put(&client, &config, &args.key, options).await?;
+        let StoredDisk { stored, read_bytes, trouble } =
+            args.export.put(&client, &config, &args.key, args.version.read_all, options).await?;
         (stored, Some(read_bytes), trouble)
     } else {
         let (stored, trouble) = put_input(&client, &args, options).await?;

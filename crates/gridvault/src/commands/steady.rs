@@ -5,6 +5,7 @@
 //! a second time. If both readings agree, that is what it held at the moment between them.
 
 use std::{
+    collections::BTreeMap,
     fs::{File, Metadata},
     io::{self, Seek, SeekFrom},
     ops::Range,
@@ -14,8 +15,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridvault_block::{Address, Salt};
-use gridvault_client::LastCheck;
+use gridvault_client::{Fingerprinter, LastCheck};
 use gridvault_os::UncachedFile;
 use rustix::fs::{Advice, fadvise};
 
@@ -29,10 +29,51 @@ pub struct Steady {
     /// A device's size is not asked for again: one that went away may have come back.
     pub bytes: u64,
     /// What has been read, if the input is to be read again.
-    pieces: Option<Mutex<Vec<HashedPiece>>>,
+    first_reading: Option<FirstReading>,
 }
 
-type HashedPiece = (Range<u64>, u64);
+/// The fingerprints of the pieces that have been read. They are summed up in rows, so that a terabyte takes under 1 MiB.
+struct FirstReading {
+    fingerprinter: Fingerprinter,
+    /// By the start of the row, and the length of each of its pieces.
+    rows: Mutex<BTreeMap<(u64, u64), Row>>,
+}
+
+/// Has room for 128 pieces of one length, end to end.
+#[derive(Default)]
+struct Row {
+    /// A bit for each that has been read.
+    present: u128,
+    sum: u128,
+}
+
+impl FirstReading {
+    fn new() -> Self {
+        Self { fingerprinter: Fingerprinter::new(&rand::random::<[u8; 32]>()), rows: Mutex::default() }
+    }
+
+    /// A piece is read again only to be compared with a leaf's hash, so the first reading of it is the one that counts.
+    fn note(&self, offset: u64, piece: &[u8]) {
+        let (bytes, term) = (piece.len() as u64, self.term(offset, piece));
+        let Some(place) = offset.checked_div(bytes).map(|number| number % u64::from(u128::BITS)) else { return };
+        let mut rows = self.rows.lock().expect("no holder panics");
+        let row = rows.entry((offset - place * bytes, bytes)).or_default();
+        if row.present & 1 << place == 0 {
+            *row = Row { present: row.present | 1 << place, sum: row.sum ^ term };
+        }
+    }
+
+    fn term(&self, offset: u64, piece: &[u8]) -> u128 {
+        let placed = [&self.fingerprinter.of(piece).0[..], &offset.to_le_bytes()].concat();
+        u128::from_le_bytes(self.fingerprinter.of(&placed).0)
+    }
+}
+
+fn pieces_of((&(start, bytes), row): (&(u64, u64), &Row)) -> impl Iterator<Item = Range<u64>> + use<> {
+    let present = row.present;
+    let places = (0..u64::from(u128::BITS)).filter(move |place| present & 1 << place != 0);
+    places.map(move |place| start + place * bytes..start + (place + 1) * bytes)
+}
 
 impl Steady {
     pub fn new(mut file: &File) -> io::Result<Self> {
@@ -51,7 +92,7 @@ impl Steady {
         let is_attribute = before.blocks() == 0 && bytes <= ATTRIBUTE_BYTES;
         let has_telling_times = before.is_file() && (is_attribute || gridvault_os::has_writers(file) == Some(false));
         forget_cache(file, &before);
-        Ok(Self { before, bytes, pieces: (!has_telling_times).then(Mutex::default) })
+        Ok(Self { before, bytes, first_reading: (!has_telling_times).then(FirstReading::new) })
     }
 
     /// Fails if a regular file has been written to, as when the next dump has begun to overwrite it.
@@ -74,10 +115,7 @@ impl Steady {
     pub fn read(&self, input: &UncachedFile, offset: u64, wanted: usize) -> io::Result<Bytes> {
         let piece = gridvault_os::piece_at(input, offset, wanted)?;
         self.check(input.file())?;
-        if let Some(pieces) = &self.pieces {
-            let note = (offset..offset + piece.len() as u64, hash(&piece));
-            pieces.lock().expect("no holder panics").push(note);
-        }
+        self.first_reading.iter().for_each(|reading| reading.note(offset, &piece));
         let expected = self.bytes.saturating_sub(offset).min(wanted as u64) as usize;
         // The files in /sys take no space, and their sizes mean nothing.
         let has_true_size = !self.before.is_file() || self.before.blocks() > 0;
@@ -96,16 +134,26 @@ pub struct SecondReading {
 impl SecondReading {
     fn compare(&self) -> io::Result<()> {
         let Self { steady, input, start } = self;
-        let Some(pieces) = &steady.pieces else { return Ok(()) };
-        let mut pieces = pieces.lock().expect("no holder panics");
-        pieces.sort_by_key(|(range, _)| range.start);
+        let Some(first) = &steady.first_reading else { return Ok(()) };
+        let rows = first.rows.lock().expect("no holder panics");
+        let (mut rows, mut covered) = (Vec::from_iter(rows.iter()), Vec::<Range<u64>>::new());
+        rows.sort_by_cached_key(|&row| pieces_of(row).next().map(|piece| piece.start));
         forget_cache(input.file(), &steady.before);
-        let mut reached = *start;
-        for (range, first) in pieces.iter().filter(|(range, _)| !range.is_empty()) {
-            self.expect_zeros(reached..range.start)?;
-            if hash(&gridvault_os::piece_at(input, range.start, (range.end - range.start) as usize)?) != *first {
+        for row in rows {
+            let mut sum = 0;
+            for Range { start, end } in pieces_of(row) {
+                sum ^= first.term(start, &gridvault_os::piece_at(input, start, (end - start) as usize)?);
+                let joined = covered.pop_if(|last| last.end == start).map_or(start, |last| last.start);
+                covered.push(joined..end);
+            }
+            if sum != row.1.sum {
                 return Err(unsteady(false));
             }
+        }
+        covered.sort_by_key(|range| range.start);
+        let mut reached = *start;
+        for range in covered {
+            self.expect_zeros(reached..range.start)?;
             reached = reached.max(range.end);
         }
         self.expect_zeros(reached..steady.bytes)
@@ -144,10 +192,6 @@ fn forget_cache(file: &File, about: &Metadata) {
     if about.file_type().is_block_device() {
         let _ = fadvise(file, 0, None, Advice::DontNeed);
     }
-}
-
-fn hash(piece: &[u8]) -> u64 {
-    Address::of(Salt::default(), &[], piece).hash().short()
 }
 
 fn unsteady(has_shrunk: bool) -> io::Error {

@@ -3,6 +3,7 @@
 mod access;
 mod bad_input;
 mod benchmarks;
+mod caches;
 mod changing_sources;
 mod clocks;
 mod collection;

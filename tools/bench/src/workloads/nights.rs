@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::Result;
 use gridvault_api::{Deletion, Key, Root, rfc3339};
-use gridvault_client::Client;
+use gridvault_client::{Client, MemoryCache};
 use tokio::time::Instant;
 
 use super::{Workload, prefix};
@@ -18,6 +18,8 @@ struct Machine {
     client: Client,
     key: Key,
     recipe: Recipe,
+    /// Stands for the folder in which `put` keeps its cache.
+    cache: MemoryCache,
     /// Its backups that have not expired, the oldest first.
     kept: VecDeque<Root>,
 }
@@ -26,7 +28,8 @@ impl Machine {
     async fn back_up(mut self, night: u32, keep: usize, dated_keys: bool) -> (Self, Totals) {
         let (recipe, mut totals) = (Recipe { night, ..self.recipe }, Totals::default());
         let key = if dated_keys { dated(&self.key, night) } else { self.key.clone() };
-        self.kept.extend(backups::back_up(&self.client, &key, recipe, Instant::now(), &mut totals).await);
+        self.kept
+            .extend(backups::back_up(&self.client, &key, recipe, Some(&self.cache), Instant::now(), &mut totals).await);
         let expired = self.kept.drain(..self.kept.len().saturating_sub(keep));
         let last_expired: BTreeMap<_, _> = expired.map(|root| (root.key, root.version)).collect();
         for (key, version) in last_expired {
@@ -94,7 +97,7 @@ impl Run {
         for (key, recipe) in workload.backups(settings.seed, settings.clients, settings.bytes) {
             if settings.shard.has(recipe.client) {
                 let kept = earlier.remove(key.as_str()).unwrap_or_default();
-                machines.push(Machine { client: self.client(), key, recipe, kept });
+                machines.push(Machine { cache: MemoryCache::default(), client: self.client(), key, recipe, kept });
             }
         }
         Ok(machines)

@@ -1,4 +1,5 @@
 mod block;
+mod cache;
 mod catalog;
 mod chain;
 mod clients;
@@ -25,7 +26,7 @@ pub struct Target {
 
 impl Target {
     pub fn has_varints(&self) -> bool {
-        !["http2", "clients", "tree", "wires", "tls", "config", "monitor", "exclusions"].contains(&self.name)
+        !["http2", "clients", "tree", "wires", "tls", "config", "monitor", "exclusions", "cache"].contains(&self.name)
     }
 }
 
@@ -37,5 +38,5 @@ macro_rules! targets {
 
 pub static TARGETS: &[Target] = &targets![
     grpc, http2, s3, monitor, clients, block, tree, catalog, exclusions, tls, framing, node, wires, disk, chain, map,
-    registry, config
+    registry, config, cache
 ];

@@ -1,0 +1,43 @@
+//! The cache, in which a client remembers from one backup to the next how content was cut and named (`docs/cache.md`).
+//!
+//! It holds only facts about content, and never that a block is stored. Such a fact cannot go stale, and each is
+//! authenticated. So a cache that is old, damaged, copied or lost costs only time.
+//!
+//! This file has what the client asks of the place where the files are kept. `file` is their format.
+
+pub mod file;
+mod memory;
+
+use std::{fmt::Debug, io};
+
+pub use memory::MemoryCache;
+
+/// A folder of files that only this user can read or write. Its calls may block, and any may fail.
+pub trait Cache: Debug + Send + Sync {
+    fn open(&self, name: &str) -> io::Result<Box<dyn CacheFile>>;
+
+    /// Begins a file, which is discarded unless it is published.
+    fn create(&self, name: &str) -> io::Result<Box<dyn CacheDraft>>;
+
+    fn remove(&self, name: &str) -> io::Result<()>;
+}
+
+pub trait CacheFile: Send {
+    /// Tells the file from its copies, on this machine or another.
+    fn identity(&self) -> io::Result<Vec<u8>>;
+
+    fn bytes(&self) -> io::Result<u64>;
+
+    fn read_exact_at(&self, into: &mut [u8], offset: u64) -> io::Result<()>;
+}
+
+pub trait CacheDraft: Send {
+    /// The [`CacheFile::identity`] that the file will have.
+    fn identity(&self) -> io::Result<Vec<u8>>;
+
+    /// Fails if the cache may take no more room.
+    fn append(&mut self, data: &[u8]) -> io::Result<()>;
+
+    /// Replaces the file of its name.
+    fn publish(self: Box<Self>) -> io::Result<()>;
+}

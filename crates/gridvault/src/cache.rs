@@ -1,0 +1,173 @@
+//! The folder that holds a client's cache (`docs/cache.md`), and the rules that keep it small.
+//!
+//! Backups need no lock to share it. Two of one key use one name for their drafts, so the first to end publishes the other's,
+//! which that one then completes in place. A file that is cut short is valid, so nobody sees a wrong one meanwhile.
+
+use std::{
+    ffi::CString,
+    fs::{self, DirBuilder, File},
+    io::{self, Write},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
+    path::Path,
+    sync::Arc,
+    time::SystemTime,
+};
+
+use gridvault_client::{Cache, CacheDraft, CacheFile};
+use gridvault_directory::{CACHE_FOLDER, CACHE_MARKER};
+use rustix::{
+    fs::{AtFlags, CWD, Dir, Mode, OFlags, fstatvfs, openat, renameat, statat, unlinkat},
+    process::geteuid,
+};
+
+const MAX_UNUSED_SECONDS: u64 = 31 * 24 * 3600;
+/// The cache takes at most this part of the space that would be free without it.
+const ONE_IN: u64 = 10;
+/// A draft asks for room in steps of this size, which last for 300 MiB of a stream.
+const STEP_BYTES: u64 = 256 << 10;
+const PUBLISHED: &str = ".leaves";
+const DRAFT: &str = ".draft";
+/// Tells other backup programs to leave the folder out.
+const TAG: (&str, &[u8]) = ("CACHEDIR.TAG", b"Signature: 8a477f597d28d172789f06886806bc55\n");
+/// A clone of a virtual machine may differ only in the last, which only root can read.
+const MACHINE: [&str; 3] = ["/etc/machine-id", "/proc/sys/kernel/hostname", "/sys/class/dmi/id/product_uuid"];
+
+/// The user's cache, unless there is no place for one.
+pub fn of_this_user() -> Option<Arc<dyn Cache>> {
+    let folder = Folder::within(&crate::folders::caches()?);
+    Some(Arc::new(folder.inspect_err(|error| tracing::debug!(%error, "going on without a cache")).ok()?))
+}
+
+#[derive(Clone, Debug)]
+struct Folder(Arc<File>);
+
+impl Folder {
+    /// Makes no home folder, and nothing in that of another user, as `sudo` may name.
+    fn within(caches: &Path) -> io::Result<Self> {
+        let owner = fs::metadata(caches).or_else(|_| fs::metadata(caches.parent().unwrap_or(caches)))?.uid();
+        if ![0, geteuid().as_raw()].contains(&owner) {
+            return Err(io::Error::other("its place belongs to another user"));
+        }
+        let path = caches.join(CACHE_FOLDER);
+        DirBuilder::new().mode(0o700).recursive(true).create(&path)?;
+        let folder = openat(CWD, path, OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
+        let folder = Self(Arc::new(private(folder.into(), 0o022)?));
+        folder.open_file(CACHE_MARKER, OFlags::CREATE)?;
+        folder.open_file(TAG.0, OFlags::CREATE | OFlags::WRONLY)?.write_all(TAG.1)?;
+        Ok(folder)
+    }
+
+    fn open_file(&self, name: &str, flags: OFlags) -> io::Result<File> {
+        let flags = flags | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        Ok(openat(&self.0, name, flags, Mode::RUSR | Mode::WUSR)?.into())
+    }
+
+    /// Deletes the files that are too old, and then the least recently used until there is room for `wanted` more bytes.
+    fn make_room(&self, wanted: u64, own_draft: &str) -> io::Result<()> {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let mut files = Vec::<(u64, u64, CString)>::new();
+        for entry in Dir::read_from(&self.0)? {
+            let name = entry?.file_name().to_owned();
+            if [PUBLISHED, DRAFT].iter().any(|ending| name.to_bytes().ends_with(ending.as_bytes()))
+                && let Ok(stat) = statat(&self.0, &name, AtFlags::SYMLINK_NOFOLLOW)
+            {
+                files.push((now.abs_diff(stat.st_mtime as u64), stat.st_size as u64, name));
+            }
+        }
+        files.sort();
+        let (space, mut used) = (fstatvfs(&self.0)?, files.iter().map(|(_, bytes, _)| bytes).sum::<u64>());
+        let allowed = (space.f_bavail * space.f_frsize + used) / ONE_IN;
+        for (age, bytes, name) in files.iter().rev().filter(|(.., name)| name.to_bytes() != own_draft.as_bytes()) {
+            if *age > MAX_UNUSED_SECONDS || used + wanted > allowed {
+                // Another backup may have been quicker.
+                let _ = unlinkat(&self.0, name, AtFlags::empty());
+                used -= bytes;
+            }
+        }
+        if used + wanted <= allowed { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
+}
+
+/// Whoever can read a file's secret, or plant a file, could hide a change from the backup.
+fn private(file: File, forbidden_mode: u32) -> io::Result<File> {
+    let about = file.metadata()?;
+    let is_private = about.uid() == geteuid().as_raw() && about.mode() & forbidden_mode == 0;
+    if is_private { Ok(file) } else { Err(io::Error::other("other users have access to it")) }
+}
+
+fn identity(file: &File) -> io::Result<Vec<u8>> {
+    let (about, machine) = (file.metadata()?, MACHINE.map(|path| fs::read(path).ok()));
+    Ok(format!("{:?}", (machine, about.ino(), about.created().ok())).into_bytes())
+}
+
+impl Cache for Folder {
+    fn open(&self, name: &str) -> io::Result<Box<dyn CacheFile>> {
+        Ok(Box::new(Published(private(self.open_file(&format!("{name}{PUBLISHED}"), OFlags::RDONLY)?, 0o077)?)))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn CacheDraft>> {
+        let (published, name) = (format!("{name}{PUBLISHED}"), format!("{name}{DRAFT}"));
+        // Mostly there is none.
+        let _ = unlinkat(&self.0, &name, AtFlags::empty());
+        let file = self.open_file(&name, OFlags::CREATE | OFlags::EXCL | OFlags::WRONLY)?;
+        Ok(Box::new(Draft { folder: self.clone(), name, published, file, room: 0 }))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        Ok(unlinkat(&self.0, format!("{name}{PUBLISHED}"), AtFlags::empty())?)
+    }
+}
+
+struct Published(File);
+
+impl CacheFile for Published {
+    fn identity(&self) -> io::Result<Vec<u8>> {
+        identity(&self.0)
+    }
+
+    fn bytes(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn read_exact_at(&self, into: &mut [u8], offset: u64) -> io::Result<()> {
+        self.0.read_exact_at(into, offset)
+    }
+}
+
+struct Draft {
+    folder: Folder,
+    name: String,
+    published: String,
+    file: File,
+    /// How much may be appended before the folder is asked again.
+    room: u64,
+}
+
+impl CacheDraft for Draft {
+    fn identity(&self) -> io::Result<Vec<u8>> {
+        identity(&self.file)
+    }
+
+    fn append(&mut self, data: &[u8]) -> io::Result<()> {
+        let bytes = data.len() as u64;
+        if bytes > self.room {
+            self.folder.make_room(bytes.max(STEP_BYTES), &self.name)?;
+            self.room = bytes.max(STEP_BYTES);
+        }
+        self.room -= bytes;
+        self.file.write_all(data)
+    }
+
+    fn publish(self: Box<Self>) -> io::Result<()> {
+        Ok(renameat(&self.folder.0, &self.name, &self.folder.0, &self.published)?)
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        let named = statat(&self.folder.0, &self.name, AtFlags::SYMLINK_NOFOLLOW);
+        if named.is_ok_and(|named| self.file.metadata().is_ok_and(|own| own.ino() == named.st_ino)) {
+            let _ = unlinkat(&self.folder.0, &self.name, AtFlags::empty());
+        }
+    }
+}
