@@ -39,15 +39,22 @@ impl Node {
     pub(crate) async fn answer_roll_call(&self, call: RollCall) -> Result<Presence, Fault> {
         let peers = self.peers();
         let mounts = Vec::from_iter(peers.iter().map(|peer| peer.store.mount));
+        let at_once = call.only.is_some();
         let check = |peer: Arc<Peer>| {
             // Detached, since a read cannot be called back, and a disk that hangs must not be given more.
             let check = self.host.detach(async move {
-                peer.inventory.check_device_in_turn().await.then_some((peer.store.id, peer.store.mount))
+                let works = match at_once {
+                    true => peer.inventory.check_device().await.is_ok(),
+                    false => peer.inventory.check_device_in_turn().await,
+                };
+                works.then_some((peer.store.id, peer.store.mount))
             });
             timeout(call.patience.min(LONGEST_PATIENCE), check)
         };
-        let checks =
-            join_all(peers.into_iter().filter(|peer| !call.heard.contains(&peer.store.mount)).map(check)).await;
+        let is_asked = |peer: &Arc<Peer>| {
+            !call.heard.contains(&peer.store.mount) && call.only.as_ref().is_none_or(|it| it.contains(&peer.store.id))
+        };
+        let checks = join_all(peers.into_iter().filter(is_asked).map(check)).await;
 
         let map = self.map.current()?;
         let word = |it: &Supernode| {

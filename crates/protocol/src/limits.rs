@@ -29,6 +29,8 @@ pub struct Limits {
     pub spill_after_bytes: usize,
     /// A backup of this size or more leaves hints. A smaller one would not repay the calls that they take.
     pub hint_from_bytes: u64,
+    /// A backup of up to this size has a roll call of its own, if it lies on few disks. A larger one shares the next.
+    pub own_roll_call_bytes: u64,
     /// The most that a node lets one token have in flight, of large writes and again of small ones.
     pub write_window_bytes: usize,
     /// The most domains. A domain with backups outlives its tokens, so domains must not fill the table of tokens.
@@ -44,6 +46,7 @@ impl Default for Limits {
             log_backlog_bytes: 64 << 20,
             spill_after_bytes: 64 << 20,
             hint_from_bytes: 2 << 20,
+            own_roll_call_bytes: 32 << 20,
             write_window_bytes: 32 << 20,
             domains: 1 << 16,
         }

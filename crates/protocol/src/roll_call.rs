@@ -29,6 +29,8 @@ pub struct Roll {
     pub failed: Region,
     /// Some leader has said that a block may be lost. Supernodes also fail for a moment whenever their terms change.
     pub knows_of_a_loss: bool,
+    /// Several commits have shared this roll call.
+    pub is_crowded: bool,
 }
 
 /// A node's answer.

@@ -1,8 +1,8 @@
 //! Taking a [roll call](gridvault_protocol::roll_call). The active coordinator does that for all gateways, and a gateway
-//! that hears none does it for itself.
+//! that hears none does it for itself. A gateway also calls the roll of a few supernodes alone, for one backup.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -10,10 +10,10 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gridvault_protocol::{
     lineage::MapId,
-    map::{GridId, Map, Mount, NodeId, Supernode},
+    map::{DiskId, GridId, Map, Mount, NodeId, Supernode},
     prefix::Prefix,
     region::Region,
     roll_call::{Presence, Roll, Tally},
@@ -28,10 +28,14 @@ requests! {
     81: RollCall => Presence, on Ask;
 }
 
-/// The least time from one read that a disk makes for roll calls to the next, whoever takes them.
+/// A disk earns one read for roll calls in this time, whoever takes them.
 pub const READ_EVERY: Duration = Duration::from_millis(500);
-/// The same for one caller's roll calls. It is longer, so that a disk is ready when the next one comes.
-const CALL_EVERY: Duration = Duration::from_millis(600);
+/// One caller's roll calls are this far apart for each node that they ask, so their cost does not grow with the grid.
+pub const PAUSE_PER_NODE: Duration = Duration::from_micros(2500);
+/// They are never further apart than this. Gateways that each take their own keep to it on any grid.
+pub const LONGEST_PAUSE: Duration = Duration::from_millis(600);
+/// So many commits that share one roll call are a crowd.
+const CROWD: u64 = 4;
 /// For this long, an outcome is good enough to give hits by.
 pub const RECENT: Duration = Duration::from_secs(1);
 /// How long a node waits for its disks when it is first asked. A slow disk holds up its node's answer no longer.
@@ -51,42 +55,54 @@ pub struct TakeRoll(pub GridId);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RollCall {
     pub map: MapId,
+    /// A roll call for one backup names its disks, and they read at once. Any other asks all, and they take their time.
+    pub only: Option<BTreeSet<DiskId>>,
     /// The mounts that have already answered this roll call.
     pub heard: Vec<Mount>,
     /// How long the node waits for the others.
     pub patience: Duration,
 }
 
-/// Numbered runs of some work, with a least time between their starts. A run serves all who asked before it began.
+/// Numbered runs of some work, at a bounded rate. A run serves all who asked before it began.
 pub struct Paced<T> {
     begun: AtomicU64,
     last: tokio::sync::Mutex<Last<T>>,
 }
 
 struct Last<T> {
-    began: Option<Instant>,
+    /// When the next run will have been earned.
+    due: Option<Instant>,
     /// The number of the last run that ended, and its outcome.
     ended: Option<(u64, T)>,
 }
 
 impl<T> Default for Paced<T> {
     fn default() -> Self {
-        Self { begun: AtomicU64::new(0), last: Last { began: None, ended: None }.into() }
+        Self { begun: AtomicU64::new(0), last: Last { due: None, ended: None }.into() }
     }
 }
 
 impl<T: Clone> Paced<T> {
     /// Returns the outcome of a run that begins after this call. `work` is given the outcome of the run before it.
-    pub async fn run<F: Future<Output = T>>(&self, every: Duration, work: impl FnOnce(Option<T>) -> F) -> T {
+    ///
+    /// One run is earned `every` so often, and up to `spare` may be made before they are earned.
+    pub async fn run<F: Future<Output = T>>(
+        &self,
+        every: Duration,
+        spare: u32,
+        work: impl FnOnce(Option<T>) -> F,
+    ) -> T {
         let begun_before = self.begun.load(SeqCst);
         let mut last = self.last.lock().await;
         if let Some((_, outcome)) = last.ended.as_ref().filter(|(number, _)| *number > begun_before) {
             return outcome.clone();
         }
-        if let Some(due) = last.began.map(|began| began + every).filter(|due| *due > Instant::now()) {
-            sleep_until(due).await;
+        let (now, credit) = (Instant::now(), every * spare);
+        let due = last.due.map_or(now, |due| due.max(now));
+        if due > now + credit {
+            sleep_until(due - credit).await;
         }
-        last.began = Some(Instant::now());
+        last.due = Some(due + every);
         let number = self.begun.fetch_add(1, SeqCst) + 1;
         let outcome = work(last.ended.as_ref().map(|(_, outcome)| outcome.clone())).await;
         last.ended = Some((number, outcome.clone()));
@@ -96,15 +112,29 @@ impl<T: Clone> Paced<T> {
 
 /// Takes roll calls, one at a time.
 #[derive(Default)]
-pub struct RollCaller(Paced<Arc<Roll>>);
+pub struct RollCaller {
+    calls: Paced<Arc<Roll>>,
+    /// How many have asked since the last one began.
+    askers: AtomicU64,
+}
 
 impl RollCaller {
     /// Returns the outcome of a roll call that begins after this call. `ask` gives up on a node that is down.
-    pub async fn take<F>(&self, newest: impl Fn() -> Arc<Map>, ask: impl Fn(NodeId, RollCall) -> F) -> Arc<Roll>
+    pub async fn take<F>(
+        &self,
+        pause: Duration,
+        newest: impl Fn() -> Arc<Map>,
+        ask: impl Fn(NodeId, RollCall) -> F,
+    ) -> Arc<Roll>
     where
         F: Future<Output = Result<Presence, Fault>>,
     {
-        self.0.run(CALL_EVERY, |last| take_roll(last, newest, ask)).await
+        self.askers.fetch_add(1, SeqCst);
+        let take = |last| {
+            let is_crowded = self.askers.swap(0, SeqCst) >= CROWD;
+            take_roll(last, newest, ask).map(move |roll| Arc::new(Roll { is_crowded, ..roll }))
+        };
+        self.calls.run(pause, 0, take).await
     }
 }
 
@@ -114,42 +144,67 @@ async fn take_roll<F>(
     last: Option<Arc<Roll>>,
     newest: impl Fn() -> Arc<Map>,
     ask: impl Fn(NodeId, RollCall) -> F,
-) -> Arc<Roll>
+) -> Roll
 where
     F: Future<Output = Result<Presence, Fault>>,
 {
     gridvault_protocol::mark("a roll call");
     let (began, mut tally, mut patience) = (Instant::now(), Tally::default(), FIRST_PATIENCE);
-    let mut roll = Roll { failed: Region::around([Prefix::ALL]), knows_of_a_loss: false };
+    let mut roll = Roll { failed: Region::around([Prefix::ALL]), ..Roll::default() };
     let failed_before = |it: &Supernode| last.as_ref().is_some_and(|last| last.failed.overlaps(it.prefix));
     loop {
         let map = newest();
         let mut unproven = roll.failed.supernodes(&map);
-        let holders = unproven.iter().flat_map(|it| &it.slots).flat_map(|slot| slot.holders());
-        let nodes = BTreeSet::from_iter(holders.map(|holder| holder.node));
-        let ask = |node| {
-            let answer = ask(node, RollCall { map: map.id(), heard: tally.heard(node), patience });
-            async move { (node, answer.await) }
-        };
-        let mut answers: FuturesUnordered<_> = nodes.into_iter().map(ask).collect();
+        let call = |node, heard, _| ask(node, RollCall { map: map.id(), only: None, heard, patience });
         tally.forget_terms();
-        // No node is waited for once every supernode has passed.
-        let mut passed = 0;
-        while passed < unproven.len()
-            && let Some((node, answer)) = answers.next().await
-        {
-            answer.into_iter().for_each(|presence| tally.note(node, presence));
-            passed += unproven[passed..].iter().take_while(|supernode| tally.passes(supernode)).count();
-        }
+        ask_once(&unproven, &mut tally, call).await;
         unproven.retain(|supernode| !tally.passes(supernode));
         roll.failed = Region::around(unproven.iter().map(|supernode| supernode.prefix));
         roll.knows_of_a_loss = unproven.iter().any(|supernode| tally.is_ruled_out(supernode));
         let may_pass =
             unproven.iter().any(|it| !tally.is_ruled_out(it) && (!failed_before(it) || tally.awaits_a_disk(it)));
         if !may_pass || began.elapsed() >= ASK_AGAIN_FOR {
-            return Arc::new(roll);
+            return roll;
         }
         patience = LONGEST_PATIENCE;
-        sleep(ASK_AGAIN_AFTER).await;
+        // A disk that is late may be waiting for its turn to read, and a read counts only for a question that is open.
+        if !unproven.iter().any(|it| tally.awaits_a_disk(it)) {
+            sleep(ASK_AGAIN_AFTER).await;
+        }
+    }
+}
+
+/// Whether all these supernodes of `map` pass a roll call of their own, which asks only their disks, and only once.
+pub async fn all_pass<F>(map: &Map, supernodes: &[&Supernode], ask: impl Fn(NodeId, RollCall) -> F) -> bool
+where
+    F: Future<Output = Result<Presence, Fault>>,
+{
+    let (mut tally, patience) = (Tally::default(), FIRST_PATIENCE);
+    let call = |node, heard, disks| ask(node, RollCall { map: map.id(), only: Some(disks), heard, patience });
+    ask_once(supernodes, &mut tally, call).await;
+    supernodes.iter().all(|supernode| tally.passes(supernode))
+}
+
+/// Asks each node of the supernodes. `ask` is given its mounts that have been heard, and its disks that hold a slot.
+async fn ask_once<F>(
+    supernodes: &[&Supernode],
+    tally: &mut Tally,
+    ask: impl Fn(NodeId, Vec<Mount>, BTreeSet<DiskId>) -> F,
+) where
+    F: Future<Output = Result<Presence, Fault>>,
+{
+    let mut nodes = BTreeMap::<NodeId, BTreeSet<DiskId>>::new();
+    for (_, holder) in supernodes.iter().flat_map(|supernode| supernode.holders()) {
+        nodes.entry(holder.node).or_default().insert(holder.disk);
+    }
+    let ask = |(node, disks)| ask(node, tally.heard(node), disks).map(move |answer| (node, answer));
+    let mut answers: FuturesUnordered<_> = nodes.into_iter().map(ask).collect();
+    // No node is waited for once every supernode has passed.
+    let mut passed = 0;
+    while passed < supernodes.len()
+        && let Some((node, answer)) = answers.next().await
+    {
+        answer.into_iter().for_each(|presence| tally.note(node, presence));
+        passed += supernodes[passed..].iter().take_while(|supernode| tally.passes(supernode)).count();
     }
 }

@@ -339,7 +339,7 @@ impl Plan {
             racks: dice.within(1..=5),
             coordinators: dice.within(1..=3),
             settings,
-            limits: Limits { hint_from_bytes: 1 << 10, ..Limits::default() },
+            limits: Limits { hint_from_bytes: 1 << 10, ..Shape::default().limits },
             ..Shape::default()
         };
         let mut activities = swarm(dice, &Activity::ALL);

@@ -3,7 +3,7 @@
 //! A receipt may be hours old, so the evidence is gathered after the request has come in. A roll call vouches for most
 //! supernodes at once, and nearly always for all. If some have failed, the gateway *walks* the tree's pointer blocks, and
 //! asks the leader about each block that lies in one of those. A small tree waits for no roll call: the gateway asks about
-//! all its blocks.
+//! all its blocks. One that lies on few disks has [a roll call of its own](super::own_roll_call).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,19 +32,19 @@ const MAX_READ_FOR_HITS: usize = 4 * MAX_ADDRESSES;
 const MAX_REMEMBERED: usize = 1 << 14;
 
 /// The pointer blocks and deltas of a tree that are still to be read, by level and height.
-struct Walk {
+pub(super) struct Walk {
     pending: BTreeSet<(u8, u8, Address)>,
     seen: BTreeSet<Address>,
 }
 
 impl Walk {
-    fn from(tops: &[Child]) -> Self {
+    pub fn from(tops: &[Child]) -> Self {
         let mut walk = Self { pending: BTreeSet::new(), seen: BTreeSet::new() };
         walk.add(tops);
         walk
     }
 
-    fn add(&mut self, children: &[Child]) {
+    pub fn add(&mut self, children: &[Child]) {
         for Child { address, subtree } in children.iter().filter(|child| child.subtree.height.has_children()) {
             if self.seen.len() >= MAX_REMEMBERED {
                 self.seen.clear();
@@ -56,7 +56,7 @@ impl Walk {
     }
 
     /// Takes some of the lowest. Empty at the end.
-    fn next(&mut self) -> Vec<Address> {
+    pub fn next(&mut self) -> Vec<Address> {
         let kind = |(level, height, _): &(u8, u8, Address)| (*level, Height(*height).has_deltas());
         let lowest = self.pending.first().map(kind);
         let count = match lowest {
@@ -76,6 +76,9 @@ impl Gateway {
             && let Some(blocks) = self.blocks_if_small(*top).await?
         {
             return self.check_blocks(blocks).await;
+        }
+        if self.passes_own_roll_call(tops).await {
+            return Ok(());
         }
         let failed = &self.roll_calls.next(&self.router).await?.failed;
         if failed.is_empty() {

@@ -68,14 +68,15 @@ impl Gateway {
         if request.retain.as_ref().is_some_and(Retention::is_unfinished) {
             return write_carried(self, blocks, request).await;
         }
-        // A write's acknowledgement is evidence for its block. A few leaves that were stored before are checked meanwhile.
-        if let Some(leaves) = few_leaves(stored) {
-            let (written, checked) = join(write_carried(self, blocks, request), self.check_blocks(leaves)).await;
-            return written.and(checked);
-        }
-        write_carried(self, blocks, request).await?;
-        let tops = Vec::from_iter(request.retain.iter().map(|retention| retention.receipt.child()));
-        self.check_trees(&tops, is_awaited).await
+        // A write's acknowledgement is evidence for its block. What was stored before is checked meanwhile.
+        let check = async {
+            match few_leaves(stored) {
+                Some(leaves) => self.check_blocks(leaves).await,
+                None => self.check_trees(&Vec::from_iter(stored.iter().map(Receipt::child)), is_awaited).await,
+            }
+        };
+        let (written, checked) = join(write_carried(self, blocks, request), check).await;
+        written.and(checked)
     }
 
     /// R2: an earlier attempt may have taken effect, and no later one may. The leader answers all requests of one id alike,

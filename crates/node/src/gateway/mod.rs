@@ -16,6 +16,7 @@ mod guard;
 mod leaderless;
 mod list;
 mod meter;
+mod own_roll_call;
 mod postponements;
 mod read;
 mod read_admission;

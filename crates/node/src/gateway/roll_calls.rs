@@ -4,10 +4,21 @@ use std::{sync::Arc, time::Duration};
 
 use gridvault_api::Result;
 use gridvault_block::Address;
-use gridvault_protocol::{detector::timeouts::SILENT, roll_call::Roll, status::Bulletin};
-use gridvault_wire::roll_call::{RECENT, RollCall, RollCaller, TakeRoll};
+use gridvault_protocol::{
+    detector::timeouts::SILENT,
+    map::NodeId,
+    roll_call::{Presence, Roll},
+    status::Bulletin,
+};
+use gridvault_wire::{
+    Fault,
+    roll_call::{LONGEST_PAUSE, RECENT, RollCall, RollCaller, TakeRoll},
+};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{
+    sync::{Mutex as AsyncMutex, MutexGuard},
+    time::Instant,
+};
 
 use super::router::Router;
 
@@ -19,6 +30,8 @@ const TIMEOUT: Duration = Duration::from_secs(8);
 pub struct RollCalls {
     /// Used while no coordinator answers.
     caller: RollCaller,
+    /// Each is held during a roll call for one backup.
+    own_turns: [AsyncMutex<()>; 4],
     /// The last outcome that this gateway has asked for, and when it came.
     last: Mutex<Option<(Arc<Roll>, Instant)>>,
 }
@@ -26,7 +39,7 @@ pub struct RollCalls {
 impl RollCalls {
     /// The outcome of a roll call that begins after this call. Only that is evidence for a commit.
     pub(super) async fn next(&self, router: &Router) -> Result<Arc<Roll>> {
-        let Router { coordinators, rpc, .. } = router;
+        let coordinators = &router.coordinators;
         let map = router.map.current()?;
         let request = TakeRoll(map.grid);
         let shared = tokio::select! {
@@ -34,19 +47,19 @@ impl RollCalls {
             () = coordinators.until_lost() => None,
             roll = coordinators.ask_active(&request, coordinators.stretched(TIMEOUT)) => roll.ok(),
         };
-        let ask = |node, call: RollCall| async move {
-            tokio::select! {
-                biased;
-                presence = rpc.ask(node, &call, call.patience + coordinators.stretched(SILENT)) => presence,
-                fault = rpc.until_silent(node) => Err(fault),
-            }
-        };
+        let ask = |node, call| ask_node(router, node, call);
         let roll = match shared {
             Some(roll) => roll,
-            None => self.caller.take(|| router.map.current().unwrap_or_else(|_| map.clone()), ask).await,
+            None => self.caller.take(LONGEST_PAUSE, || router.map.current().unwrap_or_else(|_| map.clone()), ask).await,
         };
         *self.last.lock() = Some((roll.clone(), Instant::now()));
         Ok(roll)
+    }
+
+    /// Leave to take a roll call for one backup. `None` while so many commit that they had better share one.
+    pub(super) fn own_turn(&self, router: &Router) -> Option<MutexGuard<'_, ()>> {
+        let is_crowded = router.coordinators.roll().is_some_and(|roll| roll.is_crowded);
+        self.own_turns.iter().filter(|_| !is_crowded).find_map(|turn| turn.try_lock().ok())
     }
 
     /// Has every gateway learn that a read of this block has failed. Whoever hears of that may back the data up again at
@@ -75,5 +88,14 @@ impl RollCalls {
             Some(roll) => Ok(roll),
             None => self.next(router).await,
         }
+    }
+}
+
+/// Gives up on a node that is silent.
+pub(super) async fn ask_node(router: &Router, node: NodeId, call: RollCall) -> Result<Presence, Fault> {
+    tokio::select! {
+        biased;
+        presence = router.rpc.ask(node, &call, call.patience + router.coordinators.stretched(SILENT)) => presence,
+        fault = router.rpc.until_silent(node) => Err(fault),
     }
 }

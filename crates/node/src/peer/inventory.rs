@@ -9,9 +9,10 @@ use gridvault_wire::{
     peer::{CheckDisk, Held, Inventory, TakeInventory},
     roll_call::{Paced, READ_EVERY},
 };
+use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{claims::Claims, containers::Checks, read_queue::ReadQueue, replicas::Replicas, sweep::Sweeper};
@@ -24,8 +25,10 @@ use crate::{
 const DEVICE_CHECKS_AT_ONCE: usize = 256;
 /// How long a failed disk has to show that it still answers reads.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a roll call waits for a busy disk's next sync, before it has the disk read.
-const SYNC_WAIT: Duration = Duration::from_millis(100);
+/// A roll call has a disk read once this long has passed since its last sync. Until then it waits for the next.
+const SYNC_WAIT: Duration = Duration::from_millis(50);
+/// A disk that has rested may read so many times for roll calls before it has earned that.
+const SPARE_READS: u32 = 1;
 /// A sync does not show that a disk answers reads, or that its files are still there.
 const BUSY_DISK_READS_EVERY: Duration = Duration::from_secs(5);
 
@@ -38,8 +41,9 @@ pub struct InventoryReader {
     sweeper: Arc<Sweeper>,
     device_check: SharedCheck,
     device_check_places: Semaphore,
-    /// Gives the time of the last read that showed the disk to work, or `None` if it does not work.
-    roll_call_check: Paced<Option<Instant>>,
+    roll_call_check: Paced<bool>,
+    /// When the last of those reads showed the disk to work. `None` if it did not.
+    last_read: Mutex<Option<Instant>>,
 }
 
 impl InventoryReader {
@@ -61,6 +65,7 @@ impl InventoryReader {
             device_check: SharedCheck::default(),
             device_check_places: Semaphore::new(DEVICE_CHECKS_AT_ONCE),
             roll_call_check: Paced::default(),
+            last_read: Mutex::default(),
         }
     }
 
@@ -130,15 +135,23 @@ impl InventoryReader {
     /// A busy disk shows by its next sync that it works, and reads only now and then.
     pub async fn check_device_in_turn(&self) -> bool {
         let Ok(_place) = self.device_check_places.try_acquire() else { return false };
-        let check = async |last_read: Option<Option<Instant>>| {
-            let last_read = last_read.flatten().filter(|at| at.elapsed() < BUSY_DISK_READS_EVERY);
-            if last_read.is_some() && self.store.syncs_within(SYNC_WAIT).await && self.store.volume.failure().is_none()
-            {
-                return last_read;
-            }
-            self.check_device().await.ok().map(|()| Instant::now())
+        let may_sync = self.last_read.lock().is_some_and(|at| at.elapsed() < BUSY_DISK_READS_EVERY);
+        let check = async |_| {
+            let works = self.check_device().await.is_ok();
+            *self.last_read.lock() = works.then(Instant::now);
+            works
         };
-        self.roll_call_check.run(READ_EVERY, check).await.is_some()
+        let read = async {
+            if may_sync {
+                sleep(SYNC_WAIT.saturating_sub(self.store.idle_for())).await;
+            }
+            self.roll_call_check.run(READ_EVERY, SPARE_READS, check).await
+        };
+        tokio::select! {
+            biased;
+            () = self.store.next_sync(), if may_sync => self.store.volume.failure().is_none(),
+            works = read => works,
+        }
     }
 }
 

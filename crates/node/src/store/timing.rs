@@ -114,11 +114,16 @@ impl Store {
         self.timer.synced_from.send_replace(Some(began));
     }
 
-    /// Whether the disk syncs a commit that begins after this call, within `wait`. An idle disk says no at once.
-    pub async fn syncs_within(&self, wait: Duration) -> bool {
-        let (asked, mut synced_from) = (Some(Instant::now()), self.timer.synced_from.subscribe());
-        let is_busy = synced_from.borrow().is_some_and(|began| began.elapsed() < wait);
-        is_busy && timeout(wait, synced_from.wait_for(|began| *began > asked)).await.is_ok()
+    /// Returns once the disk has synced a commit that began after this call.
+    pub async fn next_sync(&self) {
+        let asked = Some(Instant::now());
+        drop(self.timer.synced_from.subscribe().wait_for(|began| *began > asked).await);
+    }
+
+    /// The time since the disk began its last commit, or zero if one is waiting.
+    pub fn idle_for(&self) -> Duration {
+        let since = self.timer.synced_from.borrow().map_or(Duration::MAX, |began| began.elapsed());
+        if self.timer.meter.lock().is_awaited() { Duration::ZERO } else { since }
     }
 
     /// Lets a disk that was found slow show that it has recovered, by a write that nobody waits for.

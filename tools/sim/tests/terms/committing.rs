@@ -8,12 +8,15 @@ use gridvault_api::{AdminCommand, Error, RequestId, Retention, RootRequest};
 use gridvault_block::{Child, Compressed, Receipt, Subtree};
 use gridvault_protocol::prefix::Prefix;
 use gridvault_sim::{DiskFault, ProcessFault, Shape, SimGrid};
-use gridvault_wire::{control::Probe, peer::Attest};
+use gridvault_wire::{control::Probe, peer::Attest, roll_call::RollCall};
 
 use crate::{grid, is_offered, key, leaf, parent_of, receipt, write};
 
 /// Enough leaves for a tree to lie in every supernode, and to need a roll call.
 const LARGE: usize = 30_000;
+
+/// Too many for a small tree, and few enough for a roll call of its own.
+const MEDIUM: usize = 7000;
 
 /// A grid of two supernodes, of which the first is to fail.
 pub struct Halves {
@@ -255,4 +258,53 @@ fn r10_a_disk_that_is_slow_to_read_fails_no_supernode_even_if_it_leads() {
         assert_eq!(grid.call(&peers[2], async |gateway| gateway.check(vec![top], &|| true).await), Ok(()));
         assert!(is_offered(&grid, &peers[2], top) && !grid.has_reached("a tree that is walked"));
     }
+}
+
+#[test]
+fn r10_a_roll_call_for_one_backup_finds_disks_that_have_just_died() {
+    for dead in [0, 3, 4] {
+        let halves @ Halves { grid, first, victims, gateway } = &Halves::new();
+        let name = halves.names().next().unwrap();
+        let mut roots = (0..20).map(|_| grid.back_up(&name, &grid.data(MEDIUM)));
+        let top = receipt(grid, gateway, roots.find(|root| first.contains(&grid.first_leaf(root))).unwrap().address);
+        grid.assert_reached("a roll call for one backup");
+        grid.inject_disk_fault(&victims[..dead], DiskFault::Dead);
+        let outcome = grid.call(gateway, async |gateway| gateway.write_root(root_over(top, &name, 1)).await);
+        assert_eq!((outcome.is_ok(), grid.has_reached("a roll call")), (dead < 4, dead == 4), "{outcome:?}");
+    }
+}
+
+#[test]
+fn r10_in_a_large_grid_a_backup_with_few_homes_asks_only_their_disks() {
+    let mut shape = Shape { nodes: 60, ..Shape::default() };
+    shape.settings.slots_per_node = 2;
+    let grid = SimGrid::new(1, shape);
+    let (status, map) = (grid.settle(), grid.map());
+    let [of_leaves, of_pointers, ..] = &status.supernodes[..] else { panic!("there were to be many supernodes") };
+    let gateway = &of_pointers.peers[0];
+    let mut homes = map.supernodes.keys().map(|prefix| *prefix.homes().start());
+    let (leaf_home, pointer_home) = (homes.next().unwrap(), homes.next().unwrap());
+    let store = |mut block: gridvault_api::NewBlock, home| {
+        block.address = block.address.at(home);
+        write(&grid, gateway, &block).unwrap();
+        receipt(&grid, gateway, block.address)
+    };
+    let data = grid.data(100);
+    let lowest = store(leaf(&data, Compressed::raw(data.clone())), leaf_home);
+    let top = store(parent_of(store(parent_of(lowest), pointer_home)), pointer_home).address;
+    let check = || grid.call(gateway, async |gateway| gateway.check(vec![top], &|| true).await);
+
+    let asked = std::sync::Arc::new(std::sync::atomic::AtomicUsize::new(0));
+    let counter = asked.clone();
+    grid.hold(gridvault_sim::Leg::Request, move |_, _: RollCall| {
+        counter.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        false
+    });
+    assert_eq!(check(), Ok(()));
+    assert!((9..=24).contains(&asked.load(std::sync::atomic::Ordering::Relaxed)) && !grid.has_reached("a roll call"));
+
+    let victims = Vec::from_iter(of_leaves.peers[1..].iter().filter(|it| !of_pointers.peers.contains(it)).cloned());
+    grid.expect_losses(true);
+    grid.inject_disk_fault(&victims[..4], DiskFault::Dead);
+    assert!(check().is_err(), "the leaf lies two levels down");
 }
