@@ -127,6 +127,11 @@ impl Grant {
         Self { serial: Serial(u32::MAX), name: "(authority)".into(), ..Self::founder() }
     }
 
+    /// The token's limit in each supernode on what is no version: remembered refusals, and hints.
+    pub fn side_room_bytes(&self) -> u64 {
+        self.room_bytes.unwrap_or(u64::MAX).min(crate::NewToken::SMALL_ROOM_BYTES)
+    }
+
     /// The domain whose blocks and roots this grant can read.
     pub fn readable(&self) -> Domain {
         if self.role == Role::Admin { Domain::ANY } else { self.domain }

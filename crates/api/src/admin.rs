@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AuditEvent, AuditEventId, DomainChange, DomainSettings, Error, Health, Issued, NewToken, Placement, Planned,
-    Result, Serial, Status, Token,
+    Result, Serial, Status, Token, UsageList,
 };
 
 /// The calls that an operator makes.
@@ -115,6 +115,8 @@ pub enum AdminCommand {
     ConfirmClocks {
         time_ms: u64,
     },
+    /// Tell what the domains that the caller can see hold. It needs the read role, and a token without a prefix.
+    ListUsage,
 }
 
 /// What [`AdminCommand::Set`] changes.
@@ -207,6 +209,7 @@ pub enum AdminReply {
     Domains(BTreeMap<String, DomainInfo>),
     /// For [`AdminCommand::Set`]. It is valid for one command, for a minute at most, and at one coordinator.
     Ticket(u64),
+    Usage(UsageList),
 }
 
 /// The result of [`AdminCommand::Preview`].
@@ -240,7 +243,7 @@ impl AdminReply {
             | Self::Token(_)
             | Self::Tokens(_)
             | Self::AuditEvents(_) => true,
-            Self::Domains(_) | Self::Ticket(_) => true,
+            Self::Domains(_) | Self::Usage(_) | Self::Ticket(_) => true,
             Self::Collected { epoch } => status.collection.compacted >= *epoch,
             Self::Scrubbed { pass } => status.scrubbed >= *pass,
             // A gateway that finds no quorum for some supernode may have an old map, in which the node holds nothing.

@@ -1,11 +1,12 @@
-//! A domain's settings. They are kept in the map, so every node has them without asking.
+//! A domain's settings, which every node has in its map, and its usage.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, fmt, time::Duration};
 
+use gridvault_block::Domain;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error, MAX_KEY_BYTES, Result,
+    Error, Kind, MAX_KEY_BYTES, Result, RootRequest,
     expiry::{Policy, TimeZone},
 };
 
@@ -55,6 +56,13 @@ impl DomainSettings {
         Ok(())
     }
 
+    /// The lock that the domain demands for the version that `request` makes, if that is a backup.
+    pub fn lock_of(&self, request: &RootRequest) -> Option<Duration> {
+        let retention = request.retain.as_ref()?;
+        let is_backup = !retention.is_unfinished() && retention.facts.kind != Kind::DeleteMarker;
+        self.lock_for.filter(|_| is_backup && !request.key.is_reserved())
+    }
+
     fn set_policy(&mut self, prefix: String, policy: KeptPolicy) -> Result<()> {
         policy.zone()?;
         if prefix.len() > MAX_KEY_BYTES {
@@ -75,5 +83,77 @@ impl KeptPolicy {
     pub fn zone(&self) -> Result<TimeZone> {
         let zone = TimeZone::get(&self.timezone).ok().filter(|zone| !zone.is_unknown());
         zone.ok_or_else(|| Error::Invalid("that time zone is unknown; name one such as Europe/Berlin".into()))
+    }
+}
+
+/// What a domain holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DomainUsage {
+    /// This and the next two leave out reserved keys and unfinished backups.
+    pub keys: u64,
+    pub versions: u64,
+    pub logical_bytes: u64,
+    /// Its blocks after compression and before parity, from their arrival until they are collected.
+    pub stored_bytes: u64,
+    /// The entries of those blocks and their pointers, which all 12 peers keep.
+    pub index_bytes: u64,
+    /// The records of its versions, which all 12 peers keep.
+    pub root_bytes: u64,
+}
+
+impl DomainUsage {
+    /// What counts against the quota.
+    pub fn charged_bytes(&self) -> u64 {
+        self.stored_bytes.saturating_add(self.index_bytes)
+    }
+}
+
+/// One domain, as the metrics show it.
+#[derive(Clone, Debug)]
+pub struct DomainFigures {
+    pub name: String,
+    pub usage: DomainUsage,
+    pub quota_bytes: Option<u64>,
+}
+
+/// The reply to [`crate::AdminCommand::ListUsage`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UsageList {
+    /// A domain that holds nothing is left out.
+    pub domains: BTreeMap<Domain, DomainUsage>,
+    /// Whether every supernode has reported. If not, the figures may be old or too low.
+    pub complete: bool,
+}
+
+impl UsageList {
+    pub fn of(&self, domain: Domain) -> DomainUsage {
+        self.domains.get(&domain).copied().unwrap_or_default()
+    }
+}
+
+/// A domain without a quota that holds much of a grid which it shares. Were it to lock the rest too, nobody could make
+/// room for the others.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Crowding {
+    pub domain: String,
+    /// Of the grid's capacity.
+    pub percent: u32,
+}
+
+impl Crowding {
+    pub const WARNS_AT_PERCENT: u32 = 40;
+    /// From here on, the domain gets no new lock beyond [`Self::LONGEST_LOCK`].
+    pub const LIMITS_AT_PERCENT: u32 = 50;
+    pub const LONGEST_LOCK: Duration = Duration::from_secs(30 * 24 * 3600);
+}
+
+impl fmt::Display for Crowding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { domain, percent } = self;
+        write!(
+            f,
+            "the domain {domain} holds {percent}% of the grid, and has no quota. Beyond half, it gets no new lock of over \
+             30 days; `gridvault domain set {domain} --quota SIZE` allows those"
+        )
     }
 }

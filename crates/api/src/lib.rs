@@ -31,7 +31,9 @@ pub use blocks::{
     ReadIntent, Reserve, SMALL_WRITE_BYTES, StoredBlock, TRANSFER_TIMEOUT, WriteIntent,
 };
 pub use carried::{MAX_CARRIED, write_carried};
-pub use domain::{DomainChange, DomainSettings, KeptPolicy, MAX_POLICIES};
+pub use domain::{
+    Crowding, DomainChange, DomainFigures, DomainSettings, DomainUsage, KeptPolicy, MAX_POLICIES, UsageList,
+};
 pub use error::{Error, Result};
 pub use facts::{Completeness, Facts, GridTime, Kind, Origin, Seal, SignedTime, VersionId, WriteOrder};
 pub use root::{

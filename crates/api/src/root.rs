@@ -431,6 +431,15 @@ pub enum Until {
     At { time_ms: u64 },
 }
 
+impl Until {
+    pub fn end_ms(self, now_ms: u64) -> u64 {
+        match self {
+            Self::After(length) => now_ms.saturating_add(length.as_millis().try_into().unwrap_or(u64::MAX)),
+            Self::At { time_ms } => time_ms,
+        }
+    }
+}
+
 /// The versions to delete. The client names versions that it has seen, so a delayed request cannot delete a newer
 /// backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@
 use gridvault_block::Epoch;
 use serde::{Deserialize, Serialize};
 
-use crate::rfc3339;
+use crate::{Crowding, rfc3339};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -62,6 +62,8 @@ pub struct Status {
     /// The median of the nodes' clocks. `None` if fewer than nine answer.
     #[serde(default)]
     pub clock: Option<ClockStatus>,
+    #[serde(default)]
+    pub crowding: Option<Crowding>,
     pub nodes: Vec<NodeStatus>,
     pub supernodes: Vec<SupernodeStatus>,
 }

@@ -173,8 +173,10 @@ pub struct NewToken {
 }
 
 impl NewToken {
-    /// The default metadata quota: about 200,000 roots with short keys in each supernode.
-    pub const USUAL_ROOM_BYTES: u64 = 64 << 20;
+    /// The default metadata quota: about three million roots with short keys in each supernode. The gateway fills it in.
+    pub const USUAL_ROOM_BYTES: u64 = 1 << 30;
+    /// The quota of a token whose record names none, as in the logs of formats 5 to 9.
+    pub const SMALL_ROOM_BYTES: u64 = 64 << 20;
     /// The default lock limit for every role but admin. Nobody can lift a lock, so this bounds how long data that was
     /// written with a stolen token must be kept. It is long enough to lock a yearly backup until the next one is made.
     pub const USUAL_LONGEST_LOCK: Duration = Duration::from_secs(400 * 24 * 3600);

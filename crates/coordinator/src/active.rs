@@ -36,6 +36,7 @@ use crate::{
     shared::{Shared, TICK},
     store::{StoreError, Stored},
     terms::{self, Terms},
+    usage,
 };
 
 /// The interval between steps in a calm grid. A step scans every slot, and could then find only that a timer has
@@ -90,6 +91,7 @@ impl Active {
         shared.spawn(pulse(shared.clone(), Instant::now()));
         shared.spawn(rebuild::rebuild_if_refused(shared.clone()));
         shared.spawn(acknowledged::keep_storing(shared.clone(), acknowledged));
+        shared.spawn(usage::keep_books(shared.clone()));
         shared.spawn(audit_log::keep_storing(shared.clone()));
         let mut active = Self {
             shared: shared.clone(),
@@ -312,6 +314,8 @@ impl Active {
             outage: Outage::of(&map, &health_view, self.terms.has_old_copies()),
             down,
             suspected: self.losses.suspected(),
+            verdicts: shared.books.verdicts().map(|(number, _)| number),
+            crowding: shared.books.crowding(),
         };
         if is_news {
             shared.suspected.notify_waiters();

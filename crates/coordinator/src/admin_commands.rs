@@ -220,7 +220,7 @@ fn apply_command(
         | AdminCommand::CreateToken(_)
         | AdminCommand::ListTokens
         | AdminCommand::ReadLog { .. } => AdminReply::Done,
-        AdminCommand::ListDomains | AdminCommand::Set { .. } => AdminReply::Done,
+        AdminCommand::ListDomains | AdminCommand::ListUsage | AdminCommand::Set { .. } => AdminReply::Done,
         AdminCommand::SetBudget { bytes_per_second } => {
             map.settings.budget_bytes_per_second = *bytes_per_second;
             AdminReply::Done

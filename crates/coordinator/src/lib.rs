@@ -32,6 +32,7 @@ mod schedule;
 mod shared;
 mod store;
 mod terms;
+mod usage;
 mod watch;
 
 use std::{
@@ -45,7 +46,7 @@ use std::{
 
 use bytes::Bytes;
 pub use form::form;
-use gridvault_api::{AdminReply, RegistryFault, Status, Ungoverned};
+use gridvault_api::{AdminReply, DomainFigures, RegistryFault, Status, Ungoverned};
 use gridvault_block::Salt;
 use gridvault_platform::{Platform, Registry, RegistryError, Service};
 use gridvault_protocol::{
@@ -59,6 +60,7 @@ use gridvault_wire::{
     Fault, Incoming, Request,
     control::{ConfirmLoss, LastAcknowledged, ProbeNodes, ReadTrend, Register, SavedMap, Submit},
     roll_call::TakeRoll,
+    usage::{AskUsage, AskVerdicts},
 };
 use parking_lot::Mutex;
 pub use rebuild::{RebuildError, rebuild};
@@ -171,6 +173,12 @@ impl Coordinator {
         let reports = Some(shared.watch.lock()).filter(|watch| watch.knows_all(&map))?.reports.clone();
         let bulletin = shared.bulletin.lock().clone();
         Some(self.platform.host.compute(move || gridvault_protocol::status::status(&map, &reports, bulletin)).await)
+    }
+
+    /// What each domain holds. Empty unless this coordinator is active, and has heard from every supernode.
+    pub async fn domain_figures(&self) -> Vec<DomainFigures> {
+        let Some(shared) = self.active.lock().upgrade() else { return Vec::new() };
+        usage::figures(&shared).await
     }
 
     /// The recent samples of the grid's activity. `None` unless this coordinator is active.
@@ -293,6 +301,14 @@ impl Service for Coordinator {
             ProbeNodes::KIND => {
                 let active = self.active.lock().upgrade().ok_or_else(stands_by);
                 request.serve(async |ProbeNodes(nodes)| Ok(heartbeat::ask_after(&*active?, nodes).await)).await
+            }
+            AskUsage::KIND => {
+                let active = self.active.lock().upgrade().ok_or_else(stands_by);
+                request.serve(async |request| Ok(usage::answer(&active?, request).await)).await
+            }
+            AskVerdicts::KIND => {
+                let verdicts = self.active.lock().upgrade().and_then(|active| active.books.verdicts());
+                request.serve(async |AskVerdicts| verdicts.ok_or_else(stands_by)).await
             }
             TakeRoll::KIND => {
                 let active = self.active.lock().upgrade().ok_or_else(stands_by);

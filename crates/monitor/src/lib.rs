@@ -17,7 +17,7 @@ mod routes;
 mod server;
 
 use async_trait::async_trait;
-use gridvault_api::{Result, Status};
+use gridvault_api::{DomainFigures, Result, Status};
 use gridvault_protocol::{
     report::NodeReport,
     trend::{Sample, Span},
@@ -52,7 +52,7 @@ pub enum Readings {
         missing_disks: usize,
     },
     /// The active coordinator reports on the whole grid, so each grid-wide figure is a single series.
-    Active(Box<Status>),
+    Active(Box<Status>, Vec<DomainFigures>),
     StandingBy,
     /// A coordinator that has the lease, but whose registry is empty, outdated or another grid's.
     Ungoverned,

@@ -8,7 +8,8 @@ use std::{
     sync::Arc,
 };
 
-use gridvault_block::Address;
+use gridvault_api::DomainUsage;
+use gridvault_block::{Address, Domain};
 use gridvault_protocol::{
     QUORUM, SLOTS,
     checkpoint::Children,
@@ -17,6 +18,7 @@ use gridvault_protocol::{
     placement,
     prefix::Prefix,
     state::State,
+    usage::Tally,
 };
 use serde::Serialize;
 
@@ -48,6 +50,8 @@ pub struct FragmentCount {
     pub dangling_pointers: u64,
     /// Containers and logs that no supernode needs on the disk where they are.
     pub leftover_files: usize,
+    /// What each domain holds, by its number.
+    pub domains: BTreeMap<Domain, DomainUsage>,
     /// A description of each other problem that was found.
     pub complaints: Vec<String>,
 }
@@ -77,6 +81,9 @@ impl FragmentCount {
         for (prefix, logged) in &logs {
             count.count(&map.supernodes[prefix], logged, &reachable, &disks);
         }
+        let mut usage = Tally::default();
+        logs.values().for_each(|logged| usage.count(&logged.state));
+        count.domains = usage.iter().collect();
         count.leftover_files = disks.iter().map(|(id, disk)| leftovers(&map, &logs, *id, disk)).sum();
         Ok(count)
     }

@@ -68,7 +68,7 @@ use crate::{
     budget::Budget,
     coordinator_link::CoordinatorLink,
     expected::Expected,
-    gateway::{Gateway, Meter, NodeGate, Postponements, ReadAdmission, RollCalls},
+    gateway::{Gateway, Meter, NodeGate, Postponements, Quotas, ReadAdmission, RollCalls},
     gather::BlockReader,
     leader::Leaders,
     local_map::LocalMap,
@@ -127,6 +127,7 @@ pub struct Node {
     postponements: Arc<Postponements>,
     roll_calls: Arc<RollCalls>,
     meter: Arc<Meter>,
+    quotas: Arc<Quotas>,
     admission: Arc<Admission>,
     read_admission: Arc<ReadAdmission>,
 }
@@ -147,6 +148,7 @@ impl Node {
         self.host.spawn(self.admission.clone().run());
         self.host.spawn(self.clone().stay_registered());
         self.host.spawn(self.clone().gossip());
+        self.host.spawn(self.quotas.clone().follow_verdicts(self.coordinators.clone()));
     }
 
     fn new(config: NodeConfig, Platform { host, network }: Platform) -> Self {
@@ -168,6 +170,7 @@ impl Node {
             postponements: Arc::default(),
             roll_calls: Arc::default(),
             meter: Arc::default(),
+            quotas: Arc::default(),
             admission: Arc::new(Admission::new(config.limits)),
             read_admission: Arc::default(),
             config,

@@ -26,6 +26,7 @@ use gridvault_wire::{
     reject,
     roll_call::RollCall,
     round::{Conclude, Pull, Step},
+    usage::ReadUsage,
 };
 use tokio::time::timeout;
 
@@ -117,6 +118,7 @@ impl Service for Node {
             FreeDomains => |request| self.leaders.get(request.leader)?.free_domains(request).await,
             StoreAuditEvents => |request| self.leaders.get(request.leader)?.store_audit_events(request).await,
             ReadAuditEvents => |request| self.leaders.get(request.leader)?.read_audit_events(request).await,
+            ReadUsage => |request| self.leaders.get(request.leader)?.read_usage(request),
             Suspect => |request| self.leaders.get(request.leader)?.suspect(request).await,
             Unreadable => |request| self.leaders.get(request.leader)?.note_unreadable(request).await,
             AskRelease => |request| self.leaders.get(request.leader)?.release(request).await,

@@ -49,6 +49,7 @@ pub mod status;
 pub mod survey;
 pub mod trend;
 pub mod untyped;
+pub mod usage;
 mod varint;
 
 /// The number of peers in a supernode, which is also the number of erasure-coded fragments of a block (9 + 3).

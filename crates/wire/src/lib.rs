@@ -12,5 +12,6 @@ pub mod peer;
 pub mod roll_call;
 pub mod round;
 mod rpc;
+pub mod usage;
 
 pub use rpc::{Fault, Incoming, Request, VERSION, ask, decode_reply, encode_request, reject};

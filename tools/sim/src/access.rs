@@ -4,7 +4,7 @@
 //! Any user may try any activity. The user's `Link` checks that calls without the right are denied, and the
 //! linearizability check covers the rest.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use futures::{future::join, stream};
@@ -151,6 +151,26 @@ pub async fn end_locks(administrator: &User, roots: &[Root]) -> Check {
         grid.world.skip_to(last_ms.saturating_add(delay_ms));
     }
     Ok(())
+}
+
+/// On a grid at rest, the domains' usage is that of `roots`, and adds up to the grid's.
+pub async fn check_usage(administrator: &User, roots: &[Root]) -> Check {
+    let status = administrator.wait_until_settled().await?;
+    let reply = administrator.client.execute(AdminCommand::ListUsage).await;
+    let Ok(AdminReply::Usage(usage)) = reply else { return Err(format!("the usage cannot be read: {reply:?}")) };
+    let agrees = |domain| {
+        let own = || roots.iter().filter(move |root| root.domain == domain && !root.key.is_reserved());
+        let keys = BTreeSet::from_iter(own().map(|root| &root.key)).len() as u64;
+        let told = usage.of(domain);
+        (told.keys, told.versions, told.logical_bytes)
+            == (keys, own().count() as u64, own().map(|root| root.bytes).fold(0, u64::saturating_add))
+    };
+    let stored_bytes: u64 = usage.domains.values().map(|usage| usage.stored_bytes).sum();
+    let mut domains = roots.iter().map(|root| root.domain).chain(usage.domains.keys().copied());
+    let is_right = usage.complete && stored_bytes == status.compressed_bytes && domains.all(agrees);
+    is_right
+        .then_some(())
+        .ok_or_else(|| format!("{usage:?} is not that of {} bytes and {roots:?}", status.compressed_bytes))
 }
 
 /// Checks, after every version has been deleted, that the audit log has an entry for each deletion.

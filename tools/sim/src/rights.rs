@@ -72,5 +72,5 @@ pub fn to_write_root(grant: &Grant, request: &RootRequest) -> Right {
 /// Whether the request may be denied for the token's quota or its longest lock, whatever the key's versions are.
 pub fn may_exceed_a_limit(grant: &Grant, request: &RootRequest) -> bool {
     let too_long = |longest| request.lock.is_some_and(|it| !matches!(it.until, Until::After(time) if time <= longest));
-    grant.room_bytes.is_some_and(|room| room < NewToken::USUAL_ROOM_BYTES) || grant.longest_lock.is_some_and(too_long)
+    grant.room_bytes.is_some_and(|room| room < NewToken::SMALL_ROOM_BYTES) || grant.longest_lock.is_some_and(too_long)
 }

@@ -370,6 +370,7 @@ async fn check_recovery(grid: &Arc<Grid>) -> Check {
     let roots = user.roots().await?;
     inspector::check_fragments(grid, &grid.transcript.reachable_from(&roots), 0)?;
     collect_exactly(&user).await?;
+    access::check_usage(&user, &roots).await?;
     power_three_off(grid, Vec::new());
     let roots = user.restore_all().await?;
     grid.calm();

@@ -1,5 +1,8 @@
 //! A stolen administrator's token leaves nothing behind once it is revoked, and all that it has done is on record.
 
+#[path = "tokens/quotas.rs"]
+mod quotas;
+
 use std::time::Duration;
 
 use bytes::Bytes;

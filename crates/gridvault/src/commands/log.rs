@@ -92,6 +92,9 @@ fn describe(act: &Act) -> String {
         Act::Ordered(AdminCommand::RevokeToken { name, .. }) => format!("revoked the token {}", name.escape_debug()),
         Act::Ordered(AdminCommand::SetPlacement { placement, .. }) => format!("chose {placement} placement"),
         Act::Ordered(AdminCommand::ConfirmClocks { time_ms }) => format!("confirmed that it was {}", rfc3339(*time_ms)),
+        Act::Ordered(AdminCommand::SetDomain { changes, .. }) => {
+            format!("chose {}", Vec::from_iter(changes.iter().map(super::domain::describe)).join(", and "))
+        }
         Act::Ordered(command) => format!("ran the admin command {}", json!(command)),
     }
 }

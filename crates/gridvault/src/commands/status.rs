@@ -145,6 +145,7 @@ fn render(status: &Status, all: bool) -> String {
     let standstill = status.standstill.as_ref().map(|why| format!("Some data cannot be read: {why}."));
     parts.extend(standstill.or_else(|| advice(status).map(str::to_owned)));
     parts.extend(status.clock.and_then(|clock| clock.doubt()).map(|doubt| format!("Warning: {doubt}.")));
+    parts.extend(status.crowding.as_ref().map(|crowding| format!("Warning: {crowding}.")));
     parts.extend(rack_warning(status));
     parts.join("\n\n")
 }

@@ -73,7 +73,7 @@ pub struct Create {
     /// The longest lock that the token may set. Nobody can lift a lock [default: 400d; no limit for an administrator]
     #[arg(long, value_name = "DURATION", value_parser = parse_lock_duration)]
     longest_lock: Option<Duration>,
-    /// Quota for the memory that the token's versions take in each supernode [default: 64MiB, about 200,000 versions]
+    /// Quota for the memory that the token's versions take in each supernode [default: 1GiB, about 3 million versions]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     room: Option<u64>,
     /// Write the configuration to this new file, which only its owner can read, instead of to stdout
@@ -132,7 +132,8 @@ async fn create(grid: &GridArgs, args: Create) -> anyhow::Result<()> {
         None => drop(stdio::stdout()?),
     }
     let (request, prefix) = (rand::random(), prefix.unwrap_or_default());
-    let new = NewToken { request, name: name.clone(), role, prefix, domain, longest_lock, room_bytes: room };
+    let new =
+        NewToken { request, name: name.clone(), role, prefix, domain: domain.clone(), longest_lock, room_bytes: room };
     let client = grid.client_with(&config, Arc::default())?;
     // A restore may have nothing but this configuration, and must work whichever three nodes are down.
     config.gateways = client.discover_gateways().await.with_context(|| format!("cannot create {name}"))?;
@@ -140,7 +141,14 @@ async fn create(grid: &GridArgs, args: Create) -> anyhow::Result<()> {
     let AdminReply::Token(token) = made.with_context(|| format!("cannot create {name}"))? else {
         bail!("the grid did not answer with a token");
     };
-    let config = ClientConfig { token: Some(token), ..config }.text()?;
+    let config = ClientConfig { token: Some(token), ..config };
+    // A domain has the number of its first token.
+    if let Some(domain) = domain.filter(|_| config.grant().is_some_and(|grant| grant.domain.0 == grant.serial.0)) {
+        note(format_args!(
+            "Made the new domain {domain}, which has no quota and keeps every version; see `domain set`"
+        ));
+    }
+    let config = config.text()?;
     let text =
         format!("# The token {name}, with the role {role}. Keep this where only its owner can read it.\n{config}");
     hand_over(&text, out.as_deref()).with_context(|| format!("{name} was made, but is lost; revoke it, and try again"))

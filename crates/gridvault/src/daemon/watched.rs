@@ -163,7 +163,8 @@ impl Subject for WatchedCoordinator {
 
     async fn readings(&self) -> Result<Readings> {
         let idle = self.coordinator.ungoverned().map_or(Readings::StandingBy, |_| Readings::Ungoverned);
-        Ok(self.coordinator.status().await.map_or(idle, |status| Readings::Active(Box::new(status))))
+        let Some(status) = self.coordinator.status().await else { return Ok(idle) };
+        Ok(Readings::Active(Box::new(status), self.coordinator.domain_figures().await))
     }
 
     async fn status(&self) -> Result<Status> {

@@ -36,6 +36,7 @@ mod s3;
 mod secrets;
 mod siege;
 mod slow_links;
+mod tenants;
 mod traps;
 mod two_grids;
 mod verifying;

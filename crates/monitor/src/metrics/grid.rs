@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use gridvault_api::{Health, NodeStatus, Obstacle, Status};
+use gridvault_api::{DomainFigures, Health, NodeStatus, Obstacle, Status};
 
 use super::MetricWriter;
 
@@ -75,4 +75,15 @@ fn members(out: &mut MetricWriter, nodes: &[NodeStatus]) -> fmt::Result {
     out.gauges("gridvault_grid_node_failed_disks", "The node's disks that have failed or are missing.", "node", each(|node| node.failed_disks.into()))?;
     let folders = nodes.iter().flat_map(|node| node.failed_folders.iter().map(|it| [("node", &*node.name), ("folder", &*it.folder)]));
     out.flags("gridvault_grid_failed_folder", "1 for each folder whose disk is absent, has failed or hangs.", folders)
+}
+
+#[rustfmt::skip]
+pub fn domains(out: &mut MetricWriter, domains: &[DomainFigures]) -> fmt::Result {
+    let each = |read: fn(&DomainFigures) -> Option<u64>| domains.iter().filter_map(move |it| Some((&it.name, read(it)?)));
+    out.gauges("gridvault_domain_keys", "The domain's keys that have a version.", "domain", each(|it| Some(it.usage.keys)))?;
+    out.gauges("gridvault_domain_versions", "The domain's versions.", "domain", each(|it| Some(it.usage.versions)))?;
+    out.gauges("gridvault_domain_logical_bytes", "The total size of the domain's versions.", "domain", each(|it| Some(it.usage.logical_bytes)))?;
+    out.gauges("gridvault_domain_stored_bytes", "The domain's blocks, after compression and before parity.", "domain", each(|it| Some(it.usage.stored_bytes)))?;
+    out.gauges("gridvault_domain_charged_bytes", "What counts against the domain's quota: its blocks and their index.", "domain", each(|it| Some(it.usage.charged_bytes())))?;
+    out.gauges("gridvault_domain_quota_bytes", "The domain's quota, if it has one.", "domain", each(|it| it.quota_bytes))
 }

@@ -46,9 +46,10 @@ impl Collector for Scrape {
         let active = "1 if this coordinator is the active one, and exports the grid's metrics.";
         match &self.readings {
             Readings::Node { report, missing_disks } => node::encode(out, report, *missing_disks),
-            Readings::Active(status) => {
-                out.flag("gridvault_coordinator_active", active, true).and(grid::encode(out, status))
-            }
+            Readings::Active(status, domains) => out
+                .flag("gridvault_coordinator_active", active, true)
+                .and(grid::encode(out, status))
+                .and(grid::domains(out, domains)),
             Readings::StandingBy | Readings::Ungoverned => out.flag("gridvault_coordinator_active", active, false),
         }
     }

@@ -76,7 +76,7 @@ impl Subject for Described {
     }
 
     async fn readings(&self) -> Result<Readings> {
-        Ok(Readings::Active(Box::new(self.status().await?)))
+        Ok(Readings::Active(Box::new(self.status().await?), Vec::new()))
     }
 
     async fn status(&self) -> Result<Status> {

@@ -13,7 +13,7 @@ use futures::{
 };
 use gridvault_api::{
     Act, AdminCommand, AdminReply, AuditEvent, AuditEventId, DomainInfo, Error, Grant, Issued, ListRequest,
-    MAX_AUDIT_EVENTS, NewToken, Result, Serial, Setting, TokenKey,
+    MAX_AUDIT_EVENTS, NewToken, Result, Role, Serial, Setting, TokenKey,
 };
 use gridvault_block::Domain;
 use gridvault_platform::Host;
@@ -30,6 +30,7 @@ use gridvault_wire::{
     },
     control::Submit,
     peer::{Shard, Testify},
+    usage::AskUsage,
 };
 use tokio::time::timeout;
 
@@ -66,6 +67,11 @@ impl AdminCommands<'_> {
             AdminCommand::CreateToken(token) => self.create_token(token).await,
             AdminCommand::ListTokens => self.tokens(None).await.map(AdminReply::Tokens),
             AdminCommand::ListDomains => self.domains().await.map(AdminReply::Domains),
+            AdminCommand::ListUsage => {
+                let request = AskUsage { domain: self.grant.readable(), exact: true };
+                let standing = self.router.coordinators.ask_active(&request, COMMAND_TIMEOUT).await;
+                Ok(AdminReply::Usage(standing.map(|standing| standing.usage).unwrap_or_default()))
+            }
             AdminCommand::ReadLog { after } => {
                 self.router.retries().run(|| self.audit_events(after)).await.map(AdminReply::AuditEvents)
             }
@@ -163,10 +169,11 @@ impl AdminCommands<'_> {
         coordinators.ask_active(&request, COMMAND_TIMEOUT).await.map_err(|error| coordinators.explain(error))
     }
 
-    async fn create_token(&self, token: NewToken) -> Result<AdminReply> {
+    async fn create_token(&self, mut token: NewToken) -> Result<AdminReply> {
         let insecure = || Error::Invalid("this grid runs with --insecure, and has no tokens".into());
         let key = self.token_key.ok_or_else(insecure)?;
         token.check()?;
+        token.room_bytes = token.room_bytes.or((token.role != Role::Admin).then_some(NewToken::USUAL_ROOM_BYTES));
         let token = key.blind(self.grant.serial, token);
         let audit_event = self.audit_event(AdminCommand::CreateToken(token.clone())).await?;
         let issue = || {

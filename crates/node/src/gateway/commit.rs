@@ -29,6 +29,7 @@ impl Gateway {
 
         let timing = self.meter.begin(|served| &mut served.roots);
         let checked = self.write_and_check(blocks, &stored, &mut request, is_awaited).await;
+        let checked = if checked.is_ok() { self.check_room_for(&map, &request).await } else { checked };
         // The receipts of carried blocks are this gateway's own. If only those have expired, another attempt gets new ones.
         let oldest = stored.iter().map(|receipt| receipt.epoch).fold(request.epoch, Ord::min);
         let may_retry =
@@ -36,6 +37,7 @@ impl Gateway {
         let root = match checked {
             Ok(()) => self.send_root(&request, is_awaited).await,
             Err(Error::Expired) if !may_retry() => self.refuse(&request, Error::NeverApplied, is_awaited).await,
+            Err(denied @ Error::Denied(_)) => self.refuse(&request, denied, is_awaited).await,
             Err(lost @ Error::Lost(_)) => {
                 gridvault_protocol::mark("a commit that is refused for a lost block");
                 self.refuse(&request, lost, is_awaited).await

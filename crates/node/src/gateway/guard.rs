@@ -231,6 +231,9 @@ impl AdminApi for Guard {
     async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {
         if command == AdminCommand::ListDomains {
             self.reader()?;
+        } else if command == AdminCommand::ListUsage {
+            // The figures cover the keys of every prefix.
+            self.reader()?.may_name("")?;
         } else {
             self.grant()?.require(Role::Admin, "administer the grid")?;
         }

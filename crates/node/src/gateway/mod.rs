@@ -18,6 +18,7 @@ mod list;
 mod meter;
 mod own_roll_call;
 mod postponements;
+mod quotas;
 mod read;
 mod read_admission;
 mod retries;
@@ -43,6 +44,7 @@ use gridvault_protocol::{
     manifest::Shape,
     map::{Leader, Map, Supernode},
     prefix::Prefix,
+    state::index_bytes,
 };
 use gridvault_wire::leader::{Admit, Announce, BlockData, BlockWrite, LookUp, Query, Renew, Turn, Write};
 use tokio::time::Instant;
@@ -59,8 +61,8 @@ use self::{
     status_poll::StatusPoll,
 };
 pub use self::{
-    guard::NodeGate, meter::Meter, postponements::Postponements, read_admission::ReadAdmission, roll_calls::RollCalls,
-    status_poll::probe_as_witness,
+    guard::NodeGate, meter::Meter, postponements::Postponements, quotas::Quotas, read_admission::ReadAdmission,
+    roll_calls::RollCalls, status_poll::probe_as_witness,
 };
 use crate::{
     Node,
@@ -81,6 +83,7 @@ pub struct Gateway {
     read_admission: Arc<ReadAdmission>,
     limits: Limits,
     meter: Arc<Meter>,
+    quotas: Arc<Quotas>,
     hint_from_bytes: u64,
     /// The caller's rights. `guard.rs` has checked each call against them.
     grant: Arc<Grant>,
@@ -107,6 +110,7 @@ impl Gateway {
             read_admission: node.read_admission.clone(),
             limits: node.config.limits,
             meter: node.meter.clone(),
+            quotas: node.quotas.clone(),
             hint_from_bytes: node.config.limits.hint_from_bytes,
             grant: grant.into(),
             token_key,
@@ -289,6 +293,9 @@ impl BlockApi for Gateway {
             return Err(Error::Invalid(format!("a write of {weight} bytes is over the limit of {MAX_WRITE_BYTES}")));
         }
         let claim = self.claim(&map, &WriteIntent::of(&blocks))?;
+        let charged =
+            |block: &NewBlock| block.compressed.bytes.len() as u64 + index_bytes(1, block.children.len() as u64);
+        let charged_bytes = blocks.iter().map(charged).sum();
         let uploads = blocks.into_iter().map(|block| self.check_block(&map, block)).collect::<Result<Vec<_>>>()?;
         let decompressed: usize = uploads.iter().map(|upload| upload.data.unverified_bytes()).sum();
         if decompressed > MAX_DECOMPRESSED_BYTES {
@@ -297,6 +304,7 @@ impl BlockApi for Gateway {
             );
             return Err(Error::Invalid(why));
         }
+        let room = self.charge(&map, &uploads, charged_bytes).await?;
         let timing = self.meter.begin(|served| &mut served.writes);
         let (cost, is_small) = (claim.cost as u32, self.limits.is_small_write(claim.cost));
         let permit = self.admission.begin(claim).await?;
@@ -317,6 +325,7 @@ impl BlockApi for Gateway {
             let note = |supernode, is_stored| permit.note_reply(supernode, is_stored);
             let receipts = scatter_noting(&router, &uploads, |upload| upload.address, write, note, &hung_up).await;
             permit.finish(receipts.as_ref().err());
+            drop(room);
             receipts
         };
         let receipts = self.host.detach(write).await?;

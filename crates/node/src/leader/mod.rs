@@ -46,12 +46,15 @@ use gridvault_protocol::{
     map::Supernode,
     region::Region,
     report::{ChainReport, Condition},
+    usage::Sums,
 };
 use gridvault_wire::{
     Fault,
     leader::{AskRelease, Release, Suspect, Unreadable},
     round::{Conclude, Conclusion, Step},
+    usage::{ReadUsage, UsageNews},
 };
+use parking_lot::Mutex;
 
 pub use self::leaders::Leaders;
 use self::{
@@ -83,6 +86,8 @@ pub struct Leader {
     holders_check: SharedCheck,
     /// Dates roots and checks locks by the peers' clocks.
     clock: Clock,
+    /// What the coordinator was last told of the domains' usage.
+    told: Mutex<Sums>,
     /// The loops of the sequencer, the reconciler and the collector, which all end with the term.
     tasks: Tasks,
 
@@ -113,6 +118,7 @@ impl Leader {
             reach,
             holders_check: SharedCheck::default(),
             clock,
+            told: Mutex::default(),
             tasks,
             host: node.host.clone(),
             map: node.map.clone(),
@@ -170,6 +176,16 @@ impl Leader {
             contents,
             survey,
         }
+    }
+
+    pub fn read_usage(&self, ReadUsage { known, .. }: ReadUsage) -> Result<UsageNews, Fault> {
+        let state = self.chain.snapshot().filter(|snapshot| snapshot.open).ok_or_else(sequencer::not_writable)?.state;
+        let sums = Sums::of(&state);
+        let told = std::mem::replace(&mut *self.told.lock(), sums.clone());
+        Ok(UsageNews {
+            news: sums.news(told, known),
+            tenants: state.tokens.tenants(&self.map.current()?.access.revoked),
+        })
     }
 
     pub async fn suspect(&self, request: Suspect) -> Result<(), Fault> {

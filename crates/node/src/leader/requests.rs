@@ -8,7 +8,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use gridvault_api::{
-    Act, AdminCommand, Answer, AuditEvent, Error, Grant, Issued, Key, ListRequest, Listing, Pace, Role, Root, Serial,
+    Act, AdminCommand, Answer, AuditEvent, Error, Grant, Issued, Key, ListRequest, Listing, Lock, Pace, Role, Root,
+    Serial, Until,
 };
 use gridvault_block::{Address, BadBlock, Domain, Epoch, Receipt, ReceiptKey};
 use gridvault_protocol::{
@@ -272,7 +273,7 @@ impl Leader {
     /// Writes, amends or deletes a root. A retry gets the same answer as the first attempt (R2).
     pub async fn write_root(
         &self,
-        WriteRoot { mut request, by, ticket, .. }: WriteRoot,
+        WriteRoot { mut request, mut by, ticket, .. }: WriteRoot,
     ) -> Result<Option<Root>, Fault> {
         let (map, state) = self.ready_for_writers().await?;
         // Check the token again: a gateway that is cut off from the coordinator may not know of a revocation.
@@ -284,12 +285,20 @@ impl Leader {
         self.sequencer.tickets.check(&mut request, by.domain, None);
         let deleted_bytes = state.roots.versions_to_delete(&by, &request).next().map_or(0, |root| root.bytes);
         let locked_at = |time_ms| state.roots.first_locked(&by, &request, time_ms);
-        let sets_a_lock = request.lock.is_some() || request.held_until_ms > 0;
+        let demanded = map.domains.of(by.domain).lock_of(&request);
+        let sets_a_lock = demanded.is_some() || request.lock.is_some() || request.held_until_ms > 0;
         let times = if sets_a_lock || locked_at(0).is_some() { Some(self.clock.lock_times().await?) } else { None };
         let obstacle = times.and_then(|times| locked_at(times.earliest_ms()));
         let excuse = times.zip(obstacle).and_then(|(times, locked)| excuse_for(locked, times));
         let witnessed_ms =
             times.map(|it| if sets_a_lock && obstacle.is_none() { it.latest_ms() } else { it.earliest_ms() });
+        if let Some((length, now_ms)) = demanded.zip(witnessed_ms)
+            && request.lock.is_none_or(|lock| lock.until.end_ms(now_ms) <= Until::After(length).end_ms(now_ms))
+        {
+            // An administrator has chosen this lock, so the token's limit does not apply to it.
+            request.lock = Some(Lock { version: None, until: Until::After(length) });
+            Arc::make_mut(&mut by).longest_lock.iter_mut().for_each(|longest| *longest = length.max(*longest));
+        }
         let stamp = Stamp { salt: map.salt_of(by.domain), time_ms: self.clock.date_for(&by).await?, by, witnessed_ms };
         let bytes = request.retain.as_ref().map_or(deleted_bytes, |retain| retain.receipt.subtree.bytes);
         let pace = if bytes >= LARGE_BYTES { Pace::Bulk } else { Pace::Prompt };

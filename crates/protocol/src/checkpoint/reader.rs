@@ -128,7 +128,7 @@ impl Reader {
     /// Loads the entries of one part. They have the same encoding on disk as in memory, so this is little more than a
     /// copy.
     pub fn load(&self, read: &impl ReadAt, part: Part, epoch_state: EpochState) -> io::Result<Segments> {
-        Ok(Segments::pack(merge(&self.pages(read, 0, ENTRIES, part)?, part)?, epoch_state))
+        Ok(Segments::load(merge(&self.pages(read, 0, ENTRIES, part)?, part)?, epoch_state))
     }
 
     /// Where each block lay when its entry was last written. It may have been killed since.

@@ -7,7 +7,7 @@
 
 use std::ops::RangeInclusive;
 
-use gridvault_api::{Grant, Key, NewToken, Serial, is_under};
+use gridvault_api::{Grant, Key, Serial, is_under};
 use gridvault_block::Address;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
@@ -50,7 +50,7 @@ pub struct Hints {
 impl Hints {
     /// The most that a token's hints may take in one supernode.
     pub fn quota_bytes(grant: &Grant) -> u64 {
-        grant.room_bytes.unwrap_or(NewToken::USUAL_ROOM_BYTES) / 4
+        grant.side_room_bytes() / 4
     }
 
     /// The keys under a stem that the caller may read: its own, the newest first, and then one of another token, which

@@ -10,6 +10,7 @@ use super::{Container, Entry, EpochState, Outcome, Recount, Segments, Touches, f
 use crate::{
     manifest::{ContainerId, Location, RefCount, Shape, Witnesses, rewritten},
     prefix::Prefix,
+    usage::{Amounts, Tally},
 };
 
 /// The approximate size in a checkpoint of `entries` index entries and `children` child pointers.
@@ -46,6 +47,8 @@ pub struct Index {
     pub(super) presumed_lost: OrdMap<Address, Witnesses>,
     tail: Option<Tail>,
     sums: Sums,
+    #[serde(skip)]
+    pub(crate) usage: Tally,
 }
 
 /// The blocks that the last batch added. The next batch tells whether they were acknowledged (R6).
@@ -95,6 +98,7 @@ impl Index {
 
     /// Adds entries read from a checkpoint, which stores them apart from the rest of the state.
     pub fn restore(&mut self, segments: Segments) {
+        self.usage.absorb(&segments.usage);
         self.entries.add(segments);
     }
 
@@ -277,8 +281,8 @@ impl Index {
 
     /// After a split, drops the blocks that are not under `prefix`. The containers keep their lengths, but count only
     /// the remaining blocks.
-    pub(super) fn narrow(&mut self, prefix: Prefix, Recount { containers, sums, has_round_result }: Recount) {
-        let whole = std::mem::replace(self, Self { sums, ..Self::default() });
+    pub(super) fn narrow(&mut self, prefix: Prefix, Recount { containers, sums, usage, has_round_result }: Recount) {
+        let whole = std::mem::replace(self, Self { sums, usage, ..Self::default() });
         self.damaged = filtered(&whole.damaged, |address, _| prefix.contains(address));
         self.entries = whole.entries.narrowed(prefix);
         if has_round_result {
@@ -313,11 +317,13 @@ impl Index {
     fn add(&mut self, entry: &Entry) {
         self.containers.entry(entry.location.container).or_default().add_block(entry.location);
         self.sums.add(entry);
+        self.usage.add(entry.shape.domain, Amounts::of_block(entry));
     }
 
     fn subtract(&mut self, entry: &Entry) {
         self.containers.entry(entry.location.container).or_default().remove_block(entry.location);
         self.sums.subtract(entry);
+        self.usage.subtract(entry.shape.domain, Amounts::of_block(entry));
         self.drop_if_empty(entry.location.container);
     }
 

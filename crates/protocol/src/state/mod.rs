@@ -37,7 +37,7 @@ pub use self::{
     hints::{Hint, Hints},
     index::{Damage, Index, index_bytes},
     key_sizes::KeySizes,
-    requests::Requests,
+    requests::{Requests, root_bytes},
     root_state::RootState,
     roots::Roots,
     rows::StateRow,

@@ -10,7 +10,7 @@
 //! - For requests that changed **nothing**, such as refusals. Beyond this quota they get an error that says to retry,
 //!   which promises nothing and so need not be remembered.
 
-use gridvault_api::{Error, Grant, Key, NewToken, RequestId, Result, Root, RootRequest, Serial};
+use gridvault_api::{Error, Grant, Key, RequestId, Result, Root, RootRequest, Serial};
 use gridvault_block::Epoch;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -103,7 +103,7 @@ impl Requests {
         if is_full && bytes > MAX_BYTES_WHEN_FULL {
             return Err(Error::Full);
         }
-        if !changed && bytes > by.room_bytes.unwrap_or(NewToken::USUAL_ROOM_BYTES) {
+        if !changed && bytes > by.side_room_bytes() {
             crate::mark("a refusal that there is no room to remember");
             return Err(Error::Unavailable(format!(
                 "too many requests of the token {} have been refused in three epochs, and this would be one more",
@@ -140,6 +140,10 @@ impl Requests {
             }
         }
     }
+}
+
+pub fn root_bytes(root: &Root) -> u64 {
+    weight(&root.key, root.variable_bytes())
 }
 
 /// The bytes charged for a root or a request. The key counts twice: in a table's index, and in `variable_bytes`.

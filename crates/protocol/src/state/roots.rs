@@ -6,6 +6,7 @@
 
 mod copies;
 mod rows;
+mod tenants;
 mod unfinished;
 mod versions;
 
@@ -27,13 +28,15 @@ use serde::{Deserialize, Serialize};
 pub use self::rows::RootRow;
 use self::{
     copies::{Tombstone, Tombstones},
+    tenants::Tenants,
     versions::Versions,
 };
-use super::{AuditEvents, Hints, KeySizes, Outcome, Requests, filtered, requests::weight};
+use super::{AuditEvents, Hints, KeySizes, Outcome, Requests, filtered, root_bytes};
 use crate::{
     manifest::Stamp,
     prefix::Prefix,
     untyped::{self, UntypedRequest},
+    usage::{Amounts, Tally, is_a_backup},
 };
 
 /// How many keys without a live version are remembered individually. Beyond this, only `Roots::floor` remembers them.
@@ -65,14 +68,18 @@ pub struct Roots {
     unfinished: OrdMap<(Key, Version), Root>,
     #[serde(skip)]
     tombstones: Tombstones,
+    #[serde(skip)]
+    pub(crate) usage: Tally,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct History {
     last: Version,
     live: Versions,
     /// The approximate memory that the live versions take.
     bytes: u64,
+    #[serde(skip)]
+    tenants: Tenants,
 }
 
 /// The net change in the number of roots, for each key and tree.
@@ -208,7 +215,7 @@ impl Roots {
     ) -> impl Iterator<Item = &'a Root> + use<'a> {
         let named = self.keys.get(&request.key).zip(request.delete).and_then(|(history, delete)| {
             let (domain, versions) = history.named(by, delete)?;
-            let in_range = history.live.range(versions).map(|(_, root)| root).filter(move |root| root.domain == domain);
+            let in_range = history.live.range(versions).filter(move |root| root.domain == domain);
             Some(in_range.chain(history.late_copies(by, delete)))
         });
         let unfinished = match request.delete {
@@ -378,7 +385,7 @@ impl Roots {
             return Ok(Some(self.keep_unfinished(root)));
         }
         self.drop_predecessor_of(&root);
-        let history = self.keys.entry(key.clone()).or_insert(History { last, live: Versions::default(), bytes: 0 });
+        let history = self.keys.entry(key.clone()).or_insert(History { last, ..History::default() });
         if let Some(origin) = root.facts.origin.clone() {
             root = copies::as_copy(root, &origin, || history.of_domain(receipt.domain));
         }
@@ -513,7 +520,8 @@ impl Roots {
     }
 
     fn count(&mut self, root: &Root, change: i64) {
-        let bytes = weight(&root.key, root.variable_bytes());
+        self.count_usage(root, change);
+        let bytes = root_bytes(root);
         let charged = self.root_bytes.entry(root.token).or_default();
         *charged = charged.saturating_add_signed(change * bytes as i64);
         if root.facts.completeness == Completeness::Unfinished {
@@ -525,6 +533,14 @@ impl Roots {
             history.bytes = before.saturating_add_signed(change * bytes as i64);
             self.sizes.resize(before, history.bytes);
         }
+    }
+
+    fn count_usage(&mut self, root: &Root, change: i64) {
+        let step = if change > 0 { Tenants::add } else { Tenants::remove };
+        let history = self.keys.get_mut(&root.key).filter(|_| is_a_backup(root));
+        let is_only_version = history.is_some_and(|history| step(&mut history.tenants, root.domain));
+        let amounts = Amounts::of_root(root).plus(if is_only_version { Amounts::KEY } else { Amounts::default() });
+        if change > 0 { self.usage.add(root.domain, amounts) } else { self.usage.subtract(root.domain, amounts) }
     }
 
     fn note_change(&mut self, root: &Root, change: i64) {
@@ -555,11 +571,13 @@ impl Roots {
     pub fn narrow(&mut self, prefix: Prefix) {
         let ours = |key: &Key| prefix.contains(&key.address());
         let keys = self.keys.iter().filter(|(key, _)| ours(key));
-        self.keys = keys.map(|(key, history)| (key.clone(), History { bytes: 0, ..history.clone() })).collect();
+        self.keys = keys
+            .map(|(key, history)| (key.clone(), History { bytes: 0, tenants: Tenants::default(), ..history.clone() }))
+            .collect();
         self.sizes = KeySizes::default();
         self.changes = filtered(&self.changes, |(key, _), _| ours(key));
         self.frozen_changes = filtered(&self.frozen_changes, |(key, _), _| ours(key));
-        (self.logical_bytes, self.root_bytes) = Default::default();
+        (self.logical_bytes, self.root_bytes, self.usage) = Default::default();
         self.requests.retain(|key, _| ours(key));
         self.unfinished = filtered(&self.unfinished, |(key, _), _| ours(key));
         self.tombstones = filtered(&self.tombstones, |(key, _), _| ours(key));
@@ -573,10 +591,7 @@ impl Roots {
 /// the time that most peers agree on, so that one slow clock cannot shorten it.
 fn end_of(until: Until, stamp: &Stamp) -> Result<u64> {
     let now_ms = stamp.witnessed_ms.ok_or_else(|| Error::Invalid("a lock needs a witnessed time".into()))?;
-    let end_ms = match until {
-        Until::After(length) => now_ms.saturating_add(length.as_millis().try_into().unwrap_or(u64::MAX)),
-        Until::At { time_ms } => time_ms,
-    };
+    let end_ms = until.end_ms(now_ms);
     stamp.by.may_lock_for(Duration::from_millis(end_ms.saturating_sub(now_ms))).map(|()| end_ms)
 }
 

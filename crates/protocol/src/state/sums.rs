@@ -10,6 +10,7 @@ use super::Entry;
 use crate::{
     erasure::CHECKSUM_BYTES,
     manifest::{ContainerId, Location},
+    usage::{Amounts, Tally},
 };
 
 /// The totals of one container. Sizes are those of one peer's file.
@@ -96,6 +97,7 @@ pub struct Recount {
     /// The containers' totals. Their lengths are not filled in.
     pub(super) containers: BTreeMap<ContainerId, Container>,
     pub(super) sums: Sums,
+    pub(super) usage: Tally,
     /// Some of the blocks have a round result waiting.
     pub(super) has_round_result: bool,
 }
@@ -104,14 +106,16 @@ impl Recount {
     pub(super) fn add(&mut self, entry: &Entry) {
         self.containers.entry(entry.location.container).or_default().add_block(entry.location);
         self.sums.add(entry);
+        self.usage.add(entry.shape.domain, Amounts::of_block(entry));
         self.has_round_result |= entry.round_result.is_some();
     }
 
-    pub fn and(mut self, Self { containers, sums, has_round_result }: Self) -> Self {
+    pub fn and(mut self, Self { containers, sums, usage, has_round_result }: Self) -> Self {
         for (id, more) in containers {
             self.containers.entry(id).and_modify(|container| container.absorb(more)).or_insert(more);
         }
         self.sums.combine(sums, u64::saturating_add);
+        self.usage.absorb(&usage);
         self.has_round_result |= has_round_result;
         self
     }

@@ -16,6 +16,7 @@ use super::{Entry, EpochState, page::Page};
 use crate::{
     prefix::Prefix,
     rows::{Row, leading, overlay},
+    usage::{Amounts, Tally},
 };
 
 const MAX_SEGMENT_ROWS: usize = 2048;
@@ -44,9 +45,22 @@ struct Segment {
 
 /// The entries of some range of addresses, ready to be part of a table.
 #[derive(Default)]
-pub struct Segments(Vec<(u64, Segment)>);
+pub struct Segments {
+    segments: Vec<(u64, Segment)>,
+    /// Filled in only by [`Self::load`].
+    pub(super) usage: Tally,
+}
 
 impl Segments {
+    /// Like [`Self::pack`], for rows that the index has not counted yet.
+    pub(crate) fn load(rows: Vec<Row>, epoch_state: EpochState) -> Self {
+        let mut usage = Tally::default();
+        for entry in rows.iter().filter_map(|(_, bytes)| Entry::read(bytes, epoch_state)) {
+            usage.add(entry.shape.domain, Amounts::of_block(&entry));
+        }
+        Self { usage, ..Self::pack(rows, epoch_state) }
+    }
+
     /// Builds segments from sorted rows, leaving out killed entries and clearing expired marks.
     pub(crate) fn pack(mut rows: Vec<Row>, epoch_state: EpochState) -> Self {
         let (mut rewritten, mut places) = (Vec::new(), Vec::new());
@@ -73,7 +87,7 @@ impl Segments {
             (own, rest) = rest.split_at(rest.partition_point(|(address, _)| leading(address) <= last));
             segments.push((leading(first), Segment { base: Page::new(own), ..Segment::default() }));
         }
-        Self(segments)
+        Self { segments, usage: Tally::default() }
     }
 }
 
@@ -104,7 +118,7 @@ impl Table {
     }
 
     /// Adds segments to a table that is being loaded.
-    pub fn add(&mut self, Segments(segments): Segments) {
+    pub fn add(&mut self, Segments { segments, .. }: Segments) {
         self.segments.extend(segments);
     }
 

@@ -52,6 +52,14 @@ impl Tokens {
         self.domains.iter().map(|(name, domain)| (name.as_str(), *domain))
     }
 
+    /// Up to two domains that have a client's token. Administrators and watchers are no tenants.
+    pub fn tenants(&self, revoked: &BTreeSet<Serial>) -> BTreeSet<Domain> {
+        let grants = self.all().map(|issued| &issued.grant).filter(|grant| !revoked.contains(&grant.serial));
+        let mut domains = grants.filter(|it| !matches!(it.role, Role::Admin | Role::Watch)).map(|grant| grant.domain);
+        let first = domains.next();
+        first.into_iter().chain(domains.find(|other| Some(*other) != first)).collect()
+    }
+
     /// The approximate memory that the tokens and the names of the domains take.
     fn bytes(&self) -> usize {
         self.all().map(|issued| 256 + issued.grant.prefix.len()).sum::<usize>() + 128 * self.domains.len()
@@ -124,7 +132,7 @@ impl Tokens {
             prefix: new.prefix.clone(),
             domain: domain.unwrap_or(Domain::SHARED),
             longest_lock: new.longest_lock.or((new.role != Role::Admin).then_some(NewToken::USUAL_LONGEST_LOCK)),
-            room_bytes: new.room_bytes.or((new.role != Role::Admin).then_some(NewToken::USUAL_ROOM_BYTES)),
+            room_bytes: new.room_bytes.or((new.role != Role::Admin).then_some(NewToken::SMALL_ROOM_BYTES)),
         };
         let issued = Issued { grant: grant.clone(), domain: new.domain.clone(), created_ms, revoked: false };
         self.named.insert(new.name.clone(), (new.request, issued));

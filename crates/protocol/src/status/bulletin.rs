@@ -2,6 +2,7 @@
 
 use std::{fmt, time::Duration};
 
+use gridvault_api::Crowding;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -21,6 +22,9 @@ pub struct Bulletin {
     pub down: Region,
     /// Covers the supernodes that may have lost blocks. While there are any, gateways give hits by roll calls.
     pub suspected: Region,
+    /// Changes whenever the coordinator's verdicts on the domains' usage do. `None` while it has none.
+    pub verdicts: Option<u64>,
+    pub crowding: Option<Crowding>,
 }
 
 impl Bulletin {

@@ -100,6 +100,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
         budget_bytes_per_second: map.settings.budget_bytes_per_second,
         coordinator: coordinator(&reports).filter(|_| ungoverned.is_none()),
         ungoverned,
+        crowding: bulletin.crowding,
         clock: ClockReading::of_grid(reports.values().copied()).map(Into::into),
         standstill: standstill.filter(|_| health == Health::Unavailable),
         nodes,

@@ -1,15 +1,15 @@
 //! `gridvault domain`: lists the deduplication domains, and changes their settings.
 
 mod set;
+mod show;
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, bail};
 use gridvault_api::{AdminCommand, AdminReply, DomainInfo};
 use gridvault_client::Client;
-use serde_json::json;
 
-use super::console::print;
+pub(super) use self::set::describe;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -20,10 +20,11 @@ pub enum Command {
         #[command(flatten)]
         set: set::Set,
     },
-    /// List the domains that the token can see, with their settings
+    /// List the domains that the token can see, with their usage and settings
     #[command(alias = "ls")]
     List {
-        /// Print one JSON object a line, with domain and placement
+        /// Print one JSON object a line, with domain, number, keys, versions, logical_bytes, stored_bytes, index_bytes,
+        /// quota_bytes and the other settings
         // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
         #[arg(long)]
         json: bool,
@@ -33,18 +34,7 @@ pub enum Command {
 pub async fn run(client: &Client, command: Command) -> anyhow::Result<()> {
     match command {
         Command::Set { name, set } => set.run(client, &name).await?,
-        Command::List { json } => {
-            let domains = list(client).await?;
-            if !json {
-                print(format_args!("{:24} PLACEMENT", "DOMAIN"))?;
-            }
-            for (name, DomainInfo { placement, .. }) in domains {
-                match json {
-                    true => print(json!({"domain": name, "placement": placement}))?,
-                    false => print(format_args!("{name:24} {placement}"))?,
-                };
-            }
-        }
+        Command::List { json } => show::run(client, json).await?,
     }
     Ok(())
 }

@@ -1,12 +1,18 @@
 //! `gridvault domain set`: changes a domain's settings.
 
+use std::time::Duration;
+
 use anyhow::Context;
 use gridvault_api::{AdminCommand, DomainChange, Placement};
 use gridvault_client::Client;
+use humantime::format_duration;
 
 use crate::{
-    commands::{admin_commands::execute_by_name, console::note},
-    units::placements,
+    commands::{
+        admin_commands::execute_by_name,
+        console::{note, size},
+    },
+    units::{parse_lock_duration, parse_size, placements},
 };
 
 #[derive(clap::Args)]
@@ -17,11 +23,38 @@ pub struct Set {
     // `exact` is off by default. See `Placement::Exact` for its gain and when to choose it (journal 108 and 128).
     #[arg(long, value_parser = placements())]
     placement: Option<Placement>,
+    /// The most that the domain may store, after compression and before parity, or `none`. Beyond it, backups exit 77
+    #[arg(long, value_name = "SIZE", value_parser = or_none(parse_size))]
+    quota: Option<OrNone<u64>>,
+    /// Lock every new version for at least this long, or `none`. Nobody can lift a lock
+    #[arg(long, value_name = "DURATION", value_parser = or_none(parse_lock_duration))]
+    lock_for: Option<OrNone<Duration>>,
+}
+
+/// A value, or the word `none`. Under its own name, clap would make the value optional.
+type OrNone<T> = Option<T>;
+
+fn or_none<T>(parse: fn(&str) -> Result<T, String>) -> impl Fn(&str) -> Result<OrNone<T>, String> + Clone {
+    move |text| if text.trim().eq_ignore_ascii_case("none") { Ok(None) } else { parse(text).map(Some) }
+}
+
+/// Completes "the domain has ...".
+pub fn describe(change: &DomainChange) -> String {
+    match change {
+        DomainChange::QuotaBytes(None) => "no quota".into(),
+        DomainChange::QuotaBytes(Some(bytes)) => format!("a quota of {}", size(*bytes)),
+        DomainChange::LockFor(None) => "no lock of its own for new versions".into(),
+        DomainChange::LockFor(Some(length)) => format!("a lock of {} for new versions", format_duration(*length)),
+        other => format!("the setting {}", serde_json::json!(other)),
+    }
 }
 
 impl Set {
     fn changes(&self) -> Vec<DomainChange> {
-        Vec::new()
+        let mut changes = Vec::new();
+        changes.extend(self.quota.map(DomainChange::QuotaBytes));
+        changes.extend(self.lock_for.map(DomainChange::LockFor));
+        changes
     }
 
     pub async fn run(self, client: &Client, name: &str) -> anyhow::Result<()> {
@@ -30,7 +63,8 @@ impl Set {
         };
         let changes = self.changes();
         if !changes.is_empty() {
-            execute(AdminCommand::SetDomain { domain: name.into(), number: None, changes }).await?;
+            execute(AdminCommand::SetDomain { domain: name.into(), number: None, changes: changes.clone() }).await?;
+            changes.iter().for_each(|change| note(format_args!("The domain {name} now has {}", describe(change))));
         }
         if let Some(placement) = self.placement {
             execute(AdminCommand::SetPlacement { domain: name.into(), number: None, placement }).await?;

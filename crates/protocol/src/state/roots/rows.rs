@@ -6,7 +6,7 @@ use gridvault_api::{Key, Root, Version};
 use gridvault_block::Address;
 use serde::{Deserialize, Serialize};
 
-use super::{History, Roots, Tombstone, Versions};
+use super::{History, Roots, Tombstone};
 use crate::state::{
     Hint,
     requests::{Answered, Name},
@@ -39,9 +39,8 @@ enum Row {
 impl Roots {
     /// Empties the large tables, and yields their rows. [`Self::restore`] puts them back.
     pub fn take_rows(&mut self) -> impl Iterator<Item = RootRow> + Send + use<> {
-        let keys = take(&mut self.keys).into_iter().flat_map(|(key, History { last, live, bytes })| {
-            std::iter::once(Row::Key { key, last, bytes })
-                .chain((*live).clone().into_iter().map(|(_, root)| Row::Live(root)))
+        let keys = take(&mut self.keys).into_iter().flat_map(|(key, History { last, live, bytes, .. })| {
+            std::iter::once(Row::Key { key, last, bytes }).chain(live.into_values().map(Row::Live))
         });
         let changes = take(&mut self.changes).into_iter().map(|(id, change)| Row::Change(id, change));
         let frozen = take(&mut self.frozen_changes).into_iter().map(|(id, change)| Row::FrozenChange(id, change));
@@ -54,10 +53,9 @@ impl Roots {
 
     pub fn restore(&mut self, RootRow(row): RootRow) {
         match row {
-            Row::Key { key, last, bytes } => {
-                drop(self.keys.insert(key, History { last, live: Versions::default(), bytes }))
-            }
+            Row::Key { key, last, bytes } => drop(self.keys.insert(key, History { last, bytes, ..History::default() })),
             Row::Live(root) => {
+                self.count_usage(&root, 1);
                 if let Some(history) = self.keys.get_mut(&root.key) {
                     history.live.insert(root);
                 }
@@ -68,7 +66,10 @@ impl Roots {
             Row::UntypedLive(root) => self.restore(RootRow(Row::Live(root.into()))),
             Row::UntypedAnswer(id, answered) => self.requests.insert(id, answered.into()),
             Row::Hint(hint) => self.hints.insert(hint),
-            Row::Unfinished(root) => drop(self.unfinished.insert((root.key.clone(), root.version), root)),
+            Row::Unfinished(root) => {
+                self.count_usage(&root, 1);
+                self.unfinished.insert((root.key.clone(), root.version), root);
+            }
             Row::Tombstone(name, tombstone) => drop(self.tombstones.insert(name, tombstone)),
         }
     }

@@ -3,10 +3,7 @@
 //! A deletion may name a hundred thousand versions, and be refused because one is locked. A client can repeat such a
 //! request endlessly, so refusing it must not require a scan of every version.
 
-use std::{
-    ops::{Deref, RangeInclusive},
-    sync::Arc,
-};
+use std::{ops::RangeInclusive, sync::Arc};
 
 use gridvault_api::{Root, Version};
 use gridvault_block::Domain;
@@ -15,7 +12,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Versions {
-    roots: OrdMap<Version, Root>,
+    /// A tree's node has room for many entries, and most keys have one. So the roots themselves lie elsewhere.
+    roots: OrdMap<Version, Arc<Root>>,
     /// An index of the versions that have a lock or a hold, even an expired one. It is rebuilt from `roots` on loading.
     locks: Locks,
     /// How many of the versions are older than their numbers say. Mostly none, and then nothing is scanned for them.
@@ -23,6 +21,26 @@ pub struct Versions {
 }
 
 impl Versions {
+    pub fn is_empty(&self) -> bool {
+        self.roots.is_empty()
+    }
+
+    pub fn get(&self, version: &Version) -> Option<&Root> {
+        self.roots.get(version).map(Arc::as_ref)
+    }
+
+    pub fn values(&self) -> impl DoubleEndedIterator<Item = &Root> {
+        self.roots.values().map(Arc::as_ref)
+    }
+
+    pub fn into_values(self) -> impl Iterator<Item = Root> {
+        self.roots.into_iter().map(|(_, root)| Arc::unwrap_or_clone(root))
+    }
+
+    pub fn range(&self, versions: RangeInclusive<Version>) -> impl Iterator<Item = &Root> {
+        self.roots.range(versions).map(|(_, root)| &**root)
+    }
+
     /// Replaces the root that had its version, if there was one.
     pub fn insert(&mut self, root: Root) {
         self.remove(root.version);
@@ -31,7 +49,7 @@ impl Versions {
             self.locks = set(self.locks.take(), place(root.domain, root.version), until_ms);
         }
         self.late += usize::from(root.behind.is_some());
-        self.roots.insert(root.version, root);
+        self.roots.insert(root.version, root.into());
     }
 
     pub fn remove(&mut self, version: Version) {
@@ -43,7 +61,7 @@ impl Versions {
 
     /// The copies in the domain of `root` that are older than it, although their numbers are higher.
     pub fn late_behind<'a>(&'a self, root: &'a Root) -> impl Iterator<Item = &'a Root> {
-        let above = self.roots.range(root.version..).map(|(_, other)| other).take_while(|_| self.late > 0);
+        let above = self.roots.range(root.version..).map(|(_, other)| &**other).take_while(|_| self.late > 0);
         above.filter(|other| other.domain == root.domain && other.order() < root.order())
     }
 
@@ -51,15 +69,7 @@ impl Versions {
     pub fn first_locked(&self, domain: Domain, versions: RangeInclusive<Version>, now_ms: u64) -> Option<&Root> {
         let places = place(domain, *versions.start())..=place(domain, *versions.end());
         let found = self.locks.as_ref()?.first_locked(&places, now_ms)?;
-        self.roots.get(&Version(found as u64))
-    }
-}
-
-impl Deref for Versions {
-    type Target = OrdMap<Version, Root>;
-
-    fn deref(&self) -> &Self::Target {
-        &self.roots
+        self.get(&Version(found as u64))
     }
 }
 
@@ -152,7 +162,7 @@ mod tests {
                 }),
             }
             let (named, now_ms) = (Version(dice[5] % 50)..=Version(dice[5] % 50 + dice[6] % 50), dice[7] / 2);
-            let mut roots = versions.range(named.clone()).map(|(_, root)| root);
+            let mut roots = versions.range(named.clone());
             let expected = roots.find(|root| root.domain == domain && root.is_locked(now_ms));
             assert_eq!(versions.first_locked(domain, named, now_ms), expected);
         }

@@ -1,0 +1,88 @@
+//! What a provider needs of domains: their usage, quotas, retention, and a way to remove one.
+
+use serde_json::Value;
+
+use crate::harness::{Grid, MIB, Outcome, wait_until};
+
+fn listed(grid: &Grid, domain: &str) -> Value {
+    let mut found = None;
+    wait_until("the usage is known", || {
+        found = grid.run("domain list --json").json_lines().into_iter().find(|line| line["domain"] == domain);
+        found.as_ref().is_none_or(|line| line["keys"].is_u64())
+    });
+    found.unwrap_or_default()
+}
+
+fn put_noise(grid: &Grid, token: &str, key_and_flags: &str, size: &str) -> Outcome {
+    grid.run_as(token, &format!("put {key_and_flags} -- head -c {size} /dev/urandom"))
+}
+
+#[test]
+fn a_quota_stops_one_tenant_while_others_go_on_and_a_node_dies() {
+    let grid = Grid::up("");
+    grid.token("acme", "--role write --domain acme");
+    let announces = |flags| grid.run(&format!("token create {flags}")).succeeds().stderr.contains("new domain");
+    assert!(!announces("second --role read --domain acme") && announces("typo --role read --domain acne"));
+    grid.run_as("acme", "domain set acme --quota 1TiB").exits(77);
+    grid.run("domain set acme --quota 20MiB").succeeds();
+    let victim = &grid.peers(0)[..1];
+    grid.under_load(|load| {
+        put_noise(&grid, "acme", "db", "16M").succeeds();
+        grid.kill(victim);
+        load.goes_on();
+        assert_eq!(listed(&grid, "acme")["logical_bytes"], 16 * MIB);
+        assert!(put_noise(&grid, "acme", "junk", "200M").exits(77).stderr.contains("--quota"));
+    });
+    assert!((19 * MIB..30 * MIB).contains(&listed(&grid, "acme")["stored_bytes"].as_u64().unwrap()));
+    assert_eq!(grid.run_as("acme", "get db").succeeds().stdout.len() as u64, 16 * MIB);
+    grid.run_as("acme", "rm db").succeeds();
+    grid.run_as("acme", "rm junk --unfinished");
+    grid.start(victim);
+    grid.run("gc").succeeds();
+    put_noise(&grid, "acme", "db", "19M").succeeds();
+
+    grid.settle();
+    let lines = ["default", "acme"].map(|domain| listed(&grid, domain));
+    assert_eq!(grid.run_as("acme", "domain list --json").json_lines(), lines[1..]);
+    grid.local("down").succeeds();
+    let counted: Value =
+        serde_json::from_slice(&grid.shell("gridvault inspect grid/data/node-*/disk-1").stdout).unwrap();
+    for (line, field) in
+        lines.iter().flat_map(|it| ["keys", "versions", "logical_bytes", "stored_bytes"].map(|field| (it, field)))
+    {
+        assert_eq!(line[field], counted["domains"][line["number"].to_string()][field], "{line}");
+    }
+}
+
+#[test]
+fn a_domain_without_a_quota_cannot_lock_more_than_half_of_a_shared_grid_for_long() {
+    let grid = Grid::up("--nodes 12 --node-capacity 24MiB");
+    grid.token("a", "--role append --domain a");
+    grid.token("b", "--role append --domain b");
+    let lock = |length: &str| put_noise(&grid, "a", &format!("junk --lock-for {length}"), "16M");
+    let refusal = (0..20).map(|_| lock("400d")).find(|outcome| outcome.stderr.contains("--quota")).unwrap();
+    refusal.exits(77);
+    wait_until("the status warns", || grid.run("status").text().contains("domain set a --quota"));
+    let version = grid.run_as("a", "put small --lock-for 30d --json").json()["version"].clone();
+    grid.run_as("a", &format!("lock small --version {version} --for 31d")).exits(77);
+    put_noise(&grid, "b", "night --lock-for 400d", "8M").succeeds();
+    grid.run("domain set a --quota 1GiB").succeeds();
+    grid.run_as("a", "lock small --for 400d").succeeds();
+}
+
+#[test]
+fn a_domain_can_demand_a_lock_on_every_new_version() {
+    let grid = Grid::up("--nodes 13");
+    grid.token("acme", "--role write --domain acme --longest-lock 3d");
+    grid.run_as("acme", "put before").succeeds();
+    grid.run("domain set acme --lock-for 14d").succeeds();
+    grid.kill(&grid.peers(0)[..1]);
+    for (key, flags) in [("plain", ""), ("short", " --lock-for 1ms")] {
+        grid.run_as("acme", &format!("put {key}{flags}")).succeeds();
+        assert!(grid.run(&format!("rm {key}")).exits(77).stderr.contains("locked"));
+    }
+    grid.run_as("acme", "put long --lock-for 15d").exits(77);
+    grid.run("domain set acme --lock-for none").succeeds();
+    grid.run_as("acme", "put after").succeeds();
+    ["before", "after"].into_iter().for_each(|key| drop(grid.run_as("acme", &format!("rm {key}")).succeeds()));
+}

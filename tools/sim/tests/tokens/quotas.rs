@@ -1,0 +1,161 @@
+//! A domain's usage is exact, and its quota holds at every gateway.
+
+use std::time::Duration;
+
+use gridvault_api::{
+    AdminCommand, AdminReply, Deletion, DomainChange, DomainUsage, Error, Grant, NewBlock, NewToken, Pace, RequestId,
+    Retention, Role, Root, RootRequest,
+};
+use gridvault_block::{Block, Compressed, Receipt};
+use gridvault_sim::{ProcessFault, Shape, SimGrid};
+use gridvault_wire::usage::ReadUsage;
+
+use super::{new_token, order, spares, try_create};
+
+const QUOTA_BYTES: u64 = 20_000;
+const LEAF_BYTES: usize = 1000;
+/// What docs/tenants.md says that a gateway may be behind.
+const LAG: Duration = Duration::from_secs(2);
+
+pub fn tenant(grid: &SimGrid, name: &str, role: Role) -> Grant {
+    try_create(grid, NewToken { domain: Some(name.into()), ..new_token(name, role) }).unwrap()
+}
+
+pub fn set(grid: &SimGrid, tenant: &Grant, change: DomainChange) {
+    grid.execute(AdminCommand::SetDomain { domain: tenant.name.clone(), number: None, changes: vec![change] });
+    grid.wait(LAG);
+}
+
+fn block(grid: &SimGrid, by: &Grant, data_bytes: usize, children: Vec<Receipt>) -> NewBlock {
+    let data = grid.data(data_bytes);
+    let block = Block { children: children.iter().map(Receipt::child).collect(), data: data.clone() };
+    NewBlock { address: block.address(grid.map().salt_of(by.domain)), children, compressed: Compressed::raw(data) }
+}
+
+fn write(grid: &SimGrid, node: &str, by: &Grant, block: &NewBlock) -> Result<Receipt, Error> {
+    Ok(grid.call_as(node, by.clone(), async |gateway| gateway.write(vec![block.clone()], Pace::Prompt).await)?[0])
+}
+
+pub fn write_leaf(grid: &SimGrid, node: &str, by: &Grant) -> Result<Receipt, Error> {
+    write(grid, node, by, &block(grid, by, LEAF_BYTES, Vec::new()))
+}
+
+pub fn change(
+    grid: &SimGrid,
+    by: &Grant,
+    key: &str,
+    fill: impl FnOnce(&mut RootRequest),
+) -> Result<Option<Root>, Error> {
+    let id = RequestId(grid.data(16)[..].try_into().unwrap());
+    let mut request = RootRequest::blank(id, grid.epoch(), key.parse().unwrap());
+    fill(&mut request);
+    grid.call_as(&grid.peers()[0], by.clone(), async |gateway| gateway.write_root(request).await)
+}
+
+pub fn put(grid: &SimGrid, by: &Grant, key: &str) -> Root {
+    let retention = Retention::of(write_leaf(grid, &grid.peers()[0], by).unwrap());
+    change(grid, by, key, |request| request.retain = Some(retention)).unwrap().unwrap()
+}
+
+fn usage(grid: &SimGrid, by: &Grant) -> DomainUsage {
+    let Ok(AdminReply::Usage(usage)) = order(grid, by, AdminCommand::ListUsage) else { panic!("no usage") };
+    assert!(usage.complete && usage.domains.keys().all(|domain| *domain == by.domain), "{usage:?}");
+    usage.of(by.domain)
+}
+
+fn is_over_quota<T>(outcome: Result<T, Error>) -> bool {
+    matches!(outcome, Err(Error::Denied(why)) if why.contains("--quota"))
+}
+
+#[test]
+fn usage_is_what_the_disks_hold_after_splits_failovers_and_restarts() {
+    let mut shape = Shape::default();
+    shape.settings.split_at_bytes = 60_000;
+    let grid = SimGrid::new(7, shape);
+    let tenants = ["acme", "globex"].map(|name| tenant(&grid, name, Role::Write));
+    let assert_agrees = |keys_and_versions: [(u64, u64); 2]| {
+        grid.settle();
+        for (tenant, expected) in tenants.iter().zip(keys_and_versions) {
+            let usage = usage(&grid, tenant);
+            assert_eq!((usage.keys, usage.versions), expected);
+            assert_eq!(usage, grid.inspect().domains[&tenant.domain]);
+        }
+    };
+    for number in 0..80 {
+        put(&grid, &tenants[number % 2], &format!("key {}", number % 5));
+        grid.settle();
+    }
+    assert!(grid.map().supernodes.len() > 1);
+    assert_agrees([(5, 40), (5, 40)]);
+
+    let last = put(&grid, &tenants[0], "key 0").version;
+    change(&grid, &tenants[0], "key 0", |request| request.delete = Some(Deletion::Through(last))).unwrap();
+    for victims in [grid.peers()[..1].to_vec(), [grid.nodes(), grid.coordinators()].concat()] {
+        grid.strike(&victims, ProcessFault::Kill);
+        grid.revive(&victims);
+        assert_agrees([(4, 32), (5, 40)]);
+        grid.carry_out(AdminCommand::Collect { audit: true });
+        assert_agrees([(4, 32), (5, 40)]);
+    }
+    assert_eq!(usage(&grid, &tenants[0]).stored_bytes, 32 * LEAF_BYTES as u64);
+}
+
+#[test]
+fn the_coordinator_hears_only_of_the_domains_that_have_changed() {
+    let grid = SimGrid::new(7, Shape::default());
+    let tenants = Vec::from_iter((0..100).map(|number| tenant(&grid, &format!("tenant{number}"), Role::Append)));
+    tenants.iter().for_each(|tenant| drop(put(&grid, tenant, "etc")));
+    grid.wait(30 * LAG);
+    let before = grid.bytes_replied::<ReadUsage>();
+    grid.wait(30 * LAG);
+    assert_eq!(grid.bytes_replied::<ReadUsage>(), before);
+    put(&grid, &tenants[50], "etc");
+    assert_eq!(usage(&grid, &tenants[50]).versions, 2);
+    assert!(grid.bytes_replied::<ReadUsage>() - before < 200);
+}
+
+#[test]
+fn a_full_quota_stops_new_blocks_everywhere_and_nothing_else() {
+    let grid = SimGrid::new(7, Shape::default());
+    let [acme, globex] = ["acme", "globex"].map(|name| tenant(&grid, name, Role::Write));
+    let (node, first) = (&spares(&grid)[0], block(&grid, &acme, LEAF_BYTES, Vec::new()));
+    set(&grid, &acme, DomainChange::QuotaBytes(Some(QUOTA_BYTES)));
+    write(&grid, node, &acme, &first).unwrap();
+    assert!((0..30).any(|_| is_over_quota(write_leaf(&grid, node, &acme))));
+    let charged_bytes = usage(&grid, &acme).charged_bytes();
+    assert!((QUOTA_BYTES..QUOTA_BYTES + 1100).contains(&charged_bytes), "one gateway lets one write too many through");
+    grid.wait(LAG);
+    assert!(grid.nodes()[..6].iter().all(|node| is_over_quota(write_leaf(&grid, node, &acme))));
+
+    // Without a coordinator, even the gateways that the domain has never used know.
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    grid.wait(5 * LAG);
+    assert!(grid.nodes().iter().all(|node| is_over_quota(write_leaf(&grid, node, &acme))));
+    put(&grid, &globex, "etc");
+    grid.revive(&grid.coordinators());
+    assert!(grid.nodes().iter().all(|node| is_over_quota(write_leaf(&grid, node, &acme))));
+    grid.settle();
+
+    let retain = Some(Retention::of(write(&grid, node, &acme, &first).unwrap()));
+    let root = change(&grid, &acme, "etc", |request| request.retain = retain).unwrap().unwrap();
+    grid.call_as(node, acme.clone(), async |gateway| gateway.read(vec![root.address]).await).unwrap();
+    change(&grid, &acme, "etc", |request| request.delete = Some(Deletion::Only(root.version))).unwrap();
+    grid.carry_out(AdminCommand::Collect { audit: true });
+    assert!(grid.nodes().iter().all(|node| write_leaf(&grid, node, &acme).is_ok()));
+}
+
+#[test]
+fn a_flood_of_pointer_blocks_reaches_the_quota() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (acme, node) = (tenant(&grid, "acme", Role::Append), &spares(&grid)[0]);
+    set(&grid, &acme, DomainChange::QuotaBytes(Some(QUOTA_BYTES)));
+    let leaf = write_leaf(&grid, node, &acme).unwrap();
+    assert!((100..110).any(|times| is_over_quota(write(
+        &grid,
+        node,
+        &acme,
+        &block(&grid, &acme, 0, vec![leaf; times])
+    ))));
+    set(&grid, &acme, DomainChange::QuotaBytes(None));
+    write_leaf(&grid, node, &acme).unwrap();
+}
