@@ -258,7 +258,8 @@ class Grid:
     def __init__(self, folders):
         self.roots, self.children, self.locations = set(), {}, collections.defaultdict(list)
         self.containers = collections.defaultdict(list)
-        for disk in map(Disk, [*folders, *(old for it in folders for old in pathlib.Path(it).glob("rejoined/*"))]):
+        kept = (old for it in folders for kind in ("rejoined", "set-aside") for old in pathlib.Path(it).glob(f"{kind}/*"))
+        for disk in map(Disk, [*folders, *kept]):
             if any(identity["format"] not in (5, 6, 7, 8, 9, 10) for identity in disk.decode("identity", "Identity")):
                 sys.exit(f"{disk.folder} is of another format")
             # Recovery needs neither file. They are decoded only to check that their documented layouts are right.

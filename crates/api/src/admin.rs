@@ -7,8 +7,8 @@ use gridvault_block::{Domain, Epoch};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuditEvent, AuditEventId, DomainChange, DomainSettings, Error, Health, Issued, NewToken, Placement, Planned,
-    Result, Serial, Status, Token, UsageList,
+    AbandonCost, AuditEvent, AuditEventId, DomainChange, DomainSettings, Error, Health, Issued, NewToken, Placement,
+    Planned, Result, Serial, Status, Token, UsageList,
 };
 
 /// The calls that an operator makes.
@@ -117,6 +117,18 @@ pub enum AdminCommand {
     },
     /// Tell what the domains that the caller can see hold. It needs the read role, and a token without a prefix.
     ListUsage,
+    /// A dry run of `Abandon`, which is refused for the same reasons.
+    PreviewAbandon {
+        prefix: String,
+    },
+    /// Start a supernode again, empty. It is refused while seven of its disks answer. `term` is the preview's, so that a
+    /// retry abandons nothing more. The reply is that of `Collect`, which rebuilds the reference counts.
+    Abandon {
+        prefix: String,
+        term: u64,
+    },
+    /// Stop keeping the blocks that `Abandon` has left without a root. The next `Collect` frees them.
+    FreeOrphans,
 }
 
 /// What [`AdminCommand::Set`] changes.
@@ -148,6 +160,11 @@ pub enum Setting {
         number: Option<Domain>,
         changes: Vec<DomainChange>,
     },
+    Abandon {
+        prefix: String,
+        term: u64,
+    },
+    FreeOrphans,
 }
 
 impl AdminCommand {
@@ -159,6 +176,8 @@ impl AdminCommand {
             Self::SetDomain { domain, number, changes } => Some(Setting::Domain { domain, number, changes }),
             Self::Drain { node } => Some(Setting::Drain { node }),
             Self::Forget { node, accept_data_loss } => Some(Setting::Forget { node, accept_data_loss }),
+            Self::Abandon { prefix, term } => Some(Setting::Abandon { prefix, term }),
+            Self::FreeOrphans => Some(Setting::FreeOrphans),
             Self::Set { setting, .. } => Some(setting),
             _ => None,
         }
@@ -173,6 +192,8 @@ impl AdminCommand {
             Setting::Domain { domain, number, changes } => Self::SetDomain { domain, number, changes },
             Setting::Drain { node } => Self::Drain { node },
             Setting::Forget { node, accept_data_loss } => Self::Forget { node, accept_data_loss },
+            Setting::Abandon { prefix, term } => Self::Abandon { prefix, term },
+            Setting::FreeOrphans => Self::FreeOrphans,
         }
     }
 }
@@ -210,6 +231,7 @@ pub enum AdminReply {
     /// For [`AdminCommand::Set`]. It is valid for one command, for a minute at most, and at one coordinator.
     Ticket(u64),
     Usage(UsageList),
+    WouldAbandon(AbandonCost),
 }
 
 /// The result of [`AdminCommand::Preview`].
@@ -243,7 +265,7 @@ impl AdminReply {
             | Self::Token(_)
             | Self::Tokens(_)
             | Self::AuditEvents(_) => true,
-            Self::Domains(_) | Self::Usage(_) | Self::Ticket(_) => true,
+            Self::Domains(_) | Self::Usage(_) | Self::Ticket(_) | Self::WouldAbandon(_) => true,
             Self::Collected { epoch } => status.collection.compacted >= *epoch,
             Self::Scrubbed { pass } => status.scrubbed >= *pass,
             // A gateway that finds no quorum for some supernode may have an old map, in which the node holds nothing.

@@ -275,6 +275,8 @@ pub struct GridInfo {
     pub loss_suspected: bool,
     /// The homes of the supernodes that have fewer than nine peers. A backup that needs one of them cannot commit.
     pub down: Vec<RangeInclusive<Home>>,
+    /// Every supernode that has ever been abandoned.
+    pub abandoned: Vec<crate::Abandoned>,
     pub epoch: Epoch,
     /// Where other gateways listen, as `host:port`.
     pub gateways: Vec<String>,

@@ -6,6 +6,7 @@
 // A simulated run must depend only on its seed, so the bans in clippy.toml apply here.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod abandoned;
 mod access;
 mod admin;
 mod audit_event;
@@ -22,6 +23,7 @@ mod status;
 mod stems;
 mod token;
 
+pub use abandoned::{AbandonCost, Abandoned, LostRoots};
 pub use access::{DEFAULT_DOMAIN, Gate, Grant, OpenGate, Role, Serial};
 pub use admin::{AdminApi, AdminCommand, AdminReply, DomainInfo, ForgetCost, Preview, Setting};
 pub use audit_event::{Act, AuditEvent, AuditEventId, MAX_AUDIT_EVENTS};

@@ -64,6 +64,12 @@ pub struct Status {
     pub clock: Option<ClockStatus>,
     #[serde(default)]
     pub crowding: Option<Crowding>,
+    /// Every supernode that has ever been abandoned.
+    #[serde(default)]
+    pub abandoned: Vec<crate::Abandoned>,
+    /// Some backups may lack blocks that were in those. `lost_blocks` does not count them.
+    #[serde(default)]
+    pub lacks_abandoned_blocks: bool,
     pub nodes: Vec<NodeStatus>,
     pub supernodes: Vec<SupernodeStatus>,
 }
@@ -219,6 +225,9 @@ pub struct CollectionStatus {
     pub audited: Epoch,
     /// An audit or a round found wrong reference counts, so garbage collection has stopped removing blocks.
     pub audit_failed: bool,
+    /// Set while the blocks are kept that an abandoned supernode has left without a root: when that ends.
+    #[serde(default)]
+    pub orphans_kept_until_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -276,6 +285,9 @@ pub struct SupernodeStatus {
     /// The owners of the supernode's 12 slots.
     pub peers: Vec<String>,
     pub health: Health,
+    /// Under seven of its disks answer. It goes on once they are back, or it has been abandoned.
+    #[serde(default)]
+    pub stopped: bool,
     pub writable: bool,
     /// The fewest fragments that any of its blocks has on live, caught-up nodes.
     pub fragments: u32,

@@ -107,7 +107,9 @@ fn progress_marks(admin_reply: &AdminReply, status: &Status) -> Vec<u64> {
         | AdminReply::Token(_)
         | AdminReply::Tokens(_)
         | AdminReply::AuditEvents(_) => Vec::new(),
-        AdminReply::Domains(_) | AdminReply::Usage(_) | AdminReply::Ticket(_) => Vec::new(),
+        AdminReply::Domains(_) | AdminReply::Usage(_) | AdminReply::Ticket(_) | AdminReply::WouldAbandon(_) => {
+            Vec::new()
+        }
         AdminReply::Collected { epoch } if status.epoch <= *epoch => {
             vec![status.epoch.0, collection.round_results.into(), collection.garbage_bytes, status.pending_bytes]
         }

@@ -168,7 +168,19 @@ impl Client {
         }
         let found = roots.into_iter().find(|root| version.is_none_or(|version| root.version == version));
         let what = version.map_or("backup named".into(), |version| format!("version {version} of"));
-        found.ok_or_else(|| Error::Refused(api::Error::NotFound(format!("the last known log has no {what} {key}"))))
+        let what = format!("the last known log has no {what} {key}");
+        match found {
+            Some(root) => Ok(root),
+            None if self.abandoned().await?.iter().any(|it| it.had(key)) => {
+                Err(Error::Refused(api::Error::not_found_or_abandoned(&what)))
+            }
+            None => Err(Error::Refused(api::Error::NotFound(what))),
+        }
+    }
+
+    /// Every supernode that has ever been abandoned.
+    pub async fn abandoned(&self) -> Result<Vec<api::Abandoned>> {
+        Ok(Session::new(self).call(|gateway| async move { gateway.hello().await }).await?.abandoned)
     }
 
     /// Lists every live version, except those of unavailable supernodes.

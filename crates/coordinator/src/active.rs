@@ -12,14 +12,13 @@ use std::{
 };
 
 use gridvault_api::{AdminCommand, RegistryFault};
-use gridvault_block::Epoch;
 use gridvault_protocol::{
     health::FailedReads,
     map::{Map, NodeId, Settings, Supernode},
     placement::{self, Acknowledged, HealthView, Losses},
     status::{Bulletin, Outage},
 };
-use gridvault_wire::control::Submit;
+use gridvault_wire::{control::Submit, round::RoundId};
 use tokio::{
     sync::{Notify, mpsc},
     time::{Instant, sleep},
@@ -50,8 +49,8 @@ const MAX_EVENTS: usize = 1024;
 pub enum Event {
     /// An attempt to end a term has finished.
     Ended(Box<Supernode>, Result<terms::End, terms::NotEnded>),
-    /// The garbage collection round of this epoch has finished.
-    Concluded(Epoch, Outcome),
+    /// A garbage collection round has finished.
+    Concluded(RoundId, Outcome),
     /// An admin command has arrived.
     Command(Submit, Reply),
 }
@@ -144,7 +143,7 @@ impl Active {
     fn note(&mut self, event: Event) {
         match event {
             Event::Ended(supernode, end) => self.terms.attempted(&supernode, end),
-            Event::Concluded(epoch, outcome) => self.schedule.concluded(epoch, outcome),
+            Event::Concluded(round, outcome) => self.schedule.concluded(round, outcome),
             Event::Command(Submit { command: AdminCommand::Preview { add, drain }, audit_event }, reply) => {
                 if let Some(Err(revoked)) = audit_event.map(|it| self.stored.map.access.admits_author_of(&it)) {
                     _ = reply.send(Err(revoked));
@@ -268,6 +267,7 @@ impl Active {
 
         let health_view = watch.health_view(&map);
         self.schedule.draft(&mut map, &health_view, watch.oldest_receipt(), now_ms);
+        placement::drop_salvaged_tokens(&mut map, &health_view);
         // Review losses twice: before changing terms, while their surveys still count, and after, for the new slots.
         self.losses.review(&map, &health_view);
         self.terms.draft(&mut map, &health_view, &watch);
@@ -290,7 +290,10 @@ impl Active {
         // lease around throughout an outage, and their generations would push those of the absent nodes out of the
         // lineage.
         let held: Vec<_> = watch.reports.values().map(|report| report.governance.acceptor.map).collect();
-        let needs_generation = !is_blind || self.terms.has_unrecorded_change() || held.iter().any(|id| *id != map.id());
+        let needs_generation = !is_blind
+            || self.commands.would_abandon()
+            || self.terms.has_unrecorded_change()
+            || held.iter().any(|id| *id != map.id());
         if map != *self.stored.map || (map.lineage.author != shared.author && needs_generation) {
             map.advance(shared.author);
             map.lineage.trim(&held);
@@ -321,8 +324,8 @@ impl Active {
             shared.suspected.notify_waiters();
         }
         if let Some(audit) = self.schedule.round_due(&map, &health_view) {
-            let (epoch, driver) = (map.collection.epoch, shared.clone());
-            self.spawn_for_event(async move { Event::Concluded(epoch, round::run(&driver, epoch, audit).await) });
+            let (id, driver) = (round::id_in(&map), shared.clone());
+            self.spawn_for_event(async move { Event::Concluded(id, round::run(&driver, id, audit).await) });
         }
 
         let planned_changes = self.balancer.planned_changes(&shared, &map, &health_view);

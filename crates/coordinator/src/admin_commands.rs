@@ -17,6 +17,7 @@ use tokio::{
 };
 
 use crate::{
+    abandon::{Order, Salvaging},
     audit_log,
     device_check::DeviceCheck,
     schedule::Schedule,
@@ -30,6 +31,8 @@ const SPREAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a refused `node forget` is retried. It may arrive just after the node was stopped or others were started,
 /// before the probes have noticed.
 const FORGET_RETRY_FOR: Duration = Duration::from_millis(1500);
+/// How long a `supernode abandon` waits for the logs to be read, before its gateway is told to ask again.
+const ABANDON_WAITS_FOR: Duration = Duration::from_secs(2);
 /// A command that has been on its way for longer is no longer what anybody is waiting for.
 const TICKET_LASTS: Duration = Duration::from_secs(60);
 
@@ -60,6 +63,7 @@ pub struct PendingCommands {
     /// What [`AdminCommand::Set`] must name, and when it was drawn. A command uses it up, even one that is then refused.
     /// It is kept only in memory: to forget it costs a retry.
     ticket: Option<(u64, Instant)>,
+    salvaging: Salvaging,
 }
 
 impl PendingCommands {
@@ -71,6 +75,10 @@ impl PendingCommands {
 
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
+    }
+
+    pub fn would_abandon(&self) -> bool {
+        self.waiting.iter().any(|(_, submitted, _)| order_in(submitted).is_some())
     }
 
     pub fn has_a_ticket_out(&self) -> bool {
@@ -104,7 +112,22 @@ impl PendingCommands {
                 continue;
             }
             let mut changed = map.clone();
-            match apply_command(&mut changed, watch, device_check, now_ms, &submitted.command) {
+            let applied = match order_in(&submitted).map(|it| self.salvaging.carry_out(shared, &mut changed, watch, it))
+            {
+                None => apply_command(&mut changed, watch, device_check, now_ms, &submitted.command),
+                Some(Some(Ok(abandoned @ AdminReply::Collected { .. }))) => Ok(abandoned),
+                // A refusal waits too, since the probes may not have noticed yet that the disks are gone.
+                Some(None | Some(Err(Error::Invalid(_)))) if at.elapsed() < ABANDON_WAITS_FOR => {
+                    self.waiting.push((at, submitted, reply));
+                    continue;
+                }
+                Some(answer) => {
+                    let not_yet = || Err(Error::Unavailable("the supernode's logs are being read".into()));
+                    _ = reply.send(answer.unwrap_or_else(not_yet));
+                    continue;
+                }
+            };
+            match applied {
                 Ok(_) if !audit_log::has_room(map) && !is_urgent(&submitted.command, map, &changed) => {
                     let why = "the audit log cannot be written just now, and too many admin commands wait for it";
                     answers.push(Answered::refusal(reply, Error::Unavailable(why.into())));
@@ -133,16 +156,27 @@ impl PendingCommands {
             }
         }
         if self.device_check.is_none() || device_check.is_some() {
-            self.device_check = (!self.waiting.is_empty()).then(|| DeviceCheck::start(shared));
+            let is_needed = self.waiting.iter().any(|(_, submitted, _)| order_in(submitted).is_none());
+            self.device_check = is_needed.then(|| DeviceCheck::start(shared));
         }
         answers
+    }
+}
+
+fn order_in(Submit { command, audit_event }: &Submit) -> Option<Order<'_>> {
+    let caller = audit_event.as_ref().map(|audit_event| audit_event.serial);
+    match command {
+        AdminCommand::PreviewAbandon { prefix } => Some(Order { prefix, term: None, caller }),
+        AdminCommand::Abandon { prefix, term } => Some(Order { prefix, term: Some(*term), caller }),
+        _ => None,
     }
 }
 
 /// Whether the command may be needed to stop a flood of commands, or to end the outage that keeps them from the audit
 /// log. Each token can be revoked only once, and each disk given up only once, so there is no flood of these.
 fn is_urgent(command: &AdminCommand, before: &Map, after: &Map) -> bool {
-    matches!(command, AdminCommand::RevokeToken { .. } | AdminCommand::Forget { .. }) && before != after
+    matches!(command, AdminCommand::RevokeToken { .. } | AdminCommand::Forget { .. } | AdminCommand::Abandon { .. })
+        && before != after
 }
 
 /// Answers commands once more than three nodes have saved `map`, or all that could. A registry rebuild misses at most
@@ -215,7 +249,12 @@ fn apply_command(
             map.time.confirm(ClockReading::of_grid(watch.reports.values()), *time_ms)?;
             AdminReply::Done
         }
+        AdminCommand::FreeOrphans => {
+            Arc::make_mut(&mut map.abandonments).free_orphans(map.collection.epoch);
+            AdminReply::Done
+        }
         // These commands are answered elsewhere, and never get here.
+        AdminCommand::PreviewAbandon { .. } | AdminCommand::Abandon { .. } => AdminReply::Done,
         AdminCommand::Preview { .. }
         | AdminCommand::CreateToken(_)
         | AdminCommand::ListTokens

@@ -12,6 +12,7 @@
 // A simulated run must depend only on its seed, so the bans in clippy.toml apply here.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod abandon;
 mod acknowledged;
 mod active;
 mod admin_commands;

@@ -15,7 +15,6 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use gridvault_block::Epoch;
 use gridvault_protocol::{
     map::{Map, Supernode, Term},
     prefix::Prefix,
@@ -23,7 +22,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault, Request, ask,
-    round::{Conclude, Level, Phase, Step},
+    round::{Conclude, Level, Phase, RoundId, Step},
 };
 use tokio::time::sleep;
 
@@ -40,15 +39,31 @@ pub enum Outcome {
     NotAudited,
     AuditAgrees,
     AuditDisagrees,
+    /// Every count has been made anew from the roots (R22).
+    Recounted {
+        misses_blocks: bool,
+    },
     /// A leader has found the reference counts inconsistent, and has written no result.
     Aborted,
 }
 
-/// Runs `epoch`'s round. Returns once every supernode has a durable result, however long that takes, or a leader aborts
+/// The round that is due under `map`.
+pub fn id_in(map: &Map) -> RoundId {
+    RoundId::new(map.collection.epoch, map.abandonments.recounting(map.collection.epoch).as_ref())
+}
+
+/// Runs a round. Returns once every supernode has a durable result, however long that takes, or a leader aborts
 /// the round.
-pub async fn run(shared: &Shared, epoch: Epoch, audit: bool) -> Outcome {
-    while shared.map().collection.epoch == epoch {
-        match attempt(shared, epoch, audit).await {
+pub async fn run(shared: &Shared, id: RoundId, audit: bool) -> Outcome {
+    let (epoch, mut maps) = (id.epoch, shared.maps.subscribe());
+    loop {
+        let attempted = tokio::select! {
+            biased;
+            // Another coordinator has finished the round, or an abandonment has voided it.
+            _ = maps.wait_for(|map| id_in(map) != id).map(drop) => return Outcome::NotAudited,
+            attempted = attempt(shared, id, audit) => attempted,
+        };
+        match attempted {
             Ok(outcome) => return outcome,
             Err(fault @ Fault::Aborted(_)) => {
                 tracing::error!(%epoch, "garbage collection has stopped, since {fault}");
@@ -59,16 +74,20 @@ pub async fn run(shared: &Shared, epoch: Epoch, audit: bool) -> Outcome {
             }
         }
     }
-    // Another coordinator has finished it.
-    Outcome::NotAudited
 }
 
-async fn attempt(shared: &Shared, epoch: Epoch, audit: bool) -> Result<Outcome, Fault> {
+async fn attempt(shared: &Shared, id: RoundId, audit: bool) -> Result<Outcome, Fault> {
+    let recounts = shared.map().abandonments.recounting(id.epoch).is_some();
+    let phases: &[_] = match audit {
+        _ if recounts => &[Phase::Audit, Phase::Adopt],
+        true => &[Phase::Up, Phase::Down, Phase::Audit],
+        false => &[Phase::Up, Phase::Down],
+    };
     let mut levels = Vec::new();
-    for phase in [Phase::Up, Phase::Down].into_iter().chain(audit.then_some(Phase::Audit)) {
+    for &phase in phases {
         levels.push(Routes { phase, senders: None });
         loop {
-            let receivers = ask_all(shared, epoch, &levels, |step| step).await?;
+            let receivers = ask_all(shared, id, &levels, |step| step).await?;
             if receivers.values().all(Region::is_empty) {
                 break;
             }
@@ -77,7 +96,10 @@ async fn attempt(shared: &Shared, epoch: Epoch, audit: bool) -> Result<Outcome, 
             levels.push(Routes { phase, senders: Some(senders) });
         }
     }
-    let conclusions = ask_all(shared, epoch, &levels, Conclude).await?;
+    let conclusions = ask_all(shared, id, &levels, Conclude).await?;
+    if recounts {
+        return Ok(Outcome::Recounted { misses_blocks: conclusions.values().any(|it| it.misses_blocks) });
+    }
     Ok(match (audit, conclusions.values().all(|conclusion| conclusion.audit_agrees)) {
         (_, false) => Outcome::AuditDisagrees,
         (true, true) => Outcome::AuditAgrees,
@@ -121,7 +143,7 @@ fn senders_to_each(map: &Map, receivers: &BTreeMap<Prefix, Region>) -> BTreeMap<
 /// others can pull from it. That reply is not awaited, so the round progresses even if terms keep changing.
 async fn ask_all<R: Request>(
     shared: &Shared,
-    epoch: Epoch,
+    id: RoundId,
     levels: &[Routes],
     request: fn(Step) -> R,
 ) -> Result<BTreeMap<Prefix, R::Reply>, Fault> {
@@ -131,7 +153,7 @@ async fn ask_all<R: Request>(
         let map = maps.borrow_and_update().clone();
         for supernode in map.supernodes.values().filter(|supernode| asked.insert((supernode.prefix, supernode.term))) {
             let term = (supernode.prefix, supernode.term);
-            calls.push(ask_with_retries(shared, epoch, levels, request, term).map(move |outcome| (term, outcome)));
+            calls.push(ask_with_retries(shared, id, levels, request, term).map(move |outcome| (term, outcome)));
         }
         let has_replied = |prefix: &Prefix| prefix.lineage().any(|own| replies.contains_key(&own));
         let mut awaited: BTreeSet<_> = map.supernodes.keys().copied().filter(|prefix| !has_replied(prefix)).collect();
@@ -158,7 +180,7 @@ async fn ask_all<R: Request>(
 /// Asks the leader of one term until it replies, or has failed too often. `None` if the term ends first.
 async fn ask_with_retries<R: Request>(
     shared: &Shared,
-    epoch: Epoch,
+    id: RoundId,
     levels: &[Routes],
     request: fn(Step) -> R,
     (prefix, term): (Prefix, Term),
@@ -166,8 +188,11 @@ async fn ask_with_retries<R: Request>(
     let call = async |map: Arc<Map>, supernode: Supernode| {
         let (node, leader) = supernode.leader().ok_or(Fault::Misdirected)?;
         let endpoint = map.endpoint(node).ok_or(Fault::Misdirected)?.to_owned();
+        let (recounting, levels) =
+            (map.abandonments.recounting(id.epoch), levels.iter().map(|it| it.level_for(prefix)));
         drop(map);
-        let request = request(Step { leader, epoch, levels: levels.iter().map(|it| it.level_for(prefix)).collect() });
+        let step = Some(Step { leader, epoch: id.epoch, recounting, levels: levels.collect() });
+        let request = request(step.filter(|step| step.round() == id).ok_or(Fault::Misdirected)?);
         shared.unless_down(node, ask(shared.network(), &endpoint, &request, TIMEOUT)).await
     };
     let mut failures = 0;

@@ -3,7 +3,7 @@
 //! An epoch's round starts once every supernode has entered the epoch. The next epoch opens once that round has
 //! finished and the epoch's time is up. Clocks decide only when these things happen, never what is safe to delete.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use gridvault_api::AdminReply;
 use gridvault_block::Epoch;
@@ -12,9 +12,10 @@ use gridvault_protocol::{
     placement::HealthView,
     prefix::Prefix,
 };
+use gridvault_wire::round::RoundId;
 use tokio::time::Instant;
 
-use crate::round::Outcome;
+use crate::round::{Outcome, id_in};
 
 /// How many epochs `gridvault gc` must run to free everything. A block touched in *e* is wanted in round *e + 1* and
 /// condemned in round *e + 2*. It stays condemned for two more epochs, *e + 3* and *e + 4*, and is killed on entering
@@ -37,7 +38,7 @@ pub struct Schedule {
 }
 
 struct Round {
-    epoch: Epoch,
+    id: RoundId,
     seen: Instant,
     /// The supernodes known to have entered the epoch.
     entered: BTreeSet<Prefix>,
@@ -49,9 +50,9 @@ struct Round {
 }
 
 impl Round {
-    fn new(epoch: Epoch) -> Self {
+    fn new(id: RoundId) -> Self {
         Self {
-            epoch,
+            id,
             seen: Instant::now(),
             entered: BTreeSet::new(),
             started: false,
@@ -65,7 +66,7 @@ impl Round {
 impl Schedule {
     pub fn new(map: &Map) -> Self {
         let scrub = (map.scrub.pass, Instant::now());
-        Self { round: Round::new(map.collection.epoch), scrub, scrubbed: BTreeSet::new() }
+        Self { round: Round::new(id_in(map)), scrub, scrubbed: BTreeSet::new() }
     }
 
     pub fn request_collection(map: &mut Map, audit: bool) -> AdminReply {
@@ -87,25 +88,25 @@ impl Schedule {
     /// when every supernode has entered it, and again some time after an abort.
     pub fn round_due(&mut self, map: &Map, health_view: &HealthView) -> Option<bool> {
         let collection = &map.collection;
-        if self.round.epoch != collection.epoch {
-            self.round = Round::new(collection.epoch);
+        if self.round.id != id_in(map) {
+            self.round = Round::new(id_in(map));
         }
         let round = &mut self.round;
         if round.started && round.retry_at.take_if(|at| *at <= Instant::now()).is_none() {
             return None;
         }
         round.entered.extend(map.supernodes.values().filter_map(|supernode| {
-            (health_view.contents(supernode)?.epoch == round.epoch).then_some(supernode.prefix)
+            (health_view.contents(supernode)?.epoch == round.id.epoch).then_some(supernode.prefix)
         }));
         round.started = map.supernodes.keys().all(|prefix| prefix.lineage().any(|own| round.entered.contains(&own)));
-        let requested = collection.audited < collection.audit_due && collection.audit_due <= round.epoch;
-        let scheduled = round.epoch.0 >= collection.audited.0.saturating_add(AUDIT_EVERY);
+        let requested = collection.audited < collection.audit_due && collection.audit_due <= round.id.epoch;
+        let scheduled = round.id.epoch.0 >= collection.audited.0.saturating_add(AUDIT_EVERY);
         round.started.then_some(requested || scheduled || collection.audit_failed)
     }
 
-    pub fn concluded(&mut self, epoch: Epoch, outcome: Outcome) {
-        if epoch == self.round.epoch {
-            tracing::info!(%epoch, ?outcome, "a garbage collection round has finished");
+    pub fn concluded(&mut self, id: RoundId, outcome: Outcome) {
+        if id == self.round.id {
+            tracing::info!(epoch = %id.epoch, ?outcome, "a garbage collection round has finished");
             self.round.outcome = Some(outcome);
             self.round.retry_at = (outcome == Outcome::Aborted).then(|| Instant::now() + RETRY_ABORTED_AFTER);
         }
@@ -125,12 +126,22 @@ impl Schedule {
         let compacted = map.supernodes.values().map(|supernode| Some(health_view.survey(supernode)?.compacted)).min();
         map.collection.compacted = map.collection.compacted.max(compacted.flatten().unwrap_or_default());
 
-        let (collection, round) = (&mut map.collection, &mut self.round);
-        let Some(outcome) = round.outcome.filter(|_| round.epoch == collection.epoch) else { return };
+        let (id, collection, round) = (id_in(map), &mut map.collection, &mut self.round);
+        let Some(outcome) = round.outcome.filter(|_| round.id == id) else { return };
         // Blocks are killed only on entering the next epoch, so a failed audit is recorded in time to prevent that.
         if outcome != Outcome::NotAudited {
-            collection.audited = round.epoch;
-            collection.audit_failed = outcome != Outcome::AuditAgrees;
+            collection.audited = round.id.epoch;
+            collection.audit_failed = matches!(outcome, Outcome::AuditDisagrees | Outcome::Aborted);
+        }
+        if outcome == (Outcome::Recounted { misses_blocks: true }) {
+            Arc::make_mut(&mut map.abandonments).note_missing_blocks(id.epoch);
+        }
+        if map
+            .abandonments
+            .orphans_kept_until_ms()
+            .is_some_and(|until_ms| map.time.beside(now_ms).earliest_ms() >= until_ms)
+        {
+            Arc::make_mut(&mut map.abandonments).free_orphans(id.epoch);
         }
         if outcome == Outcome::Aborted {
             return;
@@ -139,10 +150,10 @@ impl Schedule {
         if !due && collection.epoch >= collection.requested {
             return;
         }
-        let is_awaited = oldest_receipt.is_some_and(|oldest| oldest < round.epoch);
+        let is_awaited = oldest_receipt.is_some_and(|oldest| oldest < round.id.epoch);
         let timeout = map.settings.postpone_at_most.max(SHORTEST_POSTPONEMENT);
         if !is_awaited || round.postponed_since.get_or_insert_with(Instant::now).elapsed() >= timeout {
-            (collection.epoch, collection.opened_ms) = (round.epoch.next(), now_ms);
+            (collection.epoch, collection.opened_ms) = (round.id.epoch.next(), now_ms);
         }
     }
 

@@ -197,6 +197,18 @@ impl Wire for RangeInclusive<Home> {
     }
 }
 
+impl Wire for gridvault_api::Abandoned {
+    type Message = proto::Abandoned;
+
+    fn encode(self) -> proto::Abandoned {
+        proto::Abandoned { prefix: self.prefix, time_ms: self.time_ms }
+    }
+
+    fn decode(proto::Abandoned { prefix, time_ms }: proto::Abandoned) -> Result<Self> {
+        Ok(Self { prefix, time_ms })
+    }
+}
+
 impl Wire for GridInfo {
     type Message = proto::HelloReply;
 
@@ -211,6 +223,7 @@ impl Wire for GridInfo {
             placement: placement.into(),
             loss_suspected: self.loss_suspected,
             down: self.down.encode(),
+            abandoned: self.abandoned.encode(),
             epoch: self.epoch.0,
             gateways: self.gateways,
         }
@@ -227,6 +240,7 @@ impl Wire for GridInfo {
             placement,
             loss_suspected: reply.loss_suspected,
             down: Wire::decode(reply.down)?,
+            abandoned: Wire::decode(reply.abandoned)?,
             epoch: Epoch(reply.epoch),
             gateways: reply.gateways,
         })

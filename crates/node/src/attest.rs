@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use futures::future::join_all;
 use gridvault_protocol::{
     QUORUM,
-    map::{Holder, Leader, Mount, Supernode},
+    map::{Holder, Mount, Supernode},
     report::Spread,
     roll_call::{Presence, terms_of},
 };
@@ -59,8 +59,10 @@ impl Node {
         let map = self.map.current()?;
         let word = |it: &Supernode| {
             let mount = it.leading_slot().mount.filter(|mount| mounts.contains(mount))?;
-            let leader = self.leaders.get(Leader { prefix: it.prefix, mount }).ok()?;
-            leader.has_surveyed().then(|| ((it.prefix, it.term), leader.spreads_if_whole(it.term)))
+            let leader = self.leaders.get(it.at(mount)).ok()?;
+            let is_complete = !map.abandonments.may_lack_blocks(it.prefix, map.collection.epoch);
+            let spreads = || leader.spreads_if_whole(it.term).filter(|_| is_complete);
+            leader.has_surveyed().then(|| ((it.prefix, it.term), spreads()))
         };
         Ok(Presence {
             has_late_disk: checks.iter().any(Result::is_err),

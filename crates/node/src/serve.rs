@@ -20,8 +20,8 @@ use gridvault_wire::{
     },
     peer::{
         Append, AskBases, AtPeer, Attest, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, ConfirmAll,
-        CopyFragments, Fill, Find, IsAppending, Join, MarkFailedReads, Ping, ReadFragments, ReadLog, ReadRun, Sweep,
-        TakeInventory, TellEnd, Testify,
+        CopyFragments, Fill, Find, IsAppending, Join, MarkFailedReads, Ping, ReadFragments, ReadLog, ReadRun, Salvage,
+        Sweep, TakeInventory, TellEnd, Testify,
     },
     reject,
     roll_call::RollCall,
@@ -91,6 +91,7 @@ impl Service for Node {
             Sweep => |request| self.peer(request.0.holder)?.sweeper.sweep_soon(request).await,
             Testify => |request| self.peer(request.shard.holder)?.witness.testify(request),
             TellEnd => |request| self.peer(request.holder)?.witness.tell_end(request),
+            Salvage => |request| self.peer(request.holder)?.witness.salvage(request).await,
             AtPeer<LookUp> => |request| self.answer_at_peer(request).await,
             AtPeer<List> => |request| self.answer_at_peer(request).await,
             AtPeer<ReadTokens> => |request| self.answer_at_peer(request).await,

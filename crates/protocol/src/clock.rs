@@ -67,6 +67,11 @@ pub struct RecordedTime {
 }
 
 impl RecordedTime {
+    /// A coordinator's own wall clock, beside the record, which lags by some minutes.
+    pub fn beside(self, wall_ms: u64) -> ClockReading {
+        ClockReading { wall_ms, guarded_ms: self.time_ms }
+    }
+
     /// Brings the record up to date, if it is old enough to be worth a new map.
     pub fn refresh<'a>(&mut self, reports: impl IntoIterator<Item = &'a NodeReport>) {
         // A node without a map has only its wall clock to go by.

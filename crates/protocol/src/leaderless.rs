@@ -76,6 +76,8 @@ impl Poll {
         match (longest_of(self.term), self.predecessor) {
             (Some(last), _) => Some(in_doubt(last)),
             (None, Some(predecessor)) => longest_of(predecessor).map(in_doubt),
+            // R22: the chain has yet to be given the tokens.
+            (None, None) if self.start.term.life() < self.term.life() => None,
             // Whatever a log has past the start is void, but shows that the batch at the start was acknowledged. Without
             // such proof a map is not enough, since a registry can be lost with a term that few disks have saved (R8).
             (None, None) => {
@@ -87,10 +89,11 @@ impl Poll {
     }
 
     /// How far a log that ends at `last` is worth reading, if the reader accepts an answer without proof. `None` if it
-    /// has no batch: an empty disk does not show that there are no backups.
+    /// has no batch: an empty disk does not show that there are no backups. Nor does one from before an abandonment.
     pub fn last_known(&self, last: Position) -> Option<Position> {
         let is_void = self.predecessor.is_none() && last.term < self.term && last > self.start;
-        Some(if is_void { self.start } else { last }).filter(|_| last != Position::default())
+        let is_ours = last != Position::default() && last.term.life() == self.term.life();
+        is_ours.then_some(if is_void { self.start } else { last })
     }
 
     fn rules_out_later_terms(&self, testimonies: &[Testimony]) -> bool {

@@ -17,6 +17,7 @@
 // A simulated run must depend only on its seed, so the bans in clippy.toml apply here.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+pub mod abandonment;
 pub mod access;
 pub mod checkpoint;
 pub mod clock;

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use gridvault_api::{AuditEvent, Grant, NewToken, RootRequest, Serial};
+use gridvault_api::{AuditEvent, Grant, NewToken, RootRequest, Serial, Version};
 use gridvault_block::{Address, Child, Domain, Epoch, Salt, Subtree};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,7 @@ use crate::{
     erasure::Payload,
     map::{DiskId, Holder, Position, Term},
     prefix::Prefix,
-    state::Hint,
+    state::{Hint, Tokens},
     untyped::UntypedRequest,
 };
 
@@ -81,6 +81,11 @@ pub struct RefCount {
     pub condemned: Option<Epoch>,
 }
 
+impl RefCount {
+    /// A block that an abandonment has left without a root. It is condemned, but no kill drops it (R22).
+    pub const ORPHAN: Self = Self { count: 0, counted: false, condemned: Some(Epoch(u64::MAX)) };
+}
+
 /// The header of every manifest: the batch's position, and that of the batch before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Link {
@@ -102,7 +107,7 @@ pub struct Manifest {
 /// record is refused if that receipt has expired by the time the record is applied (R14).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
-    /// The only record of a term's first batch. If the prefix is longer than before, the supernode has split, and the
+    /// Begins a term's first batch. If the prefix is longer than before, the supernode has split, and the
     /// chain continues as that child's.
     BeginTerm {
         prefix: Prefix,
@@ -152,6 +157,9 @@ pub enum Record {
     PresumedLost { copies: Vec<(Address, Location)>, witnesses: Witnesses },
     /// Writes, amends or deletes versions of a key.
     Root { request: Box<RootRequest>, stamp: Stamp },
+    /// Follows `BeginTerm` in the first batch of a supernode that has been abandoned. It goes on in the grid's epoch, and
+    /// above every number that it may have given out (R22).
+    StartOver { epoch: Epoch, version_floor: Version, tokens: Option<Box<Tokens>> },
 }
 
 /// All the disks that may have had fragments of a block, each with its slot.

@@ -11,14 +11,16 @@ use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    SLOTS, access::Access, clock::RecordedTime, domains::Domains, health::FailedReads, invariant, lineage::Lineage,
-    prefix::Prefix,
+    SLOTS, abandonment::Abandonments, access::Access, clock::RecordedTime, domains::Domains, health::FailedReads,
+    invariant, lineage::Lineage, prefix::Prefix,
 };
 
 /// Each generation (one run of a coordinator) starts its map versions and its new terms at a fresh multiple of this
 /// number. Another registry may have handed out the numbers in between, and a term must never have two leaders. See
 /// [`crate::lineage`].
 pub const GENERATION: u64 = 1_000_000_000;
+/// An abandoned supernode goes on at the next multiple of this number, and so above any term that its lost disks can have.
+const LIFE: u64 = 100_000_000 * GENERATION;
 
 /// Identifies a grid. Drawn at random when the grid is formed, so that two grids cannot be mixed up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +52,20 @@ pub struct Holder {
 pub struct Term(pub u64);
 
 impl Term {
+    /// The first term that a map of this `version` may give out in a supernode's `life`.
+    pub fn first(life: u8, version: u64) -> Self {
+        Self(u64::from(life).saturating_mul(LIFE).saturating_add(version - version % GENERATION))
+    }
+
+    /// How often the supernode had been abandoned before this term (R22). The chains of two lives have nothing in common.
+    pub fn life(self) -> u8 {
+        (self.0 / LIFE) as u8
+    }
+
+    pub fn generation(self) -> u64 {
+        self.0 % LIFE / GENERATION
+    }
+
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))
     }
@@ -108,6 +124,7 @@ pub struct Map {
     pub failed_reads: FailedReads,
     /// These stay for good, since a disk may return at any time.
     pub cuts: Vec<Cut>,
+    pub abandonments: Arc<Abandonments>,
     pub access: Arc<Access>,
     pub domains: Domains,
     pub time: RecordedTime,
@@ -166,13 +183,14 @@ enum StoredLoss {
 struct AddedInFormat6 {
     domains: Domains,
     time: RecordedTime,
+    abandonments: Arc<Abandonments>,
 }
 
 impl From<Map> for StoredMap {
     fn from(map: Map) -> Self {
         let Map { grid, version, lineage, receipt_key, salt, settings, nodes, supernodes, .. } = map;
         let Map { collection, scrub, loss_suspected, failed_reads, cuts, access, .. } = map;
-        let added = AddedInFormat6 { domains: map.domains, time: map.time };
+        let added = AddedInFormat6 { domains: map.domains, time: map.time, abandonments: map.abandonments };
         let loss = match loss_suspected {
             suspected if added != AddedInFormat6::default() => {
                 StoredLoss::Format6 { suspected, cuts, failed_reads, added }
@@ -215,6 +233,7 @@ impl From<StoredMap> for Map {
             loss_suspected,
             failed_reads,
             cuts,
+            abandonments: added.abandonments,
             access,
             domains: added.domains,
             time: added.time,
@@ -268,6 +287,24 @@ impl Map {
             Some(grid) => grid == self.grid.0,
             None => grant.serial == Grant::authority().serial || !self.access.revoked.contains(&Serial::NAMELESS),
         }
+    }
+
+    /// Refuses a token that has been revoked, or whose record was lost with its supernode: nobody could revoke that one.
+    pub fn admits(&self, grant: &Grant) -> gridvault_api::Result<()> {
+        match self.abandonments.have_lost(grant.serial) {
+            true => Err(gridvault_api::Error::revoked(&grant.name)),
+            false => self.access.admits(grant),
+        }
+    }
+
+    /// Whether some tree may lack blocks that were in an abandoned supernode (R22).
+    pub fn lacks_abandoned_blocks(&self) -> bool {
+        self.abandonments.may_lack_blocks(Prefix::ALL, self.collection.epoch)
+    }
+
+    /// Whether some tree may lack a block, for whatever reason. Backups then look under what they reuse (R10).
+    pub fn may_lack_blocks(&self) -> bool {
+        self.loss_suspected || self.lacks_abandoned_blocks()
     }
 
     /// Addresses for a client to know, starting at the active node number `from`. They are from all over the grid, since
@@ -346,6 +383,7 @@ impl Map {
             lineage: self.lineage.clone(),
             failed_reads: self.failed_reads.clone(),
             cuts: self.cuts.clone(),
+            abandonments: self.abandonments.clone(),
             access: self.access.clone(),
             receipt_key: self.receipt_key.clone(),
             ..*self
@@ -497,7 +535,12 @@ impl Supernode {
     /// The leader's node, and how to address the leader in a request. `None` if the leader's disk is not in the term.
     pub fn leader(&self) -> Option<(NodeId, Leader)> {
         let slot = self.leading_slot();
-        Some((slot.owner.node, Leader { prefix: self.prefix, mount: slot.mount? }))
+        Some((slot.owner.node, self.at(slot.mount?)))
+    }
+
+    /// How to address a request to whoever answers for the supernode on `mount`.
+    pub fn at(&self, mount: Mount) -> Leader {
+        Leader { prefix: self.prefix, mount, life: self.term.life() }
     }
 }
 
@@ -506,6 +549,8 @@ impl Supernode {
 pub struct Leader {
     pub prefix: Prefix,
     pub mount: Mount,
+    /// A gateway that knows nothing of an abandonment gets no answer, since it would take lost keys for deleted ones.
+    pub life: u8,
 }
 
 /// Where fragment *i* of each of a supernode's blocks belongs, and where else it may still be.

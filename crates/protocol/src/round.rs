@@ -16,7 +16,7 @@
 //! All lists are sorted by address and kept in a [`Workspace`], which spills to disk, so memory use does not grow with
 //! the number of blocks. Any function here that can return an I/O error may block.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use gridvault_block::{Address, Child, Epoch};
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     checkpoint::Children,
     manifest::RefCount,
+    prefix::Prefix,
     spill::{Cursor, ListWriter, SortedList, Sorter, Value, Workspace},
     state::{Entry, State},
 };
@@ -43,6 +44,39 @@ pub enum Phase {
     Down,
     /// Optional: counts everything again from the roots, to check the incremental counts.
     Audit,
+    /// Makes the audit's counts the round's result. A round that [recounts](Recounting) has only these two phases.
+    Adopt,
+}
+
+/// The rules of a round that takes no notice of the old counts, because a supernode has been abandoned (R22).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recounting {
+    /// Blocks under these prefixes may be missing.
+    pub incomplete: Arc<[Prefix]>,
+    pub orphans: Orphans,
+}
+
+/// What a recount does about [orphans](RefCount::ORPHAN).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Orphans {
+    /// The blocks that it would condemn become orphans.
+    Keep,
+    Leave,
+    /// Orphans are condemned as any other block is.
+    Free,
+}
+
+/// Runs of a round that have the same id send the same changes (R18). An abandonment voids what was computed before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundId {
+    pub epoch: Epoch,
+    abandonments: usize,
+}
+
+impl RoundId {
+    pub fn new(epoch: Epoch, recounting: Option<&Recounting>) -> Self {
+        Self { epoch, abandonments: recounting.map_or(0, |it| it.incomplete.len()) }
+    }
 }
 
 /// The amount by which each block's count changes. The phase says whether it is added or subtracted.
@@ -124,11 +158,13 @@ pub struct Round {
     ref_counts: Sorter<Visited>,
     /// The audit's working counts, which start from zero.
     recount: Sorter<Visited>,
+    recounting: Option<Recounting>,
+    misses_blocks: bool,
 }
 
 /// The reference counts that a round has changed, as absolute values.
 pub struct RoundResult {
-    epoch: Epoch,
+    condemnation: Option<Epoch>,
     visited: Cursor<Visited>,
 }
 
@@ -152,7 +188,24 @@ struct Visited {
 impl Round {
     pub fn new(workspace: Workspace) -> Self {
         let (ref_counts, recount) = (Sorter::new(&workspace), Sorter::new(&workspace));
-        Self { workspace, phase: None, epoch: Epoch::default(), ref_counts, recount }
+        Self {
+            workspace,
+            phase: None,
+            epoch: Epoch::default(),
+            ref_counts,
+            recount,
+            recounting: None,
+            misses_blocks: false,
+        }
+    }
+
+    pub fn with(self, recounting: Option<Recounting>) -> Self {
+        Self { recounting, ..self }
+    }
+
+    /// Whether a recount has passed over a reference to a block that this supernode lacks.
+    pub fn misses_blocks(&self) -> bool {
+        self.misses_blocks
     }
 
     pub fn workspace(&self) -> &Workspace {
@@ -164,11 +217,13 @@ impl Round {
     pub fn level(&mut self, state: &State, phase: Phase, received: Changes) -> Result<Sending, Failure> {
         let workspace = self.workspace.clone();
         let (mut changes, mut parents) = (Changes::new(&workspace), Sorter::new(&workspace));
-        if self.phase.replace(phase) != Some(phase) {
+        if phase == Phase::Adopt {
+            self.adopt(state)?;
+        } else if self.phase.replace(phase) != Some(phase) {
             self.epoch = state.epoch();
             add_roots(state, phase, &workspace, &mut changes)?;
             let touched = match phase {
-                Phase::Up | Phase::Audit => state.index.touched(|touched| touched.last),
+                Phase::Up | Phase::Audit | Phase::Adopt => state.index.touched(|touched| touched.last),
                 // The previous round kept these blocks because of a touch. Now they need a reference, or a newer touch.
                 Phase::Down => state.index.touched(|touched| touched.before_last),
             };
@@ -203,8 +258,15 @@ impl Round {
             let mut visited = match earlier.take(address)? {
                 Some(visited) => visited,
                 None => {
-                    let entry = entry.or_else(|| state.index.get(&address)).ok_or(Abort::UnknownChild(address))?;
-                    Visited::new(&entry, phase)
+                    let entry = entry.or_else(|| state.index.get(&address));
+                    let mut incomplete = self.recounting.iter().flat_map(|it| &*it.incomplete);
+                    // A block that has been healed in this epoch was missing in an earlier run of this round.
+                    if entry.is_none_or(|entry| is_new(&entry)) && incomplete.any(|it| it.contains(&address)) {
+                        crate::mark("a recount that passes over a missing block");
+                        self.misses_blocks = true;
+                        continue;
+                    }
+                    Visited::new(&entry.ok_or(Abort::UnknownChild(address))?, phase)
                 }
             };
             if visited.change(address, phase, change)? && !visited.leaf {
@@ -218,8 +280,34 @@ impl Round {
         Ok(parents.finish()?)
     }
 
+    /// Gives each block the count that the audit has found, and condemns those that it has not reached.
+    fn adopt(&mut self, state: &State) -> io::Result<()> {
+        // Without an audit before it, this would condemn every block.
+        let Some(Recounting { orphans, .. }) = self.recounting.clone().filter(|_| self.phase == Some(Phase::Audit))
+        else {
+            return Ok(());
+        };
+        self.phase = Some(Phase::Adopt);
+        let (mut reached, mut changed) = (self.recount.flushed_rows(), ListWriter::new(&self.workspace));
+        for (address, entry) in state.index.range(..) {
+            let (count, counted) = reached.take(address)?.map_or((0, false), |it| (it.count, it.counted));
+            let is_due = match entry.ref_count {
+                RefCount::ORPHAN => orphans == Orphans::Free,
+                RefCount { condemned, .. } => condemned.is_none() && !is_new(&entry),
+            };
+            let visited =
+                Visited { count, counted, condemned: is_due && !counted, ..Visited::new(&entry, Phase::Adopt) };
+            if visited.has_changed() {
+                changed.push(address, visited)?;
+            }
+        }
+        self.ref_counts.add_list(changed.finish()?)
+    }
+
     pub fn round_result(&self) -> RoundResult {
-        RoundResult { epoch: self.epoch, visited: self.ref_counts.flushed_rows() }
+        let keeps = self.recounting.as_ref().is_some_and(|it| it.orphans == Orphans::Keep);
+        let condemnation = if keeps { RefCount::ORPHAN.condemned } else { Some(self.epoch) };
+        RoundResult { condemnation, visited: self.ref_counts.flushed_rows() }
     }
 
     /// The first block for which the audit, if there was one, disagrees with the round result in `state`.
@@ -243,7 +331,7 @@ impl RoundResult {
         while ref_counts.len() < most
             && let Some((address, visited @ Visited { count, counted, condemned, .. })) = self.visited.next_row()?
         {
-            let ref_count = RefCount { count, counted, condemned: condemned.then_some(self.epoch) };
+            let ref_count = RefCount { count, counted, condemned: self.condemnation.filter(|_| condemned) };
             ref_counts.extend(visited.has_changed().then_some((address, ref_count)));
         }
         Ok((ref_counts, self.visited.peek()?.is_none()))
@@ -314,6 +402,11 @@ impl Visited {
     fn has_changed(&self) -> bool {
         self.condemned || (self.count, self.counted) != (self.frozen_count, self.frozen_counted)
     }
+}
+
+/// Whether the block was first stored in the present epoch, and so after the round's state was frozen.
+fn is_new(entry: &Entry) -> bool {
+    entry.ref_count == RefCount::default() && entry.touched.now && !entry.touched.last
 }
 
 /// Adds the changes with which a phase starts: new roots (up), deleted roots (down) or all roots (audit).

@@ -19,6 +19,7 @@ use gridvault_protocol::{
     locate::BlockLocation,
     manifest::{ContainerId, Location},
     map::{Holder, Mount, NodeId, Position, Supernode, Term},
+    placement::Remains,
     prefix::Prefix,
 };
 pub use gridvault_protocol::{
@@ -60,6 +61,7 @@ requests! {
 
     110: Testify => Testified, on Control;
     115: TellEnd => (Position, Mount), on Control;
+    116: Salvage => Option<Remains>, on Read;
     111: AtPeer<LookUp> => Option<Root>, on Ask;
     112: AtPeer<List> => Listing, on Ask;
     113: AtPeer<ReadTokens> => Vec<Issued>, on Ask;
@@ -195,6 +197,14 @@ pub struct TellEnd {
     pub holder: Holder,
     pub prefix: Prefix,
     pub by: Arc<Grant>,
+}
+
+/// Asks what a disk's log says of a supernode that is about to be abandoned. `None` if it has no log of that life.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Salvage {
+    pub holder: Holder,
+    pub prefix: Prefix,
+    pub life: u8,
 }
 
 /// Has a peer answer in its leader's place, as of the batch that a poll has found. The question is addressed to the

@@ -6,7 +6,7 @@
 //! its own part from what the other leaders have kept.
 
 use gridvault_block::{Address, Epoch};
-pub use gridvault_protocol::round::Phase;
+pub use gridvault_protocol::round::{Phase, Recounting, RoundId};
 use gridvault_protocol::{map::Leader, prefix::Prefix, region::Region};
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +35,14 @@ pub struct Level {
 pub struct Step {
     pub leader: Leader,
     pub epoch: Epoch,
+    pub recounting: Option<Recounting>,
     pub levels: Vec<Level>,
+}
+
+impl Step {
+    pub fn round(&self) -> RoundId {
+        RoundId::new(self.epoch, self.recounting.as_ref())
+    }
 }
 
 /// A [`Step`] with all the round's levels, after which the leader makes its round result durable, if it has not
@@ -47,6 +54,8 @@ pub struct Conclude(pub Step);
 pub struct Conclusion {
     /// Whether the audit agreed with the reference counts. Also true if the round had no audit.
     pub audit_agrees: bool,
+    /// A recount has found references to blocks that this supernode lacks.
+    pub misses_blocks: bool,
 }
 
 /// Asks a node for the count changes that some of its leaders sent, in one level, to the blocks under `prefix`.
@@ -54,7 +63,7 @@ pub struct Conclusion {
 pub struct Pull {
     /// Each leader, with the address at which to resume pulling its changes.
     pub leaders: Vec<(Leader, Address)>,
-    pub epoch: Epoch,
+    pub round: RoundId,
     pub level: u32,
     pub prefix: Prefix,
 }

@@ -26,6 +26,7 @@ impl BlockApi for Canned {
             salt: Default::default(),
             placement: Default::default(),
             loss_suspected: false,
+            abandoned: Vec::new(),
             down: Vec::new(),
             epoch: Epoch::FIRST,
             gateways: Vec::new(),

@@ -1,11 +1,12 @@
 //! A disaster: 4 to 8 nodes are destroyed at once, and an operator gives them up.
 //!
-//! A supernode goes on without five of its disks. From six it must refuse (R5), until some of them have been salvaged.
+//! A supernode goes on without five of its disks. From six it must refuse (R5), until some of them have been salvaged,
+//! or it has been abandoned (R22).
 
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
-use gridvault_api::{AdminCommand, Root};
+use gridvault_api::{AdminCommand, Deletion, Root};
 use gridvault_protocol::{
     MAJORITY, SLOTS,
     map::{DiskId, Map, Slot, Term},
@@ -15,6 +16,8 @@ use tokio::time::sleep;
 
 use crate::{
     Check,
+    abandoning::{OffSite, abandon},
+    access,
     user::User,
     world::{ProcessFault, Snapshot},
 };
@@ -26,6 +29,8 @@ const A_WHILE: Duration = Duration::from_secs(10);
 pub async fn destroy_nodes(user: &User, roots: &[Root]) -> Check {
     let (grid, dice) = (&user.grid, &user.grid.world.dice);
     let map = || grid.map().ok_or("the grid has no map");
+    let known = Vec::from_iter(user.roots().await?.into_iter().filter(|it| grid.transcript.content_of(it).is_some()));
+    let off_site = if dice.chance(0.6) { Some(OffSite::copy(user, &known).await?) } else { None };
     grid.world.mark("fault: disaster");
     grid.transcript.set_beyond_the_promise(true);
     let (lost, before) = (dice.several(dice.within(4..=8), grid.nodes()), map()?);
@@ -57,6 +62,9 @@ pub async fn destroy_nodes(user: &User, roots: &[Root]) -> Check {
         if without_majority(&*map()?, &lost_disks) != stopped {
             return Err(format!("R5: one of {stopped:?} has gone on without a majority"));
         }
+        if let Some(off_site) = off_site {
+            return go_on_without(user, &stopped, &lost, &known, &off_site).await;
+        }
         wrecks.drain(SLOTS - MAJORITY..).for_each(|contents| grid.add_node_with(contents));
         sleep(A_WHILE).await;
         if forget(user, &lost).await? {
@@ -64,6 +72,54 @@ pub async fn destroy_nodes(user: &User, roots: &[Root]) -> Check {
         }
     }
     user.wait_until("writable after a disaster", |status| status.writable).await.map(drop)
+}
+
+/// R22: only the stopped supernodes can be abandoned, and only their keys go. Collection resumes, and spares the backups
+/// that are healed, whether that is before the counts have been rebuilt or after.
+async fn go_on_without(
+    user: &User,
+    stopped: &[(Prefix, Term)],
+    nodes: &[String],
+    before: &[Root],
+    off_site: &OffSite,
+) -> Check {
+    let (grid, dice) = (&user.grid, &user.grid.world.dice);
+    for &prefix in grid.map().ok_or("the grid has no map")?.supernodes.keys() {
+        let outcome = abandon(user, prefix).await;
+        match (stopped.iter().any(|(it, _)| *it == prefix), &outcome) {
+            (true, Ok(_)) | (false, Err(gridvault_client::Error::Refused(_))) => sleep(dice.millis(1..=300)).await,
+            _ => return Err(format!("R22: {stopped:?} have stopped, and abandoning {prefix:?} gave {outcome:?}")),
+        }
+    }
+    if forget(user, nodes).await? {
+        return Err("R22: `forget` is refused for the sake of an abandoned supernode".into());
+    }
+    user.wait_until("writable after an abandonment", |status| status.writable).await?;
+
+    let is_left = |root: &&Root| !stopped.iter().any(|(prefix, _)| prefix.contains(&root.key.address()));
+    let (left, listed) = (Vec::from_iter(before.iter().filter(is_left).cloned()), user.roots().await?);
+    if let Some(wrong) = before.iter().find(|root| left.contains(root) != listed.contains(root)) {
+        return Err(format!("R22: after {stopped:?} were abandoned, the listing is wrong about {wrong:?}"));
+    }
+    let (given_up, healed): (Vec<_>, Vec<_>) = left.into_iter().partition(|_| dice.chance(0.3));
+    let (early, late) = healed.split_at(dice.within(0..=healed.len()));
+    for roots in [early, late] {
+        for root in roots {
+            off_site.heal(user, root).await?;
+        }
+        user.carry_out(AdminCommand::Collect { audit: false }).await?;
+    }
+    access::end_locks(user, &given_up).await?;
+    for root in given_up {
+        let deleted = user.client.delete(&root.key, Deletion::Only(root.version)).await;
+        deleted.map_err(|error| format!("after an abandonment, {root:?} cannot be deleted: {error}"))?;
+    }
+    user.carry_out(AdminCommand::FreeOrphans).await?;
+    user.carry_out(AdminCommand::Collect { audit: true }).await?;
+    for root in healed {
+        user.restore(&root).await.map_err(|error| format!("R22: {root:?} was healed, and is broken: {error}"))?;
+    }
+    Ok(())
 }
 
 /// The terms that have lost six disks or more, or that take over from one that has.

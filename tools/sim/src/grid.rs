@@ -339,6 +339,7 @@ impl Grid {
             let mut known = self.known.lock();
             known.epoch = known.epoch.max(map.collection.epoch);
             drop(known);
+            self.transcript.note_abandonments(map.abandonments.all());
             self.starts.lock().note_map(&map).unwrap_or_else(|reason| self.world.fail(reason));
             let review = self.oracle.lock().review(&self.world, &|node| self.disks(node), map);
             review.and_then(|()| self.check_memory()).unwrap_or_else(|reason| self.world.fail(reason));

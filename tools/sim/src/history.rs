@@ -50,6 +50,8 @@ pub enum Action {
     /// A lookup of the newest version was refused, because the caller sees the key in several domains.
     Ambiguous,
     List(Vec<Root>),
+    /// The key's supernode is abandoned. All versions go, and their numbers stay used.
+    Abandoned,
 }
 
 /// What a root request asks for.
@@ -134,6 +136,9 @@ impl Search<'_> {
 
     /// The model after a write, if that can come next and may help to explain anything.
     fn step(&self, model: &Model, operation: &Operation, latest_ms: u64) -> Option<Model> {
+        if let Action::Abandoned = operation.action {
+            return Some(Model { live: BTreeMap::new(), ..*model });
+        }
         let Action::Write { change, made } = &operation.action else { return None };
         let mut after = model.changed(&operation.by, change, latest_ms)?;
         let changes_others = after != *model;
@@ -239,7 +244,7 @@ impl Model {
             })
         };
         match action {
-            Action::Write { .. } => false,
+            Action::Write { .. } | Action::Abandoned => false,
             Action::Refused { change, why } => self.may_refuse(by, change, *why),
             Action::Ambiguous => self.is_ambiguous(by),
             Action::LookUp { asked: None, .. } if self.is_ambiguous(by) => false,

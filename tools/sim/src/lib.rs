@@ -7,6 +7,7 @@
 // A simulated run must depend only on its seed, so the bans in clippy.toml apply here.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod abandoning;
 mod access;
 mod attrition;
 mod bad_pages;
@@ -44,6 +45,7 @@ mod wide;
 mod workload;
 pub mod world;
 
+pub use abandoning::OffSite;
 pub use grid::Shape;
 pub use large::{Stage, run_large};
 pub use nemesis::growth_steps;

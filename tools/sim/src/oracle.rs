@@ -18,6 +18,7 @@ use gridvault_protocol::{
     manifest::RefCount,
     map::{Map, Mount, Supernode, Term},
     prefix::Prefix,
+    round::Orphans,
     state::State,
 };
 
@@ -48,6 +49,8 @@ struct Block {
     children: BTreeSet<Address>,
     before: RefCount,
     judged: RefCount,
+    /// Whether the block was touched in the epoch before.
+    touched: bool,
     /// Whether the block was touched in the round's own epoch, which the round cannot see.
     touched_since: bool,
 }
@@ -92,8 +95,9 @@ impl Oracle {
     fn check_round(&self, world: &World, disks: Disks, map: &Map, epoch: Epoch) -> Check {
         let (mut blocks, mut counts, mut edge) = (BTreeMap::new(), BTreeMap::<Address, i64>::new(), Vec::new());
         for supernode in map.supernodes.values() {
-            let (prefix, judged) =
-                (supernode.prefix, |it: &State| it.epoch() == epoch && it.collection.has_round_result());
+            let (prefix, life) = (supernode.prefix, supernode.term.life());
+            let judged =
+                |it: &State| it.epoch() == epoch && it.collection.has_round_result() && it.position.term.life() == life;
             let (mut state, children) = state_where(disks, map, supernode, judged).ok_or_else(|| {
                 format!("R17: epoch {epoch} has ended, and no disk has the round result of {prefix:?}")
             })?;
@@ -112,6 +116,7 @@ impl Oracle {
                         .collect(),
                     before: entry.ref_count,
                     judged: entry.next_ref_count(),
+                    touched: entry.touched.last,
                     touched_since: entry.touched.now,
                 };
                 blocks.insert(address, block);
@@ -120,7 +125,14 @@ impl Oracle {
         edge.extend(counts.iter().filter(|(_, count)| **count > 0).map(|(top, _)| *top));
 
         let mut marked = BTreeSet::new();
+        let recounting = map.abandonments.recounting(epoch);
         while let Some(address) = edge.pop() {
+            // R22: only a block of an abandoned supernode may be missing, and only until the map says that none is.
+            let was_missing = blocks.get(&address).is_none_or(|it| it.before == RefCount::default() && !it.touched);
+            if was_missing && map.abandonments.may_lack_blocks(Prefix::of(&address), epoch) {
+                counts.remove(&address);
+                continue;
+            }
             let block =
                 blocks.get(&address).ok_or_else(|| format!("P3: in round {epoch}, the live {address:?} is gone"))?;
             if marked.insert(address) {
@@ -133,12 +145,21 @@ impl Oracle {
             let (count, counted) = (counts.get(address).copied().unwrap_or(0) as u64, marked.contains(address));
             // Only a block that is newer than the frozen state is neither marked nor condemned.
             let is_new = *touched_since && *before == RefCount::default();
-            let condemned = (!counted && !is_new).then(|| before.condemned.unwrap_or(epoch));
+            let condemned = match recounting.as_ref().map(|it| it.orphans) {
+                _ if counted || is_new => None,
+                Some(Orphans::Free) if *before == RefCount::ORPHAN => Some(epoch),
+                Some(Orphans::Keep) => before.condemned.or(RefCount::ORPHAN.condemned),
+                _ => before.condemned.or(Some(epoch)),
+            };
             let expected = RefCount { count, counted, condemned };
-            if *judged != expected {
+            // The result may be from before the abandonment, when there were more roots. It must still spare what is live.
+            let is_interrupted = map.abandonments.all().iter().any(|it| it.epoch == epoch);
+            let is_safe = !counted || (judged.counted && judged.condemned.is_none());
+            if *judged != expected && !(is_interrupted && is_safe) {
                 return Err(format!("P3: round {epoch} gives {address:?} {judged:?}, and mark and sweep {expected:?}"));
             }
-            if !self.audit_has_failed && condemned.is_some_and(|since| since.0 + 2 < epoch.0) {
+            let may_linger = self.audit_has_failed || map.abandonments.spare_all_in(Epoch(epoch.0 - 1));
+            if !may_linger && condemned.is_some_and(|since| since.0.saturating_add(2) < epoch.0) {
                 return Err(format!("R17: {address:?} is still there in round {epoch}, with {judged:?}"));
             }
         }

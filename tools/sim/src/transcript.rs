@@ -11,6 +11,7 @@ use std::{
 use bytes::Bytes;
 use gridvault_api::{Grant, Key, NewBlock, RequestId, Root, RootRequest, Serial, Until, Version};
 use gridvault_block::{Address, Domain};
+use gridvault_protocol::abandonment::Abandonment;
 use parking_lot::Mutex;
 
 use crate::{
@@ -28,6 +29,8 @@ pub struct Transcript(Mutex<Records>);
 struct Records {
     /// Keys that an operator has made the grid go on without. Their histories are not checked.
     cut_off: BTreeSet<Key>,
+    /// With the moment at which a registry took each.
+    abandonments: Vec<(Abandonment, Moment)>,
     world: Arc<World>,
     now: Tick,
     backups: BTreeMap<Bytes, Backup>,
@@ -70,6 +73,7 @@ impl Transcript {
         let world = world.clone();
         Self(Mutex::new(Records {
             cut_off: BTreeSet::new(),
+            abandonments: Vec::new(),
             world,
             now,
             backups,
@@ -146,7 +150,18 @@ impl Transcript {
     }
 
     pub fn may_be_revoked(&self, token: Serial) -> bool {
-        self.0.lock().revoked.contains(&token)
+        let records = self.0.lock();
+        let mut lost = records.abandonments.iter().flat_map(|(it, _)| &it.lost_tokens);
+        records.revoked.contains(&token) || lost.any(|lost| lost.contains(&token))
+    }
+
+    pub fn note_abandonments(&self, all: &[Abandonment]) {
+        for it in all {
+            if !self.0.lock().abandonments.iter().any(|(known, _)| (known.prefix, known.term) == (it.prefix, it.term)) {
+                let moment = self.moment();
+                self.0.lock().abandonments.push((it.clone(), moment));
+            }
+        }
     }
 
     pub fn root_asked(&self, by: &Grant, request: &RootRequest) {
@@ -226,15 +241,23 @@ impl Transcript {
                 && rights::sees(by, root.domain)
                 && ended.is_none_or(|(_, answer)| answer.is_ok())
         };
-        root.locked_until_ms <= records.latest_ms() && records.requests.values().any(deletes)
+        records.is_abandoned(root)
+            || (root.locked_until_ms <= records.latest_ms() && records.requests.values().any(deletes))
     }
 
     pub fn certainly_live(&self) -> Vec<Root> {
         self.roots_seen().into_iter().filter(|root| !self.may_be_deleted(root)).collect()
     }
 
+    /// All but those that have gone with an abandoned supernode.
     pub fn roots_seen(&self) -> Vec<Root> {
-        self.0.lock().backups.values().filter_map(|backup| backup.root.clone()).collect()
+        let records = self.0.lock();
+        records
+            .backups
+            .values()
+            .filter_map(|backup| backup.root.clone())
+            .filter(|it| !records.is_abandoned(it))
+            .collect()
     }
 
     /// More than 3 nodes have been destroyed, so that blocks may be lost.
@@ -319,6 +342,12 @@ impl Transcript {
 }
 
 impl Records {
+    fn is_abandoned(&self, root: &Root) -> bool {
+        self.abandonments
+            .iter()
+            .any(|(it, _)| it.prefix.contains(&root.key.address()) && root.version <= it.version_floor)
+    }
+
     fn clocks_are_right(&self) -> bool {
         self.world.wrong_clocks().iter().filter(|name| name.starts_with("node")).count() <= MAX_WRONG_CLOCKS
     }
@@ -345,7 +374,14 @@ impl Records {
             Operation { by: asked.by.clone(), began: asked.began, ended: asked.ended.map(|(at, _)| at), action }
         });
         let reads = self.reads.iter().filter(|(other, _)| other == key).map(|(_, read)| read.clone());
-        let mut history: Vec<_> = writes.chain(reads).collect();
+        let abandonments = self.abandonments.iter().filter(|(it, _)| it.prefix.contains(&key.address()));
+        let abandonments = abandonments.map(|&(_, at)| Operation {
+            by: Grant::founder(),
+            began: at.tick - 1,
+            ended: Some(at),
+            action: Action::Abandoned,
+        });
+        let mut history: Vec<_> = writes.chain(reads).chain(abandonments).collect();
         history.sort_by_key(|operation| operation.began);
         history
     }

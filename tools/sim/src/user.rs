@@ -284,7 +284,11 @@ fn knows_of(map: &Map, admin_reply: &AdminReply) -> bool {
         | AdminReply::Token(_)
         | AdminReply::Tokens(_)
         | AdminReply::AuditEvents(_) => false,
-        AdminReply::Domains(_) | AdminReply::Usage(_) | AdminReply::Forgotten(_) | AdminReply::Ticket(_) => false,
+        AdminReply::Domains(_)
+        | AdminReply::Usage(_)
+        | AdminReply::Forgotten(_)
+        | AdminReply::Ticket(_)
+        | AdminReply::WouldAbandon(_) => false,
     }
 }
 

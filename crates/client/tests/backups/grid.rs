@@ -247,6 +247,7 @@ impl BlockApi for Door {
                 salt: Salt::default(),
                 placement,
                 loss_suspected: state.tells_of_a_loss,
+                abandoned: Vec::new(),
                 down: Vec::new(),
                 epoch: state.epoch,
                 gateways,

@@ -270,7 +270,7 @@ impl Network for Process {
         let round_aborts = script.lock().round_aborts;
         let conclusion = |Conclude(step)| {
             let audited = step.levels.iter().any(|level| level.phase == Phase::Audit);
-            ready(Ok(Conclusion { audit_agrees: !(audited && script.lock().audit_disagrees) }))
+            ready(Ok(Conclusion { audit_agrees: !(audited && script.lock().audit_disagrees), misses_blocks: false }))
         };
         Ok(match request.kind {
             Probe::KIND => request.serve(|probe: Probe| ready(Ok(script.lock().probed(to, probe)))).await,

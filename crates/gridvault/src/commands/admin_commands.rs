@@ -16,10 +16,18 @@ pub struct GcArgs {
     // took 9.7 s on tmpfs (journal 080); at full size it is estimated at hours (journal 380).
     #[arg(long)]
     audit: bool,
+    /// Also free what is left of the backups that were lost with an abandoned supernode, which is kept for 30 days
+    // Off by default: `sync`, and the recovery tool with disks that return, need those blocks. Turn it on if the space
+    // is needed sooner (journal 1300).
+    #[arg(long)]
+    free_orphans: bool,
 }
 
 pub async fn gc(client: &Client, args: GcArgs) -> anyhow::Result<()> {
     let before = client.status().await?;
+    if args.free_orphans {
+        client.execute(AdminCommand::FreeOrphans).await.context("cannot free the orphans")?;
+    }
     let admin_reply =
         client.execute(AdminCommand::Collect { audit: args.audit }).await.context("cannot start garbage collection")?;
     let spinner = console::spinner();

@@ -48,7 +48,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         true => scope.client.list_last_known(&prefix, args.versions).boxed(),
         false => scope.client.list(&prefix, args.versions).boxed(),
     });
-    let now_ms = OnceCell::new();
+    let (now_ms, mut is_empty) = (OnceCell::new(), true);
     while let Some(root) = roots.try_next().await.map_err(|error| args.last_known.advise(error))? {
         let is_marker = gridvault_s3::is_delete_marker(&root);
         if root.key.is_reserved() && !prefix.starts_with(RESERVED_KEYS) || is_marker && !args.versions {
@@ -95,9 +95,16 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                 lock
             )
         };
+        is_empty = false;
         if !print(line)? {
             break;
         }
+    }
+    if is_empty && let Some(last) = scope.client.abandoned().await?.last() {
+        let time = rfc3339(last.time_ms);
+        super::console::note(format_args!(
+            "No backup matches. Some may have been lost: a supernode was abandoned at {time}."
+        ));
     }
     Ok(())
 }

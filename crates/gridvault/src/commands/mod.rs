@@ -23,6 +23,7 @@ mod roll;
 mod sparse;
 mod status;
 mod steady;
+mod supernode;
 mod target;
 mod token;
 mod verify;
@@ -67,6 +68,9 @@ pub enum Command {
     /// List the deduplication domains, and change their settings
     #[command(subcommand)]
     Domain(domain::Command),
+    /// Give up a supernode whose disks are gone for good
+    #[command(subcommand)]
+    Supernode(supernode::Command),
     /// Show the audit log: who deleted what, and who ran which admin command
     Log(log::Args),
 }
@@ -89,6 +93,7 @@ impl Command {
             Self::Token(command) => token::run(grid, command).await,
             Self::Domain(command) => domain::run(&grid.client()?, command).await,
             Self::Clock(args) => clock::run(&grid.client()?, args).await,
+            Self::Supernode(command) => supernode::run(&grid.client()?, command).await,
             Self::Log(args) => log::run(grid, args).await,
             Self::Gc(args) => admin_commands::gc(&grid.client()?, args).await,
             Self::Budget(args) => admin_commands::budget(&grid.client()?, args).await,

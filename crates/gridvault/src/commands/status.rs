@@ -146,6 +146,7 @@ fn render(status: &Status, all: bool) -> String {
     parts.extend(standstill.or_else(|| advice(status).map(str::to_owned)));
     parts.extend(status.clock.and_then(|clock| clock.doubt()).map(|doubt| format!("Warning: {doubt}.")));
     parts.extend(status.crowding.as_ref().map(|crowding| format!("Warning: {crowding}.")));
+    parts.extend(super::supernode::notices(status));
     parts.extend(rack_warning(status));
     parts.join("\n\n")
 }

@@ -1,5 +1,6 @@
 //! Debian's S3 tools, unchanged, against the endpoint of a local grid.
 
+mod abandoned;
 mod overtaken;
 
 use std::{

@@ -33,7 +33,7 @@ impl Gate for NodeGate {
                     // The error is retryable, so that the client tries its other gateways.
                     return Err(Error::Unavailable("this node belongs to another grid than the token does".into()));
                 }
-                map.access.admits(&grant).map(|()| grant)
+                map.admits(&grant).map(|()| grant)
             }
             (Some(_), None) => Err(Error::Denied("this grid needs a token; see `gridvault token create`".into())),
         }
@@ -59,7 +59,7 @@ struct Guard(Gateway);
 impl Guard {
     /// The caller's grant, unless the current map no longer admits it.
     fn grant(&self) -> Result<&Grant> {
-        self.0.router.map.current()?.access.admits(&self.0.grant).map(|()| &*self.0.grant)
+        self.0.router.map.current()?.admits(&self.0.grant).map(|()| &*self.0.grant)
     }
 
     fn reader(&self) -> Result<&Grant> {

@@ -155,7 +155,7 @@ impl<'a> Asker<'a> {
     {
         let rpc = &self.router.rpc;
         for (newest, node, mount) in logs {
-            let request = AtPeer { newest, question: question(Leader { prefix: supernode.prefix, mount }) };
+            let request = AtPeer { newest, question: question(supernode.at(mount)) };
             match rpc.ask(node, &request, self.router.coordinators.stretched(ANSWER_TIMEOUT)).await {
                 Ok(answer) => {
                     gridvault_protocol::mark("a lookup without a leader");

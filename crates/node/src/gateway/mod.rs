@@ -238,7 +238,8 @@ impl BlockApi for Gateway {
             domain,
             salt: map.salt_of(domain),
             placement: map.placement(domain),
-            loss_suspected: map.loss_suspected,
+            loss_suspected: map.may_lack_blocks(),
+            abandoned: map.abandonments.for_callers(),
             down: self.router.coordinators.bulletin().down.prefixes().map(Prefix::homes).collect(),
             epoch: map.collection.epoch,
             gateways,
@@ -353,7 +354,7 @@ impl BlockApi for Gateway {
         }
         self.postpone_for([&receipt]);
         // R10: the caller will free its data, and nobody looks at what lies under a derived receipt.
-        if map.loss_suspected || !self.roll_calls.recent(&self.router).await?.failed.is_empty() {
+        if map.may_lack_blocks() || !self.roll_calls.recent(&self.router).await?.failed.is_empty() {
             gridvault_protocol::mark("receipts not derived, for fear of a loss");
             return Ok(None);
         }
@@ -441,9 +442,16 @@ impl BlockApi for Gateway {
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
         let look_up = |leader| LookUp { leader, by: self.grant.clone(), key: key.clone(), version };
         let root = Asker::new(&self.router, &self.grant).ask_about(key.address(), look_up).await?;
-        root.ok_or_else(|| match version {
-            Some(version) => Error::NotFound(format!("there is no version {version} of {key}")),
-            None => Error::NotFound(format!("there is no backup named {key}")),
+        let map = self.router.map.current()?;
+        root.ok_or_else(|| {
+            let what = match version {
+                Some(version) => format!("there is no version {version} of {key}"),
+                None => format!("there is no backup named {key}"),
+            };
+            match map.abandonments.include(&key.address()) {
+                true => Error::not_found_or_abandoned(&what),
+                false => Error::NotFound(what),
+            }
         })
     }
 

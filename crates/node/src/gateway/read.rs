@@ -152,8 +152,12 @@ impl Reader<'_> {
     ) -> Result<Vec<Located>> {
         let locate = |leader| Locate { leader, domain: self.grant.readable(), addresses: addresses.to_vec(), confirm };
         let located = self.router.ask_leader(supernode, locate).await?;
+        let map = self.router.map.current()?;
         let found = |(located, address): (Option<_>, _)| {
-            located.ok_or_else(|| Error::NotFound(format!("there is no block {address}")))
+            located.ok_or_else(|| match map.abandonments.may_lack_blocks(supernode.prefix, map.collection.epoch) {
+                true => Error::Lost(format!("block {address} is missing, since its supernode was abandoned")),
+                false => Error::NotFound(format!("there is no block {address}")),
+            })
         };
         located.into_iter().zip(addresses).map(found).collect()
     }

@@ -81,7 +81,7 @@ impl RollCalls {
         let is_calm = coordinators.active().is_some()
             && down.is_empty()
             && suspected.is_empty()
-            && !map.loss_suspected
+            && !map.may_lack_blocks()
             && map.failed_reads.is_empty();
         match worst {
             _ if is_calm => Ok(worst.filter(|roll| roll.knows_of_a_loss).unwrap_or_default()),

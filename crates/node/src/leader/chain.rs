@@ -114,7 +114,9 @@ impl Chain {
 
         let peers = Box::new(slots.each_ref().map(|slot| slot.owner));
         let link = Link { position: Position::first_of(term), previous: start };
-        let first = Manifest { link, records: vec![Record::BeginTerm { prefix, peers, previous_acknowledged }] };
+        let mut first = Manifest { link, records: vec![Record::BeginTerm { prefix, peers, previous_acknowledged }] };
+        let map = self.map.current()?;
+        first.records.extend(map.abandonments.first_record(&self.supernode, map.collection.epoch));
         let recount = |part| {
             let index = state.index.clone();
             self.host.compute(move || index.recount(part))

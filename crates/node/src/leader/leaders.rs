@@ -61,7 +61,7 @@ impl Leaders {
     pub fn get(&self, wanted: map::Leader) -> Result<Arc<Leader>, Fault> {
         let leader = self.active.lock().get(&wanted.prefix).cloned();
         leader
-            .filter(|leader| leader.chain.supernode.leading_slot().mount == Some(wanted.mount))
+            .filter(|leader| leader.chain.supernode.leader().is_some_and(|(_, name)| name == wanted))
             .ok_or(Fault::Misdirected)
     }
 

@@ -245,6 +245,10 @@ impl Leader {
         }
         let outcomes = self.sequencer.propose(touches, Some(token), Pace::Prompt).await?;
         for (receipt, outcome) in touched.into_iter().zip(outcomes) {
+            if outcome == Outcome::Missing && map.abandonments.include(&receipt.address) {
+                let why = "a block of this backup was in a supernode that has been abandoned; run the backup again";
+                return Err(Error::Lost(why.into()).into());
+            }
             *receipt = renewed(*receipt, touched_in(outcome)?);
         }
         Ok(receipts)

@@ -3,11 +3,16 @@
 //! A disk that was given up may return with acknowledged batches that lie beyond a [`Cut`]. No leader knows of them, so
 //! it would release their containers, and have the log overwritten. So before the disk acts on a map with a cut that is
 //! new to it, it sets its files aside for the recovery tool. It then serves like any other disk, and heals what it can.
+//! The same goes for a disk that has files of a supernode from before its [`Abandonment`].
 
 use std::sync::Arc;
 
 use gridvault_platform::Host;
-use gridvault_protocol::map::{Cut, Map, Position};
+use gridvault_protocol::{
+    abandonment::Abandonment,
+    map::{Cut, Map, Position},
+    prefix::Prefix,
+};
 use parking_lot::Mutex;
 
 use super::{replica::Replica, replicas::Replicas};
@@ -17,14 +22,14 @@ pub(super) struct Cuts {
     host: Arc<dyn Host>,
     store: Arc<Store>,
     replicas: Arc<Replicas>,
-    /// The cuts that the disk has been checked against. The saved map keeps them through a restart.
-    heeded: Mutex<Vec<Cut>>,
+    /// What the disk has been checked against. The saved map keeps them through a restart.
+    heeded: Mutex<Vec<Break>>,
     checking: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Cuts {
     pub(super) fn new(node: &Node, store: &Arc<Store>, replicas: &Arc<Replicas>, saved: Option<&Map>) -> Self {
-        let heeded = Mutex::new(saved.map(|map| map.cuts.clone()).unwrap_or_default());
+        let heeded = Mutex::new(saved.into_iter().flat_map(breaks_in).collect());
         let (host, store, replicas) = (node.host.clone(), store.clone(), replicas.clone());
         Self { host, store, replicas, heeded, checking: Arc::default() }
     }
@@ -36,27 +41,50 @@ impl Cuts {
             return;
         }
         let checking = self.checking.clone().lock_owned().await;
-        let (this, cuts) = (self.clone(), self.new_in(map));
+        let (this, breaks) = (self.clone(), self.new_in(map));
         // Detached, since this may outlast many requests.
         let check = async move {
             let _checking = checking;
-            if this.replicas.all().iter().any(|replica| this.is_beyond(replica, &cuts)) {
-                this.store.set_aside().await;
+            let kept = Vec::from_iter(breaks.iter().filter_map(|it| this.to_keep_for(it)));
+            if !kept.is_empty() {
+                this.store.set_aside(kept).await;
             }
-            this.heeded.lock().extend(cuts);
+            this.heeded.lock().extend(breaks);
         };
         self.host.detach(check).await
     }
 
-    fn new_in(&self, map: &Map) -> Vec<Cut> {
+    fn new_in(&self, map: &Map) -> Vec<Break> {
         let heeded = self.heeded.lock();
-        map.cuts.iter().filter(|cut| !heeded.contains(cut)).copied().collect()
+        breaks_in(map).filter(|it| !heeded.contains(it)).collect()
     }
 
-    /// A previous owner may have containers of a chain, and no log.
-    fn is_beyond(&self, replica: &Replica, cuts: &[Cut]) -> bool {
-        let containers = self.store.volume.containers_of(replica.chain).into_iter();
-        let last = containers.map(|(id, _)| Position { term: id.term, number: 0 }).fold(replica.last(), Position::max);
-        cuts.iter().any(|cut| cut.may_drop(replica.chain, last))
+    /// The addresses whose chains must be set aside, if any. An abandoned supernode's backups have blocks elsewhere too,
+    /// but there the grid keeps them itself (R22).
+    fn to_keep_for(&self, it: &Break) -> Option<Prefix> {
+        let replicas = self.replicas.all();
+        let mut chains = replicas.iter().map(|replica| (replica.chain, reach_of(&self.store, replica)));
+        match it {
+            Break::Cut(cut) => chains.any(|(chain, last)| cut.may_drop(chain, last)).then_some(Prefix::ALL),
+            Break::Abandonment(it) => chains.any(|(chain, last)| it.drops(chain, last)).then_some(it.prefix),
+        }
     }
+}
+
+/// A place where the grid has gone on without batches that some disk may have.
+#[derive(PartialEq)]
+enum Break {
+    Cut(Cut),
+    Abandonment(Abandonment),
+}
+
+fn breaks_in(map: &Map) -> impl Iterator<Item = Break> {
+    let abandonments = map.abandonments.all().iter().cloned().map(Break::Abandonment);
+    map.cuts.iter().copied().map(Break::Cut).chain(abandonments)
+}
+
+/// How far a disk's files of a chain reach. A previous owner may have containers, and no log.
+pub(super) fn reach_of(store: &Store, replica: &Replica) -> Position {
+    let containers = store.volume.containers_of(replica.chain).into_iter();
+    containers.map(|(id, _)| Position { term: id.term, number: 0 }).fold(replica.last(), Position::max)
 }

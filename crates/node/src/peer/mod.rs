@@ -76,7 +76,7 @@ pub struct Peer {
     pub log_reader: LogReader,
     /// Serves logs and checkpoints to the leaders on this disk, which call it directly.
     pub state_reader: StateReader,
-    /// Stands in for a leader that is gone. Answers `Testify`, `TellEnd` and `AtPeer`.
+    /// Stands in for a leader that is gone. Answers `Testify`, `TellEnd`, `AtPeer` and `Salvage`.
     pub witness: Arc<Witness>,
     /// Serves restores and other disks' repairs. Answers `ReadFragments` and `CopyFragments`.
     pub fragment_reader: FragmentReader,

@@ -13,9 +13,10 @@ use std::{
 
 use futures::future::{join_all, try_join_all};
 use gridvault_protocol::{
+    abandonment::Abandonment,
     health::Unswept,
     manifest::ContainerId,
-    map::{GENERATION, Holder, Map, Supernode},
+    map::{Holder, Map, Supernode},
     prefix::Prefix,
 };
 use gridvault_wire::{
@@ -26,7 +27,9 @@ use gridvault_wire::{
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::{claims::Claims, containers::Checks, replica::Promise, replicas::Replicas, saved_map::SavedMap};
+use super::{
+    claims::Claims, containers::Checks, cuts::reach_of, replica::Promise, replicas::Replicas, saved_map::SavedMap,
+};
 use crate::{
     Node,
     local_map::LocalMap,
@@ -188,7 +191,7 @@ impl Sweeper {
             self.rpc.ask(node, &request, TIMEOUT).await
         };
         let releases: Vec<Release> = try_join_all(map.descendants(chain).map(ask)).await?;
-        if releases.is_empty() && !self.is_of_a_dropped_split(map, chain, &files) {
+        if releases.is_empty() && !self.is_of_a_dropped_split(map, chain, &files) && !self.is_abandoned(map, chain) {
             return Err(not_now("the map is older than the disk"));
         }
         self.note_nearly_released(chain, &files, &releases);
@@ -236,7 +239,15 @@ impl Sweeper {
         let replica = self.replicas.get_or_create(chain);
         let term = replica.promise().term;
         let has_no_batch = files.is_empty() && replica.last().term < term;
-        has_no_batch && term.0 / GENERATION < map.lineage.confirmed.generation()
+        has_no_batch && term.generation() < map.lineage.confirmed.generation()
+    }
+
+    /// A map that was rebuilt without a supernode's disks may lack its last split. The disk has set such a chain aside.
+    fn is_abandoned(&self, map: &Map, chain: Prefix) -> bool {
+        let last = reach_of(&self.store, &self.replicas.get_or_create(chain));
+        let promised = self.replicas.get_or_create(chain).promise().term;
+        let has_ended = |it: &Abandonment| it.drops(chain, last) && promised.life() < it.term.life();
+        map.abandonments.all().iter().any(has_ended)
     }
 
     /// Deletes a chain's log, checkpoint and promise. The promise can go because the saved map, which has a later term,

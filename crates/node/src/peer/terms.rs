@@ -276,7 +276,9 @@ impl Terms {
             }
         }
         let replicas = if closing.is_some() { self.replicas.descendants(prefix) } else { vec![replica.clone()] };
-        let last = replicas.iter().map(|replica| replica.last()).max().unwrap_or_default();
+        // R22: that a child has started over is no sign that the handover was finished.
+        let lasts = replicas.iter().map(|replica| replica.last()).filter(|last| last.term.life() <= term.life());
+        let last = lasts.max().unwrap_or_default();
         let mut may_be_longer = false;
         for replica in replicas.into_iter().filter(|replica| replica.has_unread_rest()) {
             gridvault_protocol::mark("a fenced log that may be longer than it seems");

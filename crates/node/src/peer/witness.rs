@@ -9,12 +9,13 @@ use gridvault_protocol::{
     frame::Corrupt,
     leaderless::{Newest, Standing},
     map::{Mount, Position},
+    placement::Remains,
     prefix::Prefix,
     state::RootState,
 };
 use gridvault_wire::{
     Fault,
-    peer::{AtPeer, TellEnd, Testified, Testify},
+    peer::{AtPeer, Salvage, TellEnd, Testified, Testify},
 };
 use parking_lot::Mutex;
 
@@ -96,6 +97,27 @@ impl Witness {
     pub fn tell_end(&self, TellEnd { prefix, by, .. }: TellEnd) -> Result<(Position, Mount), Fault> {
         self.map.current()?.access.admits(&by)?;
         Ok((self.end_of(prefix), self.store.mount))
+    }
+
+    /// Leaves out the log's last batch, which may be void: a later term may have given a token's number to another.
+    pub async fn salvage(&self, Salvage { prefix, life, .. }: Salvage) -> Result<Option<Remains>, Fault> {
+        let is_usable = |replica: &Arc<Replica>| {
+            let last = replica.last();
+            last != Position::default() && last.term.life() == life && replica.has_base(&self.store.volume)
+        };
+        let Some(replica) = self.replicas.lineage(prefix).into_iter().filter(is_usable).max_by_key(|it| it.last())
+        else {
+            return Ok(None);
+        };
+        let now_ms = self.host.wall_clock_ms();
+        let read = move |volume: &Volume| {
+            let log = replica.log();
+            // Any leader's first batch of a term has the same effect.
+            let certain = log.latest().nth(1).filter(|_| log.last().number > 1).unwrap_or(log.last());
+            let state = read_roots(volume, replica.chain, &log, None, certain)?.narrowed(prefix);
+            Ok(Some(Remains::new(log.last(), &state, now_ms)))
+        };
+        self.reads.run(read).await
     }
 
     fn end_of(&self, prefix: Prefix) -> Position {

@@ -15,10 +15,10 @@ use super::{
 pub(super) const REJOINED: &str = "rejoined/";
 
 impl Store {
-    /// Durably keeps all chains' files as they are now, or else fails the disk.
-    pub async fn set_aside(&self) {
+    /// Durably keeps the files of the chains that overlap `prefixes` as they are now, or else fails the disk.
+    pub async fn set_aside(&self, prefixes: Vec<Prefix>) {
         // A failure is remembered by the volume.
-        let Ok(folder) = self.run(Volume::set_aside).await else { return };
+        let Ok(folder) = self.run(move |volume| volume.set_aside(&prefixes)).await else { return };
         gridvault_protocol::mark("a disk that sets its files aside");
         tracing::error!(
             disk = self.disk.label(),
@@ -82,7 +82,7 @@ impl Store {
 
 impl Volume {
     /// Returns the folder. Its identity comes last, so a folder without one is unfinished, and is begun again.
-    fn set_aside(&self) -> io::Result<String> {
+    fn set_aside(&self, prefixes: &[Prefix]) -> io::Result<String> {
         let mut folder = String::new();
         self.change(|files| {
             let paths: Vec<_> = files.list()?.into_iter().map(|(path, _)| path).collect();
@@ -91,7 +91,10 @@ impl Volume {
             let unfinished = format!("{folder}/");
             paths.iter().filter(|path| path.starts_with(&unfinished)).try_for_each(|path| files.remove(path))?;
 
-            let names = self.names().into_iter().filter(|name| matches!(name, FileName::Chain(..) | FileName::Map));
+            let names = self.names().into_iter().filter(|name| match name {
+                FileName::Chain(chain, _) => prefixes.iter().any(|prefix| prefix.overlaps(*chain)),
+                other => *other == FileName::Map,
+            });
             self.keep_all(files, names.collect(), &folder)
         })?;
         self.measure_space();

@@ -40,6 +40,7 @@ pub fn form(
         cuts: Vec::new(),
         time: Default::default(),
         domains: Default::default(),
+        abandonments: Arc::default(),
         access: Arc::new(Access { revoked: [Serial::NAMELESS].into(), ..Access::default() }),
     };
     map.time.refresh(nodes);

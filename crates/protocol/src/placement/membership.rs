@@ -58,7 +58,8 @@ pub enum Refusal {
     #[error(
         "without {0}, a supernode would have under 7 of its 12 disks. So few may all be out of date, so it could never \
          go on, and no flag changes that. Start one of the nodes that it lacks, or put their disks into other nodes. \
-         If six are gone for good, restore what can still be read, and set up a new grid"
+         If six are gone for good, first run `gridvault supernode abandon` for each supernode that `gridvault \
+         status` names"
     )]
     NoMajority(String),
     #[error("there is no node named {0}")]

@@ -43,6 +43,9 @@ pub fn merge(tips: &[Arc<Map>], held: &[MapId]) -> Option<Map> {
         map.failed_reads.merge(&other.failed_reads);
         other.cuts.iter().for_each(|cut| map.add_cut(*cut));
     }
+    for other in &live[1..] {
+        Arc::make_mut(&mut map.abandonments).merge(&other.abandonments, map.collection.epoch);
+    }
     Some(map)
 }
 

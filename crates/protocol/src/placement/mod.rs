@@ -6,6 +6,7 @@
 //! For a failover, read [`Ending`] (where the old term ends) and then [`successor`] (which disks form the next).
 //! [`hand_over`] changes a working term without fencing it, and [`plan`] rebalances the grid.
 
+mod abandon;
 mod acknowledged;
 mod balance;
 mod ending;
@@ -21,6 +22,7 @@ mod succession;
 #[cfg(test)]
 pub(crate) mod tests;
 
+pub use abandon::{NotAbandoned, Remains, abandon, drop_salvaged_tokens, stopped_supernode};
 pub use acknowledged::Acknowledged;
 pub use balance::{Move, Plan, plan};
 pub use ending::{Ending, Fenced};

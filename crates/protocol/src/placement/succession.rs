@@ -11,7 +11,7 @@ use crate::{
     MAJORITY, QUORUM, SLOTS,
     detector::timeouts::SILENT,
     invariant,
-    map::{GENERATION, Holder, Map, Position, Slot, Supernode, Term},
+    map::{Holder, Map, Position, Slot, Supernode, Term},
     prefix::Prefix,
     report::{ChainReport, Condition, DiskReport, Spread, Survey},
 };
@@ -103,7 +103,7 @@ pub fn end_term(
 ) {
     let is_that_term = |supernode: &&Supernode| supernode.term == term && supernode.predecessor.is_none();
     let Some(ended) = map.supernodes.get(&prefix).filter(is_that_term) else { return };
-    let term = term.next().max(Term(map.version - map.version % GENERATION));
+    let term = term.next().max(Term::first(term.life(), map.version));
     let mut next = Supernode { term, start: end, ..successor(map, health_view, layout, ended, cause) };
     let nodes = || next.slots.iter().filter(|slot| slot.mount.is_some()).map(|slot| slot.owner.node);
     let are_distinct = nodes().enumerate().all(|(index, node)| nodes().take(index).all(|other| other != node));

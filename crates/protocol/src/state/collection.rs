@@ -85,6 +85,14 @@ impl Collection {
         }
     }
 
+    /// Puts an empty supernode into `epoch`. It had no block when that began, so its round has nothing to add.
+    pub(super) fn start_in(&mut self, epoch: Epoch, index: &mut Index) {
+        if index.is_empty() {
+            index.advance(EpochState { epoch, last_kill: None });
+            self.round_result_complete = true;
+        }
+    }
+
     /// Enters `epoch`. Does nothing and returns false unless it is the next epoch and the round's result is complete.
     pub(super) fn advance(&mut self, epoch: Epoch, kill: bool, index: &mut Index) -> bool {
         let EpochState { epoch: ending, last_kill } = index.epoch_state();

@@ -142,6 +142,11 @@ impl State {
             Record::RoundResult { epoch, ref_counts, last } => {
                 self.collection.add_to_round_result(*epoch, ref_counts, *last, &mut self.index)
             }
+            Record::StartOver { epoch, version_floor, tokens } => {
+                self.collection.start_in(*epoch, &mut self.index);
+                self.roots.start_above(*version_floor);
+                tokens.iter().for_each(|tokens| self.tokens.clone_from(tokens));
+            }
             Record::Advance { epoch, kill } => {
                 if self.collection.advance(*epoch, *kill, &mut self.index) {
                     self.roots.advance(*epoch);

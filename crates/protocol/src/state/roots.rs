@@ -559,6 +559,10 @@ impl Roots {
         }
     }
 
+    pub(super) fn start_above(&mut self, floor: Version) {
+        self.floor = self.floor.max(floor);
+    }
+
     fn forget_empty_keys(&mut self) {
         let empty = self.keys.values().filter(|history| history.live.is_empty());
         let lasts: Vec<_> = empty.map(|history| history.last).collect();

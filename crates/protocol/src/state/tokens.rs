@@ -18,7 +18,7 @@ pub const ADMIN_ADDRESS: Address = Address([0; 32]);
 /// Enough for about 60,000 tokens with short prefixes. All are in one supernode's memory, and are listed in one reply.
 const MAX_BYTES: usize = 16 << 20;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tokens {
     /// The latest token with each name, and the id of the request that created it.
     #[serde(deserialize_with = "super::read_map")]
@@ -88,6 +88,15 @@ impl Tokens {
             serials.extend(self.all().map(|issued| issued.grant.serial).filter(|serial| revoked.contains(serial)));
         }
         serials
+    }
+
+    /// The highest serial number that has been given out or skipped.
+    pub(crate) fn last(&self) -> Serial {
+        self.last
+    }
+
+    pub(crate) fn skipping_through(self, serial: Serial) -> Self {
+        Self { last: self.last.max(serial), ..self }
     }
 
     fn next_serials(&self) -> impl Iterator<Item = Serial> + use<> {

@@ -126,7 +126,7 @@ impl fmt::Display for Outage {
                      what they had synced; put the originals back"
                 }
             };
-            return write!(f, "{cause}. If those are gone for good, restore what can be read, and set up a new grid");
+            return write!(f, "{cause}. If those are gone for good, see `gridvault supernode abandon --help`");
         }
         if (nodes as usize) < SLOTS {
             return write!(f, "the grid has {nodes} nodes, and writing needs {SLOTS}; add nodes");

@@ -23,7 +23,7 @@ use crate::{
     SLOTS,
     clock::ClockReading,
     map::{Holder, Map, Membership, NodeId, Supernode},
-    placement::{HealthView, plan},
+    placement::{HealthView, plan, stopped_supernode},
     report::{Condition, Contents, DiskReport, NodeReport, Survey},
 };
 
@@ -71,7 +71,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
         lost_blocks: total(surveys().flatten().map(|survey| lost_blocks(survey, &health_view))),
         doubtful_blocks: total(surveys().flatten().map(|it| doubtful_blocks(it, &health_view))),
         unconfirmed_blocks,
-        loss_ruled_out: !map.loss_suspected
+        loss_ruled_out: !map.may_lack_blocks()
             && !has_failed_reads
             && surveys().all(|survey| survey.is_some_and(rules_out_a_loss)),
         unreported_supernodes: all().filter(is_unreported).count() as u32,
@@ -95,6 +95,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
             compacted: surveys().map(|survey| Some(survey?.compacted)).min().flatten().unwrap_or_default(),
             audited: map.collection.audited,
             audit_failed: map.collection.audit_failed,
+            orphans_kept_until_ms: map.abandonments.orphans_kept_until_ms(),
         },
         scrubbed: surveys().map(|survey| Some(survey?.scrubbed)).min().flatten().unwrap_or_default(),
         budget_bytes_per_second: map.settings.budget_bytes_per_second,
@@ -103,6 +104,8 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
         crowding: bulletin.crowding,
         clock: ClockReading::of_grid(reports.values().copied()).map(Into::into),
         standstill: standstill.filter(|_| health == Health::Unavailable),
+        abandoned: map.abandonments.for_callers(),
+        lacks_abandoned_blocks: map.lacks_abandoned_blocks(),
         nodes,
         supernodes,
     };
@@ -166,6 +169,7 @@ fn supernode_status(map: &Map, health_view: &HealthView, supernode: &Supernode) 
         leader: name(supernode.leading_slot().owner),
         peers: slots.iter().map(|slot| name(slot.owner)).collect(),
         health: health(supernode, health_view),
+        stopped: stopped_supernode(map, health_view, &supernode.prefix.to_string(), None).is_ok(),
         writable: serving
             && health_view.chain(supernode).is_some_and(|chain| chain.condition == Condition::Open)
             && slots.iter().all(|slot| health_view.disk(slot.owner).is_some_and(takes_writes)),

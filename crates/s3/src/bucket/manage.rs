@@ -6,7 +6,8 @@ use gridvault_api::Role;
 use s3s::{S3Result, dto::*, path::check_bucket_name, s3_error};
 
 use super::{
-    Closing, Deleted, Recorded, Settings, Stage, Versioning, configure, edit, first_key, remove, replace, settings,
+    Closing, Deleted, Found, Recorded, Settings, Stage, Versioning, configure, edit, first_key, remove, replace,
+    settings,
 };
 use crate::{
     REGION,
@@ -25,6 +26,18 @@ pub async fn create(caller: &Caller, input: CreateBucketInput) -> S3Result<Creat
     // Tools create their bucket before they write, so allow this even to a token for one folder of the bucket.
     let prefix = format!("{bucket}/");
     caller.may(Role::Append, &if has_object_lock { prefix } else { caller.narrowed(prefix) })?;
+    // Those tools must not turn a bucket that may have kept versions into one that frees them.
+    if let Found::Lost = Found::of(caller, bucket).await? {
+        caller.may(Role::Write, &format!("{bucket}/"))?;
+        let versioning = Versioning::Enabled;
+        replace(
+            caller,
+            bucket,
+            None,
+            &Settings { created_ms: now_ms(), versioning, has_object_lock, default_lock: None },
+        )
+        .await?;
+    }
     let versioning = if has_object_lock { Versioning::Enabled } else { Versioning::Never };
     let create = |found: Option<Settings>| match found {
         Some(settings) if has_object_lock && !settings.has_object_lock => Err(s3_error!(BucketAlreadyOwnedByYou)),

@@ -8,6 +8,9 @@
 //!
 //! A write that comes too late for that is not acknowledged, but its key is there. So a bucket with versioning leaves a
 //! tombstone, [`Deleted`], and no key brings it back: only `CreateBucket` does, with none of the old settings.
+//!
+//! A record may also have been lost with an abandoned supernode. A bucket that has keys is then refused, until
+//! `CreateBucket` makes it again, with versioning.
 
 pub mod manage;
 
@@ -92,9 +95,32 @@ impl Recorded {
     }
 
     async fn look_up(caller: &Caller, bucket: &str) -> S3Result<Option<Self>> {
-        let root = caller.records_client.look_up(&names::bucket(bucket)?, None).await.if_found()?;
+        let Found::Record(root) = Found::of(caller, bucket).await? else {
+            return Err(s3_error!(
+                InvalidBucketState,
+                "this bucket's settings may have been lost with an abandoned supernode; create the bucket again"
+            ));
+        };
         root.map(|root| Self::of(&root).ok_or_else(|| s3_error!(InternalError, "a bucket's record is garbled")))
             .transpose()
+    }
+}
+
+/// What lies under the key of a bucket's record.
+enum Found {
+    Record(Option<Box<Root>>),
+    /// The bucket has keys, and its record may have been in a supernode that was abandoned.
+    Lost,
+}
+
+impl Found {
+    async fn of(caller: &Caller, bucket: &str) -> S3Result<Self> {
+        let found = caller.records_client.look_up(&names::bucket(bucket)?, None).await;
+        let may_be_lost = matches!(&found, Err(gridvault_client::Error::Refused(why)) if why.may_be_abandoned());
+        if may_be_lost && first_key(&caller.domain_client, format!("{bucket}/")).await?.is_some() {
+            return Ok(Self::Lost);
+        }
+        Ok(Self::Record(found.if_found()?.map(Box::new)))
     }
 }
 

@@ -177,6 +177,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
                 salt: vec![1; 16].into(),
                 placement: 1,
                 loss_suspected: false,
+                abandoned: Vec::new(),
                 down: Vec::new(),
                 epoch: 1,
                 gateways: vec!["a:1".into()],

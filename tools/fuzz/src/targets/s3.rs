@@ -117,6 +117,7 @@ impl BlockApi for Agreeable {
             salt: Default::default(),
             placement: Default::default(),
             loss_suspected: false,
+            abandoned: Vec::new(),
             down: Vec::new(),
             epoch: Epoch::FIRST,
             gateways: Vec::new(),

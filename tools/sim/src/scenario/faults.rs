@@ -2,13 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gridvault_api::AdminCommand;
+use gridvault_api::{AbandonCost, AdminCommand, Root};
 use gridvault_coordinator::{MAP_KEY, RebuildError, encode_map, rebuild};
-use gridvault_protocol::map::Map;
+use gridvault_protocol::{map::Map, prefix::Prefix};
 use tokio::{task::JoinHandle, time::sleep};
 
 use super::SimGrid;
 use crate::{
+    abandoning::{OffSite, abandon},
     grid::Grid,
     user::User,
     world::{DiskFault, Process, ProcessFault, Registers, SimRegistry, Snapshot},
@@ -147,6 +148,23 @@ impl SimGrid {
     #[track_caller]
     pub fn forget_accepting_loss(&self, nodes: &[String]) {
         nodes.iter().for_each(|node| self.execute(AdminCommand::Forget { node: node.clone(), accept_data_loss: true }));
+    }
+
+    pub fn begin_abandon(&self, prefix: Prefix) -> JoinHandle<Result<AbandonCost, String>> {
+        self.begin("operator", |user| async move { abandon(&user, prefix).await.map_err(|error| error.to_string()) })
+    }
+
+    pub fn abandon(&self, prefix: Prefix) -> Result<AbandonCost, String> {
+        self.finish(self.begin_abandon(prefix))
+    }
+
+    pub fn copy_off_site(&self, roots: &[Root]) -> OffSite {
+        self.with(async |user| OffSite::copy(user, roots).await)
+    }
+
+    #[track_caller]
+    pub fn heal_from(&self, off_site: &OffSite, root: &Root) {
+        self.with(async |user| off_site.heal(user, root).await);
     }
 
     pub fn revive(&self, machines: &[String]) {

@@ -1,5 +1,6 @@
 //! Scenarios in which one of the rules for chains and terms is all that keeps a promise.
 
+mod abandoning;
 mod acknowledging;
 mod attesting;
 mod bad_sectors;

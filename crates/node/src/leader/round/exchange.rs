@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use gridvault_block::{Address, Epoch};
+use gridvault_block::Address;
 use gridvault_protocol::{
     map::{self, NodeId},
     prefix::Prefix,
@@ -18,7 +18,7 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault,
     peer::Urgency,
-    round::{Pull, Pulled},
+    round::{Pull, Pulled, RoundId},
 };
 use tokio::time::Instant;
 
@@ -41,12 +41,12 @@ fn changes_per_pull(workspace: &Workspace) -> usize {
 impl Collector {
     /// Answers another leader's pull. `collector_of` finds the collectors of this node's leaders.
     pub async fn answer_pull(
-        Pull { leaders, epoch, level, prefix }: Pull,
+        Pull { leaders, round, level, prefix }: Pull,
         collector_of: impl Fn(map::Leader) -> Result<Arc<Self>, Fault>,
     ) -> Result<Pulled, Fault> {
         let sent_by = |(leader, from)| {
             let collector = collector_of(leader)?;
-            let sent = collector.rounds.sent(epoch, level as usize);
+            let sent = collector.rounds.sent(round, level as usize);
             let sent = sent.ok_or_else(|| Fault::NotNow("a new leader has yet to replay its part of the round".into()));
             Ok((collector, sent?, from))
         };
@@ -73,7 +73,7 @@ impl Collector {
     pub(super) async fn receive(
         &self,
         workspace: &Workspace,
-        epoch: Epoch,
+        round: RoundId,
         level: u32,
         senders: &Region,
     ) -> Result<Changes, Fault> {
@@ -82,7 +82,7 @@ impl Collector {
         let from_the_start = |sender: &&map::Supernode| (sender.prefix, *prefix.addresses().start());
         let mut unheard: Vec<_> = senders.supernodes(&*self.map.current()?).iter().map(from_the_start).collect();
         let pull = async |(node, leaders): Senders, doublings: u32| {
-            let pull = Pull { leaders, epoch, level, prefix };
+            let pull = Pull { leaders, round, level, prefix };
             let _reply = workspace.meter(changes_per_pull(workspace) * CHANGE_BYTES);
             let (asked, timeout) = (Instant::now(), TIMEOUT * (1 << doublings));
             let pulled = self.rpc.download(node, &pull, timeout).await;

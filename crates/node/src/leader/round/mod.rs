@@ -36,7 +36,7 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault,
     peer::Urgency,
-    round::{Conclude, Conclusion, Level, Step},
+    round::{Conclude, Conclusion, Level, RoundId, Step},
 };
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -83,7 +83,7 @@ struct Rounds {
     round: tokio::sync::Mutex<Option<Round>>,
     /// What was sent in each level so far. It is kept for a while after the round result, so that another supernode's
     /// new leader can replay its part (R18).
-    sent: Mutex<(Epoch, Vec<Arc<Sent>>)>,
+    sent: Mutex<(RoundId, Vec<Arc<Sent>>)>,
     /// Whether the audit agrees with `round`, once that is known. The comparison can outlast any request.
     audit_agrees: Mutex<Option<bool>>,
     /// Counts the coordinator's requests, to tell whether the round is still in use.
@@ -91,9 +91,9 @@ struct Rounds {
 }
 
 impl Rounds {
-    fn sent(&self, epoch: Epoch, level: usize) -> Option<Arc<Sent>> {
+    fn sent(&self, round: RoundId, level: usize) -> Option<Arc<Sent>> {
         let (ours, levels) = &*self.sent.lock();
-        levels.get(level).filter(|_| *ours == epoch).cloned()
+        levels.get(level).filter(|_| *ours == round).cloned()
     }
 
     async fn forget_unless_asked(self: Arc<Self>, requests: u64) {
@@ -141,9 +141,11 @@ impl Collector {
     /// Enters each new epoch that the map shows, and then calls `on_new_epoch`. Never returns.
     pub async fn follow_epochs(&self, on_new_epoch: impl Fn()) {
         loop {
-            let epoch = self.chain.snapshot_where(|snapshot| snapshot.open).await.state.epoch().next();
+            let ending = self.chain.snapshot_where(|snapshot| snapshot.open).await.state.epoch();
+            let epoch = ending.next();
             let map = self.map.wait_until(|map| map.collection.epoch >= epoch).await;
-            drop(self.sequencer.record(Record::Advance { epoch, kill: !map.collection.audit_failed }).await);
+            let kill = !map.collection.audit_failed && !map.abandonments.spare_all_in(ending);
+            drop(self.sequencer.record(Record::Advance { epoch, kill }).await);
             if self.frozen(epoch).await.is_ok() {
                 on_new_epoch();
             } else {
@@ -163,17 +165,18 @@ impl Collector {
     }
 
     /// Works through the levels so far, and returns the region to which the last level sent changes.
-    pub async fn step(&self, Step { epoch, levels, .. }: Step) -> Result<Region, Fault> {
-        drop(self.work_through(epoch, &levels).await?);
-        let last = levels.len().checked_sub(1).and_then(|last| self.rounds.sent(epoch, last));
+    pub async fn step(&self, step: Step) -> Result<Region, Fault> {
+        let _held = self.work_through(&step).await?;
+        let last = step.levels.len().checked_sub(1).and_then(|last| self.rounds.sent(step.round(), last));
         Ok(last.ok_or_else(moved_on)?.region.clone())
     }
 
     /// Works through all the levels, and makes the round result durable. If the round was audited, says whether the
     /// audit's recount agrees.
-    pub async fn conclude(&self, Conclude(Step { epoch, levels, .. }): Conclude) -> Result<Conclusion, Fault> {
-        let held = self.work_through(epoch, &levels).await?;
+    pub async fn conclude(&self, Conclude(step): Conclude) -> Result<Conclusion, Fault> {
+        let held = self.work_through(&step).await?;
         let round = held.clone().ok_or_else(moved_on)?;
+        let (Step { epoch, levels, .. }, misses_blocks) = (step, round.misses_blocks());
         // Hold no state while writing: a round result may replace every page of the index, and the old pages would stay
         // in memory beside the new.
         if self.frozen(epoch).await?.collection.has_round_result() {
@@ -202,26 +205,24 @@ impl Collector {
         }
         // Not a task of this term, since the next term may inherit the round.
         self.host.spawn(self.rounds.clone().forget_unless_asked(self.rounds.requests.load(Relaxed)));
-        Ok(Conclusion { audit_agrees: !audited || *self.rounds.audit_agrees.lock() == Some(true) })
+        Ok(Conclusion { audit_agrees: !audited || *self.rounds.audit_agrees.lock() == Some(true), misses_blocks })
     }
 
     /// Computes the levels that are not done yet: normally only the last, but all of them in a new leader (R18).
-    async fn work_through(
-        &self,
-        epoch: Epoch,
-        levels: &[Level],
-    ) -> Result<tokio::sync::MutexGuard<'_, Option<Round>>, Fault> {
+    async fn work_through(&self, step: &Step) -> Result<tokio::sync::MutexGuard<'_, Option<Round>>, Fault> {
+        let (id, epoch, levels) = (step.round(), step.epoch, &step.levels);
         let mut held =
             timeout(TIMEOUT, self.rounds.round.lock()).await.map_err(|_| Fault::Queued { has_moved: false })?;
         self.rounds.requests.fetch_add(1, Relaxed);
         let state = self.frozen(epoch).await?;
         let usable =
-            held.as_ref().filter(|round| self.rounds.sent.lock().0 == epoch && !round.workspace().has_lost_a_page());
+            held.as_ref().filter(|round| self.rounds.sent.lock().0 == id && !round.workspace().has_lost_a_page());
         let workspace = match usable {
             Some(round) => round.workspace().clone(),
             None => {
                 let workspace = self.chain.disk.state_reader.workspace();
-                (*held, *self.rounds.sent.lock()) = (Some(Round::new(workspace.clone())), (epoch, Vec::new()));
+                let round = Round::new(workspace.clone()).with(step.recounting.clone());
+                (*held, *self.rounds.sent.lock()) = (Some(round), (id, Vec::new()));
                 workspace
             }
         };
@@ -231,7 +232,7 @@ impl Collector {
         }
         for (number, Level { phase, senders }) in levels.iter().enumerate().skip(done) {
             *self.rounds.audit_agrees.lock() = None;
-            let received = self.receive(&workspace, epoch, number.saturating_sub(1) as u32, senders).await?;
+            let received = self.receive(&workspace, id, number.saturating_sub(1) as u32, senders).await?;
             let (mut round, state, phase) = (held.take().ok_or_else(moved_on)?, state.clone(), *phase);
             let level = move || match round.level(&state, phase, received) {
                 Ok(sending) => Ok(Ok((round, sending))),

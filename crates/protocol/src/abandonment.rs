@@ -1,0 +1,149 @@
+//! What the map remembers of abandoned supernodes, and what follows from that for garbage collection (R22).
+//!
+//! An abandoned supernode takes its references with it, so the counts of all other blocks are too high. And other blocks
+//! still point at its own, which may be written again at any time. Both are met in one way: a round *recounts*. It marks
+//! from the roots, passes over what is missing, and takes no notice of the old counts. Rounds do that until nothing is
+//! missing any more, because it has been written again or the backups that needed it have been deleted.
+
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+
+use gridvault_api::{Abandoned, Serial, Version};
+use gridvault_block::{Address, Epoch};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    manifest::Record,
+    map::{Position, Supernode, Term},
+    prefix::Prefix,
+    round::{Orphans, Recounting},
+    state::{ADMIN_ADDRESS, Tokens},
+};
+
+/// For how long blocks are kept that no root reaches after an abandonment. Disks that return and `sync` need them.
+pub const KEEP_ORPHANS: Duration = Duration::from_secs(30 * 24 * 3600);
+/// A receipt of epoch *e* can be used until *e + 1*, and what was written with it is counted by the round of *e + 2*.
+const RECEIPTS_COUNTED_AFTER: u64 = 2;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Abandonment {
+    pub prefix: Prefix,
+    /// The first term of the supernode's new [life](Term::life).
+    pub term: Term,
+    pub time_ms: u64,
+    pub epoch: Epoch,
+    /// Its keys' versions go on above this.
+    pub version_floor: Version,
+    /// The tokens that may have been issued, and of which no record is left. They count as revoked.
+    pub lost_tokens: Option<RangeInclusive<Serial>>,
+}
+
+impl Abandonment {
+    /// Whether the grid has gone on without what a disk has written to `chain`, up to `position`.
+    pub fn drops(&self, chain: Prefix, position: Position) -> bool {
+        self.prefix.overlaps(chain) && position != Position::default() && position.term.life() < self.term.life()
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Abandonments {
+    /// These stay for good, since a disk may return at any time.
+    all: Vec<Abandonment>,
+    /// The last epoch whose round is known to need a recount.
+    recount_through: Epoch,
+    /// The epoch whose round condemns the orphans. `None` while they are kept.
+    orphans_freed_in: Option<Epoch>,
+    /// The tokens and domains that have been salvaged, until the new chain has them.
+    pub(crate) tokens: Option<Tokens>,
+}
+
+impl Abandonments {
+    pub fn all(&self) -> &[Abandonment] {
+        &self.all
+    }
+
+    pub(crate) fn add(&mut self, abandonment: Abandonment) {
+        self.note_missing_blocks(abandonment.epoch);
+        self.orphans_freed_in = None;
+        self.all.push(abandonment);
+    }
+
+    /// Takes in the abandonments of another branch of the map. To this branch's rounds, they happen in `epoch`.
+    pub(crate) fn merge(&mut self, other: &Self, epoch: Epoch) {
+        for theirs in &other.all {
+            if !self.all.iter().any(|ours| (ours.prefix, ours.term) == (theirs.prefix, theirs.term)) {
+                self.add(Abandonment { epoch, ..theirs.clone() });
+                self.tokens = other.tokens.clone().or(self.tokens.take());
+            }
+        }
+        self.recount_through = self.recount_through.max(other.recount_through);
+    }
+
+    pub fn for_callers(&self) -> Vec<Abandoned> {
+        self.all.iter().map(|it| Abandoned { prefix: it.prefix.to_string(), time_ms: it.time_ms }).collect()
+    }
+
+    pub fn include(&self, address: &Address) -> bool {
+        self.all.iter().any(|it| it.prefix.contains(address))
+    }
+
+    pub fn have_lost(&self, token: Serial) -> bool {
+        self.all.iter().flat_map(|it| &it.lost_tokens).any(|lost| lost.contains(&token))
+    }
+
+    /// The record with which `supernode`'s chain begins in `epoch`, if it is empty because it has been abandoned.
+    pub fn first_record(&self, supernode: &Supernode, epoch: Epoch) -> Option<Record> {
+        let Supernode { prefix, term, start, .. } = *supernode;
+        let ours = self.all.iter().rfind(|it| it.prefix.covers(prefix) && it.term.life() == term.life());
+        let Abandonment { version_floor, lost_tokens, .. } = ours.filter(|_| start == Position::default())?;
+        let tokens = lost_tokens.as_ref().filter(|_| prefix.contains(&ADMIN_ADDRESS));
+        let tokens = tokens.map(|lost| Box::new(self.tokens.clone().unwrap_or_default().skipping_through(*lost.end())));
+        Some(Record::StartOver { epoch, version_floor: *version_floor, tokens })
+    }
+
+    /// Whether in `epoch` some tree may lack blocks that were under `prefix`. That supernode fails every roll call (R10).
+    pub fn may_lack_blocks(&self, prefix: Prefix, epoch: Epoch) -> bool {
+        epoch <= self.recount_through && self.all.iter().any(|it| it.prefix.overlaps(prefix))
+    }
+
+    /// The parents of what `epoch`'s round has missed are hits in the next epoch too, and may so get new parents.
+    pub fn note_missing_blocks(&mut self, epoch: Epoch) {
+        self.recount_through = self.recount_through.max(later(epoch.next(), RECEIPTS_COUNTED_AFTER));
+    }
+
+    /// Whether `epoch`'s round may be the first to see what was written with receipts from before an abandonment. Such a
+    /// receipt may have relied on a touch that is lost. So the round keeps what it does not reach, and no kill follows it.
+    pub fn spare_all_in(&self, epoch: Epoch) -> bool {
+        self.last_sparing_epoch().is_some_and(|last| epoch <= last)
+    }
+
+    fn last_sparing_epoch(&self) -> Option<Epoch> {
+        self.all.iter().map(|it| later(it.epoch, RECEIPTS_COUNTED_AFTER)).max()
+    }
+
+    /// How `epoch`'s round recounts, if it does. Within an epoch, only another abandonment changes that.
+    pub fn recounting(&self, epoch: Epoch) -> Option<Recounting> {
+        let orphans = match self.orphans_freed_in {
+            _ if self.spare_all_in(epoch) => Orphans::Keep,
+            Some(freed_in) if freed_in == epoch => Orphans::Free,
+            _ => Orphans::Leave,
+        };
+        let incomplete: Arc<[_]> =
+            self.all.iter().filter(|_| epoch <= self.recount_through).map(|it| it.prefix).collect();
+        (!incomplete.is_empty() || orphans == Orphans::Free).then_some(Recounting { incomplete, orphans })
+    }
+
+    /// `None` unless orphans are being kept.
+    pub fn orphans_kept_until_ms(&self) -> Option<u64> {
+        let last_ms = self.all.iter().map(|it| it.time_ms).max().filter(|_| self.orphans_freed_in.is_none())?;
+        Some(last_ms.saturating_add(KEEP_ORPHANS.as_millis() as u64))
+    }
+
+    /// Has the first round after `epoch` that may do so condemn the orphans.
+    pub fn free_orphans(&mut self, epoch: Epoch) {
+        self.orphans_freed_in = self.orphans_freed_in.or(self.last_sparing_epoch().map(|last| last.max(epoch).next()));
+    }
+}
+
+fn later(epoch: Epoch, by: u64) -> Epoch {
+    Epoch(epoch.0.saturating_add(by))
+}
