@@ -269,6 +269,10 @@ pub struct GridInfo {
     pub domain: Domain,
     /// The domain's salt, which is an input to every address that the caller computes.
     pub salt: Salt,
+    /// The salts of the domains of which this one may hold copies. A tree that builds on a copy takes its salt.
+    pub other_salts: Vec<Salt>,
+    /// A number that tells this grid from every other.
+    pub grid: u64,
     /// How the domain's administrator wants new blocks to be placed.
     pub placement: Placement,
     /// Some block of the grid may be lost (R10). This is advice too: a backup then looks for what it could heal.
@@ -280,6 +284,17 @@ pub struct GridInfo {
     pub epoch: Epoch,
     /// Where other gateways listen, as `host:port`.
     pub gateways: Vec<String>,
+}
+
+impl GridInfo {
+    /// The domain's own salt, and then the others.
+    pub fn salts(&self) -> impl Iterator<Item = Salt> {
+        std::iter::once(self.salt).chain(self.other_salts.iter().copied())
+    }
+
+    pub fn has_salt(&self, salt: Salt) -> bool {
+        self.salts().any(|own| own == salt)
+    }
 }
 
 /// How clients choose the homes of a domain's new blocks. It is advice to clients: the grid accepts any home.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
-use gridvault_block::Domain;
+use gridvault_block::{Domain, Salt};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -12,6 +12,8 @@ use crate::{
 
 /// The most prefixes of one domain that have a policy.
 pub const MAX_POLICIES: usize = 1000;
+/// A new block is hashed with one salt of its domain after another, until its address fits.
+const MAX_OTHER_SALTS: usize = 15;
 
 /// What an administrator has chosen for a domain. The default limits nothing, demands nothing and deletes nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +24,8 @@ pub struct DomainSettings {
     pub lock_for: Option<Duration>,
     /// By key prefix. The empty prefix stands for the whole domain.
     pub policies: BTreeMap<String, KeptPolicy>,
+    /// The salts of other grids' domains, of which this one may hold copies.
+    pub other_salts: Vec<Salt>,
 }
 
 /// A retention policy that the grid applies by itself.
@@ -41,13 +45,23 @@ pub struct KeptPolicy {
 pub enum DomainChange {
     QuotaBytes(Option<u64>),
     LockFor(Option<Duration>),
-    Policy { prefix: String, policy: Option<KeptPolicy> },
+    Policy {
+        prefix: String,
+        policy: Option<KeptPolicy>,
+    },
+    /// Adds to `other_salts`. None is ever taken away, since blocks may have it.
+    CopiesOf(Salt),
 }
 
 impl DomainSettings {
     /// Makes the change, unless it is invalid.
     pub fn change(&mut self, change: DomainChange) -> Result<()> {
         match change {
+            DomainChange::CopiesOf(salt) if self.other_salts.contains(&salt) => {}
+            DomainChange::CopiesOf(_) if self.other_salts.len() >= MAX_OTHER_SALTS => {
+                return Err(Error::Invalid(format!("a domain can hold copies of {MAX_OTHER_SALTS} others at most")));
+            }
+            DomainChange::CopiesOf(salt) => self.other_salts.push(salt),
             DomainChange::QuotaBytes(bytes) => self.quota_bytes = bytes,
             DomainChange::LockFor(length) => self.lock_for = length.filter(|length| !length.is_zero()),
             DomainChange::Policy { prefix, policy: None } => drop(self.policies.remove(&prefix)),

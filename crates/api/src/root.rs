@@ -176,6 +176,11 @@ impl Root {
         (self.behind.unwrap_or(Behind { version: self.version, rank: u64::MAX }), self.version)
     }
 
+    /// Whether this token has made the version's content. It has only passed on that of a copy.
+    pub fn is_written_by(&self, token: Serial) -> bool {
+        self.token == token && !self.is_copy()
+    }
+
     pub fn is_copy(&self) -> bool {
         self.facts.origin.is_some()
     }

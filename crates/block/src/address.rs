@@ -112,4 +112,9 @@ impl Salt {
     pub fn of_domain(self, domain: Domain) -> Self {
         Self((u128::from_le_bytes(self.0) ^ u128::from(domain.0)).to_le_bytes())
     }
+
+    /// The inverse of [`Self::of_domain`]: the number of the domain that has `salt`, or would get it.
+    pub fn domain_with(self, salt: Self) -> Option<Domain> {
+        (u128::from_le_bytes(self.0) ^ u128::from_le_bytes(salt.0)).try_into().ok().map(Domain)
+    }
 }

@@ -62,7 +62,8 @@ struct State {
     /// When a call in this turn was last refused as expired.
     expired_at: Option<Instant>,
     has_learnt: bool,
-    salt: Option<Salt>,
+    /// The salts of the domain, its own first. Empty until a `hello` has told them.
+    salts: Vec<Salt>,
     /// What the latest `hello` said of a loss, and when.
     /// What the last `hello` said, and when.
     faults: Option<(Faults, Instant)>,
@@ -104,7 +105,7 @@ impl Gateways {
         let mut queue = state.queue.clone();
         let first = queue.remove(steps)?;
         queue.push_front(first);
-        let state = State { queue, untried: true, has_learnt: true, salt: state.salt, ..State::default() };
+        let state = State { queue, untried: true, has_learnt: true, salts: state.salts.clone(), ..State::default() };
         let (host, connect, known) = (self.host.clone(), self.connect.clone(), self.known.clone());
         Some(Self { host, connect, known, state: Mutex::new(state) })
     }
@@ -261,12 +262,12 @@ impl Gateways {
         state.queue.extend(endpoints);
     }
 
-    pub fn salt(&self) -> Option<Salt> {
-        self.state.lock().salt
+    pub fn salts(&self) -> Vec<Salt> {
+        self.state.lock().salts.clone()
     }
 
-    pub fn set_salt(&self, salt: Salt) {
-        self.state.lock().salt = Some(salt);
+    pub fn set_salts(&self, salts: Vec<Salt>) {
+        self.state.lock().salts = salts;
     }
 
     /// `None` unless a `hello` has said so within `max_age`.

@@ -27,6 +27,7 @@ mod sealer;
 mod session;
 mod splice;
 mod subtrees;
+mod sync;
 mod tree;
 
 use std::{fmt::Display, sync::Arc, time::Duration};
@@ -45,6 +46,7 @@ use pacing::Pacing;
 pub use progress::Progress;
 pub use put::{LastCheck, Mended, Piece, PutOptions, Staged, Stored};
 pub use roots::{Change, RequestName};
+pub use sync::{SyncOptions, SyncProgress, Synced};
 pub use tree::{Child, Part};
 
 /// A client of one grid. Clones share a connection, and stay with one gateway until it fails.
@@ -122,6 +124,11 @@ impl Client {
     pub async fn discover_gateways(&self) -> Result<Vec<String>> {
         session::Session::new(self).hello().await?;
         Ok(self.gateways.all())
+    }
+
+    /// What the grid says of itself, and of this client's domain.
+    pub async fn grid_info(&self) -> Result<gridvault_api::GridInfo> {
+        session::Session::new(self).grid_info().await
     }
 
     pub fn options(&self) -> Options {

@@ -245,14 +245,15 @@ impl Client {
 
 /// An administrator's lookup also finds other domains' versions, which a put must neither build on nor replace.
 pub(crate) async fn newest_own(session: &Session, key: &Key) -> Result<Option<Root>> {
-    let own = session.salt().await?;
+    session.salt().await?;
     match look_up(session, key, None).await {
-        Ok(newest) => Ok(Some(newest).filter(|newest| newest.salt == own)),
+        Ok(newest) => Ok(session.has_salt(newest.salt).await?.then_some(newest)),
         Err(error) if error.is_not_found() => Ok(None),
         // Several domains have the key. A listing begins with the newest version in each domain.
         Err(Error::Refused(api::Error::Invalid(_))) => {
+            let own = session.grid_info().await?.domain;
             let of_key = session.client.list(key.as_str(), false).try_take_while(|root| ready(Ok(root.key == *key)));
-            pin!(of_key.try_filter(|root| ready(root.salt == own))).try_next().await
+            pin!(of_key.try_filter(|root| ready(root.domain == own))).try_next().await
         }
         Err(error) => Err(error),
     }

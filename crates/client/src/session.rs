@@ -317,11 +317,11 @@ impl Session {
         Ok(self.client.gateways.faults(Duration::MAX).unwrap_or_default())
     }
 
-    async fn grid_info(&self) -> Result<GridInfo> {
+    pub async fn grid_info(&self) -> Result<GridInfo> {
         let grid_info = self.call(|gateway| async move { gateway.hello().await }).await?;
         let gateways = &self.client.gateways;
         gateways.saw_epoch(grid_info.epoch);
-        gateways.set_salt(grid_info.salt);
+        gateways.set_salts(grid_info.salts().collect());
         gateways.set_faults(Faults { loss_suspected: grid_info.loss_suspected, down: grid_info.down.clone() });
         if self.client.options.discover {
             gateways.learn(grid_info.gateways.clone());
@@ -367,10 +367,15 @@ impl Session {
     }
 
     pub async fn salt(&self) -> Result<Salt> {
-        match self.client.gateways.salt() {
-            Some(salt) => Ok(salt),
-            None => self.hello().await,
+        match self.client.gateways.salts()[..] {
+            [own, ..] => Ok(own),
+            [] => self.hello().await,
         }
+    }
+
+    /// Whether the client's domain has this salt, as no other domain of its grid then does.
+    pub async fn has_salt(&self, salt: Salt) -> Result<bool> {
+        Ok(self.client.gateways.salts().contains(&salt) || self.grid_info().await?.has_salt(salt))
     }
 }
 

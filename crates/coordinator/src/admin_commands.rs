@@ -242,7 +242,7 @@ fn apply_command(
             AdminReply::Done
         }
         AdminCommand::SetDomain { number, changes, .. } => {
-            number.iter().try_for_each(|domain| map.domains.change(*domain, changes))?;
+            number.iter().try_for_each(|domain| map.change_domain(*domain, changes))?;
             AdminReply::Done
         }
         AdminCommand::ConfirmClocks { time_ms } => {

@@ -177,7 +177,7 @@ impl Backup<'_> {
         let BackupOptions { token, read_all, put, .. } = self.options;
         let mut series = self.client.bases(self.key).await?;
         series.retain(|root| self.follows(root));
-        let mut own = series.iter().filter(|root| !read_all && token.is_none_or(|token| token == root.token));
+        let mut own = series.iter().filter(|root| !read_all && token.is_none_or(|token| root.is_written_by(token)));
         let previous = match own.find_map(|root| Some((root, Trust::of(root)?))) {
             Some((root, trust)) => Some((root.clone(), trust, self.catalog_of(root).await?)),
             None => None,
@@ -270,7 +270,8 @@ impl Backup<'_> {
             };
             Some((stream::iter(pieces), receiver))
         });
-        let options = PutOptions { kind: gridvault_api::Kind::Directory, metadata, ..self.options.put.clone() };
+        let salt = previous.map(|(root, _)| root.salt);
+        let options = PutOptions { kind: gridvault_api::Kind::Directory, metadata, salt, ..self.options.put.clone() };
         let putting = self.client.put_pieces(self.key, pieces.flatten(), options);
         let mount_points = mount_points.to_vec();
         let producing = async {

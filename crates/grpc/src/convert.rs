@@ -220,6 +220,8 @@ impl Wire for GridInfo {
         proto::HelloReply {
             domain: self.domain.0,
             salt: self.salt.encode(),
+            other_salts: self.other_salts.encode(),
+            grid: self.grid,
             placement: placement.into(),
             loss_suspected: self.loss_suspected,
             down: self.down.encode(),
@@ -237,6 +239,8 @@ impl Wire for GridInfo {
         Ok(Self {
             domain: Domain(reply.domain),
             salt: Wire::decode(reply.salt)?,
+            other_salts: Wire::decode(reply.other_salts)?,
+            grid: reply.grid,
             placement,
             loss_suspected: reply.loss_suspected,
             down: Wire::decode(reply.down)?,

@@ -99,6 +99,8 @@ impl BlockApi for Mirror {
         self.failure.clone().map_or(
             Ok(GridInfo {
                 domain: Domain(1),
+                grid: 7,
+                other_salts: Vec::new(),
                 salt: Salt([1; 16]),
                 placement: Default::default(),
                 loss_suspected: true,

@@ -56,4 +56,15 @@ pub enum Readings {
     StandingBy,
     /// A coordinator that has the lease, but whose registry is empty, outdated or another grid's.
     Ungoverned,
+    Sync(SyncReadings),
+}
+
+/// What `gridvault sync --follow` says of itself.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SyncReadings {
+    pub lag: std::time::Duration,
+    pub copied_versions: u64,
+    /// In the last run.
+    pub failed_versions: u64,
+    pub sent_bytes: u64,
 }

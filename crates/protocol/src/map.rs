@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
-use gridvault_api::{Grant, Placement, Serial};
+use gridvault_api::{DomainChange, Grant, Placement, Serial};
 use gridvault_block::{Address, Domain, Epoch, ReceiptKey, Salt};
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -270,10 +270,30 @@ impl Map {
         supernode.prefix.contains(address).then_some(supernode)
     }
 
-    /// The salt of a domain's addresses. A client never states one, so it cannot store a block at an address of another
-    /// domain.
+    /// The salt of a domain's addresses. No two domains have the same, so no client can store a block at an
+    /// address of another domain.
     pub fn salt_of(&self, domain: Domain) -> Salt {
         self.salt.of_domain(domain)
+    }
+
+    /// That salt, and then those of the domains of which `domain` may hold copies.
+    pub fn salts_of(&self, domain: Domain) -> impl Iterator<Item = Salt> {
+        std::iter::once(self.salt_of(domain)).chain(self.domains.of(domain).other_salts.iter().copied())
+    }
+
+    /// Like [`Domains::change`], but refuses a salt that another domain has, or could get (R23).
+    pub fn change_domain(&mut self, domain: Domain, changes: &[DomainChange]) -> gridvault_api::Result<()> {
+        let mut changes = changes.to_vec();
+        changes.retain(|change| *change != DomainChange::CopiesOf(self.salt_of(domain)));
+        for change in &changes {
+            let DomainChange::CopiesOf(salt) = change else { continue };
+            let holder = self.domains.iter().find(|(_, settings)| settings.other_salts.contains(salt)).map(|it| it.0);
+            if self.salt.domain_with(*salt).or(holder).is_some_and(|holder| holder != domain) {
+                let why = "another domain of this grid holds those backups or their copies, and only one can";
+                return Err(gridvault_api::Error::Invalid(why.into()));
+            }
+        }
+        self.domains.change(domain, &changes)
     }
 
     pub fn placement(&self, domain: Domain) -> Placement {

@@ -36,6 +36,7 @@ use s3s::{
 };
 use tokio::net::TcpListener;
 
+pub use crate::bucket::deletes_a_bucket;
 use crate::{
     caller::{Callers, Secrets},
     memory::Memory,

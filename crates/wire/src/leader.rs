@@ -142,12 +142,9 @@ impl BlockWrite {
     /// Checks the block against its address, unless that has been done.
     pub fn verify(&self, map: &Map) -> Result<(), BadBlock> {
         let Self { address, shape, data: BlockData::Unverified(compressed), .. } = self else { return Ok(()) };
-        address.check(Address::of_decoded(
-            compressed.codec,
-            map.salt_of(shape.domain),
-            shape.children(),
-            &compressed.decompress_new()?,
-        ))
+        let data = compressed.decompress_new()?;
+        let check = |salt| address.check(Address::of_decoded(compressed.codec, salt, shape.children(), &data));
+        map.salts_of(shape.domain).map(check).find(Result::is_ok).unwrap_or_else(|| check(map.salt_of(shape.domain)))
     }
 }
 

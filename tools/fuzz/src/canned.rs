@@ -23,6 +23,8 @@ impl BlockApi for Canned {
     async fn hello(&self) -> Result<GridInfo> {
         Ok(GridInfo {
             domain: Domain::SHARED,
+            grid: 7,
+            other_salts: Vec::new(),
             salt: Default::default(),
             placement: Default::default(),
             loss_suspected: false,

@@ -31,7 +31,7 @@ use crate::{
 /// Every simulated grid asks for tokens, and signs them with this.
 pub const TOKEN_KEY: TokenKey = TokenKey([7; 32]);
 
-/// Every simulated grid has the default salt, so that a test can compute addresses without asking.
+/// Every simulated grid but a second one has the default salt, so that a test can compute addresses without asking.
 pub(crate) fn salt_of(domain: Domain) -> Salt {
     Salt::default().of_domain(domain)
 }
@@ -94,6 +94,7 @@ pub struct Grid {
     pub registry: Arc<SimRegistry>,
     pub transcript: Transcript,
     pub(crate) caches: Caches,
+    salt: Salt,
     machines: Mutex<BTreeMap<String, Machine>>,
     known: Mutex<Known>,
     oracle: Mutex<Oracle>,
@@ -123,7 +124,7 @@ struct Machine {
 }
 
 impl Grid {
-    pub fn start(world: &Arc<World>, shape: Shape) -> Arc<Self> {
+    pub fn start(world: &Arc<World>, shape: Shape, salt: Salt) -> Arc<Self> {
         let (machines, known, oracle, starts, spill_memories) = Default::default();
         let transcript = Transcript::new(world);
         let grid = Arc::new_cyclic(|grid: &Weak<Self>| {
@@ -136,6 +137,7 @@ impl Grid {
                 registry,
                 transcript,
                 caches: Caches::default(),
+                salt,
                 machines,
                 known,
                 oracle,
@@ -392,8 +394,7 @@ impl Grid {
 
     async fn run_coordinator(self: Arc<Self>, process: Arc<Process>, registry: Arc<SimRegistry>) {
         let Shape { nodes, settings, .. } = self.shape.clone();
-        let config =
-            CoordinatorConfig { name: process.name.clone(), form_at: nodes, salt: Default::default(), settings };
+        let config = CoordinatorConfig { name: process.name.clone(), form_at: nodes, salt: self.salt, settings };
         let coordinator = Coordinator::start(config, process.platform(), registry.connect(&process));
         if self.coordinators().contains(&process.name) {
             self.world.wires.listen(&process, coordinator);

@@ -35,6 +35,7 @@ mod rig;
 mod rights;
 mod run;
 mod scenario;
+mod sites;
 mod slow_link;
 mod spares;
 mod starts;
@@ -52,6 +53,7 @@ pub use nemesis::growth_steps;
 pub use plan::Theme;
 pub use run::{Outcome, run_full_disks, run_seed, run_seeds, run_theme};
 pub use scenario::{Measured, Past, Readers, SimGrid, Writers};
+pub use sites::{Site, Sites};
 pub use wide::WideTree;
 pub use world::{DiskFault, Hardware, Leg, Marks, ProcessFault};
 

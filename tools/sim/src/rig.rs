@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use gridvault_block::Salt;
 use tokio::runtime::{Builder, RngSeed, Runtime};
 use tracing::{Dispatch, level_filters::LevelFilter};
 
@@ -29,7 +30,8 @@ impl Rig {
             .expect("a runtime without sockets or threads needs nothing that could be refused");
         let world = runtime.block_on(async { World::new(seed) });
         let recorder = Dispatch::new(Recorder { world: world.clone(), log });
-        let rig = Self { grid: runtime.block_on(async { Grid::start(&world, shape) }), runtime, recorder };
+        let rig =
+            Self { grid: runtime.block_on(async { Grid::start(&world, shape, Salt::default()) }), runtime, recorder };
         rig.run(within(HEALING_TIME, "forming the grid", rig.grid.form())).expect("a grid without faults forms");
         rig
     }
@@ -56,6 +58,13 @@ impl Rig {
         })
     }
 
+    /// Ends a grid that runs on this rig's clock.
+    pub fn dismantle(&self, grid: &Grid) {
+        let _clock = self.runtime.enter();
+        grid.dismantle();
+        grid.world.wires.unplug();
+    }
+
     /// The virtual time that has passed, and the hash of all that has happened.
     pub fn progress(&self) -> (Duration, u64) {
         let _clock = self.runtime.enter();
@@ -65,8 +74,6 @@ impl Rig {
 
 impl Drop for Rig {
     fn drop(&mut self) {
-        let _clock = self.runtime.enter();
-        self.grid.dismantle();
-        self.grid.world.wires.unplug();
+        self.dismantle(&self.grid);
     }
 }

@@ -85,7 +85,8 @@ impl Client {
             Ok(previous) => {
                 let sample = if bitmaps.is_check_due() { Sample::All } else { Sample::Some };
                 let (base, metadata) = (Some(previous.key.clone()), self.checkpoint(&bitmaps, sample != Sample::All));
-                let options = PutOptions { base, base_version: None, metadata, ..options.clone() };
+                let options =
+                    PutOptions { base, base_version: None, metadata, salt: Some(previous.salt), ..options.clone() };
                 match self.put_leaves_of(key, disk, Some((previous.clone(), sample)), options).await {
                     Ok(stored) => return Ok(stored),
                     Err(error) => reason_for_full_read(error)?,

@@ -124,7 +124,7 @@ fn likely_bytes((_, data_bytes): &Wanted) -> usize {
     }
 }
 
-async fn read_some(session: &Session, wanted: &[&Wanted]) -> Result<Vec<StoredBlock>> {
+pub(crate) async fn read_some(session: &Session, wanted: &[&Wanted]) -> Result<Vec<StoredBlock>> {
     let pacing = &session.client.reads;
     let reading = session.read(|gateway| {
         let (count, bytes) = pacing.next_call(&*gateway, wanted.iter().copied().map(likely_bytes));

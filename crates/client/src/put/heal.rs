@@ -164,7 +164,7 @@ impl Client {
         read: impl Fn(Range<u64>) -> Reading,
     ) -> Result<Mended> {
         let (session, progress, mut mended) = (Session::new(self), Progress::default(), Mended::default());
-        if session.salt().await? != root.salt {
+        if !session.has_salt(root.salt).await? {
             return Err(invalid("that version is of another domain"));
         }
         let upload = Upload::new(&session, root.salt, &progress, false, None).await?;

@@ -65,12 +65,11 @@ use gridvault_block::{Receipt, Salt};
 use tokio::{sync::mpsc, time::sleep};
 
 use self::{
-    base::{Base, find_candidates, take_over},
+    base::{Base, choose_salt, find_candidates, take_over},
     carry::Held,
     heal::Healer,
     leaves::leaves,
     memo::Memo,
-    renewal::keep_receipts_valid,
     scanner::Scanner,
     segments::Batcher,
     source::{Input, Portion, Seekable, Source},
@@ -85,6 +84,8 @@ pub(crate) use base::BaseHint;
 pub use carry::Staged;
 pub use heal::Mended;
 pub(crate) use leaves::Leaf;
+pub(crate) use receipt_table::{BlockRef, ReceiptTable};
+pub(crate) use renewal::keep_receipts_valid;
 use reread::Reread;
 pub use source::Piece;
 
@@ -122,6 +123,9 @@ pub struct PutOptions {
     /// Off by default, since it makes no backup. Set it to mend a version that has lost blocks (journal 235). The gain
     /// was not measured.
     pub heal: Option<Root>,
+    /// The salt of the version from which the source takes any [`Piece::Stored`]. All blocks of a tree must have the same.
+    /// Without it, the backup takes the salt of its likeliest base.
+    pub salt: Option<Salt>,
     pub kind: Kind,
     /// What [`Client::time`] said when the backup began. Retention goes by it. It may be filled while the backup runs.
     ///
@@ -149,6 +153,17 @@ pub struct PutOptions {
     pub cache: Option<Arc<dyn Cache>>,
     /// The counters that the put updates. Do not share them between puts.
     pub progress: Arc<Progress>,
+}
+
+impl PutOptions {
+    fn hint<'a>(&'a self, key: &'a Key) -> BaseHint<'a> {
+        BaseHint {
+            named: self.base.as_ref(),
+            version: self.base_version,
+            heal: self.heal.as_ref(),
+            ..BaseHint::of(key)
+        }
+    }
 }
 
 /// Checks that what a source gave is fit to be a version. It may take long: the receipts are renewed meanwhile.
@@ -247,7 +262,11 @@ impl Client {
             return Err(invalid(format!("the metadata is over the limit of {MAX_METADATA_BYTES} bytes")));
         }
         let session = Session::new(self);
-        let salt = session.salt().await?;
+        let salt = match options.salt.or(options.heal.as_ref().map(|root| root.salt)) {
+            Some(salt) if session.has_salt(salt).await? => salt,
+            Some(_) => return Err(invalid("that version is of another domain")),
+            None => choose_salt(&session, options.hint(key)).await?,
+        };
         let progress = &options.progress;
         let first = input.first(self).await?;
         let put = Put { session: &session, salt, key, reread, options: &options };
@@ -351,8 +370,7 @@ impl Put<'_> {
         let (session, is_small) = (self.session, first.is_small_stream());
         let upload = Upload::new(session, self.salt, &self.options.progress, is_small, self.reread).await?;
         *upload.held.lock() = (is_small && self.options.heal.is_none()).then(Held::default);
-        let (named, version) = (self.options.base.as_ref(), self.options.base_version);
-        let hint = BaseHint { named, version, heal: self.options.heal.as_ref(), ..BaseHint::of(self.key) };
+        let hint = self.options.hint(self.key);
         let mut keeping = pin!(keep_alive(&upload));
         let storing = async {
             let top = self.store(&upload, hint, first, input).await?;

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, futures::Notified};
 
 #[derive(Default)]
-pub(super) struct ReceiptTable {
+pub(crate) struct ReceiptTable {
     entries: Mutex<BTreeMap<Address, Entry>>,
     recorded: Notify,
     /// See [`ReceiptTable::note_sent`].
@@ -30,7 +30,7 @@ struct Entry {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum State {
+pub(crate) enum State {
     /// The block has no valid receipt, and no task is getting one.
     Unknown,
     /// Some task of the backup is responsible for getting the receipt. See [`BlockRef::claim`].
@@ -39,7 +39,7 @@ pub(super) enum State {
 }
 
 /// A counted reference that keeps a block in the table.
-pub(super) struct BlockRef {
+pub(crate) struct BlockRef {
     receipt_table: Arc<ReceiptTable>,
     pub address: Address,
 }
@@ -103,6 +103,22 @@ impl ReceiptTable {
         for receipt in receipts {
             *receipt = entries.get(&receipt.address).and_then(|entry| entry.state.receipt()).unwrap_or(*receipt);
         }
+    }
+
+    pub fn receipt(&self, address: &Address) -> Option<Receipt> {
+        self.entries.lock().get(address)?.state.receipt()
+    }
+
+    /// Gives up the claims on those of the blocks that have no receipt, and wakes the tasks that wait for them.
+    pub fn release(&self, addresses: &[Address]) {
+        let mut entries = self.entries.lock();
+        for address in addresses {
+            if let Some(entry) = entries.get_mut(address).filter(|entry| entry.state == State::Claimed) {
+                entry.state = State::Unknown;
+            }
+        }
+        drop(entries);
+        self.recorded.notify_waiters();
     }
 
     pub fn is_claimed(&self, address: &Address) -> bool {

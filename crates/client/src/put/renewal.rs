@@ -20,7 +20,7 @@ use crate::{
 const SEARCH_EVERY: u64 = 4;
 
 /// Runs for the whole backup. Returns only if the backup can no longer succeed.
-pub(super) async fn keep_receipts_valid(client: &Client, receipt_table: &ReceiptTable) -> Error {
+pub(crate) async fn keep_receipts_valid(client: &Client, receipt_table: &ReceiptTable) -> Error {
     // Renewal has a session of its own, so that its successful calls do not reset the backup's progress timeout.
     let session = Session::new(client);
     let postponed = Notify::new();

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use gridvault_api::{self as api, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, WriteIntent};
-use gridvault_block::{Address, Home};
+use gridvault_block::{Address, Home, Receipt};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::{segments::PERMIT_BYTES, upload::Upload};
-use crate::{Result, pacing::Pacing, sealer::Sealer};
+use super::{ReceiptTable, segments::PERMIT_BYTES, upload::Upload};
+use crate::{Result, pacing::Pacing, progress::Counter, sealer::Sealer, session::Session};
 
 /// The data in one job of compression.
 const JOB_BYTES: usize = 2 << 20;
@@ -80,15 +80,29 @@ impl Upload<'_> {
     /// Returns how many of the blocks have been written, which is fewer if the link has turned out slower.
     async fn write_some(&self, blocks: &mut [NewBlock]) -> Result<usize> {
         let pace = if self.is_small { Pace::Prompt } else { Pace::Bulk };
-        let pacing = &self.session.client.writes;
-        let writing = self.session.write(WriteIntent::of(&*blocks), |gateway| {
+        Ok(self.receipt_table.write_some(self.session, blocks, pace, &self.progress.sent).await?.len())
+    }
+}
+
+impl ReceiptTable {
+    /// Writes as many of the blocks as the link takes in one call, and records and returns their receipts. If a child's
+    /// receipt has expired, it is discarded and this fails.
+    pub async fn write_some(
+        &self,
+        session: &Session,
+        blocks: &mut [NewBlock],
+        pace: Pace,
+        sent_bytes: &Counter,
+    ) -> Result<Vec<Receipt>> {
+        let pacing = &session.client.writes;
+        let writing = session.write(WriteIntent::of(&*blocks), |gateway| {
             // Each attempt picks up renewed receipts, because retries may go on for longer than a receipt is valid.
-            blocks.iter_mut().for_each(|block| self.receipt_table.refresh(&mut block.children));
+            blocks.iter_mut().for_each(|block| self.refresh(&mut block.children));
             let (count, bytes) = pacing.next_call(&*gateway, blocks.iter().map(NewBlock::weight));
             let blocks = blocks[..count].to_vec();
-            self.progress.sent.add(bytes as u64);
+            sent_bytes.add(bytes as u64);
             let addresses: Vec<_> = blocks.iter().map(|block| block.address).collect();
-            let sent = self.receipt_table.note_sent(blocks.iter().flat_map(|block| &block.children));
+            let sent = self.note_sent(blocks.iter().flat_map(|block| &block.children));
             async move {
                 let _sent = sent;
                 let receipts = pacing.measure(&*gateway, bytes, gateway.write(blocks, pace)).await?;
@@ -99,17 +113,13 @@ impl Upload<'_> {
                 }
             }
         });
-        let written = writing.await.map(|receipts| {
-            let count = receipts.len();
-            self.receipt_table.record(receipts);
-            count
-        });
+        let written = writing.await.inspect(|receipts| self.record(receipts.iter().copied()));
         if written.as_ref().is_err_and(|error| error.is_expired()) {
             // The grid does not say which receipt has expired, but those of the oldest epoch surely have.
             let mut children: Vec<_> = blocks.iter().flat_map(|block| &block.children).copied().collect();
             let oldest = children.iter().map(|child| child.epoch).min();
             children.retain(|child| Some(child.epoch) == oldest);
-            self.receipt_table.discard(&children);
+            self.discard(&children);
         }
         written
     }

@@ -244,6 +244,8 @@ impl BlockApi for Door {
             let placement = if state.is_grouped { Placement::Grouped } else { Placement::Exact };
             Ok(GridInfo {
                 domain: Domain::SHARED,
+                grid: 7,
+                other_salts: Vec::new(),
                 salt: Salt::default(),
                 placement,
                 loss_suspected: state.tells_of_a_loss,

@@ -24,6 +24,7 @@ mod sparse;
 mod status;
 mod steady;
 mod supernode;
+mod sync;
 mod target;
 mod token;
 mod verify;
@@ -52,6 +53,8 @@ pub enum Command {
     Release(release::Args),
     /// Delete the versions that a retention policy does not keep
     Expire(expire::Args),
+    /// Copy the versions that a second grid lacks
+    Sync(sync::Args),
     /// Read and check one backup, or scrub the whole grid for corrupt fragments
     Verify(verify::Args),
     /// Show the grid's health, space and nodes
@@ -86,12 +89,13 @@ impl Command {
             Self::Ls(args) => list::run(grid, args).await,
             Self::Rm(args) => remove::run(grid, args).await,
             Self::Expire(args) => expire::run(grid, args).await,
+            Self::Sync(args) => sync::run(grid, args).await,
             Self::Verify(args) => verify::run(grid, args).await,
             Self::Status(args) => status::run(grid, args).await,
             Self::Lock(args) => lock::run(grid, args).await,
             Self::Release(args) => release::run(grid, args).await,
             Self::Token(command) => token::run(grid, command).await,
-            Self::Domain(command) => domain::run(&grid.client()?, command).await,
+            Self::Domain(command) => domain::run(grid, command).await,
             Self::Clock(args) => clock::run(&grid.client()?, args).await,
             Self::Supernode(command) => supernode::run(&grid.client()?, command).await,
             Self::Log(args) => log::run(grid, args).await,

@@ -55,7 +55,7 @@ fn platform(security: &security::Security) -> anyhow::Result<(Platform, Arc<TcpN
     Ok((Platform { host: OsHost::current(), network: network.clone() }, network))
 }
 
-async fn listen(address: &str) -> anyhow::Result<TcpListener> {
+pub async fn listen(address: &str) -> anyhow::Result<TcpListener> {
     let addresses = tokio::net::lookup_host(address).await;
     let resolved: Option<SocketAddr> = addresses.with_context(|| format!("cannot listen on {address}"))?.next();
     let resolved = resolved.with_context(|| format!("{address} has no address"))?;

@@ -16,7 +16,7 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::Readings;
+use crate::{Readings, SyncReadings};
 
 pub fn encode(readings: Readings, ready: bool) -> Result<String, fmt::Error> {
     let (mut registry, mut text) = (Registry::default(), String::new());
@@ -33,7 +33,11 @@ struct Scrape {
 impl Collector for Scrape {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let out = &mut MetricWriter(encoder);
-        let role = if matches!(self.readings, Readings::Node { .. }) { "node" } else { "coordinator" };
+        let role = match self.readings {
+            Readings::Node { .. } => "node",
+            Readings::Sync(_) => "sync",
+            _ => "coordinator",
+        };
         let labels = [("role", role), ("version", env!("CARGO_PKG_VERSION"))];
         let mut build = out.0.encode_descriptor("gridvault_build", "Role and version.", None, MetricType::Info)?;
         build.encode_info(&labels)?;
@@ -50,9 +54,22 @@ impl Collector for Scrape {
                 .flag("gridvault_coordinator_active", active, true)
                 .and(grid::encode(out, status))
                 .and(grid::domains(out, domains)),
+            Readings::Sync(readings) => sync(out, readings),
             Readings::StandingBy | Readings::Ungoverned => out.flag("gridvault_coordinator_active", active, false),
         }
     }
+}
+
+fn sync(out: &mut MetricWriter, readings: &SyncReadings) -> fmt::Result {
+    let lag = "Time since the start of the last run that left nothing out. Older versions are at the target.";
+    out.gauge("gridvault_sync_lag_seconds", lag, readings.lag.as_secs())?;
+    out.gauge(
+        "gridvault_sync_failed_versions",
+        "Versions that the last run could not sync.",
+        readings.failed_versions,
+    )?;
+    out.counter("gridvault_sync_copied_versions", "Versions copied.", readings.copied_versions as f64)?;
+    out.counter("gridvault_sync_sent_bytes", "Bytes sent to the target.", readings.sent_bytes as f64)
 }
 
 /// Process metrics, under the names that every Prometheus client library uses.

@@ -19,6 +19,11 @@ impl Gateway {
     ) -> Result<Option<Root>> {
         let map = self.router.map.current()?;
         check_root_request(&request)?;
+        if let Some(salt) = request.retain.as_ref().and_then(|retention| retention.salt)
+            && !map.salts_of(self.grant.domain).any(|own| own == salt)
+        {
+            return Err(Error::Invalid("this domain does not have that salt; see `domain set --copies-from`".into()));
+        }
         if let Some(began) = request.retain.as_ref().and_then(|retention| retention.began) {
             began.check(&self.router.map.receipt_key(&map), self.grant.serial, &request.key)?;
         }

@@ -237,6 +237,8 @@ impl BlockApi for Gateway {
         Ok(GridInfo {
             domain,
             salt: map.salt_of(domain),
+            other_salts: map.domains.of(domain).other_salts.clone(),
+            grid: map.grid.0,
             placement: map.placement(domain),
             loss_suspected: map.may_lack_blocks(),
             abandoned: map.abandonments.for_callers(),
@@ -359,7 +361,9 @@ impl BlockApi for Gateway {
             return Ok(None);
         }
         let key = self.router.map.receipt_key(&map);
-        let salt = map.salt_of(receipt.domain);
+        let fits = |salt: &_| blocks.first().is_some_and(|top| receipt.address.check(top.address(*salt)).is_ok());
+        let other_salts = &map.domains.of(receipt.domain).other_salts;
+        let salt = other_salts.iter().copied().find(fits).unwrap_or(map.salt_of(receipt.domain));
         Ok(Some(self.host.compute(move || key.derive(salt, &receipt, &blocks)).await?))
     }
 

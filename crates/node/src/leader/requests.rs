@@ -303,7 +303,8 @@ impl Leader {
             request.lock = Some(Lock { version: None, until: Until::After(length) });
             Arc::make_mut(&mut by).longest_lock.iter_mut().for_each(|longest| *longest = length.max(*longest));
         }
-        let stamp = Stamp { salt: map.salt_of(by.domain), time_ms: self.clock.date_for(&by).await?, by, witnessed_ms };
+        let salt = request.retain.as_ref().and_then(|retention| retention.salt).unwrap_or(map.salt_of(by.domain));
+        let stamp = Stamp { salt, time_ms: self.clock.date_for(&by).await?, by, witnessed_ms };
         let bytes = request.retain.as_ref().map_or(deleted_bytes, |retain| retain.receipt.subtree.bytes);
         let pace = if bytes >= LARGE_BYTES { Pace::Bulk } else { Pace::Prompt };
         let outcome = match state.roots.screen_on_arrival(&request, &stamp, state.epoch(), self.chain.peers.any_full())

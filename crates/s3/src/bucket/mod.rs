@@ -124,6 +124,11 @@ impl Found {
     }
 }
 
+/// Whether `root` is the record of a bucket that has been deleted, or is about to be.
+pub fn deletes_a_bucket(root: &Root) -> bool {
+    root.key.as_str().starts_with(names::BUCKETS) && Recorded::of(root).is_some_and(|it| it.stage != Stage::Open)
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Versioning {
     #[default]

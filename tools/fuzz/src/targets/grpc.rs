@@ -176,6 +176,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
                 domain: 1,
                 salt: vec![1; 16].into(),
                 placement: 1,
+                other_salts: vec![vec![2; 16].into()],
+                grid: 7,
                 loss_suspected: false,
                 abandoned: Vec::new(),
                 down: Vec::new(),

@@ -29,6 +29,7 @@ mod rebuilding;
 mod registries;
 mod retiring;
 mod returning;
+mod second_grid;
 mod slow_links;
 mod sparing;
 mod tickets;

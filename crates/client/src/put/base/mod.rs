@@ -125,7 +125,7 @@ pub(super) struct Proof {
 }
 
 /// Asks the grid for the backups that a stream may build on, the likeliest first.
-pub(super) async fn find_candidates(session: &Session, salt: Salt, hint: BaseHint<'_>) -> Result<Vec<Root>> {
+async fn offered(session: &Session, hint: BaseHint<'_>) -> Result<Vec<Root>> {
     let mut roots = Vec::new();
     if hint.version.is_some() {
         roots.push(look_up(session, hint.named.unwrap_or(hint.key), hint.version).await?);
@@ -136,12 +136,27 @@ pub(super) async fn find_candidates(session: &Session, salt: Salt, hint: BaseHin
         let similar = session.call(|gateway| async move { gateway.bases(hint.key.clone()).await }).await;
         roots.extend(or_nothing(similar)?);
     }
-    let mut tops = BTreeSet::new();
+    Ok(roots)
+}
+
+/// Those of them that a stream with this salt can use.
+pub(super) async fn find_candidates(session: &Session, salt: Salt, hint: BaseHint<'_>) -> Result<Vec<Root>> {
+    let (roots, mut tops) = (offered(session, hint).await?, BTreeSet::new());
     // The top of a small backup may be a leaf. Reading that takes nine fragments, which may be out of reach for days,
     // while a pointer block takes none.
     let min_bytes = session.client.options.chunking.mean_segment_bytes().min(MAX_DATA_BYTES as u64);
     let is_usable = |root: &Root| root.salt == salt && root.bytes > min_bytes;
     Ok(roots.into_iter().filter(|root| is_usable(root) && tops.insert(root.address)).take(MAX_BASES).collect())
+}
+
+/// The salt for a new tree: that of its likeliest base, with which it could otherwise share no block.
+pub(super) async fn choose_salt(session: &Session, hint: BaseHint<'_>) -> Result<Salt> {
+    let own = session.salt().await?;
+    let salts = session.client.gateways.salts();
+    if salts == [own] {
+        return Ok(own);
+    }
+    Ok(offered(session, hint).await?.iter().map(|root| root.salt).find(|salt| salts.contains(salt)).unwrap_or(own))
 }
 
 /// A backup goes on without what it cannot get of a base, unless the grid does not answer at all.

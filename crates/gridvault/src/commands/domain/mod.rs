@@ -31,9 +31,10 @@ pub enum Command {
     },
 }
 
-pub async fn run(client: &Client, command: Command) -> anyhow::Result<()> {
+pub async fn run(grid: &crate::connect::GridArgs, command: Command) -> anyhow::Result<()> {
+    let client = &grid.client()?;
     match command {
-        Command::Set { name, set } => set.run(client, &name).await?,
+        Command::Set { name, set } => set.run(grid, client, &name).await?,
         Command::List { json } => show::run(client, json).await?,
     }
     Ok(())

@@ -1,10 +1,14 @@
 //! `gridvault domain set`: changes a domain's settings.
 
-use std::time::Duration;
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::Context;
 use gridvault_api::{AdminCommand, DomainChange, Placement};
 use gridvault_client::Client;
+use gridvault_grpc::ClientConfig;
 use humantime::format_duration;
 
 use crate::{
@@ -12,6 +16,7 @@ use crate::{
         admin_commands::execute_by_name,
         console::{note, size},
     },
+    connect::GridArgs,
     units::{parse_lock_duration, parse_size, placements},
 };
 
@@ -23,6 +28,9 @@ pub struct Set {
     // `exact` is off by default. See `Placement::Exact` for its gain and when to choose it (journal 108 and 128).
     #[arg(long, value_parser = placements())]
     placement: Option<Placement>,
+    /// Let the domain hold copies of the domain that this client's configuration is for, in another grid
+    #[arg(long, value_name = "CONFIG")]
+    copies_from: Option<PathBuf>,
     /// The most that the domain may store, after compression and before parity, or `none`. Beyond it, backups exit 77
     #[arg(long, value_name = "SIZE", value_parser = or_none(parse_size))]
     quota: Option<OrNone<u64>>,
@@ -41,6 +49,7 @@ fn or_none<T>(parse: fn(&str) -> Result<T, String>) -> impl Fn(&str) -> Result<O
 /// Completes "the domain has ...".
 pub fn describe(change: &DomainChange) -> String {
     match change {
+        DomainChange::CopiesOf(_) => "the right to hold copies of a domain of another grid".into(),
         DomainChange::QuotaBytes(None) => "no quota".into(),
         DomainChange::QuotaBytes(Some(bytes)) => format!("a quota of {}", size(*bytes)),
         DomainChange::LockFor(None) => "no lock of its own for new versions".into(),
@@ -57,11 +66,15 @@ impl Set {
         changes
     }
 
-    pub async fn run(self, client: &Client, name: &str) -> anyhow::Result<()> {
+    pub async fn run(self, grid: &GridArgs, client: &Client, name: &str) -> anyhow::Result<()> {
         let execute = async |command| {
             execute_by_name(client, command).await.with_context(|| format!("cannot change the domain {name}"))
         };
-        let changes = self.changes();
+        let mut changes = self.changes();
+        if let Some(path) = &self.copies_from {
+            let asking = copies_of(grid, path);
+            changes.extend(asking.await.with_context(|| format!("cannot ask the grid of {}", path.display()))?);
+        }
         if !changes.is_empty() {
             execute(AdminCommand::SetDomain { domain: name.into(), number: None, changes: changes.clone() }).await?;
             changes.iter().for_each(|change| note(format_args!("The domain {name} now has {}", describe(change))));
@@ -72,4 +85,10 @@ impl Set {
         }
         Ok(())
     }
+}
+
+/// That domain may hold copies of others, and those may be copied on.
+async fn copies_of(grid: &GridArgs, config: &Path) -> anyhow::Result<Vec<DomainChange>> {
+    let source = grid.client_with(&ClientConfig::read(config)?, Default::default())?;
+    Ok(source.grid_info().await?.salts().map(DomainChange::CopiesOf).collect())
 }

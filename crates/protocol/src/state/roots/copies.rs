@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 /// A copy keeps no higher number, so that none can use up its key's numbers.
 const MAX_KEPT_NUMBER: Version = Version(1 << 52);
 /// A copy's stated number can put a later copy behind it only if that is dated within this time of its arrival. That
-/// allows for a wrong clock, and bounds the harm of a false number.
-const NUMBER_COUNTS_FOR_MS: u64 = 24 * 3600 * 1000;
+/// allows for clocks that differ, and bounds the harm of a false number.
+const NUMBER_COUNTS_FOR_MS: u64 = 10 * 60 * 1000;
 /// What a supernode's tombstones may take: about 150,000 with short keys. Beyond that, the oldest are forgotten.
 const MAX_TOMBSTONE_BYTES: usize = 16 << 20;
 

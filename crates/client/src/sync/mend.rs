@@ -1,0 +1,31 @@
+//! Mends the versions that both grids have, if the target has lost blocks of them.
+
+use futures::FutureExt;
+use gridvault_api::{self as api, Root};
+use gridvault_block::Address;
+
+use super::{Run, Synced, each, trees::Tree, unfinished::Unfinished};
+use crate::{Error, Result, Wholeness, session::Session};
+
+impl Run<'_> {
+    pub async fn mend(&self, shared: &[&Root]) -> Result<()> {
+        match self.check(&[]).await {
+            Err(Error::Refused(api::Error::Lost(_))) => {}
+            nothing_is_lost => return nothing_is_lost,
+        }
+        let checked = shared.iter().zip(self.target.check_trees(shared).await);
+        let doubtful = Vec::from_iter(checked.filter(|(_, it)| *it != Wholeness::Whole).map(|(root, _)| *root));
+        each(&doubtful, |root| async { self.settle(root, self.mend_one(root).await) }.boxed_local()).await
+    }
+
+    /// The target gives no hit on a lost block, or on any above it (R10). So copying the tree sends what is lost.
+    async fn mend_one(&self, root: &Root) -> Result<Option<Synced>> {
+        self.options.progress.due.add(root.bytes);
+        Tree::new(self, root, &Unfinished::new(false)).copy().await?;
+        self.check(&[root.address]).await.map(|()| Some(Synced::Mended(root.clone())))
+    }
+
+    async fn check(&self, tops: &[Address]) -> Result<()> {
+        Session::new(self.target).call(|gateway| async move { gateway.check(tops.to_vec(), &|| true).await }).await
+    }
+}

@@ -1,0 +1,181 @@
+//! Copies the versions of one domain to a second grid, with every block at its old address (R23).
+//!
+//! `listing` asks both grids what they have, and `plan` decides what to do about it. `versions` writes the roots, once
+//! `trees` has copied the blocks that the target lacks, and meanwhile `unfinished` keeps those from garbage collection.
+//! `source` reads from a grid that may have lost a supernode, and `mend` finds the versions that the target has lost
+//! blocks of. No state outlives a run, other than in the two grids.
+
+mod listing;
+mod mend;
+mod plan;
+mod source;
+mod trees;
+mod unfinished;
+mod versions;
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::{LocalBoxFuture, try_join, try_join3},
+    stream,
+};
+use gridvault_api::{self as api, GridInfo, Key, Root};
+
+use self::{source::Source, trees::Window};
+use crate::{
+    Client, Error, Result,
+    progress::Counter,
+    put::{ReceiptTable, keep_receipts_valid},
+};
+
+/// How many keys are worked on at once. A small key costs three round trips, and a connection takes 256 calls.
+const KEYS_AT_ONCE: usize = 192;
+
+#[derive(Clone, Debug)]
+pub struct SyncOptions {
+    /// Only the keys under this. See [`api::is_under`].
+    pub prefix: String,
+    /// Delete the copies whose originals have been deleted, and lift the holds that have been lifted.
+    ///
+    /// Off by default, since a stolen token at the source could then empty the target. Set it for a mirror (journal 1260).
+    pub deletions: bool,
+    /// Also copy what the target has deleted.
+    ///
+    /// Off by default, or the target could have no retention of its own. Set it to undo a deletion there (journal 1260).
+    pub again: bool,
+    /// Whether a version goes back to the grid to which it was first written, if that lacks it.
+    pub returns: bool,
+    /// Names the versions that only record a deletion, and so are copied only with `deletions`.
+    pub is_deletion: fn(&Root) -> bool,
+    pub progress: Arc<SyncProgress>,
+}
+
+impl Default for SyncOptions {
+    fn default() -> Self {
+        let (prefix, progress) = Default::default();
+        Self { prefix, deletions: false, again: false, returns: true, is_deletion: |_| false, progress }
+    }
+}
+
+/// Counters for others to watch. They add up over all the runs that share them.
+#[derive(Debug, Default)]
+pub struct SyncProgress {
+    due: Counter,
+    done: Counter,
+    sent: Counter,
+}
+
+impl SyncProgress {
+    /// The total size of the versions that were found to be missing.
+    pub fn due_bytes(&self) -> u64 {
+        self.due.get()
+    }
+
+    /// About how much of that has been dealt with.
+    pub fn done_bytes(&self) -> u64 {
+        self.done.get()
+    }
+
+    /// The weight of the blocks that have been sent, including retries.
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent.get()
+    }
+}
+
+/// What a sync has done, or has failed to do.
+#[derive(Debug)]
+pub enum Synced {
+    /// The new copy.
+    Copied(Root),
+    /// This version of the target had lost blocks, and is whole again.
+    Mended(Root),
+    /// This copy has been given its original's new lock, hold or annotation.
+    Updated(Root),
+    Deleted(Root),
+    /// This copy's original has been deleted, but the copy is locked or held.
+    Locked(Root),
+    /// Nothing could be done for this version. The others are not affected.
+    Failed(Root, Error),
+    /// Some supernode of the source is down, so its keys are unknown.
+    Unlisted,
+}
+
+/// One run of a sync.
+struct Run<'a> {
+    source: Source,
+    target: &'a Client,
+    /// What the source and the target said of themselves at the start.
+    from: GridInfo,
+    to: GridInfo,
+    options: &'a SyncOptions,
+    report: &'a dyn Fn(Synced),
+    receipts: Arc<ReceiptTable>,
+    window: Window,
+}
+
+impl Client {
+    /// Copies the versions of this client's domain that the domain of `target` lacks, and tells `report` of each. Fails only
+    /// if either grid cannot be used at all.
+    pub async fn sync_to(&self, target: &Client, options: &SyncOptions, report: &dyn Fn(Synced)) -> Result<()> {
+        let (from, to) = try_join(self.grid_info(), target.grid_info()).await?;
+        if from.grid == to.grid {
+            return Err(invalid("the source and the target are the same grid"));
+        }
+        if from.grid == 0 || to.grid == 0 {
+            return Err(invalid("one of the grids runs a release that knows no copies; upgrade it"));
+        }
+        let (source, receipts, window) = (Source::new(self), Arc::default(), Window::new(target));
+        let run = Run { source, target, from, to, options, report, receipts, window };
+        tokio::select! {
+            biased;
+            outcome = run.all().boxed_local() => outcome,
+            error = run.source.watch() => Err(error),
+        }
+    }
+}
+
+impl Run<'_> {
+    async fn all(&self) -> Result<()> {
+        let listed = self.list().await?;
+        if !listed.is_complete {
+            (self.report)(Synced::Unlisted);
+        }
+        let plan = plan::make(&listed, &self.from, &self.to, self.options);
+        let resumed: BTreeSet<&Key> = listed.unfinished.iter().map(|root| &root.key).collect();
+        plan.missing.iter().for_each(|root| self.options.progress.due.add(root.bytes));
+
+        let keys = Vec::from_iter(plan.missing.chunk_by(|a, b| a.key == b.key));
+        let copying = each(&keys, |versions| self.copy_key(versions, resumed.contains(&versions[0].key)).boxed_local());
+        let updating = each(&plan.outdated, |(original, copy)| self.update(original, copy).boxed_local());
+        tokio::select! {
+            biased;
+            outcome = try_join3(copying, updating, self.mend(&plan.shared)) => outcome?,
+            error = keep_receipts_valid(self.target, &self.receipts) => return Err(error),
+        };
+        each(&plan.orphans, |copy| self.delete(copy).boxed_local()).await?;
+        let why = "the target's domain takes no copies of this one; see `gridvault domain set --copies-from`";
+        if plan.lacks_a_salt { Err(Error::Refused(api::Error::Denied(why.into()))) } else { Ok(()) }
+    }
+
+    /// Reports how the work on one version has ended. Fails if the target has stopped answering.
+    fn settle(&self, root: &Root, outcome: Result<Option<Synced>>) -> Result<()> {
+        match outcome {
+            Ok(done) => done.into_iter().for_each(self.report),
+            Err(error @ (Error::TimedOut(_) | Error::InDoubt(_))) => return Err(error),
+            Err(error) => (self.report)(Synced::Failed(root.clone(), error)),
+        }
+        Ok(())
+    }
+}
+
+fn each<'a, T>(
+    items: &'a [T],
+    work: impl Fn(&'a T) -> LocalBoxFuture<'a, Result<()>> + 'a,
+) -> LocalBoxFuture<'a, Result<()>> {
+    stream::iter(items).map(Ok).try_for_each_concurrent(KEYS_AT_ONCE, work).boxed_local()
+}
+
+fn invalid(why: &str) -> Error {
+    Error::Refused(api::Error::Invalid(why.into()))
+}

@@ -1,0 +1,61 @@
+//! What a sync has to do, as a pure function of what the two grids have.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridvault_api::{GridInfo, Root};
+
+use super::{SyncOptions, listing::Listed};
+
+#[derive(Default)]
+pub(super) struct Plan<'a> {
+    /// The source's versions that are to be copied. Those of one key are together, the oldest first.
+    pub missing: Vec<&'a Root>,
+    /// The target's versions that the source has too.
+    pub shared: Vec<&'a Root>,
+    /// Originals, each with a copy that lacks its lock, its hold or its annotation.
+    pub outdated: Vec<(&'a Root, &'a Root)>,
+    /// The copies whose originals seem to have been deleted, if deletions are to follow.
+    pub orphans: Vec<&'a Root>,
+    /// Some version is left out because the target's domain does not have its salt.
+    pub lacks_a_salt: bool,
+}
+
+pub(super) fn make<'a>(listed: &'a Listed, from: &GridInfo, to: &GridInfo, options: &SyncOptions) -> Plan<'a> {
+    let comes_from = |root: &Root, info: &GridInfo| root.facts.origin.as_ref().is_some_and(|it| it.grid == info.grid);
+    let own_records = listed.target.iter().filter(|root| root.key.is_reserved() && !root.is_copy());
+    let own_records = BTreeSet::from_iter(own_records.map(|root| &root.key));
+    let is_unwanted = |root: &Root| {
+        listed.deleted.contains(&root.id)
+            || own_records.contains(&root.key)
+            || !options.returns && comes_from(root, to)
+            || !options.deletions && (options.is_deletion)(root)
+    };
+
+    let mut unmatched = BTreeMap::from_iter(listed.target.iter().map(|root| ((&root.key, root.id), root)));
+    let mut plan = Plan::default();
+    for original in &listed.source {
+        // The target refuses a copy whose id it has with other content, and so that is reported.
+        match unmatched.remove(&(&original.key, original.id)).filter(|there| there.address == original.address) {
+            Some(there) => {
+                plan.shared.push(there);
+                let differs = there.locked_until_ms < original.locked_until_ms || must_amend(original, there, options);
+                plan.outdated.extend((there.is_copy() && differs).then_some((original, there)));
+            }
+            None if is_unwanted(original) => {}
+            None if !to.has_salt(original.salt) => plan.lacks_a_salt = true,
+            None => plan.missing.push(original),
+        }
+    }
+    plan.missing.sort_by_key(|root| (!root.key.is_reserved(), &root.key, root.order()));
+    if options.deletions && listed.is_complete {
+        // The target's domain may also hold copies of other domains of the same grid. Their salts tell them apart.
+        plan.orphans.extend(unmatched.into_values().filter(|copy| comes_from(copy, from) && from.has_salt(copy.salt)));
+    }
+    plan
+}
+
+/// Whether a copy is to get its original's hold and annotation. They go together, since S3 describes one in the other.
+pub(super) fn must_amend(original: &Root, copy: &Root, options: &SyncOptions) -> bool {
+    (original.held_until_ms, &original.annotation) != (copy.held_until_ms, &copy.annotation)
+        && (options.deletions || original.held_until_ms >= copy.held_until_ms)
+}

@@ -1,0 +1,267 @@
+//! Copies a tree from the top down. It asks the target for a block's children, skips each hit with its whole subtree, and
+//! writes the block once the others have been copied in the same way.
+//!
+//! A block is only bytes and children here. It is sent as the source has stored it, and the target checks its hash.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::{
+    FutureExt,
+    future::{LocalBoxFuture, try_join_all},
+};
+use gridvault_api::{
+    MAX_ADDRESSES, MAX_WRITE_BYTES, NewBlock, Pace, Root, SMALL_WRITE_BYTES, StoredBlock, WriteIntent,
+};
+use gridvault_block::{Address, Child, MAX_DATA_BYTES, Receipt};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+
+use super::{Run, unfinished::Unfinished};
+use crate::{
+    Client, Error, Result,
+    pacing::CALLS_AT_ONCE,
+    put::{BlockRef, ReceiptTable},
+    session::{MAX_TRIES, Session, check_answer_count},
+};
+
+/// Blocks are read and written in groups, of which this many fill the window.
+const GROUPS: usize = 18;
+/// This many do if they turn out to be small, which bounds the number of calls in flight.
+const SMALL_GROUPS: usize = 8 * GROUPS;
+const POINTERS_PER_GROUP: usize = 32;
+/// The least that a leaf counts as.
+const MIN_BLOCK_BYTES: usize = 2 << 10;
+/// How often one set of children may have to be fetched, because receipts expire or other versions fail to bring them.
+const MAX_ROUNDS: usize = 32;
+/// The permits of a link for a call of the size that its pacing allows.
+const PERMITS_PER_CALL: usize = 1 << 10;
+
+/// Bounds what all trees of a run have in flight.
+pub(super) struct Window {
+    bytes: usize,
+    /// A block stays in memory until its children are stored. So each height has its own memory, or parents could take all
+    /// of it and wait for ever.
+    memory: Mutex<BTreeMap<u8, Arc<Semaphore>>>,
+    reads: Semaphore,
+    writes: Semaphore,
+}
+
+impl Window {
+    pub fn new(client: &Client) -> Self {
+        let link = || Semaphore::new(CALLS_AT_ONCE * PERMITS_PER_CALL);
+        Self { bytes: client.options.window_bytes, memory: Mutex::default(), reads: link(), writes: link() }
+    }
+
+    async fn reserve(&self, height: u8, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        let memory = self.memory.lock().entry(height).or_insert_with(|| Semaphore::new(self.bytes).into()).clone();
+        memory.acquire_many_owned(bytes.min(self.bytes) as u32).await.ok()
+    }
+}
+
+/// Waits until a `link` has room for `bytes`. It carries as much at once as a backup's few calls of the `limit` would.
+async fn turn(link: &Semaphore, limit: usize, bytes: usize) -> Option<SemaphorePermit<'_>> {
+    link.acquire_many((bytes.min(limit) * PERMITS_PER_CALL / limit) as u32).await.ok()
+}
+
+/// The copying of one version's tree.
+pub(super) struct Tree<'a> {
+    run: &'a Run<'a>,
+    pub root: &'a Root,
+    top: BlockRef,
+    unfinished: &'a Unfinished,
+    /// Sessions of its own, so that a version that makes no progress times out while others do.
+    source: Session,
+    target: Session,
+    uncounted_bytes: Mutex<u64>,
+}
+
+/// Blocks that one task has claimed. If it fails, the other versions that need them must be able to try for themselves.
+struct Claims<'a>(&'a ReceiptTable, Vec<Address>);
+
+impl Drop for Claims<'_> {
+    fn drop(&mut self) {
+        self.0.release(&self.1);
+    }
+}
+
+impl<'a> Tree<'a> {
+    pub fn new(run: &'a Run<'a>, root: &'a Root, unfinished: &'a Unfinished) -> Self {
+        let (source, target) = (Session::new(&run.source.client), Session::new(run.target));
+        let top = run.receipts.optional_ref(root.address);
+        Self { run, root, top, unfinished, source, target, uncounted_bytes: root.bytes.into() }
+    }
+
+    /// Returns the target's receipt for the top, which is renewed for as long as this tree lives.
+    pub async fn copy(&self) -> Result<Receipt> {
+        let receipts = self.receipts(std::slice::from_ref(&self.top), None).await?;
+        receipts.into_iter().next().ok_or(Error::EXPIRED)
+    }
+
+    /// Counts up to `bytes` more of this version as done.
+    pub fn advance(&self, bytes: u64) {
+        let mut uncounted = self.uncounted_bytes.lock();
+        self.run.options.progress.done.add(bytes.min(*uncounted));
+        *uncounted = uncounted.saturating_sub(bytes);
+    }
+
+    /// Returns once the target has all these blocks. Their parents have `described` them, unless this is the top. A block
+    /// that several trees need is copied by the first to claim it.
+    async fn receipts(&self, blocks: &[BlockRef], described: Option<&[Child]>) -> Result<Vec<Receipt>> {
+        let mut rounds = 0;
+        while rounds <= MAX_ROUNDS {
+            if let Some(receipts) = blocks.iter().map(|block| block.state().receipt()).collect() {
+                return Ok(receipts);
+            }
+            let claimed = Vec::from_iter((0..blocks.len()).filter(|place| blocks[*place].claim()));
+            let claims = Claims(&self.run.receipts, claimed.iter().map(|place| blocks[*place].address).collect());
+            rounds += usize::from(!claimed.is_empty());
+            let are_hits = try_join_all(claims.1.chunks(MAX_ADDRESSES).map(|some| self.query(some))).await?.concat();
+            if let Some(described) = described {
+                let which =
+                    |hit| claimed.iter().zip(&are_hits).filter(move |it| *it.1 == hit).map(|it| described[*it.0]);
+                which(true).for_each(|hit| self.advance(hit.subtree.bytes));
+                let groups = groups(which(false).collect(), self.run.window.bytes / GROUPS);
+                try_join_all(groups.into_iter().map(|group| self.copy_group(group))).await?;
+            } else if are_hits == [false] {
+                let bytes = if self.root.bytes > MAX_DATA_BYTES as u64 { 0 } else { self.root.bytes };
+                self.store(self.read(vec![(self.root.address, bytes)]).await?).await?;
+            }
+            drop(claims);
+            for block in blocks {
+                block.wait_while_claimed().await;
+            }
+        }
+        Err(Error::EXPIRED)
+    }
+
+    /// Records the receipts of the hits, and says which addresses they are.
+    async fn query(&self, addresses: &[Address]) -> Result<Vec<bool>> {
+        let asking = self.target.call(|gateway| async move {
+            check_answer_count(addresses.len(), gateway.query(addresses.to_vec()).await?)
+        });
+        let answers = asking.await?;
+        let hits = Vec::from_iter(answers.iter().flatten().copied());
+        self.unfinished.note_hits(&hits);
+        self.run.receipts.record(hits);
+        Ok(answers.iter().map(Option::is_some).collect())
+    }
+
+    /// Copies missing blocks of one height, with their subtrees.
+    fn copy_group(&self, group: Vec<Child>) -> LocalBoxFuture<'_, Result<()>> {
+        async move {
+            let room = |child| room(child, self.run.window.bytes / GROUPS);
+            let memory = self.run.window.reserve(group[0].subtree.height.0, group.iter().map(room).sum()).await;
+            let blocks = self.read(group.iter().map(|child| (child.address, data_bytes(child))).collect()).await?;
+            // Leaves may be far smaller than their content, and more of them must then be on their way to fill a link.
+            let stored_bytes = (self.run.window.bytes / SMALL_GROUPS)
+                .max(blocks.iter().map(|(_, block)| block.compressed.bytes.len()).sum());
+            let kept_bytes = if group[0].subtree.height.is_leaf() { stored_bytes } else { usize::MAX };
+            let _memory = memory.and_then(|mut memory| memory.split(kept_bytes.min(memory.num_permits())));
+            self.store(blocks).await?;
+            self.advance(group.iter().map(data_bytes).sum());
+            Ok(())
+        }
+        .boxed_local()
+    }
+
+    /// Reads blocks that have about these sizes.
+    async fn read(&self, sizes: Vec<(Address, u64)>) -> Result<Vec<(Address, StoredBlock)>> {
+        let (client, salt) = (&self.source.client, self.root.salt);
+        let wanted = Vec::from_iter(sizes.iter().map(|(address, bytes)| (*address, Some(*bytes))));
+        let bytes = sizes.iter().map(|(_, bytes)| MIN_BLOCK_BYTES.max(*bytes as usize)).sum();
+        let turn = turn(&self.run.window.reads, client.reads.limit(client), bytes).await;
+        let blocks = self.run.source.read(&self.source, &wanted).await?;
+        drop(turn);
+        let blocks = Vec::from_iter(sizes.into_iter().map(|(address, _)| address).zip(blocks));
+        // The children are followed before the target can check their parent. False ones could lead anywhere, without end.
+        let parents = Vec::from_iter(blocks.iter().filter(|(_, block)| !block.children.is_empty()).cloned());
+        if !parents.is_empty() {
+            let verify = move || parents.into_iter().try_for_each(|(address, it)| it.verify(salt, address).map(drop));
+            client.host.compute(verify).await.map_err(|bad| Error::Broken(bad.to_string()))?;
+        }
+        Ok(blocks)
+    }
+
+    /// Copies the subtrees of `blocks`, and then writes them.
+    async fn store(&self, blocks: Vec<(Address, StoredBlock)>) -> Result<()> {
+        let described = Vec::from_iter(blocks.iter().flat_map(|(_, block)| &block.children).copied());
+        let children = Vec::from_iter(described.iter().map(|child| self.run.receipts.optional_ref(child.address)));
+        for _ in 0..MAX_TRIES {
+            let mut receipts = self.receipts(&children, Some(&described)).boxed_local().await?.into_iter();
+            let mut new = Vec::from_iter(blocks.iter().map(|(address, block)| NewBlock {
+                address: *address,
+                children: receipts.by_ref().take(block.children.len()).collect(),
+                compressed: block.compressed.clone(),
+            }));
+            match self.write(&mut new).await {
+                Err(error) if error.is_expired() => {}
+                outcome => return outcome,
+            }
+        }
+        Err(Error::EXPIRED)
+    }
+
+    async fn write(&self, mut blocks: &mut [NewBlock]) -> Result<()> {
+        let client = self.run.target;
+        while !blocks.is_empty() {
+            let mut cost = 0;
+            let fitting = blocks.iter().take_while(|block| {
+                cost += WriteIntent::of([*block]).cost;
+                cost <= MAX_WRITE_BYTES
+            });
+            let count = fitting.count().max(1);
+            // Pointer blocks take no turn. They are small, and free the memory that the next leaves are found with.
+            let turn = match blocks[..count].iter().map(|block| block.compressed.bytes.len()).sum() {
+                0 => None,
+                bytes => turn(&self.run.window.writes, client.writes.limit(client), bytes).await,
+            };
+            let receipts = self.run.write_some(&self.target, &mut blocks[..count]).await?;
+            drop(turn);
+            let (written, rest) = blocks.split_at_mut(receipts.len());
+            self.unfinished.note_written(written);
+            blocks = rest;
+        }
+        Ok(())
+    }
+}
+
+impl Run<'_> {
+    /// Writes as many of the blocks as the link takes in one call.
+    pub async fn write_some(&self, session: &Session, blocks: &mut [NewBlock]) -> Result<Vec<Receipt>> {
+        let pace = if WriteIntent::of(&*blocks).cost > SMALL_WRITE_BYTES { Pace::Bulk } else { Pace::Prompt };
+        self.receipts.write_some(session, blocks, pace, &self.options.progress.sent).await
+    }
+}
+
+/// At most this much data is in the block itself, if its tree is a stream.
+fn data_bytes(child: &Child) -> u64 {
+    if child.subtree.height.is_leaf() { child.subtree.bytes.min(MAX_DATA_BYTES as u64) } else { 0 }
+}
+
+/// A block's share of the window.
+fn room(child: &Child, group_bytes: usize) -> usize {
+    if child.subtree.height.is_leaf() {
+        MIN_BLOCK_BYTES.max(data_bytes(child) as usize)
+    } else {
+        group_bytes / POINTERS_PER_GROUP
+    }
+}
+
+/// Divides blocks into groups of one height, and keeps neighbours together.
+fn groups(mut blocks: Vec<Child>, group_bytes: usize) -> Vec<Vec<Child>> {
+    blocks.sort_by_key(|block| block.subtree.height.0);
+    let (mut groups, mut filled) = (Vec::<Vec<Child>>::new(), 0);
+    for block in blocks {
+        filled += room(&block, group_bytes);
+        match groups.last_mut() {
+            Some(group) if filled <= group_bytes && group[0].subtree.height == block.subtree.height => {
+                group.push(block)
+            }
+            _ => {
+                groups.push(vec![block]);
+                filled = room(&block, group_bytes);
+            }
+        }
+    }
+    groups
+}

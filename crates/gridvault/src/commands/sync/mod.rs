@@ -1,0 +1,96 @@
+//! `gridvault sync`: copies backups to a second grid.
+
+mod follow;
+mod routes;
+mod tally;
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::Context;
+use futures::{StreamExt, stream};
+use gridvault_client::{SyncOptions, SyncProgress};
+
+use self::{routes::Routes, tally::Tally};
+use super::console::{self, note, size};
+use crate::{connect::GridArgs, units::parse_duration};
+
+/// How many domains an administrator's sync copies at once.
+const DOMAINS_AT_ONCE: usize = 4;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only this key and the keys under it: web1 matches web1/etc but not web10
+    prefix: Option<String>,
+    /// The client's configuration for the grid that is to hold the copies
+    #[arg(long, value_name = "CONFIG")]
+    to: PathBuf,
+    /// The domain at each end whose token is an administrator's [default: each domain, into the one of its name]
+    #[arg(long, value_name = "D")]
+    domain: Option<String>,
+    /// Keep running, and copy new versions as they appear. No version is then returned to the grid that it came from
+    // Off by default, so that a script learns how the sync has ended. Set it in a service (journal 1260).
+    #[arg(long)]
+    follow: bool,
+    /// With --follow: the pause between two runs
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "10s", requires = "follow")]
+    every: Duration,
+    /// With --follow: serve /metrics and /healthz here, over HTTP and without a token
+    // Off by default, since it opens a port. The package's unit sets it (journal 1260).
+    #[arg(long, value_name = "HOST:PORT", requires = "follow")]
+    monitor_listen: Option<String>,
+    /// Also delete the copies of versions that this grid has deleted, unless they are locked. It takes an administrator's
+    /// token for the other grid
+    // Off by default. See `SyncOptions::deletions` (journal 1260).
+    #[arg(long)]
+    deletions: bool,
+    /// Also copy the versions whose copies the other grid has deleted
+    // Off by default. See `SyncOptions::again` (journal 1260).
+    #[arg(long, conflicts_with = "follow")]
+    again: bool,
+    /// Print one JSON object a line, with action, domain, key and version. The last has versions and sent_bytes
+    // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
+    let mut routes = Routes::new(grid, &args).context("cannot sync")?;
+    let options = SyncOptions {
+        prefix: routes.narrowed(args.prefix.clone().unwrap_or_default()).context("cannot sync")?,
+        deletions: args.deletions,
+        again: args.again,
+        returns: !args.follow,
+        is_deletion: gridvault_s3::deletes_a_bucket,
+        progress: Arc::default(),
+    };
+    if args.follow {
+        return follow::run(&mut routes, &options, &args).await;
+    }
+    let tally = Tally::new(&routes, args.json);
+    let show = |bar: &indicatif::ProgressBar| show_progress(bar, &options.progress);
+    let outcome = console::showing(console::bar(Some(0)), show, sync_once(&mut routes, &options, &tally)).await;
+    tally.sum_up().and(outcome)
+}
+
+fn show_progress(bar: &indicatif::ProgressBar, progress: &SyncProgress) {
+    bar.set_length(progress.due_bytes());
+    bar.set_position(progress.done_bytes());
+    bar.set_message(format!("({} sent)", size(progress.sent_bytes())));
+}
+
+/// Syncs every domain, even if some fail. Succeeds only if the target has all that it should.
+async fn sync_once(routes: &mut Routes<'_>, options: &SyncOptions, tally: &Tally) -> anyhow::Result<()> {
+    let names = routes.refresh().await.context("cannot sync")?;
+    let routes = &*routes;
+    let sync = async |name: &String| {
+        let (source, target) = routes.open(name).await?;
+        anyhow::Ok(source.sync_to(target, options, &|synced| tally.note(name, synced)).await?)
+    };
+    let syncs =
+        names.iter().map(async |name| sync(name).await.with_context(|| format!("cannot sync the domain {name}")));
+    let outcomes: Vec<_> = stream::iter(syncs).buffer_unordered(DOMAINS_AT_ONCE).collect().await;
+    let mut failures = outcomes.into_iter().chain([tally.verdict()]).filter_map(Result::err);
+    let first = failures.next();
+    failures.for_each(|other| note(format_args!("gridvault: {other:#}")));
+    first.map_or(Ok(()), Err)
+}

@@ -1,0 +1,117 @@
+//! What one run of a sync has done, as it is printed.
+
+use std::{
+    io::{self, IsTerminal},
+    sync::Arc,
+    time::Instant,
+};
+
+use anyhow::anyhow;
+use gridvault_api::{DEFAULT_DOMAIN, Error};
+use gridvault_client::Synced;
+use gridvault_grpc::Traffic;
+use parking_lot::Mutex;
+use serde_json::json;
+
+use super::routes::Routes;
+use crate::commands::console::{count, named, note, pace, print};
+
+pub struct Tally {
+    json: bool,
+    began: Instant,
+    /// That of the target, and what it had sent before this run.
+    traffic: (Arc<Traffic>, u64),
+    counts: Mutex<Counts>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, serde::Serialize)]
+pub struct Counts {
+    pub versions: usize,
+    /// Their total size.
+    bytes: u64,
+    mended: usize,
+    updated: usize,
+    deleted: usize,
+    locked: usize,
+    pub failed: usize,
+    #[serde(skip)]
+    denied: usize,
+    unlisted: bool,
+}
+
+impl Counts {
+    pub fn has_changes(&self) -> bool {
+        self.versions + self.mended + self.updated + self.deleted > 0
+    }
+}
+
+impl Tally {
+    pub fn new(routes: &Routes, json: bool) -> Self {
+        let traffic = (routes.target.traffic.clone(), routes.target.traffic.sent_bytes());
+        Self { json, began: Instant::now(), traffic, counts: Mutex::default() }
+    }
+
+    pub fn counts(&self) -> Counts {
+        *self.counts.lock()
+    }
+
+    pub fn note(&self, domain: &str, synced: Synced) {
+        let counts = &mut *self.counts.lock();
+        let (action, counter, root, error) = match &synced {
+            Synced::Copied(root) => {
+                counts.bytes = counts.bytes.saturating_add(root.bytes);
+                ("copied", &mut counts.versions, root, None)
+            }
+            Synced::Mended(root) => ("mended", &mut counts.mended, root, None),
+            Synced::Updated(root) => ("updated", &mut counts.updated, root, None),
+            Synced::Deleted(root) => ("deleted", &mut counts.deleted, root, None),
+            Synced::Locked(root) => ("locked", &mut counts.locked, root, None),
+            Synced::Failed(root, error) => {
+                counts.denied += usize::from(matches!(error, gridvault_client::Error::Refused(Error::Denied(_))));
+                ("failed", &mut counts.failed, root, Some(error.to_string()))
+            }
+            Synced::Unlisted => return counts.unlisted = true,
+        };
+        *counter += 1;
+        if let Some(error) = &error {
+            let wipe_bar = if io::stderr().is_terminal() { "\r\x1b[K" } else { "" };
+            let within = if domain == DEFAULT_DOMAIN { String::new() } else { format!(" (domain {domain})") };
+            note(format_args!("{wipe_bar}Cannot sync {}{within}: {error}", named(root)));
+        }
+        if self.json {
+            // The last line is written to the same place, and its failure is reported.
+            drop(print(json!({
+                "action": action, "domain": domain, "key": root.key, "version": root.version, "id": root.id.to_string(),
+                "bytes": root.bytes, "error": error,
+            })));
+        }
+    }
+
+    /// Fails if anything was left out.
+    pub fn verdict(&self) -> anyhow::Result<()> {
+        let Counts { failed, denied, unlisted, .. } = self.counts();
+        let failures = format!("{} could not be synced", count(failed, "version"));
+        match failed {
+            _ if unlisted => Err(anyhow!("a supernode of the source is down, so its keys are left out; {failures}")),
+            0 => Ok(()),
+            _ if denied == failed => Err(Error::Denied(failures).into()),
+            _ => Err(anyhow!(failures)),
+        }
+    }
+
+    pub fn sum_up(&self) -> anyhow::Result<()> {
+        let (counts, sent_bytes) = (self.counts(), self.traffic.0.sent_bytes() - self.traffic.1);
+        if self.json {
+            let mut line = json!(counts);
+            line["sent_bytes"] = sent_bytes.into();
+            return print(line).map(drop);
+        }
+        let Counts { mended, updated, deleted, locked, .. } = counts;
+        let others = [("mended", mended), ("updated", updated), ("deleted", deleted), ("kept for their locks", locked)];
+        let others =
+            String::from_iter(others.iter().filter(|it| it.1 > 0).map(|(what, count)| format!(", {what} {count}")));
+        let sent = pace(sent_bytes, self.began.elapsed());
+        note(format_args!("Copied {}{others}; sent {sent}", count(counts.versions, "version")));
+        Ok(())
+    }
+}

@@ -1,0 +1,160 @@
+//! Two grids on one clock, each with a network of its own, for what `sync` does between them.
+
+mod story;
+mod unchecked;
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use gridvault_api::{AdminCommand, DEFAULT_DOMAIN, DomainChange, Gateway, Grant, Role, Root, Serial};
+use gridvault_block::Salt;
+use gridvault_client::{Client, PutOptions, SyncOptions, Synced};
+use parking_lot::Mutex;
+use tracing::level_filters::LevelFilter;
+
+use self::unchecked::Unchecked;
+use crate::{
+    Check,
+    grid::{Grid, Shape, within},
+    rig::Rig,
+    user::{HEALING_TIME, User, key},
+    world::{ProcessFault, World},
+};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct Sites {
+    rig: Rig,
+    sites: [Site; 2],
+}
+
+/// One of the two grids. A step that cannot be taken panics, as a test should.
+pub struct Site {
+    grid: Arc<Grid>,
+    operator: User,
+    /// Has an administrator's token.
+    pub client: Client,
+}
+
+impl Sites {
+    /// Returns once both grids have formed, and the default domain of each may hold copies of the other's.
+    pub fn new(seed: u64, shape: Shape) -> Self {
+        let log = std::env::var("GRIDVAULT_SIM_LOG").ok().and_then(|level| level.parse().ok());
+        let rig = Rig::new(seed, shape.clone(), log.unwrap_or(LevelFilter::OFF));
+        let sites = rig.run(within(HEALING_TIME, "forming the second grid", async {
+            let salts = [Salt::default(), Salt([0xb2; 16])];
+            let second = Grid::start(&World::new(!seed), shape, salts[1]);
+            second.world.skip_to(rig.grid.world.wall_clock_ms());
+            second.form().await?;
+            let sites = [Site::of(&rig.grid), Site::of(&second)];
+            for site in &sites {
+                let (domain, changes) = (DEFAULT_DOMAIN.into(), salts.map(DomainChange::CopiesOf).into());
+                site.operator.carry_out(AdminCommand::SetDomain { domain, number: None, changes }).await?;
+                site.operator.wait_until_settled().await?;
+            }
+            Ok(sites)
+        }));
+        Self { sites: sites.expect("two grids without faults form"), rig }
+    }
+
+    /// Lets time pass until `script` ends, or a check fails in either grid.
+    #[track_caller]
+    pub fn run(&self, script: impl AsyncFnOnce(&Site, &Site)) {
+        let [first, second] = &self.sites;
+        let outcome = self.rig.run(within(20 * HEALING_TIME, "a scenario of two grids", async {
+            tokio::select! {
+                biased;
+                reason = second.grid.world.failure() => Err(reason),
+                () = script(first, second) => Ok(()),
+            }
+        }));
+        expect(outcome);
+    }
+
+    #[track_caller]
+    pub fn assert_reached(&self, mark: &str) {
+        assert!(self.rig.grid.world.marks().contains_key(mark), "neither grid has reached {mark:?}");
+    }
+}
+
+impl Drop for Sites {
+    fn drop(&mut self) {
+        self.rig.dismantle(&self.sites[1].grid);
+    }
+}
+
+impl Site {
+    fn of(grid: &Arc<Grid>) -> Self {
+        let operator = User::new(grid, "operator", TIMEOUT);
+        Self { grid: grid.clone(), client: client_of(operator.clone()), operator }
+    }
+
+    /// A new client. Those of one role have the same token.
+    pub fn client_as(&self, role: Role) -> Client {
+        let grant = Grant { serial: Serial(100 + role as u32), name: role.name().into(), role, ..Grant::founder() };
+        client_of(User::new(&self.grid, "user", TIMEOUT).with_token(self.grid.token(&grant)))
+    }
+
+    /// Bytes that no other call returns.
+    pub fn data(&self, length: usize) -> Bytes {
+        self.grid.world.dice.bytes(length).into()
+    }
+
+    pub async fn back_up(&self, name: &str, content: &Bytes) -> Root {
+        self.client.put_bytes(&key(name), content.clone(), PutOptions::default()).await.expect("a backup").root
+    }
+
+    pub async fn restore(&self, name: &str) -> gridvault_client::Result<Bytes> {
+        self.client.get_bytes(&self.client.look_up(&key(name), None).await?).await.map(Bytes::from)
+    }
+
+    pub async fn versions(&self) -> Vec<Root> {
+        self.client.list_all("", true).await.expect("a listing")
+    }
+
+    pub async fn unfinished(&self) -> Vec<Root> {
+        self.client.list_unfinished("").try_collect().await.expect("a listing")
+    }
+
+    /// Syncs with the weakest tokens that will do, and returns all that was reported.
+    pub async fn sync_to(&self, target: &Self, options: &SyncOptions) -> gridvault_client::Result<Vec<Synced>> {
+        let (writer, reports) =
+            (target.client_as(if options.deletions { Role::Admin } else { Role::Copy }), Mutex::new(Vec::new()));
+        self.client_as(Role::Read).sync_to(&writer, options, &|synced| reports.lock().push(synced)).await?;
+        Ok(reports.into_inner())
+    }
+
+    pub async fn carry_out(&self, command: AdminCommand) {
+        expect(self.operator.carry_out(command).await);
+    }
+
+    /// Collects all garbage, with an audit of the reference counts. Returns how many blocks are left.
+    pub async fn collect(&self) -> u64 {
+        self.carry_out(AdminCommand::Collect { audit: true }).await;
+        expect(self.operator.wait_until_settled().await).blocks
+    }
+
+    /// The peers of the supernode that comes first in the map.
+    pub async fn peers(&self) -> Vec<String> {
+        self.client.status().await.expect("a status").supernodes.swap_remove(0).peers
+    }
+
+    /// Delays every message, and so makes a sync last.
+    pub fn congest(&self, milliseconds: u64) {
+        self.grid.world.wires.congest(milliseconds);
+    }
+
+    pub fn strike(&self, nodes: &[String], fault: ProcessFault) {
+        nodes.iter().for_each(|node| self.grid.strike(node, fault));
+    }
+}
+
+fn client_of(user: User) -> Client {
+    user.client.clone().sibling(move |node| Ok(Arc::new(Unchecked(user.link(node))) as Arc<dyn Gateway>))
+}
+
+#[track_caller]
+fn expect<T>(check: Check<T>) -> T {
+    check.unwrap_or_else(|reason| panic!("{reason}"))
+}

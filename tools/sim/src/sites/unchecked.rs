@@ -1,0 +1,98 @@
+//! A link whose calls pass through the network, its faults and the guard, but not through the transcript, which knows only
+//! one grid's blocks and versions.
+
+use async_trait::async_trait;
+use gridvault_api::{
+    AdminApi, AdminCommand, AdminReply, AdmitOutcome, BlockApi, GridInfo, GridTime, IsAwaited, Key, ListRequest,
+    Listing, NewBlock, Pace, ReadIntent, Result, Root, RootRequest, Status, StoredBlock, Version, WriteIntent,
+};
+use gridvault_block::{Address, Block, Epoch, Receipt};
+
+use crate::link::Link;
+
+pub(super) struct Unchecked(pub Link);
+
+macro_rules! forward {
+    ($link:expr, $call:ident($($argument:expr),*)) => {
+        $link.0.call_unchecked(move |_, gateway| async move { gateway.$call($($argument),*).await }).await
+    };
+}
+
+#[async_trait]
+impl BlockApi for Unchecked {
+    gridvault_api::plain_calls! {
+        announce, probe, reads_are_moving, read_within, write_root_while, commit, ticket, void_tickets, take_leader_calls,
+        link_counts
+    }
+
+    async fn hello(&self) -> Result<GridInfo> {
+        forward!(self, hello())
+    }
+
+    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
+        forward!(self, query(addresses))
+    }
+
+    async fn admit(&self, intent: WriteIntent) -> Result<AdmitOutcome> {
+        forward!(self, admit(intent))
+    }
+
+    async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {
+        forward!(self, write(blocks, pace))
+    }
+
+    async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {
+        forward!(self, renew(receipts))
+    }
+
+    async fn derive(&self, receipt: Receipt, blocks: Vec<Block>) -> Result<Option<Vec<Receipt>>> {
+        forward!(self, derive(receipt, blocks))
+    }
+
+    async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
+        forward!(self, postpone(oldest))
+    }
+
+    async fn admit_read(&self, intent: ReadIntent) -> Result<AdmitOutcome> {
+        forward!(self, admit_read(intent))
+    }
+
+    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
+        forward!(self, read(addresses))
+    }
+
+    async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
+        forward!(self, write_root(request))
+    }
+
+    async fn check(&self, tops: Vec<Address>, _: IsAwaited<'_>) -> Result<()> {
+        forward!(self, check(tops, &|| true))
+    }
+
+    async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
+        forward!(self, look_up(key, version))
+    }
+
+    async fn bases(&self, key: Key) -> Result<Vec<Root>> {
+        forward!(self, bases(key))
+    }
+
+    async fn time(&self, key: Key) -> Result<GridTime> {
+        forward!(self, time(key))
+    }
+
+    async fn list(&self, request: ListRequest) -> Result<Listing> {
+        forward!(self, list(request))
+    }
+}
+
+#[async_trait]
+impl AdminApi for Unchecked {
+    async fn status(&self) -> Result<Status> {
+        forward!(self, status())
+    }
+
+    async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {
+        forward!(self, execute(command))
+    }
+}

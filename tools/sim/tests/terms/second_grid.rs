@@ -1,0 +1,224 @@
+//! R23: copies on a second grid.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join;
+use gridvault_api::{
+    self as api, AdminCommand, Completeness, Deletion, Facts, Origin, Retention, Role, Root, Until, Version, VersionId,
+};
+use gridvault_client::{Change, Error, PutOptions, SyncOptions, Synced};
+use gridvault_sim::{ProcessFault, Shape, Site, Sites};
+use tokio::time::sleep;
+
+use crate::key;
+
+fn sites() -> Sites {
+    let mut shape = Shape { leaf_bytes: 4096, window_bytes: 64 << 10, ..Shape::default() };
+    shape.settings.container_bytes = 1 << 20;
+    Sites::new(7, shape)
+}
+
+async fn sync(source: &Site, target: &Site) -> Vec<Synced> {
+    source.sync_to(target, &SyncOptions::default()).await.unwrap()
+}
+
+fn numbers(roots: &[Root]) -> Vec<u64> {
+    roots.iter().map(|root| root.version.0).collect()
+}
+
+/// Writes a root with these facts, as a client with this role.
+async fn retain(site: &Site, role: Role, facts: Facts) -> Result<Root, Error> {
+    let client = site.client_as(role);
+    let receipt = client.store(&key("db"), futures::stream::iter([Ok(site.data(100))])).await?;
+    let retain = Some(Retention { facts, ..Retention::of(receipt) });
+    client.change(&key("db"), Change { retain, ..Change::default() }).await.map(Option::unwrap)
+}
+
+fn is_denied<T>(outcome: Result<T, Error>) -> bool {
+    matches!(outcome, Err(Error::Refused(api::Error::Denied(_))))
+}
+
+#[test]
+fn r23_two_grids_with_faults_end_up_with_the_same_versions() {
+    let seeds = std::env::var("GRIDVAULT_SITES_SEEDS").map_or(4, |count| count.parse().unwrap());
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        Sites::run_at_random(seed);
+    }
+}
+
+#[test]
+fn r23_an_old_version_that_is_copied_late_is_not_the_newest_and_goes_with_the_others() {
+    sites().run(async |first, second| {
+        let (monday, tuesday, wednesday) = (first.data(100), first.data(100), first.data(100));
+        first.back_up("db", &monday).await;
+        second.back_up("db", &tuesday).await;
+        sync(first, second).await;
+        assert_eq!(numbers(&second.versions().await), [1, 2]);
+        assert_eq!(second.restore("db").await.unwrap(), tuesday);
+        assert_eq!(numbers(&second.client_as(Role::Read).list_all("", false).await.unwrap()), [1]);
+
+        second.client.remove(&key("db"), None).await.unwrap();
+        assert_eq!(second.versions().await, []);
+        assert!(sync(first, second).await.is_empty(), "what has been deleted is not copied again");
+        first.back_up("db", &wednesday).await;
+        sync(first, second).await;
+        first.sync_to(second, &SyncOptions { again: true, ..SyncOptions::default() }).await.unwrap();
+        assert_eq!(numbers(&second.versions().await), [3, 4]);
+        assert_eq!(second.restore("db").await.unwrap(), wednesday);
+
+        second.client.lock(&key("db"), Version(4), Until::After(Duration::from_secs(999))).await.unwrap();
+        assert!(is_denied(second.client.remove(&key("db"), None).await), "the late copy's lock holds");
+    });
+}
+
+#[test]
+fn r23_two_syncs_at_once_make_one_copy() {
+    let sites = sites();
+    sites.run(async |first, second| {
+        first.back_up("db", &first.data(50_000)).await;
+        join(sync(first, second), sync(first, second)).await;
+        assert_eq!(numbers(&second.versions().await), [1]);
+    });
+    sites.assert_reached("a version that is copied twice");
+}
+
+#[test]
+fn r23_only_the_role_copy_states_dates_and_a_false_one_buries_no_later_version() {
+    sites().run(async |first, second| {
+        let grid = first.client.grid_info().await.unwrap().grid;
+        let origin =
+            Origin { grid, id: VersionId([1; 16]), version: Version(u64::MAX), began_ms: 0, time_ms: u64::MAX };
+        let forged = Facts { origin: Some(origin.into()), ..Facts::default() };
+        for role in [Role::Append, Role::Write] {
+            assert!(is_denied(retain(second, role, forged.clone()).await));
+        }
+        let copy = retain(second, Role::Copy, forged).await.unwrap();
+        assert_eq!((copy.version, copy.time_ms, copy.by_append), (Version(1), copy.arrived_ms, true));
+        assert!(is_denied(second.client_as(Role::Copy).delete(&copy.key, Deletion::of(&copy)).await));
+
+        let content = first.data(100);
+        sleep(Duration::from_secs(700)).await;
+        first.back_up("db", &content).await;
+        sync(first, second).await;
+        assert_eq!(second.restore("db").await.unwrap(), content);
+    });
+}
+
+#[test]
+fn a_later_night_sends_its_change_and_so_does_a_client_that_moves_to_the_second_grid() {
+    sites().run(async |first, second| {
+        let mut content = first.data(1 << 20).to_vec();
+        first.back_up("db", &content.clone().into()).await;
+        sync(first, second).await;
+        content[500_000] ^= 1;
+        first.back_up("db", &content.clone().into()).await;
+        let options = SyncOptions::default();
+        first.sync_to(second, &options).await.unwrap();
+        assert!((1..40_000).contains(&options.progress.sent_bytes()), "{options:?}");
+
+        content[100_000] ^= 1;
+        let (client, content) = (second.client_as(Role::Append), Bytes::from(content));
+        let stored = client.put_bytes(&key("db"), content.clone(), PutOptions::default()).await.unwrap();
+        assert!((1..40_000).contains(&stored.new_bytes), "{stored:?}");
+        assert_eq!(second.restore("db").await.unwrap(), content);
+    });
+}
+
+#[test]
+fn a_killed_sync_goes_on_where_it_was_even_after_a_collection() {
+    sites().run(async |first, second| {
+        let content = first.data(3 << 20);
+        first.back_up("db", &content).await;
+        second.congest(30);
+        let mut kept_bytes = 0;
+        for _ in 0..2 {
+            let has_kept_more = async {
+                while second.unfinished().await.iter().all(|root| root.bytes <= kept_bytes) {
+                    sleep(Duration::from_millis(50)).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = has_kept_more => {}
+                _ = sync(first, second) => panic!("the sync has ended before it could be killed"),
+            }
+            second.collect().await;
+            let [unfinished] = &second.unfinished().await[..] else { panic!("a root replaces its predecessor") };
+            kept_bytes = unfinished.bytes;
+            assert!(second.restore("db").await.unwrap_err().is_not_found());
+        }
+        let options = SyncOptions::default();
+        first.sync_to(second, &options).await.unwrap();
+        assert!(options.progress.sent_bytes() <= (content.len() as u64 - kept_bytes) * 11 / 10, "{options:?}");
+        assert_eq!((numbers(&second.versions().await), second.unfinished().await), (vec![1], vec![]));
+        assert_eq!(second.collect().await, first.collect().await);
+        assert_eq!(second.restore("db").await.unwrap(), content);
+    });
+}
+
+#[test]
+fn an_unfinished_root_is_freed_by_its_own_token_and_is_never_copied() {
+    sites().run(async |first, second| {
+        let facts = Facts { completeness: Completeness::Unfinished, ..Facts::default() };
+        let root = retain(first, Role::Append, facts).await.unwrap();
+        assert!(sync(first, second).await.is_empty());
+        assert!(is_denied(first.client_as(Role::Copy).delete(&root.key, Deletion::of(&root)).await));
+        assert_eq!(first.collect().await, 1);
+        first.client_as(Role::Append).delete(&root.key, Deletion::of(&root)).await.unwrap();
+        assert_eq!(first.collect().await, 0);
+    });
+}
+
+#[test]
+fn a_version_with_lost_blocks_is_named_and_a_sync_back_mends_what_was_copied() {
+    sites().run(async |first, second| {
+        let content = first.data(200_000);
+        first.back_up("copied", &content).await;
+        sync(first, second).await;
+        first.back_up("too late", &first.data(20_000)).await;
+        let lost = &first.peers().await[..4];
+        first.strike(lost, ProcessFault::PowerOff);
+        for node in lost {
+            sleep(Duration::from_secs(5)).await;
+            first.client.execute(AdminCommand::Forget { node: node.clone(), accept_data_loss: true }).await.unwrap();
+        }
+        first.back_up("whole", &first.data(20_000)).await;
+        assert!(first.restore("copied").await.is_err());
+
+        let mut reports = sync(first, second).await;
+        reports.sort_by_key(|synced| matches!(synced, Synced::Copied(_)));
+        let [Synced::Failed(failed, _), Synced::Copied(copied)] = &reports[..] else { panic!("{reports:?}") };
+        assert_eq!((failed.key.as_str(), copied.key.as_str()), ("too late", "whole"));
+
+        assert!(matches!(&sync(second, first).await[..], [Synced::Mended(root)] if root.key == key("copied")));
+        assert_eq!(first.restore("copied").await.unwrap(), content);
+    });
+}
+
+#[test]
+fn r23_deletions_follow_neither_past_a_lock_nor_from_a_partial_listing() {
+    sites().run(async |first, second| {
+        for name in ["deleted", "kept", "locked"] {
+            first.back_up(name, &first.data(100)).await;
+        }
+        second.back_up("own", &first.data(100)).await;
+        sync(first, second).await;
+        second.client.lock(&key("locked"), Version(1), Until::After(Duration::from_secs(999))).await.unwrap();
+        for name in ["deleted", "locked"] {
+            first.client.remove(&key(name), None).await.unwrap();
+        }
+        assert!(sync(first, second).await.is_empty());
+
+        let options = SyncOptions { deletions: true, ..SyncOptions::default() };
+        let keys = async || Vec::from_iter(second.versions().await.iter().map(|root| root.key.to_string()));
+        first.sync_to(second, &options).await.unwrap();
+        assert_eq!(keys().await, ["kept", "locked", "own"]);
+
+        first.strike(&first.peers().await[..7], ProcessFault::PowerOff);
+        let reports = first.sync_to(second, &options).await.unwrap();
+        assert!(matches!(reports[..], [Synced::Unlisted]), "{reports:?}");
+        assert_eq!(keys().await, ["kept", "locked", "own"]);
+    });
+}
