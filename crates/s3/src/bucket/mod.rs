@@ -48,6 +48,11 @@ impl Settings {
     fn protect_nothing(&self) -> bool {
         self.versioning == Versioning::Never
     }
+
+    /// What tells this bucket from an earlier or later one of its name, if it protects its versions.
+    pub fn incarnation(&self) -> Option<u64> {
+        (!self.protect_nothing()).then_some(self.created_ms)
+    }
 }
 
 impl Record for Settings {
@@ -222,15 +227,13 @@ async fn remove(caller: &Caller, bucket: &str, version: Version) -> S3Result<boo
     Ok(caller.records_client.change(&names::bucket(bucket)?, change).await.unless_conflict()?.is_some())
 }
 
-/// Call this between committing a version under `settings` and acknowledging it. It thwarts a deletion of the bucket that
-/// may have missed the version, and fails if it is too late for that.
-pub async fn keep(caller: &Caller, bucket: &str, settings: &Settings) -> S3Result<()> {
-    if settings.protect_nothing() {
-        return Ok(());
-    }
+/// Call this between committing a version in that incarnation of a bucket and acknowledging it. It thwarts a deletion of
+/// the bucket that may have missed the version, and fails if it is too late for that.
+pub async fn keep(caller: &Caller, bucket: &str, incarnation: Option<u64>) -> S3Result<()> {
+    let Some(incarnation) = incarnation else { return Ok(()) };
     for _ in 0..MAX_ATTEMPTS {
         let is_that_bucket =
-            |it: &Recorded| it.stage != Stage::Deleted && it.settings.created_ms == settings.created_ms;
+            |it: &Recorded| it.stage != Stage::Deleted && it.settings.created_ms == incarnation;
         let Some(recorded) = Recorded::look_up(caller, bucket).await?.filter(is_that_bucket) else { break };
         if recorded.stage == Stage::Open || replace(caller, bucket, Some(recorded.version), &recorded.settings).await? {
             return Ok(());

@@ -27,7 +27,7 @@ use crate::{
     names::UploadName,
     object::{
         Object,
-        description::Digest,
+        description::{Completion, Digest},
         read::length,
         write::{Draft, WriteCondition},
     },
@@ -64,12 +64,13 @@ async fn complete_once(caller: &Caller, request: &S3Request<CompleteMultipartUpl
     let name = UploadName::new(&input.bucket, &input.key, &input.upload_id)?;
     // A retry succeeds only if the object was completed from this upload, and from these same parts.
     let is_it = |Object { description, root, .. }: &Object| {
-        description.upload.as_ref() == Some(&name.id)
+        description.is_of_upload(&name.id)
             && description.etag == etag_of(chosen(input))
             && check_claims(input, headers, root.bytes, description.checksum.as_ref()).is_ok()
     };
     let (mut found, bucket) =
         futures::try_join!(Recorded::look_up(caller, &name), bucket::settings(caller, &input.bucket))?;
+    let made_in = |made: &Object| made.description.upload.as_ref().and_then(|it| it.bucket).or(bucket.incarnation());
     for _ in 0..MAX_ATTEMPTS {
         let Some(recorded) = found else {
             let made = match Object::look_up(caller, &name.object, None).await? {
@@ -78,13 +79,13 @@ async fn complete_once(caller: &Caller, request: &S3Request<CompleteMultipartUpl
             };
             let made = made.ok_or_else(|| s3_error!(NoSuchUpload))?;
             // A deletion of the bucket may be what has taken the record.
-            bucket::keep(caller, &input.bucket, &bucket).await?;
+            bucket::keep(caller, &input.bucket, made_in(&made)).await?;
             return Ok(made);
         };
         match recorded.settle(caller, &name).await? {
             Fate::Open => {}
             Fate::Completed(made) => {
-                bucket::keep(caller, &input.bucket, &bucket).await?;
+                bucket::keep(caller, &input.bucket, made_in(&made)).await?;
                 clear_away(caller, &name, recorded.root.version, None).await;
                 return Some(*made).filter(is_it).ok_or_else(|| s3_error!(NoSuchUpload));
             }
@@ -98,7 +99,8 @@ async fn complete_once(caller: &Caller, request: &S3Request<CompleteMultipartUpl
         }
         let claimant = Claimant::new(&recorded);
         let error = match join(caller, request, &name, &recorded.state).await {
-            Ok((draft, receipt, parts)) => {
+            Ok((mut draft, receipt, parts)) => {
+                draft.description.upload = Some(Completion { id: name.id.clone(), bucket: bucket.incarnation() });
                 match draft.commit_announced(caller, &bucket, receipt, |request| claimant.claim(caller, request)).await
                 {
                     Ok(object) => {
@@ -147,7 +149,6 @@ async fn join(
     check_claims(input, headers, bytes, checksum.as_ref())?;
     let mut description = upload.description.clone();
     (description.etag, description.checksum) = (etag_of(chosen(input)), checksum);
-    description.upload = Some(name.id.clone());
     description.set_parts(&sizes);
 
     let condition = match (WriteCondition::given(headers)?, began_on) {

@@ -111,7 +111,7 @@ impl Recorded {
             Err(Error::Refused(why))
                 if why == api::Error::Expired || why == api::Error::revoked(&caller.grant.name) =>
             {
-                let is_it = |it: &Object| it.description.upload.as_ref() == Some(&name.id);
+                let is_it = |it: &Object| it.description.is_of_upload(&name.id);
                 Ok(Object::newest_that(caller, &name.object, is_it).await?.map_or(Fate::Unknown, Fate::completed))
             }
             // It remembers that it has refused the request, for a quota or a lock.

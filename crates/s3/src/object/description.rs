@@ -46,8 +46,30 @@ pub struct Description {
     pub holds: Holds,
     /// Runs of parts of one size: how many, and the bytes of each.
     pub parts: Vec<(u16, u64)>,
-    /// The id of the multipart upload that made the object, by which a retried completion is recognized.
-    pub upload: Option<String>,
+    /// The multipart upload that made the object, by which a retried completion is recognized.
+    pub upload: Option<Completion>,
+}
+
+/// Stored as one string: the id, and then a space and the incarnation if there is one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "String", into = "String")]
+pub struct Completion {
+    pub id: String,
+    /// The [incarnation](crate::bucket::Settings::incarnation) of the bucket whose settings the object was made under.
+    pub bucket: Option<u64>,
+}
+
+impl From<String> for Completion {
+    fn from(text: String) -> Self {
+        let (id, bucket) = text.split_once(' ').unwrap_or((&text, ""));
+        Self { id: id.to_owned(), bucket: bucket.parse().ok() }
+    }
+}
+
+impl From<Completion> for String {
+    fn from(Completion { id, bucket }: Completion) -> Self {
+        bucket.map(|bucket| format!("{id} {bucket}")).unwrap_or(id)
+    }
 }
 
 /// Which id a version has. The first two are encoded as the `false` and `true` that older releases wrote.
@@ -102,6 +124,10 @@ impl From<Digest> for ETag {
 }
 
 impl Description {
+    pub fn is_of_upload(&self, id: &str) -> bool {
+        self.upload.as_ref().is_some_and(|upload| upload.id == id)
+    }
+
     pub fn kind(&self) -> Kind {
         match self.naming {
             _ if self.is_delete_marker => Kind::DeleteMarker,
@@ -136,7 +162,7 @@ impl Description {
         let description = Self { headers: kept.collect(), tags, ..Self::default() };
         // Check the size with an allowance for later fields, so that an oversized description is refused before the
         // data is sent.
-        Self { upload: Some(" ".repeat(2 << 10)), ..description.clone() }.encode()?;
+        Self { upload: Some("-".repeat(2 << 10).into()), ..description.clone() }.encode()?;
         Ok(description)
     }
 

@@ -149,7 +149,7 @@ impl Draft {
                 Err(Error::Refused(api::Error::Denied(_))) if delete.is_some() => may_delete = false,
                 made => {
                     let root = made.s3()?.ok_or_else(|| s3_error!(InternalError))?;
-                    bucket::keep(caller, names::bucket_of(&self.key), bucket).await?;
+                    bucket::keep(caller, names::bucket_of(&self.key), bucket.incarnation()).await?;
                     delete_leftovers(caller, &self.key, &leftovers, ticket).await;
                     return Ok(root.into());
                 }

@@ -325,6 +325,9 @@ fn a_completion_that_outlasts_its_bucket_and_its_record_is_not_acknowledged() {
     });
     assert_eq!(grid.versions("gone/a"), [1]);
     shell.run(&format!("grep NoSuchBucket <({COMPLETE} 2>&1)"));
+    // The version has the old bucket's lock, so a new bucket does not acknowledge it either.
+    shell.run("aws s3api create-bucket --bucket $B --object-lock-enabled-for-bucket");
+    shell.run(&format!("grep ServiceUnavailable <(AWS_MAX_ATTEMPTS=1 {COMPLETE} 2>&1)"));
 }
 
 #[test]
