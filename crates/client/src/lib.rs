@@ -29,6 +29,7 @@ mod splice;
 mod subtrees;
 mod sync;
 mod tree;
+pub mod walk;
 
 use std::{fmt::Display, sync::Arc, time::Duration};
 

@@ -158,14 +158,7 @@ impl Client {
 
     /// Like [`Self::look_up`], with the risks of [`ListRequest::last_known`].
     pub async fn look_up_last_known(&self, key: &Key, version: Option<Version>) -> Result<Root> {
-        let request =
-            ListRequest { prefix: key.to_string(), last_known: true, for_one_key: true, ..Default::default() };
-        let of_key = self.pages(ListRequest { all_versions: version.is_some(), ..request });
-        let roots: Vec<_> = of_key.try_take_while(|root| ready(Ok(root.key == *key))).try_collect().await?;
-        if roots.iter().any(|root| root.domain != roots[0].domain) {
-            let why = format!("several domains have a key named {key}; --domain chooses one");
-            return Err(Error::Refused(api::Error::Invalid(why)));
-        }
+        let roots = self.list_key(key, version.is_some(), true).await?;
         let found = roots.into_iter().find(|root| version.is_none_or(|version| root.version == version));
         let what = version.map_or("backup named".into(), |version| format!("version {version} of"));
         let what = format!("the last known log has no {what} {key}");
@@ -181,6 +174,23 @@ impl Client {
     /// Every supernode that has ever been abandoned.
     pub async fn abandoned(&self) -> Result<Vec<api::Abandoned>> {
         Ok(Session::new(self).call(|gateway| async move { gateway.hello().await }).await?.abandoned)
+    }
+
+    /// All versions of one key. Only its own supernode is asked.
+    pub async fn versions(&self, key: &Key, last_known: bool) -> Result<Vec<Root>> {
+        self.list_key(key, true, last_known).await
+    }
+
+    async fn list_key(&self, key: &Key, all_versions: bool, last_known: bool) -> Result<Vec<Root>> {
+        let request =
+            ListRequest { prefix: key.to_string(), all_versions, last_known, for_one_key: true, ..Default::default() };
+        let of_key = self.pages(request);
+        let roots: Vec<_> = of_key.try_take_while(|root| ready(Ok(root.key == *key))).try_collect().await?;
+        if roots.iter().any(|root| root.domain != roots[0].domain) {
+            let why = format!("several domains have a key named {key}; --domain chooses one");
+            return Err(Error::Refused(api::Error::Invalid(why)));
+        }
+        Ok(roots)
     }
 
     /// Lists every live version, except those of unavailable supernodes.

@@ -4,7 +4,7 @@
 //! that occurs once in its directory, and each file's data lies within the stream.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     ffi::OsStr,
     ops::Range,
     os::unix::ffi::OsStrExt,
@@ -12,7 +12,9 @@ use std::{
     sync::Arc,
 };
 
-use crate::{Attribute, Entry, Error, File, Holes, Problem, Result, entry::LinkIdentity, escaped};
+use serde::{Deserialize, Serialize};
+
+use crate::{Attribute, Entry, Error, File, Holes, Problem, Result, entry::LinkIdentity};
 
 /// Bounds the work of finding an entry's directory.
 pub(crate) const MAX_DEPTH: u16 = 2048;
@@ -26,20 +28,23 @@ const TORN: u16 = 1 << 14;
 
 /// For each file with hard links, the holes and attributes of the first link that has any.
 type EarlierLinks = HashMap<LinkIdentity, Shared>;
-type Shared = (Holes, Arc<[Attribute]>);
+pub(crate) type Shared = (Holes, Arc<[Attribute]>);
 
 /// The entry's holes and attributes, if it is a hard link to a file that has any.
-fn shareable(entry: &Entry) -> Option<(LinkIdentity, Shared)> {
+pub(crate) fn shareable(entry: &Entry) -> Option<(LinkIdentity, Shared)> {
     let (identity, holes) = (entry.link_identity()?, &entry.file()?.holes);
     (!holes.is_empty() || !entry.attributes.is_empty()).then(|| (identity, (holes.clone(), entry.attributes.clone())))
+}
+
+/// Only these are left out of later links. Repeating the others keeps them out of the index.
+pub(crate) fn is_bulky((holes, attributes): &Shared) -> bool {
+    holes.len() > 16 || attributes.iter().map(|it| 2 + it.name.len() + it.value.len()).sum::<usize>() > 256
 }
 
 pub struct Catalog {
     pub(crate) entries: Vec<Entry>,
     /// The index of each entry's directory.
     parents: Vec<usize>,
-    /// What the backup could not read.
-    missing: Vec<Problem>,
 }
 
 /// A catalog as it is stored. The files' places (their offsets in the stream) are kept apart from the entries, because
@@ -62,17 +67,11 @@ impl Catalog {
             open.push(index);
             parent
         };
-        Self { parents: entries.iter().enumerate().map(parent).collect(), entries, missing: Vec::new() }
+        Self { parents: entries.iter().enumerate().map(parent).collect(), entries }
     }
 
     pub fn entries(&self) -> &[Entry] {
         &self.entries
-    }
-
-    /// What the backup could not read at `path`, under it, or in a directory on the way to it.
-    pub fn missing(&self, path: &Path) -> Vec<Problem> {
-        let concerns = |lost: &&Problem| steps(&lost.path).zip(steps(path)).all(|(lost, wanted)| lost == wanted);
-        self.missing.iter().filter(concerns).cloned().collect()
     }
 
     /// Whether both have the same paths, with the same sizes and times of modification.
@@ -98,28 +97,14 @@ impl Catalog {
         ancestors.iter().rev().map(|&index| self.entries[index].os_name()).collect()
     }
 
-    /// The indexes of what `path` names and of all that lies under it. A name may also be given as it is [`escaped`],
-    /// and is refused if it then has two meanings.
-    pub fn find(&self, path: &Path) -> Result<Range<usize>> {
-        self.find_by(path, |name, given| name == given || given.contains(&b'\\') && escaped(name).as_bytes() == given)
-    }
-
-    /// The same for a path that no user has typed.
-    pub(crate) fn find_exactly(&self, path: &Path) -> Result<Range<usize>> {
-        self.find_by(path, |name, given| name == given)
-    }
-
-    fn find_by(&self, path: &Path, is_meant: impl Fn(&[u8], &[u8]) -> bool) -> Result<Range<usize>> {
-        let absent = || self.missing(path).pop().map_or_else(|| Error::NoSuchPath(path.into()), Error::Missing);
+    /// The indexes of what `path` names and of all that lies under it.
+    pub fn find_exactly(&self, path: &Path) -> Result<Range<usize>> {
         let mut found = 0..self.entries.len();
         for step in steps(path) {
             let (parent, name) = (found.start, step.as_os_str().as_bytes());
-            let children = (parent + 1..found.end).filter(|&index| self.parents[index] == parent);
-            let mut meant = children.filter(|&index| is_meant(&self.entries[index].name, name));
-            let start = meant.next().ok_or_else(absent)?;
-            if meant.next().is_some() {
-                return Err(Error::TwoMeanings(escaped(name)));
-            }
+            let mut children = (parent + 1..found.end).filter(|&index| self.parents[index] == parent);
+            let start = children.find(|&index| *self.entries[index].name == *name);
+            let start = start.ok_or_else(|| Error::NoSuchPath(path.into(), None))?;
             let end = (start + 1..found.end).find(|&index| self.entries[index].depth <= self.entries[start].depth);
             found = start..end.unwrap_or(found.end);
         }
@@ -127,7 +112,7 @@ impl Catalog {
     }
 }
 
-fn steps(path: &Path) -> impl Iterator<Item = Component<'_>> {
+pub(crate) fn steps(path: &Path) -> impl Iterator<Item = Component<'_>> {
     path.components().filter(|step| !matches!(step, Component::RootDir | Component::CurDir))
 }
 
@@ -140,7 +125,7 @@ impl Encoded {
             let marked = (marks != 0).then(|| Entry { mode: entry.mode | marks, ..entry.clone() });
             let entry = marked.as_ref().unwrap_or(entry);
             match shareable(entry) {
-                Some((identity, own)) if earlier.get(&identity) == Some(&own) => {
+                Some((identity, own)) if is_bulky(&own) && earlier.get(&identity) == Some(&own) => {
                     let mut short =
                         Entry { mode: entry.mode | AS_EARLIER_LINK, attributes: [].into(), ..entry.clone() };
                     short.file_mut().into_iter().for_each(|file| file.holes = Holes::default());
@@ -166,21 +151,12 @@ impl Encoded {
     }
 
     pub fn decode(&self) -> Result<Catalog> {
-        let mut decoder = self.entries();
-        let catalog = Catalog::new(decoder.by_ref().collect::<Result<_>>()?);
-        Ok(Catalog { missing: decoder.missing()?, ..catalog })
+        Ok(Catalog::new(self.entries().collect::<Result<_>>()?))
     }
 
     /// Decodes and validates the entries one by one. The caller must stop at the first error.
     pub(crate) fn entries(&self) -> Decoder<'_> {
-        Decoder {
-            whole: self,
-            entries: &self.entries,
-            places: &self.places,
-            end: 0,
-            open: Vec::new(),
-            earlier: HashMap::new(),
-        }
+        Decoder::new(&self.entries, &self.places, self.contents_bytes)
     }
 }
 
@@ -188,51 +164,63 @@ fn append(bytes: &mut Vec<u8>, value: &impl serde::Serialize) {
     postcard::to_io(value, bytes).expect("a vector takes all that it is given");
 }
 
+#[derive(Default)]
 pub(crate) struct Decoder<'a> {
-    whole: &'a Encoded,
-    entries: &'a [u8],
-    places: &'a [u8],
+    pub entries: &'a [u8],
+    pub places: &'a [u8],
+    pub contents_bytes: u64,
     /// The offset at which the last file's data ends.
-    end: u64,
-    /// For each directory on the current path, the last name that was seen in it.
-    open: Vec<Vec<u8>>,
-    earlier: EarlierLinks,
+    pub end: u64,
+    pub order: Order,
+    pub earlier: EarlierLinks,
+    pub in_earlier_pages: Option<&'a BTreeMap<LinkIdentity, Shared>>,
 }
 
 impl Iterator for Decoder<'_> {
     type Item = Result<Entry>;
 
     fn next(&mut self) -> Option<Result<Entry>> {
-        let is_done = self.entries.is_empty() && !self.open.is_empty();
+        let is_done = self.entries.is_empty() && !self.order.0.is_empty();
         (!is_done).then(|| self.entry().map_err(Error::Malformed))
     }
 }
 
-impl Decoder<'_> {
+/// Decodes the list of what a backup could not read.
+pub(crate) fn decode_missing(mut rest: &[u8]) -> Result<Vec<Problem>> {
+    let mut missing = Vec::new();
+    while !rest.is_empty() {
+        let (path, why): (&[u8], &str);
+        ((path, why), rest) =
+            postcard::take_from_bytes(rest).or(Err(Error::Malformed("a missing file cannot be decoded")))?;
+        // The reason is untrusted text, and must not be able to control a terminal.
+        missing.push(Problem::loss(OsStr::from_bytes(path).as_ref(), why.replace(char::is_control, " ")));
+    }
+    Ok(missing)
+}
+
+impl<'a> Decoder<'a> {
+    pub fn new(entries: &'a [u8], places: &'a [u8], contents_bytes: u64) -> Self {
+        Self { entries, places, contents_bytes, ..Self::default() }
+    }
+
     /// What the backup could not read. Call this after the last entry.
     pub fn missing(self) -> Result<Vec<Problem>> {
-        let (mut rest, mut missing) = (self.places, Vec::new());
-        while !rest.is_empty() {
-            let (path, why): (&[u8], &str);
-            ((path, why), rest) =
-                postcard::take_from_bytes(rest).or(Err(Error::Malformed("a missing file cannot be decoded")))?;
-            // The reason is untrusted text, and must not be able to control a terminal.
-            missing.push(Problem::loss(OsStr::from_bytes(path).as_ref(), why.replace(char::is_control, " ")));
-        }
-        Ok(missing)
+        decode_missing(self.places)
     }
 
     fn entry(&mut self) -> Result<Entry, &'static str> {
         let mut entry: Entry;
         (entry, self.entries) = postcard::take_from_bytes(self.entries).or(Err("an entry cannot be decoded"))?;
-        self.step_to(&entry)?;
+        self.order.step_to(&entry)?;
         let is_sound =
             |file: &File| !file.holes.iter().any(Range::is_empty) && file.extents().all(|it| it.start <= it.end);
         if !entry.file().is_none_or(is_sound) {
             return Err("a file's holes overlap, or pass its end");
         }
         if entry.mode & AS_EARLIER_LINK != 0 {
-            let earlier = entry.link_identity().and_then(|identity| self.earlier.get(&identity));
+            let earlier =
+                |identity| self.in_earlier_pages.and_then(|it| it.get(&identity)).or(self.earlier.get(&identity));
+            let earlier = entry.link_identity().and_then(earlier);
             let (holes, attributes) = earlier.ok_or("a hard link refers to none before it")?;
             (entry.mode, entry.attributes) = (entry.mode & !AS_EARLIER_LINK, attributes.clone());
             entry.file_mut().into_iter().for_each(|file| file.holes = holes.clone());
@@ -250,40 +238,50 @@ impl Decoder<'_> {
         Ok(entry)
     }
 
-    fn step_to(&mut self, entry: &Entry) -> Result<(), &'static str> {
-        let (depth, name) = (usize::from(entry.depth), &*entry.name);
-        if self.open.is_empty() {
-            if depth > 0 || !name.is_empty() || !entry.is_directory() {
-                return Err("it does not begin with the top directory");
-            }
-        } else if !(1..=self.open.len().min(MAX_DEPTH.into())).contains(&depth) {
-            return Err("an entry lies in no directory");
-        } else if name == b"." || name == b".." || name.contains(&b'/') || name.contains(&0) {
-            return Err("a name is not that of a file");
-        } else if name <= &self.open[depth - 1][..] {
-            return Err("a name is empty, repeated or out of order");
-        } else {
-            self.open.truncate(depth);
-            name.clone_into(&mut self.open[depth - 1]);
-        }
-        match (entry.is_directory(), &entry.link) {
-            (true, Some(_)) => return Err("a directory is a hard link"),
-            (true, None) => self.open.push(Vec::new()),
-            (false, _) => {}
-        }
-        Ok(())
-    }
-
     fn place(&mut self, file: &mut File) -> Result<(), &'static str> {
         let mut distance = 0i64;
         if file.data_bytes() > 0 {
             (distance, self.places) = postcard::take_from_bytes(self.places).or(Err("a file has no place"))?;
         }
         file.place = self.end.wrapping_add_signed(distance);
-        let end = file.place.checked_add(file.data_bytes()).filter(|&end| end <= self.whole.contents_bytes);
+        let end = file.place.checked_add(file.data_bytes()).filter(|&end| end <= self.contents_bytes);
         self.end = end.ok_or("a file's data lies outside the stream")?;
         Ok(())
     }
+}
+
+/// Checks that entries make a tree. It has, for each directory on the current path, the last name that was seen in it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Order(pub Vec<Vec<u8>>);
+
+impl Order {
+    pub fn step_to(&mut self, entry: &Entry) -> Result<(), &'static str> {
+        let (depth, name) = (usize::from(entry.depth), &*entry.name);
+        if self.0.is_empty() {
+            if depth > 0 || !name.is_empty() || !entry.is_directory() {
+                return Err("it does not begin with the top directory");
+            }
+        } else if !(1..=self.0.len().min(MAX_DEPTH.into())).contains(&depth) {
+            return Err("an entry lies in no directory");
+        } else if !is_a_name(name) {
+            return Err("a name is not that of a file");
+        } else if name <= &self.0[depth - 1][..] {
+            return Err("a name is repeated or out of order");
+        } else {
+            self.0.truncate(depth);
+            name.clone_into(&mut self.0[depth - 1]);
+        }
+        match (entry.is_directory(), &entry.link) {
+            (true, Some(_)) => return Err("a directory is a hard link"),
+            (true, None) => self.0.push(Vec::new()),
+            (false, _) => {}
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn is_a_name(name: &[u8]) -> bool {
+    !matches!(name, b"" | b"." | b"..") && !name.contains(&b'/') && !name.contains(&0)
 }
 
 #[cfg(test)]
@@ -332,10 +330,10 @@ mod tests {
         let catalog = encoded.decode().unwrap();
         assert_eq!(catalog.entries()[1..], entries);
         assert_eq!(
-            ["", "/a/", "./a/b", "c"].map(|path| catalog.find(path.as_ref()).unwrap()),
+            ["", "/a/", "./a/b", "c"].map(|path| catalog.find_exactly(path.as_ref()).unwrap()),
             [0..4, 1..3, 2..3, 3..4]
         );
-        assert!(catalog.find("b".as_ref()).is_err() && catalog.find("a/..".as_ref()).is_err());
+        assert!(catalog.find_exactly("b".as_ref()).is_err() && catalog.find_exactly("a/..".as_ref()).is_err());
     }
 
     #[test]
@@ -355,10 +353,9 @@ mod tests {
         encoded.add_missing(&Problem::loss("a".as_ref(), "no"));
         encoded.add_missing(&Problem::loss("b".as_ref(), "\x1b"));
         assert_eq!(encoded.places, b"\0\x01a\x02no\x01b\x01\x1b");
-        let catalog = encoded.decode().unwrap();
-        assert_eq!(["", "a", "/a/x", "b", "c"].map(|path| catalog.missing(path.as_ref()).len()), [2, 1, 1, 1, 0]);
-        assert!(matches!(catalog.find("b".as_ref()), Err(Error::Missing(lost)) if lost.what == " "));
-        assert!(matches!(catalog.find("d".as_ref()), Err(Error::NoSuchPath(_))));
+        let missing = decode_missing(&encoded.places[1..]).unwrap();
+        let count = |path: &str| missing.iter().filter(|lost| lost.concerns(path.as_ref())).count();
+        assert_eq!((["", "a", "/a/x", "b", "c"].map(count), &*missing[1].what), ([2, 1, 1, 1, 0], " "));
     }
 
     #[test]

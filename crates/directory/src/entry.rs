@@ -112,7 +112,7 @@ pub struct Attribute {
 }
 
 /// A file's link, time of modification and size.
-pub(crate) type LinkIdentity = ((u64, u64), Time, Option<u64>);
+pub type LinkIdentity = ((u64, u64), Time, Option<u64>);
 
 impl Entry {
     pub fn os_name(&self) -> &OsStr {
@@ -128,7 +128,7 @@ impl Entry {
     }
 
     /// What all hard links to one file have in common. The time and the size tell files apart that had one inode.
-    pub(crate) fn link_identity(&self) -> Option<LinkIdentity> {
+    pub fn link_identity(&self) -> Option<LinkIdentity> {
         Some((**self.link.as_ref()?, self.modified, self.file().map(|file| file.bytes)))
     }
 
@@ -145,7 +145,7 @@ impl File {
         starts.zip(ends).map(|(start, end)| start..end)
     }
 
-    pub(crate) fn data_bytes(&self) -> u64 {
+    pub fn data_bytes(&self) -> u64 {
         self.bytes.saturating_sub(self.holes.0.as_ref().map_or(0, |shared| shared.1))
     }
 

@@ -1,16 +1,29 @@
-//! The layout of a directory backup's stream: file data, entries, places, missing files, and a footer.
+//! The layout of a directory backup's stream: file data, an index, entries, places, missing files, and a footer.
 
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::try_join;
 use gridvault_api::{Kind, Root};
 use gridvault_client::{Client, Piece};
 
-use crate::{Encoded, Error, Result};
+use crate::{
+    Encoded, Error, Result,
+    browse::{ReadRange, ranges_of},
+    index::{Bound, Index, PAGE_BYTES},
+};
 
 /// The start of the root metadata of a directory's backup. The number is the format's version.
 pub const MARK: &[u8] = b"gridvault directory 1";
 const FOOTER_BYTES: u64 = 16;
+/// The entries begin with the top's depth, which is 0. Written in two bytes, it says that an index lies before them. A
+/// reader that knows nothing of that takes the index for data that no file uses.
+const INDEXED: [u8; 2] = [0x80, 0];
+/// A catalog of so few pages is read as quickly without an index.
+const UNINDEXED_PAGES: u64 = 4;
 /// How much of the end of the stream is read first. It holds the whole catalog for about a thousand files.
 const TAIL_BYTES: u64 = 64 << 10;
-/// Bounds memory, since a catalog is read whole and a few blocks can describe a stream of any length. It allows for
+/// Bounds memory, since a catalog may be read whole and a few blocks can describe a stream of any length. It allows for
 /// some 100 million files.
 const MAX_CATALOG_BYTES: u64 = 8 << 30;
 /// A larger backup is taken to have files. This is room for some 400,000 directories.
@@ -58,31 +71,80 @@ impl Encoded {
 
     /// The part of the stream that follows the files' data.
     pub fn into_pieces(self) -> Vec<Piece> {
-        let no_files = (!self.has_files()).then_some(Piece::NoFiles);
-        let Self { entries, mut places, contents_bytes } = self;
-        places.extend([contents_bytes, contents_bytes + entries.len() as u64].map(u64::to_le_bytes).as_flattened());
-        no_files
-            .into_iter()
-            .chain([Piece::Cut, Piece::Data(entries.into()), Piece::Cut, Piece::Data(places.into())])
-            .collect()
+        self.into_pieces_with(PAGE_BYTES)
+    }
+
+    pub fn into_pieces_with(self, page_bytes: u64) -> Vec<Piece> {
+        let mut pieces = Vec::from_iter((!self.has_files()).then_some(Piece::NoFiles));
+        let is_large = self.entries.len() as u64 > UNINDEXED_PAGES * page_bytes;
+        let index = is_large.then(|| Index::of(&self, page_bytes).ok()).flatten();
+        let Self { entries, mut places, mut contents_bytes } = self;
+        let mut entries = vec![Bytes::from(entries)];
+        if let Some(mut index) = index {
+            entries = vec![Bytes::from_static(&INDEXED), entries[0].slice(1..)];
+            index.bounds[1..].iter_mut().for_each(|bound| bound.entries += 1);
+            let mut index = postcard::to_stdvec(&index).expect("a vector takes all that it is given");
+            index.extend((index.len() as u64).to_le_bytes());
+            contents_bytes += index.len() as u64;
+            pieces.extend([Piece::Cut, Piece::Data(index.into())]);
+        }
+        let places_start = contents_bytes + entries.iter().map(|part| part.len() as u64).sum::<u64>();
+        places.extend([contents_bytes, places_start].map(u64::to_le_bytes).as_flattened());
+        pieces.push(Piece::Cut);
+        pieces.extend(entries.into_iter().map(Piece::Data).chain([Piece::Cut, Piece::Data(places.into())]));
+        pieces
     }
 
     pub async fn fetch(client: &Client, root: &Root) -> Result<Self> {
-        if !is_directory(root) {
-            return Err(Error::NotADirectory);
-        }
-        let tail_start = root.bytes.saturating_sub(TAIL_BYTES);
-        let tail = client.get_in_memory(root, tail_start..root.bytes).await?;
+        let layout = Layout::read(ranges_of(client, root)?, root.bytes).await?;
+        let (entries, places) = try_join!(layout.get(layout.entries.clone()), layout.get(layout.places.clone()))?;
+        Ok(Self { entries, places, contents_bytes: layout.entries.start })
+    }
+}
+
+/// A backup's stream, and where the parts of its catalog lie.
+pub(crate) struct Layout {
+    read: ReadRange,
+    pub entries: Range<u64>,
+    /// With the list of missing files.
+    pub places: Range<u64>,
+    /// The last bytes before the footer.
+    tail: Vec<u8>,
+}
+
+impl Layout {
+    pub async fn read(read: ReadRange, stream_bytes: u64) -> Result<Self> {
+        let tail = read(stream_bytes.saturating_sub(TAIL_BYTES)..stream_bytes).await?;
         let (tail, footer) = tail.split_last_chunk().ok_or(Error::Malformed("it has no footer"))?;
         let footer = u128::from_le_bytes(*footer);
-        let (entries_start, places_start, end) = (footer as u64, (footer >> 64) as u64, root.bytes - FOOTER_BYTES);
+        let (entries_start, places_start, end) = (footer as u64, (footer >> 64) as u64, stream_bytes - FOOTER_BYTES);
         if !(entries_start..=end).contains(&places_start) || end - entries_start > MAX_CATALOG_BYTES {
             return Err(Error::Malformed("its footer is impossible"));
         }
-        let mut entries = client.get_in_memory(root, entries_start.min(tail_start)..tail_start).await?;
-        entries.extend(&tail[entries_start.saturating_sub(tail_start) as usize..]);
-        let places = entries.split_off((places_start - entries_start) as usize);
-        Ok(Self { entries, places, contents_bytes: entries_start })
+        Ok(Self { read, entries: entries_start..places_start, places: places_start..end, tail: tail.into() })
+    }
+
+    /// A range that ends before the footer.
+    pub async fn get(&self, Range { start, end }: Range<u64>) -> Result<Vec<u8>> {
+        let tail_start = self.places.end - self.tail.len() as u64;
+        let mut bytes = (self.read)(start.min(tail_start)..end.min(tail_start)).await?;
+        bytes.extend(&self.tail[start.saturating_sub(tail_start) as usize..end.saturating_sub(tail_start) as usize]);
+        Ok(bytes)
+    }
+
+    /// The stored index, or else one that makes the whole catalog a page.
+    pub async fn index(&self) -> Result<Index> {
+        let Range { start, end } = self.entries;
+        let (entries, places) = (end - start, self.places.end - self.places.start);
+        if self.get(start..end.min(start + INDEXED.len() as u64)).await? != INDEXED {
+            let bounds = vec![Bound::default(), Bound { entries, places, ..Bound::default() }];
+            return Ok(Index { bounds, ..Index::default() });
+        }
+        let impossible = || Error::Malformed("its index is impossible");
+        let length = self.get(start.saturating_sub(8)..start).await?;
+        let length = u64::from_le_bytes(length.try_into().map_err(|_| impossible())?);
+        let index_start = (start - 8).checked_sub(length).filter(|_| length <= 2 * entries).ok_or_else(impossible)?;
+        Index::decode(&self.get(index_start..start - 8).await?, entries, places)
     }
 }
 

@@ -5,10 +5,15 @@
 
 mod backup;
 mod boundary;
+mod browse;
 mod catalog;
+mod changes;
+mod choice;
+mod content;
 mod cursor;
 mod entry;
 mod exclusions;
+mod index;
 mod inventory;
 mod layout;
 mod links;
@@ -35,7 +40,11 @@ use std::{
 };
 
 pub use backup::{BackedUp, BackupOptions, back_up};
+pub use browse::Browser;
 pub use catalog::{Catalog, Encoded};
+pub use changes::{Change, changes};
+pub use choice::Choice;
+pub use content::{Extents, content};
 pub use entry::{Attribute, Entry, File, Holes, Kind, Stamp, Time};
 pub use exclusions::{Exclusions, MAX_LIST_BYTES, OwnStore, Pattern};
 pub use layout::{MARK, is_directory, is_hollow};
@@ -57,8 +66,9 @@ pub enum Error {
     Malformed(&'static str),
     #[error("nothing is stored or deleted, since its catalog could not be restored: {0}")]
     Unrestorable(&'static str),
-    #[error("it holds no {0:?}; `gridvault files` lists what it does")]
-    NoSuchPath(PathBuf),
+    /// With a path that may have been meant.
+    #[error("it holds no {:?}; {}", .0, hint(.1))]
+    NoSuchPath(PathBuf, Option<PathBuf>),
     #[error(
         "the path fits two names, one as it is and one as it is listed; write '{0}' for the first and the bytes themselves for the second, or name their directory"
     )]
@@ -85,6 +95,13 @@ pub enum Error {
     Pattern(String, String),
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+fn hint(meant: &Option<PathBuf>) -> String {
+    match meant {
+        Some(path) => format!("paths begin at the directory that was backed up, so try {path:?}"),
+        None => "`gridvault files` lists what it does".into(),
+    }
 }
 
 /// An error or a warning about one file, which did not stop the backup or the restore.
@@ -120,6 +137,11 @@ impl Problem {
 
     fn warning(path: &Path, what: impl ToString) -> Self {
         Self::new(Severity::Warning, path, what)
+    }
+
+    /// Whether it is at `path`, under it, or in a directory on the way to it.
+    pub fn concerns(&self, path: &Path) -> bool {
+        catalog::steps(&self.path).zip(catalog::steps(path)).all(|(own, other)| own == other)
     }
 
     /// Whether the version is incomplete for it, and lists it as missing.

@@ -3,7 +3,7 @@
 //! Any token that may write a key can make up a catalog. A set-id program, a capability or a device in it would let its
 //! maker take over the machine, wherever it is restored to.
 
-use std::{collections::HashSet, ops::Range};
+use std::collections::HashSet;
 
 use rustix::process::geteuid;
 
@@ -24,7 +24,7 @@ pub enum Privileges {
 
 impl Privileges {
     /// Returns the indexes of the entries that are to be left out.
-    pub(crate) fn apply(self, catalog: &mut Catalog, chosen: Range<usize>) -> Result<HashSet<usize>> {
+    pub(crate) fn apply(self, catalog: &mut Catalog, chosen: impl Iterator<Item = usize>) -> Result<HashSet<usize>> {
         let privileged = Vec::from_iter(chosen.filter(|&index| is_privileged(&catalog.entries[index])));
         match (self, privileged.first()) {
             (Self::Refuse, Some(&first)) => Err(Error::Privileged(catalog.path(first), privileged.len())),

@@ -2,11 +2,12 @@
 //! devices, and last sets the directories' modes and times from the bottom up.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     ffi::OsStr,
     fs, io,
+    ops::Range,
     os::unix::fs::{DirBuilderExt, MetadataExt},
-    path::Path,
+    path::{Path, PathBuf},
     sync::{Arc, atomic::AtomicU64},
 };
 
@@ -23,7 +24,7 @@ use rustix::{
 };
 
 use crate::{
-    Catalog, Encoded, Error, Kind, Privileges, Problem, Result, Time, blocking,
+    Browser, Catalog, Choice, Error, Kind, Privileges, Problem, Result, Time, blocking,
     cursor::{Cursor, open, open_top},
     metadata::Handle,
     scan::names_in,
@@ -40,7 +41,7 @@ pub struct Restored {
     pub missing: Vec<Problem>,
 }
 
-/// Restores what lies at `path` in the backup to the same path under `target`, and counts the bytes in `written`.
+/// Restores what lies at `paths` in the backup to the same paths under `target`, and counts the bytes in `written`.
 ///
 /// Whatever has the name of a restored file is replaced. All else that is in `target` stays. If `target` exists, it
 /// keeps its own owner, mode and attributes: it may be a shared directory such as `/tmp`. But it must not let in
@@ -49,19 +50,18 @@ pub async fn restore(
     client: &Client,
     root: &Root,
     target: &Path,
-    path: &Path,
+    paths: &[PathBuf],
     privileges: Privileges,
     written: Arc<AtomicU64>,
 ) -> Result<Restored> {
-    let encoded = Encoded::fetch(client, root).await?;
-    let (client, root, target, path) = (client.clone(), root.clone(), target.to_owned(), path.to_owned());
+    let Choice { mut catalog, chosen: ranges, missing } = Browser::open(client, root).await?.choose(paths).await?;
+    let (client, root, target) = (client.clone(), root.clone(), target.to_owned());
     blocking(move || {
-        let mut catalog = encoded.decode()?;
-        drop(encoded);
-        let chosen = catalog.find(&path)?;
-        let missing = catalog.missing(&catalog.path(chosen.start));
+        let chosen = ranges.iter().cloned().flatten();
+        let mut ways = Vec::from_iter(ranges.iter().map(|range| range.start));
+        ways.dedup_by_key(|index| catalog.parent(*index));
         let left_out = privileges.apply(&mut catalog, chosen.clone())?;
-        check_the_way(&catalog, &target, chosen.start)?;
+        ways.iter().try_for_each(|&index| check_the_way(&catalog, &target, index))?;
         target.parent().map(fs::create_dir_all).transpose()?;
         let kept_mode = fs::metadata(&target).ok().map(|existing| Mode::from_raw_mode(existing.mode()));
         // A new target gets the mode of the backup's top at the end, and is private until then.
@@ -75,8 +75,8 @@ pub async fn restore(
             failed: Mutex::new(left_out),
             file_systems: Mutex::default(),
         };
-        destination.keep_private(&target, chosen.start)?;
-        destination.restore(&client, &root, chosen.clone())?;
+        ways.iter().try_for_each(|&index| destination.keep_private(&target, index))?;
+        destination.restore(&client, &root, &ranges)?;
         let mut problems = destination.problems.into_inner();
         let torn = chosen.clone().filter(|&index| destination.catalog.entries()[index].is_torn);
         let why = "it kept changing while it was backed up, so it may be a mixture";
@@ -104,11 +104,12 @@ fn check_the_way(catalog: &Catalog, target: &Path, chosen: usize) -> Result<()> 
 }
 
 impl Target {
-    fn restore(&self, client: &Client, root: &Root, chosen: std::ops::Range<usize>) -> Result<()> {
+    fn restore(&self, client: &Client, root: &Root, chosen: &[Range<usize>]) -> Result<()> {
         let (entries, mut cursor) = (self.catalog.entries(), Cursor::new(&self.top));
         let (mut directories, mut files, mut others, mut links) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        // Create the missing parents of the chosen path. Those that exist are left as they are.
-        let above: Vec<_> = self.catalog.ancestors(chosen.start).skip(1).collect();
+        // Create the missing parents of the chosen paths. Those that exist are left as they are.
+        let above = BTreeSet::from_iter(chosen.iter().flat_map(|range| self.catalog.ancestors(range.start).skip(1)));
+        let chosen = chosen.iter().cloned().flatten();
         for index in above.into_iter().rev() {
             let is_absent =
                 cursor.enter(&self.catalog.path(index)).is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
@@ -118,7 +119,7 @@ impl Target {
                 self.will_write_in(cursor.open_directory(&self.catalog.path(index)));
             }
         }
-        let mut by_directory = Vec::from_iter(chosen.clone().skip(1));
+        let mut by_directory = Vec::from_iter(chosen.clone().filter(|&index| index > 0));
         by_directory.sort_by_key(|&index| self.catalog.parent(index));
         let mut firsts = HashMap::new();
         for index in chosen.filter(|index| !self.failed.lock().contains(index)) {

@@ -28,7 +28,7 @@ fn code(cause: &(dyn std::error::Error + 'static)) -> Option<u8> {
     use gridvault_client::Error::{Broken, InDoubt, Input, NotAStream, Refused, TimedOut};
     match cause.downcast_ref() {
         Some(gridvault_directory::Error::Grid(cause)) => return code(cause),
-        Some(gridvault_directory::Error::NoSuchPath(_)) => return Some(3),
+        Some(gridvault_directory::Error::NoSuchPath(..)) => return Some(3),
         _ => {}
     }
     let refusal = match cause.downcast_ref() {

@@ -18,6 +18,7 @@ mod inspect;
 mod local;
 mod logs;
 mod manual;
+mod moment;
 mod stdio;
 mod units;
 
@@ -118,6 +119,8 @@ impl Command {
             Self::Node(NodeCommand::Run(_)) | Self::Coordinator(_) => "info",
             // The `s3s` library would log every 404 as an error.
             Self::S3(_) => "info,s3s=off",
+            // The `fuser` library would warn of every request that a read-only file system has no use for.
+            Self::Client(commands::Command::Mount(_)) => "warn,fuser=error",
             _ => "warn",
         }
     }

@@ -19,7 +19,6 @@ mod operations;
 mod record;
 mod retention;
 mod revocation;
-mod walk;
 
 use std::{
     convert::Infallible,

@@ -4,15 +4,16 @@ use std::collections::VecDeque;
 
 use base64_simd::URL_SAFE_NO_PAD as BASE64;
 use gridvault_api::{MAX_LISTED, Role, Version};
+use gridvault_client::walk::{Entry, Walk};
 use s3s::{S3Result, dto, dto::*, s3_error};
 
 use crate::{
     bucket,
     caller::Caller,
+    errors::InS3Terms,
     is_delete_marker, names,
     object::{NULL, Object, parse_version, read::length},
     record::modified,
-    walk::{Entry, Walk},
 };
 
 /// A page ends early once its entries take this much, so that it fits in the memory that its request has reserved.
@@ -120,7 +121,7 @@ async fn page(caller: &Caller, bucket: &str, query: &Query, after: &str, owner: 
     let walk = query.walk(&caller.client, "").after(&query.key(after), Version::default());
     let (mut walk, mut page, mut last) = (walk.showing(&|root| !is_delete_marker(root)), Page::default(), None);
     let mut room = query.room();
-    while let Some(entry) = walk.next().await? {
+    while let Some(entry) = walk.next().await.s3()? {
         if !room.take(entry.key()) {
             page.next = last.as_deref().map(|key| query.name(key).to_owned());
             break;
@@ -274,7 +275,7 @@ pub async fn versions(caller: &Caller, input: ListObjectVersionsInput) -> S3Resu
     let mut walk = query.walk(&caller.client, "").all_versions().after(&marked, after);
     let (mut page, mut history, mut key) = (VersionPage::new(query.room()), History::default(), None);
     loop {
-        let entry = walk.next().await?;
+        let entry = walk.next().await.s3()?;
         if !matches!(&entry, Some(Entry::Root(root)) if key.as_ref() == Some(&root.key)) {
             page.add(&query, std::mem::take(&mut history), &caller.owner());
         }

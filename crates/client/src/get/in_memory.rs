@@ -13,10 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_api::Root;
 use gridvault_block::Address;
 
-use super::{
-    BATCHES,
-    fetch::{read, wanted},
-};
+use super::{BATCHES, TreeReader, fetch::wanted};
 use crate::{
     Client, Error, Result,
     session::Session,
@@ -26,16 +23,24 @@ use crate::{
 const BLOCKS_IN_BATCH: usize = 128;
 
 impl Client {
-    /// Returns `range` of the stream, clipped to its length. The caller must bound the range.
+    /// For one range. See [`TreeReader::get_in_memory`].
     pub async fn get_in_memory(&self, root: &Root, range: Range<u64>) -> Result<Vec<u8>> {
-        let range = range.start.min(root.bytes)..range.end.min(root.bytes);
+        self.open(root).get_in_memory(range).await
+    }
+}
+
+impl TreeReader {
+    /// Returns `range` of the stream, clipped to its length. The caller must bound the range.
+    pub async fn get_in_memory(&self, range: Range<u64>) -> Result<Vec<u8>> {
+        let Self { client, top, salt, cache } = self;
+        let range = range.start.min(top.range().end)..range.end.min(top.range().end);
         if range.is_empty() {
             return Ok(Vec::new());
         }
-        let (session, top) = (&Session::new(self), Part::top(root));
+        let session = &Session::new(client);
         // The first call also discovers the grid's other gateways.
         session.salt().await?;
-        let block = read(session, root.salt, &wanted([&top])).await?.swap_remove(0);
+        let block = cache.read(session, *salt, &wanted([top])).await?.swap_remove(0);
         if !is_of_a_stream(&block) {
             return Err(Error::NotAStream);
         }
@@ -49,7 +54,7 @@ impl Client {
         while !plan.unread.is_empty() {
             let level: Vec<_> = take(&mut plan.unread).chunks(BLOCKS_IN_BATCH).map(<[Part]>::to_vec).collect();
             let read_batch = |parts: Vec<Part>| async move {
-                read(session, root.salt, &wanted(&parts)).await.map(|blocks| parts.into_iter().zip(blocks))
+                cache.read(session, *salt, &wanted(&parts)).await.map(|blocks| parts.into_iter().zip(blocks))
             };
             let mut batches = stream::iter(level).map(read_batch).buffered(BATCHES);
             while let Some(batch) = batches.try_next().await? {

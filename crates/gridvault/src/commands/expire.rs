@@ -154,7 +154,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn local_zone() -> anyhow::Result<TimeZone> {
+pub fn local_zone() -> anyhow::Result<TimeZone> {
     match (TimeZone::try_system(), std::env::var_os("TZ")) {
         (Ok(zone), _) if !zone.is_unknown() => Ok(zone),
         // To the C library too, a machine that names no zone keeps UTC.

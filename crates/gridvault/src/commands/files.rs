@@ -1,20 +1,26 @@
 //! `gridvault files`: lists the files in a backup of a directory.
 
-use std::{os::unix::ffi::OsStrExt, path::PathBuf};
+use std::{
+    future::ready,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Context;
-use gridvault_api::{Key, Version};
-use gridvault_directory::{Encoded, Entry, Kind, Problem, escaped};
+use futures::{StreamExt, TryStreamExt, stream};
+use gridvault_api::{Key, Root, rfc3339};
+use gridvault_directory::{Browser, Entry, Error, Kind, Problem, escaped, is_directory};
 use serde_json::{Value, json};
 use time::UtcDateTime;
 
 use super::{
-    console::{named, note, print},
-    target::{DomainArg, LastKnownArg, parse_version},
+    console::{named, note, print, shown},
+    target::{DomainArg, LastKnownArg, Scope, VersionArg},
 };
 use crate::connect::GridArgs;
 
 const LINES_AT_ONCE: usize = 256;
+const VERSIONS_AT_ONCE: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,9 +28,12 @@ pub struct Args {
     key: Key,
     /// Only this file or directory of the backup
     path: Option<PathBuf>,
-    /// This version rather than the newest
-    #[arg(long, value_name = "V", value_parser = parse_version)]
-    version: Option<Version>,
+    #[command(flatten)]
+    version: VersionArg,
+    /// Show PATH itself in each version that has it. JSON then also has version and version_time
+    // Off by default, since it reads a part of every version's catalog (journal 1361).
+    #[arg(long, requires = "path", conflicts_with_all = ["version", "at"])]
+    versions: bool,
     /// Print one JSON object a line, with path, type, bytes, mode, user, group, time (RFC 3339), target and torn. A file that
     /// the backup could not read has only path, error and the type `missing`. A name that is not UTF-8 is escaped, and
     /// path_hex or target_hex has the bytes
@@ -39,21 +48,23 @@ pub struct Args {
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let scope = args.domain.connect(grid).await?;
-    let client = &scope.client;
-    let root = args.last_known.look_up(&scope, &args.key, args.version).await?;
+    let path = args.path.clone().unwrap_or_default();
+    if args.versions {
+        return list_versions(&scope, &args, &path).await;
+    }
+    let root = args.last_known.look_up(&scope, &args.key, &args.version).await?;
     let cannot_list = || format!("cannot list {}", named(&root));
-    let catalog = Encoded::fetch(client, &root).await.and_then(|encoded| encoded.decode()).with_context(cannot_list)?;
-    let path = args.path.unwrap_or_default();
-    let chosen = catalog.find(&path).with_context(cannot_list)?;
-    let missing = catalog.missing(&catalog.path(chosen.start));
-    let line = |index| line(catalog.path(index).as_os_str().as_bytes(), &catalog.entries()[index], args.json);
-    for start in (chosen.start.max(1)..chosen.end).step_by(LINES_AT_ONCE) {
-        if !print((start..chosen.end).take(LINES_AT_ONCE).map(line).collect::<Vec<_>>().join("\n"))? {
+    let browser = Browser::open(&scope.client, &root).await.with_context(cannot_list)?;
+    let (path, _) = browser.find(&path).await.with_context(cannot_list)?;
+    let entries = browser.walk(&path).try_filter(|(_, entry)| ready(entry.depth > 0));
+    let mut lines = entries.map_ok(|(path, entry)| line(&path, &entry, None, args.json)).try_chunks(LINES_AT_ONCE);
+    while let Some(lines) = lines.try_next().await.map_err(|error| error.1).with_context(cannot_list)? {
+        if !print(lines.join("\n"))? {
             break;
         }
     }
-    for lost in &missing {
-        if !print(missing_line(lost, args.json))? {
+    for lost in browser.missing().await.with_context(cannot_list)?.iter().filter(|lost| lost.concerns(&path)) {
+        if !print(missing_line(lost, None, args.json))? {
             break;
         }
     }
@@ -63,15 +74,49 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn missing_line(Problem { path, what, .. }: &Problem, as_json: bool) -> String {
+async fn list_versions(scope: &Scope, args: &Args, path: &Path) -> anyhow::Result<()> {
+    let mut roots =
+        scope.client.versions(&args.key, args.last_known.last_known).await.map_err(|it| args.last_known.advise(it))?;
+    roots.retain(is_directory);
+    roots.sort_by_key(Root::order);
+    let look = |root: Root| async move {
+        match async { Browser::open(&scope.client, &root).await?.find(path).await }.await {
+            Ok((path, entry)) => Ok(Some(line(&path, &entry, Some(&root), args.json))),
+            Err(Error::Missing(lost)) => Ok(Some(missing_line(&lost, Some(&root), args.json))),
+            Err(Error::NoSuchPath(..)) => Ok(None),
+            Err(error) => Err(error).with_context(|| format!("cannot list {}", named(&root))),
+        }
+    };
+    let (mut lines, mut is_found, mut failure) =
+        (stream::iter(roots).map(look).buffered(VERSIONS_AT_ONCE), false, None);
+    while let Some(line) = lines.next().await {
+        match line {
+            Ok(line) => is_found |= line.map(print).transpose()?.is_some(),
+            Err(error) => failure.replace(error).into_iter().for_each(|earlier| note(format_args!("{earlier:#}"))),
+        }
+    }
+    let absent = || gridvault_api::Error::NotFound(format!("no version of {} has {path:?}", shown(&args.key))).into();
+    failure.or_else(|| (!is_found).then(absent)).map_or(Ok(()), Err)
+}
+
+/// The start of a line about one of several versions, as text and as JSON.
+fn about(version: Option<&Root>, mut fields: Value) -> (String, Value) {
+    let Some(Root { version, time_ms, .. }) = version else { return (String::new(), fields) };
+    (fields["version"], fields["version_time"]) = (version.0.into(), rfc3339(*time_ms).into());
+    (format!("v{:<4} {}  ", version.0, rfc3339(*time_ms)), fields)
+}
+
+fn missing_line(Problem { path, what, .. }: &Problem, version: Option<&Root>, as_json: bool) -> String {
     let path = path.strip_prefix(".").unwrap_or(path).as_os_str().as_bytes();
+    let (start, fields) = about(version, json!({"type": "missing", "error": what}));
     match as_json {
-        true => json_line(json!({"type": "missing", "error": what}), [("path", Some(path))]),
-        false => format!("? {:51}  {} ({what})", "missing", escaped(path)),
+        true => json_line(fields, [("path", Some(path))]),
+        false => format!("{start}? {:51}  {} ({what})", "missing", escaped(path)),
     }
 }
 
-fn line(path: &[u8], entry: &Entry, as_json: bool) -> String {
+fn line(path: &Path, entry: &Entry, version: Option<&Root>, as_json: bool) -> String {
+    let path = path.as_os_str().as_bytes();
     let (letter, kind) = match entry.kind {
         Kind::Directory => ('d', "directory"),
         Kind::File(_) => ('-', "file"),
@@ -87,15 +132,16 @@ fn line(path: &[u8], entry: &Entry, as_json: bool) -> String {
     if as_json {
         let mode = format!("{mode:04o}");
         let fields = json!({"type": kind, "bytes": bytes, "mode": mode, "user": user, "group": group, "time": time, "torn": entry.is_torn});
-        return json_line(fields, [("path", Some(path)), ("target", target)]);
+        return json_line(about(version, fields).1, [("path", Some(path)), ("target", target)]);
     }
     let (path, target) = (escaped(path), target.map(|target| format!(" -> {}", escaped(target))).unwrap_or_default());
     let torn = if entry.is_torn { " (torn: it kept changing while it was read)" } else { "" };
-    format!("{letter} {mode:04o} {user:>5} {group:>5} {bytes:>12}  {time}  {path}{target}{torn}")
+    let (start, _) = about(version, Value::Null);
+    format!("{start}{letter} {mode:04o} {user:>5} {group:>5} {bytes:>12}  {time}  {path}{target}{torn}")
 }
 
 /// Adds paths to a JSON object. Only a name that JSON cannot hold is escaped, and `restore` takes that too.
-fn json_line<const N: usize>(mut object: Value, paths: [(&str, Option<&[u8]>); N]) -> String {
+pub fn json_line<const N: usize>(mut object: Value, paths: [(&str, Option<&[u8]>); N]) -> String {
     let as_text = |name: &[u8]| str::from_utf8(name).map_or_else(|_| escaped(name), str::to_owned);
     for (field, path) in paths {
         object[field] = path.map(|path| Vec::from_iter(path.split(|&byte| byte == b'/').map(as_text)).join("/")).into();

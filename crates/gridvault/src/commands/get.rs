@@ -17,7 +17,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use gridvault_api::{Key, Version};
+use gridvault_api::Key;
 use gridvault_client::Download;
 use nix::{
     fcntl::{PosixFadviseAdvice, posix_fadvise},
@@ -37,7 +37,7 @@ use tokio::{
 use super::{
     console::{self, named, note, pace},
     sparse::{Destination, SparseWriter},
-    target::{DomainArg, LastKnownArg, parse_version},
+    target::{DomainArg, LastKnownArg, VersionArg},
 };
 use crate::{connect::GridArgs, stdio};
 
@@ -54,9 +54,8 @@ pub struct Args {
     key: Key,
     /// A block device, or a file, which is sparse and appears only when it is complete [default: stdout]
     file: Option<PathBuf>,
-    /// This version rather than the newest
-    #[arg(long, value_name = "V", value_parser = parse_version)]
-    version: Option<Version>,
+    #[command(flatten)]
+    version: VersionArg,
     /// Only bytes A to B, both included and counted from 0, as in HTTP; `A-` is all from A, and `-N` the last N
     #[arg(long, value_name = "A-B", allow_hyphen_values = true)]
     range: Option<ByteRange>,
@@ -70,7 +69,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let scope = args.domain.connect(grid).await?;
     let client = &scope.client;
     let started = Instant::now();
-    let root = args.last_known.look_up(&scope, &args.key, args.version).await?;
+    let root = args.last_known.look_up(&scope, &args.key, &args.version).await?;
     if gridvault_directory::is_directory(&root) {
         bail!("{} is a directory; `gridvault restore` restores it", named(&root));
     }
@@ -210,7 +209,7 @@ fn take_over_access(file: &File, path: &Path, old: &Metadata) {
 }
 
 /// Whether this process was started with SIGHUP ignored. The kernel's mask has that signal in its lowest bit.
-fn ignores_hangup() -> bool {
+pub fn ignores_hangup() -> bool {
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
     let mask = status.lines().find_map(|line| u128::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
     mask.is_none_or(|mask| mask & 1 == 1)

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use gridvault_api::{Key, Until, Version};
+use gridvault_api::{Key, Until};
 
 use super::{
     console::{named, note, shown},
-    target::{DomainArg, parse_version},
+    target::{DomainArg, VersionArg},
 };
 use crate::{connect::GridArgs, units::parse_lock_duration};
 
@@ -18,16 +18,15 @@ pub struct Args {
     /// For this long from now, nobody can delete the version, not even an administrator
     #[arg(long = "for", value_name = "DURATION", value_parser = parse_lock_duration)]
     length: Duration,
-    /// Which version [default: the newest]
-    #[arg(long, value_name = "V", value_parser = parse_version)]
-    version: Option<Version>,
+    #[command(flatten)]
+    version: VersionArg,
     #[command(flatten)]
     domain: DomainArg,
 }
 
 pub async fn run(grid: &GridArgs, Args { key, length, version, domain }: Args) -> anyhow::Result<()> {
     let scope = domain.connect(grid).await?;
-    let client = &scope.client;
+    let (client, version) = (&scope.client, version.resolve(&scope, &key, false).await?);
     let lock = async {
         let found = scope.look_up(&key, version).await?;
         client.lock(&key, found.version, Until::After(length)).await

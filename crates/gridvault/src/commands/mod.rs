@@ -4,6 +4,7 @@ pub mod admin_commands;
 mod backup;
 mod clock;
 pub mod console;
+mod diff;
 mod domain;
 mod expire;
 mod export;
@@ -13,6 +14,7 @@ mod hook;
 mod list;
 mod lock;
 mod log;
+mod mount;
 mod pipe;
 mod producer;
 mod put;
@@ -29,6 +31,7 @@ mod target;
 mod token;
 mod verify;
 
+pub use self::expire::local_zone;
 use crate::connect::GridArgs;
 
 #[derive(clap::Subcommand)]
@@ -39,10 +42,14 @@ pub enum Command {
     Get(get::Args),
     /// Store a directory as a new version of a key, reading only the files that have changed
     Backup(backup::Args),
-    /// Restore a directory, or one path in it
+    /// Restore a directory, or some paths in it
     Restore(restore::Args),
     /// List the files in a backup of a directory
     Files(files::Args),
+    /// List what has changed between two versions of a directory
+    Diff(diff::Args),
+    /// Show all backups and their versions as a read-only file system, until it is unmounted
+    Mount(mount::Args),
     /// List backups
     Ls(list::Args),
     /// Delete all versions of a key so far, or one of them
@@ -86,6 +93,8 @@ impl Command {
             Self::Backup(args) => backup::run(grid, args).await,
             Self::Restore(args) => restore::run(grid, args).await,
             Self::Files(args) => files::run(grid, args).await,
+            Self::Diff(args) => diff::run(grid, args).await,
+            Self::Mount(args) => mount::run(grid, args).await,
             Self::Ls(args) => list::run(grid, args).await,
             Self::Rm(args) => remove::run(grid, args).await,
             Self::Expire(args) => expire::run(grid, args).await,

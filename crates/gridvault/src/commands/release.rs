@@ -1,12 +1,12 @@
 //! `gridvault release`: lifts the hold on a version, so that it can be deleted unless it is also locked.
 
 use anyhow::Context;
-use gridvault_api::{Amendment, Key, Version};
+use gridvault_api::{Amendment, Key};
 use gridvault_client::Change;
 
 use super::{
     console::{named, note, shown},
-    target::{DomainArg, parse_version},
+    target::{DomainArg, VersionArg},
 };
 use crate::connect::GridArgs;
 
@@ -14,15 +14,15 @@ use crate::connect::GridArgs;
 pub struct Args {
     /// The backup's name
     key: Key,
-    /// Which version [default: the newest]
-    #[arg(long, value_name = "V", value_parser = parse_version)]
-    version: Option<Version>,
+    #[command(flatten)]
+    version: VersionArg,
     #[command(flatten)]
     domain: DomainArg,
 }
 
 pub async fn run(grid: &GridArgs, Args { key, version, domain }: Args) -> anyhow::Result<()> {
     let scope = domain.connect(grid).await?;
+    let version = version.resolve(&scope, &key, false).await?;
     let release = async {
         // The API can hold a delete marker too, so one that is named can be released.
         let root = match version {

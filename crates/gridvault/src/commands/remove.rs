@@ -2,11 +2,11 @@
 
 use anyhow::Context;
 use futures::TryStreamExt;
-use gridvault_api::{Deletion, Error, Key, Root, Version};
+use gridvault_api::{Deletion, Error, Key, Root};
 
 use super::{
     console::{note, shown, size},
-    target::{DomainArg, Scope, parse_version},
+    target::{DomainArg, Scope, VersionArg},
 };
 use crate::connect::GridArgs;
 
@@ -14,12 +14,11 @@ use crate::connect::GridArgs;
 pub struct Args {
     /// The backup's name
     key: Key,
-    /// Only this version
-    #[arg(long, value_name = "V", value_parser = parse_version)]
-    version: Option<Version>,
+    #[command(flatten)]
+    version: VersionArg,
     /// Delete no version, but free what interrupted backups or copies of the key have left
     // Off by default: without those blocks, the next try starts from nothing. Set it to make room (journal 1261).
-    #[arg(long, conflicts_with = "version")]
+    #[arg(long, conflicts_with_all = ["version", "at"])]
     unfinished: bool,
     #[command(flatten)]
     domain: DomainArg,
@@ -34,9 +33,10 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     if let Some(grant) = scope.config.grant() {
         grant.may_delete(&args.key).with_context(|| format!("cannot remove {key}"))?;
     }
+    let version = args.version.resolve(&scope, &args.key, false).await?;
     let remove = async {
-        let found = scope.look_up_even_a_marker(&args.key, args.version).await?.version;
-        let delete = if args.version.is_some() { Deletion::Only(found) } else { Deletion::Through(found) };
+        let found = scope.look_up_even_a_marker(&args.key, version).await?.version;
+        let delete = if version.is_some() { Deletion::Only(found) } else { Deletion::Through(found) };
         scope.client.delete(&args.key, delete).await.map(|()| delete)
     };
     match remove.await.with_context(|| format!("cannot remove {key}"))? {

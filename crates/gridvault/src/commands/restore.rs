@@ -1,7 +1,9 @@
-//! `gridvault restore`: restores a backup of a directory, or one path in it.
+//! `gridvault restore`: restores a backup of a directory, or some paths in it.
 
 use std::{
-    path::PathBuf,
+    io::Write,
+    path::{Path, PathBuf},
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -10,28 +12,35 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use gridvault_api::{Key, Version};
-use gridvault_directory::Privileges;
+use futures::TryStreamExt;
+use gridvault_api::{Key, Root};
+use gridvault_client::Client;
+use gridvault_directory::{Browser, Privileges, content};
 
 use super::{
     backup::{report, report_missing},
     console::{self, count, named, note, pace},
-    target::{DomainArg, LastKnownArg, parse_version},
+    target::{DomainArg, LastKnownArg, VersionArg},
 };
-use crate::connect::GridArgs;
+use crate::{connect::GridArgs, stdio};
+
+const ONE_FILE: &str =
+    "a directory cannot be restored to stdout, but only one regular file; write ./- for a directory of that name";
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The backup's name
     key: Key,
     /// Where to restore it. Files of the same names are replaced, and all others stay. If it exists, it keeps its owner
-    /// and its mode. If that lets in users whom the original kept out, it is made private if empty, and else refused
+    /// and its mode. If that lets in users whom the original kept out, it is made private if empty, and else refused.
+    /// With `-`, one file goes to stdout
     dir: PathBuf,
-    /// Only this file or directory of the backup, which goes to DIR/PATH
-    path: Option<PathBuf>,
-    /// This version rather than the newest
-    #[arg(long, value_name = "V", value_parser = parse_version)]
-    version: Option<Version>,
+    /// Only these files or directories of the backup, each of which goes to DIR/PATH. One that names nothing as it is may
+    /// be a pattern, such as '*.conf' or 'home/*/notes'
+    #[arg(value_name = "PATH")]
+    paths: Vec<PathBuf>,
+    #[command(flatten)]
+    version: VersionArg,
     /// What to do with set-id programs, capabilities and devices [default: keep them if this token wrote the version,
     /// and else restore nothing]
     #[arg(long, value_name = "WHAT")]
@@ -51,23 +60,26 @@ enum SetId {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    ensure!(
-        args.dir.as_os_str() != "-",
-        "a directory cannot be restored to stdout; write ./- for a directory of that name"
-    );
+    let is_to_stdout = args.dir.as_os_str() == "-";
+    ensure!(!is_to_stdout || args.paths.len() == 1, ONE_FILE);
     let scope = args.domain.connect(grid).await?;
     let client = &scope.client;
     let (started, written) = (Instant::now(), Arc::<AtomicU64>::default());
-    let root = args.last_known.look_up(&scope, &args.key, args.version).await?;
-    let bar = console::bar(args.path.is_none().then_some(root.bytes));
-    let path = args.path.unwrap_or_default();
+    let root = args.last_known.look_up(&scope, &args.key, &args.version).await?;
+    if is_to_stdout {
+        return to_stdout(client, &root, &args.paths[0])
+            .await
+            .with_context(|| format!("cannot restore from {}", named(&root)));
+    }
+    let bar = console::bar(args.paths.is_empty().then_some(root.bytes));
+    let paths = if args.paths.is_empty() { vec![PathBuf::new()] } else { args.paths };
     let privileges = match args.set_id {
         Some(SetId::Keep) => Privileges::Keep,
         Some(SetId::Drop) => Privileges::Drop,
         None if scope.config.grant().is_none_or(|grant| grant.serial == root.token) => Privileges::Keep,
         None => Privileges::Refuse,
     };
-    let restoring = gridvault_directory::restore(client, &root, &args.dir, &path, privileges, written.clone());
+    let restoring = gridvault_directory::restore(client, &root, &args.dir, &paths, privileges, written.clone());
     let restored = console::showing(bar, |bar| bar.set_position(written.load(Relaxed)), restoring)
         .await
         .with_context(|| format!("cannot restore {} to {}", named(&root), args.dir.display()))?;
@@ -82,5 +94,19 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         named(&root),
         count(restored.missing.len(), "file")
     );
+    Ok(())
+}
+
+async fn to_stdout(client: &Client, root: &Root, path: &Path) -> anyhow::Result<()> {
+    let (path, entry) = Browser::open(client, root).await?.find(path).await?;
+    let (mut content, mut stdout) =
+        (pin!(content(&client.open(root), entry.file().context(ONE_FILE)?)), stdio::stdout()?);
+    console::widen_pipe(&stdout);
+    while let Some(piece) = content.try_next().await? {
+        stdout.write_all(&piece).context("cannot write it out")?;
+    }
+    if entry.is_torn {
+        note(format_args!("warning: {path:?} kept changing while it was backed up, so it may be a mixture"));
+    }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! Resolves which backup a command refers to: the `--domain` and `--version` options.
+//! Resolves which backup a command refers to: the `--domain`, `--version` and `--at` options.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -9,10 +9,10 @@ use gridvault_client::Client;
 use gridvault_grpc::{ClientConfig, Traffic};
 
 use super::{
-    console::{named, note},
+    console::{named, note, shown},
     domain,
 };
-use crate::connect::GridArgs;
+use crate::{connect::GridArgs, moment::parse_moment};
 
 const NAMING_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -26,6 +26,38 @@ pub struct DomainArg {
 }
 
 #[derive(clap::Args)]
+pub struct VersionArg {
+    /// This version of the backup
+    #[arg(long, value_name = "V", value_parser = parse_version, requires = "key")]
+    version: Option<Version>,
+    /// The newest version that had been stored at this time, such as "2027-01-12 14:30", "2 days ago" or tuesday. It is
+    /// local unless it has an offset, and a day stands for its end
+    #[arg(long, value_name = "TIME", value_parser = parse_moment, requires = "key", conflicts_with = "version")]
+    at: Option<u64>,
+}
+
+impl VersionArg {
+    pub async fn resolve(
+        &self,
+        scope: &Scope,
+        key: &Key,
+        last_known: bool,
+    ) -> gridvault_client::Result<Option<Version>> {
+        let Some(at_ms) = self.at else { return Ok(self.version) };
+        let versions = scope.client.versions(key, last_known).await?;
+        if let Some(root) = versions.iter().filter(|root| root.time_ms <= at_ms).max_by_key(|root| root.order()) {
+            note(format_args!("That is {}, of {}.", named(root), rfc3339(root.time_ms)));
+            return Ok(Some(root.version));
+        }
+        let oldest =
+            versions.iter().map(|root| root.time_ms).min().map(|ms| format!("; its oldest is of {}", rfc3339(ms)));
+        let why =
+            format!("{} has no version from {} or before{}", shown(key), rfc3339(at_ms), oldest.unwrap_or_default());
+        Err(gridvault_client::Error::Refused(Error::NotFound(why)))
+    }
+}
+
+#[derive(clap::Args)]
 pub struct LastKnownArg {
     /// Where the grid cannot prove what is newest, go by the longest log that can be reached. That may be out of date
     // Off by default, since the answer may be stale, or a version that was never acknowledged. Turn it on to get data out
@@ -36,7 +68,8 @@ pub struct LastKnownArg {
 
 impl LastKnownArg {
     /// Like [`Scope::look_up`]. With the flag, it says which version it has found.
-    pub async fn look_up(&self, scope: &Scope, key: &Key, version: Option<Version>) -> anyhow::Result<Root> {
+    pub async fn look_up(&self, scope: &Scope, key: &Key, version: &VersionArg) -> anyhow::Result<Root> {
+        let version = version.resolve(scope, key, self.last_known).await.map_err(|error| self.advise(error))?;
         if !self.last_known {
             return scope.look_up(key, version).await.map_err(|error| self.advise(error));
         }

@@ -7,15 +7,15 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use gridvault_api::{self as api, AdminCommand, Health, Key, NodeStatus, Root, Status, Version};
+use gridvault_api::{self as api, AdminCommand, Health, Key, NodeStatus, Root, Status};
 use gridvault_client::{Client, Error, Options, Progress};
-use gridvault_directory::{Encoded, Problem};
+use gridvault_directory::{Browser, Problem};
 use gridvault_protocol::QUORUM;
 
 use super::{
     backup::report_missing,
     console::{self, count, named, note, pace, print, shown},
-    target::{DomainArg, Scope, parse_version},
+    target::{DomainArg, Scope, VersionArg},
 };
 use crate::connect::GridArgs;
 
@@ -38,9 +38,8 @@ type Unknown<'a> = Vec<(&'a Root, Error)>;
 pub struct Args {
     /// The backup to read and check [default: scrub every fragment in the grid, and repair those that are corrupt]
     key: Option<Key>,
-    /// This version rather than the newest
-    #[arg(long, value_name = "V", value_parser = parse_version, requires = "key")]
-    version: Option<Version>,
+    #[command(flatten)]
+    version: VersionArg,
     #[command(flatten)]
     domain: DomainArg,
 }
@@ -48,7 +47,10 @@ pub struct Args {
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let scope = args.domain.connect(grid).await?;
     match args.key {
-        Some(key) => one(&scope.client, &scope.look_up(&key, args.version).await?).await,
+        Some(key) => {
+            let version = args.version.resolve(&scope, &key, false).await?;
+            one(&scope.client, &scope.look_up(&key, version).await?).await
+        }
         None => all(&scope).await,
     }
 }
@@ -78,8 +80,13 @@ async fn one(client: &Client, root: &Root) -> anyhow::Result<()> {
 /// missing.
 async fn verify(client: &Client, root: &Root, progress: &Progress) -> Result<Vec<Problem>, Error> {
     client.verify(root, progress).await?;
-    match Encoded::fetch(client, root).await.and_then(|catalog| catalog.decode()) {
-        Ok(catalog) => Ok(catalog.missing("".as_ref())),
+    let decoding = async {
+        let browser = Browser::open(client, root).await?;
+        browser.walk("".as_ref()).try_for_each(async |_| Ok(())).await?;
+        browser.missing().await
+    };
+    match decoding.await {
+        Ok(missing) => Ok(missing),
         Err(gridvault_directory::Error::NotADirectory) => Ok(Vec::new()),
         Err(gridvault_directory::Error::Grid(error)) => Err(error),
         Err(error) => Err(Error::Broken(error.to_string())),

@@ -18,6 +18,7 @@ mod gateways;
 mod going_back;
 mod growth;
 mod harness;
+mod help_desk;
 mod inspecting;
 mod interface;
 mod left_out;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridvault_api::Role;
+use gridvault_client::walk::{Entry, Walk};
 use s3s::{S3Result, dto::*, path::check_bucket_name, s3_error};
 
 use super::{
@@ -15,7 +16,6 @@ use crate::{
     errors::{InS3Terms, MAX_ATTEMPTS, conflict},
     multipart, names,
     record::{modified, now_ms, timestamp},
-    walk::{Entry, Walk},
 };
 
 const MAX_LISTED: usize = 10_000;
@@ -87,7 +87,7 @@ pub async fn list(caller: &Caller, input: ListBucketsInput) -> S3Result<ListBuck
     };
     let own = caller.grant.prefix.split('/').next().unwrap_or_default();
     let mut records = Walk::new(&caller.records_client, format!("{}{own}", names::BUCKETS), "", usize::MAX);
-    while let Some(Entry::Root(record)) = records.next().await? {
+    while let Some(Entry::Root(record)) = records.next().await.s3()? {
         let name = record.key.as_str().trim_start_matches(names::BUCKETS);
         match Recorded::of(&record) {
             Some(Recorded { stage: Stage::Deleted, .. }) => _ = deleted.insert(name.to_owned()),
@@ -95,7 +95,7 @@ pub async fn list(caller: &Caller, input: ListBucketsInput) -> S3Result<ListBuck
         }
     }
     let mut folders = Walk::new(&caller.client, caller.grant.prefix.clone(), "/", 1);
-    while let Some(entry) = folders.next().await? {
+    while let Some(entry) = folders.next().await.s3()? {
         if let Some((name, _)) = entry.key().split_once('/').filter(|(name, _)| !deleted.contains(*name)) {
             add(name, timestamp(0));
         }

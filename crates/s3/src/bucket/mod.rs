@@ -15,7 +15,10 @@
 pub mod manage;
 
 use gridvault_api::{Condition, Deletion, Key, Role, Root, RootTicket, Version};
-use gridvault_client::{Change, Client};
+use gridvault_client::{
+    Change, Client,
+    walk::{Entry, Walk},
+};
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +28,6 @@ use crate::{
     names,
     record::Record,
     retention::DefaultLock,
-    walk::{Entry, Walk},
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -186,7 +188,7 @@ async fn find(caller: &Caller, bucket: &str) -> S3Result<(Option<Settings>, Opti
 }
 
 async fn first_key(client: &Client, prefix: String) -> S3Result<Option<Root>> {
-    match Walk::new(client, prefix, "", 1).next().await? {
+    match Walk::new(client, prefix, "", 1).next().await.s3()? {
         Some(Entry::Root(root)) => Ok(Some(root)),
         _ => Ok(None),
     }
@@ -232,8 +234,7 @@ async fn remove(caller: &Caller, bucket: &str, version: Version) -> S3Result<boo
 pub async fn keep(caller: &Caller, bucket: &str, incarnation: Option<u64>) -> S3Result<()> {
     let Some(incarnation) = incarnation else { return Ok(()) };
     for _ in 0..MAX_ATTEMPTS {
-        let is_that_bucket =
-            |it: &Recorded| it.stage != Stage::Deleted && it.settings.created_ms == incarnation;
+        let is_that_bucket = |it: &Recorded| it.stage != Stage::Deleted && it.settings.created_ms == incarnation;
         let Some(recorded) = Recorded::look_up(caller, bucket).await?.filter(is_that_bucket) else { break };
         if recorded.stage == Stage::Open || replace(caller, bucket, Some(recorded.version), &recorded.settings).await? {
             return Ok(());

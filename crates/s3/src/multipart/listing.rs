@@ -1,6 +1,7 @@
 //! `ListMultipartUploads` and `ListParts`.
 
 use gridvault_api::{Role, Version};
+use gridvault_client::walk::{Entry, Walk};
 use s3s::{S3Result, dto, dto::*};
 
 use super::{
@@ -11,11 +12,11 @@ use crate::{
     bucket,
     caller::Caller,
     checksum::{Algorithm, with_checksum},
+    errors::InS3Terms,
     listing::Query,
     names::{BEFORE_ID, UPLOADS, UploadName},
     object::read::length,
     record::{Record, modified},
-    walk::{Entry, Walk},
 };
 
 pub async fn uploads(caller: &Caller, input: ListMultipartUploadsInput) -> S3Result<ListMultipartUploadsOutput> {
@@ -34,7 +35,7 @@ pub async fn uploads(caller: &Caller, input: ListMultipartUploadsInput) -> S3Res
     let mut walk = walk.after(&after, Version::default());
     let (mut uploads, mut folders, mut last, mut next) = (Vec::new(), Vec::new(), None, None);
     let mut room = query.room();
-    while let Some(entry) = walk.next().await? {
+    while let Some(entry) = walk.next().await.s3()? {
         if !room.take(entry.key()) {
             next = last;
             break;
@@ -93,7 +94,7 @@ pub async fn parts(caller: &Caller, input: ListPartsInput) -> S3Result<ListParts
     let mut walk =
         Walk::new(&caller.records_client, name.parts(), "", usize::MAX).after(after.as_str(), Version::default());
     let (mut parts, mut is_truncated) = (Vec::new(), false);
-    while let Some(Entry::Root(root)) = walk.next().await? {
+    while let Some(Entry::Root(root)) = walk.next().await.s3()? {
         let (Some((of, number)), Some(part)) = (UploadName::of_part(&root.key), Part::of(&root)) else { continue };
         is_truncated = parts.len() == most as usize;
         if is_truncated {

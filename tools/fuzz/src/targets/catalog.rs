@@ -14,7 +14,7 @@ pub fn run(input: &[u8]) {
         let path = catalog.path(index);
         assert!(path.components().all(|step| matches!(step, Component::Normal(_))));
         assert!(path.parent().is_none_or(|parent| directories.contains(parent)));
-        assert_eq!(catalog.find(&path).unwrap().start, index);
+        assert_eq!(catalog.find_exactly(&path).unwrap().start, index);
         directories.extend(entry.is_directory().then(|| path.clone()));
         assert!(paths.insert(path));
     }

@@ -1,6 +1,7 @@
 mod block;
 mod cache;
 mod catalog;
+mod catalog_index;
 mod chain;
 mod clients;
 mod config;
@@ -37,6 +38,24 @@ macro_rules! targets {
 }
 
 pub static TARGETS: &[Target] = &targets![
-    grpc, http2, s3, monitor, clients, block, tree, catalog, exclusions, tls, framing, node, wires, disk, chain, map,
-    registry, config, cache
+    grpc,
+    http2,
+    s3,
+    monitor,
+    clients,
+    block,
+    tree,
+    catalog,
+    catalog_index,
+    exclusions,
+    tls,
+    framing,
+    node,
+    wires,
+    disk,
+    chain,
+    map,
+    registry,
+    config,
+    cache
 ];

@@ -127,8 +127,7 @@ impl BlockApi for Agreeable {
     }
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
-        let sign =
-            |address| ReceiptKey([0; 32]).sign(address, Domain::SHARED, Subtree::leaf(0), Epoch::FIRST);
+        let sign = |address| ReceiptKey([0; 32]).sign(address, Domain::SHARED, Subtree::leaf(0), Epoch::FIRST);
         Ok(addresses.into_iter().map(sign).map(Some).collect())
     }
 

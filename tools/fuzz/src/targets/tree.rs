@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use arbitrary::{Arbitrary, Unstructured};
 use gridvault_api::expiry::{Judge, Policy, TimeZone};
 use gridvault_api::{Root, StoredBlock, Version};
-use gridvault_block::{Height, Block, Child, Compressed, Salt, Subtree};
+use gridvault_block::{Block, Child, Compressed, Height, Salt, Subtree};
 use gridvault_client::Progress;
 
 use crate::{

@@ -1,12 +1,10 @@
-//! Walks the keys under a prefix as S3 lists them, with keys that contain the delimiter rolled up into common prefixes.
+//! Walks the keys under a prefix, with keys that contain the delimiter rolled up into common prefixes.
 
 use std::collections::VecDeque;
 
 use gridvault_api::{Key, ListRequest, MAX_KEY_BYTES, MAX_LISTED, Root, Version};
-use gridvault_client::Client;
-use s3s::S3Result;
 
-use crate::errors::InS3Terms;
+use crate::{Client, Result};
 
 /// Every page is requested from every node, so a shorter page would save little.
 const SHORTEST_PAGE: usize = 16;
@@ -67,6 +65,12 @@ impl<'a> Walk<'a> {
         self
     }
 
+    /// See [`ListRequest::partial`].
+    pub fn partial(mut self) -> Self {
+        self.request.partial = true;
+        self
+    }
+
     pub fn names_ending_at(self, end: char) -> Self {
         Self { name_end: Some(end), ..self }
     }
@@ -82,7 +86,7 @@ impl<'a> Walk<'a> {
         self
     }
 
-    pub async fn next(&mut self) -> S3Result<Option<Entry>> {
+    pub async fn next(&mut self) -> Result<Option<Entry>> {
         loop {
             let Some(root) = self.page.pop_front() else {
                 if !self.more {
@@ -100,7 +104,7 @@ impl<'a> Walk<'a> {
         }
     }
 
-    async fn fetch_page(&mut self) -> S3Result<()> {
+    async fn fetch_page(&mut self) -> Result<()> {
         let last = self.request.after.as_ref().map(|(key, _)| key.clone());
         let beyond = self.folder.as_ref().and_then(|folder| nearest_key(&format!("{folder}{}", char::MAX)));
         let limit = self.request.limit as usize;
@@ -115,7 +119,7 @@ impl<'a> Walk<'a> {
             limit
         };
         self.request.limit = limit.clamp(SHORTEST_PAGE, MAX_LISTED) as u32;
-        let page = self.client.list_page(&self.request).await.s3()?;
+        let page = self.client.list_page(&self.request).await?;
         page.roots.last().into_iter().for_each(|last| self.request.resume_after(last));
         (self.more, self.yielded) = (page.more && !page.roots.is_empty(), 0);
         self.page = page.roots.into();

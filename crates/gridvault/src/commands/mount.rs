@@ -1,0 +1,41 @@
+//! `gridvault mount`: shows the backups as a read-only file system.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use gridvault_client::walk::Walk;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::{console::note, get::ignores_hangup, target::DomainArg};
+use crate::connect::GridArgs;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// An empty directory. A backup appears as DIR/KEY/latest and as DIR/KEY/VERSION
+    dir: PathBuf,
+    /// Only the keys that begin with this
+    prefix: Option<String>,
+    #[command(flatten)]
+    domain: DomainArg,
+}
+
+pub async fn run(grid: &GridArgs, Args { dir, prefix, domain }: Args) -> anyhow::Result<()> {
+    let cannot_mount = || format!("cannot mount at {}", dir.display());
+    ensure!(dir.read_dir().with_context(cannot_mount)?.next().is_none(), "{}: it is not empty", cannot_mount());
+    let (scope, prefix) = (domain.connect(grid).await?, prefix.unwrap_or_default());
+    let prefix =
+        scope.config.grant().map(|grant| grant.prefix.clone()).filter(|own| own.starts_with(&prefix)).unwrap_or(prefix);
+    // A wrong token or prefix is told now, and not as an I/O error later.
+    Walk::new(&scope.client, prefix.clone(), "", 1).partial().next().await.with_context(cannot_mount)?;
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut hangup = (!ignores_hangup()).then(|| signal(SignalKind::hangup())).transpose()?;
+    let end = async {
+        note(format_args!("Mounted at {}; Ctrl-C unmounts it", dir.display()));
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+            Some(()) = async { hangup.as_mut()?.recv().await } => {}
+        }
+    };
+    gridvault_mount::mount(scope.client, prefix, &dir, end).await.with_context(cannot_mount)
+}

@@ -1,0 +1,111 @@
+//! Reads versions' streams in chunks, keeps the last that were used, and reads ahead of whoever reads in order.
+//!
+//! The order is that of the stream, and not of one file, so a tree's small files are read ahead too.
+
+use std::{num::NonZero, ops::Range, sync::Arc};
+
+use bytes::{Bytes, BytesMut};
+use futures::{FutureExt, future::Shared};
+use gridvault_api::Root;
+use gridvault_block::Address;
+use gridvault_client::{Client, Download, TreeReader};
+use lru::LruCache;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+const CHUNK_BYTES: u64 = 128 << 10;
+/// 256 MiB.
+const CACHED_CHUNKS: NonZero<usize> = NonZero::new(2048).unwrap();
+const MOST_AHEAD: u64 = 768;
+const OPEN_TREES: NonZero<usize> = NonZero::new(8).unwrap();
+
+pub type Outcome = Result<Bytes, Arc<str>>;
+
+struct Chunk {
+    content: Shared<oneshot::Receiver<Outcome>>,
+    /// How many chunks had been read in a row when this one was, itself included. Zero until then.
+    streak: u64,
+}
+
+pub struct Chunks {
+    chunks: Mutex<LruCache<(Address, u64), Chunk>>,
+    readers: Mutex<LruCache<Address, TreeReader>>,
+    client: Client,
+}
+
+impl Chunks {
+    pub fn new(client: Client) -> Self {
+        Self { chunks: LruCache::new(CACHED_CHUNKS).into(), readers: LruCache::new(OPEN_TREES).into(), client }
+    }
+
+    /// `range` lies within the stream. The room for reading ahead is shared among `open_files`.
+    pub async fn read(&self, root: &Root, range: Range<u64>, open_files: usize) -> Result<Vec<Bytes>, Arc<str>> {
+        let most_ahead = (CACHED_CHUNKS.get() as u64 / 3 / open_files.max(1) as u64).clamp(4, MOST_AHEAD);
+        let numbers = range.start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES);
+        let mut pieces = Vec::new();
+        for number in numbers.clone() {
+            let chunk = match self.get(root, number..numbers.end, most_ahead).await {
+                // It may have failed long ago, or for the sake of another chunk that was fetched with it.
+                Err(_) => self.get(root, number..number + 1, 0).await?,
+                Ok(chunk) => chunk,
+            };
+            let start = number * CHUNK_BYTES;
+            pieces.push(
+                chunk.slice(range.start.saturating_sub(start) as usize..(range.end - start).min(CHUNK_BYTES) as usize),
+            );
+        }
+        Ok(pieces)
+    }
+
+    /// Returns the first of the `needed` chunks.
+    async fn get(&self, root: &Root, needed: Range<u64>, most_ahead: u64) -> Outcome {
+        let (number, key) = (needed.start, |number| (root.address, number));
+        let content = {
+            let chunks = &mut *self.chunks.lock();
+            let before = chunks.peek(&key(number.wrapping_sub(1))).map_or(0, |before| before.streak);
+            let ahead = (4 * before).min(most_ahead);
+            let end = (number + 1 + ahead).clamp(needed.end, root.bytes.div_ceil(CHUNK_BYTES));
+            // Fetches are few and large if a third of the lead is used up between them.
+            if [number, (number + ahead * 2 / 3).min(end - 1)].iter().any(|&it| !chunks.contains(&key(it))) {
+                let absent = Vec::from_iter((number..end).filter(|&it| chunks.get(&key(it)).is_none()));
+                for run in absent.chunk_by(|a, b| a + 1 == *b) {
+                    let insert = |&number: &u64| {
+                        let (sender, content) = oneshot::channel();
+                        chunks.put(key(number), Chunk { content: content.shared(), streak: 0 });
+                        sender
+                    };
+                    self.fetch(root, run[0], run.iter().map(insert).collect());
+                }
+            }
+            let chunk = chunks.get_mut(&key(number)).expect("a fetch takes less than the cache");
+            chunk.streak = before + 1;
+            chunk.content.clone()
+        };
+        let outcome = content.await.unwrap_or_else(|_| Err("the download was cut short".into()));
+        outcome.inspect_err(|_| drop(self.chunks.lock().pop(&key(number))))
+    }
+
+    fn fetch(&self, root: &Root, first: u64, senders: Vec<oneshot::Sender<Outcome>>) {
+        let start = first * CHUNK_BYTES;
+        let end = start.saturating_add(senders.len() as u64 * CHUNK_BYTES).min(root.bytes);
+        let mut download = self.readers.lock().get_or_insert(root.address, || self.client.open(root)).get(start..end);
+        tokio::spawn(async move {
+            let mut rest = Bytes::new();
+            for (start, sender) in (start..end).step_by(CHUNK_BYTES as usize).zip(senders) {
+                drop(sender.send(take(&mut download, &mut rest, (end - start).min(CHUNK_BYTES) as usize).await));
+            }
+        });
+    }
+}
+
+/// Copies the next `bytes`, since a slice would keep a whole reply alive.
+async fn take(download: &mut Download, rest: &mut Bytes, bytes: usize) -> Outcome {
+    let mut chunk = BytesMut::with_capacity(bytes);
+    while chunk.len() < bytes {
+        if rest.is_empty() {
+            *rest = download.next().await.map_err(|error| error.to_string())?.ok_or("the stream ends early")?;
+        }
+        chunk.extend_from_slice(&rest.split_to(rest.len().min(bytes - chunk.len())));
+    }
+    Ok(chunk.freeze())
+}

@@ -1,0 +1,37 @@
+//! Shows a grid's backups as a read-only FUSE file system: `KEY/latest` and `KEY/VERSION`, each a file or a tree.
+//!
+//! `tree` says what is where, `chunks` reads and caches content, and `filesystem` answers the kernel from both.
+
+mod chunks;
+mod filesystem;
+mod inodes;
+mod names;
+mod tree;
+
+use std::{io, path::Path};
+
+use fuser::{Config, MountOption, Session, asynchronous::AsyncAdapter};
+use gridvault_client::Client;
+use tokio::task::spawn_blocking;
+
+/// How many requests can wait for the grid at once. Each is answered on the thread that read it, since most need no wait.
+const THREADS: usize = 32;
+
+/// Shows the keys that begin with `prefix` at `directory`, until that is unmounted or `end` has completed. `end` is first
+/// polled when the mount is there.
+///
+/// Only the mounting user can enter it, and nothing in it is set-id or works as a device, whoever wrote the backups.
+pub async fn mount(client: Client, prefix: String, directory: &Path, end: impl Future) -> io::Result<()> {
+    let filesystem = filesystem::Filesystem::new(tree::Tree::new(client, prefix));
+    let (adapter, directory) = (AsyncAdapter::on_session_threads(filesystem), directory.to_owned());
+    let mut config = Config::default();
+    config.n_threads = Some(THREADS);
+    config.mount_options =
+        vec![MountOption::FSName("gridvault".into()), MountOption::RO, MountOption::NoSuid, MountOption::NoDev];
+    let mut session = spawn_blocking(move || Session::new(adapter, directory, &config)).await??;
+    let mut unmounter = session.unmount_callable();
+    tokio::select! {
+        served = spawn_blocking(|| session.run()) => served?,
+        _ = end => spawn_blocking(move || unmounter.unmount()).await?,
+    }
+}

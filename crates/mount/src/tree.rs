@@ -1,0 +1,196 @@
+//! What the mount shows: a folder for each part of a key, the key's versions in it, and the entries of those.
+
+use std::{
+    collections::BTreeSet,
+    ffi::{OsStr, OsString},
+    hash::{Hash, Hasher},
+    num::NonZero,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use gridvault_api::{Key, Root, Version};
+use gridvault_block::Address;
+use gridvault_client::{Client, walk};
+use gridvault_directory::{Browser, Entry, File, Kind, Result, Time, is_directory};
+use lru::LruCache;
+use parking_lot::Mutex;
+use rustix::process::{getegid, geteuid};
+use tokio::sync::OnceCell;
+
+use crate::names::{self, Name};
+
+const OPEN_CATALOGS: NonZero<usize> = NonZero::new(4).unwrap();
+/// A longer name would make the kernel refuse its whole listing.
+pub const MAX_NAME_BYTES: usize = 1024;
+
+pub struct Node {
+    pub place: Place,
+    pub entry: Entry,
+}
+
+pub enum Place {
+    /// The start of the keys in it, with its last slash. The top's is empty.
+    Folder(String),
+    /// A path in a version, which is empty for the version itself.
+    Within(Arc<Shown>, PathBuf),
+}
+
+/// A version under one of its two names. The kernel allows a directory only one, so each has nodes of its own.
+pub struct Shown {
+    pub root: Root,
+    as_latest: bool,
+}
+
+/// Two nodes hash alike if they are one file, as its hard links are.
+impl Hash for Node {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        match &self.place {
+            Place::Folder(prefix) => (false, prefix).hash(hasher),
+            Place::Within(shown, path) => {
+                let Root { key, version, address, .. } = &shown.root;
+                let file = self.entry.link_identity();
+                (true, key, version, address, shown.as_latest, file.ok_or(path)).hash(hasher);
+            }
+        }
+    }
+}
+
+pub struct Tree {
+    pub client: Client,
+    prefix: String,
+    browsers: Mutex<LruCache<Address, Arc<OnceCell<Arc<Browser>>>>>,
+}
+
+impl Tree {
+    pub fn new(client: Client, prefix: String) -> Self {
+        Self { client, prefix, browsers: LruCache::new(OPEN_CATALOGS).into() }
+    }
+
+    pub fn top() -> Node {
+        folder(String::new())
+    }
+
+    pub async fn child(&self, parent: &Node, name: &OsStr) -> Result<Option<Node>> {
+        match (&parent.place, name.to_str().and_then(Name::parse)) {
+            (Place::Within(shown, path), _) => self.within(shown.clone(), path.join(name)).await,
+            (Place::Folder(_), None) => Ok(None),
+            (Place::Folder(prefix), Some(Name::Version(version))) => match self.look_up(prefix, version).await? {
+                Some(root) if !is_marker(&root) => {
+                    self.within(Shown { root, as_latest: version.is_none() }.into(), PathBuf::new()).await
+                }
+                _ => Ok(None),
+            },
+            (Place::Folder(prefix), Some(Name::Part(part))) => {
+                let prefix = format!("{prefix}{part}/");
+                let exists = self.look_up(&prefix, None).await?.is_some() || !self.parts(&prefix, 1).await?.is_empty();
+                Ok(exists.then(|| folder(prefix)))
+            }
+        }
+    }
+
+    /// The entry of a version that is a directory has only its type.
+    pub async fn children(&self, parent: &Node) -> Result<Vec<(OsString, Node)>> {
+        let mut children = match &parent.place {
+            Place::Within(shown, path) => {
+                let child = |entry: Entry| {
+                    let place = Place::Within(shown.clone(), path.join(entry.os_name()));
+                    (entry.os_name().into(), Node { place, entry })
+                };
+                self.browser(&shown.root).await?.children(path).await?.into_iter().map(child).collect()
+            }
+            Place::Folder(prefix) => {
+                let (mut versions, parts) = futures::try_join!(self.versions(prefix), self.parts(prefix, usize::MAX))?;
+                let parts = parts.iter().map(|part| (names::of_part(part).into(), folder(format!("{prefix}{part}/"))));
+                versions.extend(parts);
+                versions
+            }
+        };
+        for (name, _) in children.extract_if(.., |(name, _)| name.len() > MAX_NAME_BYTES) {
+            tracing::warn!("{name:?} is not shown, since a name can have at most {MAX_NAME_BYTES} bytes");
+        }
+        Ok(children)
+    }
+
+    async fn within(&self, shown: Arc<Shown>, path: PathBuf) -> Result<Option<Node>> {
+        let entry = match is_directory(&shown.root) {
+            true => self.browser(&shown.root).await?.entry(&path).await?,
+            false => (path == Path::new("")).then(|| outline(&shown.root)),
+        };
+        Ok(entry.map(|entry| Node { place: Place::Within(shown, path), entry }))
+    }
+
+    async fn browser(&self, root: &Root) -> Result<Arc<Browser>> {
+        let cell = self.browsers.lock().get_or_insert(root.address, Arc::default).clone();
+        let open = || async {
+            if root.is_incomplete() {
+                tracing::warn!(
+                    "{:?} version {} lacks files that could not be read when it was made",
+                    root.key.as_str(),
+                    root.version
+                );
+            }
+            Browser::open(&self.client, root).await.map(Arc::new)
+        };
+        cell.get_or_try_init(open).await.cloned()
+    }
+
+    fn key_of(&self, folder: &str) -> Option<Key> {
+        let key: Key = folder.strip_suffix('/').filter(|key| key.starts_with(&self.prefix))?.parse().ok()?;
+        (!key.is_reserved()).then_some(key)
+    }
+
+    async fn look_up(&self, folder: &str, version: Option<Version>) -> Result<Option<Root>> {
+        let Some(key) = self.key_of(folder) else { return Ok(None) };
+        match self.client.look_up(&key, version).await {
+            Err(gridvault_client::Error::Refused(gridvault_api::Error::NotFound(_))) => Ok(None),
+            found => Ok(Some(found?)),
+        }
+    }
+
+    async fn versions(&self, folder: &str) -> Result<Vec<(OsString, Node)>> {
+        let Some(key) = self.key_of(folder) else { return Ok(Vec::new()) };
+        let roots = self.client.versions(&key, false).await?;
+        let latest = if roots.is_empty() { None } else { self.look_up(folder, None).await? };
+        let numbered = roots.into_iter().map(|root| Shown { root, as_latest: false });
+        let child = |shown: Shown| {
+            let name = if shown.as_latest { names::LATEST.into() } else { shown.root.version.0.to_string() };
+            (name.into(), Node { entry: outline(&shown.root), place: Place::Within(shown.into(), PathBuf::new()) })
+        };
+        let all = numbered.chain(latest.map(|root| Shown { root, as_latest: true }));
+        Ok(all.filter(|shown| !is_marker(&shown.root)).map(child).collect())
+    }
+
+    /// The next parts of the keys in a folder, up to `most`.
+    async fn parts(&self, folder: &str, most: usize) -> Result<BTreeSet<String>> {
+        let mut parts = BTreeSet::new();
+        let prefix = if self.prefix.starts_with(folder) { &self.prefix } else { folder };
+        let mut walk = walk::Walk::new(&self.client, prefix.into(), "/", most).showing(&|root| !root.key.is_reserved());
+        while prefix.starts_with(&self.prefix)
+            && parts.len() < most
+            && let Some(found) = walk.next().await?
+        {
+            parts.extend(found.key().strip_prefix(folder).and_then(|rest| rest.split('/').next()).map(String::from));
+        }
+        Ok(parts)
+    }
+}
+
+fn is_marker(root: &Root) -> bool {
+    root.facts.kind == gridvault_api::Kind::DeleteMarker
+}
+
+fn own(mode: u16) -> Entry {
+    Entry { mode, user: geteuid().as_raw(), group: getegid().as_raw(), ..Entry::default() }
+}
+
+fn folder(prefix: String) -> Node {
+    Node { place: Place::Folder(prefix), entry: own(0o700) }
+}
+
+/// A version as its root alone describes it.
+fn outline(root: &Root) -> Entry {
+    let file = Kind::File(File { bytes: root.bytes, ..File::default() });
+    let modified = Time { seconds: (root.time_ms / 1000) as i64, nanoseconds: 0 };
+    Entry { kind: if is_directory(root) { Kind::Directory } else { file }, modified, ..own(0o600) }
+}
