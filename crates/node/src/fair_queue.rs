@@ -35,8 +35,9 @@ impl<T> FairQueue<T> {
         self.0.iter().flat_map(|(_, streams)| streams).map(|(_, items)| items.len()).sum()
     }
 
-    pub fn flows(&self) -> usize {
-        self.0.iter().map(|(_, streams)| streams.len()).sum()
+    /// The oldest item of each flow.
+    pub fn heads(&self) -> impl Iterator<Item = &T> {
+        self.0.iter().flat_map(|(_, streams)| streams).filter_map(|(_, items)| items.front())
     }
 
     pub fn find(&mut self, flow: Flow, is_it: impl Fn(&T) -> bool) -> Option<&mut T> {

@@ -64,11 +64,11 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use crate::{
-    admission::Admission,
+    admission::{Admission, ReadAdmission},
     budget::Budget,
     coordinator_link::CoordinatorLink,
     expected::Expected,
-    gateway::{Gateway, Meter, NodeGate, Postponements, Quotas, ReadAdmission, RollCalls},
+    gateway::{Gateway, Meter, NodeGate, Postponements, Quotas, RollCalls},
     gather::BlockReader,
     leader::Leaders,
     local_map::LocalMap,
@@ -146,6 +146,7 @@ impl Node {
         self.disk_mounted.notified().await;
         self.host.spawn(self.clone().follow_map());
         self.host.spawn(self.admission.clone().run());
+        self.host.spawn(self.read_admission.clone().run());
         self.host.spawn(self.clone().stay_registered());
         self.host.spawn(self.clone().gossip());
         self.host.spawn(self.quotas.clone().follow_verdicts(self.coordinators.clone()));

@@ -13,8 +13,8 @@ use gridvault_block::{Address, Child, Height, Receipt, Subtree};
 use gridvault_protocol::{manifest::Shape, map::Supernode, region::Region};
 use gridvault_wire::leader::{Vouch, Word};
 
-use super::{Gateway, read::Reader, read_admission::ReadClaim, router::by_supernode};
-use crate::fair_queue::Flow;
+use super::{Gateway, read::Reader, router::by_supernode};
+use crate::{admission::ReadClaim, fair_queue::Flow};
 
 /// A tree is small if it has no more than one pointer block, this many bytes and [`SMALL_BLOCKS`] distinct blocks. Each of
 /// those may cost 12 disks a read.

@@ -2,7 +2,7 @@
 //! to another gateway.
 //!
 //! This is the trust boundary. `guard` checks the caller's rights, this file checks limits and receipts, and from here
-//! on nodes trust each other. `crate::admission` decides when a write may begin and `read_admission` when a read may,
+//! on nodes trust each other. `crate::admission` decides when a read or a write may begin,
 //! and `router` takes each request to the right leader. The calls that take several steps have their own files:
 //! `scatter`, `read`, `list`, `leaderless`, `bases`, `commit`, `check`, `status_poll` and `admin_commands`.
 
@@ -20,7 +20,6 @@ mod own_roll_call;
 mod postponements;
 mod quotas;
 mod read;
-mod read_admission;
 mod retries;
 mod roll_calls;
 mod router;
@@ -55,18 +54,17 @@ use self::{
     fail_fast::until_out_of_reach,
     leaderless::Asker,
     read::Reader,
-    read_admission::ReadClaim,
     router::{Router, supernode_of},
     scatter::{scatter, scatter_noting},
     status_poll::StatusPoll,
 };
 pub use self::{
-    guard::NodeGate, meter::Meter, postponements::Postponements, quotas::Quotas, read_admission::ReadAdmission,
-    roll_calls::RollCalls, status_poll::probe_as_witness,
+    guard::NodeGate, meter::Meter, postponements::Postponements, quotas::Quotas, roll_calls::RollCalls,
+    status_poll::probe_as_witness,
 };
 use crate::{
     Node,
-    admission::{Admission, CROWDED_LEADER, Claim, LONG_BACKLOG, Stage},
+    admission::{Admission, CROWDED_LEADER, Claim, LONG_BACKLOG, ReadAdmission, ReadClaim, Stage},
     fair_queue::Flow,
     gather::{BlockReader, Progress},
     leader::clock::{peers_of, quorum_reading},

@@ -1,4 +1,6 @@
 use futures::{FutureExt, future::join_all};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
 
 use super::*;
 
@@ -206,7 +208,7 @@ async fn a_client_that_asks_again_keeps_its_place_and_one_that_has_gone_takes_no
     running(&admission, sleep(2 * TRANSFER_TIMEOUT)).await;
     drop(admission.begin(claim(1, 5, FULL, 0)).await);
     let state = admission.state.lock();
-    assert!(state.waiting_entries.is_empty() && state.admitted.is_empty());
+    assert!(!state.queue.has_waiters() && state.queue.admitted.is_empty());
 }
 
 #[tokio::test(start_paused = true)]

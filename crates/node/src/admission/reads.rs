@@ -1,7 +1,5 @@
-//! Admission control for reads: a gateway runs only as many as can be finished soon, and the rest wait at the clients.
+//! The policy by which a gateway admits reads.
 //!
-//! - A client asks for a *ticket* before it sends a read, and is told meanwhile whether the queue moves. A read that
-//!   has no ticket waits for the same turn, but for a bounded time, since the memory for its reply is set aside.
 //! - Tickets and running reads together fill a window of blocks. It grows while reads are quick, and shrinks to one
 //!   read while they are slow, whichever disks, links or cores make them so.
 //! - Tokens take turns, and so do the streams of a token. One token can fill one window, and all together two.
@@ -15,27 +13,15 @@ use std::{
     time::Duration,
 };
 
-use gridvault_api::{AdmitOutcome, Error, LARGE_READ_BLOCKS, Result, Serial, TRANSFER_TIMEOUT};
+use gridvault_api::{AdmitOutcome, Error, LARGE_READ_BLOCKS, Result, TRANSFER_TIMEOUT};
 use gridvault_block::Address;
-use parking_lot::Mutex;
-use tokio::{
-    sync::oneshot,
-    time::{Instant, timeout},
-};
+use tokio::time::Instant;
 
-use crate::{
-    fair_queue::{FairQueue, Flow},
-    gather::Progress,
-};
+use super::queue::{self, Call, ENTRIES_PER_CALL, LONGEST_WAIT, Policy, Queue, SharedQueue};
+use crate::{fair_queue::Flow, gather::Progress};
 
 /// A waiting client is answered this often.
 const ANSWER_EVERY: Duration = Duration::from_secs(2);
-/// The longest that a read waits without a ticket, and that a client's place is kept after it last asked.
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
-/// How often the window is checked for what has left it, while reads wait.
-const TICK: Duration = Duration::from_millis(250);
-/// The most reads that one token may have waiting.
-const MAX_WAITING: usize = 16 << 10;
 /// A ticket counts in the window for this long. It is honoured for [`LONGEST_WAIT`].
 const TICKET_COUNTS_FOR: Duration = Duration::from_secs(1);
 /// A read that has made no progress for this long *stands still*, and so does a queue in which none has.
@@ -75,50 +61,39 @@ impl ReadClaim {
     }
 }
 
-#[derive(Default)]
-pub struct ReadAdmission {
-    state: Mutex<State>,
+impl Call for ReadClaim {
+    fn flow(&self) -> Flow {
+        self.flow
+    }
+
+    fn first(&self) -> Option<Address> {
+        self.first
+    }
+
+    fn entries(&self) -> usize {
+        ENTRIES_PER_CALL
+    }
 }
 
-#[derive(Default)]
-struct State {
-    /// For small reads, and for large ones.
-    classes: [Class; 2],
+/// Small reads, and large ones.
+const CLASSES: usize = 2;
+
+type Admitted = queue::Admitted<ReadClaim, Arc<Progress>>;
+
+pub type ReadAdmission = SharedQueue<Reads>;
+
+pub struct Reads {
+    queue: Queue<ReadClaim, Arc<Progress>>,
+    windows: [usize; CLASSES],
+    crowded_at: Option<Instant>,
     last_success: Option<Instant>,
     /// When a read last failed, unless one has succeeded since.
     failed_since_success: Option<Instant>,
 }
 
-struct Class {
-    window: usize,
-    waiting: FairQueue<Waiter>,
-    waiting_by_token: BTreeMap<Option<Serial>, usize>,
-    admitted: BTreeMap<u64, Admitted>,
-    next_number: u64,
-    next_tick: Instant,
-    crowded_at: Option<Instant>,
-}
-
-struct Waiter {
-    claim: ReadClaim,
-    /// Gets the number of the ticket. It is closed while nobody listens, and the waiter is then passed over.
-    turn: oneshot::Sender<u64>,
-    asked: Instant,
-    /// When it first asked. `None` once it has been sent to another gateway.
-    since: Option<Instant>,
-}
-
-/// A ticket, or a running read.
-struct Admitted {
-    claim: ReadClaim,
-    since: Instant,
-    running: Option<Arc<Progress>>,
-}
-
 /// A running read's part of the window.
 pub struct ReadPermit<'a> {
     admission: &'a ReadAdmission,
-    class: usize,
     number: u64,
     pub progress: Arc<Progress>,
 }
@@ -126,8 +101,8 @@ pub struct ReadPermit<'a> {
 impl ReadAdmission {
     /// Waits a while for a ticket, unless the read already has one.
     pub async fn ask(&self, claim: ReadClaim) -> Result<AdmitOutcome> {
-        let is_own = |it: &Admitted| it.is_ticket_for(&claim) && it.claim.flow == claim.flow;
-        let has_ticket = self.state.lock().classes[claim.class()].admitted.values().any(is_own);
+        let is_own = |ticket: &ReadClaim| ticket.cost() == claim.cost() && ticket.flow == claim.flow;
+        let has_ticket = self.state.lock().queue.ticket_for(&claim, is_own).is_some();
         if !has_ticket && self.is_moving() && self.sends_on(&claim) {
             gridvault_protocol::mark("a read that is sent on by a slow gateway");
             return Err(Error::Unavailable("reads are slow at this gateway".into()));
@@ -142,10 +117,9 @@ impl ReadAdmission {
     /// Whether a read that asks again should try another gateway. Its place is kept: if it comes back, it may know no
     /// other, and is served. In a crowd it stays, since the other gateways have their crowds too.
     fn sends_on(&self, read: &ReadClaim) -> bool {
-        let classes = &mut self.state.lock().classes;
-        let is_crowded = classes.iter().flat_map(Class::last_crowded).any(|at| at.elapsed() < CROWDED_FOR);
-        let is_it = |it: &Waiter| it.claim.first == read.first && it.turn.is_closed();
-        let waiter = classes[read.class()].waiting.find(read.flow, is_it);
+        let state = &mut *self.state.lock();
+        let is_crowded = state.last_crowded().is_some_and(|at| at.elapsed() < CROWDED_FOR);
+        let waiter = state.queue.kept_place(read.class(), read);
         !is_crowded && waiter.and_then(|it| it.since.take_if(|since| since.elapsed() >= SEND_ON_AFTER)).is_some()
     }
 
@@ -154,7 +128,7 @@ impl ReadAdmission {
     pub fn is_moving(&self) -> bool {
         let state = self.state.lock();
         let is_recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < STANDSTILL);
-        let running = || state.classes.iter().flat_map(|it| it.admitted.values()).filter(|it| it.running.is_some());
+        let running = || state.queue.admitted.values().filter(|it| it.running.is_some());
         let has_failed = state.failed_since_success.is_some_and(|at| at.elapsed() < TRANSFER_TIMEOUT);
         let is_troubled = has_failed || !running().all(Admitted::is_in_window);
         is_recent(state.last_success)
@@ -164,35 +138,20 @@ impl ReadAdmission {
     /// Begins a read: at once if it has a ticket, and otherwise when its turn comes.
     pub async fn begin(&self, claim: ReadClaim) -> Result<ReadPermit<'_>> {
         {
-            let class = &mut self.state.lock().classes[claim.class()];
-            if let Some((&number, _)) = class.admitted.iter().find(|(_, it)| it.is_ticket_for(&claim)) {
-                return Ok(self.start(class, number, claim));
+            let state = &mut *self.state.lock();
+            if let Some((number, _)) = state.queue.ticket_for(&claim, |ticket| ticket.cost() == claim.cost()) {
+                return Ok(self.start(state, number, claim));
             }
         }
         // Without its address, the ticket that this read gets cannot be taken by another.
         let number = self.wait(ReadClaim { first: None, ..claim }, LONGEST_WAIT).await?.ok_or(Error::Overloaded)?;
-        Ok(self.start(&mut self.state.lock().classes[claim.class()], number, claim))
+        Ok(self.start(&mut self.state.lock(), number, claim))
     }
 
-    fn start(&self, class: &mut Class, number: u64, claim: ReadClaim) -> ReadPermit<'_> {
+    fn start(&self, state: &mut Reads, number: u64, claim: ReadClaim) -> ReadPermit<'_> {
         let progress = Arc::<Progress>::default();
-        class.admitted.insert(number, Admitted { claim, since: Instant::now(), running: Some(progress.clone()) });
-        ReadPermit { admission: self, class: claim.class(), number, progress }
-    }
-
-    /// Returns the number of a ticket, or `None` after `wait`.
-    async fn wait(&self, claim: ReadClaim, wait: Duration) -> Result<Option<u64>> {
-        let ((turn, mut number), until) = (oneshot::channel(), Instant::now() + wait);
-        let asked = Instant::now();
-        self.state.lock().classes[claim.class()].enter(Waiter { claim, turn, asked, since: Some(asked) })?;
-        while Instant::now() < until {
-            if let Ok(number) = timeout(TICK, &mut number).await {
-                return Ok(number.ok());
-            }
-            self.state.lock().classes[claim.class()].tick();
-        }
-        number.close();
-        Ok(number.try_recv().ok())
+        state.queue.start(number, claim, progress.clone());
+        ReadPermit { admission: self, number, progress }
     }
 }
 
@@ -204,25 +163,20 @@ impl ReadPermit<'_> {
             Some(Error::Unavailable(_)) => state.failed_since_success = now,
             Some(_) => {}
         }
-        state.classes[self.class].adjust_window(self.number, failure.is_none());
+        state.adjust_window(self.number, failure.is_none());
     }
 }
 
 impl Drop for ReadPermit<'_> {
     fn drop(&mut self) {
-        let class = &mut self.admission.state.lock().classes[self.class];
-        class.crowded_at = class.last_crowded();
-        class.admitted.remove(&self.number);
-        class.admit_waiters();
+        let state = &mut *self.admission.state.lock();
+        state.crowded_at = state.last_crowded();
+        state.queue.admitted.remove(&self.number);
+        state.admit_waiters();
     }
 }
 
 impl Admitted {
-    fn is_ticket_for(&self, read: &ReadClaim) -> bool {
-        let key = |claim: &ReadClaim| (claim.flow.token, claim.first, claim.cost());
-        self.running.is_none() && read.first.is_some() && key(&self.claim) == key(read)
-    }
-
     fn is_in_window(&self) -> bool {
         match &self.running {
             Some(progress) => progress.last().unwrap_or(self.since).elapsed() < STANDSTILL,
@@ -231,115 +185,87 @@ impl Admitted {
     }
 }
 
-impl Default for Class {
+impl Default for Reads {
     fn default() -> Self {
-        let (waiting, waiting_by_token, admitted, next_number, crowded_at) = Default::default();
-        let (window, next_tick) = (FIRST_WINDOW, Instant::now());
-        Self { window, waiting, waiting_by_token, admitted, next_number, next_tick, crowded_at }
+        let (queue, windows) = (Queue::new(CLASSES), [FIRST_WINDOW; CLASSES]);
+        Self { queue, windows, crowded_at: None, last_success: None, failed_since_success: None }
     }
 }
 
-impl Class {
+impl Policy for Reads {
+    type Claim = ReadClaim;
+    type Running = Arc<Progress>;
+    const TICK: Duration = Duration::from_millis(250);
+
+    fn queue(&mut self) -> &mut Queue<ReadClaim, Arc<Progress>> {
+        &mut self.queue
+    }
+
+    fn class(&self, claim: &ReadClaim) -> usize {
+        claim.class()
+    }
+
+    fn ticket_times(&self) -> (Duration, Duration) {
+        (TICKET_COUNTS_FOR, LONGEST_WAIT)
+    }
+
+    /// A read may overshoot the window, so that one of any size gets in.
+    fn admit_waiters(&mut self) {
+        if !self.queue.has_waiters() {
+            return;
+        }
+        for class in 0..CLASSES {
+            let (window, mut held) = (self.windows[class], BTreeMap::<_, usize>::new());
+            self.in_window(class).for_each(|claim| *held.entry(claim.flow.token).or_default() += claim.cost());
+            while held.values().map(|held| window.min(*held)).sum::<usize>() < 2 * window {
+                let has_room = |token| held.get(&token).is_none_or(|held| *held < window);
+                let Some(claim) = self.queue.grant(class, has_room, |_| true) else { break };
+                *held.entry(claim.flow.token).or_default() += claim.cost();
+            }
+            if self.has_a_crowd(class) {
+                self.crowded_at = Some(Instant::now());
+            }
+        }
+    }
+}
+
+impl Reads {
+    fn in_window(&self, class: usize) -> impl Iterator<Item = &ReadClaim> {
+        let claims = self.queue.admitted.values().filter(|it| it.is_in_window()).map(|it| &it.claim);
+        claims.filter(move |claim| claim.class() == class)
+    }
+
     /// A gateway may have got few of a crowd's clients. It then learns of the others from the queues at the disks.
     fn last_crowded(&self) -> Option<Instant> {
-        let running = self.admitted.values().flat_map(|it| &it.running);
+        let running = self.queue.admitted.values().flat_map(|it| &it.running);
         running.filter_map(|progress| progress.last_queued()).chain(self.crowded_at).max()
     }
 
-    /// Forgets the clients that have gone, and admits reads in place of what has left the window.
-    fn tick(&mut self) {
-        if Instant::now() < self.next_tick {
-            return;
-        }
-        self.next_tick = Instant::now() + TICK;
-        self.admitted.retain(|_, it| it.running.is_some() || it.since.elapsed() < LONGEST_WAIT);
-        self.waiting.retain(|waiter| {
-            let has_gone = waiter.turn.is_closed() && waiter.asked.elapsed() >= LONGEST_WAIT;
-            if has_gone {
-                count_out(&mut self.waiting_by_token, waiter);
-            }
-            !has_gone
-        });
-        self.admit_waiters();
-    }
-
-    /// Queues a read, in its old place if its client is asking again.
-    fn enter(&mut self, waiter: Waiter) -> Result<()> {
-        self.tick();
-        let ReadClaim { flow, first, .. } = waiter.claim;
-        let count = self.waiting_by_token.entry(flow.token).or_default();
-        if *count >= MAX_WAITING {
-            return Err(Error::Overloaded);
-        }
-        let queue = self.waiting.flow(flow);
-        if let Some(old) = queue.iter_mut().find(|old| old.claim.first == first && old.turn.is_closed()) {
-            *old = Waiter { since: old.since, ..waiter };
-        } else {
-            queue.push_back(waiter);
-            *count += 1;
-        }
-        self.admit_waiters();
-        if self.has_a_crowd() {
-            self.crowded_at = Some(Instant::now());
-        }
-        Ok(())
-    }
-
     /// Whether enough streams wait, together with those that they wait for.
-    fn has_a_crowd(&mut self) -> bool {
-        let waiting = self.waiting.flows();
-        if waiting == 0 || waiting >= CROWD {
-            return waiting > 0;
-        }
-        let served = self.admitted.values().filter(|it| it.is_in_window()).map(|it| it.claim.flow);
-        let others = served.filter(|flow| self.waiting.find(*flow, |_| true).is_none());
-        waiting + BTreeSet::from_iter(others.map(|flow| (flow.token, flow.stream))).len() >= CROWD
-    }
-
-    /// Hands out tickets while there is room. A read may overshoot the window, so that one of any size gets in.
-    fn admit_waiters(&mut self) {
-        if self.waiting_by_token.is_empty() {
-            return;
-        }
-        let mut held = BTreeMap::<_, usize>::new();
-        for Admitted { claim, .. } in self.admitted.values().filter(|it| it.is_in_window()) {
-            *held.entry(claim.flow.token).or_default() += claim.cost();
-        }
-        while held.values().map(|held| self.window.min(*held)).sum::<usize>() < 2 * self.window {
-            let has_room = |token| held.get(&token).is_none_or(|held| *held < self.window);
-            let Some(waiter) = self.waiting.pop_where(has_room, |it| !it.turn.is_closed()) else { break };
-            count_out(&mut self.waiting_by_token, &waiter);
-            let Waiter { claim, turn, .. } = waiter;
-            if turn.send(self.next_number).is_ok() {
-                *held.entry(claim.flow.token).or_default() += claim.cost();
-                self.admitted.insert(self.next_number, Admitted { claim, since: Instant::now(), running: None });
-                self.next_number += 1;
-            }
-        }
+    fn has_a_crowd(&self, class: usize) -> bool {
+        let waiting = || self.queue.waiting(class).heads().take(CROWD).map(|waiter| &waiter.claim);
+        let flows = waiting().chain(self.in_window(class)).map(|claim| (claim.flow.token, claim.flow.stream));
+        waiting().next().is_some() && BTreeSet::from_iter(flows).len() >= CROWD
     }
 
     /// As in TCP's slow start, the window at most doubles in one round of reads. It does not grow beyond twice what is
     /// in use, so a crowd that arrives at an idle gateway meets a small window.
     fn adjust_window(&mut self, ended: u64, has_succeeded: bool) {
-        let Some(Admitted { claim, since, .. }) = self.admitted.get(&ended) else { return };
-        let in_use: usize = self.admitted.values().filter(|it| it.is_in_window()).map(|it| it.claim.cost()).sum();
+        let Some(Admitted { claim, since, .. }) = self.queue.admitted.get(&ended) else { return };
+        let in_use: usize = self.in_window(claim.class()).map(ReadClaim::cost).sum();
+        let window = &mut self.windows[claim.class()];
         let moved = match since.elapsed() < QUICK {
-            true if has_succeeded => self.window + claim.cost(),
-            true => self.window,
-            false => self.window.saturating_sub(claim.cost()),
+            true if has_succeeded => *window + claim.cost(),
+            true => *window,
+            false => window.saturating_sub(claim.cost()),
         };
-        self.window = moved.min(FIRST_WINDOW.max(2 * in_use)).clamp(SMALLEST_WINDOW, LARGEST_WINDOW);
+        *window = moved.min(FIRST_WINDOW.max(2 * in_use)).clamp(SMALLEST_WINDOW, LARGEST_WINDOW);
     }
-}
-
-fn count_out(waiting_by_token: &mut BTreeMap<Option<Serial>, usize>, waiter: &Waiter) {
-    let token = waiter.claim.flow.token;
-    let left = waiting_by_token.remove(&token).unwrap_or(0).saturating_sub(1);
-    waiting_by_token.extend((left > 0).then_some((token, left)));
 }
 
 #[cfg(test)]
 mod tests {
+    use gridvault_api::Serial;
     use tokio::time::sleep;
 
     use super::*;
