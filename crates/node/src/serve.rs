@@ -20,8 +20,8 @@ use gridvault_wire::{
     },
     peer::{
         Append, AskBases, AtPeer, Attest, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, ConfirmAll,
-        CopyFragments, Fill, Find, IsAppending, Join, MarkFailedReads, Ping, ReadFragments, ReadLog, ReadRun, Salvage,
-        Sweep, TakeInventory, TellEnd, Testify,
+        CopyFragments, Fill, Find, FragmentsRead, IsAppending, Join, MarkFailedReads, Ping, ReadFragments, ReadLog,
+        ReadRun, Salvage, Sweep, TakeInventory, TellEnd, Testify,
     },
     reject,
     roll_call::RollCall,
@@ -82,7 +82,7 @@ impl Service for Node {
             AskBases => |request| self.peer(request.holder)?.log_reader.bases(request).await,
             ReadRun => |request| self.peer(request.holder)?.log_reader.read_run(request).await,
             Find => |request| self.peer(request.holder)?.log_reader.find(request).await,
-            ReadFragments => |request| self.peer(request.holder)?.fragment_reader.read_fragments(request).await,
+            ReadFragments => |request| self.read_fragments(request).await,
             CopyFragments => |request| self.peer(request.0.holder)?.fragment_reader.copy_fragments(request).await,
             TakeInventory => |request| self.peer(request.0.holder)?.inventory.take_inventory(request).await,
             Fill => |request| self.peer(request.shard.holder)?.filler.fill(request).await,
@@ -132,6 +132,11 @@ impl Service for Node {
 }
 
 impl Node {
+    async fn read_fragments(&self, request: ReadFragments) -> Result<FragmentsRead, Fault> {
+        let read = self.peer(request.holder)?.fragment_reader.read_fragments(request).await?;
+        Ok(FragmentsRead { gateway_is_free: self.read_admission.is_free(), ..read })
+    }
+
     fn answer_probe(
         &self,
         Probe { coordinator, map, latency, suspects, slow_disks, bulletin, roll }: Probe,

@@ -334,6 +334,8 @@ pub struct FragmentsRead {
     pub has_failed: bool,
     /// The disk has lately answered some client's read with [`Fault::Queued`](crate::Fault::Queued).
     pub has_a_queue: bool,
+    /// At the gateway of the disk's node, no read has lately waited long.
+    pub gateway_is_free: bool,
     #[serde(deserialize_with = "gridvault_block::zero_copy::bytes")]
     pub bytes: Bytes,
 }

@@ -133,6 +133,23 @@ fn a_lone_restore_leaves_a_gateway_that_loses_packets() {
     grid.assert_reached("a read that is sent on by a slow gateway");
 }
 
+#[test]
+fn several_restores_leave_a_gateway_that_loses_packets() {
+    let hardware = Hardware { disk_iops: 5_000, ..Hardware::HARD_DISK };
+    let mut shape = Shape { nodes: 12, ..Shape::to_scale(hardware) };
+    shape.settings.placement = Placement::Exact;
+    let grid = SimGrid::new(7, shape);
+    let root = grid.back_up_to_scale("kept", 1000);
+    grid.settle();
+    let readers = Readers { count: 40, tokens: 1, timeout: Duration::from_secs(300) };
+    let (_, usual) = grid.finish(grid.begin_restores(&root, readers));
+    grid.wait(Duration::from_secs(600));
+    grid.lose_packets(&grid.peers()[10..], Duration::from_secs(4));
+    let (failures, took) = grid.finish(grid.begin_restores(&root, readers));
+    assert_eq!(failures, Vec::<String>::new());
+    assert!(took < usual + Duration::from_secs(45), "the restores took {took:.0?}, and {usual:.0?} without the fault");
+}
+
 /// Three nodes are down. The fragments take long, and the ninth of each block then cannot be read for a moment.
 #[test]
 fn a_read_keeps_its_fragments_while_one_holder_fails_for_a_moment() {

@@ -5,7 +5,8 @@
 //! - Tokens take turns, and so do the streams of a token. One token can fill one window, and all together two.
 //! - Small reads have a queue and a window of their own, so they do not wait for a crowd of restores.
 //! - An unused ticket and a read that stands still leave the window, so they hold up the others for a moment at most.
-//! - A read that waits long where there is no crowd is sent to another gateway, since this one may be what is slow.
+//! - A read that waits long is sent to another gateway, since this one may be what is slow. In a crowd that takes evidence
+//!   that most other gateways are free, which their nodes add to the fragments that they send.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -86,6 +87,10 @@ pub struct Reads {
     queue: Queue<ReadClaim, Arc<Progress>>,
     windows: [usize; CLASSES],
     crowded_at: Option<Instant>,
+    /// After a long wait, the gateway counts as busy for twice as long. In a crowd, one with few clients finishes early.
+    busy_until: Option<Instant>,
+    /// When the last read to succeed began, if it found most other gateways free.
+    others_free_at: Option<Instant>,
     last_success: Option<Instant>,
     /// When a read last failed, unless one has succeeded since.
     failed_since_success: Option<Instant>,
@@ -115,12 +120,20 @@ impl ReadAdmission {
     }
 
     /// Whether a read that asks again should try another gateway. Its place is kept: if it comes back, it may know no
-    /// other, and is served. In a crowd it stays, since the other gateways have their crowds too.
+    /// other, and is served. In a crowd it stays, unless the others were still free when it had already waited long.
     fn sends_on(&self, read: &ReadClaim) -> bool {
         let state = &mut *self.state.lock();
         let is_crowded = state.last_crowded().is_some_and(|at| at.elapsed() < CROWDED_FOR);
-        let waiter = state.queue.kept_place(read.class(), read);
-        !is_crowded && waiter.and_then(|it| it.since.take_if(|since| since.elapsed() >= SEND_ON_AFTER)).is_some()
+        let Some(waiter) = state.queue.kept_place(read.class(), read) else { return false };
+        let waited = waiter.since.map_or(SEND_ON_AFTER, |since| since.elapsed());
+        state.busy_until = state.busy_until.max(Some(Instant::now() + CROWDED_FOR.min(2 * waited)));
+        let free_at = if is_crowded { state.others_free_at } else { Some(Instant::now()) };
+        waiter.since.take_if(|since| free_at >= Some(*since + SEND_ON_AFTER)).is_some()
+    }
+
+    /// Whether no read has lately waited long here.
+    pub fn is_free(&self) -> bool {
+        self.state.lock().busy_until < Some(Instant::now())
     }
 
     /// Whether a read has lately succeeded, or is on its way to that. Reads that get some fragments only to fail or to
@@ -159,7 +172,11 @@ impl ReadPermit<'_> {
     pub fn finish(self, failure: Option<&Error>) {
         let (state, now) = (&mut *self.admission.state.lock(), Some(Instant::now()));
         match failure {
-            None => (state.last_success, state.failed_since_success) = (now, None),
+            None => {
+                (state.last_success, state.failed_since_success) = (now, None);
+                let began = state.queue.admitted.get(&self.number).map(|read| read.since);
+                state.others_free_at = began.filter(|_| self.progress.found_most_gateways_free());
+            }
             Some(Error::Unavailable(_)) => state.failed_since_success = now,
             Some(_) => {}
         }
@@ -188,7 +205,8 @@ impl Admitted {
 impl Default for Reads {
     fn default() -> Self {
         let (queue, windows) = (Queue::new(CLASSES), [FIRST_WINDOW; CLASSES]);
-        Self { queue, windows, crowded_at: None, last_success: None, failed_since_success: None }
+        let [crowded_at, busy_until, others_free_at, last_success, failed_since_success] = [None; _];
+        Self { queue, windows, crowded_at, busy_until, others_free_at, last_success, failed_since_success }
     }
 }
 

@@ -52,6 +52,8 @@ pub struct Progress {
     last: Mutex<Option<Instant>>,
     /// When a holder last said that reads queue at its disk: this one, or others.
     queued: Mutex<Option<Instant>>,
+    /// The replies from nodes whose own gateways are free, less those from the others.
+    free_gateways: Mutex<isize>,
 }
 
 impl Progress {
@@ -65,6 +67,14 @@ impl Progress {
 
     pub fn note_queue(&self) {
         *self.queued.lock() = Some(Instant::now());
+    }
+
+    pub fn note_gateway(&self, is_free: bool) {
+        *self.free_gateways.lock() += if is_free { 1 } else { -1 };
+    }
+
+    pub fn found_most_gateways_free(&self) -> bool {
+        *self.free_gateways.lock() > 0
     }
 
     pub fn last_queued(&self) -> Option<Instant> {
@@ -182,6 +192,7 @@ impl BlockReader {
             if matches!(answer, Err(Fault::Queued { .. }) | Ok(FragmentsRead { has_a_queue: true, .. })) {
                 progress.note_queue();
             }
+            answer.iter().for_each(|read| progress.note_gateway(read.gateway_is_free && !read.has_a_queue));
             match answer {
                 Err(Fault::Queued { has_moved: true }) => {
                     moved = Instant::now();

@@ -115,7 +115,10 @@ fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> (Fragmen
     }
     let has_errors = has_errors | add_earlier_copies(volume, &files, &mut places, &mut bytes);
     let has_failed = volume.failure().is_some();
-    (FragmentsRead { places, unread, has_failed, has_a_queue: false, bytes: bytes.into() }, has_errors)
+    (
+        FragmentsRead { places, unread, has_failed, has_a_queue: false, gateway_is_free: false, bytes: bytes.into() },
+        has_errors,
+    )
 }
 
 /// A fill leaves zeros for the sectors that it could not read, and keeps the earlier file ([`Volume::side_files`]). So each

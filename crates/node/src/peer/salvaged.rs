@@ -43,6 +43,13 @@ impl SalvagedFragments {
             bytes.extend_from_slice(fragment.as_deref().unwrap_or_default());
             places.push(fragment.as_ref().map(|_| start..bytes.len() as u32));
         }
-        Some(FragmentsRead { places, unread: Vec::new(), has_failed: false, has_a_queue: false, bytes: bytes.into() })
+        Some(FragmentsRead {
+            places,
+            unread: Vec::new(),
+            has_failed: false,
+            has_a_queue: false,
+            gateway_is_free: false,
+            bytes: bytes.into(),
+        })
     }
 }

@@ -2,4 +2,3 @@
 
 mod lost_blocks_keep_disks_full;
 mod overload_with_another_seed;
-mod restores_at_a_lossy_gateway;
