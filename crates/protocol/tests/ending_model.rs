@@ -198,7 +198,8 @@ impl Model for TermEnd {
                 let end = state.chosen[candidate]?;
                 let adopted = state.peers.iter().filter(|peer| peer.adopted[candidate]).count();
                 only_if(
-                    self.ending().is_durable(adopted, PEERS - adopted) || self.makes(Mistake::RecordBeforeAdopting),
+                    self.ending().is_durable(position(kept(end)), adopted, PEERS - adopted)
+                        || self.makes(Mistake::RecordBeforeAdopting),
                 )?;
                 only_if(state.recorded.is_none() || self.makes(Mistake::LastEndStands))?;
                 next.overwritten |= next.recorded.replace(end).is_some_and(|earlier| earlier != end);

@@ -180,7 +180,7 @@ fn r13_a_deletion_in_the_overflow_outlasts_a_bad_sector_in_either_copy() {
     }
 }
 
-/// Peers that notice first may get stand-ins that are just as full, and cannot copy the log. The term then cannot end.
+/// Peers that notice first may get stand-ins that are just as full, and cannot copy the log. The term must end all the same.
 #[test]
 fn r13_backups_are_restored_though_all_file_systems_fill_during_a_batch_and_a_peer_then_dies() {
     for seed in 0..12 {
@@ -191,9 +191,11 @@ fn r13_backups_are_restored_though_all_file_systems_fill_during_a_batch_and_a_pe
         grid.back_up(&backups[0].0, &backups[0].1);
         grid.inject_disk_fault(&grid.nodes(), DiskFault::KeptFull);
         grid.wait(A_MOMENT);
-        grid.strike(&grid.peers()[..1], ProcessFault::Kill);
+        let dead = &grid.peers()[..1];
+        grid.strike(dead, ProcessFault::Kill);
         grid.wait(A_MOMENT);
         assert_all_restore(&grid, &backups);
+        grid.wait_for_map(|_| !grid.peers().contains(&dead[0]));
         assert_recovers(&grid, &backups);
     }
 }

@@ -154,7 +154,7 @@ impl Attempt<'_> {
         };
         self.calls.extend(self.fenced.iter().map(|(holder, _)| adopt(*holder)));
         let mut adopted = 0;
-        while !self.ending.is_durable(adopted, self.calls.len()) {
+        while !self.ending.is_durable(end, adopted, self.calls.len()) {
             match self.calls.next().await {
                 // This disk was fenced too late to affect the choice of the end, but it can still hold a copy.
                 Some(Answer::Fenced(index, last)) => self.calls.extend(last.map(|_| adopt(slots[index].owner))),

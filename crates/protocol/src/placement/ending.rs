@@ -122,8 +122,12 @@ impl Ending {
     }
 
     /// Whether the end may be recorded, once `adopted` disks hold it durably and `awaited` others still might.
-    pub fn is_durable(&self, adopted: usize, awaited: usize) -> bool {
-        adopted >= self.quorum || (awaited == 0 && self.is_possible_with(adopted))
+    ///
+    /// A quorum held the term's start when that was recorded. So a term that has added nothing need not wait for stand-ins
+    /// that have no room for the log, and that only its end can replace.
+    pub fn is_durable(&self, end: Position, adopted: usize, awaited: usize) -> bool {
+        let will_do = self.is_possible_with(adopted) || (end == self.start && adopted >= MAJORITY);
+        adopted >= self.quorum || (awaited == 0 && will_do)
     }
 }
 

@@ -225,7 +225,16 @@ fn forgotten_disks_count_as_fenced_only_if_an_intact_peer_answers() {
     answers[0].last = Position { term: Term(4), number: 41 };
     assert_eq!(ending.end(&answers), Some(answers[0].last));
     assert_eq!(ending.end(&answers[..4]), None);
-    assert!(!ending.is_durable(5, 3) && ending.is_durable(8, 0));
+    assert!(!ending.is_durable(answers[0].last, 5, 3) && ending.is_durable(answers[0].last, 8, 0));
+}
+
+#[test]
+fn r5_a_majority_of_logs_will_do_only_for_a_term_that_has_added_nothing() {
+    let start = Position { term: Term(3), number: 40 };
+    let ending = Ending { term: Term(4), start, quorum: 9, forgotten: 0 };
+    assert!(ending.is_durable(start, 7, 0));
+    assert!(!ending.is_durable(start, 6, 0) && !ending.is_durable(start, 8, 1));
+    assert!(!ending.is_durable(Position::first_of(Term(4)), 8, 0));
 }
 
 #[test]
