@@ -59,7 +59,7 @@ use gridvault_protocol::{
 pub use gridvault_wire::control::{Form, Formed};
 use gridvault_wire::{
     Fault, Incoming, Request,
-    control::{ConfirmLoss, LastAcknowledged, ProbeNodes, ReadTrend, Register, SavedMap, Submit},
+    control::{ConfirmLoss, LastAcknowledged, ProbeNodes, ReadTrend, Register, SavedMap, Submit, WaitingForDisks},
     roll_call::TakeRoll,
     usage::{AskUsage, AskVerdicts},
 };
@@ -231,6 +231,10 @@ impl Coordinator {
 
     /// Returns why this coordinator cannot govern the node, if its registry is the reason.
     fn register(&self, report: NodeReport) -> Option<Ungoverned> {
+        if report.disks.is_empty() {
+            self.registrations.note_without_disks(report);
+            return None;
+        }
         let (fault, objection) = (*self.fault.lock(), self.map().and_then(|map| report.objection(&map)));
         if let (None, Some(objection)) = (fault, objection) {
             let name = &report.info.name;
@@ -287,6 +291,9 @@ impl Service for Coordinator {
         let stands_by = || Fault::NotNow(format!("coordinator {} stands by", self.config.name));
         match request.kind {
             Register::KIND => request.serve(async |Register(report)| Ok(self.register(report))).await,
+            WaitingForDisks::KIND => {
+                request.serve(async |WaitingForDisks| Ok(self.registrations.without_disks())).await
+            }
             Form::KIND => request.serve(|form| self.form(form)).await,
             Submit::KIND => request.serve(|command| self.submit(command)).await,
             ReadTrend::KIND => request.serve(async |ReadTrend(span)| self.recall(span).ok_or_else(stands_by)).await,

@@ -20,6 +20,8 @@ pub struct Registrations {
     with_unswept: Mutex<BTreeMap<String, (Instant, NodeReport)>>,
     /// The latest registration of each node, by name.
     latest: Mutex<BTreeMap<String, (Instant, NodeReport)>>,
+    /// The nodes that only say why they cannot join yet.
+    without_disks: Mutex<BTreeMap<String, (Instant, NodeReport)>>,
 }
 
 impl Registrations {
@@ -36,6 +38,16 @@ impl Registrations {
         let mut all = self.with_unswept.lock();
         all.retain(|_, (at, _)| at.elapsed() < LASTS);
         recent(all.clone())
+    }
+
+    pub fn note_without_disks(&self, report: NodeReport) {
+        let mut all = self.without_disks.lock();
+        all.retain(|_, (at, _)| at.elapsed() < LASTS);
+        insert(&mut all, report);
+    }
+
+    pub fn without_disks(&self) -> Vec<NodeReport> {
+        recent(self.without_disks.lock().clone())
     }
 
     pub fn is_empty(&self) -> bool {

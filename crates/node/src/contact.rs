@@ -15,6 +15,21 @@ const WARN_EVERY: Duration = Duration::from_secs(30);
 const GOSSIP_WITH: usize = 2;
 
 impl Node {
+    /// Meanwhile the coordinators are told which folders the node waits for, so that the status can name them.
+    pub(crate) async fn until_a_disk_is_mounted(&self) {
+        let tell = async {
+            loop {
+                self.coordinators.ask_all(&Register(self.report()), SILENT).await;
+                tokio::time::sleep(REGISTER_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.disk_mounted.notified() => {}
+            () = tell => {}
+        }
+    }
+
     pub(crate) async fn stay_registered(self: Arc<Self>) {
         let mut warned_at: Option<Instant> = None;
         loop {

@@ -143,7 +143,7 @@ impl Node {
     /// Waits for a disk, and then begins to join the grid. Serve no request before this returns: without a disk, a node
     /// knows neither its grid nor its promises.
     pub async fn join(self: &Arc<Self>) {
-        self.disk_mounted.notified().await;
+        self.until_a_disk_is_mounted().await;
         self.host.spawn(self.clone().follow_map());
         self.host.spawn(self.admission.clone().run());
         self.host.spawn(self.read_admission.clone().run());

@@ -33,6 +33,7 @@ requests! {
     14: Echo => Bytes, on Copy;
     15: LastAcknowledged => Option<Position>, on Control;
     19: Form => Formed, on Background;
+    75: WaitingForDisks => Vec<NodeReport>, on Background;
     71: ConfirmLoss => (), on Background;
 }
 
@@ -41,6 +42,10 @@ requests! {
 /// If the node rejects the active coordinator's registry, the reply says why.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Register(pub NodeReport);
+
+/// Asks a coordinator for the latest registrations of the nodes that have no usable disk, and so answer no request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WaitingForDisks;
 
 /// `gridvault coordinator form` sends this to any one coordinator, which makes a grid unless its registry has one.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

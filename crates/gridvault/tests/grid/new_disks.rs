@@ -46,8 +46,11 @@ fn nodes_that_start_on_bare_mount_points_leave_them_empty_and_join_once_their_dr
         wait_until("the node says why", || fs::read_to_string(&log).unwrap().contains("is its drive mounted?"));
     }
     wait_until("they count as down", || grid.status().nodes.iter().filter(|node| !node.up).count() == 4);
+    wait_until("the status names their folders", || failed_folders(&grid).len() == 4);
+    let shown = grid.run("status").text();
     for disk in late.iter().map(|node| disk(&grid, node, 1)) {
         assert!(is_empty(&disk));
+        assert!(shown.contains(disk.to_str().unwrap()), "{shown}");
         mount(&disk);
     }
     grid.settle();

@@ -22,7 +22,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
-    control::{Probe, ProbeNodes},
+    control::{Probe, ProbeNodes, WaitingForDisks},
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -67,6 +67,18 @@ pub struct StatusPoll<'a> {
 
 impl StatusPoll<'_> {
     pub async fn run(&self) -> Result<Status> {
+        let (mut status, coordinators) = (self.poll().await?, &self.router.coordinators);
+        if status.nodes.iter().any(|node| !node.up) && coordinators.active().is_some() {
+            for report in coordinators.ask_active(&WaitingForDisks, TIMEOUT).await.unwrap_or_default() {
+                if let Some(node) = status.nodes.iter_mut().find(|node| !node.up && node.name == report.info.name) {
+                    node.failed_folders = report.failed_folders;
+                }
+            }
+        }
+        Ok(status)
+    }
+
+    async fn poll(&self) -> Result<Status> {
         let asked = self.router.map.current()?;
         let members =
             || asked.nodes.iter().filter(|(_, it)| it.membership != Membership::Forgotten).map(|(node, _)| *node);
