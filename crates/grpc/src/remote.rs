@@ -213,11 +213,7 @@ impl BlockApi for Remote {
 
     async fn admit_read(&self, ReadIntent { stream, first, blocks }: ReadIntent) -> Result<AdmitOutcome> {
         let request = proto::AdmitReadRequest { stream, first: first.encode(), blocks: blocks as u32 };
-        match self.blocks().await?.admit_read(request).await {
-            // A gateway of an earlier release takes every read at once.
-            Err(status) if status.code() == tonic::Code::Unimplemented => Ok(AdmitOutcome::Granted),
-            outcome => self.reply(outcome).map(admit_outcome),
-        }
+        self.reply(self.blocks().await?.admit_read(request).await).map(admit_outcome)
     }
 
     async fn reads_are_moving(&self) -> Result<bool> {
