@@ -172,26 +172,28 @@ impl Failover {
         };
     }
 
-    /// Whether so many of the term's disks have restarted that they may be old copies, and fencing is about to tell.
-    pub fn is_about_to_show_old_copies(&self, map: &Map, health_view: &HealthView, supernode: &Supernode) -> bool {
+    /// If so many of the term's disks have restarted that they may be old copies: how long its fencing is worth waiting for.
+    pub fn may_show_old_copies(&self, map: &Map, health_view: &HealthView, supernode: &Supernode) -> Option<Duration> {
         let up = || supernode.slots.iter().filter(|slot| health_view.disk(slot.owner).is_some());
-        matches!(self.stage, Stage::Running | Stage::Ending)
+        let may_show = matches!(self.stage, Stage::Running | Stage::Ending)
             && self.failure.is_none()
-            && up().filter(|slot| !health_view.serves(slot)).count() > SLOTS - QUORUM
-            && Ending::of(map, supernode).is_possible_with(up().count())
+            && up().filter(|slot| !health_view.serves(slot)).count() > SLOTS - QUORUM;
+        // Nodes that start together are not all seen at once.
+        let can_be_fenced = Ending::of(map, supernode).is_possible_with(up().count());
+        may_show.then_some(if can_be_fenced { OLD_COPIES_SHOW_WITHIN } else { REJOIN_GRACE })
     }
 
     /// Whether an end that has been found must not be recorded yet.
     ///
     /// Old copies of disks show only in the supernodes that have written since. If the others went on with the copies,
     /// the originals would be out of date as well, and neither set would do.
-    pub fn is_held_back(&mut self, are_old_copies_known: bool, may_they_show: bool) -> bool {
+    pub fn is_held_back(&mut self, are_old_copies_known: bool, may_show_within: Option<Duration>) -> bool {
         let Some(ended) = self.ended_after_restarts else { return false };
         if are_old_copies_known {
             // The originals may have a longer log.
             self.stage = Stage::RetryAt(Instant::now() + backoff(RETRY_BACKOFF, MAX_DOUBLINGS));
         }
-        are_old_copies_known || (may_they_show && ended.elapsed() < OLD_COPIES_SHOW_WITHIN)
+        are_old_copies_known || Some(ended.elapsed()) < may_show_within
     }
 
     /// Catches up with the map.

@@ -54,9 +54,13 @@ impl Terms {
             layout = Layout::new(map, health_view);
         }
         let has_old_copies = self.has_old_copies();
-        let may_show_old_copies = self.failovers.iter().any(|(prefix, failover)| {
-            map.supernodes.get(prefix).is_some_and(|it| failover.is_about_to_show_old_copies(map, health_view, it))
-        });
+        let may_show_old_copies = self
+            .failovers
+            .iter()
+            .filter_map(|(prefix, failover)| {
+                failover.may_show_old_copies(map, health_view, map.supernodes.get(prefix)?)
+            })
+            .max();
         for (&prefix, failover) in &mut self.failovers {
             let has_ended = matches!(failover.stage, Stage::Ended(_) | Stage::Rescued(..));
             if has_ended && failover.is_held_back(has_old_copies, may_show_old_copies) {
