@@ -169,7 +169,8 @@ fn r6_a_small_version_that_went_round_a_supernode_is_healed_like_any_other() {
         grid.calm();
         grid.settle();
         grid.wait(Duration::from_secs(5));
-        grid.rot_containers(&grid.nodes());
+        // One bit in each container may hit other blocks only.
+        (0..8).for_each(|_| grid.rot_containers(&grid.nodes()));
         grid.execute(AdminCommand::Scrub);
         grid.wait(Duration::from_secs(30));
         assert!(grid.read(&monday).is_err());
