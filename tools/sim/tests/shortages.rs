@@ -94,6 +94,20 @@ fn r13_restores_go_on_after_power_cuts_on_file_systems_that_are_kept_full() {
 }
 
 #[test]
+fn r13_restores_go_on_after_a_restart_on_disks_that_are_over_their_quotas() {
+    let (grid, backups) = grid_with_backups(12);
+    // Until the journals are empty, so that no replay meets the quota.
+    grid.wait(A_MOMENT);
+    grid.strike(&grid.nodes(), ProcessFault::Kill);
+    grid.inject_disk_fault(&grid.nodes(), DiskFault::OverQuota);
+    grid.revive(&grid.nodes());
+    assert_all_restore(&grid, &backups);
+    grid.delete(&backups[0].0);
+    assert_no_disk_has_failed(&grid);
+    assert_recovers(&grid, &backups[1..]);
+}
+
+#[test]
 fn r13_a_deletion_on_file_systems_that_are_kept_full_outlasts_a_power_cut() {
     let (grid, backups) = grid_with_backups(12);
     grid.inject_disk_fault(&grid.nodes(), DiskFault::KeptFull);

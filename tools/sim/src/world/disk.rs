@@ -65,6 +65,8 @@ pub enum DiskFault {
     NoDescriptors,
     /// Each sync fails for lack of space, though the file system says that it has some, as on a thin volume.
     Overcommitted,
+    /// No file can grow, though the file system says that it has space.
+    OverQuota,
     /// The drive is not mounted, so a node that looks for the disk finds an empty folder on another file system.
     Unmounted,
     /// Everything fails.
@@ -73,7 +75,10 @@ pub enum DiskFault {
 
 impl DiskFault {
     fn takes_space(self) -> bool {
-        matches!(self, Self::Crowded(_) | Self::KeptFull | Self::KeptFullCopyOnWrite | Self::Overcommitted)
+        matches!(
+            self,
+            Self::Crowded(_) | Self::KeptFull | Self::KeptFullCopyOnWrite | Self::Overcommitted | Self::OverQuota
+        )
     }
 }
 
@@ -380,6 +385,9 @@ impl Mounted {
 
     fn grow<'a>(&self, state: &'a mut State, name: &str, length: u64) -> io::Result<&'a mut File> {
         let growth = length.saturating_sub(state.files.get(name).map_or(0, File::length));
+        if growth > 0 && state.fault == Some(DiskFault::OverQuota) {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
         if (growth > 0 && growth > self.free_bytes(state)) || state.fault == Some(DiskFault::KeptFullCopyOnWrite) {
             return Err(io::ErrorKind::StorageFull.into());
         }
