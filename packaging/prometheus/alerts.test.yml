@@ -238,3 +238,23 @@ tests:
           - exp_labels: { job: gridvault-east, instance: c2, severity: warning }
             exp_annotations:
               summary: c2 cannot be scraped, though the rest of its grid can.
+
+  - name: one sync falls behind, one keeps up, and one has stopped
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_sync_lag_seconds{job="sync",instance="a"}', values: 42000+60x40 }
+      - { series: 'gridvault_sync_lag_seconds{job="sync",instance="b"}', values: 20x40 }
+      - { series: 'up{job="sync",instance="c"}', values: 1x9 0x30 }
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: GridvaultSyncBehind
+        exp_alerts:
+          - exp_labels: { job: sync, instance: a, severity: critical }
+            exp_annotations:
+              summary: The second grid has not been up to date for 12 hours. The sync's log says why.
+      - eval_time: 30m
+        alertname: GridvaultSyncNotScraped
+        exp_alerts:
+          - exp_labels: { job: sync, instance: c, severity: critical }
+            exp_annotations:
+              summary: The sync to the second grid is not running, or cannot be scraped.

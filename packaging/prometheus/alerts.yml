@@ -144,3 +144,19 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Garbage collection has not advanced for a day, so no space is being freed.
+
+  # These come from `gridvault sync --follow`. Give it a job whose name begins with `sync`.
+  - name: gridvault-second-site
+    rules:
+      - alert: GridvaultSyncBehind
+        expr: gridvault_sync_lag_seconds > 12 * 3600
+        labels: { severity: critical }
+        annotations:
+          summary: The second grid has not been up to date for 12 hours. The sync's log says why.
+
+      - alert: GridvaultSyncNotScraped
+        expr: up{job=~"sync.*"} == 0
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: The sync to the second grid is not running, or cannot be scraped.

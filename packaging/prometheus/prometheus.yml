@@ -15,3 +15,8 @@ scrape_configs:
     static_configs:
       - targets: [c1.example.net:7421, c2.example.net:7421, c3.example.net:7421]
       - targets: [n1.example.net:7420, n2.example.net:7420]
+
+  # Only where gridvault-sync.service runs.
+  # - job_name: sync
+  #   static_configs:
+  #     - targets: [127.0.0.1:7422]

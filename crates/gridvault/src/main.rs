@@ -116,7 +116,7 @@ impl Command {
     /// The default log level. Daemons log what they do; other commands keep stderr for progress and errors.
     fn log_level(&self) -> &'static str {
         match self {
-            Self::Node(NodeCommand::Run(_)) | Self::Coordinator(_) => "info",
+            Self::Node(NodeCommand::Run(_)) | Self::Coordinator(_) | Self::Client(commands::Command::Sync(_)) => "info",
             // The `s3s` library would log every 404 as an error.
             Self::S3(_) => "info,s3s=off",
             // The `fuser` library would warn of every request that a read-only file system has no use for.

@@ -56,7 +56,10 @@ fn the_package_has_a_program_with_its_units_manual_and_completions() {
     for unit in fs::read_dir(folder.path().join("lib/systemd/system")).unwrap() {
         let unit = fs::read_to_string(unit.unwrap().path()).unwrap();
         let start = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
-        let start = start.replace(" /", " ./");
+        let start = start.replace(" /", " ./").replace("$GRIDVAULT_SYNC", "");
+        for operators_own in unit.lines().filter_map(|line| line.strip_prefix("AssertPathExists=/")) {
+            fs::write(folder.path().join(operators_own), "").unwrap();
+        }
         self::sh(folder.path(), &format!("test -f {}; .{start} --help", start.rsplit(' ').next().unwrap()));
     }
 }

@@ -33,7 +33,9 @@ pub async fn run(routes: &mut Routes<'_>, options: &SyncOptions, args: &Args) ->
     let traffic = routes.target.traffic.clone();
     let follower = Arc::new(Follower { traffic, in_step_at: Instant::now().into(), readings: Mutex::default() });
     if let Some(address) = &args.monitor_listen {
-        tokio::spawn(gridvault_monitor::serve(daemon::listen(address).await?, Default::default(), follower.clone()));
+        let listener = daemon::listen(address).await?;
+        tracing::info!(address = %listener.local_addr()?, "serving metrics");
+        tokio::spawn(gridvault_monitor::serve(listener, Default::default(), follower.clone()));
     }
     loop {
         let (began, tally) = (Instant::now(), Tally::new(routes, args.json));

@@ -55,6 +55,11 @@ impl Command {
         self
     }
 
+    pub fn logging_to(mut self, stderr: impl Into<Stdio>) -> Self {
+        self.0.stderr(stderr);
+        self
+    }
+
     pub fn spawn(mut self) -> Child {
         self.0.spawn().unwrap()
     }
