@@ -14,6 +14,7 @@
 mod admin;
 pub mod cache;
 mod chunking;
+mod compare;
 mod disk;
 mod error;
 mod fingerprint;

@@ -232,7 +232,7 @@ impl Backup<'_> {
         (previous, trust, old): Previous,
         mount_points: &[PathBuf],
     ) -> Result<BackedUp> {
-        let reused = reuse(self.client, (&previous, &trust, &old), &mut scanned, self.options.put.replace).await?;
+        let reused = reuse(self.client, (&previous, &trust, &old), &mut scanned, &self.top, self.options).await?;
         drop(old);
         let outcome = self.store(scanned, Some((&previous, &trust, reused)), mount_points).await;
         // A lost leaf gets no receipt. The full read that follows packs other leaves than an incremental version has,

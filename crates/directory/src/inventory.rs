@@ -64,6 +64,8 @@ pub(crate) struct Seen {
     pub is_mount_point: bool,
     /// Which of the [`Volumes`] a file lies on. `None` if its stamp holds on any.
     pub volume_group: Option<u8>,
+    /// See [`FileSystem::stays_itself`].
+    pub volume_stays_itself: bool,
 }
 
 /// What stays the same when a file is renamed. It has a file's time of modification, since inodes are reused.

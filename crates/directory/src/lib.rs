@@ -25,6 +25,7 @@ mod names;
 mod privacy;
 mod privileges;
 mod read;
+mod recheck;
 mod restore;
 mod reuse;
 mod scan;

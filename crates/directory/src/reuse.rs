@@ -3,7 +3,7 @@
 //! Small files share leaves. A leaf is reused whole if any of its files is unchanged, so it may carry dead bytes. A
 //! version that replaces the others must hold nothing of a deleted file. It gets a copy of only the live bytes instead.
 
-use std::ops::Range;
+use std::{ops::Range, os::fd::OwnedFd, sync::Arc};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -11,7 +11,13 @@ use gridvault_api::Root;
 use gridvault_client::{Client, Part, Piece};
 use tokio::sync::mpsc;
 
-use crate::{Encoded, Entry, File, Result, inventory::Inventory, read::SMALL_FILE_BYTES, trust::Trust};
+use crate::{
+    BackupOptions, Encoded, Entry, File, Result,
+    inventory::Inventory,
+    read::SMALL_FILE_BYTES,
+    recheck::same_small_files,
+    trust::{Belief, Trust},
+};
 
 /// Once there is more than one dead byte for this many live bytes, the files in wasteful leaves are read and packed
 /// again.
@@ -64,11 +70,20 @@ pub(crate) async fn reuse(
     client: &Client,
     (previous, trust, old): (&Root, &Trust, &Encoded),
     scanned: &mut Inventory,
-    drops_dead_bytes: bool,
+    top: &Arc<OwnedFd>,
+    options: &BackupOptions,
 ) -> Result<Reused> {
-    let (mut indexes, unchanged) = unchanged(old, &mut scanned.catalog.entries)?;
-    let is_believed = trust.believer();
-    indexes.retain(|&index| is_believed(scanned, index));
+    let (stamped_alike, unchanged) = unchanged(old, &mut scanned.catalog.entries)?;
+    let (belief, mut indexes, mut doubted) = (trust.believer(options.frozen_snapshot), Vec::new(), Vec::new());
+    for index in stamped_alike {
+        match belief(scanned, index) {
+            Belief::Unchanged => indexes.push(index),
+            Belief::NeedsASecondReading => doubted.push(index),
+            Belief::Unknown => {}
+        }
+    }
+    indexes.extend(same_small_files(client, previous, top, &scanned.catalog, doubted).await?);
+    indexes.sort();
     let entries = &mut scanned.catalog.entries;
     let mut live = merged(entries, &indexes);
     let mut parts = client.subtrees_for_ranges(previous, &live).await?;
@@ -89,7 +104,7 @@ pub(crate) async fn reuse(
     }
 
     let taken =
-        |part: &Part| if drops_dead_bytes { overlaps(&live, &part.range()).collect() } else { vec![part.range()] };
+        |part: &Part| if options.put.replace { overlaps(&live, &part.range()).collect() } else { vec![part.range()] };
     let parts = Vec::from_iter(parts.into_iter().map(|part| (part, taken(&part))));
     // For each range that is taken, its old end and how much is dropped before it.
     let (mut shifts, mut bytes) = (Vec::new(), 0);

@@ -249,7 +249,14 @@ impl Scan<'_> {
         let is_untraceable = is_untraceable(directory, name, &entry);
         let is_mount_point = own_mount != mount;
         Ok(Some(Found {
-            seen: Seen { is_new, is_untraceable, is_mount_point, volume_group, ..Seen::new(&entry, &stat, own_mount) },
+            seen: Seen {
+                is_new,
+                is_untraceable,
+                is_mount_point,
+                volume_group,
+                volume_stays_itself: kind.stays_itself(),
+                ..Seen::new(&entry, &stat, own_mount)
+            },
             entry,
             covered_mount: Some(mount).filter(|&mount| mount != own_mount),
         }))

@@ -4,9 +4,10 @@
 //! and a stamp is believed only on the [`Volume`] on which it was read. A snapshot of btrfs needs no such proof, since its
 //! stamps tell where the data lies. Nor do snapshots for which the file system was frozen, which waits for all writes.
 //!
-//! On one volume, what is read under the final stamp may still not be the final content, if nothing waits for the write.
-//! That can only be so for a *recent* file: one that has changed since the previous backup, or is one of the last to
-//! change on its file system. So a recent file's stamp is believed only once two backups have read the file under it.
+//! A file keeps its stamp only if it had no writer when it was read. But a snapshot has no writers, and can pass for its
+//! original: after a restart, on a file server, under an overlay, or on ZFS. There, what is read under the final stamp may not
+//! be the final content. That can only be so for a *recent* file: one that has changed since the previous backup, or is one
+//! of the last to change on its file system. So there a recent file's stamp is believed only once two backups have seen it.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -20,7 +21,11 @@ use gridvault_api::Root;
 use gridvault_os::{Volume, uptime};
 use serde::{Deserialize, Serialize};
 
-use crate::{MARK, Time, inventory::Inventory, layout::after_mark};
+use crate::{
+    MARK, Time,
+    inventory::{Inventory, Seen},
+    layout::after_mark,
+};
 
 /// A file that changed this long before the last change that a backup saw is still recent.
 const MARGIN_SECONDS: i64 = 600;
@@ -60,6 +65,13 @@ pub(crate) struct Trust {
     last_change: i64,
 }
 
+/// What it proves that a file has the same stamp as before.
+pub(crate) enum Belief {
+    Unchanged,
+    NeedsASecondReading,
+    Unknown,
+}
+
 impl Trust {
     /// `None` if none of the backup's stamps may be believed on this machine.
     pub fn of(root: &Root) -> Option<Self> {
@@ -67,8 +79,8 @@ impl Trust {
         (trust.machine == this_machine()).then_some(trust)
     }
 
-    /// Tells whether the file at an index of `scanned` is unchanged, given that it has the stamp that this backup saw.
-    pub fn believer(&self) -> impl Fn(&Inventory, usize) -> bool {
+    /// Judges the file at an index of `scanned`, given that it has the stamp that this backup saw.
+    pub fn believer(&self, is_frozen_snapshot: bool) -> impl Fn(&Inventory, usize) -> Belief {
         let is_same_boot = self.boot == uptime().0;
         move |scanned, index| {
             let is_same_volume = |group| match (self.volumes.0.get(&group), scanned.volumes.0.get(&group)) {
@@ -76,9 +88,15 @@ impl Trust {
                 (Some(then), Some(now)) => then.1 == now.1,
                 _ => false,
             };
+            let Seen { volume_group, volume_stays_itself, .. } = scanned.seen[index];
+            let needs_one_reading =
+                volume_stays_itself && (is_same_boot || is_frozen_snapshot || volume_group.is_none());
             let stamp = scanned.catalog.entries[index].file().and_then(|file| file.stamp);
-            stamp.is_some_and(|stamp| stamp.changed < self.read_once_from)
-                && scanned.seen[index].volume_group.is_none_or(is_same_volume)
+            match stamp.filter(|_| volume_group.is_none_or(is_same_volume)) {
+                Some(stamp) if needs_one_reading || stamp.changed < self.read_once_from => Belief::Unchanged,
+                Some(_) => Belief::NeedsASecondReading,
+                None => Belief::Unknown,
+            }
         }
     }
 

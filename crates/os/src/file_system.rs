@@ -51,6 +51,11 @@ impl FileSystem {
         matches!(self, Self::Ext | Self::F2fs | Self::Bcachefs | Self::Xfs | Self::Btrfs | Self::Zfs)
     }
 
+    /// Whether it is native, and no snapshot can take its place while it stays mounted. ZFS can receive one.
+    pub fn stays_itself(self) -> bool {
+        matches!(self, Self::Ext | Self::F2fs | Self::Xfs | Self::Btrfs)
+    }
+
     /// Whether a file's ctime moves with every change, once its pages are clean.
     pub fn keeps_true_times(self) -> bool {
         self.is_native() || matches!(self, Self::Overlay | Self::Network)

@@ -169,8 +169,6 @@ fn later_nights_read_and_store_only_what_has_changed() {
     };
     let first = back_up();
     assert!(grid.status().blocks < 600, "small files share their blocks");
-    // What has only just changed is read by two backups.
-    assert_eq!(back_up()["new_bytes"], 0);
     let same = back_up();
     assert_eq!([&same["read_files"], &same["new_bytes"]], [0, 0]);
     assert_eq!(same["address"], first["address"]);
@@ -188,7 +186,7 @@ fn later_nights_read_and_store_only_what_has_changed() {
         assert_eq!(summary["read_files"], 22);
         assert!(summary["new_bytes"].as_u64().unwrap() < 200_000, "{summary}");
         let again = back_up();
-        assert!(again["read_files"] == 22 && again["new_bytes"].as_u64().unwrap() < 200_000, "{again}");
+        assert!(again["read_files"] == 0 && again["new_bytes"] == 0, "{again}");
         grid.run("gc").succeeds();
         assert_restores(&grid, "many");
     }
@@ -202,7 +200,7 @@ fn later_nights_read_and_store_only_what_has_changed() {
     // What another token has written may be forged, and is not built on.
     grid.run("token create heir --role append --out heir.toml").succeeds();
     let read_files = || grid.run("--config heir.toml backup many in --json").json()["read_files"].clone();
-    assert_eq!([read_files(), read_files(), read_files()], [600, 600, 0]);
+    assert_eq!([read_files(), read_files(), read_files()], [600, 0, 0]);
 }
 
 /// Files are deleted and changed at random, on nights with and without `--replace`.
@@ -251,7 +249,7 @@ fn a_dated_key_builds_on_last_night_and_believes_no_other_hosts_catalog() {
     grid.run("gc").succeeds();
     assert_restores(&grid, "host-1/2027-01-01");
     assert_eq!(back_up("host-2/2027-01-01")[0], 1001);
-    assert_eq!(["jan", "jan", "jan", "may"].map(|host| back_up(&format!("hosts/{host}"))[0]), [1001, 1001, 0, 1001]);
+    assert_eq!(["jan", "jan", "jan", "may"].map(|host| back_up(&format!("hosts/{host}"))[0]), [1001, 0, 0, 1001]);
 }
 
 #[test]

@@ -117,8 +117,10 @@ fn a_file_that_keeps_changing_under_fuse_is_not_read_for_each_of_its_links() {
     assert_prints(&(through_fuse(quirks) + script), "few incomplete data 201");
 }
 
-/// A write that lands late is imitated by changing the image under the mounted file system.
+/// A snapshot in which a write has landed is imitated by changing the image under the mounted file system. After a
+/// restart, a snapshot on the same device passes for the file system itself.
 const LAND: &str = r#"
+        reboot() { cat /proc/sys/kernel/random/uuid >boot; mount --bind boot /proc/sys/kernel/random/boot_id; }
         land() {
             sync -f in; at=$(grep -obaP 'word-\d' in.img | cut -d: -f1)
             printf word-$1 | dd of=in.img bs=1 seek=$at conv=notrunc status=none
@@ -130,7 +132,7 @@ fn a_write_that_lands_after_its_file_was_read_is_backed_up() {
     let script = r#"
         new_ext4 in; echo word-1 >in/table; sleep 0.1
         read_files db in
-        land 2; read_files db in; restored db table; read_files db in
+        reboot; land 2; read_files db in; restored db table; read_files db in
         # Another snapshot has another id.
         next() { umount in; tune2fs -f -U random in.img >&2; mount -o loop in.img in; }
         land 3; next; read_files db in; restored db table
@@ -145,7 +147,7 @@ fn a_write_that_began_long_before_a_snapshot_is_backed_up() {
         edit() { umount in; "$@" in.img >&2; mount -o loop in.img in; }
         edit debugfs -w -R "sif table ctime @$(($(date +%s) - 7200))"
         gridvault backup db in
-        land 2; gridvault backup db in; restored db table; read_files db in"#;
+        reboot; land 2; gridvault backup db in; restored db table; read_files db in"#;
     assert_prints(&format!("{LAND}{script}"), "word-2 0");
 }
 
@@ -201,7 +203,7 @@ writer = threading.Thread(target=os.pwrite, args=(os.open("in/table", os.O_WRONL
 writer.start()
 os.read(faults, 32)
 try:
-    for night in range(3): subprocess.check_call("sleep 0.1; $launcher gridvault backup db in", shell=True)
+    for night in range(int(os.getenv("nights", 3))): subprocess.check_call("sleep 0.1; $launcher gridvault backup db in", shell=True)
 finally:
     control(0xC028AA03, address, ctypes.addressof(word), 4096, 0, 0)
 END
@@ -210,6 +212,11 @@ END
 #[test]
 fn a_direct_write_that_lasts_through_several_backups_is_backed_up() {
     assert_prints(&format!("new_ext4 in {DIRECT_WRITE}; gridvault backup db in; read_files db in"), "landed 0");
+}
+
+#[test]
+fn a_direct_write_that_lands_after_the_first_backup_is_in_the_second() {
+    assert_prints(&format!("new_ext4 in; export nights=1 {DIRECT_WRITE}; read_files db in"), "landed 0");
 }
 
 #[test]
@@ -419,7 +426,7 @@ fn another_machine_with_the_same_key_reads_its_own_files() {
         new_ext4 in; echo a >in/file; sleep 0.1; export -f read_files
         for night in 1 2 3; do read_files home in; done
         unshare --uts bash -c 'echo clone >/proc/sys/kernel/hostname; read_files home in'"#;
-    assert_prints(script, "1 1 0 1");
+    assert_prints(script, "1 0 0 1");
 }
 
 #[test]

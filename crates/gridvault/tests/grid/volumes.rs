@@ -31,7 +31,7 @@ fn nor_in_a_container_that_hides_the_numbers_of_devices() {
     let script = r#"
         new_ext4 in; echo 1 >in/file; sleep 0.1
         for night in 1 2 3; do unshare --mount bash -ec "mount -t tmpfs none /sys/dev/block; read_files all in"; done"#;
-    assert_nights(script, "1 1 0");
+    assert_nights(script, "1 0 0");
 }
 
 #[test]
@@ -61,7 +61,19 @@ fn an_unchanged_tree_is_not_read_again_from_a_new_snapshot_of_btrfs_or_a_frozen_
             frozen --frozen-snapshot; reboot
         done
         frozen; echo 2 >live/file; frozen --frozen-snapshot; restored lvm file"#;
-    assert_nights(script, "1 1 1 1 0 0 0 0 1 1 2");
+    assert_nights(script, "1 1 0 0 0 0 0 0 1 1 2");
+}
+
+/// One file changes as files do, and one as if a write had landed between two snapshots.
+#[test]
+fn the_second_reading_after_a_reboot_stores_only_the_small_files_that_differ() {
+    let script = r#"
+        new_ext4 in; head -c 4000000 /dev/urandom | split -b 10000 - in/x; echo word-1 >in/xgg; ln in/xaa in/link
+        sleep 0.1; read_files all in; for file in in/x[a-o][dq]; do echo changed >$file; done
+        umount in; at=$(grep -obaP 'word-1' in.img | cut -d: -f1)
+        printf word-2 | dd of=in.img bs=1 seek=$at conv=notrunc status=none; reboot; mount -o loop in.img in
+        read_files all in; restored all xgg; diff -r in out; read_files all in"#;
+    assert_nights(script, "400 31 word-2 0");
 }
 
 /// One write is under way in three snapshots, and has landed in the fourth. That is imitated by changing an image.
@@ -90,7 +102,7 @@ fn a_new_snapshot_among_other_file_systems_costs_only_its_own_files() {
     let script = r#"
         new_ext4 in; new_ext4 night; mkdir in/night; echo 1 | tee in/{a,b} night/c >&2; sleep 0.1; umount night
         for night in 1 2 3 4; do mount -o loop night.img in/night; read_files all in; umount in/night; done"#;
-    assert_nights(script, "3 3 1 1");
+    assert_nights(script, "3 1 1 1");
 }
 
 /// Such an overlay cleans no page when it is synced, and grants a lease on a file that is mapped, once it is closed.
