@@ -13,6 +13,7 @@ class LocalGrid:
     def __init__(self, folder, *flags, binary=None):
         self.folder, self.flags, self.binary = folder, flags, binary or OPTIONS.gridvault
         self.env = os.environ | {"GRIDVAULT_CONFIG": str(folder / "client.toml")}
+        self.env["XDG_CACHE_HOME"] = str(folder.absolute().parent / "cache")
 
     def __enter__(self):
         try:

@@ -80,19 +80,23 @@ class Store:
 
 
 class Restic(Store):
+    def __init__(self, folder: Path, clients: int, binary: str = "restic") -> None:
+        super().__init__(folder, clients)
+        self.binary = binary
+
     def start(self):
         self.env.update(RESTIC_REPOSITORY=self.folder / "data", RESTIC_PASSWORD="compare")
         self.env.update(RESTIC_CACHE_DIR=self.folder / "cache")
-        self.run("restic", "init")
+        self.run(self.binary, "init")
 
     def put(self, client, key, night):
-        return ["restic", "backup", "--quiet", "--stdin", "--host", key, "--tag", night]
+        return [self.binary, "backup", "--quiet", "--stdin", "--host", key, "--tag", night]
 
     def get(self, client, key, night):
-        return ["restic", "dump", "--quiet", "--host", key, "--tag", night, "latest", "/stdin"]
+        return [self.binary, "dump", "--quiet", "--host", key, "--tag", night, "latest", "/stdin"]
 
     def expire(self, backups, keep):
-        self.run("restic", "forget", "--prune", "--keep-last", keep)
+        self.run(self.binary, "forget", "--prune", "--keep-last", keep)
 
 
 class Borg(Store):
@@ -117,6 +121,30 @@ class Borg(Store):
     def expire(self, backups, keep):
         self.for_each_repository("borg", "prune", "--keep-last", keep)
         self.for_each_repository("borg", "compact")
+
+
+class Bupstash(Store):
+    """It starts a server for each command, whose CPU time counts as its own."""
+
+    def start(self) -> None:
+        self.env.update(BUPSTASH_REPOSITORY=self.folder / "data", BUPSTASH_KEY=self.folder / "key")
+        self.env.update(XDG_CACHE_HOME=self.folder / "cache")
+        self.run("bupstash", "init")
+        self.run("bupstash", "new-key", "-o", self.folder / "key")
+
+    def put(self, client: int, key: str, night: int) -> list[str]:
+        log = f"{self.folder}/sent-{client}"
+        return ["bupstash", "put", "--quiet", "--send-log", log, f"key={key}", f"night={night}", "-"]
+
+    def get(self, client: int, key: str, night: int) -> list[str]:
+        cache = f"{self.folder}/queries-{client}"
+        return ["bupstash", "get", "--quiet", "--query-cache", cache, f"key={key}", "and", f"night={night}"]
+
+    def expire(self, backups: list[Backup], keep: int) -> None:
+        items = [json.loads(line) for line in self.run("bupstash", "list", "--format", "jsonl1").splitlines()]
+        for night in sorted({int(item["tags"]["night"]) for item in items})[:-keep]:
+            self.run("bupstash", "rm", "--allow-many", f"night={night}")
+        self.run("bupstash", "gc")
 
 
 class Floor(Store):
@@ -202,3 +230,11 @@ class GridvaultFromFiles(Gridvault):
 
     def put(self, client, key, night):
         return super().put(client, key, night) + ([self.files[key]] if key in self.files else [])
+
+
+class GridvaultFromOpenFiles(GridvaultFromFiles):
+    """Each file is open for writing meanwhile, so `put` reads it twice, as it does a device."""
+
+    def put(self, client: int, key: str, night: int) -> list[str]:
+        holder = ["sh", "-c", 'exec "$@" 3>>"$0"', self.files[key]] if key in self.files else []
+        return holder + super().put(client, key, night)
