@@ -6,6 +6,7 @@
 mod backup;
 mod boundary;
 mod browse;
+pub mod caches;
 mod catalog;
 mod changes;
 mod choice;
@@ -52,7 +53,6 @@ pub use layout::{MARK, is_directory, is_hollow};
 pub use names::escaped;
 pub use privileges::Privileges;
 pub use restore::{Restored, restore};
-pub use scan::{CACHE_FOLDER, CACHE_MARKER};
 pub use stamps::wait_for_changes;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -17,6 +17,7 @@ use rustix::fs::{self, AtFlags, Dir, OFlags};
 use crate::{
     BackupOptions, Catalog, Entry, Kind, Problem, Time,
     boundary::{Boundary, Glimpse},
+    caches,
     catalog::MAX_DEPTH,
     cursor::{Cursor, open, refresh},
     inventory::{Inventory, Seen, State, is_untraceable, mount_of},
@@ -26,10 +27,6 @@ use crate::{
     trust::{FROZEN, Volumes},
 };
 
-/// A client's cache is a folder of this name with a [`CACHE_MARKER`]. It is left out, whoever it belongs to, since it holds
-/// the secrets of that client's fingerprints.
-pub const CACHE_FOLDER: &str = "gridvault";
-pub const CACHE_MARKER: &str = "gridvault-cache-not-backed-up";
 /// A directory with more names than this is shared among threads.
 const NAMES_IN_JOB: usize = 512;
 /// A name that is listed this many times, and is absent right after each, does not just come and go.
@@ -223,7 +220,7 @@ impl Scan<'_> {
             return Ok(None);
         }
         let (mut entry, stat) = (entry?, stat?);
-        if name == CACHE_FOLDER && entry.is_directory() && is_marked_as_a_cache(directory) {
+        if caches::is_part_of_one(directory, name, &entry) {
             return Ok(None);
         }
         let Ground { device, mount, kind, volume_group, .. } = ground;
@@ -275,10 +272,6 @@ impl Scan<'_> {
         }
         outcome.ok()
     }
-}
-
-fn is_marked_as_a_cache(above: &OwnedFd) -> bool {
-    fs::statat(above, Path::new(CACHE_FOLDER).join(CACHE_MARKER), AtFlags::SYMLINK_NOFOLLOW).is_ok()
 }
 
 /// The names in a directory, sorted.

@@ -6,7 +6,7 @@
 use std::{
     ffi::CString,
     fs::{self, DirBuilder, File},
-    io::{self, Write},
+    io::{self, Seek, Write},
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
     path::Path,
     sync::Arc,
@@ -14,10 +14,10 @@ use std::{
 };
 
 use gridvault_client::{Cache, CacheDraft, CacheFile};
-use gridvault_directory::{CACHE_FOLDER, CACHE_MARKER};
+use gridvault_directory::caches::{self, DRAFT, FOLDER, PUBLISHED, TAG};
 use rustix::{
     fs::{AtFlags, CWD, Dir, Mode, OFlags, fstatvfs, openat, renameat, statat, unlinkat},
-    process::geteuid,
+    process::{Resource, geteuid, getrlimit},
 };
 
 const MAX_UNUSED_SECONDS: u64 = 31 * 24 * 3600;
@@ -25,10 +25,8 @@ const MAX_UNUSED_SECONDS: u64 = 31 * 24 * 3600;
 const ONE_IN: u64 = 10;
 /// A draft asks for room in steps of this size, which last for 300 MiB of a stream.
 const STEP_BYTES: u64 = 256 << 10;
-const PUBLISHED: &str = ".leaves";
-const DRAFT: &str = ".draft";
 /// Tells other backup programs to leave the folder out.
-const TAG: (&str, &[u8]) = ("CACHEDIR.TAG", b"Signature: 8a477f597d28d172789f06886806bc55\n");
+const SIGNATURE: &[u8] = b"Signature: 8a477f597d28d172789f06886806bc55\n";
 /// A clone of a virtual machine may differ only in the last, which only root can read.
 const MACHINE: [&str; 3] = ["/etc/machine-id", "/proc/sys/kernel/hostname", "/sys/class/dmi/id/product_uuid"];
 
@@ -48,12 +46,11 @@ impl Folder {
         if ![0, geteuid().as_raw()].contains(&owner) {
             return Err(io::Error::other("its place belongs to another user"));
         }
-        let path = caches.join(CACHE_FOLDER);
+        let path = caches.join(FOLDER);
         DirBuilder::new().mode(0o700).recursive(true).create(&path)?;
         let folder = openat(CWD, path, OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
         let folder = Self(Arc::new(private(folder.into(), 0o022)?));
-        folder.open_file(CACHE_MARKER, OFlags::CREATE)?;
-        folder.open_file(TAG.0, OFlags::CREATE | OFlags::WRONLY)?.write_all(TAG.1)?;
+        append(&folder.open_file(TAG, OFlags::CREATE | OFlags::WRONLY)?, SIGNATURE)?;
         Ok(folder)
     }
 
@@ -68,7 +65,7 @@ impl Folder {
         let mut files = Vec::<(u64, u64, CString)>::new();
         for entry in Dir::read_from(&self.0)? {
             let name = entry?.file_name().to_owned();
-            if [PUBLISHED, DRAFT].iter().any(|ending| name.to_bytes().ends_with(ending.as_bytes()))
+            if caches::is_file(name.to_bytes())
                 && let Ok(stat) = statat(&self.0, &name, AtFlags::SYMLINK_NOFOLLOW)
             {
                 files.push((now.abs_diff(stat.st_mtime as u64), stat.st_size as u64, name));
@@ -93,6 +90,14 @@ fn private(file: File, forbidden_mode: u32) -> io::Result<File> {
     let about = file.metadata()?;
     let is_private = about.uid() == geteuid().as_raw() && about.mode() & forbidden_mode == 0;
     if is_private { Ok(file) } else { Err(io::Error::other("other users have access to it")) }
+}
+
+/// A write beyond `ulimit -f` would end the process with a signal.
+fn append(mut file: &File, data: &[u8]) -> io::Result<()> {
+    match file.stream_position()? + data.len() as u64 <= getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX) {
+        true => file.write_all(data),
+        false => Err(io::ErrorKind::FileTooLarge.into()),
+    }
 }
 
 fn identity(file: &File) -> io::Result<Vec<u8>> {
@@ -155,7 +160,7 @@ impl CacheDraft for Draft {
             self.room = bytes.max(STEP_BYTES);
         }
         self.room -= bytes;
-        self.file.write_all(data)
+        append(&self.file, data)
     }
 
     fn publish(self: Box<Self>) -> io::Result<()> {

@@ -17,6 +17,7 @@ use std::{
 };
 
 use gridvault_block::Address;
+use memchr::memchr_iter;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{CacheDraft, CacheFile};
@@ -79,8 +80,10 @@ pub struct Reader {
 struct Page {
     offset: u64,
     next: u64,
-    /// Sorted by their short fingerprints. A page that is damaged has none.
+    /// A page that is damaged has none.
     records: Vec<Record>,
+    /// The first byte of each record's fingerprint, so that a search touches little memory.
+    tags: Vec<u8>,
 }
 
 /// What a frame holds. It is the first byte under the MAC, so that an index is never read as a page.
@@ -117,18 +120,17 @@ impl Reader {
 
     /// Also returns the offsets of the record's page and of the next.
     fn find_in_memory(&self, fingerprint: Fingerprint) -> Option<(Record, u64, u64)> {
-        self.pages.iter().find_map(|Page { offset, next, records }| {
-            let index = records.binary_search_by_key(&fingerprint.short(), |it| it.fingerprint.short()).ok()?;
-            (records[index].fingerprint == fingerprint).then_some((records[index], *offset, *next))
+        self.pages.iter().find_map(|Page { offset, next, records, tags }| {
+            let index = memchr_iter(fingerprint.0[0], tags).find(|&index| records[index].fingerprint == fingerprint)?;
+            Some((records[index], *offset, *next))
         })
     }
 
     fn use_page(&mut self, offset: u64) {
         let held = self.pages.iter().position(|page| page.offset == offset).and_then(|at| self.pages.remove(at));
         let page = held.unwrap_or_else(|| {
-            let (mut records, next) = self.read_frame::<Record>(Frame::Page, offset).unwrap_or_default();
-            records.sort_unstable_by_key(|record| record.fingerprint.short());
-            Page { offset, next, records }
+            let (records, next) = self.read_frame::<Record>(Frame::Page, offset).unwrap_or_default();
+            Page { offset, next, tags: records.iter().map(|record| record.fingerprint.0[0]).collect(), records }
         });
         self.pages.push_front(page);
         self.pages.truncate(PAGES_IN_MEMORY);

@@ -4,10 +4,10 @@ use crate::odd_files::assert_prints;
 
 /// `night KEY` stores `data` with one more line, and checks it. `secret` stands for that of each file of the cache.
 const NIGHTS: &str = r#"
-        head -c 6M /dev/urandom >data; mkdir home; export HOME=$PWD/home; unset XDG_CACHE_HOME; cache=home/.cache/gridvault
+        head -c 6M /dev/urandom >data; mkdir home; export HOME=$PWD/home; unset XDG_CACHE_HOME; cache=home/.cache/gridvault-fingerprints
         night() { echo more >>data; gridvault put "$@" data; gridvault get $1 | cmp - data; }
-        count() { find home -name '*.leaves' -o -name '*.draft' | wc -l; }
-        secret() { head -qc 32 $cache/*.leaves | cksum; }
+        count() { find home -name '*.gridvault-*' | wc -l; }
+        secret() { head -qc 32 $cache/*-cache | cksum; }
         after() { before=$(secret); eval "$1"; night db; [ "$(secret)" = "$before" ] && echo kept || echo new; }
 "#;
 
@@ -16,10 +16,10 @@ fn a_cache_that_is_copied_damaged_or_open_to_others_gets_a_new_secret() {
     let script = r#"
         night db; after true
         after 'mv home old; cp -a old home'
-        after 'chmod o+r $cache/*.leaves'
-        after 'chown 1234 $cache/*.leaves'
-        after 'truncate -s 40 $cache/*.leaves'
-        after 'truncate -s 2000 $cache/*.leaves'
+        after 'chmod o+r $cache/*-cache'
+        after 'chown 1234 $cache/*-cache'
+        after 'truncate -s 40 $cache/*-cache'
+        after 'truncate -s 2000 $cache/*-cache'
         after 'echo clone >id; mount --bind id /proc/sys/kernel/hostname'"#;
     assert_prints(&format!("{NIGHTS}{script}"), "kept new new new new kept new");
 }
@@ -31,9 +31,10 @@ fn the_cache_stays_small() {
         night db --read-all; count
         night db/2027-01-03; night db/2027-01-04; count
         night mail; count
-        touch -d '32 days ago' $cache/*.leaves; night web; count
+        touch -d '32 days ago' $cache/*-cache; night web; count
         gridvault put failed -- sh -c 'cat data; exit 1' || count
-        head -c 3M /dev/zero >$cache/large.leaves; touch -d yesterday $cache/large.leaves; night mail; count
+        large=$cache/$(printf %064d 0).gridvault-cache
+        head -c 3M /dev/zero >$large; touch -d yesterday $large; night mail; count
         head -c 19M /dev/zero >home/filler; night mail; count"#;
     assert_prints(&format!("{NIGHTS}{script}"), "0 1 2 1 1 2 0");
 }
@@ -48,4 +49,13 @@ fn backups_work_at_the_same_time_and_without_a_home_and_leave_the_cache_out() {
         HOME=$PWD/nowhere night db; test -e nowhere || echo none
         mount --bind -o ro home home; night db"#;
     assert_prints(&format!("{NIGHTS}{script}"), "1 out/.cache out/letter none");
+}
+
+#[test]
+fn other_files_in_the_folder_are_backed_up_and_never_deleted() {
+    let script = r#"
+        night db; touch -d '2 years ago' $cache/notes.gridvault-draft; night db
+        (ulimit -f 1; gridvault put db data 2>/dev/null)
+        gridvault backup home home; gridvault restore home out; ls out/.cache/*"#;
+    assert_prints(&format!("{NIGHTS}{script}"), "CACHEDIR.TAG notes.gridvault-draft");
 }
