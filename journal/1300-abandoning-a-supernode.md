@@ -15,7 +15,7 @@ advice was to set up a new grid.
 | The next term, with an empty start | A lost disk may have a higher term, from a branch that a forced rebuild left out. It would win the next merge, and its promise would refuse the new term. |
 | **Terms jump to the next multiple of 10¹⁷** | Chosen |
 
-With the jump, fences, merges, the record of acknowledged batches and releases all do the right thing unchanged, and a
+With the jump, fences, merges and releases all do the right thing unchanged, and a
 survivor joins as any disk does whose log has a void tail. Three places had to learn of it: `--last-known` reads no log of an
 earlier life, a rescue does not take an abandoned sibling's new log for a finished handover, and a request to a leader names
 the life. Without that last one, a gateway with an old map could get "no such key" from a leader on the same disk, and pass it
@@ -52,3 +52,10 @@ A bucket that has keys, and whose record may have been lost, is refused. The fir
 ordinary bucket again. But tools create their bucket before they write, so the next night would have freed the
 old versions after all. It now comes back with versioning, and only for a `write` token. The price: a bucket that never had a
 record, and whose record would lie in that supernode, must be created too.
+
+## A wrong guess
+
+I took the record of acknowledged batches for something that the jump leaves right. It holds a parent to its children's
+batches. So when six disks went in the instant of a split, one child was abandoned, and the disks returned, the parent's term
+could never end: they were taken for old copies. A scenario for the sibling found that. The record now leaves out the other
+lives that the map knows of, and still holds an old map to those that it does not.

@@ -49,7 +49,7 @@ pub async fn end(shared: &Shared, supernode: &Supernode, slow: &[u8]) -> Result<
     let predecessor = supernode.predecessor.as_ref().map(|before| before.supernode());
     let (ended, map) = (predecessor.as_ref().unwrap_or(supernode), shared.map());
     let health_view = shared.watch.lock().health_view_on(&map, ended);
-    let acknowledged = shared.watch.lock().acknowledged.of(ended.prefix);
+    let acknowledged = shared.watch.lock().acknowledged.for_ending(&map, ended.prefix, ended.term);
     let (ending, calls) = (Ending::of(&map, ended), FuturesUnordered::new());
     let mut attempt = Attempt { shared, map: &map, supernode: ended, health_view, ending, calls, fenced: Vec::new() };
 

@@ -11,7 +11,11 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::closing_position;
-use crate::{map::Position, prefix::Prefix, report::NodeReport};
+use crate::{
+    map::{Map, Position, Term},
+    prefix::Prefix,
+    report::NodeReport,
+};
 
 /// The last batch that each supernode's leaders have reported as acknowledged. A parent's entry outlives its split.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,9 +33,22 @@ impl Acknowledged {
     /// A batch that any true history of these addresses has reached. The children of a split carry on from their
     /// parent's term, so positions compare across splits, and a map from before a split is held to the children's.
     pub fn of(&self, prefix: Prefix) -> Position {
+        self.overlapping(prefix).max().unwrap_or_default()
+    }
+
+    /// The same for ending `term`, without the other lives that `map` knows of (R22). A child of a split may have been
+    /// abandoned before its parent's term was ended.
+    pub fn for_ending(&self, map: &Map, prefix: Prefix, term: Term) -> Position {
+        let known = map.overlapping(prefix).map(|supernode| supernode.term.life()).max().unwrap_or(0);
+        let counts = |last: &Position| last.term.life() == term.life() || last.term.life() > known;
+        self.overlapping(prefix).filter(counts).max().unwrap_or_default()
+    }
+
+    fn overlapping(&self, prefix: Prefix) -> impl Iterator<Item = Position> {
         let ancestors = prefix.lineage().filter_map(|ancestor| self.0.get(&ancestor));
-        let descendants = self.0.range(prefix..).take_while(|(other, _)| prefix.covers(**other)).map(|(_, last)| last);
-        ancestors.chain(descendants).copied().max().unwrap_or_default()
+        let descendants =
+            self.0.range(prefix..).take_while(move |(other, _)| prefix.covers(**other)).map(|(_, last)| last);
+        ancestors.chain(descendants).copied()
     }
 
     fn raise(&mut self, prefix: Prefix, position: Position) {
@@ -46,7 +63,6 @@ impl Acknowledged {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::map::Term;
 
     fn at(term: u64, number: u64) -> Position {
         Position { term: Term(term), number }
