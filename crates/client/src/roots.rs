@@ -304,6 +304,7 @@ async fn write_named(
 ) -> Result<Option<Root>> {
     let client = &session.client;
     let mut attempts = 0u64;
+    let is_large = change().retain.is_some_and(|it| it.receipt.subtree.height.level() > 1);
     let leaves = WriteIntent::of(change().blocks.iter().filter(|block| block.children.is_empty()));
     let attempt = |gateway: Arc<dyn Gateway>| {
         attempts += 1;
@@ -319,7 +320,11 @@ async fn write_named(
         }
     };
     let writing = async {
-        if leaves.addresses.is_empty() { session.call(attempt).await } else { session.write(leaves, attempt).await }
+        match Some(leaves).filter(|leaves| !leaves.addresses.is_empty()) {
+            leaves if is_large => session.check(leaves, attempt).await,
+            Some(leaves) => session.write(leaves, attempt).await,
+            None => session.call(attempt).await,
+        }
     };
     // Unlike a receipt, the request's epoch cannot be renewed. So its expiry is postponed while it is in flight.
     let postponing = async {

@@ -112,6 +112,25 @@ impl Session {
         outcome
     }
 
+    /// Like [`Self::write`], or without an `intent` like [`Self::call`], for a call that checks trees. While a supernode has
+    /// failed, the gateway reads all their pointer blocks, so the call lasts for as long as its reads go on.
+    pub async fn check<T, F>(
+        &self,
+        intent: Option<WriteIntent>,
+        mut attempt: impl FnMut(Arc<dyn Gateway>) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = api::Result<T>>,
+    {
+        let moves = &Moves::default();
+        let followed = |gateway: Arc<dyn Gateway>| {
+            let checking = attempt(gateway.clone());
+            async move { queue::follow(&*gateway, checking, moves).await }
+        };
+        let limit = if intent.is_some() { self.transfer_timeout() } else { FIRST_ATTEMPT_TIMEOUT };
+        self.repeat(limit, intent, moves, followed).await
+    }
+
     fn stream(&self) -> u64 {
         *self.stream.get_or_init(|| self.client.host.random())
     }

@@ -40,11 +40,15 @@ impl OffSite {
     }
 
     /// Asks for the tree from the top down, and writes each block that is no hit. It writes no root.
-    pub(crate) async fn heal(&self, user: &User, root: &Root) -> Check {
+    pub(crate) async fn heal(&self, user: &User, root: &Root) -> Check<Receipt> {
         loop {
             match self.receipts(&user.in_domain(root.domain), vec![root.address]).await {
                 Err(api::Error::Expired) => {}
-                outcome => return outcome.map(drop).map_err(|error| format!("R22: {root:?} was not healed: {error}")),
+                outcome => {
+                    return outcome
+                        .map(|tops| tops[0])
+                        .map_err(|error| format!("R22: {root:?} was not healed: {error}"));
+                }
             }
         }
     }

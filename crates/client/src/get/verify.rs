@@ -65,7 +65,7 @@ impl Client {
     pub async fn check_trees(&self, roots: &[&Root]) -> Vec<Wholeness> {
         let check = async |tops: &[Address]| {
             let check = |gateway: Arc<dyn Gateway>| async move { Ok(gateway.check(tops.to_vec(), &|| true).await) };
-            Session::new(self).call(check).await
+            Session::new(self).check(None, check).await
         };
         let tops = Vec::from_iter(BTreeSet::from_iter(roots.iter().map(|root| root.address)));
         let (mut groups, mut found) = (Vec::from_iter(tops.chunks(MAX_ADDRESSES)), BTreeMap::new());

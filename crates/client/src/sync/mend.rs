@@ -26,6 +26,8 @@ impl Run<'_> {
     }
 
     async fn check(&self, tops: &[Address]) -> Result<()> {
-        Session::new(self.target).call(|gateway| async move { gateway.check(tops.to_vec(), &|| true).await }).await
+        Session::new(self.target)
+            .check(None, |gateway| async move { gateway.check(tops.to_vec(), &|| true).await })
+            .await
     }
 }

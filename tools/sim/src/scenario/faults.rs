@@ -163,8 +163,8 @@ impl SimGrid {
     }
 
     #[track_caller]
-    pub fn heal_from(&self, off_site: &OffSite, root: &Root) {
-        self.with(async |user| off_site.heal(user, root).await);
+    pub fn heal_from(&self, off_site: &OffSite, root: &Root) -> gridvault_block::Receipt {
+        self.with(async |user| off_site.heal(user, root).await)
     }
 
     pub fn revive(&self, machines: &[String]) {

@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use gridvault_api::{AdminCommand, BlockApi, Grant, Health, Root, Status};
-use gridvault_block::{Address, Epoch};
+use gridvault_block::{Address, Epoch, Receipt};
 use gridvault_protocol::map::{Map, Supernode};
 use gridvault_wire::Request;
 use tokio::{task::JoinHandle, time::sleep};
@@ -88,6 +88,16 @@ impl SimGrid {
         let retain = Some(Retention::from_marks(top, self.grid().transcript.begin_backup(None)));
         let request = &RootRequest { retain, ..RootRequest::blank(RequestId(top.mac), top.epoch, key(name)) };
         self.with(async |user| Ok(user.call(|link| async move { link.write_root(request.clone()).await }).await))
+    }
+
+    /// Gives a stored tree another key, with nothing but a commit, and says how long that took.
+    pub fn retain_again(&self, name: &str, top: Receipt) -> (Result<Root, String>, Duration) {
+        self.with(async |user| {
+            let retain = Some(gridvault_api::Retention::from_marks(top, user.grid.transcript.begin_backup(None)));
+            let began = tokio::time::Instant::now();
+            let root = user.client.change(&key(name), gridvault_client::Change { retain, ..Default::default() }).await;
+            Ok((root.map(|root| root.expect("it retains")).map_err(|error| error.to_string()), began.elapsed()))
+        })
     }
 
     pub fn write_tree(&self, tree: WideTree) -> gridvault_api::Result<()> {

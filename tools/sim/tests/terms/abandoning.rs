@@ -142,7 +142,7 @@ fn r22_healed_blocks_outlive_later_rounds_and_deletions_whenever_in_a_round_the_
         // The next backup of the same data is whole, and so is not what keeps the healed blocks afterwards.
         let next = grid.back_up(&name("next", true), &night(9));
         assert_eq!(grid.read(&next), Ok(()));
-        kept.iter().for_each(|root| grid.heal_from(&off_site, root));
+        kept.iter().for_each(|root| _ = grid.heal_from(&off_site, root));
         [&next, &kept[0], &kept[2]].iter().for_each(|root| grid.delete(root.key.as_str()));
         assert_all_is_as_before(&grid);
         assert_eq!(grid.restore_all(), Ok(3));
@@ -367,4 +367,44 @@ fn r22_a_crash_at_any_step_abandons_it_once_or_not_at_all() {
         grid.heal_from(&off_site, &kept);
         assert_all_is_as_before(&grid);
     }
+}
+
+/// Both children of a split have the same peers, and share their parent's containers. Only one is abandoned.
+#[test]
+fn r22_a_sibling_is_whole_when_the_disks_return_however_far_the_split_had_got() {
+    for after_ms in [0, 10, 30, 100, 1_000] {
+        let mut shape = Shape { nodes: 18, ..Shape::default() };
+        shape.settings.split_at_bytes = 100_000;
+        let grid = SimGrid::new(after_ms, shape);
+        let backups = [true, false].map(|is_in_first| back_up(&grid, "small", is_in_first).0);
+        let off_site = grid.copy_off_site(&backups[1..]);
+        let filler = grid.begin_back_up(&name("filler", true), &grid.data(70_000), Duration::ZERO);
+        grid.wait_for_map(|map| map.supernodes.len() > 1);
+        filler.abort();
+        grid.wait(Duration::from_millis(after_ms));
+        let lost = lose(&grid, 6);
+        grid.abandon(first()).unwrap();
+        grid.wait(A_WHILE);
+        grid.revive(&lost);
+        wait_for_the_recount(&grid);
+        assert_gone(&grid, &backups[0]);
+        assert_eq!(grid.status().lost_blocks, 0);
+        grid.heal_from(&off_site, &backups[1]);
+        assert_all_is_as_before(&grid);
+        assert_eq!(grid.read(&backups[1]), Ok(()));
+    }
+}
+
+#[test]
+fn r10_a_commit_that_walks_a_large_tree_may_take_longer_than_the_timeout() {
+    let grid = two_supernodes(7);
+    back_up(&grid, "broken", false);
+    abandon(&grid, &lose(&grid, 6));
+    assert!(grid.status().lacks_abandoned_blocks);
+    let monday = [grid.back_up("monday", &grid.data(700_000))];
+    let top = grid.heal_from(&grid.copy_off_site(&monday), &monday[0]);
+    grid.congest(500);
+    let (root, took) = grid.retain_again("tuesday", top);
+    assert!(took > Duration::from_secs(30), "the walk is too short to show anything: {took:?}");
+    assert_eq!(root.map(|root| root.address), Ok(top.address));
 }

@@ -309,3 +309,26 @@ fn r10_in_a_large_grid_a_backup_with_few_homes_asks_only_their_disks() {
     grid.inject_disk_fault(&victims[..4], DiskFault::Dead);
     assert!(check().is_err(), "the leaf lies two levels down");
 }
+
+#[test]
+fn r10_an_open_backup_is_refused_at_once_when_four_peers_are_given_up() {
+    let mut outcomes = Vec::new();
+    for (first_victim, reads) in [(1, false), (0, false), (1, true), (0, true)] {
+        let mut shape = Shape { window_bytes: 16 << 10, ..Shape::default() };
+        shape.settings.container_bytes = 1 << 20;
+        let grid = SimGrid::new(7, shape);
+        grid.expect_losses(true);
+        let neighbour = grid.first_leaf(&grid.back_up("monday", &grid.data(LARGE)));
+        let open = grid.begin_back_up("open", &grid.data(4 * LARGE), Duration::from_secs(25));
+        grid.wait(Duration::from_secs(2));
+        let peers = grid.peers();
+        grid.strike(&peers[first_victim..][..4], ProcessFault::Kill);
+        grid.wait(Duration::from_secs(3));
+        grid.forget_accepting_loss(&peers[first_victim..][..4]);
+        grid.wait(Duration::from_secs(5));
+        assert!(!reads || crate::read(&grid, &peers[11], neighbour).is_err());
+        outcomes.push(grid.finish(open));
+    }
+    let is_lost = |outcome: &_| matches!(outcome, Err(gridvault_client::Error::Refused(Error::Lost(_))));
+    assert!(outcomes.iter().all(is_lost), "{outcomes:?}");
+}
