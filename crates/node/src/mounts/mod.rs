@@ -25,7 +25,7 @@ const REMOUNT_EVERY: Duration = Duration::from_secs(2);
 /// A mount reads all the disk's logs. So the pause after one is at least this many times as long as it took.
 const PAUSE_PER_MOUNT: u32 = 4;
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
-/// How often a disk tries to read, or to free, the segments that it has set aside. A bad sector may take seconds to fail.
+/// How often a disk tries to read, or to free, its unread segments. A bad sector may take seconds to fail.
 const REVIEW_EVERY: Duration = Duration::from_secs(15);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const NO_DISK_THERE: &str =

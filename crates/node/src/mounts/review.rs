@@ -8,7 +8,7 @@ use super::PROBE_TIMEOUT;
 use crate::{Node, peer::Peer};
 
 impl Node {
-    /// Frees the files from before a disk joined again once no block is lost (R20), and the segments that it has set aside
+    /// Frees the files from before a disk joined again once no block is lost (R20), and its unread segments
     /// once every block has 12 fragments (R11). Stops the disk if a new mount could read more of those.
     pub(super) async fn review_kept_files(&self, disk: &Peer) {
         let store = &disk.store;

@@ -9,8 +9,8 @@ use gridvault_wire::peer::Fill;
 use crate::{leaf, read, write};
 
 const A_WHILE: Duration = Duration::from_secs(30);
-const SET_ASIDE: &str = "a segment of the journal that is set aside";
-const FREED: &str = "a segment that was set aside and is freed";
+const KEPT: &str = "a segment of the journal that is kept";
+const FREED: &str = "a segment that was kept and is freed";
 
 fn grid_of(nodes: usize) -> (SimGrid, Vec<String>) {
     let mut shape = Shape { nodes, ..Shape::default() };
@@ -55,7 +55,7 @@ fn r11_journals_are_not_lost_once_a_forgotten_disk_has_a_successor() {
     grid.calm();
     grid.wait(4 * A_WHILE);
     assert_eq!(read(&grid, &peers[6], block).map(drop), Ok(()));
-    grid.assert_reached(SET_ASIDE);
+    grid.assert_reached(KEPT);
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn r11_a_disk_that_gets_a_new_id_does_not_lose_its_journal_with_the_old_one() {
     grid.calm();
     grid.wait(4 * A_WHILE);
     assert_eq!(grid.restore("monday"), Ok(ledger));
-    grid.assert_reached(SET_ASIDE);
+    grid.assert_reached(KEPT);
 }
 
 #[test]
@@ -102,7 +102,7 @@ fn r11_disks_that_lose_power_one_after_another_do_not_each_lose_the_last_batch_o
 }
 
 #[test]
-fn r11_a_journal_that_was_set_aside_makes_up_for_a_disk_that_dies_before_the_repair() {
+fn r11_a_journal_that_was_kept_makes_up_for_a_disk_that_dies_before_the_repair() {
     for restarts in [false, true] {
         let (grid, peers) = grid_of(12);
         let ledger = grid.data(100);
@@ -122,7 +122,7 @@ fn r11_a_journal_that_was_set_aside_makes_up_for_a_disk_that_dies_before_the_rep
         grid.calm();
         grid.wait(2 * A_WHILE);
         assert_eq!(grid.restore("monday"), Ok(ledger));
-        grid.assert_reached("fragments that come back from a segment that was set aside");
+        grid.assert_reached("fragments that come back from a segment that was kept");
     }
 }
 
@@ -174,7 +174,7 @@ fn r11_a_direct_write_that_cannot_be_read_is_not_cut_off_though_nine_others_have
 }
 
 #[test]
-fn r11_fragments_that_were_set_aside_come_back_after_a_split() {
+fn r11_fragments_that_were_kept_come_back_after_a_split() {
     let mut shape = Shape { nodes: 12, ..Shape::default() };
     (shape.settings.container_bytes, shape.settings.split_at_bytes) = (1 << 20, 150_000);
     shape.limits.segment_bytes = 16 << 20;
@@ -192,7 +192,7 @@ fn r11_fragments_that_were_set_aside_come_back_after_a_split() {
     }
     restart_without_journals(&grid, &peers[1..4]);
     grid.wait(A_WHILE);
-    grid.assert_reached(SET_ASIDE);
+    grid.assert_reached(KEPT);
     grid.destroy(&peers[4..5]);
     grid.let_go();
     grid.wait(2 * A_WHILE);
@@ -220,7 +220,7 @@ fn r11_the_fragments_behind_a_sector_that_stays_bad_come_back() {
     grid.inject_disk_fault(three, DiskFault::FilesUnreadable("journal/"));
     grid.revive(three);
     grid.wait(2 * A_WHILE);
-    grid.assert_reached("a segment of the journal that is set aside");
+    grid.assert_reached("a segment of the journal that is kept");
     grid.destroy(&peers[4..5]);
     grid.spoil(three, "journal/unread", written / 2);
     grid.calm();

@@ -140,7 +140,7 @@ impl Committed {
         let cut_short = self.cut_short(volume);
         flush(volume, touched, &[])?;
         self.ends.iter().try_for_each(|&(segment, _)| match cut_short.contains(&segment) {
-            true => unread::set_aside(volume, segment),
+            true => unread::keep(volume, segment),
             false => volume.remove(segment),
         })
     }
@@ -190,7 +190,7 @@ fn segments_of(volume: &Volume) -> Vec<FileName> {
     volume.names().into_iter().filter(|name| matches!(name, FileName::Journal(_))).collect()
 }
 
-/// The segments that a replay would set aside.
+/// The segments that a replay would keep as unread.
 pub(super) fn unread_in_journal(volume: &Volume, limits: &Limits) -> io::Result<Vec<FileName>> {
     Ok(Committed::of(volume, limits)?.cut_short(volume))
 }

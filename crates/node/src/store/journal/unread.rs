@@ -1,4 +1,4 @@
-//! Segments that a replay could not read to their ends. They are set aside, not deleted, since the errors may pass (R11).
+//! Segments that a replay could not read to their ends. They are kept, not deleted, since the errors may pass (R11).
 //!
 //! The disk goes on without their commits, as one that was rolled back (R8). Other disks have the logs. But a fragment is
 //! on one disk only, and no rule can tell beforehand that it will not be needed. So each mount takes back all the fragments
@@ -28,14 +28,14 @@ fn segments_of(volume: &Volume) -> Vec<FileName> {
     names.into_iter().filter(|name| matches!(name, FileName::UnreadSegment(_))).collect()
 }
 
-pub(super) fn set_aside(volume: &Volume, segment: FileName) -> io::Result<()> {
+pub(super) fn keep(volume: &Volume, segment: FileName) -> io::Result<()> {
     let serial = match segments_of(volume).last() {
         Some(FileName::UnreadSegment(last)) => last.saturating_add(1),
         _ => 0,
     };
     let name = FileName::UnreadSegment(serial);
-    tracing::warn!(disk = volume.label, file = %name, "a part of the journal is set aside until the grid is healthy");
-    gridvault_protocol::mark("a segment of the journal that is set aside");
+    tracing::warn!(disk = volume.label, file = %name, "a part of the journal is kept until the grid is healthy");
+    gridvault_protocol::mark("a segment of the journal that is kept");
     volume.install(segment, name)
 }
 
@@ -43,7 +43,7 @@ pub(super) fn set_aside(volume: &Volume, segment: FileName) -> io::Result<()> {
 pub fn take_back(volume: &Volume, limits: &Limits) -> io::Result<Obstacles> {
     let mut touched = BTreeSet::new();
     let apply = |edit: Edit| {
-        gridvault_protocol::mark("fragments that come back from a segment that was set aside");
+        gridvault_protocol::mark("fragments that come back from a segment that was kept");
         touched.insert(edit.name());
         edit.apply(volume)
     };
@@ -219,7 +219,7 @@ impl Store {
 
     /// Only for when every block is known to have all its fragments without them.
     pub async fn free_unread_segments(&self) -> Result<(), Fault> {
-        gridvault_protocol::mark("a segment that was set aside and is freed");
+        gridvault_protocol::mark("a segment that was kept and is freed");
         self.run(|volume| segments_of(volume).into_iter().try_for_each(|segment| volume.remove(segment))).await
     }
 }
