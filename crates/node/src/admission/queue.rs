@@ -1,8 +1,8 @@
 //! The queue in which reads and writes wait for their turns.
 //!
-//! A client describes a call in a *claim*, and waits for a *ticket*. It is answered every few seconds, and keeps its place
-//! if it asks again soon. The call then finds its ticket by the address of its first block. A call that comes without a
-//! ticket waits in the same queue, but only once, since it holds memory meanwhile.
+//! A client describes a call in a *claim*, and waits for a *seat*. It is answered every few seconds, and keeps its place
+//! if it asks again soon. The call then finds its seat by the address of its first block. A call that comes without a
+//! seat waits in the same queue, but only once, since it holds memory meanwhile.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -16,15 +16,15 @@ use tokio::{
 
 use crate::fair_queue::{FairQueue, Flow};
 
-/// The longest that a call waits without a ticket, and that a client's place is kept after it last asked. It is less than
+/// The longest that a call waits without a seat, and that a client's place is kept after it last asked. It is less than
 /// any client's timeout.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// What a waiting call counts towards [`MAX_WAITING_ENTRIES`], besides any lists in its claim.
 pub const ENTRIES_PER_CALL: usize = 16;
 /// The most that one token may have waiting.
 const MAX_WAITING_ENTRIES: usize = 1 << 18;
-/// Beyond this many, the oldest overdue tickets are forgotten. Their calls then count as having none.
-const MAX_OVERDUE_TICKETS: usize = 1024;
+/// Beyond this many, the oldest overdue seats are forgotten. Their calls then count as having none.
+const MAX_OVERDUE_SEATS: usize = 1024;
 
 /// What the queue needs to know of a claim.
 pub trait Call {
@@ -34,7 +34,7 @@ pub trait Call {
     fn entries(&self) -> usize;
 }
 
-/// Decides which of the waiting calls get tickets.
+/// Decides which of the waiting calls get seats.
 pub trait Policy {
     type Claim: Call;
     /// What is kept about a call while it runs.
@@ -45,8 +45,8 @@ pub trait Policy {
     fn queue(&mut self) -> &mut Queue<Self::Claim, Self::Running>;
     /// The calls of each class take turns only with each other.
     fn class(&self, claim: &Self::Claim) -> usize;
-    /// How soon an unused ticket is overdue, and for how long it is honoured.
-    fn ticket_times(&self) -> (Duration, Duration);
+    /// How soon an unused seat is overdue, and for how long it is honoured.
+    fn seat_times(&self) -> (Duration, Duration);
     /// Calls [`Queue::grant`] while there is room.
     fn admit_waiters(&mut self);
 }
@@ -81,13 +81,13 @@ impl<P: Policy> SharedQueue<P> {
         policy.queue().has_waiters()
     }
 
-    /// Returns the number of a ticket, or `None` after `wait`.
+    /// Returns the number of a seat, or `None` after `wait`.
     pub(super) async fn wait(&self, claim: P::Claim, wait: Duration) -> Result<Option<u64>> {
         let (turn, mut number) = oneshot::channel();
         {
             let mut policy = self.state.lock();
-            let (class, times) = (policy.class(&claim), policy.ticket_times());
-            policy.queue().forget_old_tickets(times);
+            let (class, times) = (policy.class(&claim), policy.seat_times());
+            policy.queue().forget_old_seats(times);
             policy.queue().enter(class, claim, turn)?;
             policy.admit_waiters();
         }
@@ -108,7 +108,7 @@ pub struct Queue<C, R> {
     waiting: Vec<FairQueue<Waiter<C>>>,
     /// See [`MAX_WAITING_ENTRIES`].
     entries: BTreeMap<Option<Serial>, usize>,
-    /// By the numbers of their tickets.
+    /// By the numbers of their seats.
     pub admitted: BTreeMap<u64, Admitted<C, R>>,
     next_number: u64,
 }
@@ -118,11 +118,11 @@ pub struct Waiter<C> {
     /// When it first asked. A policy may take this, to act on a long wait only once.
     pub since: Option<Instant>,
     asked: Instant,
-    /// Gets the number of the ticket. It is closed while nobody listens, and the waiter is then passed over.
+    /// Gets the number of the seat. It is closed while nobody listens, and the waiter is then passed over.
     turn: Option<oneshot::Sender<Result<u64>>>,
 }
 
-/// A ticket, or a running call.
+/// A seat, or a running call.
 pub struct Admitted<C, R> {
     pub claim: C,
     pub since: Instant,
@@ -164,7 +164,7 @@ impl<C: Call, R> Queue<C, R> {
         Ok(())
     }
 
-    /// Gives a ticket to the next call whose token `has_room`, and that `may_go`. Returns its claim.
+    /// Gives a seat to the next call whose token `has_room`, and that `may_go`. Returns its claim.
     pub fn grant(
         &mut self,
         class: usize,
@@ -174,8 +174,8 @@ impl<C: Call, R> Queue<C, R> {
         let mut waiter = self.waiting[class].pop_where(has_room, |it| it.is_listening() && may_go(&it.claim))?;
         let number = self.take_number();
         waiter.leave(&mut self.entries, Ok(number));
-        let ticket = Admitted { claim: waiter.claim, since: Instant::now(), running: None };
-        Some(&self.admitted.entry(number).or_insert(ticket).claim)
+        let seat = Admitted { claim: waiter.claim, since: Instant::now(), running: None };
+        Some(&self.admitted.entry(number).or_insert(seat).claim)
     }
 
     pub fn take_number(&mut self) -> u64 {
@@ -183,8 +183,8 @@ impl<C: Call, R> Queue<C, R> {
         self.next_number - 1
     }
 
-    /// An unused ticket of the call's token for the call's first block, whose claim `fits`.
-    pub fn ticket_for(&self, call: &C, fits: impl Fn(&C) -> bool) -> Option<(u64, &C)> {
+    /// An unused seat of the call's token for the call's first block, whose claim `fits`.
+    pub fn seat_for(&self, call: &C, fits: impl Fn(&C) -> bool) -> Option<(u64, &C)> {
         let key = |claim: &C| Some((claim.flow().token, claim.first()?));
         let (wanted, unused) = (key(call)?, self.admitted.iter().filter(|(_, it)| it.running.is_none()));
         unused.map(|(number, it)| (*number, &it.claim)).find(|(_, claim)| key(claim) == Some(wanted) && fits(claim))
@@ -194,12 +194,12 @@ impl<C: Call, R> Queue<C, R> {
         self.admitted.insert(number, Admitted { claim, since: Instant::now(), running: Some(running) });
     }
 
-    fn forget_old_tickets(&mut self, (overdue_after, honoured_for): (Duration, Duration)) {
+    fn forget_old_seats(&mut self, (overdue_after, honoured_for): (Duration, Duration)) {
         let now = Instant::now();
         let is_overdue = |it: &Admitted<C, R>| it.running.is_none() && now - it.since >= overdue_after;
         let mut overdue = self.admitted.values().filter(|it| is_overdue(it)).count();
         self.admitted.retain(|_, it| {
-            let is_old = is_overdue(it) && (overdue > MAX_OVERDUE_TICKETS || now - it.since >= honoured_for);
+            let is_old = is_overdue(it) && (overdue > MAX_OVERDUE_SEATS || now - it.since >= honoured_for);
             overdue -= usize::from(is_old);
             !is_old
         });

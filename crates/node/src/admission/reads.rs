@@ -1,10 +1,10 @@
 //! The policy by which a gateway admits reads.
 //!
-//! - Tickets and running reads together fill a window of blocks. It grows while reads are quick, and shrinks to one
+//! - Seats and running reads together fill a window of blocks. It grows while reads are quick, and shrinks to one
 //!   read while they are slow, whichever disks, links or cores make them so.
 //! - Tokens take turns, and so do the streams of a token. One token can fill one window, and all together two.
 //! - Small reads have a queue and a window of their own, so they do not wait for a crowd of restores.
-//! - An unused ticket and a read that stands still leave the window, so they hold up the others for a moment at most.
+//! - An unused seat and a read that stands still leave the window, so they hold up the others for a moment at most.
 //! - A read that waits long is sent to another gateway, since this one may be what is slow. In a crowd that takes evidence
 //!   that most other gateways are free, which their nodes add to the fragments that they send.
 
@@ -23,8 +23,8 @@ use crate::{fair_queue::Flow, gather::Progress};
 
 /// A waiting client is answered this often.
 const ANSWER_EVERY: Duration = Duration::from_secs(2);
-/// A ticket counts in the window for this long. It is honoured for [`LONGEST_WAIT`].
-const TICKET_COUNTS_FOR: Duration = Duration::from_secs(1);
+/// A seat counts in the window for this long. It is honoured for [`LONGEST_WAIT`].
+const SEAT_COUNTS_FOR: Duration = Duration::from_secs(1);
 /// A read that has made no progress for this long *stands still*, and so does a queue in which none has.
 const STANDSTILL: Duration = Duration::from_secs(10);
 /// A read that takes less widens the window by its cost, and any other narrows it.
@@ -47,7 +47,7 @@ const MOST_COST: usize = 512;
 #[derive(Clone, Copy)]
 pub struct ReadClaim {
     pub flow: Flow,
-    /// The address of the first block, by which a read finds its ticket.
+    /// The address of the first block, by which a read finds its seat.
     pub first: Option<Address>,
     pub blocks: usize,
 }
@@ -104,15 +104,15 @@ pub struct ReadPermit<'a> {
 }
 
 impl ReadAdmission {
-    /// Waits a while for a ticket, unless the read already has one.
+    /// Waits a while for a seat, unless the read already has one.
     pub async fn ask(&self, claim: ReadClaim) -> Result<AdmitOutcome> {
-        let is_own = |ticket: &ReadClaim| ticket.cost() == claim.cost() && ticket.flow == claim.flow;
-        let has_ticket = self.state.lock().queue.ticket_for(&claim, is_own).is_some();
-        if !has_ticket && self.is_moving() && self.sends_on(&claim) {
+        let is_own = |seat: &ReadClaim| seat.cost() == claim.cost() && seat.flow == claim.flow;
+        let has_seat = self.state.lock().queue.seat_for(&claim, is_own).is_some();
+        if !has_seat && self.is_moving() && self.sends_on(&claim) {
             gridvault_protocol::mark("a read that is sent on by a slow gateway");
             return Err(Error::Unavailable("reads are slow at this gateway".into()));
         }
-        Ok(match has_ticket || self.wait(claim, ANSWER_EVERY).await?.is_some() {
+        Ok(match has_seat || self.wait(claim, ANSWER_EVERY).await?.is_some() {
             true => AdmitOutcome::Granted,
             false if self.is_moving() => AdmitOutcome::Queued,
             false => AdmitOutcome::Stalled,
@@ -148,15 +148,15 @@ impl ReadAdmission {
             || !is_troubled && running().flat_map(|it| &it.running).any(|progress| is_recent(progress.last()))
     }
 
-    /// Begins a read: at once if it has a ticket, and otherwise when its turn comes.
+    /// Begins a read: at once if it has a seat, and otherwise when its turn comes.
     pub async fn begin(&self, claim: ReadClaim) -> Result<ReadPermit<'_>> {
         {
             let state = &mut *self.state.lock();
-            if let Some((number, _)) = state.queue.ticket_for(&claim, |ticket| ticket.cost() == claim.cost()) {
+            if let Some((number, _)) = state.queue.seat_for(&claim, |seat| seat.cost() == claim.cost()) {
                 return Ok(self.start(state, number, claim));
             }
         }
-        // Without its address, the ticket that this read gets cannot be taken by another.
+        // Without its address, the seat that this read gets cannot be taken by another.
         let number = self.wait(ReadClaim { first: None, ..claim }, LONGEST_WAIT).await?.ok_or(Error::Overloaded)?;
         Ok(self.start(&mut self.state.lock(), number, claim))
     }
@@ -197,7 +197,7 @@ impl Admitted {
     fn is_in_window(&self) -> bool {
         match &self.running {
             Some(progress) => progress.last().unwrap_or(self.since).elapsed() < STANDSTILL,
-            None => self.since.elapsed() < TICKET_COUNTS_FOR,
+            None => self.since.elapsed() < SEAT_COUNTS_FOR,
         }
     }
 }
@@ -223,8 +223,8 @@ impl Policy for Reads {
         claim.class()
     }
 
-    fn ticket_times(&self) -> (Duration, Duration) {
-        (TICKET_COUNTS_FOR, LONGEST_WAIT)
+    fn seat_times(&self) -> (Duration, Duration) {
+        (SEAT_COUNTS_FOR, LONGEST_WAIT)
     }
 
     /// A read may overshoot the window, so that one of any size gets in.
@@ -331,10 +331,10 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn an_unused_ticket_and_a_read_that_stands_still_leave_the_window() {
+    async fn an_unused_seat_and_a_read_that_stands_still_leave_the_window() {
         let admission = ReadAdmission::default();
         assert_eq!(admission.ask(claim(1, 1, MOST_COST)).await, Ok(AdmitOutcome::Granted));
-        sleep(TICKET_COUNTS_FOR).await;
+        sleep(SEAT_COUNTS_FOR).await;
         let _stuck = admission.begin(claim(1, 2, MOST_COST)).await.unwrap();
         sleep(STANDSTILL).await;
         assert_eq!(admission.ask(claim(1, 3, 100)).await, Ok(AdmitOutcome::Granted));

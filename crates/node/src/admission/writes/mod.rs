@@ -1,12 +1,12 @@
 //! The policy by which writes are admitted.
 //!
 //! - A large write for one supernode waits at that supernode's leader, and any other at its gateway (see [`Stage`]).
-//! - Tickets and running writes together fill the node's [`Window`], whose size follows the measured delay.
+//! - Seats and running writes together fill the node's [`Window`], whose size follows the measured delay.
 //! - Tokens take turns, and so do the streams of a token. Once the window is full, a second is open only to the tokens
 //!   whose recent [`Usage`] is light, so they do not wait for the greedy ones.
 //! - Small writes have a queue and a window's worth of their own, so a small backup does not wait for a crowd.
 //! - An overdue write leaves the window, and instead holds back further writes to the supernodes that it waits for. So
-//!   a stalled supernode, or a client that never uses its ticket, holds up the others for a moment at most.
+//!   a stalled supernode, or a client that never uses its seat, holds up the others for a moment at most.
 
 #[cfg(test)]
 mod tests;
@@ -39,7 +39,7 @@ const ANSWER_EVERY: Duration = Duration::from_secs(5);
 /// Overdue writes still take memory. Nothing is admitted while there are this many of the largest windows of them. A
 /// token is held back once its own are a third of what is left, which for one token alone is at a quarter.
 const MAX_OVERDUE_WINDOWS: usize = 16;
-/// A token's tickets are not honoured while it has this many of the largest windows of running writes.
+/// A token's seats are not honoured while it has this many of the largest windows of running writes.
 const MAX_RUNNING_WINDOWS: usize = MAX_OVERDUE_WINDOWS / 2;
 /// A crowded leader's writes are both more and slower, so its window grows faster than its share: up to three times.
 const CROWDING_POWER: f64 = 1.6;
@@ -59,7 +59,7 @@ const USAGE_WINDOWS: usize = 2;
 /// Which part a node has in admitting a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
-    /// The gateway alone admits a write that is small, ticketless or for several supernodes. Holding tickets of some
+    /// The gateway alone admits a write that is small, seatless or for several supernodes. Holding seats of some
     /// leaders while waiting for others would leave them idle.
     Gateway,
     /// The leader admits the rest. It sees all that is meant for it, so no number of gateways can crowd it, and a
@@ -85,7 +85,7 @@ const FORWARDED: usize = 2;
 pub struct Claim {
     pub stage: Stage,
     pub flow: Flow,
-    /// The address of the first block, by which a write finds its ticket.
+    /// The address of the first block, by which a write finds its seat.
     pub first: Option<Address>,
     pub cost: usize,
     /// Those that have yet to store their blocks.
@@ -107,7 +107,7 @@ impl Call for Claim {
 }
 
 impl Claim {
-    /// Whether a ticket for this claim will do for `write`.
+    /// Whether a seat for this claim will do for `write`.
     fn covers(&self, write: &Self) -> bool {
         (self.stage == Stage::Leader) == (write.stage == Stage::Leader) && self.cost >= write.cost
     }
@@ -173,9 +173,9 @@ impl Admission {
         queue.waiting(LARGE).count() >= SHORT_BACKLOG && streams.len() < MAX_TURNED_AWAY && streams.insert(stream)
     }
 
-    /// Waits a while for a ticket, unless the write already has one.
+    /// Waits a while for a seat, unless the write already has one.
     pub async fn ask(&self, claim: Claim) -> Result<AdmitOutcome> {
-        if self.state.lock().queue.ticket_for(&claim, |it| it.covers(&claim) && it.flow == claim.flow).is_some() {
+        if self.state.lock().queue.seat_for(&claim, |it| it.covers(&claim) && it.flow == claim.flow).is_some() {
             return Ok(AdmitOutcome::Granted);
         }
         let began = Instant::now();
@@ -216,20 +216,20 @@ impl Admission {
             && !state.queue.admitted.values().any(is_led)
     }
 
-    /// Begins a write at its gateway: at once if it has a ticket, and otherwise when its turn comes.
+    /// Begins a write at its gateway: at once if it has a seat, and otherwise when its turn comes.
     pub async fn begin(self: &Arc<Self>, claim: Claim) -> Result<Permit> {
-        if let Some(permit) = self.use_ticket(&claim) {
+        if let Some(permit) = self.use_seat(&claim) {
             return Ok(permit);
         }
-        // Without its address, the ticket that this write gets cannot be taken by another.
+        // Without its address, the seat that this write gets cannot be taken by another.
         let nameless = Claim { first: None, ..claim.clone() };
         let number = self.wait(nameless, LONGEST_WAIT).await?.ok_or(Error::Overloaded)?;
         Ok(self.start(&mut self.state.lock(), number, claim))
     }
 
-    /// Begins a write at its leader. If an earlier leader gave it its ticket, it does not wait a second time.
+    /// Begins a write at its leader. If an earlier leader gave it its seat, it does not wait a second time.
     pub fn begin_at_once(self: &Arc<Self>, claim: Claim, at_gateway: Duration) -> Permit {
-        let mut permit = self.use_ticket(&claim).unwrap_or_else(|| {
+        let mut permit = self.use_seat(&claim).unwrap_or_else(|| {
             let state = &mut *self.state.lock();
             let number = state.queue.take_number();
             self.start(state, number, claim)
@@ -238,16 +238,16 @@ impl Admission {
         permit
     }
 
-    fn use_ticket(self: &Arc<Self>, write: &Claim) -> Option<Permit> {
+    fn use_seat(self: &Arc<Self>, write: &Claim) -> Option<Permit> {
         let state = &mut *self.state.lock();
-        // A token could otherwise hoard tickets, and use them all at once.
+        // A token could otherwise hoard seats, and use them all at once.
         let running =
             state.queue.admitted.values().filter(|it| it.running.is_some() && it.claim.flow.token == write.flow.token);
         if running.map(|it| it.claim.cost).sum::<usize>() >= MAX_RUNNING_WINDOWS * state.limits.write_window_bytes {
             return None;
         }
-        let (number, ticket) = state.queue.ticket_for(write, |it| it.covers(write))?;
-        let claim = Claim { stage: ticket.stage, ..write.clone() };
+        let (number, seat) = state.queue.seat_for(write, |it| it.covers(write))?;
+        let claim = Claim { stage: seat.stage, ..write.clone() };
         Some(self.start(state, number, claim))
     }
 
@@ -260,7 +260,7 @@ impl Admission {
 
 impl Permit {
     /// The turn to code this write for its leader, unless another has it. A gateway with many clients may be short of
-    /// cores though no write waits at its own node, and a queue for them would hold the tickets of all the leaders.
+    /// cores though no write waits at its own node, and a queue for them would hold the seats of all the leaders.
     pub fn turn_to_relieve(&self) -> Option<OwnedSemaphorePermit> {
         (self.stage == Stage::Relieving)
             .then(|| self.admission.state.lock().relieving.clone().try_acquire_owned().ok())
@@ -301,7 +301,7 @@ struct Occupancy {
 }
 
 impl Occupancy {
-    /// A write counts for its class's `limit` at most, or one ticket could take the room that is left for other tokens.
+    /// A write counts for its class's `limit` at most, or one seat could take the room that is left for other tokens.
     fn add(&mut self, class: usize, limit: usize, claim: &Claim) {
         self.in_window[class] += claim.cost.min(limit);
     }
@@ -385,11 +385,11 @@ impl Policy for Writes {
         }
     }
 
-    fn ticket_times(&self) -> (Duration, Duration) {
+    fn seat_times(&self) -> (Duration, Duration) {
         (self.usual_delays[LARGE].overdue_after(), TRANSFER_TIMEOUT)
     }
 
-    /// Hands out tickets while there is room. A write may overshoot the window, so that one of any size gets in.
+    /// Hands out seats while there is room. A write may overshoot the window, so that one of any size gets in.
     fn admit_waiters(&mut self) {
         if !self.queue.has_waiters() {
             return;

@@ -35,7 +35,7 @@ fn claim(token: u32, stream: u64, cost: usize, to: usize) -> Claim {
 /// What a client does.
 async fn ask_and_begin(admission: &Arc<Admission>, claim: impl Fn() -> Claim) -> Result<Permit> {
     while admission.ask(claim()).await? != AdmitOutcome::Granted {}
-    admission.begin(claim()).now_or_never().expect("a write that has a ticket does not wait")
+    admission.begin(claim()).now_or_never().expect("a write that has a seat does not wait")
 }
 
 /// A grid that works off `rate` bytes a second, and takes `latency` for each write besides.
@@ -93,7 +93,7 @@ async fn a_token_with_many_streams_gets_no_more_than_one_with_few() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_token_that_never_uses_its_tickets_does_not_starve_another() {
+async fn a_token_that_never_uses_its_seats_does_not_starve_another() {
     let (admission, grid) = (admission(), Grid::new(100 * MIB, MOMENT));
     let hoard = async |stream: u64| {
         for again in 0.. {
@@ -110,7 +110,7 @@ async fn a_token_that_never_uses_its_tickets_does_not_starve_another() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn unused_tickets_for_the_costliest_writes_do_not_shut_another_token_out_of_a_small_window() {
+async fn unused_seats_for_the_costliest_writes_do_not_shut_another_token_out_of_a_small_window() {
     let (admission, grid) = (admission(), Grid::new(100 * MIB, Duration::from_millis(900)));
     let hoard = async {
         for stream in 0.. {
@@ -143,7 +143,7 @@ async fn a_token_whose_hoarded_writes_all_get_stuck_holds_back_only_itself() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn hoarded_tickets_cannot_all_be_used_at_once() {
+async fn hoarded_seats_cannot_all_be_used_at_once() {
     let admission = admission();
     for stream in 0..40 {
         running(&admission, admission.ask(claim(1, stream, 2 * FULL, 0))).await.unwrap();
@@ -178,7 +178,7 @@ async fn a_small_write_does_not_wait_for_large_ones() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_write_that_has_no_ticket_or_is_larger_than_its_ticket_takes_its_turn_or_is_refused() {
+async fn a_write_that_has_no_seat_or_is_larger_than_its_seat_takes_its_turn_or_is_refused() {
     let admission = admission();
     assert_eq!(admission.ask(claim(1, 1, 1024, 0)).await, Ok(AdmitOutcome::Granted));
     let _stuck = admission.begin(claim(1, 2, FULL, 0)).await.unwrap();
