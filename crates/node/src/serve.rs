@@ -89,9 +89,9 @@ impl Service for Node {
             CheckDisk => |request| self.peer(request.0.holder)?.inventory.check_disk(request).await,
             CheckLog => |request| self.peer(request.0.holder)?.log_scrubber.clone().check_log(request).await,
             Sweep => |request| self.peer(request.0.holder)?.sweeper.sweep_soon(request).await,
-            Testify => |request| self.peer(request.shard.holder)?.witness.testify(request),
-            TellEnd => |request| self.peer(request.holder)?.witness.tell_end(request),
-            Salvage => |request| self.peer(request.holder)?.witness.salvage(request).await,
+            Testify => |request| self.peer(request.shard.holder)?.deputy.testify(request),
+            TellEnd => |request| self.peer(request.holder)?.deputy.tell_end(request),
+            Salvage => |request| self.peer(request.holder)?.deputy.salvage(request).await,
             AtPeer<LookUp> => |request| self.answer_at_peer(request).await,
             AtPeer<List> => |request| self.answer_at_peer(request).await,
             AtPeer<ReadTokens> => |request| self.answer_at_peer(request).await,
@@ -168,7 +168,7 @@ impl Node {
 
     async fn answer_at_peer<Q: Question>(&self, request: AtPeer<Q>) -> Result<Q::Reply, Fault> {
         let peer = self.peers().into_iter().find(|peer| peer.store.mount == request.question.addressee().mount);
-        peer.ok_or(Fault::Misdirected)?.witness.answer(request).await
+        peer.ok_or(Fault::Misdirected)?.deputy.answer(request).await
     }
 
     async fn until_revoked(&self, AwaitRevocation { grid, serial }: AwaitRevocation) -> Result<(), Fault> {

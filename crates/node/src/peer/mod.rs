@@ -13,6 +13,7 @@ mod checkpoints;
 mod claims;
 pub mod containers;
 mod cuts;
+mod deputy;
 mod failovers;
 mod fill;
 pub mod fragments;
@@ -33,7 +34,6 @@ mod state_reader;
 mod sweep;
 mod terms;
 mod trim;
-mod witness;
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -42,10 +42,10 @@ use gridvault_protocol::map::{Map, Supernode};
 use gridvault_wire::{Fault, peer::Shard};
 
 use self::{
-    checkpoints::Checkpoints, claims::Claims, cuts::Cuts, fill::Filler, fragments::FragmentReader,
+    checkpoints::Checkpoints, claims::Claims, cuts::Cuts, deputy::Deputy, fill::Filler, fragments::FragmentReader,
     inventory::InventoryReader, log_reader::LogReader, log_scrubber::LogScrubber, quarantine_marks::QuarantineMarks,
     read_queue::ReadQueue, replica::Promise, replicas::Replicas, saved_map::SavedMap, state_reader::StateReader,
-    sweep::Sweeper, terms::Terms, witness::Witness,
+    sweep::Sweeper, terms::Terms,
 };
 use crate::{
     Node,
@@ -77,7 +77,7 @@ pub struct Peer {
     /// Serves logs and checkpoints to the leaders on this disk, which call it directly.
     pub state_reader: StateReader,
     /// Stands in for a leader that is gone. Answers `Testify`, `TellEnd`, `AtPeer` and `Salvage`.
-    pub witness: Arc<Witness>,
+    pub deputy: Arc<Deputy>,
     /// Serves restores and other disks' repairs. Answers `ReadFragments` and `CopyFragments`.
     pub fragment_reader: FragmentReader,
     /// Tells leaders what the disk has. Answers `TakeInventory` and `CheckDisk`.
@@ -122,8 +122,8 @@ impl Peer {
         let sweeper = Arc::new(Sweeper::new(node, &store, &replicas, &saved_map, &claims, &checks));
         let checkpoints = Arc::new(Checkpoints::new(node, &store, &replicas));
         let log_scrubber = Arc::new(LogScrubber::new(node, &store, &replicas, &checkpoints));
-        let witness = Arc::new(Witness::new(node, &store, &replicas, &reads));
-        tasks.spawn(witness.clone().keep_forgetting());
+        let deputy = Arc::new(Deputy::new(node, &store, &replicas, &reads));
+        tasks.spawn(deputy.clone().keep_forgetting());
         tasks.spawn(saved_map.clone().keep_up_to_date(store.clone(), node.map.clone(), cuts));
         tasks.spawn(sweeper.clone().run());
         tasks.spawn(rewrite_own_files(store.clone(), replicas.clone(), node.map.clone()));
@@ -140,7 +140,7 @@ impl Peer {
             checkpoints,
             log_scrubber,
             sweeper,
-            witness,
+            deputy,
             tasks,
         }))
     }

@@ -37,7 +37,7 @@ use crate::{
 /// The roots that a chain's last question was answered from. Locked while they are being read.
 type Cached = Arc<tokio::sync::Mutex<Option<RootState>>>;
 
-pub struct Witness {
+pub struct Deputy {
     host: Arc<dyn Host>,
     map: Arc<LocalMap>,
     store: Arc<Store>,
@@ -46,7 +46,7 @@ pub struct Witness {
     cache: Mutex<BTreeMap<Prefix, Cached>>,
 }
 
-impl Witness {
+impl Deputy {
     pub(super) fn new(node: &Node, store: &Arc<Store>, replicas: &Arc<Replicas>, reads: &Arc<ReadQueue>) -> Self {
         Self {
             host: node.host.clone(),
