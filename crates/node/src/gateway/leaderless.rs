@@ -131,14 +131,14 @@ impl<'a> Asker<'a> {
         AtPeer<Q>: Request<Reply = Q::Reply>,
     {
         let rpc = &self.router.rpc;
-        let (newest, mut witnesses) = match polled {
+        let (newest, mut deputies) = match polled {
             Ok(polled) => polled?,
             Err(denied) => return Some(Err(denied)),
         };
-        witnesses.retain(|(_, testified)| testified.last >= newest.position);
+        deputies.retain(|(_, testified)| testified.last >= newest.position);
         // Always in the same order, so that few peers have to read their roots.
-        witnesses.sort_by_cached_key(|(node, _)| (rpc.shunned.contains(*node), *node));
-        let logs = witnesses.into_iter().map(|(node, testified)| (newest, node, testified.mount));
+        deputies.sort_by_cached_key(|(node, _)| (rpc.shunned.contains(*node), *node));
+        let logs = deputies.into_iter().map(|(node, testified)| (newest, node, testified.mount));
         self.ask_in_turn(supernode, logs.collect(), question).await
     }
 
@@ -182,7 +182,7 @@ impl<'a> Asker<'a> {
         // A term can be ended without the disks that have been given up, so their word is worth nothing (R5).
         let counts = |shard: &Shard| shard.is_owners(supernode) && !map.is_forgotten(shard.holder);
         let mut answers: FuturesUnordered<_> = Shard::all_of(supernode).filter(counts).map(ask).collect();
-        let (mut testimonies, mut witnesses) = (Vec::new(), Vec::new());
+        let (mut testimonies, mut deputies) = (Vec::new(), Vec::new());
         while testimonies.len() + answers.len() >= QUORUM
             && let Some((shard, answer)) = answers.next().await
         {
@@ -193,10 +193,10 @@ impl<'a> Asker<'a> {
             };
             let same_mount = supernode.slots[usize::from(shard.slot)].mount == Some(mount);
             testimonies.push(Testimony { last, standing, same_mount });
-            witnesses.push((shard.holder.node, testified));
+            deputies.push((shard.holder.node, testified));
             if let Some(newest) = Poll::of(supernode).newest(&testimonies) {
                 let is_stale = self.may_be_old_copies(map, supernode, &testimonies, newest).await;
-                return Ok((!is_stale).then_some((newest, witnesses)));
+                return Ok((!is_stale).then_some((newest, deputies)));
             }
         }
         self.out_of_reach.lock().extend((began.elapsed() >= timeout).then_some(supernode.prefix));
