@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     checkpoint::Children,
+    invariant,
     manifest::RefCount,
     prefix::Prefix,
     spill::{Cursor, ListWriter, SortedList, Sorter, Value, Workspace},
@@ -215,6 +216,10 @@ impl Round {
     /// Runs one level: applies the changes `received` from the previous level, and returns the changes to send. The
     /// first level of a phase starts from the roots and the touched blocks.
     pub fn level(&mut self, state: &State, phase: Phase, received: Changes) -> Result<Sending, Failure> {
+        if phase == Phase::Up && self.phase.is_some_and(|last| last != Phase::Up) {
+            // It would count blocks that stay condemned.
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "a round's increments must come first").into());
+        }
         let workspace = self.workspace.clone();
         let (mut changes, mut parents) = (Changes::new(&workspace), Sorter::new(&workspace));
         if phase == Phase::Adopt {
@@ -331,6 +336,11 @@ impl RoundResult {
         while ref_counts.len() < most
             && let Some((address, visited @ Visited { count, counted, condemned, .. })) = self.visited.next_row()?
         {
+            invariant!(
+                "R17",
+                !condemned || (count == 0 && !counted),
+                "{address} would be condemned while it is in use"
+            );
             let ref_count = RefCount { count, counted, condemned: self.condemnation.filter(|_| condemned) };
             ref_counts.extend(visited.has_changed().then_some((address, ref_count)));
         }

@@ -177,6 +177,8 @@ impl Replica {
     /// from its base, whose runs need not be on this disk yet.
     pub(super) async fn write_log(&self, store: &Store, map: &LocalMap, log: Log, tail: Vec<u8>) -> Result<(), Fault> {
         let offset = log.bytes() - tail.len() as u64;
+        let kept = self.status.lock().log.bytes();
+        invariant!("R3", offset <= kept, "a log of {kept} bytes would go on at {offset}, where no reader gets to");
         store.commit(Edit::replace_from(log_file(self.chain), offset, tail)).await?;
         if offset == 0 {
             return self.start_afresh(store, map, log).await;

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use gridvault_platform::Host;
 use gridvault_protocol::{
-    QUORUM, SLOTS, frame,
+    QUORUM, SLOTS, frame, invariant,
     limits::MAX_MANIFEST_BYTES,
     manifest::Link,
     map::{Map, Position, Supernode, Term},
@@ -137,6 +137,12 @@ impl Terms {
 
         // Batches past the term's start were never acknowledged, and are cut off (R5).
         let log = replica.log().through(supernode.start).ok_or(Fault::Misdirected)?;
+        invariant!(
+            "R5",
+            log.last() == supernode.start,
+            "a log would be cut at {:?}, not at its term's start",
+            log.last()
+        );
         let promise = Promise::joined(shard.term);
         let mut edits = replica.edits_to_promise(promise);
         edits.push(Edit::SetLength { name: log_file(shard.prefix), length: log.bytes() });

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use gridvault_protocol::{checkpoint::Checkpoint, frame::Corrupt, map::Position};
+use gridvault_protocol::{checkpoint::Checkpoint, frame::Corrupt, invariant, map::Position};
 use gridvault_wire::{
     Fault,
     peer::{ReadLog, Shard},
@@ -117,6 +117,8 @@ impl Trimmer {
             drop(write_lock);
             return self.dropper.unless_rotten(replica, shard, &old, Err(Corrupt.into())).await;
         }
+        let (before, after) = (old.last(), draft.log.last());
+        invariant!("R3", before == after, "a trim would move the end of a log from {before:?} to {after:?}");
         self.store.install(draft.file, log_file(shard.prefix)).await?;
         if draft.log.bytes() > self.store.limits.piece_bytes as u64 {
             gridvault_protocol::mark("a trim that leaves a long log");

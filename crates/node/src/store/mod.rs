@@ -27,6 +27,7 @@ use std::{io, sync::Arc};
 use gridvault_api::Pace;
 use gridvault_platform::{Disk, Files, Host};
 use gridvault_protocol::{
+    invariant,
     limits::Limits,
     map::{DiskId, Mount},
     report::DiskReport,
@@ -143,6 +144,9 @@ impl Store {
 
     /// Makes `edits` durable, atomically: a crash leaves all of them or none.
     pub async fn commit(&self, edits: Vec<Edit>) -> Result<(), Fault> {
+        let changes = edits.iter().filter(|edit| !matches!(edit, Edit::Synced { .. }));
+        let container = changes.map(Edit::name).find(|name| name.is_container());
+        invariant!("R11", container.is_none(), "{container:?} would be changed in place, and not by a batch");
         let _waiting = self.begin_wait();
         self.ask_journal(|reply| Request::Commit(edits, None, None, reply)).await?
     }
@@ -184,12 +188,15 @@ impl Store {
 
     /// Durably and atomically replaces the file `name` by `draft`. No commit to the file may be under way.
     pub async fn install(&self, draft: FileName, name: FileName) -> Result<(), Fault> {
+        let is_in_order = matches!((draft, name), (FileName::Draft(_), FileName::Chain(..)));
+        invariant!("R11", is_in_order, "{name} would be replaced by {draft}");
         self.revoke_edits_of(name).await?;
         self.run(move |volume| volume.install(draft, name)).await
     }
 
     /// No commit to the file may be under way.
     pub async fn remove(&self, name: FileName) -> Result<(), Fault> {
+        invariant!("R8", matches!(name, FileName::Draft(_) | FileName::Chain(..)), "a disk would delete its {name}");
         self.revoke_edits_of(name).await?;
         self.run(move |volume| volume.remove(name)).await
     }

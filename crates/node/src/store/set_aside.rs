@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, io};
 
 use gridvault_platform::Files;
-use gridvault_protocol::{limits::PIECE_BYTES, map::Term, prefix::Prefix};
+use gridvault_protocol::{invariant, limits::PIECE_BYTES, map::Term, prefix::Prefix};
 use gridvault_wire::Fault;
 
 use super::{
@@ -125,6 +125,8 @@ impl Volume {
     /// An identity goes before the files that it vouches for.
     fn free_rejoined(&self, is_freed: impl Fn(&String) -> bool) -> io::Result<()> {
         let paths = Vec::from_iter(self.rejoined.lock().extract_if(.., is_freed));
+        let stray = paths.iter().find(|path| !path.starts_with(REJOINED));
+        invariant!("R20", stray.is_none(), "{stray:?} would be deleted with the files in {REJOINED}");
         self.change(|files| paths.iter().rev().try_for_each(|path| files.remove(path)))
     }
 

@@ -5,7 +5,7 @@
 
 use std::io;
 
-use gridvault_protocol::{limits::Limits, map::DiskId};
+use gridvault_protocol::{invariant, limits::Limits, map::DiskId};
 
 use super::{ChainFile, FileName, Reason, Store, Volume, identity, journal, space::LEFT_BY_CONTAINERS};
 
@@ -80,5 +80,7 @@ fn replace_by_copy(volume: &Volume, file: FileName, limits: &Limits) -> io::Resu
         volume.link(file, LINK)?;
         volume.install(LINK, volume.next_side_file(file))?;
     }
+    let is_kept = !file.is_container() || !volume.side_files(file).is_empty();
+    invariant!("R11", is_kept, "{file} would lose the fragments that cannot be read just now");
     volume.install(COPY, file)
 }

@@ -8,6 +8,7 @@ use std::{
 
 use gridvault_protocol::{
     frame::{self, Corrupt},
+    invariant,
     limits::Limits,
 };
 use serde::{Deserialize, Serialize};
@@ -137,11 +138,12 @@ impl Committed {
 
     /// Syncs the `touched` files, and empties the journal. A segment that has not been read to its end is kept (R11).
     fn retire(&self, volume: &Volume, touched: &BTreeSet<FileName>) -> io::Result<()> {
+        invariant!("R4", volume.overlay().is_empty(), "a journal would be emptied while its edits are only in memory");
         let cut_short = self.cut_short(volume);
         flush(volume, touched, &[])?;
         self.ends.iter().try_for_each(|&(segment, _)| match cut_short.contains(&segment) {
             true => unread::keep(volume, segment),
-            false => volume.remove(segment),
+            false => delete(volume, segment),
         })
     }
 
@@ -312,5 +314,13 @@ pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
 pub fn flush(volume: &Volume, touched: &BTreeSet<FileName>, segments: &[FileName]) -> io::Result<()> {
     let touched = Vec::from_iter(touched.iter().copied());
     touched.chunks(FILES_FLUSHED_TOGETHER).try_for_each(|names| volume.sync_together(names))?;
-    segments.iter().try_for_each(|segment| volume.remove(*segment))
+    segments.iter().try_for_each(|segment| delete(volume, *segment))
+}
+
+/// Segments go oldest first. A replay of an old one alone would undo the commits of a later one.
+fn delete(volume: &Volume, segment: FileName) -> io::Result<()> {
+    let oldest = volume.first_names(1, |name, _| name >= FileName::Journal(0)).pop();
+    let is_in_order = oldest.is_none_or(|oldest| oldest >= segment) || volume.failure().is_some();
+    invariant!("R4", is_in_order, "{segment} would be deleted before {oldest:?}");
+    volume.remove(segment)
 }
