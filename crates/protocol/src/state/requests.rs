@@ -8,7 +8,7 @@
 //! - For requests that **changed** something. Beyond this quota they are refused, unless they free space. Deletions
 //!   need no limit, since a version is deleted only once, and was charged when it was written.
 //! - For requests that changed **nothing**, such as refusals. Beyond this quota they get an error that says to retry,
-//!   which promises nothing and so need not be remembered.
+//!   which guarantees nothing and so need not be remembered.
 
 use gridvault_api::{Error, Grant, Key, RequestId, Result, Root, RootRequest, Serial};
 use gridvault_block::Epoch;

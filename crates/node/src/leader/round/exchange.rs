@@ -148,7 +148,7 @@ impl Collector {
 fn still_to_pull((node, mut leaders): Senders, pulled: &Pulled) -> Result<Option<Senders>, Fault> {
     let Some((index, from)) = pulled.more else { return Ok(None) };
     if pulled.changes.is_empty() || index as usize >= leaders.len() {
-        return Err(Fault::Malformed("it promises more changes, and has none".into()));
+        return Err(Fault::Malformed("it announces more changes, and has none".into()));
     }
     gridvault_protocol::mark("a pull in several parts");
     leaders.drain(..index as usize);
