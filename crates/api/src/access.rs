@@ -90,6 +90,8 @@ pub struct Serial(pub u32);
 impl Serial {
     /// No token has this number. A grid that lists it as revoked serves no token that names no grid.
     pub const NAMELESS: Self = Self(u32::MAX - 1);
+    /// That of [`Grant::retention`]. All tokens have lower numbers.
+    pub const RETENTION: Self = Self(u32::MAX - 2);
 }
 
 /// The permissions of a token. They are encoded in the token itself, so no node has to look them up.
@@ -125,6 +127,11 @@ impl Grant {
     /// revoked, because tokens are revoked by name and its name is not registered.
     pub fn authority() -> Self {
         Self { serial: Serial(u32::MAX), name: "(authority)".into(), ..Self::founder() }
+    }
+
+    /// The grant by which the grid applies a domain's retention policy. It is never issued as a token.
+    pub fn retention(domain: Domain) -> Self {
+        Self { serial: Serial::RETENTION, name: "(retention)".into(), role: Role::Write, domain, ..Self::founder() }
     }
 
     /// The token's limit in each supernode on what is no version: remembered refusals, and hints.

@@ -129,6 +129,15 @@ pub enum AdminCommand {
     },
     /// Stop keeping the blocks that `Abandon` has left without a root. The next `Collect` frees them.
     FreeOrphans,
+    /// Like `Collect`, and then no disk that works has a byte of a block that was collected.
+    Erase {
+        audit: bool,
+    },
+    /// Give up the name of a domain that has neither a token in force nor a root.
+    RemoveDomain {
+        domain: String,
+        number: Domain,
+    },
 }
 
 /// What [`AdminCommand::Set`] changes.

@@ -71,6 +71,7 @@ impl Act {
             | Self::Locked { domain, .. }
             | Self::Held { domain, .. }
             | Self::Annotated { domain, .. } => Some(*domain),
+            Self::Ordered(AdminCommand::RemoveDomain { number, .. }) => Some(*number),
             Self::Ordered(AdminCommand::SetPlacement { number, .. } | AdminCommand::SetDomain { number, .. }) => {
                 *number
             }

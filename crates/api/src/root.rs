@@ -189,6 +189,18 @@ impl Root {
         self.facts.completeness != Completeness::Complete
     }
 
+    /// Whether this is a directory whose writer did not say if it has files. A larger one, with room for some 400,000
+    /// directories, is taken to have some.
+    pub fn may_be_hollow(&self) -> bool {
+        self.facts.kind == Kind::Directory && self.facts.has_files.is_none() && self.bytes <= 16 << 20
+    }
+
+    /// Whether this is a program's own record, and no backup: under a reserved key, or the note that a disk's checkpoint has
+    /// been reused. Retention leaves those alone.
+    pub fn is_a_record(&self) -> bool {
+        self.key.is_reserved() || self.bytes == 0 && self.key.as_str().contains("/.reused-checkpoint/")
+    }
+
     pub fn is_delete_marker(&self) -> bool {
         self.facts.kind == Kind::DeleteMarker
     }

@@ -74,11 +74,20 @@ impl Client {
         admin_reply: &AdminReply,
         mut is_hopeless: impl FnMut(&Status) -> bool,
     ) -> Result<Status> {
+        self.wait_until(admin_reply, |status| is_hopeless(status) || admin_reply.is_done(status)).await
+    }
+
+    /// Polls the status until it `is_over`, for as long as the command's work makes progress.
+    pub async fn wait_until(
+        &self,
+        admin_reply: &AdminReply,
+        mut is_over: impl FnMut(&Status) -> bool,
+    ) -> Result<Status> {
         let mut deadline = ProgressDeadline::new(self.options.timeout, None);
         let mut pause = FIRST_PAUSE;
         loop {
             let status = self.status().await?;
-            if is_hopeless(&status) || admin_reply.is_done(&status) {
+            if is_over(&status) {
                 return Ok(status);
             }
             if deadline.has_expired(Some(progress_marks(admin_reply, &status))) {

@@ -39,7 +39,7 @@ use gridvault_platform::Host;
 
 pub use cache::{Cache, CacheDraft, CacheFile, MemoryCache};
 pub use chunking::Chunking;
-pub use disk::{Bitmaps, Disk, Extents, FullRead, ReadTwice, Unchecked, is_note_of_reuse};
+pub use disk::{Bitmaps, Disk, Extents, FullRead, ReadTwice, Unchecked};
 pub use error::{Error, Result};
 pub use fingerprint::{Fingerprint, Fingerprinter};
 use gateways::Gateways;

@@ -223,6 +223,16 @@ fn apply_command(
     tracing::debug!(?command, "received an admin command");
     Ok(match command {
         AdminCommand::Collect { audit } => Schedule::request_collection(map, *audit),
+        AdminCommand::Erase { audit } => {
+            let reply = Schedule::request_collection(map, *audit);
+            map.erasure = map.collection.requested;
+            reply
+        }
+        AdminCommand::RemoveDomain { number, .. } => {
+            map.domains.wind_up(*number);
+            Arc::make_mut(&mut map.access).placements.remove(number);
+            AdminReply::Done
+        }
         AdminCommand::Scrub => Schedule::request_scrub(map, now_ms),
         AdminCommand::Drain { node } => {
             placement::drain_if_there_is_room(map, &watch.health_view(map), node)?;

@@ -71,10 +71,12 @@ impl Schedule {
 
     pub fn request_collection(map: &mut Map, audit: bool) -> AdminReply {
         let collection = &mut map.collection;
-        collection.requested = Epoch(collection.epoch.0.saturating_add(EPOCHS_TO_KILL));
+        // What retention deletes in the next epoch is to be freed too.
+        let deleted_by = if map.domains.has_policies() { collection.epoch.next() } else { collection.epoch };
+        collection.requested = collection.requested.max(Epoch(deleted_by.0.saturating_add(EPOCHS_TO_KILL)));
         if audit {
             // The first round that sees all that has been deleted.
-            collection.audit_due = collection.epoch.next();
+            collection.audit_due = deleted_by.next();
         }
         AdminReply::Collected { epoch: collection.requested }
     }
@@ -126,6 +128,11 @@ impl Schedule {
         let compacted = map.supernodes.values().map(|supernode| Some(health_view.survey(supernode)?.compacted)).min();
         map.collection.compacted = map.collection.compacted.max(compacted.flatten().unwrap_or_default());
 
+        let has_retained = |it| health_view.chain(it).is_some_and(|chain| chain.retained >= map.collection.epoch);
+        let awaits_retention = map.collection.epoch < map.collection.requested
+            && map.domains.has_policies()
+            && !map.supernodes.values().all(has_retained);
+
         let (id, collection, round) = (id_in(map), &mut map.collection, &mut self.round);
         let Some(outcome) = round.outcome.filter(|_| round.id == id) else { return };
         // Blocks are killed only on entering the next epoch, so a failed audit is recorded in time to prevent that.
@@ -147,7 +154,7 @@ impl Schedule {
             return;
         }
         let due = has_passed(map.settings.epoch_every, collection.opened_ms, now_ms, round.seen);
-        if !due && collection.epoch >= collection.requested {
+        if awaits_retention || (!due && collection.epoch >= collection.requested) {
             return;
         }
         let is_awaited = oldest_receipt.is_some_and(|oldest| oldest < round.id.epoch);

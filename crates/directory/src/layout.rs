@@ -26,8 +26,6 @@ const TAIL_BYTES: u64 = 64 << 10;
 /// Bounds memory, since a catalog may be read whole and a few blocks can describe a stream of any length. It allows for
 /// some 100 million files.
 const MAX_CATALOG_BYTES: u64 = 8 << 30;
-/// A larger backup is taken to have files. This is room for some 400,000 directories.
-const MAX_HOLLOW_BYTES: u64 = 16 << 20;
 
 pub fn is_directory(root: &Root) -> bool {
     after_mark(root).is_some_and(|rest| rest.is_empty() || rest.starts_with(b" "))
@@ -39,7 +37,7 @@ pub async fn is_hollow(client: &Client, root: &Root) -> Result<bool> {
     if let Some(has_files) = root.facts.has_files {
         return Ok(!has_files);
     }
-    if !is_directory(root) || root.bytes > MAX_HOLLOW_BYTES {
+    if !root.may_be_hollow() {
         return Ok(false);
     }
     match Encoded::fetch(client, root).await {

@@ -33,6 +33,7 @@ mod local_map;
 mod mounts;
 mod peer;
 mod question;
+mod retention;
 mod rpc;
 mod serve;
 mod shunned;

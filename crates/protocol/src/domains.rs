@@ -28,6 +28,17 @@ impl Domains {
         self.0.iter().map(|(domain, settings)| (*domain, &**settings))
     }
 
+    pub fn has_policies(&self) -> bool {
+        self.0.values().any(|settings| !settings.policies.is_empty())
+    }
+
+    /// Drops the limits and policies of a domain that is gone.
+    pub fn wind_up(&mut self, domain: Domain) {
+        let mut settings = self.of(domain).clone();
+        (settings.quota_bytes, settings.lock_for, settings.policies) = Default::default();
+        self.set(domain, settings.into());
+    }
+
     /// Makes all of the changes, or none.
     pub fn change(&mut self, domain: Domain, changes: &[DomainChange]) -> Result<()> {
         let mut settings = self.of(domain).clone();

@@ -128,6 +128,8 @@ pub struct Map {
     pub access: Arc<Access>,
     pub domains: Domains,
     pub time: RecordedTime,
+    /// The [`Collection::requested`] of the last `gridvault gc --erase`.
+    pub erasure: Epoch,
 }
 
 /// The record of a term that was ended with under 9 answers, because an operator had given the other disks up. Those may
@@ -183,6 +185,7 @@ enum StoredLoss {
 struct AddedInFormat6 {
     domains: Domains,
     time: RecordedTime,
+    erasure: Epoch,
     abandonments: Arc<Abandonments>,
 }
 
@@ -190,7 +193,12 @@ impl From<Map> for StoredMap {
     fn from(map: Map) -> Self {
         let Map { grid, version, lineage, receipt_key, salt, settings, nodes, supernodes, .. } = map;
         let Map { collection, scrub, loss_suspected, failed_reads, cuts, access, .. } = map;
-        let added = AddedInFormat6 { domains: map.domains, time: map.time, abandonments: map.abandonments };
+        let added = AddedInFormat6 {
+            domains: map.domains,
+            time: map.time,
+            erasure: map.erasure,
+            abandonments: map.abandonments,
+        };
         let loss = match loss_suspected {
             suspected if added != AddedInFormat6::default() => {
                 StoredLoss::Format6 { suspected, cuts, failed_reads, added }
@@ -237,6 +245,7 @@ impl From<StoredMap> for Map {
             access,
             domains: added.domains,
             time: added.time,
+            erasure: added.erasure,
         }
     }
 }
@@ -294,6 +303,10 @@ impl Map {
             }
         }
         self.domains.change(domain, &changes)
+    }
+
+    pub fn is_erasing(&self) -> bool {
+        self.collection.compacted < self.erasure
     }
 
     pub fn placement(&self, domain: Domain) -> Placement {

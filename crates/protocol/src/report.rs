@@ -139,6 +139,8 @@ pub struct ChainReport {
     pub condition: Condition,
     /// The last batch that the leader has acknowledged. The default until the term is open.
     pub acknowledged: Position,
+    /// The last epoch in which this leader has applied the domains' retention policies.
+    pub retained: Epoch,
     /// Slots that have kept a batch, or the term's opening, waiting for over a second with no sign of progress; each
     /// with that time.
     pub awaited: Vec<(u8, Duration)>,

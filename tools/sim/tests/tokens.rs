@@ -2,6 +2,8 @@
 
 #[path = "tokens/quotas.rs"]
 mod quotas;
+#[path = "tokens/retention.rs"]
+mod retention;
 
 use std::time::Duration;
 

@@ -1,5 +1,7 @@
 //! Retention: which versions of a series to keep. It is a pure function of their plain fields, the time and a time zone.
 
+mod inquiry;
+mod kept;
 mod order;
 #[cfg(test)]
 mod tests;
@@ -13,6 +15,7 @@ pub use jiff::tz::TimeZone;
 use jiff::{Timestamp, civil::Date};
 use serde::{Deserialize, Serialize};
 
+pub use self::inquiry::Inquiry;
 use self::order::{other_readings, sort_as_written, surely_newer};
 use crate::Root;
 
@@ -45,16 +48,16 @@ pub struct Policy {
 #[derive(Clone, Debug)]
 pub struct Judge {
     pub policy: Policy,
-    /// By the grid's clocks.
+    /// The grid's [`crate::GridTime::earliest_ms`]. A later date is doubtful, so clocks that are set ahead age nothing.
     pub now_ms: u64,
-    /// See [`crate::GridTime::earliest_ms`].
-    pub earliest_ms: u64,
     /// Says when hours and days begin.
     pub zone: TimeZone,
     /// Whether a date alone may tell which of two keys is the newer.
     pub trusts_dates: bool,
     /// Whether to do without the [`PROBATION`].
     pub trusts_appends: bool,
+    /// Whether the caller looks into each directory that [may be hollow](Root::may_be_hollow).
+    pub reads_catalogs: bool,
 }
 
 /// Why a version is kept.
@@ -68,6 +71,8 @@ pub enum Reason {
     UnknownOrder,
     /// Only versions that are on [`PROBATION`] have taken its place.
     Probation,
+    /// Only directories that may have no files have taken its place.
+    Unexamined,
     Locked,
     /// Without this delete marker, its key would show a version that the marker hides.
     HidesAVersion,
@@ -80,6 +85,7 @@ impl Reason {
             Self::DoubtfulDate => "doubtful date",
             Self::UnknownOrder => "unknown order",
             Self::Probation => "newer ones on probation",
+            Self::Unexamined => "newer ones may be empty",
             Self::Locked => "locked",
             Self::HidesAVersion => "hides a version",
         }
@@ -108,20 +114,24 @@ impl Judge {
         let all = backups(series, |root| is_good(root, has_several_keys) && !is_unfit(root));
         let mut verdict = self.with_deleted_keys(&all);
 
-        let trusted = Vec::from_iter(all.iter().map(|it| Backup { displaces: !self.is_on_probation(it.root), ..*it }));
+        let is_unexamined = |root: &Root| !self.reads_catalogs && root.may_be_hollow();
+        let trusted = Vec::from_iter(
+            all.iter().map(|it| Backup { displaces: !self.is_on_probation(it.root) && !is_unexamined(it.root), ..*it }),
+        );
         if trusted.iter().any(|backup| !backup.displaces) {
             let kept = self.with_deleted_keys(&trusted).into_iter().map(|reasons| !reasons.is_empty());
-            spare(&mut verdict, kept.enumerate(), Reason::Probation);
+            let has_probation = series.iter().any(|root| self.is_on_probation(root));
+            spare(&mut verdict, kept.enumerate(), if has_probation { Reason::Probation } else { Reason::Unexamined });
         }
         for (root, reasons) in series.iter().zip(&mut verdict) {
-            reasons.extend(root.is_locked(self.earliest_ms).then_some(Reason::Locked));
+            reasons.extend(root.is_locked(self.now_ms).then_some(Reason::Locked));
         }
         keep_markers(series, &mut verdict);
         verdict
     }
 
     fn is_on_probation(&self, root: &Root) -> bool {
-        let age = Duration::from_millis(self.earliest_ms.saturating_sub(root.time_ms.max(root.arrived_ms)));
+        let age = Duration::from_millis(self.now_ms.saturating_sub(root.time_ms.max(root.arrived_ms)));
         root.by_append && !self.trusts_appends && age < PROBATION
     }
 

@@ -24,7 +24,7 @@ fn kept_if_marked(policy: Policy, hours: impl IntoIterator<Item = u64>, mark: Fa
 
 fn judge(policy: Policy, hour: u64) -> Judge {
     let now_ms = root(hour).time_ms;
-    Judge { policy, now_ms, earliest_ms: now_ms, zone: TimeZone::UTC, trusts_dates: false, trusts_appends: false }
+    Judge { policy, now_ms, reads_catalogs: true, zone: TimeZone::UTC, trusts_dates: false, trusts_appends: false }
 }
 
 /// The numbers of the versions that are kept.

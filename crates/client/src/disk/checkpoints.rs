@@ -123,8 +123,3 @@ impl Bitmaps {
         format!("{}{bitmap:032x}", self.prefix)
     }
 }
-
-/// Whether this is no backup, but an empty note about a bitmap's name, as grids of disk format 9 may hold.
-pub fn is_note_of_reuse(root: &Root) -> bool {
-    root.bytes == 0 && root.key.as_str().contains("/.reused-checkpoint/")
-}

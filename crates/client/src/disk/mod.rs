@@ -20,7 +20,7 @@ use gridvault_api::{Key, Root};
 
 use self::cutter::{Cutter, Sample};
 pub use self::{
-    checkpoints::{Bitmaps, Unchecked, is_note_of_reuse},
+    checkpoints::{Bitmaps, Unchecked},
     twice::ReadTwice,
 };
 use crate::{Client, Error, PutOptions, Result, Stored, session::Session};

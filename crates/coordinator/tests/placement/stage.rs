@@ -168,6 +168,7 @@ impl Script {
             let slots = supernode.slots.each_ref();
             let spreads = vec![slots.map(|slot| Some((slot.owner, slot.mount?)))];
             ChainReport {
+                retained: Default::default(),
                 prefix: supernode.prefix,
                 term: supernode.term,
                 condition: Condition::Open,

@@ -2,7 +2,7 @@
 //! admin command, it carries it out even if this process is interrupted.
 
 use anyhow::{Context, ensure};
-use gridvault_api::{AdminCommand, AdminReply, ForgetCost, Health, Planned, Status};
+use gridvault_api::{AdminCommand, AdminReply, ForgetCost, Health, NodeStatus, Planned, Status};
 use gridvault_client::Client;
 
 use super::console::{self, count, note, print, size};
@@ -16,6 +16,12 @@ pub struct GcArgs {
     // took 9.7 s on tmpfs (journal 080); at full size it is estimated at hours (journal 380).
     #[arg(long)]
     audit: bool,
+    /// Leave no byte of a deleted backup's blocks on any disk that works, however little space that frees. It implies
+    /// --free-orphans
+    // Off by default, since it copies a whole container to be rid of one block. Turn it on when data must be gone, as
+    // when a tenant has left (journal 1285).
+    #[arg(long)]
+    erase: bool,
     /// Also free what is left of the backups that were lost with an abandoned supernode, which is kept for 30 days
     // Off by default: `sync`, and the recovery tool with disks that return, need those blocks. Turn it on if the space
     // is needed sooner (journal 1300).
@@ -25,11 +31,12 @@ pub struct GcArgs {
 
 pub async fn gc(client: &Client, args: GcArgs) -> anyhow::Result<()> {
     let before = client.status().await?;
-    if args.free_orphans {
+    if args.free_orphans || args.erase {
         client.execute(AdminCommand::FreeOrphans).await.context("cannot free the orphans")?;
     }
-    let admin_reply =
-        client.execute(AdminCommand::Collect { audit: args.audit }).await.context("cannot start garbage collection")?;
+    let GcArgs { audit, erase, .. } = args;
+    let command = if erase { AdminCommand::Erase { audit } } else { AdminCommand::Collect { audit } };
+    let admin_reply = client.execute(command).await.context("cannot start garbage collection")?;
     let spinner = console::spinner();
     let waiting = client.wait_unless(&admin_reply, |status| {
         let Status { epoch, collection, .. } = status;
@@ -47,6 +54,26 @@ pub async fn gc(client: &Client, args: GcArgs) -> anyhow::Result<()> {
     let (freed, left) = (size(before.stored_bytes.saturating_sub(after.stored_bytes)), size(after.stored_bytes));
     let audited = if args.audit { ", and the audit agrees" } else { "" };
     note(format_args!("Collected garbage{audited}: freed {freed}; {} blocks take {left}", after.blocks));
+    if erase { finish_erasing(client, &admin_reply).await } else { Ok(()) }
+}
+
+/// Waits until the files that splits and moves have left behind are gone too, and says what may not have been erased.
+async fn finish_erasing(client: &Client, collected: &AdminReply) -> anyhow::Result<()> {
+    let lacks_a_disk = |node: &NodeStatus| !node.up || node.failed_disks > 0;
+    let is_over = |status: &Status| {
+        // A grid does not settle while it waits for a disk.
+        let waits = status.health != Health::Healthy || status.nodes.iter().any(lacks_a_disk);
+        status.settled || (waits && status.supernodes.iter().all(|it| !it.splitting))
+    };
+    let status = client.wait_until(collected, is_over).await.context("the erasure has not finished")?;
+    ensure!(
+        status.lost_blocks + status.doubtful_blocks == 0,
+        "containers with blocks that cannot be read were left as they are; see `gridvault verify`, then erase again"
+    );
+    for node in status.nodes.iter().filter(|node| lacks_a_disk(node)) {
+        note(format_args!("warning: {} is down or has a failed disk, which was not erased", node.name));
+    }
+    note("Erased all blocks that no version needs. A version that is made of deltas needs their bases too.");
     Ok(())
 }
 

@@ -5,16 +5,16 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_api::{
-    self as api, ClockStatus, Deletion, Role, Root, Version,
-    expiry::{Judge, Policy, Reason, TimeZone, Verdict},
+    self as api, ClockStatus, Deletion, Role, Root,
+    expiry::{Inquiry, Judge, Policy, Reason, TimeZone, Verdict},
     is_under, rfc3339,
 };
-use gridvault_client::{Client, Error, Progress, Wholeness, is_note_of_reuse};
+use gridvault_client::{Client, Error, Progress, Wholeness};
 use serde_json::json;
 
 use super::{
     console::{count, named, note, print, shown},
-    target::{DomainArg, DomainNames},
+    target::{DomainArg, DomainNames, Scope},
 };
 use crate::{connect::GridArgs, units::parse_keeping_duration};
 
@@ -23,6 +23,7 @@ const DOMAINS_AT_ONCE: usize = 16;
 const READ_AT_ONCE: usize = 8;
 
 #[derive(clap::Args)]
+#[command(mut_group("Keep", |rules| rules.required(true)))]
 pub struct Args {
     /// Only this key and the keys under it: web1 matches web1/etc but not web10, web1- matches every key that starts
     /// with web1-, and "" matches all
@@ -65,9 +66,8 @@ pub struct Args {
 /// A version is kept if any rule keeps it. A complete version is never displaced by an incomplete version, by a delete
 /// marker, by a directory without files, by a version that has lost blocks or, with --together, by an empty version or a
 /// key that S3 has deleted.
-#[derive(clap::Args)]
-#[group(required = true)]
-struct Keep {
+#[derive(clap::Args, Default, PartialEq)]
+pub(super) struct Keep {
     /// Keep the N newest versions
     #[arg(long, value_name = "N")]
     keep_last: Option<usize>,
@@ -92,18 +92,24 @@ struct Keep {
 }
 
 impl Keep {
-    fn policy(&self) -> Policy {
-        let counts =
-            [self.keep_last, self.keep_hourly, self.keep_daily, self.keep_weekly, self.keep_monthly, self.keep_yearly];
-        let [last, hourly, daily, weekly, monthly, yearly] = counts.map(|count| count.unwrap_or(0));
-        Policy { last, hourly, daily, weekly, monthly, yearly, within: self.keep_within }
+    /// `old`, with the rules that are named here.
+    pub(super) fn over(&self, old: Policy) -> Policy {
+        Policy {
+            last: self.keep_last.unwrap_or(old.last),
+            hourly: self.keep_hourly.unwrap_or(old.hourly),
+            daily: self.keep_daily.unwrap_or(old.daily),
+            weekly: self.keep_weekly.unwrap_or(old.weekly),
+            monthly: self.keep_monthly.unwrap_or(old.monthly),
+            yearly: self.keep_yearly.unwrap_or(old.yearly),
+            within: self.keep_within.or(old.within),
+        }
     }
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let scope = args.domain.connect(grid).await?;
     let client = &scope.client;
-    let policy = args.keep.policy();
+    let policy = args.keep.over(Policy::default());
     ensure!(policy != Policy::default(), "this policy would keep nothing; if that is meant, use `gridvault rm`");
     let zone = args.timezone.clone().map_or_else(local_zone, Ok)?;
 
@@ -113,7 +119,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     }
 
     let mut roots = client.list_all(&args.prefix, true).await?;
-    roots.retain(|root| !root.key.is_reserved() && !is_note_of_reuse(root));
+    roots.retain(|root| !root.is_a_record());
     if let Some(other) = roots.iter().find(|root| !is_under(root.key.as_str(), &args.prefix)) {
         note(format_args!("Leaving keys such as {} alone: they are not under {}/", shown(&other.key), args.prefix));
     }
@@ -122,11 +128,12 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         Some(root) => client.grid_time(&root.key).await.context("cannot learn the grid's time")?,
         None => Default::default(),
     };
-    let (now_ms, earliest_ms) = (time.signed.time_ms, time.earliest_ms);
-    if let Some(doubt) = (ClockStatus { wall_ms: now_ms, guarded_ms: earliest_ms }).doubt() {
+    let (wall_ms, now_ms) = (time.signed.time_ms, time.earliest_ms);
+    if let Some(doubt) = (ClockStatus { wall_ms, guarded_ms: now_ms }).doubt() {
         note(format_args!("warning: {doubt}"));
     }
-    let judge = Judge { policy, now_ms, earliest_ms, zone, trusts_dates: args.trust_dates, trusts_appends: args.now };
+    let judge =
+        Judge { policy, now_ms, reads_catalogs: true, zone, trusts_dates: args.trust_dates, trusts_appends: args.now };
 
     // Each domain has its own series. Otherwise one domain's versions could displace those of another.
     roots.sort_by_key(|root| root.domain);
@@ -136,10 +143,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     });
     let verdict = stream::iter(judging).buffered(DOMAINS_AT_ONCE).try_concat().await?;
 
-    let mut domains = scope.domain_names();
-    for (root, reasons) in roots.iter().zip(&verdict) {
-        print(decision_line(root, reasons, &mut domains, args.json).await?)?;
-    }
+    print_verdict(&scope, roots.iter(), &verdict, args.json).await?;
     explain_extras(&verdict);
     let expired = Vec::from_iter(roots.iter().zip(&verdict).filter(|(_, reasons)| reasons.is_empty()).map(|it| it.0));
     let (deleted, kept) = (count(expired.len(), "version"), roots.len() - expired.len());
@@ -165,24 +169,29 @@ pub fn local_zone() -> anyhow::Result<TimeZone> {
 }
 
 /// Judges the series of one domain, and returns their verdicts end to end.
-///
-/// Before a series loses a version, those that it keeps are checked. One that fails is unfit, which makes the policy keep
-/// others, and those are checked in turn.
-async fn verdict(client: &Client, judge: &Judge, mut all: Vec<&mut [Root]>) -> anyhow::Result<Verdict> {
-    let name = |root: &Root| -> (api::Key, Version) { (root.key.clone(), root.version) };
-    let (mut checked, mut unfit) = (BTreeSet::new(), BTreeSet::new());
+pub(super) async fn verdict(client: &Client, judge: &Judge, mut all: Vec<&mut [Root]>) -> anyhow::Result<Verdict> {
+    let mut inquiry = Inquiry::default();
     loop {
-        let verdicts = all.iter_mut().map(|series| judge.verdict(series, |root| unfit.contains(&name(root))));
-        let verdicts = Vec::from_iter(verdicts);
-        let losing = all.iter().zip(&verdicts).filter(|(_, verdict)| verdict.iter().any(Vec::is_empty));
-        let kept = losing.flat_map(|(series, verdict)| series.iter().zip(verdict)).filter(|it| !it.1.is_empty());
-        let unchecked = Vec::from_iter(kept.map(|(root, _)| root).filter(|root| checked.insert(name(root))));
-        let found = find_unfit(client, &unchecked).await?;
+        let (verdicts, unchecked): (Vec<_>, Vec<_>) = all.iter_mut().map(|series| inquiry.judge(judge, series)).unzip();
+        let found = find_unfit(client, &Vec::from_iter(unchecked.iter().flatten())).await?;
         if found.is_empty() {
             return Ok(verdicts.concat());
         }
-        unfit.extend(found.into_iter().map(name));
+        found.into_iter().for_each(|root| inquiry.note_unfit(root));
     }
+}
+
+pub(super) async fn print_verdict(
+    scope: &Scope,
+    roots: impl Iterator<Item = &Root>,
+    verdict: &Verdict,
+    as_json: bool,
+) -> anyhow::Result<()> {
+    let mut domains = scope.domain_names();
+    for (root, reasons) in roots.zip(verdict) {
+        print(decision_line(root, reasons, &mut domains, as_json).await?)?;
+    }
+    Ok(())
 }
 
 /// The versions that have lost blocks, and the directories without files whose writers did not say so. Those that the

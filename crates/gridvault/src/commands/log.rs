@@ -95,6 +95,7 @@ fn describe(act: &Act) -> String {
         Act::Ordered(AdminCommand::SetDomain { changes, .. }) => {
             format!("chose {}", Vec::from_iter(changes.iter().map(super::domain::describe)).join(", and "))
         }
+        Act::Ordered(AdminCommand::RemoveDomain { domain, .. }) => format!("removed the domain {domain}"),
         Act::Ordered(command) => format!("ran the admin command {}", json!(command)),
     }
 }

@@ -75,7 +75,7 @@ pub enum Command {
     /// Create, list and revoke clients' access tokens
     #[command(subcommand)]
     Token(token::Command),
-    /// List the deduplication domains, and change their settings
+    /// Manage tenants: their usage, quotas, retention and removal
     #[command(subcommand)]
     Domain(domain::Command),
     /// Give up a supernode whose disks are gone for good

@@ -113,6 +113,10 @@ pub struct Scope {
 }
 
 impl DomainArg {
+    pub fn named(domain: &str) -> Self {
+        Self { domain: Some(domain.into()) }
+    }
+
     pub async fn connect(&self, grid: &GridArgs) -> anyhow::Result<Scope> {
         self.connect_with(grid, grid.config()?).await
     }

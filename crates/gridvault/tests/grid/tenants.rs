@@ -1,8 +1,10 @@
 //! What a provider needs of domains: their usage, quotas, retention, and a way to remove one.
 
+use std::collections::BTreeSet;
+
 use serde_json::Value;
 
-use crate::harness::{Grid, MIB, Outcome, wait_until};
+use crate::harness::{Grid, MIB, Outcome, recipe, wait_until};
 
 fn listed(grid: &Grid, domain: &str) -> Value {
     let mut found = None;
@@ -85,4 +87,72 @@ fn a_domain_can_demand_a_lock_on_every_new_version() {
     grid.run("domain set acme --lock-for none").succeeds();
     grid.run_as("acme", "put after").succeeds();
     ["before", "after"].into_iter().for_each(|key| drop(grid.run_as("acme", &format!("rm {key}")).succeeds()));
+}
+
+#[test]
+fn the_grid_deletes_what_its_preview_said_while_a_node_dies() {
+    let grid = Grid::up("");
+    grid.token("acme", "--role write --domain acme");
+    for key in ["etc", "db/mon", "etc", "db/tue", "etc", "db/wed", "law", "law"] {
+        grid.run_as("acme", &format!("put {key}")).succeeds();
+    }
+    for (flags, code) in
+        [("", 1), (" --keep-last 0", 1), (" --keep-last 1 --together", 2), (" --keep-daily 1 --timezone Mars", 2)]
+    {
+        grid.run(&format!("domain set acme{flags}")).exits(code);
+    }
+    assert_eq!(grid.run("domain set acme --keep-last 1 --dry-run").succeeds().text().matches("delete  ").count(), 3);
+    grid.run("gc").succeeds();
+    grid.run("domain set acme --prefix law --keep-all").succeeds();
+    grid.run("domain set acme --keep-last 2 --timezone europe/berlin").succeeds();
+    let said = grid.run("domain set acme --keep-yearly 1").succeeds().stderr;
+    assert!(said.contains("--keep-last 2 --keep-yearly 1 --timezone Europe/Berlin"), "{said}");
+    grid.run("domain set acme --prefix db --together --keep-last 1").succeeds();
+
+    let names = |lines: Vec<Value>| {
+        let kept = lines.iter().filter(|line| line["keep"] != false && line["key"] != "law");
+        BTreeSet::from_iter(kept.map(|line| format!("{}:{}", line["key"].as_str().unwrap(), line["version"])))
+    };
+    let foreseen = names(grid.run("domain preview acme --json").json_lines());
+    assert_eq!(Vec::from_iter(&foreseen), ["db/wed:1", "etc:2", "etc:3"]);
+    grid.under_load(|_| {
+        let collection = grid.command("gc").spawn();
+        grid.kill(&grid.peers(0)[..1]);
+        assert!(collection.wait_with_output().unwrap().status.success());
+    });
+    assert_eq!(names(grid.run_as("acme", "ls --versions --json").json_lines()), foreseen);
+    assert_eq!(grid.versions("law"), [1, 2]);
+    assert_eq!(grid.run("log --by (retention)").succeeds().text().lines().count(), 3);
+}
+
+#[test]
+fn a_tenant_leaves_as_far_as_locks_allow_and_no_byte_of_it_stays() {
+    let grid = Grid::up("--nodes 13 --slots-per-node 1");
+    grid.token("leaver", "--role append --domain leaver");
+    let neighbour = [grid.back_up("cards", recipe(1, 32 * MIB))];
+    let noise = "head -c 4k /dev/urandom";
+    grid.shell(&format!("for _ in 1 2 3 4 5; do {noise}; echo CARD-4111; done >cards")).succeeds();
+    grid.run_as("leaver", "put cards cards").succeeds();
+    grid.run("domain rm leaver --dry-run").succeeds();
+    grid.run("domain rm default").exits(1);
+    grid.run_as("leaver", "domain rm leaver").exits(77);
+    grid.run_as("leaver", "put audit --lock-for 8s").succeeds();
+    assert!(grid.run("domain rm leaver").exits(77).stderr.contains("the last lock ends at"));
+    grid.run_as("leaver", "ls").exits(77);
+    grid.run("gc").succeeds();
+    let holders = || grid.shell("grep -rl CARD-4111 grid/data").text();
+    assert!(!holders().is_empty(), "so little garbage is not worth compacting");
+
+    let victim = &grid.peers(0)[..1];
+    grid.under_load(|_| {
+        grid.kill(victim);
+        wait_until("the lock has ended", || grid.run("domain rm leaver").stderr.contains("Removed"));
+        assert!(grid.run("gc --erase --timeout 1m").succeeds().stderr.contains(&victim[0]));
+        assert!(holders().lines().all(|file| file.contains(&victim[0])), "{}", holders());
+    });
+    grid.start(victim);
+    grid.settle();
+    grid.run("gc --erase").succeeds();
+    assert_eq!((holders(), listed(&grid, "leaver")), (String::new(), Value::Null));
+    grid.assert_restores(&neighbour);
 }

@@ -76,6 +76,7 @@ impl AdminCommands<'_> {
                 self.router.retries().run(|| self.audit_events(after)).await.map(AdminReply::AuditEvents)
             }
             AdminCommand::RevokeToken { name, serial } => return self.revoke_token(name, serial).await,
+            AdminCommand::RemoveDomain { domain, number } => self.remove_domain(domain, number).await,
             AdminCommand::Set { mut setting, ticket } => {
                 if let Setting::Placement { domain, number, .. } | Setting::Domain { domain, number, .. } = &mut setting
                 {
@@ -202,6 +203,22 @@ impl AdminCommands<'_> {
             return Ok(false);
         }
         self.router.ask_leader_of(ADMIN_ADDRESS, |leader| FreeDomains { leader, domains }).await.map(|()| true)
+    }
+
+    /// Succeeds too if the domain is gone already. No number is used twice, so a late copy of the command does nothing.
+    async fn remove_domain(&self, name: String, number: Domain) -> Result<AdminReply> {
+        if self.domains().await?.get(&name).is_none_or(|info| info.number != number) {
+            return Ok(AdminReply::Done);
+        }
+        let retries = || self.router.retries();
+        let idle =
+            retries().run(|| self.router.ask_leader_of(ADMIN_ADDRESS, |leader| ReadIdleDomains { leader })).await?;
+        if !idle.contains(&number) || !retries().run(|| self.is_empty(number)).await? {
+            return Err(Error::Invalid(format!("the domain {name} has a token in force, or a version")));
+        }
+        let reply = self.submit_audited(AdminCommand::RemoveDomain { domain: name, number }).await?;
+        let free = || self.router.ask_leader_of(ADMIN_ADDRESS, |leader| FreeDomains { leader, domains: vec![number] });
+        retries().run(free).await.map(|()| reply)
     }
 
     async fn is_empty(&self, domain: Domain) -> Result<bool> {

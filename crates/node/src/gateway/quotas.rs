@@ -50,6 +50,12 @@ struct Account {
 type QuotaPermit = Option<OwnedRwLockReadGuard<()>>;
 
 impl Quotas {
+    /// By the coordinator's last verdict, unless the quota has been raised since.
+    pub fn is_full(&self, map: &Map, domain: Domain) -> bool {
+        let found_full_at = self.verdicts.lock().full.get(&domain).copied();
+        map.domains.of(domain).quota_bytes.is_some_and(|quota_bytes| found_full_at >= Some(quota_bytes))
+    }
+
     /// Keeps the coordinator's verdicts at hand, for a time when it is gone.
     pub async fn follow_verdicts(self: Arc<Self>, coordinators: Arc<CoordinatorLink>) {
         let mut number = 0;
@@ -80,7 +86,7 @@ impl Gateway {
     /// charged already, and may be written again even then.
     pub(super) async fn charge(&self, map: &Map, blocks: &[BlockWrite], bytes: u64) -> Result<QuotaPermit> {
         let Some(quota_bytes) = map.domains.of(self.grant.domain).quota_bytes else { return Ok(None) };
-        if let Some(permit) = self.find_room(quota_bytes, bytes).await {
+        if let Some(permit) = self.find_room(map, quota_bytes, bytes).await {
             return Ok(Some(permit));
         }
         match self.shapes(&Vec::from_iter(blocks.iter().map(|block| block.address))).await {
@@ -92,12 +98,11 @@ impl Gateway {
         }
     }
 
-    async fn find_room(&self, quota_bytes: u64, bytes: u64) -> QuotaPermit {
+    async fn find_room(&self, map: &Map, quota_bytes: u64, bytes: u64) -> QuotaPermit {
         let (domain, arrived) = (self.grant.domain, Instant::now());
         let mut account = self.account().await;
         loop {
-            let verdict = self.quotas.verdicts.lock().full.get(&domain).copied();
-            let was_found_full = !account.is_known && verdict >= Some(quota_bytes);
+            let was_found_full = !account.is_known && self.quotas.is_full(map, domain);
             if !was_found_full && account.usage.charged_bytes().saturating_add(account.let_through_bytes) < quota_bytes
             {
                 account.let_through_bytes += bytes;

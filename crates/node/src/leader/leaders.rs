@@ -30,7 +30,7 @@ pub struct Leaders {
 
 impl Leaders {
     /// Stops the leaders whose terms have ended, and starts a leader for each term that `map` gives to one of `disks`.
-    pub fn follow(&self, node: &Node, map: &Map, disks: &[Arc<Peer>]) {
+    pub fn follow(&self, node: &Arc<Node>, map: &Map, disks: &[Arc<Peer>]) {
         let mut leaders = self.active.lock();
         let has_ended = |prefix: &Prefix, leader: &mut Arc<Leader>| {
             map.supernodes.get(prefix).is_none_or(|supernode| supernode.term != leader.chain.supernode.term)

@@ -13,6 +13,7 @@
 //! | `Issue`, `ReadTokens`, `ReadDomains`, `ReadIdleDomains`, `FreeDomains` | Gateways, about access tokens | `requests.rs` |
 //! | `StoreAuditEvents`, `ReadAuditEvents` | Gateways, about the audit log | `requests.rs` |
 //! | `Suspect`, `Unreadable` | Readers that found a corrupt fragment, or too few good ones | [`Reach`] |
+//! | `ReadUsage` | The coordinator, about what domains hold | This file |
 //! | `AskRelease` | Disks that want to delete files | [`Reconciler`] |
 //! | `Step`, `Conclude`, `Pull` | The coordinator and other leaders, for garbage collection | [`Collector`] |
 //!
@@ -38,6 +39,7 @@ mod vouching;
 
 use std::sync::Arc;
 
+use gridvault_block::Epoch;
 use gridvault_platform::Host;
 use gridvault_protocol::{
     detector::timeouts::SILENT,
@@ -46,6 +48,7 @@ use gridvault_protocol::{
     map::Supernode,
     region::Region,
     report::{ChainReport, Condition},
+    state::State,
     usage::Sums,
 };
 use gridvault_wire::{
@@ -88,6 +91,8 @@ pub struct Leader {
     clock: Clock,
     /// What the coordinator was last told of the domains' usage.
     told: Mutex<Sums>,
+    /// See [`ChainReport::retained`].
+    pub(crate) retained: Mutex<Epoch>,
     /// The loops of the sequencer, the reconciler and the collector, which all end with the term.
     tasks: Tasks,
 
@@ -103,7 +108,7 @@ pub struct Leader {
 
 impl Leader {
     /// Starts leading `supernode` from `disk`. `before` is the leader of the previous term, if it ran on this node.
-    fn start(node: &Node, disk: Arc<Peer>, supernode: Supernode, before: Option<&Self>) -> Arc<Self> {
+    fn start(node: &Arc<Node>, disk: Arc<Peer>, supernode: Supernode, before: Option<&Self>) -> Arc<Self> {
         let (tasks, clock) = (Tasks::new(node.host.clone()), Clock::new(node, &supernode));
         let (reach, chain) = (Arc::new(Reach::new(node, &supernode)), Arc::new(Chain::new(node, disk, supernode)));
         let (sequencer, queue) = Sequencer::new(node, tasks.clone(), chain.clone(), reach.clone());
@@ -119,6 +124,7 @@ impl Leader {
             holders_check: SharedCheck::default(),
             clock,
             told: Mutex::default(),
+            retained: Mutex::default(),
             tasks,
             host: node.host.clone(),
             map: node.map.clone(),
@@ -131,6 +137,7 @@ impl Leader {
         leader.tasks.spawn(leader.clone().lead(before.and_then(|before| before.chain.snapshot()), queue));
         leader.tasks.spawn(leader.clone().reconcile());
         leader.tasks.spawn(leader.clone().follow_epochs());
+        leader.tasks.spawn(node.clone().keep_retention(leader.clone()));
         leader
     }
 
@@ -172,10 +179,15 @@ impl Leader {
             term: self.chain.supernode.term,
             condition,
             acknowledged,
+            retained: *self.retained.lock(),
             awaited: self.chain.peers.awaited(SILENT),
             contents,
             survey,
         }
+    }
+
+    pub(crate) async fn open_state(&self) -> Arc<State> {
+        self.chain.snapshot_where(|snapshot| snapshot.open).await.state
     }
 
     pub fn read_usage(&self, ReadUsage { known, .. }: ReadUsage) -> Result<UsageNews, Fault> {

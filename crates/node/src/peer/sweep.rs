@@ -12,6 +12,7 @@ use std::{
 };
 
 use futures::future::{join_all, try_join_all};
+use gridvault_block::Epoch;
 use gridvault_protocol::{
     abandonment::Abandonment,
     health::Unswept,
@@ -142,9 +143,14 @@ impl Sweeper {
     }
 
     pub(super) async fn run(self: Arc<Self>) {
-        let mut swept = BTreeMap::<Prefix, Swept>::new();
+        let (mut swept, mut flushed_for) = (BTreeMap::<Prefix, Swept>::new(), Epoch::default());
         while self.store.volume.failure().is_none() {
             let map = self.map.newer_than(0).await;
+            if map.is_erasing() && flushed_for < map.erasure {
+                // A disk that is never idle keeps its journal for long, with the fragments of deleted files.
+                drop(self.store.flush_journal().await);
+                flushed_for = map.erasure;
+            }
             let scheduled = std::mem::take(&mut self.progress.lock().scheduled);
             swept.retain(|chain, it| {
                 it.holds_under(&map, *chain) && !scheduled.iter().any(|prefix| prefix.overlaps(*chain))

@@ -86,6 +86,8 @@ pub struct TaskPlanner<'a> {
     pub reexamine: bool,
     /// An operator is waiting for space.
     pub thorough: bool,
+    /// That operator wants no garbage left at all.
+    pub erasing: bool,
     /// The log is so long that clients will soon be held back, unless a checkpoint trims it (R19).
     pub checkpoint_overdue: bool,
     /// Some owner has no room for the checkpoint that was last tried.

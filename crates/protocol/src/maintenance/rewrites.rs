@@ -31,9 +31,13 @@ impl TaskPlanner<'_> {
         let garbage_percent =
             |container: &Container| u64::from(container.garbage_bytes()) * 100 / u64::from(container.length.max(1));
 
+        let is_wasteful = |container: &Container| {
+            garbage_percent(container) >= thresholds.garbage_percent || (self.erasing && container.garbage_bytes() > 0)
+        };
+
         let own = self.in_reach().rev().filter(|finding| !self.state.inherits(finding.id));
         let (mut wasteful, tidy): (Vec<_>, Vec<_>) =
-            own.partition(|finding| garbage_percent(&finding.container) >= thresholds.garbage_percent);
+            own.partition(|finding| is_wasteful(&finding.container) || (self.erasing && self.has_void_tail(finding)));
         if self.any_full() {
             // A full disk needs the most free space for the least copying. Otherwise containers stay in the order in
             // which they were made, so that neighbours are merged.
@@ -47,8 +51,7 @@ impl TaskPlanner<'_> {
         };
         let small: Vec<_> = tidy.into_iter().filter(is_small).collect();
 
-        let open =
-            self.state.index.open_container().filter(|(_, open)| garbage_percent(open) >= thresholds.garbage_percent);
+        let open = self.state.index.open_container().filter(|(_, open)| is_wasteful(open));
         let mut tasks: Vec<_> = open.map(|_| MaintenanceTask::Close).into_iter().collect();
         tasks.extend(self.group_into_rewrites(self.inherited()));
         tasks.extend(self.group_into_rewrites(wasteful.into_iter().filter(|finding| !self.is_open(finding.id))));
@@ -59,6 +62,12 @@ impl TaskPlanner<'_> {
             );
         }
         tasks
+    }
+
+    /// Whether some file of a closed container goes on with a batch that was never acknowledged.
+    fn has_void_tail(&self, Finding { id, container, .. }: &Finding) -> bool {
+        let mut files = self.owners().filter_map(|owner| owner.containers.get(id));
+        !self.is_open(*id) && files.any(|held| held.length > container.length)
     }
 
     fn thresholds(&self) -> CompactionThresholds {

@@ -44,6 +44,7 @@ fn tasks_with_log(fragments: &[usize], log_bytes: u64, change: impl FnOnce(&mut 
         open: true,
         reexamine: false,
         thorough: false,
+        erasing: false,
         checkpoint_overdue: false,
         checkpoint_lacks_room: false,
         busy: false,

@@ -38,6 +38,7 @@ pub fn form(
         loss_suspected: false,
         failed_reads: Default::default(),
         cuts: Vec::new(),
+        erasure: Epoch::default(),
         time: Default::default(),
         domains: Default::default(),
         abandonments: Arc::default(),

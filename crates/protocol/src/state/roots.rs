@@ -203,6 +203,10 @@ impl Roots {
         self.live().chain(self.unfinished.values())
     }
 
+    pub fn all_unfinished(&self) -> impl Iterator<Item = &Root> {
+        self.unfinished.values()
+    }
+
     pub fn logical_bytes(&self) -> u64 {
         self.logical_bytes.try_into().unwrap_or(u64::MAX)
     }

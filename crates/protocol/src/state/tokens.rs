@@ -100,7 +100,7 @@ impl Tokens {
     }
 
     fn next_serials(&self) -> impl Iterator<Item = Serial> + use<> {
-        (self.last.0.saturating_add(1)..Serial::NAMELESS.0).map(Serial)
+        (self.last.0.saturating_add(1)..Serial::RETENTION.0).map(Serial)
     }
 
     /// The domains that have no token but those that are `revoked`. The default domain is never idle.

@@ -20,8 +20,8 @@ use crate::{
     units::{parse_lock_duration, parse_size, placements},
 };
 
-#[derive(clap::Args)]
-#[group(id = "settings", required = true)]
+#[derive(clap::Args, Default, PartialEq)]
+#[group(skip)]
 pub struct Set {
     /// exact: each block goes by its own hash, so every duplicate is found; grouped: neighbouring new blocks stay
     /// together, which is faster on a large grid. Blocks that are stored stay where they are
@@ -54,7 +54,10 @@ pub fn describe(change: &DomainChange) -> String {
         DomainChange::QuotaBytes(Some(bytes)) => format!("a quota of {}", size(*bytes)),
         DomainChange::LockFor(None) => "no lock of its own for new versions".into(),
         DomainChange::LockFor(Some(length)) => format!("a lock of {} for new versions", format_duration(*length)),
-        other => format!("the setting {}", serde_json::json!(other)),
+        DomainChange::Policy { prefix, policy: None } => format!("no policy of its own for {prefix:?}"),
+        DomainChange::Policy { prefix, policy: Some(it) } => {
+            format!("the policy {}", super::policy::describe(prefix, it))
+        }
     }
 }
 
@@ -66,11 +69,18 @@ impl Set {
         changes
     }
 
-    pub async fn run(self, grid: &GridArgs, client: &Client, name: &str) -> anyhow::Result<()> {
+    pub async fn run(
+        self,
+        grid: &GridArgs,
+        client: &Client,
+        name: &str,
+        policy: Option<DomainChange>,
+    ) -> anyhow::Result<()> {
         let execute = async |command| {
             execute_by_name(client, command).await.with_context(|| format!("cannot change the domain {name}"))
         };
         let mut changes = self.changes();
+        changes.extend(policy);
         if let Some(path) = &self.copies_from {
             let asking = copies_of(grid, path);
             changes.extend(asking.await.with_context(|| format!("cannot ask the grid of {}", path.display()))?);

@@ -25,7 +25,8 @@ pub async fn run(client: &Client, as_json: bool) -> anyhow::Result<()> {
     if as_json {
         return all.try_for_each(|(name, info, usage)| print(object(name, info, usage)).map(drop));
     }
-    let header = ["DOMAIN", "KEYS", "VERSIONS", "LOGICAL", "STORED", "QUOTA", "USED", "PLACEMENT", "LOCKS"];
+    let header =
+        ["DOMAIN", "KEYS", "VERSIONS", "LOGICAL", "STORED", "QUOTA", "USED", "PLACEMENT", "LOCKS", "RETENTION"];
     let rows = all.map(|(name, info, usage)| row(name, info, usage));
     let rows = Vec::from_iter([header.map(String::from).into()].into_iter().chain(rows));
     print(table(&rows, &[1, 2, 3, 4, 5, 6]))?;
@@ -43,7 +44,7 @@ fn object(
         "placement": placement, "keys": of(|it| it.keys), "versions": of(|it| it.versions),
         "logical_bytes": of(|it| it.logical_bytes), "stored_bytes": of(|it| it.stored_bytes),
         "index_bytes": of(|it| it.index_bytes), "quota_bytes": settings.quota_bytes,
-        "lock_for_seconds": settings.lock_for.map(|length| length.as_secs()),
+        "lock_for_seconds": settings.lock_for.map(|length| length.as_secs()), "policies": settings.policies,
     })
 }
 
@@ -59,6 +60,10 @@ fn row(name: &str, DomainInfo { placement, settings, .. }: &DomainInfo, usage: O
         usage.zip(settings.quota_bytes).and_then(percent).map(|percent| format!("{percent}%")),
         Some(placement.to_string()),
         settings.lock_for.map(|length| humantime::format_duration(length).to_string()),
+        settings.policies.first_key_value().map(|(prefix, first)| match settings.policies.len() - 1 {
+            0 => super::policy::describe(prefix, first),
+            more => format!("{}, and {more} more", super::policy::describe(prefix, first)),
+        }),
     ];
     cells.map(|cell| cell.unwrap_or("-".into())).into()
 }

@@ -211,6 +211,7 @@ impl Reconciler {
             open,
             reexamine,
             thorough,
+            erasing: thorough && map.is_erasing(),
             checkpoint_overdue: self.sequencer.is_checkpoint_overdue(),
             checkpoint_lacks_room: self.unwritten_run.lock().is_some_and(|run| run.lacks_room),
             busy: self.budget.is_busy(),

@@ -1,0 +1,114 @@
+//! The retention policies of `gridvault domain set`, and their preview.
+
+use anyhow::{Context, ensure};
+use gridvault_api::{
+    DomainChange, DomainSettings, KeptPolicy,
+    expiry::{Policy, TimeZone},
+};
+use humantime::format_duration;
+
+use crate::{
+    commands::{
+        console::{count, note},
+        expire::{self, Keep},
+        target::DomainArg,
+    },
+    connect::GridArgs,
+};
+
+#[derive(clap::Args, Default, PartialEq)]
+#[command(next_help_heading = "Retention, which the grid applies in each epoch")]
+pub struct PolicyArgs {
+    #[command(flatten)]
+    keep: Keep,
+    /// Drop all rules, so that nothing expires. With --prefix, this exempts those keys from the domain's policy
+    // Off by default, since it changes a policy. Nothing was measured (journal 1284).
+    #[arg(long, conflicts_with = "Keep")]
+    keep_all: bool,
+    /// The zone in which hours and days begin, such as Europe/Berlin [default: that of the domain's policy, or UTC]
+    #[arg(long, value_name = "ZONE", value_parser = zone_name)]
+    timezone: Option<String>,
+    /// Change the policy of the keys under this prefix. The longest prefix that has a key decides
+    #[arg(long, value_name = "P", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    prefix: Option<String>,
+    /// Treat all keys under the prefix as one series, as when each night has its own key. --together=false undoes it
+    // Off by default, for the reasons at `expire --together` (journal 069 and 230).
+    #[arg(long, requires = "prefix", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    together: Option<bool>,
+    /// Drop the prefix's own policy, so that the domain's applies
+    // Off by default, since it changes a policy. Nothing was measured (journal 1284).
+    #[arg(long, requires = "prefix", conflicts_with_all = ["Keep", "keep_all", "timezone", "together"])]
+    inherit: bool,
+}
+
+impl PolicyArgs {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// What is not named stays as it is in `settings`, so that adding a rule never drops another.
+    pub fn change(&self, settings: &DomainSettings) -> anyhow::Result<DomainChange> {
+        let prefix = self.prefix.clone().unwrap_or_default();
+        let old = settings.policies.get(&prefix);
+        let names_a_rule = self.keep != Keep::default();
+        ensure!(
+            old.is_some() || names_a_rule || self.keep_all,
+            "there is no such policy yet; name a rule, such as --keep-daily 14"
+        );
+        let keep = self.keep.over(old.filter(|_| !self.keep_all).map(|old| old.keep).unwrap_or_default());
+        ensure!(keep != Policy::default() || !names_a_rule, "that would leave no rule; --keep-all lets nothing expire");
+        let usual_zone = old.or(settings.policies.get("")).map_or("UTC", |policy| &policy.timezone);
+        let timezone = self.timezone.as_deref().unwrap_or(usual_zone).into();
+        let together = self.together.unwrap_or(old.is_some_and(|old| old.together));
+        Ok(DomainChange::Policy { prefix, policy: (!self.inherit).then_some(KeptPolicy { keep, timezone, together }) })
+    }
+}
+
+fn zone_name(name: &str) -> Result<String, &'static str> {
+    let known = TimeZone::get(name.trim()).ok().and_then(|zone| zone.iana_name().map(Into::into));
+    known.ok_or("expected a time zone such as Europe/Berlin")
+}
+
+/// The policy in the words of the command line.
+pub fn describe(prefix: &str, KeptPolicy { keep, timezone, together }: &KeptPolicy) -> String {
+    let Policy { last, hourly, daily, weekly, monthly, yearly, within } = *keep;
+    let counts = [
+        ("last", last),
+        ("hourly", hourly),
+        ("daily", daily),
+        ("weekly", weekly),
+        ("monthly", monthly),
+        ("yearly", yearly),
+    ];
+    let mut words =
+        Vec::from_iter(counts.iter().filter(|it| it.1 > 0).map(|(rule, count)| format!("--keep-{rule} {count}")));
+    words.extend(within.map(|within| format!("--keep-within '{}'", format_duration(within))));
+    words.push(if words.is_empty() { "--keep-all".into() } else { format!("--timezone {timezone}") });
+    words.extend((!prefix.is_empty()).then(|| format!("--prefix {prefix:?}")));
+    words.extend(together.then(|| "--together".into()));
+    words.join(" ")
+}
+
+/// Prints what the grid would keep and delete now, if the domain had these settings.
+pub async fn preview(grid: &GridArgs, name: &str, settings: &DomainSettings, as_json: bool) -> anyhow::Result<()> {
+    settings.policies.iter().for_each(|(prefix, policy)| note(format_args!("Policy: {}", describe(prefix, policy))));
+    let scope = DomainArg::named(name).connect(grid).await?;
+    let roots = scope.client.list_all("", true).await?;
+    let mut expired = 0;
+    if let Some(first) = roots.first() {
+        let time = scope.client.grid_time(&first.key).await.context("cannot learn the grid's time")?;
+        for alike in settings.series(&roots).chunk_by_mut(|one, other| one.0 == other.0) {
+            let judge = settings.policies[alike[0].0].judge(time)?;
+            let verdict =
+                expire::verdict(&scope.client, &judge, alike.iter_mut().map(|it| &mut it.1[..]).collect()).await?;
+            expire::print_verdict(&scope, alike.iter().flat_map(|(_, series)| series), &verdict, as_json).await?;
+            expired += verdict.iter().filter(|reasons| reasons.is_empty()).count();
+        }
+    }
+    note(format_args!(
+        "The grid would delete {} and keep {}; nothing was changed",
+        count(expired, "version"),
+        roots.len() - expired
+    ));
+    Ok(())
+}

@@ -1,0 +1,215 @@
+//! Applies the domains' retention policies, and gives up unfinished backups, once in each epoch.
+//!
+//! A node does that for the keys of the supernodes that it leads, and for the series of several keys whose prefix hashes
+//! to one of them. It acts through its own gateway, as `expire` would, so locks, checks and the audit log apply.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{FutureExt, StreamExt, future::join_all, stream};
+use gridvault_api::{
+    BlockApi, Deletion, Error, Grant, GridTime, Key, ListRequest, MAX_ADDRESSES, RequestId, Result, Root, RootRequest,
+    expiry::{Inquiry, Reason},
+};
+use gridvault_block::Domain;
+use gridvault_protocol::{invariant, map::Map, state::State};
+use tokio::time::sleep;
+
+use crate::{Node, gateway::Gateway, leader::Leader};
+
+const UNFINISHED_LASTS_MS: u64 = 7 * 24 * 3_600_000;
+const SERIES_AT_ONCE: usize = 32;
+/// After this many failed passes in a grid in which nothing changes, the rest waits for the next epoch.
+const MAX_PASSES: usize = 4;
+const PAUSE: Duration = Duration::from_secs(2);
+
+/// Versions that are judged together.
+struct Series {
+    domain: Domain,
+    /// That of its policy.
+    prefix: String,
+    roots: Vec<Root>,
+    /// These are all of one key's versions in the domain, and their numbers give their order.
+    is_plain: bool,
+}
+
+/// One try at what is due in one supernode.
+struct Pass {
+    node: Arc<Node>,
+    map: Arc<Map>,
+    state: Arc<State>,
+    time: GridTime,
+}
+
+impl Node {
+    /// Runs for as long as the leader's term lasts.
+    pub(crate) async fn keep_retention(self: Arc<Self>, leader: Arc<Leader>) {
+        loop {
+            let done = *leader.retained.lock();
+            let epoch = self.map.wait_until(|map| map.collection.epoch > done).await.collection.epoch;
+            let (mut passes, mut version) = (0, 0);
+            while let Err(error) = self.clone().pass_over(leader.open_state().await).await {
+                let latest = self.map().map_or(0, |map| map.version);
+                let may_get_better =
+                    std::mem::replace(&mut version, latest) != latest || self.coordinators.bulletin().outage.is_some();
+                passes = if may_get_better { 1 } else { passes + 1 };
+                if passes == MAX_PASSES {
+                    tracing::warn!("some versions that have expired stay until the next epoch: {error}");
+                    break;
+                }
+                sleep(PAUSE).await;
+            }
+            *leader.retained.lock() = epoch;
+        }
+    }
+
+    async fn pass_over(self: Arc<Self>, state: Arc<State>) -> Result<()> {
+        let map = self.map.current()?;
+        if !map.domains.has_policies() && state.roots.all_unfinished().next().is_none() {
+            return Ok(());
+        }
+        // Any key's peers will do.
+        let time = Gateway::new(&self, Grant::retention(Domain::SHARED), None).time("retention".parse()?).await?;
+        Pass { node: self, map, state, time }.run().await
+    }
+}
+
+impl Pass {
+    /// A series that fails does not hold the others up.
+    async fn run(&self) -> Result<()> {
+        let mut outcome = self.give_up_unfinished().await;
+        let (map, state, time) = (self.map.clone(), self.state.clone(), self.time);
+        let mut due = self.node.host.compute_bulk(move || losing_keys(&map, &state, time)).await?;
+        for (domain, prefix) in self.own_joint_series() {
+            outcome = outcome.and(self.list(domain, prefix).await.map(|series| due.push(series)));
+        }
+        let thinning = Vec::from_iter(due.into_iter().map(|series| self.thin(series).boxed()));
+        stream::iter(thinning)
+            .buffer_unordered(SERIES_AT_ONCE)
+            .collect::<Vec<_>>()
+            .await
+            .into_iter()
+            .fold(outcome, Result::and)
+    }
+
+    fn gateway(&self, domain: Domain) -> Gateway {
+        Gateway::new(&self.node, Grant::retention(domain), None)
+    }
+
+    async fn give_up_unfinished(&self) -> Result<()> {
+        let is_due = |root: &&Root| {
+            self.time.earliest_ms.saturating_sub(root.time_ms) > UNFINISHED_LASTS_MS
+                || self.node.quotas.is_full(&self.map, root.domain)
+        };
+        for some in Vec::from_iter(self.state.roots.all_unfinished().filter(is_due)).chunks(SERIES_AT_ONCE) {
+            join_all(some.iter().map(|root| self.delete(root, Deletion::of(root))))
+                .await
+                .into_iter()
+                .collect::<Result<()>>()?;
+        }
+        Ok(())
+    }
+
+    fn own_joint_series(&self) -> Vec<(Domain, String)> {
+        let all =
+            self.map.domains.iter().flat_map(|(domain, settings)| settings.policies.iter().map(move |it| (domain, it)));
+        let is_own = |prefix: &str| prefix.parse().is_ok_and(|key: Key| self.state.prefix.contains(&key.address()));
+        all.filter(|(_, (prefix, policy))| policy.together && is_own(prefix))
+            .map(|(domain, it)| (domain, it.0.clone()))
+            .collect()
+    }
+
+    async fn list(&self, domain: Domain, prefix: String) -> Result<Series> {
+        let mut request = ListRequest { prefix: prefix.clone(), all_versions: true, ..ListRequest::default() };
+        let (gateway, settings, mut roots) = (self.gateway(domain), self.map.domains.of(domain), Vec::new());
+        loop {
+            let page = gateway.list(request.clone()).await?;
+            page.roots.last().into_iter().for_each(|last| request.resume_after(last));
+            roots.extend(
+                page.roots.into_iter().filter(|root| settings.policy_of(root).is_some_and(|it| it.0 == prefix)),
+            );
+            if !page.more {
+                return Ok(Series { domain, prefix, roots, is_plain: false });
+            }
+        }
+    }
+
+    /// Deletes what the policy does not keep, once the rest has been found whole.
+    async fn thin(&self, Series { domain, prefix, mut roots, is_plain }: Series) -> Result<()> {
+        let (gateway, policies) = (self.gateway(domain), &self.map.domains.of(domain).policies);
+        let (judge, mut inquiry) = (policies[&prefix].judge(self.time)?, Inquiry::default());
+        let verdict = loop {
+            let (verdict, unchecked) = inquiry.judge(&judge, &mut roots);
+            if are_whole(&gateway, &unchecked).await? {
+                break verdict;
+            }
+            for root in unchecked.chunks(1) {
+                if !are_whole(&gateway, root).await? {
+                    inquiry.note_unfit(&root[0]);
+                }
+            }
+        };
+        let expired =
+            Vec::from_iter(roots.iter().zip(&verdict).filter(|(_, reasons)| reasons.is_empty()).map(|it| it.0));
+        if expired.is_empty() {
+            return Ok(());
+        }
+        invariant!("P3", expired.len() < roots.len(), "retention would delete a whole series of {:?}", roots[0].key);
+
+        // The series was read a while ago. Somebody may have deleted its newest version since, and want the older ones.
+        let displaces = |(root, reasons): &(&Root, &Vec<Reason>)| {
+            !reasons.is_empty() && !root.is_incomplete() && !inquiry.is_unfit(root)
+        };
+        if let Some((newest, _)) = roots.iter().zip(&verdict).rfind(displaces) {
+            gateway.look_up(newest.key.clone(), Some(newest.version)).await?;
+        }
+        let oldest = verdict.iter().take_while(|reasons| is_plain && reasons.is_empty()).count();
+        for (place, root) in expired.into_iter().enumerate().skip(oldest.saturating_sub(1)) {
+            if self.node.map.current()?.domains.of(domain).policies != *policies {
+                return Err(Error::Unavailable("the policy has changed".into()));
+            }
+            let ends_a_run = place > 0 && place + 1 == oldest;
+            self.delete(root, if ends_a_run { Deletion::Through(root.version) } else { Deletion::of(root) }).await?;
+        }
+        Ok(())
+    }
+
+    async fn delete(&self, root: &Root, deletion: Deletion) -> Result<()> {
+        let id =
+            RequestId((u128::from(self.node.host.random()) << 64 | u128::from(self.node.host.random())).to_le_bytes());
+        let blank = RootRequest::blank(id, self.node.map.current()?.collection.epoch, root.key.clone());
+        self.gateway(root.domain).write_root(RootRequest { delete: Some(deletion), ..blank }).await.map(drop)
+    }
+}
+
+/// The series of single keys that lose a version, if all their versions are whole.
+fn losing_keys(map: &Map, state: &State, time: GridTime) -> Result<Vec<Series>> {
+    let (mut losing, mut live) = (Vec::new(), state.roots.live().peekable());
+    while let Some(&first) = live.peek() {
+        let mut by_domain = BTreeMap::<_, Vec<_>>::new();
+        while let Some(root) = live.next_if(|root| root.key == first.key) {
+            by_domain.entry(root.domain).or_default().push(root);
+        }
+        for (domain, all) in by_domain.into_iter().filter(|(_, all)| all.len() > 1) {
+            let settings = map.domains.of(domain);
+            for (prefix, mut roots) in settings.series(all.iter().copied()) {
+                let policy = &settings.policies[prefix];
+                if !policy.together && policy.judge(time)?.verdict(&mut roots, |_| false).iter().any(Vec::is_empty) {
+                    let is_plain = roots.len() == all.len() && !roots.iter().any(Root::is_copy);
+                    losing.push(Series { domain, prefix: prefix.into(), roots, is_plain });
+                }
+            }
+        }
+    }
+    Ok(losing)
+}
+
+/// Fails if the grid cannot tell.
+async fn are_whole(gateway: &Gateway, roots: &[Root]) -> Result<bool> {
+    for some in roots.chunks(MAX_ADDRESSES) {
+        match gateway.check(some.iter().map(|root| root.address).collect(), &|| true).await {
+            Err(Error::Lost(_)) => return Ok(false),
+            checked => checked?,
+        }
+    }
+    Ok(true)
+}
