@@ -59,3 +59,13 @@ I took the record of acknowledged batches for something that the jump leaves rig
 batches. So when six disks went in the instant of a split, one child was abandoned, and the disks returned, the parent's term
 could never end: they were taken for old copies. A scenario for the sibling found that. The record now leaves out the other
 lives that the map knows of, and still holds an old map to those that it does not.
+
+## On real processes
+
+Eight clients backed up into 26 nodes, with epochs of 3 s, while six peers of the supernode of address 0 were killed and it was
+abandoned. Of 216 acknowledged versions none gave wrong bytes, and all 129 that began after the kill restored. `sync
+--deletions` then deleted no copy, and a `sync` back copied 22 versions and mended 41 with 6.3 MiB. After the disks' return and
+`gc --free-orphans`, every version was whole and the audit agreed.
+
+Full disks of 32 MiB set their files aside and went on. In the simulator they fail instead, and keep their files, since a
+simulated link takes as much room as a copy.

@@ -408,3 +408,69 @@ fn r10_a_commit_that_walks_a_large_tree_may_take_longer_than_the_timeout() {
     assert!(took > Duration::from_secs(30), "the walk is too short to show anything: {took:?}");
     assert_eq!(root.map(|root| root.address), Ok(top.address));
 }
+
+#[test]
+fn r22_coordinators_that_miss_most_owners_and_pass_the_lease_around_still_abandon() {
+    let grid = SimGrid::new(7, Shape { nodes: 21, coordinators: 3, ..Shape::default() });
+    let (gone, _) = back_up(&grid, "gone", true);
+    lose(&grid, 9);
+    grid.wait(12 * A_WHILE);
+    grid.abandon(Prefix::ALL).unwrap();
+    back_up(&grid, "afterwards", true);
+    assert_gone(&grid, &gone);
+}
+
+#[test]
+fn r22_disks_that_return_with_a_later_map_and_later_splits_bring_no_old_history_back() {
+    let grid = crate::majorities::grid_of(15, 0);
+    let stale = &grid.peers()[9..];
+    grid.strike(stale, ProcessFault::PowerOff);
+    crate::majorities::back_up_more(&grid, 30);
+    let (gone, _) = back_up(&grid, "gone", true);
+    assert!(grid.map().supernodes.len() > 1);
+    let others = lose(&grid, 12);
+    crate::majorities::rebuild_with(&grid, stale);
+    (0..9).for_each(|_| grid.add_node());
+    grid.wait(A_WHILE);
+    grid.abandon(Prefix::ALL).unwrap();
+    wait_for_the_recount(&grid);
+    back_up(&grid, "afterwards", true);
+
+    grid.revive(&others);
+    grid.wait(4 * A_WHILE);
+    grid.lose_and_rebuild_registry();
+    grid.wait(4 * A_WHILE);
+    assert_all_is_as_before(&grid);
+    assert_gone(&grid, &gone);
+    assert_eq!(grid.restore_all(), Ok(1));
+    assert!(others.iter().all(|node| !grid.contents(node, "set-aside/1/chains/p1").is_empty()));
+}
+
+/// A simulated link takes as much room as a copy, so these disks cannot set their files aside.
+#[test]
+fn r22_disks_without_room_to_set_their_files_aside_keep_them_and_the_grid_goes_on() {
+    let mut shape = Shape { nodes: 24, disk_bytes: 1 << 20, leaf_bytes: 16 << 10, ..Shape::default() };
+    (shape.settings.slots_per_node, shape.settings.container_bytes) = (1, 64 << 10);
+    let grid = SimGrid::new(7, shape);
+    let nights =
+        (0..).map_while(|night| grid.try_back_up(&name(&format!("{night}-"), false), &grid.data(400_000)).ok());
+    let (nights, peers) = (Vec::from_iter(nights), grid.peers());
+    let files = || Vec::from_iter(peers[..6].iter().map(|node| grid.contents(node, "chains/p0/")));
+    let lost = lose(&grid, 6);
+    let before = files();
+    for stopped in grid.status().supernodes.iter().filter(|it| it.stopped) {
+        grid.abandon(stopped.prefix.parse().unwrap()).unwrap();
+    }
+    grid.forget_accepting_loss(&lost);
+    nights.iter().for_each(|root| grid.delete(root.key.as_str()));
+    grid.execute(AdminCommand::FreeOrphans);
+    grid.carry_out(GC);
+    assert_eq!(grid.carry_out(GC).blocks, 0);
+    for (before, after) in before.iter().zip(files()) {
+        // A file may have grown by what was still in the journal.
+        let changed = before.iter().filter(|(path, bytes)| !after.get(*path).is_some_and(|it| it.starts_with(bytes)));
+        let changed = Vec::from_iter(changed.map(|(path, bytes)| (path, bytes.len(), after.get(path).map(Vec::len))));
+        assert!(changed.is_empty() && before.len() > 10, "{changed:?} of {}", before.len());
+    }
+    back_up(&grid, "afterwards", true);
+}

@@ -63,7 +63,7 @@ fn try_to_go_on_without(grid: &SimGrid, nodes: &[String]) {
 }
 
 /// The registry goes too, so that only the lack of a majority stands in the way.
-fn rebuild_with(grid: &SimGrid, nodes: &[String]) {
+pub fn rebuild_with(grid: &SimGrid, nodes: &[String]) {
     grid.strike(&grid.coordinators(), ProcessFault::Kill);
     grid.lose_registry();
     grid.revive(nodes);
