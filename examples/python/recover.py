@@ -1,12 +1,13 @@
 """Gets a backup out of a grid's disks with none of Gridvault's code. docs/format.md explains each step.
 
     python examples/python/recover.py ls DISK...                 # address, bytes, time and key of each root
-    python examples/python/recover.py get ADDRESS DISK... > file
+    python examples/python/recover.py get ADDRESS DISK... [--secret FILE [--passphrase-file FILE]] > file
 
 Give it the folders of all the disks that are left, with their nodes stopped. It changes nothing on them. It is the proof
 that the document is complete, and is neither fast nor sparing of memory. It may list versions that have been deleted.
 """
 
+import argparse
 import collections
 import contextlib
 import errno
@@ -23,18 +24,12 @@ from collections.abc import Iterator
 import blake3
 import xxhash
 import zstandard
+from packed import Secret, content_of, varint
 
 FORMAT_MD = pathlib.Path(__file__).parents[2] / "docs" / "format.md"
 SLOTS, COLUMNS = 12, 9
 # How the metadata begins of untyped roots that are not simply a file.
 DELETE_MARKER, INCOMPLETE, DIRECTORY = b"gvo\x01\x01", b"incomplete ", b"gridvault directory "
-
-
-def varint(source):
-    number = shift = 0
-    while (byte := source.read(1)[0]) >= 128:
-        number, shift = number | (byte - 128) << shift, shift + 7
-    return number | byte << shift
 
 
 # Each layout is a function that reads a value from a stream.
@@ -256,7 +251,7 @@ def kind_and_completeness(root: dict) -> tuple[str, bool]:
 
 class Grid:
     def __init__(self, folders):
-        self.roots, self.children, self.locations = set(), {}, collections.defaultdict(list)
+        self.roots, self.children, self.locations = {}, {}, collections.defaultdict(list)
         self.containers = collections.defaultdict(list)
         kept = (old for it in folders for kind in ("rejoined", "set-aside") for old in pathlib.Path(it).glob(f"{kind}/*"))
         for disk in map(Disk, [*folders, *kept]):
@@ -311,7 +306,7 @@ class Grid:
         if "facts" in described and described["facts"]["completeness"][0] == "Unfinished":
             return
         if (root := Root(*fields, *kind_and_completeness(described))).kind != "DeleteMarker":
-            self.roots.add(root)
+            self.roots[root] = described
 
     def note(self, address, location):
         if location not in self.locations[address]:
@@ -333,26 +328,40 @@ class Grid:
             if xxhash.xxh3_64_intdigest(compressed) == payload["digest"]:
                 return decompress(compressed, payload["data_bytes"]) if payload["codec"][0] == "Zstd" else compressed
 
-    def leaves(self, address, salt):
+    def leaves(self, address, salt, secret):
         children = self.children.get(address, [])
-        key = b"gridvault v2" + salt + struct.pack("<I", len(children))
+        plain, packed = (kind + salt + struct.pack("<I", len(children)) for kind in (b"gridvault v2", b"gridvault p1"))
         describe = lambda address, subtree: address + struct.pack("<BQ", subtree["height"], subtree["bytes"])
         described = b"".join(describe(**child) for child in children)
-        is_right = lambda data: data is not None and blake3.blake3(data + described, key=key).digest()[2:] == address[2:]
+        has_hash = lambda data, key: blake3.blake3(data + described, key=key).digest()[2:] == address[2:]
+        is_right = lambda data: data is not None and (has_hash(data, plain) or has_hash(data, packed))
         copies = (self.data_of(address, location["payload"]) for location in self.locations[address])
         # A block without data needs no fragments.
         data = b"" if is_right(b"") else next(filter(is_right, copies), None)
         if data is None:
             sys.exit(f"too little is left of block {address.hex()}")
-        if not children:
+        if has_hash(data, packed):
+            bases = [self.base(child["address"], salt, secret) for child in children]
+            yield content_of(data, described, bases, salt, secret)
+        elif not children:
             yield data
-        for child in children:
-            yield from self.leaves(child["address"], salt)
+        else:
+            # A child without bytes is a list, which no reader needs.
+            for child in (child for child in children if child["subtree"]["bytes"]):
+                yield from self.leaves(child["address"], salt, secret)
+
+    @functools.lru_cache(maxsize=64)
+    def base(self, address: bytes, salt: bytes, secret: Secret | None) -> bytes:
+        return b"".join(self.leaves(address, salt, secret))
 
 
 def main():
     learn_layouts()
-    match sys.argv[1:]:
+    parser = argparse.ArgumentParser(add_help=False)
+    parser.add_argument("--secret")
+    parser.add_argument("--passphrase-file")
+    options, words = parser.parse_known_args()
+    match words:
         case "ls", *folders:
             for root in sorted(Grid(folders).roots):
                 print(root.address.hex(), root.bytes, root.time_ms, root.key)
@@ -361,9 +370,13 @@ def main():
             roots = [root for root in grid.roots if root.address.hex() == top]
             if not roots:
                 sys.exit("no root has that address")
+            root, described = roots[0], grid.roots[roots[0]]
+            if secret := options.secret and Secret(options.secret, options.passphrase_file):
+                facts = described.get("facts", {})
+                secret.check_seal(root.key, root.salt, root.address, root.bytes, facts, described["metadata"])
             # Under `python -u`, sys.stdout would drop whatever a short write leaves over.
             with open(sys.stdout.fileno(), "wb", closefd=False) as output:
-                output.writelines(grid.leaves(roots[0].address, roots[0].salt))
+                output.writelines(grid.leaves(root.address, root.salt, secret))
             if any(root.kind == "Directory" for root in roots):
                 print("that is a directory's stream; docs/directories.md says where its files lie", file=sys.stderr)
             if not any(root.is_complete for root in roots):

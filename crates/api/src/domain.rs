@@ -26,6 +26,8 @@ pub struct DomainSettings {
     pub policies: BTreeMap<String, KeptPolicy>,
     /// The salts of other grids' domains, of which this one may hold copies.
     pub other_salts: Vec<Salt>,
+    /// Every new leaf and version must be sealed.
+    pub requires_secret: bool,
 }
 
 /// A retention policy that the grid applies by itself.
@@ -51,6 +53,7 @@ pub enum DomainChange {
     },
     /// Adds to `other_salts`. None is ever taken away, since blocks may have it.
     CopiesOf(Salt),
+    RequiresSecret(bool),
 }
 
 impl DomainSettings {
@@ -63,6 +66,7 @@ impl DomainSettings {
             }
             DomainChange::CopiesOf(salt) => self.other_salts.push(salt),
             DomainChange::QuotaBytes(bytes) => self.quota_bytes = bytes,
+            DomainChange::RequiresSecret(requires) => self.requires_secret = requires,
             DomainChange::LockFor(length) => self.lock_for = length.filter(|length| !length.is_zero()),
             DomainChange::Policy { prefix, policy: None } => drop(self.policies.remove(&prefix)),
             DomainChange::Policy { prefix, policy: Some(policy) } => self.set_policy(prefix, policy)?,

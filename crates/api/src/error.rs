@@ -51,6 +51,14 @@ impl Error {
         Self::Denied(format!("the token {name} has been revoked"))
     }
 
+    /// The answer to plain data, in a domain that requires a secret.
+    pub fn needs_secret() -> Self {
+        Self::Denied(
+            "this domain takes only sealed backups; make a secret with `gridvault secret create`, and pass --secret"
+                .into(),
+        )
+    }
+
     /// False if the same request would fail again.
     pub fn is_retryable(&self) -> bool {
         match self {

@@ -27,6 +27,10 @@ impl Facts {
         Self { kind, ..Self::default() }
     }
 
+    pub fn is_plain_version(&self) -> bool {
+        self.seal.is_none() && self.completeness != Completeness::Unfinished
+    }
+
     /// Refuses facts that contradict each other.
     pub fn check(&self) -> Result<()> {
         let invalid = |why: &str| Err(Error::Invalid(why.into()));

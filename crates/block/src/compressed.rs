@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zstd::{
     bulk::{Compressor, Decompressor},
-    zstd_safe::{DCtx, InBuffer, OutBuffer, ResetDirective},
+    zstd_safe::{CCtx, CParameter, DCtx, InBuffer, OutBuffer, ResetDirective},
 };
 
 use crate::{BadBlock, MAX_DATA_BYTES};
@@ -59,6 +59,11 @@ impl Compressed {
         Self { codec: Codec::Raw, data_bytes: data.len().try_into().unwrap_or(u32::MAX), bytes: data }
     }
 
+    /// Whether its writer says that it is sealed. Nobody without the secret can tell whether that is so.
+    pub fn is_sealed(&self) -> bool {
+        self.codec == Codec::Packed && crate::Header::read(&self.bytes).is_ok_and(|header| header.is_sealed)
+    }
+
     pub fn packed(data: Bytes) -> Self {
         Self { codec: Codec::Packed, ..Self::raw(data) }
     }
@@ -78,6 +83,21 @@ impl Compressed {
             check_frame(&self.bytes, self.data_bytes as usize).map_err(BadBlock::UnusualFrame)?;
             Ok(STREAM_DECODER.with_borrow_mut(|zstd| decode_as_stream(zstd, &self.bytes, data)))
         })
+    }
+
+    /// One zstd frame of `data`, which may refer to `prefix` as if that came before it.
+    pub fn frame_after(prefix: &[u8], data: &[u8]) -> Option<Vec<u8>> {
+        let (mut zstd, mut frame) = (CCtx::create(), Vec::with_capacity(zstd::zstd_safe::compress_bound(data.len())));
+        zstd.set_parameter(CParameter::CompressionLevel(ZSTD_LEVEL)).ok()?;
+        zstd.ref_prefix(prefix).and_then(|_| zstd.compress2(&mut frame, data)).ok().map(|_| frame)
+    }
+
+    /// The data of such a frame, which must be an ordinary one of just so many bytes.
+    pub fn unframe_after(prefix: &[u8], frame: &[u8], data_bytes: usize) -> Option<Vec<u8>> {
+        check_frame(frame, data_bytes).ok().filter(|()| data_bytes <= MAX_DATA_BYTES)?;
+        let (mut zstd, mut data) = (DCtx::create(), Vec::with_capacity(data_bytes));
+        zstd.ref_prefix(prefix).and_then(|_| zstd.decompress(&mut data, frame)).ok()?;
+        Some(data).filter(|data| data.len() == data_bytes)
     }
 
     /// `decode` fills a buffer that has the declared capacity, and returns whether it has succeeded.

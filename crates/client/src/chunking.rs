@@ -3,8 +3,11 @@
 //! These rules are a format. A client that cuts elsewhere still writes streams that every client can read, but they do
 //! not deduplicate against other clients' streams.
 
+use std::sync::Arc;
+
 use bytes::{Buf, Bytes};
 use gridvault_block::{Address, MAX_CHILDREN, MAX_DATA_BYTES};
+use gridvault_seal::Secret;
 use memchr::memmem;
 use mincdc::{Cdc, MinCdcHash4};
 use xxhash_rust::xxh3::xxh3_64;
@@ -64,6 +67,11 @@ impl Chunking {
 
     /// The length of the first leaf in `data`, or `None` if more data is needed to decide.
     pub fn first_leaf(self, data: &[u8], at_end: bool) -> Option<usize> {
+        self.first_leaf_with(None, data, at_end)
+    }
+
+    /// The same for a stream that may have a secret, which then chooses among the same places.
+    pub fn first_leaf_with(self, secret: Option<&Secret>, data: &[u8], at_end: bool) -> Option<usize> {
         let (shortest, furthest) = (self.mean_leaf_bytes / 2, self.mean_leaf_bytes * 3 / 2);
         if data.len() < furthest {
             // The tail stays whole: a cut in it would depend on where the stream ends, and only add blocks to a small
@@ -75,6 +83,9 @@ impl Chunking {
         let run = run_length(&data[..data.len().min(self.longest_leaf())]);
         if run >= shortest {
             return (run < data.len() || run == self.longest_leaf() || at_end).then_some(run);
+        }
+        if let Some(secret) = secret {
+            return Some(secret.cuts.best(data, shortest..=furthest));
         }
         let data = &data[..furthest];
         let first = shortest - GRAM_BYTES + HASH.best_splitpoint(&data[shortest - GRAM_BYTES..]);
@@ -113,6 +124,7 @@ fn run_length(data: &[u8]) -> usize {
 /// A streaming chunker, for input that arrives in pieces. Only a leaf that spans two pieces is copied.
 pub(crate) struct Chunker {
     chunking: Chunking,
+    secret: Option<Arc<Secret>>,
     /// The bytes left over from earlier pieces, which begin the next leaf.
     carried: Vec<u8>,
     /// Those are known to be all zeros.
@@ -120,8 +132,8 @@ pub(crate) struct Chunker {
 }
 
 impl Chunker {
-    pub fn new(chunking: Chunking) -> Self {
-        Self { chunking, carried: Vec::new(), is_in_zeros: false }
+    pub fn new(chunking: Chunking, secret: Option<Arc<Secret>>) -> Self {
+        Self { chunking, secret, carried: Vec::new(), is_in_zeros: false }
     }
 
     /// Whether pushing these `zeros` would make a leaf of just as many, and leave the chunker as it is.
@@ -131,13 +143,13 @@ impl Chunker {
     }
 
     pub fn push(&mut self, piece: Bytes, leaves: &mut Vec<Bytes>) {
-        let chunking = self.chunking;
-        self.push_with(piece, leaves, |data, at_end| chunking.first_leaf(data, at_end));
+        let (chunking, secret) = (self.chunking, self.secret.clone());
+        self.push_with(piece, leaves, |data, at_end| chunking.first_leaf_with(secret.as_deref(), data, at_end));
     }
 
     pub fn finish(&mut self, leaves: &mut Vec<Bytes>) {
-        let chunking = self.chunking;
-        self.finish_with(leaves, |data, at_end| chunking.first_leaf(data, at_end));
+        let (chunking, secret) = (self.chunking, self.secret.clone());
+        self.finish_with(leaves, |data, at_end| chunking.first_leaf_with(secret.as_deref(), data, at_end));
     }
 
     /// `first_leaf` stands in for [`Chunking::first_leaf`]. Each length that it returns makes one leaf.
@@ -181,7 +193,7 @@ mod tests {
     use crate::noise;
 
     fn cut(chunking: Chunking, data: &[u8], piece_bytes: usize) -> Vec<Bytes> {
-        let (mut chunker, mut leaves) = (Chunker::new(chunking), Vec::new());
+        let (mut chunker, mut leaves) = (Chunker::new(chunking, None), Vec::new());
         data.chunks(piece_bytes).for_each(|piece| chunker.push(Bytes::copy_from_slice(piece), &mut leaves));
         chunker.finish(&mut leaves);
         assert!(leaves.concat() == data);

@@ -294,6 +294,7 @@ impl Gateways {
 #[derive(Clone, Default)]
 pub(crate) struct Faults {
     pub loss_suspected: bool,
+    pub requires_secret: bool,
     pub down: Vec<RangeInclusive<Home>>,
 }
 

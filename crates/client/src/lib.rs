@@ -25,6 +25,7 @@ mod progress;
 mod put;
 mod roots;
 mod sealer;
+mod sealing;
 mod session;
 mod splice;
 mod subtrees;
@@ -48,6 +49,7 @@ use pacing::Pacing;
 pub use progress::Progress;
 pub use put::{LastCheck, Mended, Piece, PutOptions, Staged, Stored};
 pub use roots::{Change, RequestName};
+pub use sealing::Sealing;
 pub use sync::{SyncOptions, SyncProgress, Synced};
 pub use tree::{Child, Part};
 
@@ -57,6 +59,7 @@ pub struct Client {
     host: Arc<dyn Host>,
     gateways: Arc<Gateways>,
     options: Options,
+    sealing: Option<Sealing>,
     writes: Arc<Pacing>,
     reads: Arc<Pacing>,
 }
@@ -110,7 +113,7 @@ impl Client {
         options: Options,
     ) -> Self {
         let gateways = Arc::new(Gateways::new(host.clone(), endpoints, Arc::new(connect)));
-        Self { host, gateways, options, writes: Arc::default(), reads: Arc::default() }
+        Self { host, gateways, options, sealing: None, writes: Arc::default(), reads: Arc::default() }
     }
 
     /// A client of the same grid with connections of its own, for example for another token. The two clients share the

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 pub struct Progress {
     pub(crate) read: Counter,
     pub(crate) hashed: Counter,
+    pub(crate) sealed: Counter,
     pub(crate) done: Counter,
     pub(crate) new: Counter,
     pub(crate) sent: Counter,
@@ -31,6 +32,11 @@ impl Progress {
     /// Bytes that had to be hashed, since the cache did not know them.
     pub fn hashed_bytes(&self) -> u64 {
         self.hashed.get()
+    }
+
+    /// Bytes that had to be compressed and sealed to find their addresses.
+    pub fn sealed_bytes(&self) -> u64 {
+        self.sealed.get()
     }
 
     /// Bytes that are known to be stored, or that have been verified.

@@ -200,7 +200,7 @@ impl Client {
 
     pub(crate) fn pages(&self, first: ListRequest) -> impl Stream<Item = Result<Root>> + Send + use<> {
         let pages = stream::try_unfold((Session::new(self), Some(first)), |(session, request)| async move {
-            let Some(mut request) = request else { return Ok(None) };
+            let Some(mut request) = request else { return Ok::<_, Error>(None) };
             let asked = &request;
             let page = session.call(|gateway| async move { gateway.list(asked.clone()).await }).await?;
             let last = page.roots.last().filter(|_| page.more);
@@ -270,7 +270,16 @@ pub(crate) async fn newest_own(session: &Session, key: &Key) -> Result<Option<Ro
 }
 
 pub(crate) async fn look_up(session: &Session, key: &Key, version: Option<Version>) -> Result<Root> {
-    session.call(|gateway| async move { gateway.look_up(key.clone(), version).await }).await
+    let root = session.call(|gateway| async move { gateway.look_up(key.clone(), version).await }).await?;
+    // A seal vouches for the key that its root names.
+    match root.key == *key && version.is_none_or(|version| version == root.version) {
+        true => Ok(root),
+        false => Err(Error::Broken(format!(
+            "the grid has answered with version {} of {:?}",
+            root.version,
+            root.key.as_str()
+        ))),
+    }
 }
 
 pub(crate) async fn ask_for(session: &Session, address: Address) -> Result<Option<Receipt>> {

@@ -1,11 +1,16 @@
 //! The one place that turns content into leaves: where it is cut, what it is called, and what is stored for it.
 //!
 //! A leaf has two names. Its *id* names its content, and its *address* names the block that holds it. A plain, whole
-//! leaf's block is its content, so its id is the hash in its address.
+//! leaf's block is its content, so its id is the hash in its address. A sealed leaf's id is a keyed hash, which no grid
+//! ever sees, and its address is that of its sealed bytes.
+
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use gridvault_api::NewBlock;
-use gridvault_block::{Address, Child, Compressed, ContentHash, Height, Salt, Subtree};
+use gridvault_block::{Address, Child, Compressed, ContentHash, Header, Height, Salt, Subtree};
+use gridvault_seal::Packer;
+use parking_lot::Mutex;
 
 use crate::{Chunking, Client, chunking::Chunker, put::Leaf};
 
@@ -20,27 +25,35 @@ impl LeafId {
     }
 }
 
-/// Makes the leaves of the streams that have one salt.
+/// The packed leaves that the lists of a backup's base name, as far as those are in memory.
+pub(crate) type Listed = Arc<Mutex<BTreeMap<LeafId, Child>>>;
+
+/// Makes the leaves of the streams that have one salt and one secret, or none.
 #[derive(Clone)]
 pub(crate) struct Sealer {
-    salt: Salt,
+    packer: Packer,
     chunking: Chunking,
+    pub listed: Listed,
 }
 
 impl Client {
     pub(crate) fn sealer(&self, salt: Salt) -> Sealer {
-        Sealer { salt, chunking: self.options.chunking }
+        Sealer { packer: self.packer(salt), chunking: self.options.chunking, listed: Listed::default() }
     }
 }
 
 impl Sealer {
+    pub fn seals(&self) -> bool {
+        self.packer.secret.is_some()
+    }
+
     pub fn chunker(&self) -> Chunker {
-        Chunker::new(self.chunking)
+        Chunker::new(self.chunking, self.packer.secret.clone())
     }
 
     /// See [`Chunking::first_leaf`].
     pub fn first_leaf(&self, data: &[u8], at_end: bool) -> Option<usize> {
-        self.chunking.first_leaf(data, at_end)
+        self.chunking.first_leaf_with(self.packer.secret.as_deref(), data, at_end)
     }
 
     /// See [`Chunking::window`].
@@ -50,27 +63,46 @@ impl Sealer {
 
     /// Two sealers have the same rules only if they cut and name all content alike.
     pub fn rules(&self) -> Vec<u8> {
-        format!("{} {}", self.name(b""), self.chunking.mean_leaf_bytes()).into_bytes()
+        format!("{} {:?} {}", self.name(b""), self.packer.salt, self.chunking.mean_leaf_bytes()).into_bytes()
     }
 
     /// The id of `content`, at the home of its own hash.
     pub fn name(&self, content: &[u8]) -> Address {
-        Address::of(self.salt, &[], content)
+        self.packer.name(content)
     }
 
     pub fn id(&self, content: &[u8]) -> LeafId {
         LeafId(self.name(content).hash())
     }
 
-    /// The leaf that holds `content`, at the home of its own hash.
+    /// The whole leaf that holds `content`, at the home of its own hash.
     pub fn leaf(&self, content: Bytes) -> Leaf {
         self.leaf_named(self.name(&content), content)
     }
 
     /// Like [`Self::leaf`], given the [name](Self::name) of `content`.
-    pub fn leaf_named(&self, address: Address, content: Bytes) -> Leaf {
-        let bytes = content.len() as u64;
-        Leaf::known(LeafId(address.hash()), Child { address, subtree: Subtree::leaf(bytes) }, content)
+    pub fn leaf_named(&self, name: Address, content: Bytes) -> Leaf {
+        let (id, bytes) = (LeafId(name.hash()), content.len() as u64);
+        // An empty stream has nothing to hide, and a packed leaf without bytes would be a list.
+        if !self.seals() || content.is_empty() {
+            let address = if self.seals() { Address::of(self.packer.salt, &[], &[]) } else { name };
+            return Leaf::known(id, Child { address, subtree: Subtree::leaf(bytes) }, content);
+        }
+        let data = self.packer.whole(id.0, &content);
+        Leaf::known(id, self.describe(&data, bytes), data)
+    }
+
+    /// The list for a pointer block over leaves with these ids, and its data.
+    pub fn list(&self, ids: impl Iterator<Item = Option<LeafId>>) -> (Child, Bytes) {
+        let data = self.packer.list(ids.map(|id| Some(id?.0)));
+        (self.describe(&data, 0), data)
+    }
+
+    fn describe(&self, data: &[u8], bytes: u64) -> Child {
+        Child {
+            address: Address::of_packed(self.packer.salt, &[], data),
+            subtree: Subtree { height: Height::packed(0), bytes },
+        }
     }
 
     /// The data of the block `leaf`, if `content` gives that very block.
@@ -81,6 +113,17 @@ impl Sealer {
 
     /// A leaf as it is sent, given its block's data.
     pub fn block(&self, address: Address, data: &Bytes) -> NewBlock {
-        NewBlock { address, children: Vec::new(), compressed: Compressed::new(data) }
+        let compressed = self.header(data).map_or_else(|| Compressed::new(data), |_| Compressed::packed(data.clone()));
+        NewBlock { address, children: Vec::new(), compressed }
+    }
+
+    /// A leaf's size in its stream, given its block's data.
+    pub fn content_bytes(&self, data: &[u8]) -> u64 {
+        self.header(data).map_or(data.len() as u64, |header| header.bytes.into())
+    }
+
+    fn header(&self, data: &[u8]) -> Option<Header> {
+        let sealed = || Header::read(data).ok().filter(|header| header.is_sealed);
+        (self.seals() && !data.is_empty()).then(|| sealed().expect("a client with a secret sends no plain text"))
     }
 }

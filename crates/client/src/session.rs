@@ -48,6 +48,8 @@ const LONGEST_PAUSE_WHEN_OVERLOADED: Duration = Duration::from_secs(16);
 
 pub(crate) struct Session {
     pub client: Client,
+    /// Its reads return the data of packed leaves as it is stored, which takes no secret.
+    pub leaves_packed: bool,
     /// Names this session's reads and writes, which take turns with those of the token's other sessions.
     stream: OnceLock<u64>,
     successes: Counter,
@@ -59,11 +61,16 @@ impl Session {
     pub fn new(client: &Client) -> Self {
         Self {
             client: client.clone(),
+            leaves_packed: false,
             stream: OnceLock::new(),
             successes: Counter::default(),
             longest_wait_us: Counter::default(),
             slow_reads: Counter::default(),
         }
+    }
+
+    pub fn leaving_packed(client: &Client) -> Self {
+        Self { leaves_packed: true, ..Self::new(client) }
     }
 
     /// A session that starts at another gateway. See [`Gateways::rotated`](crate::gateways::Gateways::rotated).
@@ -341,7 +348,11 @@ impl Session {
         let gateways = &self.client.gateways;
         gateways.saw_epoch(grid_info.epoch);
         gateways.set_salts(grid_info.salts().collect());
-        gateways.set_faults(Faults { loss_suspected: grid_info.loss_suspected, down: grid_info.down.clone() });
+        gateways.set_faults(Faults {
+            loss_suspected: grid_info.loss_suspected,
+            down: grid_info.down.clone(),
+            requires_secret: grid_info.requires_secret,
+        });
         if self.client.options.discover {
             gateways.learn(grid_info.gateways.clone());
         }

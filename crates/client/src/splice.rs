@@ -32,6 +32,7 @@ impl Client {
     /// Stores the concatenation of these ranges of these streams. Returns a receipt for [`Client::change`] to retain
     /// under `key`.
     pub async fn splice(&self, key: &Key, mut stretches: Vec<(Root, Range<u64>)>) -> Result<Receipt> {
+        stretches.iter().try_for_each(|(root, _)| self.with_sealing(None).unseal(root).map(drop))?;
         stretches.iter_mut().for_each(|(root, range)| range.end = range.end.min(root.bytes));
         stretches.retain(|(_, range)| !range.is_empty());
         let session = Session::new(self);

@@ -1,16 +1,17 @@
 //! Finds the subtrees that hold given byte ranges of a stored stream, so that a new stream can reuse them without
 //! reading their data.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use gridvault_api::Root;
-use gridvault_block::Subtree;
+use gridvault_block::{Address, Compressed, Salt, Subtree};
 
 use crate::{
     Client, Error, Result,
     get::fetch::{read, wanted},
+    sealer::LeafId,
     session::Session,
-    tree::{Child, Part, is_of_a_stream},
+    tree::{Child, Part, is_of_a_stream, split_list},
 };
 
 const POINTERS_AT_ONCE: usize = 256;
@@ -21,7 +22,8 @@ impl Client {
     ///
     /// The ranges must be sorted, with gaps between them.
     pub async fn subtrees_for_ranges(&self, root: &Root, ranges: &[Range<u64>]) -> Result<Vec<Part>> {
-        let session = Session::new(self);
+        self.unseal(root)?;
+        let session = Session::leaving_packed(self);
         let first_after = |offset| ranges.get(ranges.partition_point(|range| range.end <= offset));
         let top = Part::top(root);
         let (mut parts, mut unread) = (Vec::new(), vec![top]);
@@ -30,6 +32,12 @@ impl Client {
             let pointers = unread.split_off(unread.len().saturating_sub(POINTERS_AT_ONCE));
             for (pointer, block) in pointers.iter().zip(read(&session, root.salt, &wanted(&pointers)).await?) {
                 let children = match *pointer == top {
+                    // It has been verified, and not as a plain block, so it is a packed leaf.
+                    true if block.address(root.salt).hash() != root.address.hash() => {
+                        let subtree = Subtree::of_block(&Compressed::packed(block.data), &block.children);
+                        let subtree = subtree.ok().filter(|it| it.bytes == root.bytes).ok_or(Error::NotAStream)?;
+                        vec![Part { child: Child { subtree, ..top.child }, ..top }]
+                    }
                     true if !is_of_a_stream(&block) => return Err(Error::NotAStream),
                     true if block.children.is_empty() && block.data.len() as u64 == root.bytes => {
                         let subtree = Subtree::leaf(root.bytes);
@@ -83,4 +91,36 @@ pub(crate) async fn leaves_within(
             unread.extend(pointer.children(&block)?);
         }
     }
+}
+
+/// The ids in each of `lists`. The session must leave packed leaves as they are.
+pub(crate) async fn read_lists(session: &Session, salt: Salt, lists: &[Child]) -> Result<Vec<Vec<Option<LeafId>>>> {
+    let (packer, mut all) = (session.client.packer(salt), Vec::new());
+    for lists in lists.chunks(POINTERS_AT_ONCE) {
+        for list in read(session, salt, &Vec::from_iter(lists.iter().map(|list| (list.address, None)))).await? {
+            let ids = packer.open_list(&list.data).map_err(|bad| Error::Broken(format!("a list {bad}")))?;
+            all.push(ids.into_iter().map(|id| id.map(LeafId)).collect());
+        }
+    }
+    Ok(all)
+}
+
+/// The ids of most of the sealed leaves in `range`, by their addresses.
+pub(crate) async fn ids_in(client: &Client, root: &Root, range: Range<u64>) -> Result<BTreeMap<Address, LeafId>> {
+    let (session, mut ids) = (Session::leaving_packed(client), BTreeMap::new());
+    let mut unread = client.subtrees_for_ranges(root, &[range]).await?;
+    unread.retain(|part| !part.is_leaf());
+    while !unread.is_empty() {
+        let pointers = unread.split_off(unread.len().saturating_sub(POINTERS_AT_ONCE));
+        let blocks = read(&session, root.salt, &wanted(&pointers)).await?;
+        for (pointer, block) in pointers.iter().zip(&blocks) {
+            unread.extend(pointer.children(block)?.into_iter().filter(|part| !part.is_leaf()));
+        }
+        let (lists, parents): (Vec<_>, Vec<_>) =
+            blocks.iter().filter_map(|it| Some((split_list(&it.children).1?, it))).unzip();
+        for (list, parent) in read_lists(&session, root.salt, &lists).await?.into_iter().zip(parents) {
+            ids.extend(parent.children.iter().zip(list).filter_map(|(leaf, id)| Some((leaf.address, id?))));
+        }
+    }
+    Ok(ids)
 }

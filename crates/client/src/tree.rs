@@ -65,6 +65,14 @@ pub(crate) fn is_of_a_stream(block: &Block) -> bool {
     block.children.is_empty() || block.data.is_empty()
 }
 
+/// A pointer block's children that are parts of the stream, and its list if it has one.
+pub(crate) fn split_list(children: &[Child]) -> (&[Child], Option<Child>) {
+    match children {
+        [parts @ .., list] if list.subtree == Subtree::LIST => (parts, Some(*list)),
+        parts => (parts, None),
+    }
+}
+
 /// Checks a pointer block's children against the height and size that `parent` declares.
 ///
 /// The block may be hostile, and so may the grid that stored it. Heights must decrease and no child may be empty, so a
@@ -74,8 +82,8 @@ fn children_of(parent: Child, block: &Block) -> Result<&[Child]> {
     if block.children.is_empty() || !block.data.is_empty() {
         return Err(broken("is not one"));
     }
-    let mut total = 0u128;
-    for Subtree { height, bytes } in block.children.iter().map(|child| child.subtree) {
+    let (children, mut total) = (split_list(&block.children).0, 0u128);
+    for Subtree { height, bytes } in children.iter().map(|child| child.subtree) {
         if height.level() >= parent.subtree.height.level().min(MAX_HEIGHT) {
             return Err(broken("has a child that is no lower than itself"));
         }
@@ -87,7 +95,7 @@ fn children_of(parent: Child, block: &Block) -> Result<&[Child]> {
     if total != u128::from(parent.subtree.bytes) {
         return Err(broken("has sizes that do not add up"));
     }
-    Ok(&block.children)
+    Ok(children)
 }
 
 /// A pointer block that has just been completed, with the value that was pushed along with each child.

@@ -178,7 +178,7 @@ impl Backup<'_> {
         let mut series = self.client.bases(self.key).await?;
         series.retain(|root| self.follows(root));
         let mut own = series.iter().filter(|root| !read_all && token.is_none_or(|token| root.is_written_by(token)));
-        let previous = match own.find_map(|root| Some((root, Trust::of(root)?))) {
+        let previous = match own.find_map(|root| Some((root, Trust::of(self.client, root)?))) {
             Some((root, trust)) => Some((root.clone(), trust, self.catalog_of(root).await?)),
             None => None,
         };
@@ -213,7 +213,7 @@ impl Backup<'_> {
     }
 
     fn follows(&self, root: &Root) -> bool {
-        is_directory(root) && root.key.differs_only_in_date(self.key)
+        is_directory(root) && root.key.differs_only_in_date(self.key) && self.client.unseal(root).is_ok()
     }
 
     /// The grid offers another key as a base only if its backup is large.
@@ -221,7 +221,7 @@ impl Backup<'_> {
         let Some(prefix) = self.key.before_date() else { return Ok(None) };
         let listed = self.client.list_all(prefix, false).await?;
         match listed.iter().filter(|root| self.follows(root)).max_by_key(|root| root.time_ms) {
-            Some(newest) => Ok(self.client.newest_own(&newest.key).await?.filter(is_directory)),
+            Some(newest) => Ok(self.client.newest_own(&newest.key).await?.filter(|root| self.follows(root))),
             None => Ok(None),
         }
     }

@@ -28,7 +28,7 @@ const TAIL_BYTES: u64 = 64 << 10;
 const MAX_CATALOG_BYTES: u64 = 8 << 30;
 
 pub fn is_directory(root: &Root) -> bool {
-    after_mark(root).is_some_and(|rest| rest.is_empty() || rest.starts_with(b" "))
+    root.facts.kind == Kind::Directory && (root.facts.seal.is_some() || has_mark(&root.metadata))
 }
 
 /// Whether `root` is a directory's backup from which no file could be restored, as when its mounts had failed.
@@ -37,7 +37,7 @@ pub async fn is_hollow(client: &Client, root: &Root) -> Result<bool> {
     if let Some(has_files) = root.facts.has_files {
         return Ok(!has_files);
     }
-    if !root.may_be_hollow() {
+    if !root.may_be_hollow() || root.facts.seal.is_some() {
         return Ok(false);
     }
     match Encoded::fetch(client, root).await {
@@ -47,8 +47,8 @@ pub async fn is_hollow(client: &Client, root: &Root) -> Result<bool> {
     }
 }
 
-pub(crate) fn after_mark(root: &Root) -> Option<&[u8]> {
-    root.metadata.strip_prefix(MARK).filter(|_| root.facts.kind == Kind::Directory)
+fn has_mark(metadata: &[u8]) -> bool {
+    metadata.strip_prefix(MARK).is_some_and(|rest| rest.is_empty() || rest.starts_with(b" "))
 }
 
 impl Encoded {

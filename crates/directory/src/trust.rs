@@ -24,7 +24,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     MARK, Time,
     inventory::{Inventory, Seen},
-    layout::after_mark,
 };
 
 /// A file that changed this long before the last change that a backup saw is still recent.
@@ -74,8 +73,9 @@ pub(crate) enum Belief {
 
 impl Trust {
     /// `None` if none of the backup's stamps may be believed on this machine.
-    pub fn of(root: &Root) -> Option<Self> {
-        let trust: Self = postcard::from_bytes(after_mark(root)?.strip_prefix(b" ")?).ok()?;
+    pub fn of(client: &gridvault_client::Client, root: &Root) -> Option<Self> {
+        let trust: Self =
+            postcard::from_bytes(client.metadata_to_build_on(root)?.strip_prefix(MARK)?.strip_prefix(b" ")?).ok()?;
         (trust.machine == this_machine()).then_some(trust)
     }
 

@@ -75,7 +75,14 @@ impl Command {
 }
 
 pub fn config(authority: &Authority, token: Option<Token>, gateways: Vec<String>) -> ClientConfig {
-    ClientConfig { gateways, discover: true, token, authority: Some(authority.certificate().to_owned()), limit: None }
+    ClientConfig {
+        gateways,
+        discover: true,
+        token,
+        authority: Some(authority.certificate().to_owned()),
+        limit: None,
+        secret: None,
+    }
 }
 
 /// The configuration with which the authority itself is let into any of its grids.

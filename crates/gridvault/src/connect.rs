@@ -34,6 +34,9 @@ pub struct GridArgs {
     // Off by default. See `ClientConfig::limit` for when to set it (journal 1262).
     #[arg(long, global = true, value_name = "RATE")]
     pub limit: Option<Limit>,
+
+    #[command(flatten)]
+    pub secret: crate::secret::SecretArgs,
 }
 
 impl GridArgs {

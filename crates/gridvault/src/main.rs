@@ -19,6 +19,7 @@ mod local;
 mod logs;
 mod manual;
 mod moment;
+mod secret;
 mod stdio;
 mod units;
 
@@ -68,6 +69,9 @@ enum Command {
     /// Create a grid's certificate authority, and issue credentials to its machines
     #[command(subcommand)]
     Authority(authority::Command),
+    /// Make and manage the secret with which a client seals its backups
+    #[command(subcommand)]
+    Secret(secret::Command),
     /// Run a whole grid on this machine
     Local(local::Args),
     /// Count every block's fragments on the disks of a stopped grid, and print the result as JSON
@@ -108,6 +112,7 @@ impl Command {
             Self::S3(command) => command.run(grid),
             Self::Inspect(command) => command.run(),
             Self::Authority(command) => command.run(),
+            Self::Secret(command) => command.run(grid),
             Self::Local(command) => command.run(),
             Self::Manual(command) => command.run(Cli::command()),
         }

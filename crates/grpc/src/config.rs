@@ -2,7 +2,7 @@
 
 use std::{
     fs, io,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{Arc, OnceLock},
 };
 
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Limit;
 
-/// The contents of `client.toml`. It refers to no other file, so it can be copied anywhere.
+/// The contents of `client.toml`. It refers to no file but a secret's, so it can be copied anywhere.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClientConfig {
@@ -29,6 +29,8 @@ pub struct ClientConfig {
     pub authority: Option<String>,
     /// Off by default, since a backup should be as short as it can be. Set it for a link that others need too (journal 1262).
     pub limit: Option<Limit>,
+    /// The file with the secret that seals this client's backups. A relative path begins at the configuration's folder.
+    pub secret: Option<PathBuf>,
 }
 
 fn on() -> bool {
@@ -82,7 +84,12 @@ fn bearer(token: &Token) -> Option<HeaderValue> {
 
 impl ClientConfig {
     pub fn read(path: &Path) -> io::Result<Self> {
-        Self::parse(&fs::read_to_string(path)?)
+        let config = Self::parse(&fs::read_to_string(path)?)?;
+        let locate = |secret: PathBuf| match (secret.strip_prefix("~"), std::env::home_dir()) {
+            (Ok(rest), Some(home)) => Ok(home.join(rest)),
+            _ => std::path::absolute(path.with_file_name(secret)),
+        };
+        Ok(Self { secret: config.secret.map(locate).transpose()?, ..config })
     }
 
     pub fn parse(text: &str) -> io::Result<Self> {

@@ -157,7 +157,7 @@ fn admit_outcome(reply: proto::AdmitReply) -> AdmitOutcome {
 #[async_trait]
 impl BlockApi for Remote {
     async fn hello(&self) -> Result<GridInfo> {
-        Wire::decode(self.reply(self.blocks().await?.hello(proto::HelloRequest {}).await)?)
+        Wire::decode(self.reply(self.blocks().await?.hello(proto::HelloRequest { knows_secrets: true }).await)?)
     }
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {

@@ -41,8 +41,13 @@ fn admission_of<T>(request: &Request<T>) -> Result<Arc<Admitted>, Status> {
 
 #[async_trait]
 impl Blocks for Services {
-    async fn hello(&self, _: Request<HelloRequest>) -> Reply<HelloReply> {
-        reply(async { Ok(self.0.hello().await?.encode()) }).await
+    async fn hello(&self, request: Request<HelloRequest>) -> Reply<HelloReply> {
+        let grid_info = self.0.hello().await.map_err(to_status)?;
+        // Such a client would send its plain text before it was refused.
+        if grid_info.requires_secret && !request.get_ref().knows_secrets {
+            return Err(to_status(Error::Denied("this domain takes only sealed backups; upgrade this client".into())));
+        }
+        Ok(Response::new(grid_info.encode()))
     }
 
     async fn query(&self, request: Request<QueryRequest>) -> Reply<QueryReply> {

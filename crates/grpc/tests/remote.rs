@@ -98,6 +98,7 @@ impl BlockApi for Mirror {
     async fn hello(&self) -> Result<GridInfo> {
         self.failure.clone().map_or(
             Ok(GridInfo {
+                requires_secret: false,
                 domain: Domain(1),
                 grid: 7,
                 other_salts: Vec::new(),

@@ -470,7 +470,7 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
         slots_needed: QUORUM - slots.iter().filter(|has_it| **has_it).count(),
         unheard: unheard.iter().copied().filter(|(slot, _)| !slots[usize::from(*slot)]).collect(),
     };
-    let recorded = state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost).count() as u64;
+    let recorded = state.index.losses().count() as u64;
     let unreadable = unconfirmed_batches(state, supernode, holdings).into_iter().filter(|(_, spread)| spread.is_none());
     let unconfirmed = unconfirmed(unreadable.map(|(blocks, _)| blocks).sum(), supernode, &unheard);
     let undecided = unconfirmed.is_some();

@@ -325,7 +325,7 @@ async fn disaster(grid: &Arc<Grid>, during_a_night: bool) -> Check {
             unknown.push(root);
             continue;
         };
-        let writer = user.in_domain(root.domain);
+        let writer = user.in_domain(root.domain).sealing(root.facts.seal.is_some());
         let backup = writer.put(&root.key, &content, stream::iter([Ok(content.clone())]), PutOptions::default());
         let mended = async { user.restore(&backup.await?).await }.await;
         mended.map_err(|error| format!("R10: after a disaster, a new backup of {root:?} is not whole: {error}"))?;
@@ -352,7 +352,7 @@ async fn lose_base(user: &User, disaster: impl Future<Output = Check>) -> Check 
     let (outcome, has_base, struck) = nights::interrupted(user, &key, &content, disaster).await;
     struck?;
     let Ok(root) = outcome else { return Ok(()) };
-    let mut download = user.client.get(&root, root.bytes / 2..root.bytes);
+    let mut download = user.sealing(root.facts.seal.is_some()).client.get(&root, root.bytes / 2..root.bytes);
     while download.next().await.map_err(|error| format!("R21: a known loss has spread: {error}"))?.is_some() {}
     if has_base {
         world.mark("a base that is lost during a backup");

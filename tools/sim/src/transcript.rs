@@ -105,7 +105,7 @@ impl Transcript {
     }
 
     pub fn content_of(&self, root: &Root) -> Option<Bytes> {
-        self.0.lock().backups.get(&root.metadata)?.content.clone()
+        self.0.lock().backups.get(&tag_in(&root.metadata))?.content.clone()
     }
 
     pub fn blocks_sent(&self, domain: Domain, blocks: &[NewBlock]) {
@@ -170,7 +170,7 @@ impl Transcript {
         let (id, began_ms) = ((by.serial, request.id), records.world.wall_clock_ms());
         records.requests.entry(id).or_insert_with(|| {
             if let Some(retention) = &request.retain {
-                records.backups.entry(retention.metadata.clone()).or_default().request = Some(id);
+                records.backups.entry(tag_in(&retention.metadata)).or_default().request = Some(id);
             }
             Asked { by: by.clone(), request: request.clone(), began, ended: None, began_ms, locked_until_ms: None }
         });
@@ -322,7 +322,7 @@ impl Transcript {
         }
         let records = &mut *self.0.lock();
         let unasked = || format!("P2: nobody asked for {root:?} under {key}");
-        let backup = records.backups.get_mut(&root.metadata).ok_or_else(unasked)?;
+        let backup = records.backups.get_mut(&tag_in(&root.metadata)).ok_or_else(unasked)?;
         let Asked { by: writer, request, .. } =
             backup.request.and_then(|id| records.requests.get(&id)).ok_or_else(unasked)?;
         let address = request.retain.as_ref().map(|retention| retention.receipt.address);
@@ -339,6 +339,11 @@ impl Transcript {
             false => Err(format!("P2: one backup made both {first:?} and {root:?}")),
         }
     }
+}
+
+/// A backup's tag is its metadata, which may be sealed.
+fn tag_in(metadata: &Bytes) -> Bytes {
+    crate::user::SECRET.open_metadata(metadata).map_or(metadata.clone(), |unsealed| unsealed.metadata)
 }
 
 impl Records {
@@ -360,7 +365,7 @@ impl Records {
     fn history(&self, key: &Key) -> Vec<Operation> {
         let writes = self.requests.iter().filter(|(_, asked)| asked.request.key == *key).map(|(id, asked)| {
             let RootRequest { retain, delete, only_if, lock, amend, .. } = asked.request.clone();
-            let retain = retain.map(|retention| retention.metadata);
+            let retain = retain.map(|retention| tag_in(&retention.metadata));
             let backup = retain.as_ref().and_then(|tag| self.backups.get(tag)).filter(|it| it.request == Some(*id));
             let made = backup.and_then(|backup| Some(backup.root.as_ref()?.version));
             let earliest_ms = if self.clocks_are_right() { asked.began_ms } else { 0 };

@@ -1,6 +1,11 @@
 //! A simulated user: the real client, with checks on each of its results.
 
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    io,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::Stream;
@@ -8,11 +13,12 @@ use gridvault_api::{
     self as api, AdminCommand, AdminReply, BlockApi, Gateway, Grant, Health, Key, Role, Root, Status, Token,
 };
 use gridvault_block::{Address, Domain};
-use gridvault_client::{Chunking, Client, Error, Options, PutOptions};
+use gridvault_client::{Chunking, Client, Error, Options, PutOptions, Sealing};
 use gridvault_protocol::{
     map::{Holder, Map, Membership, Slot, Supernode},
     placement::Refusal,
 };
+use gridvault_seal::Secret;
 use gridvault_wire::{ask, control::Probe};
 use tokio::time::{Instant, sleep};
 
@@ -23,6 +29,9 @@ pub const HEALING_TIME: Duration = Duration::from_secs(300);
 /// The slowest message of a random run, and a heartbeat's interval.
 const OLDEST_REPORT: Duration = Duration::from_millis(8_600);
 const RETRY_EVERY: Duration = Duration::from_millis(300);
+
+/// Every user who seals a backup has this secret, and so has every checker.
+pub static SECRET: LazyLock<Arc<Secret>> = LazyLock::new(|| Arc::new(Secret::new([7; 32], true)));
 
 #[derive(Clone)]
 pub struct User {
@@ -43,6 +52,12 @@ impl User {
     /// The same process with another token.
     pub fn with_token(&self, token: Token) -> Self {
         Self::on(&self.grid, self.process.clone(), token, self.timeout, None)
+    }
+
+    /// The same user, whose client has the secret or has not.
+    pub fn sealing(&self, seals: bool) -> Self {
+        let sealing = Sealing { secret: SECRET.clone(), token: Some(self.grant.serial), reads_unsealed: false };
+        Self { client: self.client.with_sealing(seals.then_some(sealing)), ..self.clone() }
     }
 
     /// The same user, whose client is behind a slow link.
@@ -139,7 +154,7 @@ impl User {
     pub async fn restore(&self, root: &Root) -> Result<(), Error> {
         let (world, transcript) = (&self.grid.world, &self.grid.transcript);
         let outcome = match transcript.content_of(root) {
-            Some(content) => self.client.get_bytes(root).await.map(|restored| {
+            Some(content) => self.sealing(root.facts.seal.is_some()).client.get_bytes(root).await.map(|restored| {
                 if restored != content {
                     world.fail(format!("P1: {root:?} was restored with other bytes than were backed up"));
                 }

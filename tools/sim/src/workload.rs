@@ -73,6 +73,8 @@ impl Activity {
 
 pub struct Workload {
     keys: usize,
+    /// The keys whose hashes begin below this are sealed.
+    sealed_below: u8,
     /// What backups are put together from.
     passages: Vec<Bytes>,
     contents: Mutex<Vec<Bytes>>,
@@ -83,6 +85,7 @@ impl Workload {
     pub fn new(dice: &Dice, keys: usize) -> Self {
         Self {
             keys,
+            sealed_below: dice.pick([0, 0, 128, 255]).unwrap_or_default(),
             passages: (0..dice.within(2..=8)).map(|_| passage(dice)).collect(),
             contents: Mutex::default(),
             nights: Nights::default(),
@@ -96,6 +99,8 @@ impl Workload {
         let keys = (0..self.keys).map(|number| key(&format!("{}key{number}", PREFIXES[number % PREFIXES.len()])));
         let own = dice.pick(keys.clone().filter(|key| rights::may_name(&user.grant, key)));
         let Some(key) = own.filter(|_| dice.chance(0.9)).or_else(|| dice.pick(keys)) else { return };
+        // Mostly a key keeps to its kind, so that sealed backups build on each other.
+        let user = &user.sealing((key.address().0[0] < self.sealed_below) != dice.chance(0.1));
         tracing::debug!("{activity:?} {key}");
         match activity {
             Activity::BackUp | Activity::Replace => {

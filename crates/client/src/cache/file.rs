@@ -40,6 +40,8 @@ pub struct Record {
     pub fingerprint: Fingerprint,
     pub bytes: u32,
     pub name: Address,
+    /// The block that holds the leaf, unless that is a plain one.
+    pub packed: Option<gridvault_block::Child>,
 }
 
 /// A file's secret, bound to the rules by which its records were made. Under other rules the file reads as damaged.
@@ -215,7 +217,12 @@ mod tests {
         let prints = keys.fingerprinter("test");
         let record = |bytes: u32| {
             let content = bytes.to_le_bytes();
-            Record { fingerprint: prints.of(&content), bytes, name: Address::of(Default::default(), &[], &content) }
+            Record {
+                fingerprint: prints.of(&content),
+                bytes,
+                name: Address::of(Default::default(), &[], &content),
+                packed: None,
+            }
         };
         let records = Vec::from_iter((0..count).map(record));
         let mut writer = Writer::new(cache.create("file").unwrap(), keys).unwrap();

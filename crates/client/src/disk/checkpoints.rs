@@ -29,8 +29,8 @@ struct Checkpoint {
 }
 
 impl Checkpoint {
-    fn of(root: &Root) -> Option<Self> {
-        postcard::from_bytes(root.metadata.strip_prefix(MAGIC)?).ok()
+    fn of(client: &Client, root: &Root) -> Option<Self> {
+        postcard::from_bytes(client.metadata_to_build_on(root)?.strip_prefix(MAGIC)?).ok()
     }
 }
 
@@ -62,7 +62,7 @@ impl Client {
     pub async fn name_bitmaps(&self, prefix: String, base: &Key, token: Option<Serial>) -> Result<Bitmaps> {
         let newest = self.newest_own(base).await?.filter(|root| token.is_none_or(|token| root.is_written_by(token)));
         let is_cut_alike = |it: &Checkpoint| it.mean_leaf_bytes == self.options.chunking.mean_leaf_bytes() as u64;
-        let previous = newest.and_then(|root| Checkpoint::of(&root).filter(is_cut_alike).map(|it| (root, it)));
+        let previous = newest.and_then(|root| Checkpoint::of(self, &root).filter(is_cut_alike).map(|it| (root, it)));
         let new = u128::from(self.host.random()) << 64 | u128::from(self.host.random());
         Ok(Bitmaps { prefix, new, previous, backing: String::new(), read_all: false })
     }

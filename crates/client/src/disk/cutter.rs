@@ -5,11 +5,15 @@
 //! if a long hole follows. Otherwise the disk is read and chunked, until a cut falls where a leaf is known again. That
 //! happens a leaf or two after a change, as at the seams of a splice.
 
-use std::{collections::VecDeque, io, ops::Range};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    ops::Range,
+};
 
 use bytes::{Bytes, BytesMut};
 use gridvault_api::Root;
-use gridvault_block::Salt;
+use gridvault_block::{Address, ContentHash, Salt};
 
 use super::{
     Disk, FullRead,
@@ -18,9 +22,10 @@ use super::{
 use crate::{
     Chunking, Part, Piece,
     chunking::Chunker,
+    get::fetch::{read, wanted},
     sealer::{LeafId, Sealer},
     session::Session,
-    subtrees::leaves_in,
+    subtrees::{ids_in, leaves_in},
 };
 
 /// Extents and old leaves are loaded for this many mean leaves at a time (512 MiB), which bounds their memory.
@@ -52,6 +57,8 @@ pub(super) struct Cutter<'a> {
     loaded_to: u64,
     dirty: Ranges,
     old_leaves: VecDeque<Part>,
+    /// The ids of those that are sealed, if all are to be compared. That saves sealing the whole disk.
+    old_ids: BTreeMap<Address, LeafId>,
     /// Has been given the disk from the position to `chunked_to`, and has cut `new_leaves` from that.
     chunker: Chunker,
     chunked_to: u64,
@@ -61,8 +68,8 @@ pub(super) struct Cutter<'a> {
     /// The last unmarked leaves that may hold data, which are compared at the end. A disk that has shrunk and grown
     /// again has lost the last of its data, and its bitmap does not show that. The later of the two may be only zeros.
     last_data: [Option<Part>; 2],
-    /// The id of the longest leaf of zeros.
-    id_of_zeros: LeafId,
+    /// The hash in the address of the longest leaf of zeros.
+    hash_of_zeros: ContentHash,
 }
 
 impl<'a> Cutter<'a> {
@@ -71,7 +78,7 @@ impl<'a> Cutter<'a> {
         let options = session.client.options;
         let reader = Reader::new(disk, options);
         let sealer = session.client.sealer(previous.as_ref().map_or(Salt::default(), |root| root.salt));
-        let id_of_zeros = sealer.id(&reader.zeros);
+        let hash_of_zeros = sealer.leaf(reader.zeros.clone()).child.address.hash();
         Self {
             session,
             chunking: options.chunking,
@@ -83,12 +90,13 @@ impl<'a> Cutter<'a> {
             loaded_to: 0,
             dirty: Ranges::default(),
             old_leaves: VecDeque::new(),
+            old_ids: BTreeMap::new(),
             chunker: sealer.chunker(),
             chunked_to: 0,
             new_leaves: VecDeque::new(),
             next_sample: 0,
             last_data: [None; 2],
-            id_of_zeros,
+            hash_of_zeros,
             sealer,
         }
     }
@@ -116,7 +124,7 @@ impl<'a> Cutter<'a> {
         }
         for leaf in std::mem::take(&mut self.last_data).into_iter().flatten() {
             let actual = self.disk.read(leaf.range()).await?;
-            self.compare(leaf, actual)?;
+            self.compare(leaf, actual).await?;
         }
         Ok(None)
     }
@@ -151,6 +159,11 @@ impl<'a> Cutter<'a> {
         let Some(previous) = &self.previous else { return Ok(()) };
         let leaves = leaves_in(&self.session, previous, step.clone(), 4 * STEP_LEAVES as usize).await;
         self.old_leaves.extend(leaves.map_err(io::Error::other)?.into_iter().filter(|leaf| leaf.offset >= step.start));
+        if self.sample == Sample::All && self.session.client.believes_lists_of(previous) {
+            let mut ids = ids_in(&self.session.client, previous, step.clone()).await.unwrap_or_default();
+            ids.extend(self.old_leaves.iter().filter_map(|leaf| self.old_ids.remove_entry(&leaf.child.address)));
+            self.old_ids = ids;
+        }
         for dirty in extents.dirty {
             let first = self.old_leaves.partition_point(|leaf| self.lookahead(leaf).end <= dirty.start);
             let start = self.old_leaves.get(first).map_or(dirty.start, |leaf| leaf.offset.min(dirty.start));
@@ -174,11 +187,13 @@ impl<'a> Cutter<'a> {
     /// Compares an unmarked leaf with the disk if it is in a hole or in the sample, and keeps `last_data` up to date.
     async fn check(&mut self, leaf: Part) -> io::Result<()> {
         let (range, longest) = (leaf.range(), self.reader.zeros.len());
-        let is_longest_zeros = Some(self.id_of_zeros) == LeafId::of(leaf.child);
+        let is_longest_zeros = self.hash_of_zeros == leaf.child.address.hash();
         if self.reader.holes.cover(&range) {
             return match is_longest_zeros {
                 true => Ok(()),
-                false => self.compare(leaf, self.reader.zeros.slice(..longest.min(leaf.child.subtree.bytes as usize))),
+                false => {
+                    self.compare(leaf, self.reader.zeros.slice(..longest.min(leaf.child.subtree.bytes as usize))).await
+                }
             };
         }
         if self.sample == Sample::All {
@@ -188,7 +203,7 @@ impl<'a> Cutter<'a> {
                 let piece = self.reader.read(rest.clone()).await?;
                 actual.extend_from_slice(&piece[..piece.len().min((rest.end - rest.start) as usize)]);
             }
-            return self.compare(leaf, actual.freeze());
+            return self.compare(leaf, actual.freeze()).await;
         }
         if !is_longest_zeros {
             self.last_data = [self.last_data[1], Some(leaf)];
@@ -197,16 +212,22 @@ impl<'a> Cutter<'a> {
             let mean_gap = (LEAVES_PER_SAMPLE * self.mean_leaf_bytes()).max(self.disk.bytes() / MAX_SAMPLES);
             self.next_sample = range.end.saturating_add(self.session.client.host.random() % (2 * mean_gap));
             let actual = self.disk.read(range).await?;
-            self.compare(leaf, actual)?;
+            self.compare(leaf, actual).await?;
         }
         Ok(())
     }
 
-    fn compare(&self, leaf: Part, actual: Bytes) -> io::Result<()> {
-        match Some(self.sealer.id(&actual)) == LeafId::of(leaf.child) {
-            true => Ok(()),
-            false => Err(io::Error::other(FullRead::Unmarked(leaf.offset))),
-        }
+    async fn compare(&mut self, leaf: Part, actual: Bytes) -> io::Result<()> {
+        let is_same = match LeafId::of(leaf.child).or(self.old_ids.get(&leaf.child.address).copied()) {
+            Some(id) => self.sealer.id(&actual) == id,
+            None if self.sealer.remake(leaf.child, actual.clone()).is_some() => true,
+            // It may be a delta, which its content does not give.
+            None => {
+                let salt = self.previous.as_ref().map_or(Salt::default(), |root| root.salt);
+                read(&self.session, salt, &wanted([&leaf])).await.map_err(io::Error::other)?[0].data == actual
+            }
+        };
+        if is_same { Ok(()) } else { Err(io::Error::other(FullRead::Unmarked(leaf.offset))) }
     }
 
     fn skip_to(&mut self, position: u64) {

@@ -5,9 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridvault_api::{self as api, StoredBlock};
-use gridvault_block::{Address, Block, Codec, MAX_HEIGHT, Salt};
+use gridvault_block::{Address, Block, Codec, Header, MAX_HEIGHT, Salt};
 use gridvault_platform::completion;
+use gridvault_seal::{Packer, max_packed_bytes};
 
+use super::packed::{Blocks, Opener, bases_of, is_delta};
 use crate::{
     Error, Result,
     gateways::Turn,
@@ -17,6 +19,9 @@ use crate::{
 
 /// A corrupt block is blamed on the gateway or the network path, until this many replies have been corrupt.
 const MAX_WRONG_REPLIES: usize = 3;
+/// Leaves that are fetched together hold at most this many times their size, with their bases. Any that need more are
+/// fetched one by one.
+const MAX_GROWTH_BY_BASES: u64 = 6;
 
 /// The address of a block to read, and its expected size if that is known.
 ///
@@ -37,22 +42,52 @@ pub(crate) fn wanted<'a>(parts: impl IntoIterator<Item = &'a Part>) -> Vec<Wante
 /// The unverified blocks that a gateway has sent. They can be taken out only through [`Fetched::check`].
 pub(crate) struct Fetched {
     turn: Turn,
-    blocks: BTreeMap<Address, StoredBlock>,
+    blocks: Blocks,
 }
 
 /// Blocks that are being decompressed and hashed.
 pub(crate) struct Checking {
     turn: Turn,
-    outcome: BoxFuture<'static, Result<Vec<Block>>>,
+    /// `None` for a delta whose bases have not all been fetched.
+    outcome: BoxFuture<'static, Result<Vec<Option<Block>>>>,
 }
 
-/// Fetches and verifies the wanted blocks, and returns them in order.
+/// Fetches and verifies the wanted blocks, and returns them in order. A packed leaf comes as a plain one of its content.
 pub(crate) async fn read(session: &Session, salt: Salt, wanted: &[Wanted]) -> Result<Vec<Block>> {
     fetch(session, wanted).await?.check(session, salt, wanted).or_read_again(session, salt, wanted).await
 }
 
-/// Fetches each distinct block once. Stops early at a reply that has a block of the wrong size.
+/// Fetches the wanted blocks, and then the bases of the deltas among them, one link of all chains at a time.
 pub(crate) async fn fetch(session: &Session, wanted: &[Wanted]) -> Result<Fetched> {
+    let mut fetched = fetch_each(session, wanted).await?;
+    let deltas =
+        Vec::from_iter(fetched.blocks.iter().filter(|it| is_delta(it.1) && !session.leaves_packed).map(|it| *it.0));
+    let most_bytes = match wanted {
+        [_] => u64::MAX,
+        _ => MAX_GROWTH_BY_BASES * wanted.iter().filter_map(|(_, bytes)| *bytes).sum::<u64>(),
+    };
+    loop {
+        let mut bytes: u64 = fetched.blocks.values().map(|block| block.compressed.bytes.len() as u64).sum();
+        let mut seen = BTreeSet::new();
+        // A delta that breaks a limit fails when it is checked.
+        let bases = deltas.iter().flat_map(|delta| bases_of(*delta, &fetched.blocks).unwrap_or_default());
+        let missing = bases.filter(|base| !fetched.blocks.contains_key(&base.address) && seen.insert(base.address));
+        let fitting = missing.take_while(|base| {
+            bytes += base.subtree.bytes;
+            bytes <= most_bytes
+        });
+        let bases = Vec::from_iter(fitting.map(|base| (base.address, Some(base.subtree.bytes))));
+        let more = fetch_each(session, &bases).await?.blocks;
+        let as_described = bases.iter().all(|(base, bytes)| more.get(base).is_some_and(|it| has_size(it, *bytes)));
+        if bases.is_empty() || !as_described {
+            return Ok(fetched);
+        }
+        fetched.blocks.extend(more);
+    }
+}
+
+/// Fetches each distinct block once. Stops early at a reply that has a block of the wrong size.
+async fn fetch_each(session: &Session, wanted: &[Wanted]) -> Result<Fetched> {
     let mut seen = BTreeSet::new();
     let distinct: Vec<_> = wanted.iter().filter(|(address, _)| seen.insert(*address)).collect();
     let mut fetched = Fetched { turn: session.client.gateways.current().0, blocks: BTreeMap::new() };
@@ -82,7 +117,8 @@ fn strip_padding(reply: &mut [StoredBlock]) {
         // verification later.
         for StoredBlock { compressed, .. } in reply {
             let data = compressed.decompress().map(|data| Bytes::copy_from_slice(&data)).unwrap_or_default();
-            (compressed.codec, compressed.bytes) = (Codec::Raw, data);
+            let codec = if compressed.codec == Codec::Zstd { Codec::Raw } else { compressed.codec };
+            (compressed.codec, compressed.bytes) = (codec, data);
         }
     }
 }
@@ -90,16 +126,35 @@ fn strip_padding(reply: &mut [StoredBlock]) {
 impl Fetched {
     /// Starts to decompress and verify the `wanted` blocks, on another core.
     pub fn check(&self, session: &Session, salt: Salt, wanted: &[Wanted]) -> Checking {
-        let stored: Vec<_> = wanted.iter().map(|wanted| (*wanted, self.blocks.get(&wanted.0).cloned())).collect();
+        let opened = wanted.iter().filter(|_| !session.leaves_packed);
+        let bases: Result<Vec<_>> = opened.map(|(address, _)| bases_of(*address, &self.blocks)).collect();
+        let needed = wanted.iter().map(|it| it.0).chain(bases.iter().flatten().flatten().map(|base| base.address));
+        let stored: Blocks = needed.filter_map(|address| Some((address, self.blocks.get(&address)?.clone()))).collect();
+        let (wanted, packer, opens) = (wanted.to_vec(), session.client.packer(salt), !session.leaves_packed);
         let (done, outcome) = completion();
-        session.client.host.compute_boxed(Box::new(move || done.send(check(salt, stored))));
+        session
+            .client
+            .host
+            .compute_boxed(Box::new(move || done.send(bases.and_then(|_| check(&packer, opens, &wanted, &stored)))));
         Checking { turn: self.turn, outcome: Box::pin(outcome) }
     }
 }
 
 impl Checking {
     /// Waits for the verified blocks. If any is corrupt, fails over to another gateway and fetches them again.
-    pub async fn or_read_again(mut self, session: &Session, salt: Salt, wanted: &[Wanted]) -> Result<Vec<Block>> {
+    pub async fn or_read_again(self, session: &Session, salt: Salt, wanted: &[Wanted]) -> Result<Vec<Block>> {
+        let mut blocks = Vec::with_capacity(wanted.len());
+        for (mut block, alone) in self.or_check_again(session, salt, wanted).await?.into_iter().zip(wanted.chunks(1)) {
+            if block.is_none() {
+                let checking = fetch(session, alone).await?.check(session, salt, alone);
+                block = checking.or_check_again(session, salt, alone).await?.pop().flatten();
+            }
+            blocks.push(block.ok_or_else(|| not_as_described(alone[0].0))?);
+        }
+        Ok(blocks)
+    }
+
+    async fn or_check_again(mut self, session: &Session, salt: Salt, wanted: &[Wanted]) -> Result<Vec<Option<Block>>> {
         let mut wrong_replies = 0;
         loop {
             match self.outcome.await {
@@ -146,23 +201,39 @@ pub(crate) async fn read_some(session: &Session, wanted: &[&Wanted]) -> Result<V
     })
 }
 
-/// Decompresses and verifies blocks. A repeated block is decompressed only once.
-fn check(salt: Salt, stored: Vec<(Wanted, Option<StoredBlock>)>) -> Result<Vec<Block>> {
-    let mut checked = BTreeMap::<Address, Block>::new();
-    let check = |((address, bytes), block): (Wanted, Option<StoredBlock>)| {
-        let block = block.filter(|block| has_size(block, bytes)).ok_or_else(|| not_as_described(address))?;
+/// Decompresses and verifies blocks, and `opens` the packed ones. A repeated block is decompressed only once.
+fn check(packer: &Packer, opens: bool, wanted: &[Wanted], blocks: &Blocks) -> Result<Vec<Option<Block>>> {
+    let (mut checked, mut opener) =
+        (BTreeMap::<Address, Block>::new(), Opener { packer, blocks, contents: BTreeMap::new() });
+    let check = |&(address, bytes): &Wanted| {
+        let block =
+            blocks.get(&address).filter(|block| has_size(block, bytes)).ok_or_else(|| not_as_described(address))?;
         if let Some(block) = checked.get(&address) {
-            return Ok(block.clone());
+            return Ok(Some(block.clone()));
         }
-        let block = block.verify(salt, address).map_err(|bad| Error::Broken(bad.to_string()))?.into_block();
+        let must_be_sealed = packer.secret.is_some() && block.compressed.data_bytes > 0;
+        let block = if opens && (block.compressed.codec == Codec::Packed || must_be_sealed) {
+            if bases_of(address, blocks)?.iter().any(|base| !blocks.contains_key(&base.address)) && wanted.len() > 1 {
+                return Ok(None);
+            }
+            Block::leaf(opener.open(address)?)
+        } else {
+            block.clone().verify(packer.salt, address).map_err(|bad| Error::Broken(bad.to_string()))?.into_block()
+        };
         checked.insert(address, block.clone());
-        Ok(block)
+        Ok(Some(block))
     };
-    stored.into_iter().map(check).collect()
+    wanted.iter().map(check).collect()
 }
 
-fn has_size(block: &StoredBlock, bytes: Option<u64>) -> bool {
-    bytes.is_none_or(|bytes| bytes == u64::from(block.compressed.data_bytes))
+fn has_size(StoredBlock { compressed, .. }: &StoredBlock, bytes: Option<u64>) -> bool {
+    bytes.is_none_or(|bytes| match compressed.codec {
+        Codec::Raw | Codec::Zstd => bytes == u64::from(compressed.data_bytes),
+        Codec::Packed => {
+            Header::read(&compressed.bytes).is_ok_and(|header| !header.is_list() && bytes == u64::from(header.bytes))
+                && u64::from(compressed.data_bytes) <= max_packed_bytes(bytes)
+        }
+    })
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@
 mod cache;
 pub(crate) mod fetch;
 mod in_memory;
+mod packed;
 pub(crate) mod queue;
 mod verify;
 
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use gridvault_api::{self as api, Root};
 use gridvault_block::Salt;
+use gridvault_seal::BadSeal;
 use tokio::sync::{mpsc, oneshot};
 
 pub use self::verify::Wholeness;
@@ -59,7 +61,8 @@ pub struct Download {
 /// does not walk down from the top again, and a hole's blocks are fetched once.
 #[derive(Clone)]
 pub struct TreeReader {
-    client: Client,
+    /// Has the version's secret, or says why the version may not be read.
+    client: Result<Client, BadSeal>,
     top: Part,
     salt: Salt,
     cache: Arc<BlockCache>,
@@ -67,7 +70,7 @@ pub struct TreeReader {
 
 impl Client {
     pub fn open(&self, root: &Root) -> TreeReader {
-        TreeReader { client: self.clone(), top: Part::top(root), salt: root.salt, cache: Arc::default() }
+        TreeReader { client: self.like_writer_of(root), top: Part::top(root), salt: root.salt, cache: Arc::default() }
     }
 
     /// For one range. See [`TreeReader::get`].
@@ -87,12 +90,25 @@ impl TreeReader {
         self.download(range, None)
     }
 
+    /// A reader of a tree that this client has just stored, and that has no seal yet.
+    pub(crate) fn over(self, stored: &Root) -> Self {
+        Self { top: Part::top(stored), ..self }
+    }
+
     /// Given `visited`, leaves out the subtrees that it has come to before.
     fn download(&self, range: Range<u64>, visited: Option<Arc<Visited>>) -> Download {
         let Self { client, top, salt, cache } = self.clone();
         let range = range.start.min(top.range().end)..range.end.min(top.range().end);
         let left_bytes = range.end.saturating_sub(range.start);
         let (jobs, receiver) = mpsc::channel(JOBS);
+        let client = match client {
+            Ok(client) => client,
+            Err(bad) => {
+                // Even an empty range must fail, or a forged version could pass for an empty one.
+                let awaited = Some(async { Err(bad.into()) }.boxed());
+                return Download { jobs: receiver, awaited, ready: Vec::new().into_iter(), left_bytes: u64::MAX };
+            }
+        };
         let restore = Restore { session: Arc::new(Session::new(&client)), cache, range, visited };
         client.host.spawn(async move {
             tokio::select! {

@@ -7,11 +7,12 @@ use std::{
 
 use futures::{StreamExt, stream};
 use gridvault_api::{self as api, Gateway, MAX_ADDRESSES, Root};
-use gridvault_block::{Address, Child, Height};
+use gridvault_block::{Address, Child, Subtree};
+use gridvault_seal::BadSeal;
 use parking_lot::Mutex;
 
 use super::{cut_short, fetch::read};
-use crate::{Client, Error, Progress, Result, session::Session};
+use crate::{Client, Error, Part, Progress, Result, session::Session};
 
 const BLOCKS_AT_ONCE: usize = 32;
 const CHECKS_AT_ONCE: usize = 32;
@@ -35,7 +36,7 @@ impl Visited {
     pub fn is_first(&self, Child { address, subtree }: Child) -> bool {
         let seen = &mut *self.0.lock();
         let is_first = match subtree.height {
-            Height::LEAF => seen.leaves.insert((subtree.bytes, address)),
+            height if height.is_leaf() => seen.leaves.insert((subtree.bytes, address)),
             height => seen.pointers.insert((subtree.bytes, height.0, address)),
         };
         if seen.leaves.len() > MAX_REMEMBERED_LEAVES {
@@ -88,6 +89,7 @@ impl Client {
 
     /// Reads and checks every block under `root`. A stream must also be one that [`Client::get`] can restore.
     pub async fn verify(&self, root: &Root, progress: &Progress) -> Result<()> {
+        self.unseal(root)?;
         // The download of an empty stream reads no block, so it would verify nothing.
         if root.bytes > 0 {
             match self.verify_stream(root, progress).await {
@@ -95,7 +97,17 @@ impl Client {
                 verified => return verified,
             }
         }
-        self.verify_any_tree(root, progress).await
+        self.verify_blocks(root, progress).await
+    }
+
+    /// Like [`Self::verify`], for a caller that must judge everybody's versions. Of one that this client has no secret for,
+    /// it checks only that each block is as it was written.
+    pub async fn verify_as_far_as_possible(&self, root: &Root, progress: &Progress) -> Result<()> {
+        match self.unseal(root) {
+            Ok(_) | Err(BadSeal::Forged) => self.verify(root, progress).await,
+            Err(BadSeal::Absent) => self.with_sealing(None).verify(root, progress).await,
+            Err(BadSeal::NoSecret(_) | BadSeal::OtherSecret { .. }) => self.verify_blocks(root, progress).await,
+        }
     }
 
     async fn verify_stream(&self, root: &Root, progress: &Progress) -> Result<()> {
@@ -113,15 +125,16 @@ impl Client {
         if left_bytes == 0 { Ok(()) } else { Err(cut_short()) }
     }
 
-    async fn verify_any_tree(&self, root: &Root, progress: &Progress) -> Result<()> {
-        let (session, visited) = (Session::new(self), Visited::default());
-        let mut unread = vec![(root.address, None)];
+    async fn verify_blocks(&self, root: &Root, progress: &Progress) -> Result<()> {
+        let (session, visited) = (Session::leaving_packed(self), Visited::default());
+        let mut unread = vec![Part::top(root).child];
         while !unread.is_empty() {
-            let wanted = unread.split_off(unread.len().saturating_sub(BLOCKS_AT_ONCE));
-            for block in read(&session, root.salt, &wanted).await? {
-                let children = block.children.into_iter().filter(|child| visited.is_first(*child));
-                unread.extend(children.map(|child| (child.address, None)));
-                progress.done.add(visited.take_repeated_bytes().saturating_add(block.data.len() as u64));
+            let group = unread.split_off(unread.len().saturating_sub(BLOCKS_AT_ONCE));
+            let wanted = Vec::from_iter(group.iter().map(|child| (child.address, None)));
+            for (Child { subtree, .. }, block) in group.into_iter().zip(read(&session, root.salt, &wanted).await?) {
+                unread.extend(block.children.iter().filter(|it| it.subtree != Subtree::LIST && visited.is_first(**it)));
+                let bytes = if subtree.height.is_packed() { subtree.bytes } else { block.data.len() as u64 };
+                progress.done.add(visited.take_repeated_bytes().saturating_add(bytes));
             }
         }
         Ok(())

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use gridvault_api::NewBlock;
-use gridvault_block::Compressed;
+use gridvault_block::{Block, Compressed};
 
 use super::upload::{Lookup, Pending, Upload};
 use crate::{
@@ -71,9 +71,9 @@ impl Upload<'_> {
             Err(Error::Broken(_)) => return Err(Error::EXPIRED),
             blocks => blocks?,
         };
-        let pending =
-            |children: Vec<Part>| children.iter().map(|it| self.pending(it.child, None, Lookup::Due)).collect();
-        parts.iter().zip(&blocks).map(|(part, block)| part.children(block).map(pending)).collect()
+        // A list is no part of the stream, but its parent needs its receipt too.
+        let pending = |block: &Block| block.children.iter().map(|it| self.pending(*it, None, Lookup::Due)).collect();
+        parts.iter().zip(&blocks).map(|(part, block)| part.children(block).map(|_| pending(block))).collect()
     }
 
     async fn write_again(&self, pointers: &[&Pending], children: &[Vec<Pending>]) -> Result<()> {

@@ -71,6 +71,7 @@ impl<'a> Healer<'a> {
     }
 
     async fn try_to_heal(&mut self, batch: &mut Batch, bytes: u64) -> Result<()> {
+        self.upload.seal_borrowed(&mut batch.segments, |_| false).await;
         let leaves = batch.segments.iter().flat_map(|segment| &segment.children);
         let data = BTreeMap::from_iter(leaves.filter_map(|it| Some((it.child.address.hash(), it.data.clone()?))));
         if self.versions.is_none() {
@@ -141,7 +142,8 @@ impl<'a> Healer<'a> {
         }
         roots.sort_by_key(|root| (root.key != *key, Reverse(root.time_ms)));
         let mut tops = BTreeSet::new();
-        roots.retain(|root| root.salt == self.upload.salt && tops.insert(root.address));
+        roots
+            .retain(|root| root.salt == self.upload.salt && client.may_share_leaves(root) && tops.insert(root.address));
         roots.truncate(MAX_VERSIONS);
         Ok(roots)
     }
@@ -167,6 +169,7 @@ impl Client {
         if !session.has_salt(root.salt).await? {
             return Err(invalid("that version is of another domain"));
         }
+        self.may_heal(root)?;
         let upload = Upload::new(&session, root.salt, &progress, false, None).await?;
         let step_bytes = STEP_LEAVES * self.options.chunking.mean_leaf_bytes() as u64;
         for start in (0..root.bytes).step_by(step_bytes as usize) {
@@ -216,7 +219,7 @@ pub(super) async fn check(client: &Client, root: &Root, stored: &Receipt) -> Res
 }
 
 async fn have_same_data(client: &Client, root: &Root, other: &Root) -> Result<bool> {
-    let (mut first, mut second) = (client.get(root, 0..root.bytes), client.get(other, 0..other.bytes));
+    let (mut first, mut second) = (client.get(root, 0..root.bytes), client.open(root).over(other).get(0..other.bytes));
     let mut ahead = Bytes::new();
     while let Some(mut piece) = first.next().await? {
         while !piece.is_empty() {

@@ -33,7 +33,10 @@ pub(crate) struct Leaf {
     /// `None` for a stored subtree whose address does not tell it.
     pub id: Option<LeafId>,
     pub child: Child,
+    /// The data of its block, which for a plain leaf is its content.
     pub data: Option<Bytes>,
+    /// The block is a packed one that an earlier backup made, and `data` is only its content, which must not be sent.
+    pub is_borrowed: bool,
     /// The address is where an earlier backup has the block. Otherwise the block may move to another home.
     pub is_placed: bool,
     /// The data was freed because the base seems to have the leaf, and can be read again if it has not.
@@ -41,13 +44,13 @@ pub(crate) struct Leaf {
 }
 
 impl Leaf {
-    /// The leaf with this `content`, whose id is `id`, and which the block `child` holds.
-    pub fn known(id: LeafId, child: Child, content: Bytes) -> Self {
-        Self { id: Some(id), child, data: Some(content), is_placed: false, is_freed: false }
+    /// The leaf whose id is `id`, and which the block `child` holds as this `data`.
+    pub fn known(id: LeafId, child: Child, data: Bytes) -> Self {
+        Self { id: Some(id), child, data: Some(data), is_placed: false, is_freed: false, is_borrowed: false }
     }
 
     pub fn stored(child: Child) -> Self {
-        Self { id: LeafId::of(child), child, data: None, is_placed: true, is_freed: false }
+        Self { id: LeafId::of(child), child, data: None, is_placed: true, is_freed: false, is_borrowed: false }
     }
 }
 

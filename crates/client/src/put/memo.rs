@@ -35,7 +35,7 @@ impl Recall {
     pub fn record(self, leaf: &[u8], name: impl FnOnce(&[u8]) -> Address) -> Record {
         match self {
             Self::Known(record) => record,
-            Self::New(fingerprint) => Record { fingerprint, bytes: leaf.len() as u32, name: name(leaf) },
+            Self::New(fingerprint) => Record { fingerprint, bytes: leaf.len() as u32, name: name(leaf), packed: None },
         }
     }
 }
@@ -62,6 +62,11 @@ impl Memo {
             }
         };
         client.host.compute(open).await
+    }
+
+    /// Whether an earlier backup has left a file.
+    pub fn knows_the_stream(&self) -> bool {
+        self.reader.is_some()
     }
 
     /// For all the bytes that decide where their first leaf ends.

@@ -19,12 +19,14 @@
 //! `receipt_table` holds each block's receipt until its parent is stored, and `renewal` keeps the receipt valid.
 //! `reread` lets a backup of a file free the data of unchanged leaves early. `descent` gets the receipts of stored
 //! subtrees while the grid gives no hits on pointer blocks, and `heal` then writes what earlier versions have lost.
+//! `borrowed` seals the leaves that a backup with a secret had hoped not to send.
 //! `detour` goes round supernodes that are down, and `carry` leaves a small backup's blocks for its commit to write.
 //!
 //! This file runs the stages together, and then writes the root, which commits the backup. The window
 //! (`Options::window_bytes`) provides backpressure: reading stops while that much data is in flight.
 
 mod base;
+mod borrowed;
 mod carry;
 mod descent;
 mod detour;
@@ -258,9 +260,12 @@ impl Client {
         reread: Option<Reread<'_>>,
         options: PutOptions,
     ) -> Result<Stored> {
-        if options.metadata.len() > MAX_METADATA_BYTES {
-            return Err(invalid(format!("the metadata is over the limit of {MAX_METADATA_BYTES} bytes")));
+        let max_bytes = MAX_METADATA_BYTES - self.secret().map_or(0, |_| gridvault_seal::ROOT_OVERHEAD_BYTES);
+        if options.metadata.len() > max_bytes {
+            return Err(invalid(format!("the metadata is over the limit of {max_bytes} bytes")));
         }
+        options.heal.iter().try_for_each(|root| self.may_heal(root))?;
+        let began_ms = self.host.wall_clock_ms();
         let session = Session::new(self);
         let salt = match options.salt.or(options.heal.as_ref().map(|root| root.salt)) {
             Some(salt) if session.has_salt(salt).await? => salt,
@@ -269,7 +274,7 @@ impl Client {
         };
         let progress = &options.progress;
         let first = input.first(self).await?;
-        let put = Put { session: &session, salt, key, reread, options: &options };
+        let put = Put { session: &session, salt, key, began_ms, reread, options: &options };
         let root = if first.is_last { put.small(first, &mut input).await } else { put.run(first, &mut input).await }?;
         progress.done.raise_to(root.bytes);
         Ok(Stored {
@@ -349,6 +354,8 @@ struct Put<'a> {
     session: &'a Session,
     salt: Salt,
     key: &'a Key,
+    /// By this machine's clock, for the seal.
+    began_ms: u64,
     reread: Option<Reread<'a>>,
     options: &'a PutOptions,
 }
@@ -410,6 +417,7 @@ impl Put<'_> {
             Some(cache) => Some(Arc::new(Memo::open(client, cache, &upload.sealer, self.key, &ground.1).await)),
             None => None,
         };
+        let hint = BaseHint { is_cached: memo.as_ref().is_some_and(|memo| memo.knows_the_stream()), ..hint };
         let scanner =
             Scanner { sealer: upload.sealer.clone(), memo: memo.clone(), progress: self.options.progress.clone() };
         let top = store_tree(upload, hint, ground, leaves(client, scanner, first, input)).await?;
@@ -442,6 +450,7 @@ impl Put<'_> {
                     salt: Some(self.salt),
                     ..Retention::of(receipt)
                 });
+                let retain = retain.map(|it| self.session.client.seal(self.key, self.salt, self.began_ms, it));
                 let blocks = carried.as_ref().map_or(Vec::new(), |carried| carried.blocks(upload));
                 Change { retain, delete, lock, blocks, ..Change::default() }
             };
@@ -514,6 +523,9 @@ pub(crate) async fn store_leaves(
     may_carry: bool,
     leaves: impl Stream<Item = Result<Vec<Leaf>>> + Send,
 ) -> Result<Staged> {
+    if session.client.secret().is_some() {
+        return Err(invalid("a sealed stream can be stored only together with its root"));
+    }
     let (salt, progress) = (session.salt().await?, Progress::default());
     let upload = Upload::new(session, salt, &progress, is_small, None).await?;
     *upload.held.lock() = may_carry.then(Held::default);
@@ -566,7 +578,7 @@ async fn store_tree<'u>(
         let mut base = Base::new(upload, &candidates, hint);
         let mut healer = Healer::new(upload, hint);
         let may_free = healer.is_none();
-        if upload.reread.is_some() {
+        if upload.reread.is_some() || upload.sealer.seals() {
             base.read_start().await?;
         }
         while let Some(mut batch) = batcher.next(|leaf| may_free && upload.frees_early() && base.has(leaf)).await? {

@@ -6,13 +6,19 @@
 use std::{ptr, sync::Arc};
 
 use bytes::Bytes;
+use gridvault_block::Address;
 
 use super::{
     leaves::Leaf,
     memo::{Memo, Recall},
     source::{Piece, Portion},
 };
-use crate::{Child, Progress, chunking::Chunker, sealer::Sealer};
+use crate::{
+    Child, Progress,
+    cache::file::Record,
+    chunking::Chunker,
+    sealer::{LeafId, Sealer},
+};
 
 pub(super) struct Scanner {
     pub sealer: Sealer,
@@ -112,12 +118,25 @@ impl Scanner {
                     };
                     let recall = recall.or_else(|| Some(self.memo.as_ref()?.recall_leaf(content)));
                     let record = recall.map(|recall| recall.record(content, hash));
-                    records.extend(record);
-                    self.sealer.leaf_named(record.map_or_else(|| hash(content), |it| it.name), content.clone())
+                    let name = record.map_or_else(|| hash(content), |it| it.name);
+                    let leaf = self.leaf(name, record.and_then(|it| it.packed), content.clone());
+                    let packed = Some(leaf.child).filter(|child| child.subtree.height.is_packed());
+                    records.extend(record.map(|record| Record { packed, ..record }));
+                    leaf
                 }
             });
         }
         self.memo.iter().for_each(|memo| memo.remember(std::mem::take(&mut records)));
         leaves
+    }
+
+    /// Seals `content`, unless its block is `recalled` from the cache, or a list of the base names one.
+    fn leaf(&self, name: Address, recalled: Option<Child>, content: Bytes) -> Leaf {
+        let id = LeafId(name.hash());
+        if let Some(child) = recalled.or_else(|| self.sealer.listed.lock().get(&id).copied()) {
+            return Leaf { is_borrowed: true, ..Leaf::known(id, child, content) };
+        }
+        self.progress.sealed.add(if self.sealer.seals() { content.len() as u64 } else { 0 });
+        self.sealer.leaf_named(name, content)
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gridvault_api::Placement;
+use gridvault_block::Address;
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender},
     time::{Instant, timeout, timeout_at},
@@ -121,10 +122,28 @@ impl<'a> TreeBuilder<'a> {
         }
     }
 
+    /// The list of the ids of sealed leaves. It goes where the last of them goes. A small stream is nobody's base.
+    fn list_for(&self, leaves: &[Pending]) -> Option<Pending> {
+        let is_of_use = leaves.iter().any(|leaf| leaf.id.is_some() && leaf.child.subtree.height.is_packed());
+        let last = leaves.last().filter(|_| is_of_use && !self.upload.is_small)?;
+        let (mut list, data) = self.upload.sealer.list(leaves.iter().map(|leaf| leaf.id));
+        list.address = list.address.at(last.child.address.home());
+        Some(self.upload.pending(
+            list,
+            Some(data),
+            if last.lookup == Lookup::Bundled { last.lookup } else { Lookup::Due },
+        ))
+    }
+
     /// Adds a completed pointer block to the wave, and then any ancestors that it completes in turn.
     fn add_parents(&mut self, mut completed: Option<Pointer<Pending>>) {
-        while let Some(Pointer { mut itself, children }) = completed {
+        while let Some(Pointer { mut itself, mut children }) = completed {
             let in_base = children.last().and_then(|last| last.parent_home);
+            if let Some(list) = self.list_for(&children) {
+                children.push(list);
+                itself.address =
+                    Address::of(self.upload.salt, &Vec::from_iter(children.iter().map(|it| it.child)), &[]);
+            }
             if let Some(home) = in_base.or_else(|| self.homes.as_mut()?.for_pointer(&children)) {
                 itself.address = itself.address.at(home);
             }

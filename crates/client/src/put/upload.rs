@@ -34,7 +34,7 @@ use super::{
 use crate::{
     Error, Progress, Result,
     pacing::CALLS_AT_ONCE,
-    sealer::Sealer,
+    sealer::{LeafId, Sealer},
     session::{MAX_TRIES, Session, check_answer_count},
 };
 
@@ -47,6 +47,8 @@ const PAUSES_FOR_OTHERS_MS: [u64; 5] = [25, 50, 100, 200, 400];
 
 /// A block whose parent is not stored yet.
 pub(super) struct Pending {
+    /// For its parent's list.
+    pub id: Option<LeafId>,
     pub child: Child,
     pub block_ref: BlockRef,
     /// A leaf's data, until it is known whether the grid has the leaf. `None` for other blocks.
@@ -168,6 +170,7 @@ impl<'a> Upload<'a> {
         reread: Option<Reread<'a>>,
     ) -> Result<Self> {
         let detour = Detour(session.faults().await?.down);
+        session.client.may_store()?;
         Ok(Self {
             session,
             salt,
@@ -192,7 +195,14 @@ impl<'a> Upload<'a> {
     }
 
     pub fn pending(&self, child: Child, data: Option<Bytes>, lookup: Lookup) -> Pending {
-        Pending { child, block_ref: self.receipt_table.block_ref(child.address), data, lookup, parent_home: None }
+        Pending {
+            id: None,
+            child,
+            block_ref: self.receipt_table.block_ref(child.address),
+            data,
+            lookup,
+            parent_home: None,
+        }
     }
 
     /// Returns once every pointer block of the wave has a receipt, or is held back for the commit.
@@ -203,7 +213,8 @@ impl<'a> Upload<'a> {
         if is_whole_tree && self.hold_back(&missing, &mut parents) {
             return Ok(());
         }
-        let is_all_new = missing.iter().map(|leaf| leaf.data.len() as u64).sum::<u64>() > wave_bytes / 8 * 7;
+        let is_all_new =
+            missing.iter().map(|leaf| self.sealer.content_bytes(&leaf.data)).sum::<u64>() > wave_bytes / 8 * 7;
         self.is_all_new.store(is_all_new, Relaxed);
         let is_expected = |leaf: &NewLeaf| !self.is_small && answers.get(&leaf.address) == Some(&Answer::Expected);
         for leaf in missing.iter_mut().filter(|leaf| !self.is_small && (!is_all_new || is_expected(leaf))) {

@@ -58,10 +58,17 @@ async fn the_leaves_are_those_of_a_plain_scan_with_any_cache_and_in_any_order_of
                 }
             });
             let options = Options { chunking, window_bytes: dice.pick(&[0, 64 << 10, 1 << 20]), ..Options::default() };
-            let (plain, file) = (Grid::default().client().with_options(options), Bytes::from(data.clone()));
+            let sealing = (seed % 3 == 2).then(|| crate::secrets::sealing(1));
+            let (plain, file) = (
+                Grid::default().client().with_options(options).with_sealing(sealing.clone()),
+                Bytes::from(data.clone()),
+            );
             let expected = plain.put_bytes(&ledger(), file.clone(), PutOptions::default()).await.unwrap();
 
-            let (client, put) = (Grid::default().client_with_shuffled_jobs(seed).with_options(options), with(&cache));
+            let (client, put) = (
+                Grid::default().client_with_shuffled_jobs(seed).with_options(options).with_sealing(sealing),
+                with(&cache),
+            );
             let stored = if dice.one_in(2) {
                 let clamp = |offset: usize, file: &Bytes| offset.min(file.len());
                 let read =

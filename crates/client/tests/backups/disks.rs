@@ -98,8 +98,11 @@ impl Disk for Image {
 #[tokio::test(start_paused = true)]
 async fn a_backup_by_bitmap_is_the_tree_of_a_full_read_whatever_has_changed() {
     // The largest disk takes several steps of loading.
-    for bytes in [0, 100, 1000, 5001, 60_000, 300_000, 4_500_000] {
-        let (client, mut image) = (Grid::default().client(), Image::of(noise("disk", bytes)));
+    let plain = [0, 100, 1000, 5001, 60_000, 300_000, 4_500_000].map(|bytes| (bytes, None));
+    for (bytes, sealing) in
+        plain.into_iter().chain([100, 300_000].map(|bytes| (bytes, Some(crate::secrets::sealing(1)))))
+    {
+        let (client, mut image) = (Grid::default().client().with_sealing(sealing), Image::of(noise("disk", bytes)));
         for night in 0..if bytes < 1_000_000 { 30 } else { 4 } {
             let changes = if bytes == 0 { 0 } else { night % 5 + bytes / 30_000 };
             for dice in noise(&format!("{bytes} {night}"), 6 * changes).as_chunks::<6>().0 {

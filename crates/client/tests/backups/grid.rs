@@ -159,7 +159,8 @@ impl State {
         block.children.iter().try_for_each(|child| self.honour(child))?;
         let children = block.children.iter().map(Receipt::child).collect();
         let stored = StoredBlock { children, compressed: block.compressed.clone() };
-        let subtree = Subtree::of(stored.clone().verify(Salt::default(), block.address)?.data.len(), &stored.children)?;
+        stored.clone().verify(Salt::default(), block.address)?;
+        let subtree = Subtree::of_block(&stored.compressed, &stored.children)?;
         self.blocks.insert(block.address, (stored, subtree));
         self.written.push(block.address);
         Ok(self.receipt(block.address).unwrap())
@@ -243,6 +244,7 @@ impl BlockApi for Door {
         self.serve("hello", |state| {
             let placement = if state.is_grouped { Placement::Grouped } else { Placement::Exact };
             Ok(GridInfo {
+                requires_secret: false,
                 domain: Domain::SHARED,
                 grid: 7,
                 other_salts: Vec::new(),

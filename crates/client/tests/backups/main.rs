@@ -2,10 +2,12 @@
 
 mod bases;
 mod cache;
+mod chains;
 mod disks;
 mod faults;
 mod grid;
 mod random;
+mod secrets;
 mod slow_links;
 mod splice;
 

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{
     grid::{Fault, Grid},
     ledger, noise,
+    secrets::sealing,
 };
 
 /// In so long, a client renews its receipts in spite of any run of faults that is likely here.
@@ -180,7 +181,7 @@ async fn put_in_parts(client: &Client, mut dice: Dice, data: &[u8]) -> Result<Ro
         let (source, start) = (source(dice.fork(), part), (number * part_bytes) as u64);
         async move {
             let receipt = client.store_part(&ledger(), start..start + part.len() as u64, source).await?;
-            Result::Ok((retain("part".parse().unwrap(), receipt).await?, 0..u64::MAX))
+            Result::<_>::Ok((retain("part".parse().unwrap(), receipt).await?, 0..u64::MAX))
         }
     });
     let parts = try_join_all(parts).await?;
@@ -204,9 +205,9 @@ async fn unchanged_beginning(client: &Client, data: &[u8]) -> Vec<Part> {
 }
 
 /// With `has_files`, some of the nights that would read a stream read a file instead.
-async fn run(seed: u64, has_files: bool) {
+async fn run(seed: u64, has_files: bool, is_sealed: bool) {
     let (mut dice, grid) = (Dice(seed), Grid::default());
-    let (reader, leaf_bytes) = (grid.client(), dice.pick(&[16, 64, 256]));
+    let (reader, leaf_bytes) = (grid.client().with_sealing(is_sealed.then(|| sealing(1))), dice.pick(&[16, 64, 256]));
     let chunking = Chunking::new(leaf_bytes, dice.pick(&[2, 3, 8, 64]));
     let most = leaf_bytes * dice.pick(&[20, 200, 600]);
     let mut data = Vec::from_iter((0..4).flat_map(|_| dice.data(most)));
@@ -217,7 +218,8 @@ async fn run(seed: u64, has_files: bool) {
         let unchanged = unchanged_beginning(&reader, &data).await;
         let (way, troubles) = (dice.below(5), Troubles::draw(&mut dice));
         let story = format!(
-            "seed {seed}, files {has_files}, night {night}, way {way}, window {window_bytes}, {chunking:?}, {troubles:?}"
+            "seed {seed}, files {has_files}, sealed {is_sealed}, night {night}, way {way}, \
+             window {window_bytes}, {chunking:?}, {troubles:?}"
         );
         grid.state().is_grouped = !dice.one_in(4);
         grid.state().stalled_below = Home([dice.pick(&[0, 0, 40, 255]), 0]);
@@ -225,7 +227,7 @@ async fn run(seed: u64, has_files: bool) {
         let (first, second) = (dice.fork(), dice.fork());
         let backing_up = async {
             match way {
-                0 => put_in_parts(&client, first, &data).await,
+                0 if !is_sealed => put_in_parts(&client, first, &data).await,
                 1 => try_join(put(&client, first, &data), put(&client, second, &data)).await.map(|(root, _)| root),
                 2 => match put_after(&client, first, &unchanged, &data).await {
                     Err(error) if error.is_expired() && (troubles.has_loss || troubles.deletes_base) => {
@@ -254,7 +256,8 @@ async fn random_nights_are_stored_whole_and_fail_only_for_a_good_reason() {
     let number = |name, default| std::env::var(name).map_or(default, |number| number.parse().unwrap());
     let first = number("FIRST_SEED", 0);
     for seed in first..first + number("SEEDS", 30) {
-        run(seed, false).await;
-        run(seed, true).await;
+        run(seed, false, false).await;
+        run(seed, true, false).await;
+        run(seed, true, true).await;
     }
 }

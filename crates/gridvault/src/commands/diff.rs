@@ -36,7 +36,7 @@ pub struct Args {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let scope = args.domain.connect(grid).await?;
+    let scope = args.domain.connect_for_content(grid).await?;
     let open = async |version| {
         let root = scope.look_up(&args.key, Some(version)).await?;
         let browser =

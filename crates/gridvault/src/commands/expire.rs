@@ -262,7 +262,7 @@ async fn is_broken(client: &Client, root: &Root, wholeness: Wholeness) -> Result
     let why = match wholeness {
         Wholeness::Whole => return Ok(false),
         Wholeness::Broken(why) => why,
-        Wholeness::Unknown => match client.verify(root, &Progress::default()).await {
+        Wholeness::Unknown => match client.verify_as_far_as_possible(root, &Progress::default()).await {
             Err(Error::Broken(why)) => why,
             verified => return verified.map(|()| false),
         },

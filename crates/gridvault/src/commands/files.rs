@@ -47,12 +47,13 @@ pub struct Args {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let scope = args.domain.connect(grid).await?;
+    let scope = args.domain.connect_for_content(grid).await?;
     let path = args.path.clone().unwrap_or_default();
     if args.versions {
         return list_versions(&scope, &args, &path).await;
     }
     let root = args.last_known.look_up(&scope, &args.key, &args.version).await?;
+    scope.check_seal(&root)?;
     let cannot_list = || format!("cannot list {}", named(&root));
     let browser = Browser::open(&scope.client, &root).await.with_context(cannot_list)?;
     let (path, _) = browser.find(&path).await.with_context(cannot_list)?;

@@ -66,10 +66,11 @@ pub struct Args {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let scope = args.domain.connect(grid).await?;
+    let scope = args.domain.connect_for_content(grid).await?;
     let client = &scope.client;
     let started = Instant::now();
     let root = args.last_known.look_up(&scope, &args.key, &args.version).await?;
+    scope.check_seal(&root)?;
     if gridvault_directory::is_directory(&root) {
         bail!("{} is a directory; `gridvault restore` restores it", named(&root));
     }

@@ -65,7 +65,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                 "key": root.key, "version": root.version, "bytes": root.bytes, "time": time, "address": address,
                 "locked_until": locked_until, "token": root.token, "domain": domains.of(root.domain).await?,
                 "delete_marker": is_marker, "incomplete": root.is_incomplete(), "id": root.id.to_string(),
-                "began": rfc3339(root.began_ms), "origin": origin,
+                "began": rfc3339(root.began_ms), "sealed": root.facts.seal.is_some(), "origin": origin,
             })
             .to_string()
         } else {

@@ -22,7 +22,7 @@ pub struct Args {
 pub async fn run(grid: &GridArgs, Args { dir, prefix, domain }: Args) -> anyhow::Result<()> {
     let cannot_mount = || format!("cannot mount at {}", dir.display());
     ensure!(dir.read_dir().with_context(cannot_mount)?.next().is_none(), "{}: it is not empty", cannot_mount());
-    let (scope, prefix) = (domain.connect(grid).await?, prefix.unwrap_or_default());
+    let (scope, prefix) = (domain.connect_for_content(grid).await?, prefix.unwrap_or_default());
     let prefix =
         scope.config.grant().map(|grant| grant.prefix.clone()).filter(|own| own.starts_with(&prefix)).unwrap_or(prefix);
     // A wrong token or prefix is told now, and not as an I/O error later.

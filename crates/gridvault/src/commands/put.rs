@@ -138,7 +138,7 @@ fn ask_the_time(client: &Client, key: &Key) -> Arc<OnceLock<SignedTime>> {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let Scope { config, client, traffic, .. } = args.domain.connect(grid).await?;
+    let Scope { config, client, traffic, .. } = args.domain.connect_for_content(grid).await?;
     let options = args.version.options(&client, &config, &args.key).await?;
     let done = done(&options);
     let started = Instant::now();

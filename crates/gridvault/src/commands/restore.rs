@@ -62,10 +62,11 @@ enum SetId {
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let is_to_stdout = args.dir.as_os_str() == "-";
     ensure!(!is_to_stdout || args.paths.len() == 1, ONE_FILE);
-    let scope = args.domain.connect(grid).await?;
+    let scope = args.domain.connect_for_content(grid).await?;
     let client = &scope.client;
     let (started, written) = (Instant::now(), Arc::<AtomicU64>::default());
     let root = args.last_known.look_up(&scope, &args.key, &args.version).await?;
+    scope.check_seal(&root)?;
     if is_to_stdout {
         return to_stdout(client, &root, &args.paths[0])
             .await

@@ -121,6 +121,12 @@ impl DomainArg {
         self.connect_with(grid, grid.config()?).await
     }
 
+    /// For a command that writes or reads content, and so needs the secret if there is one.
+    pub async fn connect_for_content(&self, grid: &GridArgs) -> anyhow::Result<Scope> {
+        let scope = self.connect(grid).await?;
+        Ok(Scope { client: scope.client.with_sealing(grid.secret.sealing(&scope.config)?), ..scope })
+    }
+
     pub async fn connect_with(&self, grid: &GridArgs, config: ClientConfig) -> anyhow::Result<Scope> {
         let traffic = Arc::<Traffic>::default();
         let unconfined = grid.client_with(&config, traffic.clone())?;
@@ -138,6 +144,15 @@ impl DomainArg {
 }
 
 impl Scope {
+    /// Fails unless the version may be read. Says when it was sealed, since a grid could offer an old one as the newest.
+    pub fn check_seal(&self, root: &Root) -> anyhow::Result<()> {
+        let unsealed = self.client.unseal(root).map_err(gridvault_client::Error::from);
+        if let Some(unsealed) = anyhow::Context::with_context(unsealed, || format!("cannot read {}", named(root)))? {
+            note(format_args!("{} was sealed at {}", named(root), rfc3339(unsealed.time_ms)));
+        }
+        Ok(())
+    }
+
     /// A client that acts in `domain`, which must be one whose roots this scope lists.
     pub fn client_within(&self, grid: &GridArgs, domain: Domain) -> anyhow::Result<Client> {
         match self.sees_all_domains {

@@ -141,7 +141,7 @@ async fn create(grid: &GridArgs, args: Create) -> anyhow::Result<()> {
     let AdminReply::Token(token) = made.with_context(|| format!("cannot create {name}"))? else {
         bail!("the grid did not answer with a token");
     };
-    let config = ClientConfig { token: Some(token), ..config };
+    let config = ClientConfig { token: Some(token), secret: None, ..config };
     // A domain has the number of its first token.
     if let Some(domain) = domain.filter(|_| config.grant().is_some_and(|grant| grant.domain.0 == grant.serial.0)) {
         note(format_args!(

@@ -45,7 +45,7 @@ pub struct Args {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let scope = args.domain.connect(grid).await?;
+    let scope = args.domain.connect_for_content(grid).await?;
     match args.key {
         Some(key) => {
             let version = args.version.resolve(&scope, &key, false).await?;
@@ -79,6 +79,10 @@ async fn one(client: &Client, root: &Root) -> anyhow::Result<()> {
 /// Reads the whole backup and, for a directory, decodes its catalog too. Returns the files that the catalog lists as
 /// missing.
 async fn verify(client: &Client, root: &Root, progress: &Progress) -> Result<Vec<Problem>, Error> {
+    if root.facts.seal.is_some() && client.secret().is_none() {
+        note("It is sealed. Without --secret, this checks only that each of its blocks is as it was written.");
+        return client.verify_as_far_as_possible(root, progress).await.map(|()| Vec::new());
+    }
     client.verify(root, progress).await?;
     let decoding = async {
         let browser = Browser::open(client, root).await?;
@@ -250,7 +254,7 @@ async fn check_all<'a>(client: &Client, roots: Vec<&'a Root>) -> (Broken<'a>, Un
     let bytes = roots.iter().map(|root| root.bytes).fold(0, u64::saturating_add);
     let (bar, progress) = (console::bar(Some(bytes)), &Progress::default());
     let check = async |root: &'a Root| {
-        let error = client.verify(root, progress).await.err()?;
+        let error = client.verify_as_far_as_possible(root, progress).await.err()?;
         match client.look_up(&root.key, Some(root.version)).await {
             Ok(_) => Some((root, error)),
             // A version that was deleted meanwhile may rightly have been garbage collected.

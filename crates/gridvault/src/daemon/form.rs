@@ -39,7 +39,14 @@ pub async fn run(options: &Options, out: &Path, timeout: Duration) -> anyhow::Re
         return Ok(());
     }
     let token = security.token_key().map(|key| key.sign_for(map.grid.0, &Grant::founder()));
-    let fresh = || ClientConfig { gateways: map.some_gateways(0), discover: true, token: None, authority, limit: None };
+    let fresh = || ClientConfig {
+        gateways: map.some_gateways(0),
+        discover: true,
+        token: None,
+        authority,
+        limit: None,
+        secret: None,
+    };
     write_secret(out, ClientConfig { token, ..before.unwrap_or_else(fresh) }.text()?)
         .with_context(|| format!("cannot write {}; run this again with another --out", out.display()))?;
     note(format_args!("Its first administrator's configuration is in {}. Keep it off the nodes.", out.display()));

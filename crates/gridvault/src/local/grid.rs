@@ -198,6 +198,7 @@ impl Grid {
             ClientConfig::read(&self.client_config()).ok().filter(|before| before.authority == config.authority)
         {
             config.token = before.token.or(config.token);
+            config.secret = before.secret;
         }
         if let Some(endpoint) = self.with_role(Role::S3).next().map(|member| member.endpoint(S3_PORT)) {
             let credentials = s3::environment(config.token.clone());
@@ -210,7 +211,7 @@ impl Grid {
     pub fn own_config(&self, gateways: Vec<String>) -> anyhow::Result<ClientConfig> {
         Ok(match self.authority()? {
             Some(authority) => authority::own_config(&authority, gateways),
-            None => ClientConfig { gateways, discover: true, token: None, authority: None, limit: None },
+            None => ClientConfig { gateways, discover: true, token: None, authority: None, limit: None, secret: None },
         })
     }
 

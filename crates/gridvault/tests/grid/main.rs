@@ -34,6 +34,7 @@ mod restoring;
 mod returning;
 mod roots;
 mod s3;
+mod sealed;
 mod second_site;
 mod secrets;
 mod siege;

@@ -24,6 +24,11 @@ impl Gateway {
         {
             return Err(Error::Invalid("this domain does not have that salt; see `domain set --copies-from`".into()));
         }
+        if request.retain.as_ref().is_some_and(|it| it.facts.is_plain_version())
+            && map.domains.of(self.grant.domain).requires_secret
+        {
+            return Err(Error::needs_secret());
+        }
         if let Some(began) = request.retain.as_ref().and_then(|retention| retention.began) {
             began.check(&self.router.map.receipt_key(&map), self.grant.serial, &request.key)?;
         }

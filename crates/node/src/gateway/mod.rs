@@ -140,6 +140,9 @@ impl Gateway {
         }
         let described: Vec<_> = children.iter().map(Receipt::child).collect();
         let subtree = Subtree::of_block(&compressed, &described)?;
+        if compressed.data_bytes > 0 && !compressed.is_sealed() && map.domains.of(self.grant.domain).requires_secret {
+            return Err(Error::needs_secret());
+        }
         children.iter().try_for_each(|receipt| self.check_receipt(map, receipt))?;
         let oldest_receipt = children.iter().map(|receipt| receipt.epoch).min();
         let children = (!children.is_empty()).then(|| described.into());
@@ -240,6 +243,7 @@ impl BlockApi for Gateway {
             placement: map.placement(domain),
             loss_suspected: map.may_lack_blocks(),
             abandoned: map.abandonments.for_callers(),
+            requires_secret: map.domains.of(domain).requires_secret,
             down: self.router.coordinators.bulletin().down.prefixes().map(Prefix::homes).collect(),
             epoch: map.collection.epoch,
             gateways,

@@ -143,7 +143,7 @@ impl Damaged {
     /// those previous owners, until a repair has heard from all of them.
     pub fn possible_losses(&self, state: &State, supernode: &Supernode) -> Vec<PossibleLoss> {
         let mut blocks = BTreeMap::<_, u64>::new();
-        for (_, _, entry) in state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost) {
+        for entry in state.index.losses() {
             *blocks.entry(self.missed.get(&entry.location.container)).or_default() += 1;
         }
         let possible_loss = |(missed, blocks): (Option<&BTreeSet<Holder>>, u64)| {

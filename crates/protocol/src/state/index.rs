@@ -119,6 +119,12 @@ impl Index {
         self.damaged.iter().filter_map(|(address, damage)| Some((*address, *damage, self.get(address)?)))
     }
 
+    /// The blocks that are recorded as lost, other than lists. No restore needs one, and nothing may ever write it again.
+    pub fn losses(&self) -> impl Iterator<Item = Entry> {
+        let lost = self.damaged().filter(|(_, damage, _)| *damage == Damage::Lost).map(|(.., entry)| entry);
+        lost.filter(|entry| entry.shape.subtree != gridvault_block::Subtree::LIST)
+    }
+
     /// See [`crate::manifest::Record::PresumedLost`].
     pub fn presumed_lost(&self) -> impl Iterator<Item = (Address, Location, &Witnesses)> {
         let locate = |(address, witnesses): (&Address, _)| Some((*address, self.get(address)?.location, witnesses));

@@ -41,6 +41,7 @@ pub async fn source(caller: &Caller, source: &CopySource, preconditions: Precond
             S3ErrorCode::MethodNotAllowed => s3_error!(InvalidRequest, "a delete marker cannot be copied"),
             _ => error,
         })?;
+    object.refuse_if_sealed()?;
     // Refuse to drop foreign metadata. A directory backup cannot be restored without it, and a client's move would go
     // on to delete the original.
     let is_plain = object.root.metadata.is_empty() && !object.root.is_incomplete();

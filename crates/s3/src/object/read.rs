@@ -47,6 +47,13 @@ impl Preconditions {
     }
 }
 
+impl Object {
+    pub fn refuse_if_sealed(&self) -> S3Result<()> {
+        let why = "this backup is sealed, and the endpoint has no secret; `gridvault get --secret` restores it";
+        self.root.facts.seal.as_ref().map_or(Ok(()), |_| Err(s3_error!(InvalidObjectState, "{why}")))
+    }
+}
+
 /// Builds the reply. It is a macro because `GetObject` and `HeadObject` have the same fields in different types.
 macro_rules! answer {
     ($object:expr, $input:expr, $Output:ident) => {{
@@ -89,6 +96,7 @@ pub async fn head(caller: &Caller, input: HeadObjectInput) -> S3Result<S3Respons
 
 pub async fn get(caller: Arc<Caller>, input: GetObjectInput) -> S3Result<S3Response<GetObjectOutput>> {
     let object = Object::find(&caller, &input.bucket, &input.key, input.version_id.as_deref()).await?;
+    object.refuse_if_sealed()?;
     // The stream alone cannot be restored, and a client's move would go on to delete the original.
     if gridvault_directory::is_directory(&object.root) {
         return Err(s3_error!(

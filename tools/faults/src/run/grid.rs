@@ -125,7 +125,7 @@ impl Grid {
 
     pub fn client_config(&self) -> ClientConfig {
         let (token, authority) = (self.token.clone(), Some(self.authority.certificate().into()));
-        ClientConfig { gateways: self.gateways(), discover: true, token, authority, limit: None }
+        ClientConfig { gateways: self.gateways(), discover: true, token, authority, limit: None, secret: None }
     }
 
     /// Runs `gridvault coordinator form`, and returns the configuration that it has written.

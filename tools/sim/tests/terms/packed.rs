@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use gridvault_api::{Error, NewBlock};
+use gridvault_api::{AdminCommand, DomainChange, Error, Health, NewBlock, RequestId, Retention, RootRequest};
 use gridvault_block::{Address, Compressed, Header, Height, Home, Receipt, Salt, Subtree};
-use gridvault_sim::{ProcessFault, SimGrid};
+use gridvault_sim::{ProcessFault, Shape, SimGrid};
 
-use crate::{committing::Halves, grid, is_offered, read, write};
+use crate::{committing::Halves, grid, is_offered, key, read, write};
 
 /// The homes in the first and the last supernode.
 const FIRST: Home = Home([0; 2]);
@@ -86,4 +86,43 @@ fn r10_a_tree_needs_the_bases_of_its_deltas_but_not_its_lists() {
         grid.retain(&name, whole).unwrap();
     }
     grid.retain(&name, without_its_list).unwrap();
+}
+
+#[test]
+fn a_lost_list_raises_no_alarm_though_a_lost_leaf_does() {
+    for (bytes, expected) in [(0, (0, Health::Healthy)), (9, (1, Health::Unavailable))] {
+        let mut shape = Shape::default();
+        (shape.settings.slots_per_node, shape.settings.container_bytes) = (0, 1 << 20);
+        let grid = &SimGrid::new(7, shape);
+        grid.expect_losses(true);
+        // Its fragments fill the sector that will go bad.
+        let data = [&Header { is_sealed: true, bytes }.to_bytes()[..], &grid.data(9 * 600)].concat();
+        let lost = grid.store(&block(Compressed::packed(data.into()), &[], FIRST)).unwrap();
+        let sound = grid.store(&packed(grid, 9, &[], FIRST)).unwrap();
+        grid.retain("monday", grid.store(&pointer(&[sound, lost])).unwrap()).unwrap();
+        grid.settle();
+        grid.wait(Duration::from_secs(3));
+        grid.spoil(&grid.peers()[1..5], "container", 0);
+        grid.execute(AdminCommand::Scrub);
+        grid.wait(Duration::from_secs(60));
+        let status = grid.status();
+        assert_eq!((grid.holders_of(lost.address).len(), (status.lost_blocks, status.health)), (8, expected));
+        assert!(status.settled || bytes > 0);
+    }
+}
+
+#[test]
+fn a_domain_that_requires_a_secret_refuses_plain_leaves_and_versions() {
+    let grid = &grid();
+    let changes = vec![DomainChange::RequiresSecret(true)];
+    grid.execute(AdminCommand::SetDomain { domain: "default".into(), number: None, changes });
+    grid.wait(Duration::from_secs(3));
+    let (gateway, sealed) = (&grid.peers()[0], grid.store(&packed(grid, 9, &[], FIRST)).unwrap());
+    let open_delta = Compressed::packed(Header { is_sealed: false, bytes: 9 }.to_bytes().to_vec().into());
+    for plain in [block(Compressed::raw("text".into()), &[], FIRST), block(open_delta, &[sealed], FIRST)] {
+        assert_eq!(write(grid, gateway, &plain), Err(Error::needs_secret()));
+    }
+    let blank = RootRequest::blank(RequestId([1; 16]), sealed.epoch, key("plain"));
+    let request = RootRequest { retain: Some(Retention::of(sealed)), ..blank };
+    assert_eq!(grid.call(gateway, async |gateway| gateway.write_root(request).await), Err(Error::needs_secret()));
 }

@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     iter,
     ops::Range,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use gridvault_block::{Address, Block, Child, Salt};
@@ -14,7 +14,8 @@ use crate::{
     Result,
     get::fetch::{read, wanted},
     put::{segments::Segment, upload::Upload},
-    tree::Part,
+    sealer::{LeafId, Listed},
+    tree::{Part, split_list},
 };
 
 /// The cache holds one child for so many bytes of the window. A child takes about 100 bytes of memory, so the default
@@ -30,6 +31,8 @@ pub(super) struct Node {
     /// The number of ancestors.
     pub depth: u8,
     pub block: Block,
+    /// What its list says, once that has been read.
+    pub ids: OnceLock<Vec<Option<LeafId>>>,
     parent: Option<Arc<Node>>,
 }
 
@@ -37,6 +40,11 @@ impl Node {
     /// The node, and its ancestors up to the top.
     pub fn path(self: Arc<Self>) -> impl Iterator<Item = Arc<Self>> {
         iter::successors(Some(self), |node| node.parent.clone())
+    }
+
+    /// The children that its list names.
+    pub fn leaves(&self) -> impl Iterator<Item = (LeafId, Child)> {
+        self.ids.get().into_iter().flatten().zip(&self.block.children).filter_map(|(id, child)| Some(((*id)?, *child)))
     }
 
     /// How far the node's part of the base is from a position. Another candidate is further than anything in its own.
@@ -64,14 +72,22 @@ pub(super) struct Cache {
     queue: VecDeque<Arc<Node>>,
     /// For the short hash of each child of each cached node: the child's index in that node.
     places: BTreeMap<(u64, NodeKey), u16>,
+    listed: Listed,
     children: usize,
     pub max_children: usize,
 }
 
 impl Cache {
-    pub fn new(window_bytes: usize) -> Self {
+    pub fn new(window_bytes: usize, listed: Listed) -> Self {
         let max_children = MIN_CHILDREN.max(window_bytes / WINDOW_BYTES_PER_CHILD);
-        Self { nodes: BTreeMap::new(), queue: VecDeque::new(), places: BTreeMap::new(), children: 0, max_children }
+        Self {
+            nodes: BTreeMap::new(),
+            queue: VecDeque::new(),
+            places: BTreeMap::new(),
+            listed,
+            children: 0,
+            max_children,
+        }
     }
 
     /// Finds the block that has the hash of `address`, at whichever home. Returns it with its parent.
@@ -102,8 +118,12 @@ impl Cache {
             }
         }
         if parents.len() == segment.children.len() {
-            let children: Vec<_> = segment.children.iter().map(|leaf| leaf.child).collect();
-            if let Some((pointer, parent)) = self.find(Address::of(salt, &children, &[]), near)
+            // A leaf that the base has many times may have been found under another parent than its neighbours.
+            let mut lists = Vec::from_iter(parents.iter().map(|parent| split_list(&parent.block.children).1));
+            lists.dedup();
+            let children = |list| Vec::from_iter(segment.children.iter().map(|leaf| leaf.child).chain(list));
+            if let Some((pointer, parent)) =
+                lists.into_iter().find_map(|list| self.find(Address::of(salt, &children(list), &[]), near))
                 && pointer.subtree.height.level() == 1
             {
                 segment.in_base = Some(pointer);
@@ -155,7 +175,7 @@ impl Cache {
                 let Some(node) = cached.or_else(|| {
                     // A top with data is a leaf, or belongs to no stream. It stands for an empty part.
                     let block = Some(blocks.next()?).filter(|block| block.data.is_empty()).unwrap_or_default();
-                    Some(Arc::new(Node { candidate, part, depth, block, parent }))
+                    Some(Arc::new(Node { candidate, part, depth, block, ids: OnceLock::new(), parent }))
                 }) else {
                     continue;
                 };
@@ -175,6 +195,19 @@ impl Cache {
         Ok(range.end)
     }
 
+    /// The cached nodes that begin within `range`, and the one before them.
+    pub fn within(&self, candidate: usize, range: Range<u64>) -> Vec<Arc<Node>> {
+        let [start, end] = [range.start, range.end].map(|offset| (candidate as u8, offset, 0));
+        let before = self.nodes.range((start.0, 0, 0)..start).next_back();
+        before.into_iter().chain(self.nodes.range(start..end)).map(|(_, node)| node.clone()).collect()
+    }
+
+    pub fn set_ids(&self, node: &Arc<Node>, ids: Vec<Option<LeafId>>) {
+        if node.ids.set(ids).is_ok() && self.nodes.contains_key(&node.key()) {
+            self.listed.lock().extend(node.leaves());
+        }
+    }
+
     fn insert(&mut self, node: Arc<Node>) {
         for (index, child) in node.block.children.iter().enumerate() {
             self.places.insert((child.address.hash().short(), node.key()), index as u16);
@@ -187,6 +220,7 @@ impl Cache {
         {
             self.children -= 1 + oldest.block.children.len();
             self.nodes.remove(&oldest.key());
+            oldest.leaves().for_each(|(id, _)| _ = self.listed.lock().remove(&id));
             for child in &oldest.block.children {
                 self.places.remove(&(child.address.hash().short(), oldest.key()));
             }

@@ -15,6 +15,7 @@
 
 mod anchors;
 mod cache;
+mod lists;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -76,12 +77,14 @@ pub(crate) struct BaseHint<'a> {
     pub max_bytes: u64,
     /// The version that the stream is to heal, if that is all it is for.
     pub heal: Option<&'a Root>,
+    /// The client's cache knows the stream's last backup.
+    pub is_cached: bool,
 }
 
 impl<'a> BaseHint<'a> {
     /// For a whole backup.
     pub fn of(key: &'a Key) -> Self {
-        Self { key, named: None, version: None, offset: 0, max_bytes: u64::MAX, heal: None }
+        Self { key, named: None, version: None, offset: 0, max_bytes: u64::MAX, heal: None, is_cached: false }
     }
 }
 
@@ -100,6 +103,8 @@ struct Candidate {
     searched_to: u64,
     /// A read has failed for good, as when the backup has been collected or is no stream. It is not read any further.
     is_broken: bool,
+    /// Its lists are believed, and none has failed to be read.
+    has_usable_lists: bool,
     /// The children that have been read of it. Each pointer block counts as one more.
     read_children: u64,
 }
@@ -114,6 +119,10 @@ pub(super) struct Base<'a> {
     /// The bytes of the stream so far.
     stream_bytes: u64,
     stream_leaves: u64,
+    /// No cache gives the addresses of sealed leaves.
+    needs_lists: bool,
+    /// The source took most of the last batch over unread, so lists ahead of it would hardly be used.
+    is_skipping: bool,
     max_bytes: u64,
 }
 
@@ -145,7 +154,7 @@ pub(super) async fn find_candidates(session: &Session, salt: Salt, hint: BaseHin
     // The top of a small backup may be a leaf. Reading that takes nine fragments, which may be out of reach for days,
     // while a pointer block takes none.
     let min_bytes = session.client.options.chunking.mean_segment_bytes().min(MAX_DATA_BYTES as u64);
-    let is_usable = |root: &Root| root.salt == salt && root.bytes > min_bytes;
+    let is_usable = |root: &Root| root.salt == salt && root.bytes > min_bytes && session.client.may_share_leaves(root);
     Ok(roots.into_iter().filter(|root| is_usable(root) && tops.insert(root.address)).take(MAX_BASES).collect())
 }
 
@@ -171,23 +180,30 @@ fn or_nothing<T: Default>(outcome: Result<T>) -> Result<T> {
 }
 
 impl<'a> Base<'a> {
-    pub fn new(upload: &'a Upload<'a>, roots: &[Root], BaseHint { offset, max_bytes, .. }: BaseHint) -> Self {
+    pub fn new(
+        upload: &'a Upload<'a>,
+        roots: &[Root],
+        BaseHint { offset, max_bytes, is_cached, .. }: BaseHint,
+    ) -> Self {
         let look_back = LOOK_BACK * upload.session.client.options.chunking.mean_segment_bytes();
         let candidate = |root: &Root| Candidate {
             top: Part::top(root),
             top_ref: Arc::new(upload.receipt_table.optional_ref(root.address)),
             searched_to: offset.saturating_sub(look_back),
             is_broken: false,
+            has_usable_lists: !upload.detour.is_needed() && upload.session.client.believes_lists_of(root),
             read_children: 0,
         };
         Self {
             upload,
             candidates: roots.iter().map(candidate).collect(),
-            cache: Cache::new(upload.session.client.options.window_bytes),
+            cache: Cache::new(upload.session.client.options.window_bytes, upload.sealer.listed.clone()),
             anchors: Anchors::default(),
             position: Position { candidate: 0, offset },
             stream_bytes: 0,
             stream_leaves: 0,
+            needs_lists: !is_cached,
+            is_skipping: false,
             max_bytes,
         }
     }
@@ -211,6 +227,8 @@ impl<'a> Base<'a> {
         let bytes = segments.iter().map(Segment::bytes).sum();
         self.stream_bytes = self.stream_bytes.saturating_add(bytes);
         self.stream_leaves += segments.iter().map(|segment| segment.children.len() as u64).sum::<u64>();
+        let unread = segments.iter().flat_map(|segment| &segment.children).filter(|leaf| leaf.id.is_none());
+        self.is_skipping = unread.map(|leaf| leaf.child.subtree.bytes).sum::<u64>() > bytes / 2;
         self.follow(segments, bytes).await?;
         if self.is_lost(segments) {
             self.search(bytes).await?;
@@ -218,12 +236,13 @@ impl<'a> Base<'a> {
         }
 
         let mut nodes = Vec::new();
-        for segment in segments {
+        for segment in &mut *segments {
             self.position.offset = self.position.offset.saturating_add(segment.bytes());
             let end = self.anchors.end_of(segment.children.iter().map(|leaf| leaf.child)).unwrap_or(self.position);
             let middle = Position { offset: end.offset.saturating_sub(segment.bytes().div_ceil(2)), ..end };
             nodes.extend(self.cache.match_segment(self.upload.salt, segment, middle));
         }
+        self.identify(segments).await;
         // A derived receipt could cover a block in a supernode that is down.
         if self.upload.detour.is_needed() {
             return Ok(Vec::new());
@@ -265,7 +284,11 @@ impl<'a> Base<'a> {
         // Rounding the end makes it move seldom, and so by many blocks at a time.
         let step = (ahead / 2).next_power_of_two();
         let end = offset.saturating_add(bytes.saturating_mul(2)).saturating_add(step / 2) | (step - 1);
-        self.read(candidate, offset.saturating_sub(bytes)..end, self.allowance(candidate)).await.map(drop)
+        self.read(candidate, offset.saturating_sub(bytes)..end, self.allowance(candidate)).await?;
+        if self.needs_lists && !self.is_skipping && self.candidates[candidate].has_usable_lists {
+            self.read_lists(self.cache.within(candidate, offset..end)).await;
+        }
+        Ok(())
     }
 
     /// Whether the cache has hardly any of the leaves. A few, such as leaves of zeros, are found anywhere.
@@ -319,13 +342,14 @@ impl<'a> Base<'a> {
 ///
 /// A stream's data is kept until now because the gateway derives nothing while a block may be lost (R10). The leaves are
 /// then queried at their addresses in the base, and the missing ones are written there, which also heals older versions.
-pub(super) async fn take_over(upload: &Upload<'_>, batch: Batch, proofs: Vec<Proof>) -> Result<Run> {
+pub(super) async fn take_over(upload: &Upload<'_>, mut batch: Batch, proofs: Vec<Proof>) -> Result<Run> {
     let mut derived = BTreeMap::new();
     for proof in proofs {
         let receipts = proof.derive(upload).await?;
         upload.is_derive_refused.store(receipts.is_empty(), Relaxed);
         derived.extend(receipts.into_iter().map(|receipt| (receipt.address, receipt)));
     }
+    upload.seal_borrowed(&mut batch.segments, |block| derived.contains_key(block)).await;
     let data_bytes = |segment: &Segment| segment.children.iter().flat_map(|leaf| &leaf.data).map(Bytes::len).sum();
     let held_bytes: usize = batch.segments.iter().map::<usize, _>(data_bytes).sum();
     let (mut blocks, mut receipts, mut freed, mut offset) = (Vec::new(), Vec::new(), Vec::new(), batch.offset);
@@ -340,14 +364,15 @@ pub(super) async fn take_over(upload: &Upload<'_>, batch: Batch, proofs: Vec<Pro
         let is_new = |leaf: &&Leaf| !leaf.is_placed && leaf.data.is_some();
         let movable = BTreeSet::from_iter(segment.children.iter().filter(is_new).map(|leaf| leaf.child.address));
         for leaf in segment.children {
-            blocks.push(match (derived.contains_key(&leaf.child.address), movable.contains(&leaf.child.address)) {
+            let pending = match (derived.contains_key(&leaf.child.address), movable.contains(&leaf.child.address)) {
                 (true, _) => upload.pending(leaf.child, None, Lookup::InBase),
                 (false, false) => {
                     freed.extend(leaf.is_freed.then_some((blocks.len(), offset)));
                     upload.pending(leaf.child, leaf.data, Lookup::Due)
                 }
                 (false, true) => upload.pending(leaf.child, leaf.data, Lookup::Unplaced),
-            });
+            };
+            blocks.push(Pending { id: leaf.id, ..pending });
             offset = offset.saturating_add(leaf.child.subtree.bytes);
         }
         if let Some(last) = blocks.last_mut() {

@@ -37,6 +37,11 @@ pub struct Set {
     /// Lock every new version for at least this long, or `none`. Nobody can lift a lock
     #[arg(long, value_name = "DURATION", value_parser = or_none(parse_lock_duration))]
     lock_for: Option<OrNone<Duration>>,
+    /// Refuse every new backup that is not sealed, S3's objects included. --require-secret=false lifts that
+    // Off by default, since S3 and old clients cannot seal. Set it so that a client without its secret fails, and sends no
+    // plain text (journal 1201).
+    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL")]
+    require_secret: Option<bool>,
 }
 
 /// A value, or the word `none`. Under its own name, clap would make the value optional.
@@ -58,6 +63,8 @@ pub fn describe(change: &DomainChange) -> String {
         DomainChange::Policy { prefix, policy: Some(it) } => {
             format!("the policy {}", super::policy::describe(prefix, it))
         }
+        DomainChange::RequiresSecret(true) => "a rule that new backups must be sealed".into(),
+        DomainChange::RequiresSecret(false) => "no rule that backups must be sealed".into(),
     }
 }
 
@@ -66,6 +73,7 @@ impl Set {
         let mut changes = Vec::new();
         changes.extend(self.quota.map(DomainChange::QuotaBytes));
         changes.extend(self.lock_for.map(DomainChange::LockFor));
+        changes.extend(self.require_secret.map(DomainChange::RequiresSecret));
         changes
     }
 

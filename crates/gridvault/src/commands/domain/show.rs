@@ -44,6 +44,7 @@ fn object(
         "placement": placement, "keys": of(|it| it.keys), "versions": of(|it| it.versions),
         "logical_bytes": of(|it| it.logical_bytes), "stored_bytes": of(|it| it.stored_bytes),
         "index_bytes": of(|it| it.index_bytes), "quota_bytes": settings.quota_bytes,
+        "requires_secret": settings.requires_secret,
         "lock_for_seconds": settings.lock_for.map(|length| length.as_secs()), "policies": settings.policies,
     })
 }

@@ -1,0 +1,38 @@
+//! Seals the leaves that have been given an address without being sealed, once it turns out that they may have to be sent.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use gridvault_block::Address;
+
+use super::{leaves::Leaf, segments::Segment, upload::Upload};
+
+impl Upload<'_> {
+    /// Afterwards no leaf holds content in the place of its block's data, unless it or its parent `is_proven` to be stored.
+    pub async fn seal_borrowed(&self, segments: &mut [Segment], is_proven: impl Fn(&Address) -> bool + Sync) {
+        let unproven = segments.iter_mut().filter(|it| it.in_base.is_none_or(|parent| !is_proven(&parent.address)));
+        let is_due = |leaf: &&mut Leaf| leaf.is_borrowed && !is_proven(&leaf.child.address);
+        let due = unproven.map(|segment| Vec::from_iter(segment.children.iter_mut().filter(is_due)));
+        let sealing = Vec::from_iter(due.map(|leaves| self.seal(leaves)));
+        join_all(sealing).await;
+    }
+
+    async fn seal(&self, leaves: Vec<&mut Leaf>) {
+        let contents = Vec::from_iter(leaves.iter().filter_map(|leaf| leaf.id.zip(leaf.data.clone())));
+        if contents.is_empty() {
+            return;
+        }
+        self.progress.sealed.add(contents.iter().map(|(_, content)| content.len() as u64).sum());
+        let sealer = self.sealer.clone();
+        let seal = move || BTreeMap::from_iter(contents.into_iter().map(|(id, content)| (id, sealer.leaf(content))));
+        let sealed = self.session.client.host.compute(seal).await;
+        for leaf in leaves {
+            let Some(made) = leaf.id.and_then(|id| sealed.get(&id)) else { continue };
+            // The content does not give a block that is a delta, or that another zstd has compressed.
+            if !leaf.is_placed || made.child.address.hash() != leaf.child.address.hash() {
+                (leaf.child, leaf.is_placed) = (made.child, false);
+            }
+            (leaf.data, leaf.is_borrowed) = (leaf.data.take().and(made.data.clone()), false);
+        }
+    }
+}

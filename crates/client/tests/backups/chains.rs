@@ -1,0 +1,109 @@
+//! Reading deltas, from honest writers and from hostile ones.
+
+use bytes::Bytes;
+use gridvault_api::{Root, StoredBlock};
+use gridvault_block::{Address, Child, Compressed, Salt, Subtree};
+use gridvault_client::{Client, Error, Progress};
+use gridvault_seal::{Copied, Packer};
+
+use crate::{Grid, ledger, noise, secrets::sealing};
+
+/// A stored leaf, and its content.
+type Leaf = (Child, Bytes);
+
+struct Writer {
+    grid: Grid,
+    client: Client,
+    packer: Packer,
+}
+
+impl Writer {
+    fn both() -> [Self; 2] {
+        [None, Some(sealing(1))].map(|sealing| {
+            let grid = Grid::default();
+            let client = grid.client().with_sealing(sealing);
+            Self { packer: Packer { salt: Salt::default(), secret: client.secret().cloned() }, grid, client }
+        })
+    }
+
+    fn store(&self, compressed: Compressed, children: Vec<Child>) -> Child {
+        let address = Address::of_decoded(compressed.codec, Salt::default(), &children, &compressed.bytes);
+        let subtree = Subtree::of_block(&compressed, &children).unwrap();
+        self.grid.state().blocks.insert(address, (StoredBlock { children, compressed }, subtree));
+        Child { address, subtree }
+    }
+
+    fn whole(&self, seed: &str, bytes: usize) -> Leaf {
+        let content = Bytes::from(noise(seed, bytes));
+        let compressed = match self.packer.secret {
+            Some(_) => Compressed::packed(self.packer.whole(self.packer.name(&content).hash(), &content)),
+            None => Compressed::raw(content.clone()),
+        };
+        (self.store(compressed, Vec::new()), content)
+    }
+
+    /// Ten new bytes, and then so many of each base.
+    fn delta(&self, bases: &[Leaf], bytes: u32) -> Leaf {
+        let parts = bases.iter().map(|(_, content)| [b"ten bytes.", &content[..bytes as usize]].concat());
+        let (content, children) = (parts.collect::<Vec<_>>().concat(), Vec::from_iter(bases.iter().map(|it| it.0)));
+        let copies =
+            Vec::from_iter((0..bases.len() as u32).map(|base| Copied { literals: 10, base, offset: 0, bytes }));
+        let data = self.packer.delta(self.packer.name(&content).hash(), &content, &children, &copies).unwrap();
+        (self.store(Compressed::packed(data), children), content.into())
+    }
+
+    fn root(&self, leaves: &[Leaf]) -> Root {
+        let top = match leaves {
+            [(only, _)] => *only,
+            _ => self.store(Compressed::raw(Bytes::new()), leaves.iter().map(|leaf| leaf.0).collect()),
+        };
+        let mut root = Root { address: top.address, bytes: top.subtree.bytes, ..Root::blank(ledger()) };
+        self.client.secret().inspect(|secret| secret.seal(&mut root, 0));
+        root
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_range_of_a_tree_that_is_eight_deltas_deep_is_right() {
+    for writer in Writer::both() {
+        let chain = |number: usize| {
+            let first = writer.whole(&number.to_string(), 2000);
+            (0..number % 9)
+                .fold(first, |base, link| writer.delta(&[base, writer.whole(&format!("{number} {link}"), 4000)], 900))
+        };
+        let leaves = Vec::from_iter((0..40).map(chain));
+        for leaves in [&leaves[..], &leaves[8..9]] {
+            let (root, data) = (writer.root(leaves), Vec::from_iter(leaves.iter().flat_map(|leaf| leaf.1.clone())));
+            for start in (0..data.len()).step_by(7777) {
+                let range = start as u64..root.bytes.min(2 * start as u64 + 5000);
+                let expected = &data[start..range.end as usize];
+                assert!(writer.client.get(&root, range.clone()).read_to_end().await.unwrap() == expected);
+                assert!(writer.client.get_in_memory(&root, range).await.unwrap() == expected);
+            }
+            let all = writer.client.subtrees_for_ranges(&root, std::slice::from_ref(&(0..root.bytes))).await.unwrap();
+            assert!(all.iter().map(|part| part.child).eq(leaves.iter().map(|leaf| leaf.0)));
+            writer.client.verify(&root, &Progress::default()).await.unwrap();
+        }
+        let first = writer.whole("8", 2000).0;
+        writer.grid.state().blocks.remove(&first.address);
+        let broken = writer.grid.client().verify_as_far_as_possible(&writer.root(&leaves), &Progress::default()).await;
+        assert!(matches!(broken, Err(Error::Broken(_))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delta_that_needs_too_much_is_refused_before_that_is_read() {
+    for writer in Writer::both() {
+        let wide = |name: usize| {
+            writer.delta(&Vec::from_iter((0..16).map(|it| writer.whole(&format!("{name} {it}"), 99))), 50)
+        };
+        let many_blocks = writer.delta(&Vec::from_iter((0..16).map(wide)), 500);
+        let many_bytes = writer.delta(&[writer.whole("large", 900_000)], 20);
+        for (hostile, most_reads) in [(many_blocks, 17), (many_bytes, 1)] {
+            writer.grid.state().read.clear();
+            let outcome = writer.client.get_bytes(&writer.root(&[hostile])).await;
+            assert!(matches!(outcome, Err(Error::Broken(why)) if why.contains("needs more")));
+            assert_eq!(std::collections::BTreeSet::from_iter(&writer.grid.state().read).len(), most_reads);
+        }
+    }
+}
