@@ -153,8 +153,8 @@ pub enum Record {
     /// serial numbers are among the revoked, they are skipped.
     FreeTokens { revoked: Vec<Serial>, domains: Vec<Domain> },
     /// These unconfirmed copies could not be read after more than three of their holders had been given up. They count
-    /// as lost, until the `witnesses` show that the batch never reached nine slots (R6).
-    PresumedLost { copies: Vec<(Address, Location)>, witnesses: Witnesses },
+    /// as lost, until the `possible_holders` show that the batch never reached nine slots (R6).
+    PresumedLost { copies: Vec<(Address, Location)>, possible_holders: PossibleHolders },
     /// Writes, amends or deletes versions of a key.
     Root { request: Box<RootRequest>, stamp: Stamp },
     /// Follows `BeginTerm` in the first batch of a supernode that has been abandoned. It goes on in the grid's epoch, and
@@ -163,7 +163,7 @@ pub enum Record {
 }
 
 /// All the disks that may have had fragments of a block, each with its slot.
-pub type Witnesses = Arc<[(u8, DiskId)]>;
+pub type PossibleHolders = Arc<[(u8, DiskId)]>;
 
 impl Record {
     /// Whether the record may change what a lookup or a listing finds.

@@ -412,7 +412,7 @@ pub(crate) fn unconfirmed_spreads(state: &State, supernode: &Supernode, holdings
     unconfirmed_batches(state, supernode, holdings).into_iter().filter_map(|(_, spread)| spread).collect()
 }
 
-/// The blocks that are presumed lost, though their batch never reached nine slots: every witness has answered this
+/// The blocks that are presumed lost, though their batch never reached nine slots: every possible holder has answered this
 /// survey, and too few files are long enough. A file that is long enough counts even if it cannot be read, so bit rot
 /// in the disks that have come back ends no alarm (R6).
 pub(crate) fn never_complete(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> BTreeSet<Address> {
@@ -422,20 +422,21 @@ pub(crate) fn never_complete(state: &State, supernode: &Supernode, holdings: &[H
             holdings.heard(slot, DiskState::Working).any(|(holder, _)| holder.disk == disk)
         })
     };
-    let refuted = state.index.presumed_lost().filter(|(_, location, witnesses)| {
+    let refuted = state.index.presumed_lost().filter(|(_, location, possible_holders)| {
         let files = Files { id: location.container, supernode, holdings };
         let may_have_had_it = |held: &Held| held.extent() >= location.end() && !held.has_holes;
-        witnesses.iter().all(is_heard) && fragments_in(&files.spread(DiskState::Dead, may_have_had_it)) < QUORUM
+        possible_holders.iter().all(is_heard) && fragments_in(&files.spread(DiskState::Dead, may_have_had_it)) < QUORUM
     });
     refuted.map(|(address, ..)| address).collect()
 }
 
-/// The witnesses that a survey cannot ask, since their slots no longer name them. Only those of blocks whose witnesses
+/// The possible holders that a survey cannot ask, since their slots no longer name them. Only those of blocks whose holders
 /// are all in the grid again are of use.
-pub(crate) fn witnesses_to_recall(state: &State, supernode: &Supernode, map: &Map) -> BTreeSet<(u8, Holder)> {
-    let all: BTreeSet<_> = state.index.presumed_lost().map(|(_, _, witnesses)| witnesses).collect();
+pub(crate) fn possible_holders_to_recall(state: &State, supernode: &Supernode, map: &Map) -> BTreeSet<(u8, Holder)> {
+    let all: BTreeSet<_> = state.index.presumed_lost().map(|(_, _, possible_holders)| possible_holders).collect();
     let find = |&(slot, disk): &(u8, DiskId)| Some((slot, map.holder_of(disk)?));
-    let back = all.into_iter().filter_map(|witnesses| witnesses.iter().map(find).collect::<Option<Vec<_>>>());
+    let back =
+        all.into_iter().filter_map(|possible_holders| possible_holders.iter().map(find).collect::<Option<Vec<_>>>());
     let is_dropped = |(slot, holder): &(u8, Holder)| {
         supernode.slots.get(usize::from(*slot)).is_some_and(|it| !it.names(holder.disk))
     };

@@ -105,8 +105,11 @@ fn r19_the_frame_of_the_state_does_not_grow_with_containers_or_lost_blocks() {
         let (mut chain, mut disk) = (Chain::new(), TestDisk::default());
         let copies: Vec<_> = (0..blocks).map(|block| (address(block), at(container(1, block), 0))).collect();
         (0..).zip(&copies).for_each(|(block, (_, location))| drop(chain.append([leaf(block, *location)])));
-        let witnesses = [(0, DiskId(7))].into();
-        chain.append([Record::Lost(copies.clone()), Record::PresumedLost { copies: copies[1..].into(), witnesses }]);
+        let possible_holders = [(0, DiskId(7))].into();
+        chain.append([
+            Record::Lost(copies.clone()),
+            Record::PresumedLost { copies: copies[1..].into(), possible_holders },
+        ]);
         disk.write(&chain, 0);
         assert!(disk.load().unwrap() == chain.state);
         let (run, directory) = &disk.reader().unwrap().runs[0];

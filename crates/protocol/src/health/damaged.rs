@@ -194,12 +194,12 @@ impl Damaged {
             crate::mark("a damaged block found whole");
         }
         // Also the holders that are there now must be heard later, since they may have failed when the others return.
-        let witnesses = || holders().map(|(slot, holder)| (slot, holder.disk)).collect();
+        let possible_holders = || holders().map(|(slot, holder)| (slot, holder.disk)).collect();
         let some = |copies: Vec<_>| Some(copies).filter(|copies| !copies.is_empty());
         let records = [
             some(whole).map(Record::Whole),
             some(lost).map(Record::Lost),
-            some(presumed_lost).map(|copies| Record::PresumedLost { copies, witnesses: witnesses() }),
+            some(presumed_lost).map(|copies| Record::PresumedLost { copies, possible_holders: possible_holders() }),
             some(unacknowledged).map(Record::Unacknowledged),
         ];
         records.into_iter().flatten().collect()

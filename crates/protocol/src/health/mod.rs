@@ -43,7 +43,7 @@ use crate::{
     map::{Holder, Map, Mount, Supernode},
     report::{Spread, Survey},
     state::{Damage, Entry, Offer, State},
-    survey::{Finding, Holdings, Possession, summarize, superseded, unconfirmed_spreads, witnesses_to_recall},
+    survey::{Finding, Holdings, Possession, possible_holders_to_recall, summarize, superseded, unconfirmed_spreads},
 };
 
 const MAX_SUSPECTS: usize = 1024;
@@ -245,7 +245,7 @@ impl SupernodeHealth {
         if self.damaged.review(surveyed, map.scrub.pass) || surveyed.all_owners_answer() {
             self.quarantines.retry_now();
         }
-        self.strays.recall(witnesses_to_recall(state, supernode, map));
+        self.strays.recall(possible_holders_to_recall(state, supernode, map));
         self.quarantines.end_those_of_no_use(latest);
         let answers = |(_, slot): &File| holdings[usize::from(*slot)].answering().is_some();
         self.suspects.extend(self.quarantines.unverified().filter(answers));

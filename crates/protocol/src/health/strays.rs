@@ -42,8 +42,8 @@ impl Strays {
     }
 
     /// Asks for disks that may have no file to turn up with, but whose word on a block is needed (R6).
-    pub fn recall(&mut self, witnesses: BTreeSet<(u8, Holder)>) {
-        self.wanted.extend(witnesses);
+    pub fn recall(&mut self, possible_holders: BTreeSet<(u8, Holder)>) {
+        self.wanted.extend(possible_holders);
     }
 
     /// Notes that a slot's owner has asked `previous_owner` for all the fragments that it lacks of `file`.

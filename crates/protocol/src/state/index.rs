@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Container, Entry, EpochState, Outcome, Recount, Segments, Touches, filtered, sums::Sums, table::Table};
 use crate::{
-    manifest::{ContainerId, Location, RefCount, Shape, Witnesses, rewritten},
+    manifest::{ContainerId, Location, PossibleHolders, RefCount, Shape, rewritten},
     prefix::Prefix,
     usage::{Amounts, Tally},
 };
@@ -44,7 +44,7 @@ pub struct Index {
     pub(super) damaged: OrdMap<Address, Damage>,
     /// Those of the lost blocks that may never have been complete. A checkpoint has them only as rows.
     #[serde(skip)]
-    pub(super) presumed_lost: OrdMap<Address, Witnesses>,
+    pub(super) presumed_lost: OrdMap<Address, PossibleHolders>,
     tail: Option<Tail>,
     sums: Sums,
     #[serde(skip)]
@@ -126,8 +126,10 @@ impl Index {
     }
 
     /// See [`crate::manifest::Record::PresumedLost`].
-    pub fn presumed_lost(&self) -> impl Iterator<Item = (Address, Location, &Witnesses)> {
-        let locate = |(address, witnesses): (&Address, _)| Some((*address, self.get(address)?.location, witnesses));
+    pub fn presumed_lost(&self) -> impl Iterator<Item = (Address, Location, &PossibleHolders)> {
+        let locate = |(address, possible_holders): (&Address, _)| {
+            Some((*address, self.get(address)?.location, possible_holders))
+        };
         self.presumed_lost.iter().filter_map(locate)
     }
 
@@ -239,11 +241,11 @@ impl Index {
         }
     }
 
-    pub(super) fn presume_lost(&mut self, copies: &[(Address, Location)], witnesses: &Witnesses) {
+    pub(super) fn presume_lost(&mut self, copies: &[(Address, Location)], possible_holders: &PossibleHolders) {
         self.set_damage(copies, Some(Damage::Lost));
         for &(address, location) in copies {
             if self.lies_at(&address, location) {
-                self.presumed_lost.insert(address, witnesses.clone());
+                self.presumed_lost.insert(address, possible_holders.clone());
             }
         }
     }

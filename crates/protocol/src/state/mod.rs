@@ -135,7 +135,7 @@ impl State {
             Record::Hint { hint, quota_bytes } => self.roots.hints.add(*hint.clone(), *quota_bytes),
             Record::Lost(copies) => self.index.set_damage(copies, Some(Damage::Lost)),
             Record::Unacknowledged(copies) => self.index.set_damage(copies, Some(Damage::Unacknowledged)),
-            Record::PresumedLost { copies, witnesses } => self.index.presume_lost(copies, witnesses),
+            Record::PresumedLost { copies, possible_holders } => self.index.presume_lost(copies, possible_holders),
             Record::Whole(copies) => self.index.set_damage(copies, None),
             Record::Healed { address, location } => return self.index.heal(*address, *location),
             Record::Rewrite { into, copies } => self.index.rewrite(*into, copies),

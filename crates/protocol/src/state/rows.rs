@@ -5,14 +5,14 @@ use gridvault_block::Address;
 use serde::{Deserialize, Serialize};
 
 use super::{Container, Damage, State, roots::RootRow};
-use crate::manifest::{ContainerId, Witnesses};
+use crate::manifest::{ContainerId, PossibleHolders};
 
 #[derive(Serialize, Deserialize)]
 pub enum StateRow {
     Root(Box<RootRow>),
     Container(ContainerId, Container),
     Damaged(Address, Damage),
-    PresumedLost(Address, Witnesses),
+    PresumedLost(Address, PossibleHolders),
 }
 
 impl State {
@@ -24,7 +24,7 @@ impl State {
         (self.roots.take_rows().map(|row| StateRow::Root(row.into())))
             .chain(containers.map(|(id, container)| StateRow::Container(id, container)))
             .chain(damaged.map(|(address, damage)| StateRow::Damaged(address, damage)))
-            .chain(presumed_lost.map(|(address, witnesses)| StateRow::PresumedLost(address, witnesses)))
+            .chain(presumed_lost.map(|(address, possible_holders)| StateRow::PresumedLost(address, possible_holders)))
     }
 
     pub fn restore(&mut self, row: StateRow) {
@@ -32,7 +32,9 @@ impl State {
             StateRow::Root(row) => self.roots.restore(*row),
             StateRow::Container(id, container) => drop(self.index.containers.insert(id, container)),
             StateRow::Damaged(address, damage) => drop(self.index.damaged.insert(address, damage)),
-            StateRow::PresumedLost(address, witnesses) => drop(self.index.presumed_lost.insert(address, witnesses)),
+            StateRow::PresumedLost(address, possible_holders) => {
+                drop(self.index.presumed_lost.insert(address, possible_holders))
+            }
         }
     }
 }
