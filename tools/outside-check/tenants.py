@@ -1,0 +1,58 @@
+"""Tenants: one whose versions the grid expires, and one that keeps running into its quota."""
+
+import json
+import random
+
+from calls import incompressible, recipe, serial
+from record import Entry
+from workload import MIB, Client, Feature
+
+KEEP_LAST, QUOTA = 3, 24 * MIB
+
+
+class Tenants(Feature):
+    def set_up(self) -> list[Client]:
+        self.attempts: list[Entry] = []
+        self.add("retained", f"--keep-last={KEEP_LAST}")
+        self.add("capped", f"--quota={QUOTA}")
+        self.record.add(op="tenants", keep_last=KEEP_LAST, quota=QUOTA)
+        return [(self.retained, 3), (self.capped, 2)]
+
+    def add(self, name: str, setting: str) -> None:
+        def keep(_: int, out: bytes) -> Entry:
+            self.grid.tokens[name] = out.decode()
+            return {}
+
+        self.calls.run("admin", "token", "create", name, "--role=write", f"--domain={name}", after=keep)
+        done = self.calls.run("admin", "domain", "set", name, setting)
+        assert done["exit"] == 0, done
+
+    def retained(self, rng: random.Random, _: int) -> None:
+        """The record allows a version's deletion once enough newer ones have been sent. Any other loss is a loss."""
+        key = "retained/nightly"
+        if len(self.attempts) >= KEEP_LAST and (version := self.attempts[-KEEP_LAST].get("version")):
+            self.calls.live.pop((key, version))
+            self.record.add(op="rm", key=key, version=version, exit=75, stderr="(the policy may delete it)")
+        self.attempts.append(self.calls.put(key, recipe(rng, rng.choice([100, MIB])), token="retained"))
+        self.calls.ls("retained/", token="retained")
+
+    def capped(self, rng: random.Random, _: int) -> None:
+        """Writes until it is refused, and then reads and deletes all that it has."""
+        if self.calls.put(f"capped/{next(serial)}", incompressible(rng, 2 * MIB), token="capped")["exit"] == 77:
+            for name in self.workload.mine("capped/"):
+                if self.calls.read(name, token="capped")["exit"] == 0:
+                    self.calls.rm(*name, token="capped")
+
+    def at_rest(self) -> None:
+        def rows(_: int, out: bytes) -> Entry:
+            return {"rows": [json.loads(line) for line in out.splitlines()]}
+
+        for domain in self.calls.insist(self.calls.run, "admin", "domain", "list", "--json", after=rows)["rows"]:
+            if domain["domain"] in self.grid.tokens:
+                listed = self.calls.run("admin", "ls", "--versions", "--json", token=domain["domain"], after=rows)
+                self.record.add(op="usage", found=domain, sizes=[[row["key"], row["bytes"]] for row in listed["rows"]])
+
+    def when_empty(self) -> None:
+        self.at_rest()
+        pieces = incompressible(random.Random(0), QUOTA // 2)
+        self.calls.insist(self.calls.put, "capped/again", pieces, token="capped")
