@@ -30,3 +30,17 @@ daily version within hours. For the same reason `--keep-all` on a prefix does no
 
 Judging and deleting are two steps. Just before it deletes, a node looks up the newest version that it keeps, but an `rm` of
 that version in the same moment is not noticed.
+
+## Measured
+
+At a42ca98e, once, with a development build and 16 nodes on one machine whose load average was over 50. One domain had 12,000
+keys of 30 tiny versions, and 12,000 others had one version each.
+
+| Command | Took |
+|---|---|
+| `domain list`, three times | 0.40 to 0.50 s |
+| `gc` without a policy | 2.5 s |
+| `gc` that expires one version of each key | 4.8 s |
+| `gc` that expires 26 of each | 4.8 s |
+
+A key with one version takes 1,087 bytes of its leader's memory, where it took about 4,000.

@@ -11,7 +11,9 @@ Offboarding took two loops in a shell, the domain stayed listed, and `grep` stil
 | Mark the domain in the map, and let the grid delete its versions as their locks end | One more state for every call to heed, and a deletion that goes on for a year with nobody watching. |
 | The command revokes and deletes by the ordinary calls, and the grid gives up the name once nothing is left | Chosen. Every step can be repeated, and is logged. |
 
-A removed domain keeps the salts of its copies, since its blocks may still be in the index.
+A removed domain keeps the salts of its copies, since its blocks may still be in the index. At first it kept them for good, and a
+tenant that was removed at a second site could never be copied there again. They go when another domain asks for one, if an exact
+count finds no block left.
 
 ## Erasing
 

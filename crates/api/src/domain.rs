@@ -54,6 +54,8 @@ pub enum DomainChange {
     /// Adds to `other_salts`. None is ever taken away, since blocks may have it.
     CopiesOf(Salt),
     RequiresSecret(bool),
+    /// Drops all settings, even the salts. Only a gateway sends it, for a removed domain that has no block left.
+    Reset,
 }
 
 impl DomainSettings {
@@ -65,6 +67,7 @@ impl DomainSettings {
                 return Err(Error::Invalid(format!("a domain can hold copies of {MAX_OTHER_SALTS} others at most")));
             }
             DomainChange::CopiesOf(salt) => self.other_salts.push(salt),
+            DomainChange::Reset => *self = Self::default(),
             DomainChange::QuotaBytes(bytes) => self.quota_bytes = bytes,
             DomainChange::RequiresSecret(requires) => self.requires_secret = requires,
             DomainChange::LockFor(length) => self.lock_for = length.filter(|length| !length.is_zero()),

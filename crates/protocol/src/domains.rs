@@ -32,11 +32,10 @@ impl Domains {
         self.0.values().any(|settings| !settings.policies.is_empty())
     }
 
-    /// Drops the limits and policies of a domain that is gone.
+    /// Drops the settings of a domain that is gone, except the salts that its blocks may still have.
     pub fn wind_up(&mut self, domain: Domain) {
-        let mut settings = self.of(domain).clone();
-        (settings.quota_bytes, settings.lock_for, settings.policies) = Default::default();
-        self.set(domain, settings.into());
+        let other_salts = self.of(domain).other_salts.clone();
+        self.set(domain, DomainSettings { other_salts, ..DomainSettings::default() }.into());
     }
 
     /// Makes all of the changes, or none.

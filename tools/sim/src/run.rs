@@ -382,7 +382,9 @@ async fn check_recovery(grid: &Arc<Grid>) -> Check {
 
 pub async fn collect_exactly(user: &User) -> Check {
     let roots = user.roots().await?;
-    user.carry_out(AdminCommand::Collect { audit: true }).await?;
+    let erases = user.grid.world.dice.chance(0.3);
+    user.carry_out(if erases { AdminCommand::Erase { audit: true } } else { AdminCommand::Collect { audit: true } })
+        .await?;
     let status = user.wait_until_settled().await?;
     let live = user.grid.transcript.reachable_from(&roots);
     if status.blocks != live.len() as u64 {

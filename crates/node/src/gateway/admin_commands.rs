@@ -12,8 +12,8 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use gridvault_api::{
-    Act, AdminCommand, AdminReply, AuditEvent, AuditEventId, DomainInfo, Error, Grant, Issued, ListRequest,
-    MAX_AUDIT_EVENTS, NewToken, Result, Role, Serial, Setting, TokenKey,
+    Act, AdminCommand, AdminReply, AuditEvent, AuditEventId, DomainChange, DomainInfo, DomainUsage, Error, Grant,
+    Issued, ListRequest, MAX_AUDIT_EVENTS, NewToken, Result, Role, Serial, Setting, TokenKey, UsageList,
 };
 use gridvault_block::Domain;
 use gridvault_platform::Host;
@@ -67,11 +67,7 @@ impl AdminCommands<'_> {
             AdminCommand::CreateToken(token) => self.create_token(token).await,
             AdminCommand::ListTokens => self.tokens(None).await.map(AdminReply::Tokens),
             AdminCommand::ListDomains => self.domains().await.map(AdminReply::Domains),
-            AdminCommand::ListUsage => {
-                let request = AskUsage { domain: self.grant.readable(), exact: true };
-                let standing = self.router.coordinators.ask_active(&request, COMMAND_TIMEOUT).await;
-                Ok(AdminReply::Usage(standing.map(|standing| standing.usage).unwrap_or_default()))
-            }
+            AdminCommand::ListUsage => Ok(AdminReply::Usage(self.usage_of(self.grant.readable()).await)),
             AdminCommand::ReadLog { after } => {
                 self.router.retries().run(|| self.audit_events(after)).await.map(AdminReply::AuditEvents)
             }
@@ -81,6 +77,9 @@ impl AdminCommands<'_> {
                 if let Setting::Placement { domain, number, .. } | Setting::Domain { domain, number, .. } = &mut setting
                 {
                     *number = Some(self.number_of(domain).await?);
+                }
+                if let Setting::Domain { changes, .. } = &setting {
+                    self.make_way_for(changes).await?;
                 }
                 return self.submit_audited(AdminCommand::Set { setting, ticket }).await;
             }
@@ -203,6 +202,41 @@ impl AdminCommands<'_> {
             return Ok(false);
         }
         self.router.ask_leader_of(ADMIN_ADDRESS, |leader| FreeDomains { leader, domains }).await.map(|()| true)
+    }
+
+    /// Takes the salts that `changes` ask for from domains that have been removed, once those have no blocks (R23).
+    async fn make_way_for(&self, changes: &[DomainChange]) -> Result<()> {
+        if changes.contains(&DomainChange::Reset) {
+            return Err(Error::Invalid("only a removed domain is reset".into()));
+        }
+        let map = self.router.map.current()?;
+        for (holder, settings) in Vec::from_iter(map.domains.iter()) {
+            let is_in_the_way =
+                settings.other_salts.iter().any(|salt| changes.contains(&DomainChange::CopiesOf(*salt)));
+            if !is_in_the_way || self.domains().await?.values().any(|info| info.number == holder) {
+                continue;
+            }
+            let usage = self.usage_of(holder).await;
+            if !usage.complete {
+                return Err(Error::Unavailable(
+                    "not every supernode has told what a removed domain still holds".into(),
+                ));
+            }
+            if usage.of(holder) != DomainUsage::default() {
+                return Err(Error::Invalid(
+                    "a removed domain still has blocks of those copies; run `gridvault gc` on this grid first".into(),
+                ));
+            }
+            let (domain, changes) = (String::new(), vec![DomainChange::Reset]);
+            self.submit_audited(AdminCommand::SetDomain { domain, number: Some(holder), changes }).await?;
+        }
+        Ok(())
+    }
+
+    /// Not complete if no coordinator answers.
+    async fn usage_of(&self, domain: Domain) -> UsageList {
+        let standing = self.router.coordinators.ask_active(&AskUsage { domain, exact: true }, COMMAND_TIMEOUT).await;
+        standing.map(|standing| standing.usage).unwrap_or_default()
     }
 
     /// Succeeds too if the domain is gone already. No number is used twice, so a late copy of the command does nothing.

@@ -6,7 +6,7 @@ use gridvault_api::{
     AdminCommand, AdminReply, Deletion, DomainChange, DomainUsage, Error, Grant, NewBlock, NewToken, Pace, RequestId,
     Retention, Role, Root, RootRequest,
 };
-use gridvault_block::{Block, Compressed, Receipt};
+use gridvault_block::{Block, Compressed, Receipt, Salt};
 use gridvault_sim::{ProcessFault, Shape, SimGrid};
 use gridvault_wire::usage::ReadUsage;
 
@@ -158,4 +158,29 @@ fn a_flood_of_pointer_blocks_reaches_the_quota() {
     ))));
     set(&grid, &acme, DomainChange::QuotaBytes(None));
     write_leaf(&grid, node, &acme).unwrap();
+}
+
+#[test]
+fn a_removed_domain_gives_up_the_salt_of_its_copies_once_it_has_no_block() {
+    let grid = SimGrid::new(7, Shape::default());
+    let [old, new] = ["old", "new"].map(|name| tenant(&grid, name, Role::Write));
+    let copies = DomainChange::CopiesOf(Salt([7; 16]));
+    let try_set = |change: &DomainChange| {
+        grid.try_execute(AdminCommand::SetDomain {
+            domain: new.name.clone(),
+            number: None,
+            changes: vec![change.clone()],
+        })
+    };
+    set(&grid, &old, copies.clone());
+    assert!(try_set(&copies).is_err() && try_set(&DomainChange::Reset).is_err());
+    write_leaf(&grid, &grid.peers()[0], &old).unwrap();
+    let removal = AdminCommand::RemoveDomain { domain: old.name.clone(), number: old.domain };
+    assert!(grid.try_execute(removal.clone()).unwrap_err().contains("token in force"));
+    grid.execute(AdminCommand::RevokeToken { name: old.name.clone(), serial: None });
+    grid.execute(removal);
+    assert!(try_set(&copies).unwrap_err().contains("gridvault gc"));
+    grid.carry_out(AdminCommand::Collect { audit: true });
+    try_set(&copies).unwrap();
+    assert_eq!(Vec::from_iter(grid.map().domains.iter().map(|(domain, _)| domain)), [new.domain]);
 }

@@ -120,3 +120,16 @@ fn the_last_version_that_can_be_read_is_spared() {
     keep(&grid, &founder, "", last(1), false);
     assert_eq!(left(&grid, &founder, Shelf::Versions), "etc:2 etc:3 healer:1");
 }
+
+#[test]
+fn a_full_domain_loses_its_unfinished_backups_and_no_version() {
+    let grid = SimGrid::new(7, Shape::default());
+    let acme = tenant(&grid, "acme", Role::Append);
+    put(&grid, &acme, "etc");
+    put_as(&grid, &acme, "big", Facts { completeness: Completeness::Unfinished, ..Facts::default() });
+    for (quota_bytes, is_kept) in [(3000, true), (2000, false)] {
+        set(&grid, &acme, DomainChange::QuotaBytes(Some(quota_bytes)));
+        assert_eq!(left(&grid, &acme, Shelf::Unfinished).starts_with("big"), is_kept);
+    }
+    assert_eq!(left(&grid, &acme, Shelf::Versions), "etc:1");
+}

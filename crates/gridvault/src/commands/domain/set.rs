@@ -55,6 +55,7 @@ fn or_none<T>(parse: fn(&str) -> Result<T, String>) -> impl Fn(&str) -> Result<O
 pub fn describe(change: &DomainChange) -> String {
     match change {
         DomainChange::CopiesOf(_) => "the right to hold copies of a domain of another grid".into(),
+        DomainChange::Reset => "no settings".into(),
         DomainChange::QuotaBytes(None) => "no quota".into(),
         DomainChange::QuotaBytes(Some(bytes)) => format!("a quota of {}", size(*bytes)),
         DomainChange::LockFor(None) => "no lock of its own for new versions".into(),
