@@ -38,7 +38,7 @@ impl Command {
     fn of<'a>(program: &str, arguments: impl IntoIterator<Item = &'a str>, config: &Path, folder: &Path) -> Self {
         let mut command = process::Command::new(program);
         command.args(arguments).env("GRIDVAULT_CONFIG", config).current_dir(folder);
-        command.env("XDG_CACHE_HOME", folder.join(".cache"));
+        command.env("XDG_CACHE_HOME", folder.join("grid/cache"));
         command.env("XDG_STATE_HOME", Path::new(env!("CARGO_TARGET_TMPDIR")).join("state"));
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         Self(command)
