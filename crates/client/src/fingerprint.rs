@@ -1,9 +1,9 @@
-//! Keyed fingerprints, which tell at a fifth of a hash's cost whether bytes are the same as some that were seen before.
+//! Keyed fingerprints, which tell at a fraction of a hash's cost whether bytes are the same as some that were seen before.
 //!
-//! GMAC is a universal hash: whoever does not know the key cannot make two texts of 256 KiB collide with a chance above
-//! 2^-114. But two of its tags for known texts give the key away. So a fingerprint is a keyed BLAKE3 of the tag.
+//! A fingerprint is an AEGIS-MAC, which runs on the processor's AES units. Whoever does not know the key cannot find two
+//! texts with one fingerprint. Whoever knows it can, so it cannot stand in for a hash.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aegis::aegis128x2::Aegis128X2Mac;
 use gridvault_platform::Host;
 use serde::{Deserialize, Serialize};
 
@@ -17,26 +17,20 @@ impl Fingerprint {
 }
 
 pub struct Fingerprinter {
-    gmac: LessSafeKey,
-    mask: [u8; 32],
+    key: [u8; 16],
 }
 
 impl Fingerprinter {
     /// The `secret` must be random, and unknown to those who write the data.
     pub fn new(secret: &[u8]) -> Self {
-        let key = blake3::derive_key("gridvault 2027-01 fingerprint gmac", secret);
-        Self {
-            gmac: LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key).expect("the key has 256 bits")),
-            mask: blake3::derive_key("gridvault 2027-01 fingerprint mask", secret),
-        }
+        let key = blake3::derive_key("gridvault 2027-01 fingerprint", secret);
+        Self { key: std::array::from_fn(|index| key[index]) }
     }
 
     pub fn of(&self, data: &[u8]) -> Fingerprint {
-        // The nonce may repeat, since nothing is encrypted and no tag leaves this function.
-        let nonce = Nonce::assume_unique_for_key([0; 12]);
-        let tag = self.gmac.seal_in_place_separate_tag(nonce, Aad::from(data), &mut []);
-        let masked = blake3::keyed_hash(&self.mask, tag.expect("GCM takes any data that fits in memory").as_ref());
-        Fingerprint(std::array::from_fn(|index| masked.as_bytes()[index]))
+        let mut mac = Aegis128X2Mac::<16>::new(&self.key);
+        mac.update(data);
+        Fingerprint(mac.finalize())
     }
 }
 

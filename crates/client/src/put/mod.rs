@@ -581,7 +581,11 @@ async fn store_tree<'u>(
         if upload.reread.is_some() || upload.sealer.seals() {
             base.read_start().await?;
         }
-        while let Some(mut batch) = batcher.next(|leaf| may_free && upload.frees_early() && base.has(leaf)).await? {
+        loop {
+            let mut has = base.has();
+            let Some(mut batch) = batcher.next(move |leaf| may_free && upload.frees_early() && has(leaf)).await? else {
+                break;
+            };
             let proofs = base.look_up(&mut batch.segments).await?;
             if let Some(healer) = &mut healer {
                 healer.heal(&mut batch).await?;

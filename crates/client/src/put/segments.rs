@@ -23,9 +23,10 @@ pub(super) const PERMIT_BYTES: usize = 256;
 /// A batch spans at most about this many segments. Blocks without data take little of the window, and a batch of them
 /// could otherwise span more of the base than its cache holds.
 const MAX_SEGMENTS_IN_BATCH: u64 = 64;
-/// A freed leaf takes this many times less of the window than its data did. It needs no memory, but a batch of such
-/// leaves must stay much shorter than a wave.
-const FREED_DISCOUNT: usize = 2;
+/// A freed leaf fills a batch this many times less than its data did. Such a batch must stay much shorter than a wave.
+const FREED_IN_BATCH: usize = 2;
+/// And it takes this many times less of the window. It needs no memory, but the batches that await receipts must be few.
+const FREED_IN_WINDOW: usize = 16;
 /// The longest that a batch or a wave waits for a slow source to fill it.
 pub(super) const LINGER: Duration = Duration::from_millis(250);
 
@@ -49,9 +50,9 @@ impl Segment {
         self.children.iter().map(|leaf| leaf.child.subtree.bytes).sum()
     }
 
-    fn permits(&self) -> usize {
+    fn permits(&self, freed_discount: usize) -> usize {
         let counted_bytes = |leaf: &Leaf| match leaf.is_freed {
-            true => leaf.child.subtree.bytes as usize / FREED_DISCOUNT,
+            true => leaf.child.subtree.bytes as usize / freed_discount,
             false => leaf.data.as_ref().map_or(0, Bytes::len),
         };
         self.children.iter().map(|leaf| 1 + counted_bytes(leaf) / PERMIT_BYTES).sum()
@@ -96,18 +97,19 @@ impl<'a> Batcher<'a> {
     }
 
     /// Returns the next batch, or `None` at the end of the stream. Frees the data of each leaf that `may_free`.
-    pub async fn next(&mut self, may_free: impl Fn(Address) -> bool + Sync) -> Result<Option<Batch>> {
-        let Some(first) = self.next_segment(&may_free).await? else { return Ok(None) };
+    pub async fn next(&mut self, mut may_free: impl FnMut(Address) -> bool + Send) -> Result<Option<Batch>> {
+        let Some(first) = self.next_segment(&mut may_free).await? else { return Ok(None) };
         let mut batch = Batch { offset: self.offset, share: self.take_share(&first).await, segments: vec![first] };
         let due = Instant::now() + LINGER;
-        let mut bytes = batch.segments[0].bytes();
-        while batch.share.num_permits() < self.wave_permits
+        let (mut bytes, mut filled) = (batch.segments[0].bytes(), batch.segments[0].permits(FREED_IN_BATCH));
+        while filled < self.wave_permits
             && bytes < MAX_SEGMENTS_IN_BATCH * self.chunking.mean_segment_bytes()
-            && let Ok(next) = timeout_at(due, self.next_segment(&may_free)).await
+            && let Ok(next) = timeout_at(due, self.next_segment(&mut may_free)).await
             && let Some(segment) = next?
         {
             batch.share.merge(self.take_share(&segment).await);
             bytes = bytes.saturating_add(segment.bytes());
+            filled += segment.permits(FREED_IN_BATCH);
             batch.segments.push(segment);
         }
         self.offset = self.offset.saturating_add(bytes);
@@ -116,12 +118,12 @@ impl<'a> Batcher<'a> {
 
     /// Takes room in the window, and waits if it is full. This is the backpressure on reading.
     async fn take_share(&mut self, segment: &Segment) -> OwnedSemaphorePermit {
-        let permits = segment.permits().min(self.wave_permits) as u32;
+        let permits = segment.permits(FREED_IN_WINDOW).min(self.wave_permits) as u32;
         self.window.clone().acquire_many_owned(permits).await.expect("the window is never closed")
     }
 
     /// Cancelling this loses no leaf.
-    async fn next_segment(&mut self, may_free: &(impl Fn(Address) -> bool + Sync)) -> Result<Option<Segment>> {
+    async fn next_segment(&mut self, may_free: &mut (impl FnMut(Address) -> bool + Send)) -> Result<Option<Segment>> {
         loop {
             while let Some(next) = self.hashed.as_slice().first() {
                 let Child { address, subtree } = next.child;

@@ -63,6 +63,28 @@ impl Node {
     }
 }
 
+/// One child of a node.
+#[derive(Clone, Copy)]
+pub(super) struct Place<'a> {
+    node: &'a Arc<Node>,
+    index: usize,
+}
+
+impl<'a> Place<'a> {
+    /// The next child of the same node, if it has the hash of `address`.
+    pub fn next_if_of(self, address: Address) -> Option<Self> {
+        Self { index: self.index + 1, ..self }.if_of(address)
+    }
+
+    fn if_of(self, address: Address) -> Option<Self> {
+        (self.node.block.children.get(self.index)?.address.hash() == address.hash()).then_some(self)
+    }
+
+    fn into_pair(self) -> (Child, &'a Arc<Node>) {
+        (self.node.block.children[self.index], self.node)
+    }
+}
+
 /// A node's candidate, offset and depth.
 type NodeKey = (u8, u64, u8);
 
@@ -94,24 +116,31 @@ impl Cache {
     ///
     /// The base may have it at several homes. Taking the nearest keeps each copy in use, so that each can be healed.
     pub fn find(&self, address: Address, near: Position) -> Option<(Child, &Arc<Node>)> {
+        self.place_of(address, near).map(Place::into_pair)
+    }
+
+    pub fn place_of(&self, address: Address, near: Position) -> Option<Place<'_>> {
         let (hash, here) = (address.hash().short(), (near.candidate as u8, near.offset, u8::MAX));
         let before = self.places.range(..=(hash, here)).next_back();
         let neighbours = before.into_iter().chain(self.places.range((hash, here)..).next());
         let places = neighbours.filter(|((other, _), _)| *other == hash);
         let places = places.filter_map(|((_, key), index)| Some((self.nodes.get(key)?, *index)));
         let (node, index) = places.min_by_key(|(node, _)| node.distance(near))?;
-        let child = node.block.children[usize::from(index)];
-        (child.address.hash() == address.hash()).then_some((child, node))
+        Place { node, index: index.into() }.if_of(address)
     }
 
     /// Moves a segment's leaves to the homes that they have in the base, and notes if the base has the whole segment.
     /// Returns the nodes whose children the segment takes over.
     pub fn match_segment(&self, salt: Salt, segment: &mut Segment, near: Position) -> Vec<Arc<Node>> {
-        let mut parents = Vec::new();
+        let (mut parents, mut place) = (Vec::new(), None::<Place>);
         for leaf in &mut segment.children {
+            // No node is nearer than the one over the position. So an unchanged segment takes a single search.
+            let next = place
+                .filter(|it| it.node.distance(near) == (false, 0))
+                .and_then(|it| it.next_if_of(leaf.child.address));
+            place = next.or_else(|| self.place_of(leaf.child.address, near));
             // A block that the source took from a stored stream already has its home.
-            let found =
-                self.find(leaf.child.address, near).filter(|(child, _)| !leaf.is_placed || *child == leaf.child);
+            let found = place.map(Place::into_pair).filter(|(child, _)| !leaf.is_placed || *child == leaf.child);
             if let Some((child, parent)) = found {
                 (leaf.child, leaf.is_placed) = (child, true);
                 parents.push(parent);

@@ -29,7 +29,7 @@ use gridvault_block::{Address, Block, MAX_DATA_BYTES, Receipt, Salt};
 
 use self::{
     anchors::Anchors,
-    cache::{Cache, Node},
+    cache::{Cache, Node, Place},
 };
 use super::{
     leaves::Leaf,
@@ -214,9 +214,13 @@ impl<'a> Base<'a> {
         if self.candidates.is_empty() { Ok(()) } else { self.read_around_position(bytes, bytes).await }
     }
 
-    /// Whether a leaf is in the part of the base that is in memory.
-    pub fn has(&self, leaf: Address) -> bool {
-        self.cache.find(leaf, self.position).is_some()
+    /// Tells whether a leaf is in the part of the base that is in memory. It is quick for leaves in the base's order.
+    pub fn has(&self) -> impl FnMut(Address) -> bool + Send {
+        let mut place = None::<Place>;
+        move |leaf| {
+            place = place.and_then(|it| it.next_if_of(leaf)).or_else(|| self.cache.place_of(leaf, self.position));
+            place.is_some()
+        }
     }
 
     /// Gives the batch's blocks the addresses that they have in the base, and returns what proves that they are there.
@@ -296,7 +300,8 @@ impl<'a> Base<'a> {
         let leaves = segments.iter().flat_map(|segment| &segment.children).filter(|leaf| !leaf.is_placed);
         let mut leaves: Vec<_> = leaves.map(|leaf| leaf.child.address).collect();
         leaves.dedup();
-        leaves.iter().filter(|leaf| self.cache.find(**leaf, self.position).is_some()).count() * 8 < leaves.len()
+        let (mut has, enough) = (self.has(), leaves.len().div_ceil(8));
+        leaves.into_iter().filter(|leaf| has(*leaf)).take(enough).count() < enough
     }
 
     async fn search(&mut self, lost_bytes: u64) -> Result<()> {
