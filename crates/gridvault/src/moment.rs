@@ -7,7 +7,7 @@ use jiff::{
     tz::TimeZone,
 };
 
-use crate::{commands::local_zone, units::parse_duration};
+use crate::{commands::local_zone, units::parse_keeping_duration};
 
 const EXPECTED: &str = "expected a time such as 2027-01-12, \"2027-01-12 14:30\", 2027-01-12T13:30:00Z, yesterday, tuesday or \"2 days ago\"";
 const DATES: [&str; 10] = [
@@ -34,7 +34,7 @@ fn parse(text: &str, now: &ZonedDateTime) -> Result<Timestamp, String> {
         return Ok(exact);
     }
     if let Some(length) = if text.eq_ignore_ascii_case("now") { Some("0s") } else { text.strip_suffix(" ago") } {
-        let length = SignedDuration::try_from(parse_duration(length)?);
+        let length = SignedDuration::try_from(parse_keeping_duration(length)?);
         return length
             .and_then(|length| now.timestamp().checked_sub(length))
             .map_err(|_| "that is too long ago".into());
@@ -112,6 +112,7 @@ mod tests {
             ("2026-10-25 02:30", "twice or never"),
             ("2026-03-29 02:30", "twice or never"),
             ("3M ago", "minutes or months"),
+            ("1m ago", "months"),
             ("27-01-12", "expected"),
             ("2027-02-30", "expected"),
             ("2027112", "expected"),

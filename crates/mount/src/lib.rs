@@ -15,7 +15,7 @@ use gridvault_client::Client;
 use tokio::task::spawn_blocking;
 
 /// How many requests can wait for the grid at once. Each is answered on the thread that read it, since most need no wait.
-const THREADS: usize = 32;
+const THREADS: usize = 8;
 
 /// Shows the keys that begin with `prefix` at `directory`, until that is unmounted or `end` has completed. `end` is first
 /// polled when the mount is there.

@@ -25,7 +25,7 @@ use super::{
 use crate::{connect::GridArgs, stdio};
 
 const ONE_FILE: &str =
-    "a directory cannot be restored to stdout, but only one regular file; write ./- for a directory of that name";
+    "name one regular file, since anything else cannot be restored to stdout; write ./- for a directory of that name";
 
 #[derive(clap::Args)]
 pub struct Args {

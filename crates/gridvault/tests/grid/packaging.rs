@@ -45,6 +45,9 @@ fn the_package_has_a_program_with_its_units_manual_and_completions() {
     let sh = |script| sh(folder.path(), script);
     sh(r#"dpkg-deb --raw-extract "$("$SOURCE/scripts/package" "$PROGRAM" .)" ."#);
     sh("md5sum --quiet --check DEBIAN/md5sums; grep -q '^Depends: .*libc6' DEBIAN/control");
+    sh(
+        "./gridvault-*-linux-* --version; cd usr/share/gridvault; test -f examples/python/recover.py -a -f docs/format.md",
+    );
     assert!(sh("cat DEBIAN/conffiles").contains("/etc/gridvault/node.toml"));
     assert!(sh("zcat usr/share/man/man1/gridvault.1.gz").contains("EXIT STATUS"));
     assert!(sh("zcat usr/share/man/man1/gridvault-node-run.1.gz").contains(r"\-\-disk"));
