@@ -17,6 +17,10 @@ const CHUNK_BYTES: u64 = 128 << 10;
 /// 256 MiB.
 const CACHED_CHUNKS: NonZero<usize> = NonZero::new(2048).unwrap();
 const MOST_AHEAD: u64 = 768;
+/// The reads of one stream can arrive this many chunks out of order. Only a long streak is carried over such a gap, or random
+/// reads would add up to one.
+const DISORDER: u64 = 32;
+const SURELY_IN_ORDER: u64 = 12;
 const OPEN_TREES: NonZero<usize> = NonZero::new(8).unwrap();
 
 pub type Outcome = Result<Bytes, Arc<str>>;
@@ -62,7 +66,8 @@ impl Chunks {
         let (number, key) = (needed.start, |number| (root.address, number));
         let content = {
             let chunks = &mut *self.chunks.lock();
-            let before = chunks.peek(&key(number.wrapping_sub(1))).map_or(0, |before| before.streak);
+            let streak = |back| chunks.peek(&key(number.wrapping_sub(back))).map_or(0, |chunk| chunk.streak);
+            let before = (1..=DISORDER).map(streak).find(|&streak| streak >= SURELY_IN_ORDER).unwrap_or(streak(1));
             let ahead = (4 * before).min(most_ahead);
             let end = (number + 1 + ahead).clamp(needed.end, root.bytes.div_ceil(CHUNK_BYTES));
             // Fetches are few and large if a third of the lead is used up between them.
