@@ -10,7 +10,11 @@ were read in a row before it, and four times that many are fetched ahead, up to 
 |---|--:|--:|
 | As tasks of the runtime, read by one thread | 71 to 74% | 30 s |
 | On 32 threads, each of which reads its own | 57 to 62% | 14 s |
-THREADS_ROW
+| On 8 such threads | 47 to 71% | 16 s |
+| The same, with a streak that outlasts reads out of order | 78 and 92%; a third run was slower | 13 s |
+
+I first blamed the kernel's 128 KiB of reading ahead. Raising that to 4 MiB made it *slower*, which gave the cause away: with more reads in
+flight, a chunk was often asked for before its predecessor, and the streak began again.
 
 **`latest` is no symbolic link,** since `find`, `stat` and `cp -a` would not follow one. It is a second name with inodes of its own, because
 the kernel allows a directory one name. An inode number is a keyed hash, and a second hash turns a collision into an error.

@@ -32,6 +32,10 @@ pub async fn mount(client: Client, prefix: String, directory: &Path, end: impl F
     let mut unmounter = session.unmount_callable();
     tokio::select! {
         served = spawn_blocking(|| session.run()) => served?,
-        _ = end => spawn_blocking(move || unmounter.unmount()).await?,
+        _ = end => match spawn_blocking(move || unmounter.unmount()).await? {
+            // It has been unmounted here already, and lived on in another mount namespace.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+            outcome => outcome,
+        },
     }
 }
