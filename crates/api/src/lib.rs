@@ -12,6 +12,7 @@ mod admin;
 mod audit_event;
 mod blocks;
 mod carried;
+mod digest;
 mod domain;
 mod error;
 pub mod expiry;
@@ -33,6 +34,7 @@ pub use blocks::{
     ReadIntent, Reserve, SMALL_WRITE_BYTES, StoredBlock, TRANSFER_TIMEOUT, WriteIntent,
 };
 pub use carried::{MAX_CARRIED, write_carried};
+pub use digest::{Day, Digest, Digests};
 pub use domain::{
     Crowding, DomainChange, DomainFigures, DomainSettings, DomainUsage, KeptPolicy, MAX_POLICIES, UsageList,
 };

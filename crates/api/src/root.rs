@@ -2,6 +2,7 @@
 //! requests that create, delete, lock and list them.
 
 use std::{
+    collections::BTreeSet,
     fmt,
     str::FromStr,
     time::{Duration, UNIX_EPOCH},
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use gridvault_block::{Address, Domain, Epoch, Receipt, Salt};
 use serde::{Deserialize, Serialize};
 
-use crate::{Completeness, Error, Facts, Kind, Serial, SignedTime, VersionId, marks};
+use crate::{Completeness, Day, Digests, Error, Facts, Kind, Serial, SignedTime, VersionId, marks};
 
 pub const MAX_KEY_BYTES: usize = 2048;
 /// The limit on a root's metadata, and also on its annotation.
@@ -514,6 +515,8 @@ pub struct ListRequest {
     pub for_one_key: bool,
     /// Any but the default needs `all_versions`.
     pub shelf: Shelf,
+    /// Unless it is empty, only the versions that began on these days. It needs `all_versions`.
+    pub days: BTreeSet<Day>,
 }
 
 /// What a listing shows.
@@ -525,6 +528,9 @@ pub enum Shelf {
     /// The copies that have been deleted, as far as the grid remembers. Each has only its key, number, id, start and domain, and
     /// as `time_ms` the time of its deletion.
     DeletedCopies,
+    /// No roots, but the [`Listing::digests`] of the versions and the deleted copies. They cover the keys that are
+    /// [under](is_under) the prefix and not reserved, in one page.
+    Digests,
 }
 
 impl ListRequest {
@@ -548,6 +554,7 @@ pub struct Listing {
     pub roots: Vec<Root>,
     /// Whether another page may follow.
     pub more: bool,
+    pub digests: Digests,
 }
 
 impl Listing {

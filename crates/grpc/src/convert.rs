@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gridvault_api::{
-    Amendment, Condition, Deletion, Error, GridInfo, ListRequest, Listing, Lock, NewBlock, Placement, RequestId,
-    Result, RootRequest, RootTicket, Shelf, StoredBlock, Until, Version,
+    Amendment, Condition, Day, Deletion, Digest, Error, GridInfo, ListRequest, Listing, Lock, NewBlock, Placement,
+    RequestId, Result, RootRequest, RootTicket, Shelf, StoredBlock, Until, Version,
 };
 use gridvault_block::{Address, Block, Child, Codec, Compressed, Domain, Epoch, Height, Home, Receipt, Salt, Subtree};
 use serde::{Serialize, de::DeserializeOwned};
@@ -356,30 +356,54 @@ impl Wire for ListRequest {
     type Message = proto::ListRequest;
 
     fn encode(self) -> proto::ListRequest {
-        let Self { prefix, all_versions, after, after_domain, limit, partial, last_known, for_one_key, shelf } = self;
+        let Self { prefix, all_versions, after, after_domain, limit, partial, last_known, for_one_key, shelf, days } =
+            self;
         let shelf = match shelf {
             Shelf::Versions => proto::Shelf::Versions,
             Shelf::Unfinished => proto::Shelf::Unfinished,
             Shelf::DeletedCopies => proto::Shelf::DeletedCopies,
+            Shelf::Digests => proto::Shelf::Digests,
         };
         let domain = after_domain.map(|domain| domain.0);
         let after =
             after.map(|(key, Version(version))| proto::list_request::After { key: key.to_string(), version, domain });
-        proto::ListRequest { prefix, all_versions, after, limit, partial, last_known, for_one_key, shelf: shelf.into() }
+        proto::ListRequest {
+            prefix,
+            all_versions,
+            after,
+            limit,
+            partial,
+            last_known,
+            for_one_key,
+            shelf: shelf.into(),
+            days: days.into_iter().map(Wire::encode).collect(),
+        }
     }
 
     fn decode(request: proto::ListRequest) -> Result<Self> {
-        let proto::ListRequest { prefix, all_versions, after, limit, partial, last_known, for_one_key, shelf } =
+        let proto::ListRequest { prefix, all_versions, after, limit, partial, last_known, for_one_key, shelf, days } =
             request;
         let shelf = match proto::Shelf::try_from(shelf) {
             Ok(proto::Shelf::Versions) => Shelf::Versions,
             Ok(proto::Shelf::Unfinished) if all_versions => Shelf::Unfinished,
             Ok(proto::Shelf::DeletedCopies) if all_versions => Shelf::DeletedCopies,
+            Ok(proto::Shelf::Digests) if all_versions => Shelf::Digests,
             _ => return Err(Error::Invalid("that shelf is unknown, or needs all_versions".into())),
         };
         let after_domain = after.as_ref().and_then(|after| after.domain).map(Domain);
         let after = after.map(|after| after.key.try_into().map(|key| (key, Version(after.version)))).transpose()?;
-        Ok(Self { prefix, all_versions, after, after_domain, limit, partial, last_known, for_one_key, shelf })
+        Ok(Self {
+            prefix,
+            all_versions,
+            after,
+            after_domain,
+            limit,
+            partial,
+            last_known,
+            for_one_key,
+            shelf,
+            days: days.into_iter().map(Wire::decode).collect::<Result<_>>()?,
+        })
     }
 }
 
@@ -387,11 +411,19 @@ impl Wire for Listing {
     type Message = proto::ListReply;
 
     fn encode(self) -> proto::ListReply {
-        proto::ListReply { roots: self.roots.encode(), more: self.more }
+        proto::ListReply {
+            roots: self.roots.encode(),
+            more: self.more,
+            digests: self.digests.0.into_iter().map(Wire::encode).collect(),
+        }
     }
 
     fn decode(reply: proto::ListReply) -> Result<Self> {
-        Ok(Self { roots: Wire::decode(reply.roots)?, more: reply.more })
+        Ok(Self {
+            roots: Wire::decode(reply.roots)?,
+            more: reply.more,
+            digests: reply.digests.into_iter().map(<(Day, Digest)>::decode).collect::<Result<_>>()?,
+        })
     }
 }
 

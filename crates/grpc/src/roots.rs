@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use gridvault_api::{
-    Behind, Completeness, Error, Facts, GridTime, Kind, Origin, Result, Retention, Root, Seal, Serial, SignedTime,
-    Version, VersionId, WriteOrder, marks,
+    Behind, Completeness, Day, Digest, Error, Facts, GridTime, Kind, Origin, Result, Retention, Root, Seal, Serial,
+    SignedTime, Version, VersionId, WriteOrder, marks,
 };
 use gridvault_block::{Domain, Epoch};
 
@@ -163,6 +163,40 @@ impl Wire for (Facts, Bytes) {
             ..Facts::of(kind)
         };
         Ok((facts, marked.slice(start..end)))
+    }
+}
+
+impl Wire for Day {
+    type Message = u32;
+
+    fn encode(self) -> u32 {
+        self.0.into()
+    }
+
+    fn decode(day: u32) -> Result<Self> {
+        day.try_into().map(Self).map_err(|_| Error::Invalid(format!("the day {day} is over the limit of 65535")))
+    }
+}
+
+impl Wire for (Day, Digest) {
+    type Message = proto::Digest;
+
+    fn encode(self) -> proto::Digest {
+        let (day, Digest { versions, deleted, locks, first_lock_ms, last_lock_ms }) = self;
+        let [versions, deleted, locks] =
+            [versions, deleted, locks].map(|sum| Bytes::copy_from_slice(&sum.to_le_bytes()));
+        proto::Digest { day: day.encode(), versions, deleted, locks, first_lock_ms, last_lock_ms }
+    }
+
+    fn decode(
+        proto::Digest { day, versions, deleted, locks, first_lock_ms, last_lock_ms }: proto::Digest,
+    ) -> Result<Self> {
+        let [versions, deleted, locks] =
+            [versions, deleted, locks].map(|sum| exactly(&sum, "a digest").map(u128::from_le_bytes));
+        Ok((
+            Day::decode(day)?,
+            Digest { versions: versions?, deleted: deleted?, locks: locks?, first_lock_ms, last_lock_ms },
+        ))
     }
 }
 

@@ -346,7 +346,8 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
         partial: true,
         last_known: true,
         for_one_key: true,
-        shelf: gridvault_api::Shelf::Unfinished
+        shelf: gridvault_api::Shelf::Unfinished,
+        days: [gridvault_api::Day(9)].into()
     }));
     same!(status());
     same!(execute(AdminCommand::Collect { audit: true }));

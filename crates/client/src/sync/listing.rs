@@ -2,11 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use futures::{
-    TryStreamExt,
-    future::{try_join, try_join3},
-};
-use gridvault_api::{self as api, BUCKET_KEYS, Key, ListRequest, Root, Shelf, Version, VersionId, is_under};
+use futures::{TryStreamExt, future::try_join};
+use gridvault_api::{self as api, BUCKET_KEYS, Day, Key, ListRequest, Root, Shelf, Version, VersionId, is_under};
 use gridvault_block::Domain;
 
 use super::Run;
@@ -20,42 +17,54 @@ pub(super) struct Listed {
     pub target: Vec<Root>,
     /// Copies that the target has deleted.
     pub deleted: BTreeSet<VersionId>,
-    /// What earlier runs have left at the target.
-    pub unfinished: Vec<Root>,
 }
 
 impl Run<'_> {
-    pub async fn list(&self) -> Result<Listed> {
-        let prefix = &self.options.prefix;
-        let all = ListRequest { prefix: prefix.clone(), all_versions: true, ..ListRequest::default() };
-        let ((source, is_complete), target, unfinished) = try_join3(
-            self.list_source(&all),
-            versions(self.target, self.to.domain, all.clone()),
-            self.target.list_unfinished(prefix).try_collect(),
-        )
-        .await?;
-        let present = BTreeSet::from_iter(target.iter().map(|root| root.id));
-        let lacking = source.iter().filter(|root| !self.options.again && !present.contains(&root.id));
-        let deleted = self.deleted_copies(&all, lacking.map(|root| &root.key).collect()).await?;
-        Ok(Listed { source, is_complete, target, deleted, unfinished })
+    /// Lists the days on which the two grids differ.
+    pub async fn list_differences(&self) -> Result<Listed> {
+        if self.options.again {
+            return self.list(BTreeSet::new()).await;
+        }
+        let request = ListRequest { shelf: Shelf::Digests, ..self.all_versions() };
+        let asking = self.source.unless_down(self.source.client.list_page(&request));
+        let (Some(source), target) = try_join(asking, self.target.list_page(&request)).await? else {
+            return self.list(BTreeSet::new()).await;
+        };
+        let (source, target) = (source.digests.0, target.digests.0);
+        let differing =
+            source.iter().filter(|(day, originals)| !target.get(day).is_some_and(|it| it.covers(originals)));
+        let emptied = target.iter().filter(|(day, _)| self.options.deletions && !source.contains_key(day));
+        // No days at all would stand for every day.
+        self.list(differing.chain(emptied).map(|(day, _)| *day).chain([Day(u16::MAX)]).collect()).await
     }
 
-    async fn list_source(&self, request: &ListRequest) -> Result<(Vec<Root>, bool)> {
-        let list =
+    /// Lists the versions that began on these days, or without any on all.
+    pub async fn list(&self, days: BTreeSet<Day>) -> Result<Listed> {
+        let request = ListRequest { days, ..self.all_versions() };
+        let at_source =
             |partial| versions(&self.source.client, self.from.domain, ListRequest { partial, ..request.clone() });
-        tokio::select! {
-            biased;
-            complete = list(false) => if !matches!(complete, Err(Error::TimedOut(_))) {
-                return Ok((complete?, true));
-            },
-            () = self.source.until_given_up(|_| true) => {}
-        }
-        Ok((list(true).await?, false))
+        let at_source = async {
+            match self.source.unless_down(at_source(false)).await? {
+                Some(roots) => Ok((roots, true)),
+                None => Ok((at_source(true).await?, false)),
+            }
+        };
+        let ((source, is_complete), target) =
+            try_join(at_source, versions(self.target, self.to.domain, request.clone())).await?;
+        let present = BTreeSet::from_iter(target.iter().map(|root| root.id));
+        let lacking = source.iter().filter(|root| !self.options.again && !present.contains(&root.id));
+        let deleted = self.deleted_copies(lacking.map(|root| &root.key).collect()).await?;
+        Ok(Listed { source, is_complete, target, deleted })
+    }
+
+    fn all_versions(&self) -> ListRequest {
+        ListRequest { prefix: self.options.prefix.clone(), all_versions: true, ..ListRequest::default() }
     }
 
     /// The deleted copies of these keys, and maybe of others. Each page begins at a key that is of interest.
-    async fn deleted_copies(&self, all: &ListRequest, keys: BTreeSet<&Key>) -> Result<BTreeSet<VersionId>> {
-        let (mut request, mut deleted) = (ListRequest { shelf: Shelf::DeletedCopies, ..all.clone() }, BTreeSet::new());
+    async fn deleted_copies(&self, keys: BTreeSet<&Key>) -> Result<BTreeSet<VersionId>> {
+        let (mut request, mut deleted) =
+            (ListRequest { shelf: Shelf::DeletedCopies, ..self.all_versions() }, BTreeSet::new());
         for key in keys.into_iter().filter(|key| !key.is_reserved()) {
             while request.after.as_ref().is_none_or(|(listed, _)| listed <= key) {
                 request.after = request.after.max(Some((key.clone(), Version(0))));
@@ -72,7 +81,11 @@ impl Run<'_> {
 /// The versions under the request's prefix, and the records of the S3 buckets in which they may lie.
 async fn versions(client: &Client, domain: Domain, request: ListRequest) -> Result<Vec<Root>> {
     let bucket = request.prefix.split('/').next().unwrap_or_default();
-    let records = client.pages(ListRequest { prefix: format!("{BUCKET_KEYS}{bucket}"), ..request.clone() });
+    let records = client.pages(ListRequest {
+        prefix: format!("{BUCKET_KEYS}{bucket}"),
+        days: BTreeSet::new(),
+        ..request.clone()
+    });
     let records = async {
         match records.try_collect().await {
             // The token is for only a part of a bucket.

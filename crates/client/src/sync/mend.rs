@@ -1,5 +1,7 @@
 //! Mends the versions that both grids have, if the target has lost blocks of them.
 
+use std::collections::BTreeSet;
+
 use futures::FutureExt;
 use gridvault_api::{self as api, Root};
 use gridvault_block::Address;
@@ -8,12 +10,15 @@ use super::{Run, Synced, each, trees::Tree, unfinished::Unfinished};
 use crate::{Error, Result, Wholeness, session::Session};
 
 impl Run<'_> {
-    pub async fn mend(&self, shared: &[&Root]) -> Result<()> {
+    pub async fn mend(&self) -> Result<()> {
         match self.check(&[]).await {
             Err(Error::Refused(api::Error::Lost(_))) => {}
             nothing_is_lost => return nothing_is_lost,
         }
-        let checked = shared.iter().zip(self.target.check_trees(shared).await);
+        let listed = self.list(BTreeSet::new()).await?;
+        let at_source = BTreeSet::from_iter(listed.source.iter().map(|root| root.address));
+        let shared = Vec::from_iter(listed.target.iter().filter(|root| at_source.contains(&root.address)));
+        let checked = shared.iter().zip(self.target.check_trees(&shared).await);
         let doubtful = Vec::from_iter(checked.filter(|(_, it)| *it != Wholeness::Whole).map(|(root, _)| *root));
         each(&doubtful, |root| async { self.settle(root, self.mend_one(root).await) }.boxed_local()).await
     }

@@ -137,12 +137,12 @@ impl Client {
 
 impl Run<'_> {
     async fn all(&self) -> Result<()> {
-        let listed = self.list().await?;
+        let unfinished = self.target.list_unfinished(&self.options.prefix).map_ok(|root| root.key);
+        let (listed, resumed): (_, BTreeSet<Key>) = try_join(self.list_differences(), unfinished.try_collect()).await?;
         if !listed.is_complete {
             (self.report)(Synced::Unlisted);
         }
         let plan = plan::make(&listed, &self.from, &self.to, self.options);
-        let resumed: BTreeSet<&Key> = listed.unfinished.iter().map(|root| &root.key).collect();
         plan.missing.iter().for_each(|root| self.options.progress.due.add(root.bytes));
 
         let keys = Vec::from_iter(plan.missing.chunk_by(|a, b| a.key == b.key));
@@ -150,7 +150,7 @@ impl Run<'_> {
         let updating = each(&plan.outdated, |(original, copy)| self.update(original, copy).boxed_local());
         tokio::select! {
             biased;
-            outcome = try_join3(copying, updating, self.mend(&plan.shared)) => outcome?,
+            outcome = try_join3(copying, updating, self.mend()) => outcome?,
             error = keep_receipts_valid(self.target, &self.receipts) => return Err(error),
         };
         each(&plan.orphans, |copy| self.delete(copy).boxed_local()).await?;

@@ -10,8 +10,6 @@ use super::{SyncOptions, listing::Listed};
 pub(super) struct Plan<'a> {
     /// The source's versions that are to be copied. Those of one key are together, the oldest first.
     pub missing: Vec<&'a Root>,
-    /// The target's versions that the source has too.
-    pub shared: Vec<&'a Root>,
     /// Originals, each with a copy that lacks its lock, its hold or its annotation.
     pub outdated: Vec<(&'a Root, &'a Root)>,
     /// The copies whose originals seem to have been deleted, if deletions are to follow.
@@ -37,7 +35,6 @@ pub(super) fn make<'a>(listed: &'a Listed, from: &GridInfo, to: &GridInfo, optio
         // The target refuses a copy whose id it has with other content, and so that is reported.
         match unmatched.remove(&(&original.key, original.id)).filter(|there| there.address == original.address) {
             Some(there) => {
-                plan.shared.push(there);
                 let differs = there.locked_until_ms < original.locked_until_ms || must_amend(original, there, options);
                 plan.outdated.extend((there.is_copy() && differs).then_some((original, there)));
             }

@@ -46,8 +46,17 @@ impl Source {
     }
 
     /// Returns once a supernode has been given up whose homes are `needed`.
-    pub async fn until_given_up(&self, needed: impl Fn(&RangeInclusive<Home>) -> bool) {
+    async fn until_given_up(&self, needed: impl Fn(&RangeInclusive<Home>) -> bool) {
         drop(self.given_up.subscribe().wait_for(|given_up| given_up.iter().any(&needed)).await);
+    }
+
+    /// Waits for a call that needs every supernode. `None` if it is given up.
+    pub async fn unless_down<T>(&self, call: impl Future<Output = Result<T>>) -> Result<Option<T>> {
+        tokio::select! {
+            biased;
+            () = self.until_given_up(|_| true) => Ok(None),
+            outcome = call => if let Err(Error::TimedOut(_)) = outcome { Ok(None) } else { outcome.map(Some) },
+        }
     }
 
     /// Reads blocks as they are stored. Fails as `Broken` if any cannot be had.

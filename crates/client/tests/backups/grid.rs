@@ -376,7 +376,7 @@ impl BlockApi for Door {
             let place = |root: &Root| Some((root.key.clone(), root.version));
             let mut roots: Vec<_> = state.roots.iter().filter(|root| place(root) > request.after).cloned().collect();
             roots.sort_by_key(place);
-            Ok(Listing { more: roots.len() > 2, roots: roots.into_iter().take(2).collect() })
+            Ok(Listing { more: roots.len() > 2, roots: roots.into_iter().take(2).collect(), ..Listing::default() })
         })
         .await
     }

@@ -156,7 +156,7 @@ impl Parts {
             for part in self.by_prefix.values_mut() {
                 let kept = part.roots.partition_point(|root| self.request.place_of(root) <= (key, *place));
                 if kept < part.roots.len() {
-                    *part = Listing { roots: part.roots.drain(..kept).collect(), more: false };
+                    *part = Listing { roots: part.roots.drain(..kept).collect(), ..Listing::default() };
                 }
             }
         }
@@ -197,6 +197,7 @@ impl Parts {
         let mut page = self.merged();
         page.roots.retain(|root| cut.is_none_or(|cut| self.request.place_of(root) <= cut));
         page.more |= cut.is_some();
+        page.digests = self.by_prefix.values().flat_map(|part| part.digests.0.clone()).collect();
         match page.roots.is_empty() && page.more {
             // The client would have no root to continue from, and would take the listing for complete.
             true => Err(Error::Unavailable("a page's backups were all deleted while it was being listed".into())),
@@ -221,7 +222,10 @@ mod tests {
         let mut parts = Parts::new(ListRequest::default());
         for (index, prefix) in Prefix::ALL.parts(9).into_iter().enumerate() {
             let first = index * 37 % 512;
-            parts.insert(prefix, Listing { roots: vec![root(first), root(first + 512)], more: index % 2 == 0 });
+            parts.insert(
+                prefix,
+                Listing { roots: vec![root(first), root(first + 512)], more: index % 2 == 0, ..Listing::default() },
+            );
             assert!(parts.by_prefix.values().map(Listing::bytes).sum::<usize>() <= 2 * MAX_LISTING_BYTES);
         }
         parts.drop_short_parts();

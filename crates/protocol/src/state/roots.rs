@@ -18,8 +18,8 @@ use std::{
 };
 
 use gridvault_api::{
-    Act, Amendment, AuditEvent, AuditEventId, Completeness, Deletion, Error, Facts, Grant, Key, ListRequest, Listing,
-    Result, Retention, Role, Root, RootRequest, Serial, Shelf, Until, Version,
+    Act, Amendment, AuditEvent, AuditEventId, Completeness, Day, Deletion, Digest, Digests, Error, Facts, Grant, Key,
+    ListRequest, Listing, Result, Retention, Role, Root, RootRequest, Serial, Shelf, Until, Version, is_under,
 };
 use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
@@ -170,10 +170,21 @@ impl Roots {
     pub fn list(&self, by: &Grant, request: &ListRequest, max_bytes: usize) -> Listing {
         let roots = match request.shelf {
             Shelf::Versions => return self.list_versions(by, request, max_bytes),
+            Shelf::Digests => return Listing { digests: self.digests(by, &request.prefix), ..Listing::default() },
             Shelf::Unfinished => listed(&self.unfinished, by, request, |root| root.domain, |root, _| root.clone()),
             Shelf::DeletedCopies => listed(&self.tombstones, by, request, |it| it.domain, Tombstone::listed),
         };
         Listing::page_of(&roots, request.page_size(), max_bytes)
+    }
+
+    fn digests(&self, by: &Grant, prefix: &str) -> Digests {
+        let counts = |key: &Key| is_under(key.as_str(), prefix) && !key.is_reserved() && by.covers(key.as_str());
+        let keys = self.keys.range::<_, str>((Bound::Included(prefix), Bound::Unbounded));
+        let keys = keys.take_while(|(key, _)| key.as_str().starts_with(prefix)).filter(|(key, _)| counts(key));
+        let live = keys.flat_map(|(_, history)| history.seen_by(by)).map(|root| (root.began_ms, Digest::of(root)));
+        let deleted = self.tombstones.iter().filter(|((key, _), it)| by.readable().sees(it.domain) && counts(key));
+        let deleted = deleted.map(|(_, tombstone)| (tombstone.began_ms, Digest::of_deleted(tombstone.id)));
+        live.chain(deleted).map(|(began_ms, digest)| (Day::of(began_ms), digest)).collect()
     }
 
     fn list_versions(&self, by: &Grant, request: &ListRequest, max_bytes: usize) -> Listing {
@@ -190,7 +201,8 @@ impl Roots {
                 let listed = last.and_then(|(_, version)| history.listed_through(by, request, version));
                 let roots = all.into_iter().flatten().chain(newest.into_iter().flatten());
                 roots.filter(move |root| Some(request.place_of(root).1) > listed)
-            });
+            })
+            .filter(|root| request.days.is_empty() || request.days.contains(&Day::of(root.began_ms)));
         Listing::page_of(roots, request.page_size(), max_bytes)
     }
 

@@ -256,7 +256,7 @@ impl Enemy<'_> {
                         after_domain: None,
                         last_known: partial != all_versions,
                         for_one_key: false,
-                        shelf: Default::default(),
+                        ..ListRequest::default()
                     })
                     .await?;
             }

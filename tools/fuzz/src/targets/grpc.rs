@@ -213,7 +213,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         (10, document(r#"{"token": "AEAAK.00"}"#)),
         (7, root.encode_to_vec()),
         (8, ListRequest { prefix: key, all_versions: true, after, limit: 1, ..Default::default() }.encode_to_vec()),
-        (8, ListReply { roots: vec![root], more: true }.encode_to_vec()),
+        (8, ListReply { roots: vec![root], more: true, ..Default::default() }.encode_to_vec()),
         (9, document(&serde_json::to_string(&status).unwrap())),
         (10, document(r#"{"preview": {"add": 1, "drain": ["n"]}}"#)),
         (10, document(r#"{"collected": {"epoch": 1}}"#)),

@@ -174,7 +174,7 @@ impl BlockApi for Agreeable {
     async fn list(&self, request: ListRequest) -> Result<Listing> {
         let keys = ["00001", "a/b", "ü"].into_iter().filter_map(|rest| (request.prefix.clone() + rest).parse().ok());
         let is_due = |key: &Key| request.after.as_ref().is_none_or(|(after, _)| key > after);
-        Ok(Listing { roots: keys.filter(is_due).map(root).collect(), more: false })
+        Ok(Listing { roots: keys.filter(is_due).map(root).collect(), ..Listing::default() })
     }
 }
 

@@ -31,7 +31,7 @@ fn r7_a_leader_lists_only_under_the_term_that_was_confirmed() {
     let share = |term| Share { leader: supernode.leader().unwrap().1, term, limit: 1, max_bytes: 1 };
     let shares = vec![share(supernode.term), share(supernode.term.next())];
     let parts = grid.ask(node, &ListConfirmed { by: Grant::founder().into(), request: Default::default(), shares });
-    assert_eq!(parts, Ok(vec![Some(Listing { roots: vec![root], more: false }), None]));
+    assert_eq!(parts, Ok(vec![Some(Listing { roots: vec![root], more: false, ..Listing::default() }), None]));
 }
 
 #[test]
