@@ -12,6 +12,7 @@ mod source;
 mod trees;
 mod unfinished;
 mod versions;
+mod window;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -20,9 +21,10 @@ use futures::{
     future::{LocalBoxFuture, try_join, try_join3},
     stream,
 };
-use gridvault_api::{self as api, GridInfo, Key, Root};
+use gridvault_api::{self as api, AdminCommand, AdminReply, DomainSettings, GridInfo, Key, Root, VersionId};
+use parking_lot::Mutex;
 
-use self::{source::Source, trees::Window};
+use self::{source::Source, window::Window};
 use crate::{
     Client, Error, Result,
     progress::Counter,
@@ -48,13 +50,23 @@ pub struct SyncOptions {
     pub returns: bool,
     /// Names the versions that only record a deletion, and so are copied only with `deletions`.
     pub is_deletion: fn(&Root) -> bool,
+    /// The limit that the connections have been given, if any. It only sizes the calls.
+    pub bytes_per_second: Option<u64>,
     pub progress: Arc<SyncProgress>,
 }
 
 impl Default for SyncOptions {
     fn default() -> Self {
         let (prefix, progress) = Default::default();
-        Self { prefix, deletions: false, again: false, returns: true, is_deletion: |_| false, progress }
+        Self {
+            prefix,
+            deletions: false,
+            again: false,
+            returns: true,
+            is_deletion: |_| false,
+            bytes_per_second: None,
+            progress,
+        }
     }
 }
 
@@ -112,21 +124,30 @@ struct Run<'a> {
     report: &'a dyn Fn(Synced),
     receipts: Arc<ReceiptTable>,
     window: Window,
+    /// Those of the target's domain.
+    settings: DomainSettings,
+    failed: Mutex<BTreeSet<VersionId>>,
 }
 
 impl Client {
     /// Copies the versions of this client's domain that the domain of `target` lacks, and tells `report` of each. Fails only
     /// if either grid cannot be used at all.
     pub async fn sync_to(&self, target: &Client, options: &SyncOptions, report: &dyn Fn(Synced)) -> Result<()> {
-        let (from, to) = try_join(self.grid_info(), target.grid_info()).await?;
+        let (from, to, domains) =
+            try_join3(self.grid_info(), target.grid_info(), target.execute(AdminCommand::ListDomains)).await?;
+        let AdminReply::Domains(domains) = domains else { return Err(invalid("the target did not name its domains")) };
+        let settings =
+            domains.into_values().find(|it| it.number == to.domain).map(|it| it.settings).unwrap_or_default();
         if from.grid == to.grid {
             return Err(invalid("the source and the target are the same grid"));
         }
         if from.grid == 0 || to.grid == 0 {
             return Err(invalid("one of the grids runs a release that knows no copies; upgrade it"));
         }
-        let (source, receipts, window) = (Source::new(self), Arc::default(), Window::new(target));
-        let run = Run { source, target, from, to, options, report, receipts, window };
+        let (source, receipts, window) =
+            (Source::new(self), Arc::default(), Window::new(target.options.window_bytes, options.bytes_per_second));
+        let run =
+            Run { source, target, from, to, options, report, receipts, window, settings, failed: Mutex::default() };
         tokio::select! {
             biased;
             outcome = run.all().boxed_local() => outcome,
@@ -138,24 +159,46 @@ impl Client {
 impl Run<'_> {
     async fn all(&self) -> Result<()> {
         let unfinished = self.target.list_unfinished(&self.options.prefix).map_ok(|root| root.key);
-        let (listed, resumed): (_, BTreeSet<Key>) = try_join(self.list_differences(), unfinished.try_collect()).await?;
+        let (listed, resumed) = try_join(self.list_differences(), unfinished.try_collect()).await?;
         if !listed.is_complete {
             (self.report)(Synced::Unlisted);
         }
         let plan = plan::make(&listed, &self.from, &self.to, self.options);
-        plan.missing.iter().for_each(|root| self.options.progress.due.add(root.bytes));
-
-        let keys = Vec::from_iter(plan.missing.chunk_by(|a, b| a.key == b.key));
-        let copying = each(&keys, |versions| self.copy_key(versions, resumed.contains(&versions[0].key)).boxed_local());
         let updating = each(&plan.outdated, |(original, copy)| self.update(original, copy).boxed_local());
         tokio::select! {
             biased;
-            outcome = try_join3(copying, updating, self.mend()) => outcome?,
+            outcome = try_join3(self.copy(&listed, plan.missing, &resumed), updating, self.mend()) => outcome?,
             error = keep_receipts_valid(self.target, &self.receipts) => return Err(error),
         };
-        each(&plan.orphans, |copy| self.delete(copy).boxed_local()).await?;
-        let why = "the target's domain takes no copies of this one; see `gridvault domain set --copies-from`";
-        if plan.lacks_a_salt { Err(Error::Refused(api::Error::Denied(why.into()))) } else { Ok(()) }
+        if plan.lacks_a_salt {
+            let why = "the target's domain takes no copies of this one; see `gridvault domain set --copies-from`";
+            return Err(Error::Refused(api::Error::Denied(why.into())));
+        }
+        // The source may have deleted a version only because it has a newer one, which the target then still lacks.
+        if self.failed.lock().is_empty() {
+            each(&plan.orphans, |copy| self.delete(copy).boxed_local()).await?;
+        }
+        Ok(())
+    }
+
+    /// Copies the `missing` versions that the target's policies would keep. If some fail, those may keep older ones instead.
+    async fn copy(&self, listed: &Listed, mut missing: Vec<&Root>, resumed: &BTreeSet<Key>) -> Result<()> {
+        while let Some(first) = missing.first() {
+            let mut expired = BTreeSet::new();
+            if !self.settings.policies.is_empty() {
+                let time = self.target.grid_time(&first.key).await?;
+                expired = plan::expired(listed, &self.from, &self.failed.lock(), &self.settings, time)
+                    .map_err(Error::Refused)?;
+            }
+            let due = Vec::from_iter(missing.extract_if(.., |root| !expired.contains(&root.id)));
+            if due.is_empty() {
+                break;
+            }
+            due.iter().for_each(|root| self.options.progress.due.add(root.bytes));
+            let keys = Vec::from_iter(due.chunk_by(|a, b| a.key == b.key));
+            each(&keys, |versions| self.copy_key(versions, resumed.contains(&versions[0].key)).boxed_local()).await?;
+        }
+        Ok(())
     }
 
     /// Reports how the work on one version has ended. Fails if the target has stopped answering.
@@ -163,7 +206,10 @@ impl Run<'_> {
         match outcome {
             Ok(done) => done.into_iter().for_each(self.report),
             Err(error @ (Error::TimedOut(_) | Error::InDoubt(_))) => return Err(error),
-            Err(error) => (self.report)(Synced::Failed(root.clone(), error)),
+            Err(error) => {
+                self.failed.lock().insert(root.id);
+                (self.report)(Synced::Failed(root.clone(), error));
+            }
         }
         Ok(())
     }

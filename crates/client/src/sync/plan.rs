@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridvault_api::{GridInfo, Root};
+use gridvault_api::{DomainSettings, Facts, GridInfo, GridTime, Origin, Result, Root, Version, VersionId};
 
 use super::{SyncOptions, listing::Listed};
 
@@ -55,4 +55,46 @@ pub(super) fn make<'a>(listed: &'a Listed, from: &GridInfo, to: &GridInfo, optio
 pub(super) fn must_amend(original: &Root, copy: &Root, options: &SyncOptions) -> bool {
     (original.held_until_ms, &original.annotation) != (copy.held_until_ms, &copy.annotation)
         && (options.deletions || original.held_until_ms >= copy.held_until_ms)
+}
+
+/// The facts of a copy of `root`, which the grid `from` has.
+pub(super) fn facts_of_copy(root: &Root, from: &GridInfo) -> Facts {
+    let (grid, version) = root.facts.origin.as_ref().map_or((from.grid, root.version), |it| (it.grid, it.version));
+    let origin = Origin { grid, version, id: root.id, began_ms: root.began_ms, time_ms: root.time_ms };
+    Facts { origin: Some(origin.into()), ..root.facts.clone() }
+}
+
+/// The versions that the target's policies would delete if it had all of the source's, apart from those that have `failed`.
+///
+/// A copy counts as on probation only while its original is. The target waits longer, but would delete the same in the end.
+pub(super) fn expired(
+    listed: &Listed,
+    from: &GridInfo,
+    failed: &BTreeSet<VersionId>,
+    settings: &DomainSettings,
+    time: GridTime,
+) -> Result<BTreeSet<VersionId>> {
+    let copies = listed.source.iter().filter(|root| !listed.deleted.contains(&root.id) && !failed.contains(&root.id));
+    let copies = copies.map(|root| Root { facts: facts_of_copy(root, from), ..root.clone() });
+    let mut ids = BTreeSet::new();
+    let mut all = Vec::from_iter(copies.filter(|root| ids.insert(root.id)));
+    // The source's order stands whatever its dates say. The target's other versions are merged into it by date.
+    all.sort_by_cached_key(|root| (root.key.clone(), root.order()));
+    let mut dated = Vec::new();
+    for of_key in all.chunk_by(|a, b| a.key == b.key) {
+        dated.extend(of_key.iter().scan(0, |latest_ms, root| {
+            *latest_ms = root.time_ms.max(*latest_ms);
+            Some((*latest_ms, root))
+        }));
+    }
+    dated.extend(listed.target.iter().filter(|root| !ids.contains(&root.id)).map(|root| (root.time_ms, root)));
+    dated.sort_by_key(|(time_ms, _)| *time_ms);
+    let renumber = |((_, root), number): (&(u64, &Root), u64)| Root {
+        version: Version(number),
+        behind: None,
+        domain: from.domain,
+        ..Root::clone(root)
+    };
+    let expired = settings.expired(&Vec::from_iter(dated.iter().zip(1..).map(renumber)), time)?;
+    Ok(expired.iter().map(|root| root.id).collect())
 }

@@ -3,8 +3,6 @@
 //!
 //! A block is only bytes and children here. It is sent as the source has stored it, and the target checks its hash.
 
-use std::{collections::BTreeMap, sync::Arc};
-
 use futures::{
     FutureExt,
     future::{LocalBoxFuture, try_join_all},
@@ -12,56 +10,18 @@ use futures::{
 use gridvault_api::{
     MAX_ADDRESSES, MAX_WRITE_BYTES, NewBlock, Pace, Root, SMALL_WRITE_BYTES, StoredBlock, WriteIntent,
 };
-use gridvault_block::{Address, Child, MAX_DATA_BYTES, Receipt};
+use gridvault_block::{Address, Child, Compressed, MAX_DATA_BYTES, Receipt};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
-use super::{Run, unfinished::Unfinished};
+use super::{Run, unfinished::Unfinished, window::data_bytes};
 use crate::{
-    Client, Error, Result,
-    pacing::CALLS_AT_ONCE,
+    Error, Result,
     put::{BlockRef, ReceiptTable},
     session::{MAX_TRIES, Session, check_answer_count},
 };
 
-/// Blocks are read and written in groups, of which this many fill the window.
-const GROUPS: usize = 18;
-/// This many do if they turn out to be small, which bounds the number of calls in flight.
-const SMALL_GROUPS: usize = 8 * GROUPS;
-const POINTERS_PER_GROUP: usize = 32;
-/// The least that a leaf counts as.
-const MIN_BLOCK_BYTES: usize = 2 << 10;
 /// How often one set of children may have to be fetched, because receipts expire or other versions fail to bring them.
 const MAX_ROUNDS: usize = 32;
-/// The permits of a link for a call of the size that its pacing allows.
-const PERMITS_PER_CALL: usize = 1 << 10;
-
-/// Bounds what all trees of a run have in flight.
-pub(super) struct Window {
-    bytes: usize,
-    /// A block stays in memory until its children are stored. So each height has its own memory, or parents could take all
-    /// of it and wait for ever.
-    memory: Mutex<BTreeMap<u8, Arc<Semaphore>>>,
-    reads: Semaphore,
-    writes: Semaphore,
-}
-
-impl Window {
-    pub fn new(client: &Client) -> Self {
-        let link = || Semaphore::new(CALLS_AT_ONCE * PERMITS_PER_CALL);
-        Self { bytes: client.options.window_bytes, memory: Mutex::default(), reads: link(), writes: link() }
-    }
-
-    async fn reserve(&self, height: u8, bytes: usize) -> Option<OwnedSemaphorePermit> {
-        let memory = self.memory.lock().entry(height).or_insert_with(|| Semaphore::new(self.bytes).into()).clone();
-        memory.acquire_many_owned(bytes.min(self.bytes) as u32).await.ok()
-    }
-}
-
-/// Waits until a `link` has room for `bytes`. It carries as much at once as a backup's few calls of the `limit` would.
-async fn turn(link: &Semaphore, limit: usize, bytes: usize) -> Option<SemaphorePermit<'_>> {
-    link.acquire_many((bytes.min(limit) * PERMITS_PER_CALL / limit) as u32).await.ok()
-}
 
 /// The copying of one version's tree.
 pub(super) struct Tree<'a> {
@@ -120,7 +80,7 @@ impl<'a> Tree<'a> {
                 let which =
                     |hit| claimed.iter().zip(&are_hits).filter(move |it| *it.1 == hit).map(|it| described[*it.0]);
                 which(true).for_each(|hit| self.advance(hit.subtree.bytes));
-                let groups = groups(which(false).collect(), self.run.window.bytes / GROUPS);
+                let groups = self.run.window.groups(which(false).collect());
                 try_join_all(groups.into_iter().map(|group| self.copy_group(group))).await?;
             } else if are_hits == [false] {
                 let bytes = if self.root.bytes > MAX_DATA_BYTES as u64 { 0 } else { self.root.bytes };
@@ -149,14 +109,10 @@ impl<'a> Tree<'a> {
     /// Copies missing blocks of one height, with their subtrees.
     fn copy_group(&self, group: Vec<Child>) -> LocalBoxFuture<'_, Result<()>> {
         async move {
-            let room = |child| room(child, self.run.window.bytes / GROUPS);
-            let memory = self.run.window.reserve(group[0].subtree.height.0, group.iter().map(room).sum()).await;
+            let memory = self.run.window.reserve(&group).await;
             let blocks = self.read(group.iter().map(|child| (child.address, data_bytes(child))).collect()).await?;
-            // Leaves may be far smaller than their content, and more of them must then be on their way to fill a link.
-            let stored_bytes = (self.run.window.bytes / SMALL_GROUPS)
-                .max(blocks.iter().map(|(_, block)| block.compressed.bytes.len()).sum());
-            let kept_bytes = if group[0].subtree.height.is_leaf() { stored_bytes } else { usize::MAX };
-            let _memory = memory.and_then(|mut memory| memory.split(kept_bytes.min(memory.num_permits())));
+            let _memory =
+                self.run.window.shrink(memory, &group, stored_bytes(blocks.iter().map(|it| &it.1.compressed)));
             self.store(blocks).await?;
             self.advance(group.iter().map(data_bytes).sum());
             Ok(())
@@ -168,9 +124,10 @@ impl<'a> Tree<'a> {
     async fn read(&self, sizes: Vec<(Address, u64)>) -> Result<Vec<(Address, StoredBlock)>> {
         let (client, salt) = (&self.source.client, self.root.salt);
         let wanted = Vec::from_iter(sizes.iter().map(|(address, bytes)| (*address, Some(*bytes))));
-        let bytes = sizes.iter().map(|(_, bytes)| MIN_BLOCK_BYTES.max(*bytes as usize)).sum();
-        let turn = turn(&self.run.window.reads, client.reads.limit(client), bytes).await;
+        let content_bytes = sizes.iter().map(|(_, bytes)| *bytes as usize).sum();
+        let turn = self.run.window.turn_to_read(client.reads.limit(client), content_bytes).await;
         let blocks = self.run.source.read(&self.source, &wanted).await?;
+        self.run.window.note_read(content_bytes, stored_bytes(blocks.iter().map(|block| &block.compressed)));
         drop(turn);
         let blocks = Vec::from_iter(sizes.into_iter().map(|(address, _)| address).zip(blocks));
         // The children are followed before the target can check their parent. False ones could lead anywhere, without end.
@@ -210,11 +167,8 @@ impl<'a> Tree<'a> {
                 cost <= MAX_WRITE_BYTES
             });
             let count = fitting.count().max(1);
-            // Pointer blocks take no turn. They are small, and free the memory that the next leaves are found with.
-            let turn = match blocks[..count].iter().map(|block| block.compressed.bytes.len()).sum() {
-                0 => None,
-                bytes => turn(&self.run.window.writes, client.writes.limit(client), bytes).await,
-            };
+            let bytes = stored_bytes(blocks[..count].iter().map(|block| &block.compressed));
+            let turn = self.run.window.turn_to_write(client.writes.limit(client), bytes).await;
             let receipts = self.run.write_some(&self.target, &mut blocks[..count]).await?;
             drop(turn);
             let (written, rest) = blocks.split_at_mut(receipts.len());
@@ -233,35 +187,6 @@ impl Run<'_> {
     }
 }
 
-/// At most this much data is in the block itself, if its tree is a stream.
-fn data_bytes(child: &Child) -> u64 {
-    if child.subtree.height.is_leaf() { child.subtree.bytes.min(MAX_DATA_BYTES as u64) } else { 0 }
-}
-
-/// A block's share of the window.
-fn room(child: &Child, group_bytes: usize) -> usize {
-    if child.subtree.height.is_leaf() {
-        MIN_BLOCK_BYTES.max(data_bytes(child) as usize)
-    } else {
-        group_bytes / POINTERS_PER_GROUP
-    }
-}
-
-/// Divides blocks into groups of one height, and keeps neighbours together.
-fn groups(mut blocks: Vec<Child>, group_bytes: usize) -> Vec<Vec<Child>> {
-    blocks.sort_by_key(|block| block.subtree.height.0);
-    let (mut groups, mut filled) = (Vec::<Vec<Child>>::new(), 0);
-    for block in blocks {
-        filled += room(&block, group_bytes);
-        match groups.last_mut() {
-            Some(group) if filled <= group_bytes && group[0].subtree.height == block.subtree.height => {
-                group.push(block)
-            }
-            _ => {
-                groups.push(vec![block]);
-                filled = room(&block, group_bytes);
-            }
-        }
-    }
-    groups
+fn stored_bytes<'a>(blocks: impl Iterator<Item = &'a Compressed>) -> usize {
+    blocks.map(|compressed| compressed.bytes.len()).sum()
 }

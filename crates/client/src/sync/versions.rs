@@ -3,12 +3,17 @@
 use std::future::ready;
 
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::try_join, stream};
-use gridvault_api::{self as api, Amendment, Deletion, Facts, ListRequest, Lock, Origin, Retention, Root, Until};
+use gridvault_api::{self as api, Amendment, Deletion, GridInfo, Key, ListRequest, Lock, Retention, Root, Until};
 use gridvault_block::Receipt;
 use tokio::sync::mpsc;
 
-use super::{Run, Synced, plan::must_amend, trees::Tree, unfinished::Unfinished};
-use crate::{Change, Error, Result, session::MAX_TRIES};
+use super::{
+    Run, Synced,
+    plan::{facts_of_copy, must_amend},
+    trees::Tree,
+    unfinished::Unfinished,
+};
+use crate::{Change, Client, Error, Result, session::MAX_TRIES};
 
 /// How many trees of one key are copied at once. Their roots are written one by one, so that they keep their numbers.
 const TREES_AT_ONCE: usize = 4;
@@ -29,7 +34,7 @@ impl Run<'_> {
         let committing = async {
             while let Some((stored, tree)) = to_commit.recv().await {
                 let outcome = match ready(stored).and_then(|_| self.commit(&tree)).await {
-                    Err(Error::Broken(_)) if self.is_gone(tree.root).await.unwrap_or(false) => Ok(None),
+                    Err(Error::Broken(_)) if self.has_just_gone(tree.root).await => Ok(None),
                     outcome => outcome.map(|copy| Some(Synced::Copied(copy))),
                 };
                 tree.advance(u64::MAX);
@@ -62,11 +67,8 @@ impl Run<'_> {
     }
 
     fn copy_of(&self, root: &Root, receipt: Receipt) -> Change {
-        let (grid, version) =
-            root.facts.origin.as_ref().map_or((self.from.grid, root.version), |it| (it.grid, it.version));
-        let origin = Origin { grid, version, id: root.id, began_ms: root.began_ms, time_ms: root.time_ms };
         let retention = Retention {
-            facts: Facts { origin: Some(origin.into()), ..root.facts.clone() },
+            facts: facts_of_copy(root, &self.from),
             metadata: root.metadata.clone(),
             annotation: root.annotation.clone(),
             salt: Some(root.salt),
@@ -96,11 +98,17 @@ impl Run<'_> {
         }
     }
 
-    /// Deletes a copy if its original has been deleted. The listings do not prove that: another sync may have made the copy
-    /// between the two.
+    /// Deletes a copy if its original has been deleted, and the key's newest version has been copied. The listings prove
+    /// neither, since both grids may have changed while they were made.
     pub async fn delete(&self, copy: &Root) -> Result<()> {
         let deleting = async {
-            if !self.is_gone(copy).await? {
+            let (source, key) = (&self.source.client, &copy.key);
+            let (left, there) =
+                try_join(versions_of(source, &self.from, key), versions_of(self.target, &self.to, key)).await?;
+            let newest = left.iter().max_by_key(|root| root.order());
+            if newest.is_some_and(|newest| there.iter().all(|root| root.id != newest.id))
+                || !self.is_gone(copy, &left).await?
+            {
                 return Ok(None);
             }
             // Asking anyway would put an attempt on a lock into the audit log, in every run.
@@ -113,16 +121,26 @@ impl Run<'_> {
         self.settle(copy, deleting.await)
     }
 
-    /// Whether the source has deleted this version, rather than lost it.
-    async fn is_gone(&self, root: &Root) -> Result<bool> {
-        let (source, prefix) = (&self.source.client, root.key.to_string());
-        let listing = source.pages(ListRequest { prefix, all_versions: true, for_one_key: true, ..Default::default() });
-        let of_key = listing.try_take_while(|other| ready(Ok(other.key == root.key)));
-        if of_key.try_any(|other| ready(other.id == root.id)).await? {
+    /// Whether the source has deleted this version, rather than lost it. `left` is what it has just listed for the key.
+    async fn is_gone(&self, root: &Root, left: &[Root]) -> Result<bool> {
+        if left.iter().any(|other| other.id == root.id) {
             return Ok(false);
         }
         // Asked afterwards, since a gateway that has listed a new supernode knows that the old one was abandoned.
-        let abandoned_ms = source.grid_info().await?.abandoned_ms(&root.key);
+        let abandoned_ms = self.source.client.grid_info().await?.abandoned_ms(&root.key);
         Ok(abandoned_ms.is_none_or(|time_ms| root.time_ms > time_ms.saturating_add(MAX_SKEW_MS)))
     }
+
+    /// A version that cannot be read is no failure if it has been deleted meanwhile.
+    async fn has_just_gone(&self, root: &Root) -> bool {
+        let left = self.source.unless_down(versions_of(&self.source.client, &self.from, &root.key)).await;
+        let Ok(Some(left)) = left else { return false };
+        self.is_gone(root, &left).await.unwrap_or(false)
+    }
+}
+
+async fn versions_of(client: &Client, info: &GridInfo, key: &Key) -> Result<Vec<Root>> {
+    let request = ListRequest { prefix: key.to_string(), all_versions: true, for_one_key: true, ..Default::default() };
+    let of_key = client.pages(request).try_take_while(|root| ready(Ok(root.key == *key)));
+    of_key.try_filter(|root| ready(root.domain == info.domain)).try_collect().await
 }

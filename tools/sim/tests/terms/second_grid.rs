@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join;
 use gridvault_api::{
-    self as api, AdminCommand, Completeness, Deletion, Facts, Origin, Retention, Role, Root, Until, Version, VersionId,
+    self as api, AdminCommand, Completeness, Deletion, DomainChange, Facts, Origin, Retention, Role, Root, Until,
+    Version, VersionId,
 };
 use gridvault_client::{Change, Error, PutOptions, SyncOptions, Synced};
 use gridvault_sim::{ProcessFault, Shape, Site, Sites};
@@ -21,6 +22,12 @@ fn sites() -> Sites {
 
 async fn sync(source: &Site, target: &Site) -> Vec<Synced> {
     source.sync_to(target, &SyncOptions::default()).await.unwrap()
+}
+
+async fn set(site: &Site, change: DomainChange) {
+    site.carry_out(AdminCommand::SetDomain { domain: api::DEFAULT_DOMAIN.into(), number: None, changes: vec![change] })
+        .await;
+    sleep(Duration::from_secs(10)).await;
 }
 
 fn numbers(roots: &[Root]) -> Vec<u64> {
@@ -198,8 +205,8 @@ fn a_version_with_lost_blocks_is_named_and_a_sync_back_mends_what_was_copied() {
 }
 
 #[test]
-fn r23_deletions_follow_neither_past_a_lock_nor_from_a_partial_listing() {
-    sites().run(async |first, second| {
+fn r23_deletions_follow_neither_past_a_lock_nor_from_a_partial_listing_or_an_abandoned_supernode() {
+    Sites::new(7, Shape { nodes: 19, ..Shape::default() }).run(async |first, second| {
         for name in ["deleted", "kept", "locked"] {
             first.back_up(name, &first.data(100)).await;
         }
@@ -220,5 +227,43 @@ fn r23_deletions_follow_neither_past_a_lock_nor_from_a_partial_listing() {
         let reports = first.sync_to(second, &options).await.unwrap();
         assert!(matches!(reports[..], [Synced::Unlisted]), "{reports:?}");
         assert_eq!(keys().await, ["kept", "locked", "own"]);
+
+        first.carry_out(ABANDON).await;
+        first.back_up("later", &first.data(100)).await;
+        first.sync_to(second, &options).await.unwrap();
+        assert_eq!(keys().await, ["kept", "later", "locked", "own"]);
+        sync(second, first).await;
+        first.restore("kept").await.unwrap();
+    });
+}
+
+#[test]
+fn what_the_targets_policy_would_delete_is_not_copied() {
+    sites().run(async |first, second| {
+        let keep = api::expiry::Policy { last: 2, ..Default::default() };
+        let policy = Some(api::KeptPolicy { keep, timezone: "UTC".into(), together: false });
+        set(second, DomainChange::Policy { prefix: String::new(), policy }).await;
+        for _ in 0..4 {
+            first.back_up("db", &first.data(100)).await;
+        }
+        first.client.lock(&key("db"), Version(1), Until::After(Duration::from_secs(999))).await.unwrap();
+        for _ in 0..2 {
+            sync(first, second).await;
+            assert_eq!(numbers(&second.versions().await), [1, 3, 4]);
+        }
+    });
+}
+
+#[test]
+fn r23_no_deletion_follows_while_a_newer_version_cannot_be_copied() {
+    sites().run(async |first, second| {
+        first.back_up("monday", &first.data(100_000)).await;
+        sync(first, second).await;
+        set(second, DomainChange::QuotaBytes(Some(1))).await;
+        first.back_up("tuesday", &first.data(100_000)).await;
+        first.client.remove(&key("monday"), None).await.unwrap();
+        let reports = first.sync_to(second, &SyncOptions { deletions: true, ..SyncOptions::default() }).await.unwrap();
+        assert!(matches!(reports[..], [Synced::Failed(..)]), "{reports:?}");
+        second.restore("monday").await.unwrap();
     });
 }

@@ -80,6 +80,12 @@ impl<'a> Routes<'a> {
         Ok(Self { grid, source, target, named: args.domain.clone(), clients, numbers })
     }
 
+    /// The lower of the two ends' limits.
+    pub fn bytes_per_second(&self) -> Option<u64> {
+        let limits = [&self.source, &self.target].map(|end| self.grid.limit.clone().or(end.config.limit.clone()));
+        limits.into_iter().flatten().map(u64::from).filter(|rate| *rate > 0).min()
+    }
+
     /// Narrows `prefix` to what both tokens are for.
     pub fn narrowed(&self, mut prefix: String) -> anyhow::Result<String> {
         let grants = Vec::from_iter([&self.source, &self.target].into_iter().filter_map(|end| end.config.grant()));
