@@ -140,6 +140,11 @@ impl Site {
         self.client.status().await.expect("a status").supernodes.swap_remove(0).peers
     }
 
+    /// Abandons the grid's only supernode.
+    pub async fn abandon(&self) {
+        crate::abandoning::abandon(&self.operator, gridvault_protocol::prefix::Prefix::ALL).await.expect("an abandonment");
+    }
+
     /// Delays every message, and so makes a sync last.
     pub fn congest(&self, milliseconds: u64) {
         self.grid.world.wires.congest(milliseconds);

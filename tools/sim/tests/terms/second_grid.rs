@@ -228,7 +228,7 @@ fn r23_deletions_follow_neither_past_a_lock_nor_from_a_partial_listing_or_an_aba
         assert!(matches!(reports[..], [Synced::Unlisted]), "{reports:?}");
         assert_eq!(keys().await, ["kept", "locked", "own"]);
 
-        first.carry_out(ABANDON).await;
+        first.abandon().await;
         first.back_up("later", &first.data(100)).await;
         first.sync_to(second, &options).await.unwrap();
         assert_eq!(keys().await, ["kept", "later", "locked", "own"]);
