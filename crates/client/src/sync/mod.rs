@@ -24,7 +24,7 @@ use futures::{
 use gridvault_api::{self as api, AdminCommand, AdminReply, DomainSettings, GridInfo, Key, Root, VersionId};
 use parking_lot::Mutex;
 
-use self::{source::Source, window::Window};
+use self::{listing::Listed, source::Source, window::Window};
 use crate::{
     Client, Error, Result,
     progress::Counter,

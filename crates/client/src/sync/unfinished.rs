@@ -26,6 +26,8 @@ pub(super) struct Unfinished {
     /// that this one replaces.
     keeps_hits: bool,
     state: Mutex<State>,
+    /// Held while any root of the key is written. An unfinished one that followed the last version would stay for a week.
+    pub writing: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -37,7 +39,7 @@ struct State {
 
 impl Unfinished {
     pub fn new(keeps_hits: bool) -> Self {
-        Self { keeps_hits, state: Mutex::default() }
+        Self { keeps_hits, state: Mutex::default(), writing: Default::default() }
     }
 
     pub fn note_hits(&self, hits: &[Receipt]) {
@@ -56,6 +58,7 @@ impl Unfinished {
     pub async fn keep(&self, run: &Run<'_>, key: &Key) -> Infallible {
         loop {
             sleep(KEEP_EVERY).await;
+            let _writing = self.writing.lock().await;
             let receipts = self.take_if_due().into_iter().filter_map(|address| run.receipts.receipt(&address));
             // A list can have no parent but that of the leaves which it lists.
             let receipts = receipts.filter(|receipt| receipt.subtree != Subtree::LIST);

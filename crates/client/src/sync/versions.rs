@@ -33,6 +33,7 @@ impl Run<'_> {
         let copying = copying.map(move |tree| drop(copied.send(tree))).collect::<()>().map(Ok);
         let committing = async {
             while let Some((stored, tree)) = to_commit.recv().await {
+                let _writing = unfinished.writing.lock().await;
                 let outcome = match ready(stored).and_then(|_| self.commit(&tree)).await {
                     Err(Error::Broken(_)) if self.has_just_gone(tree.root).await => Ok(None),
                     outcome => outcome.map(|copy| Some(Synced::Copied(copy))),

@@ -3,11 +3,11 @@
 mod story;
 mod unchecked;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use gridvault_api::{AdminCommand, DEFAULT_DOMAIN, DomainChange, Gateway, Grant, Role, Root, Serial};
+use gridvault_api::{AdminCommand, DEFAULT_DOMAIN, DomainChange, Gateway, NewToken, Role, Root, Token};
 use gridvault_block::Salt;
 use gridvault_client::{Client, PutOptions, SyncOptions, Synced};
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use tracing::level_filters::LevelFilter;
 
 use self::unchecked::Unchecked;
 use crate::{
-    Check,
+    Check, access,
     grid::{Grid, Shape, within},
     rig::Rig,
     user::{HEALING_TIME, User, key},
@@ -33,6 +33,7 @@ pub struct Sites {
 pub struct Site {
     grid: Arc<Grid>,
     operator: User,
+    tokens: BTreeMap<Role, Token>,
     /// Has an administrator's token.
     pub client: Client,
 }
@@ -47,7 +48,7 @@ impl Sites {
             let second = Grid::start(&World::new(!seed), shape, salts[1]);
             second.world.skip_to(rig.grid.world.wall_clock_ms());
             second.form().await?;
-            let sites = [Site::of(&rig.grid), Site::of(&second)];
+            let sites = [Site::of(&rig.grid).await?, Site::of(&second).await?];
             for site in &sites {
                 let (domain, changes) = (DEFAULT_DOMAIN.into(), salts.map(DomainChange::CopiesOf).into());
                 site.operator.carry_out(AdminCommand::SetDomain { domain, number: None, changes }).await?;
@@ -85,15 +86,19 @@ impl Drop for Sites {
 }
 
 impl Site {
-    fn of(grid: &Arc<Grid>) -> Self {
-        let operator = User::new(grid, "operator", TIMEOUT);
-        Self { grid: grid.clone(), client: client_of(operator.clone()), operator }
+    async fn of(grid: &Arc<Grid>) -> Check<Self> {
+        let (operator, mut tokens) = (User::new(grid, "operator", TIMEOUT), BTreeMap::new());
+        for role in Role::ALL {
+            let (name, (prefix, domain, longest_lock, room_bytes)) = (format!("a-{role}"), Default::default());
+            let new = NewToken { request: 1, name, role, prefix, domain, longest_lock, room_bytes };
+            tokens.insert(role, access::issue(&operator, new).await.map_err(|error| error.to_string())?);
+        }
+        Ok(Self { grid: grid.clone(), client: client_of(operator.clone()), operator, tokens })
     }
 
     /// A new client. Those of one role have the same token.
     pub fn client_as(&self, role: Role) -> Client {
-        let grant = Grant { serial: Serial(100 + role as u32), name: role.name().into(), role, ..Grant::founder() };
-        client_of(User::new(&self.grid, "user", TIMEOUT).with_token(self.grid.token(&grant)))
+        client_of(User::new(&self.grid, "user", TIMEOUT).with_token(self.tokens[&role].clone()))
     }
 
     /// Bytes that no other call returns.
@@ -142,7 +147,9 @@ impl Site {
 
     /// Abandons the grid's only supernode.
     pub async fn abandon(&self) {
-        crate::abandoning::abandon(&self.operator, gridvault_protocol::prefix::Prefix::ALL).await.expect("an abandonment");
+        crate::abandoning::abandon(&self.operator, gridvault_protocol::prefix::Prefix::ALL)
+            .await
+            .expect("an abandonment");
     }
 
     /// Delays every message, and so makes a sync last.
