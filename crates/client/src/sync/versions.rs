@@ -1,11 +1,11 @@
 //! The root requests of a sync: those that make a copy, bring its lock up to date, or delete it.
 
-use std::future::ready;
+use std::{future::ready, time::Duration};
 
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::try_join, stream};
 use gridvault_api::{self as api, Amendment, Deletion, GridInfo, Key, ListRequest, Lock, Retention, Root, Until};
 use gridvault_block::Receipt;
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, time::sleep};
 
 use super::{
     Run, Synced,
@@ -27,14 +27,14 @@ impl Run<'_> {
         let (copied, mut to_commit) = mpsc::unbounded_channel();
         let copy = |place: usize| {
             let tree = Tree::new(self, versions[place], &unfinished);
-            async move { (tree.copy().await, tree) }.boxed_local()
+            async move { (patiently(|| tree.copy()).await, tree) }.boxed_local()
         };
         let copying = stream::iter(0..versions.len()).map(copy).buffered(TREES_AT_ONCE);
         let copying = copying.map(move |tree| drop(copied.send(tree))).collect::<()>().map(Ok);
         let committing = async {
             while let Some((stored, tree)) = to_commit.recv().await {
                 let _writing = unfinished.writing.lock().await;
-                let outcome = match ready(stored).and_then(|_| self.commit(&tree)).await {
+                let outcome = match ready(stored).and_then(|_| patiently(|| self.commit(&tree))).await {
                     Err(Error::Broken(_)) if self.has_just_gone(tree.root).await => Ok(None),
                     outcome => outcome.map(|copy| Some(Synced::Copied(copy))),
                 };
@@ -138,6 +138,17 @@ impl Run<'_> {
         let Ok(Some(left)) = left else { return false };
         self.is_gone(root, &left).await.unwrap_or(false)
     }
+}
+
+/// A node refuses a salt as invalid until it has heard that the domain was given it, which may have been a moment ago.
+async fn patiently<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+    for seconds in [1, 3] {
+        match attempt().await {
+            Err(Error::Refused(api::Error::Invalid(_))) => sleep(Duration::from_secs(seconds)).await,
+            outcome => return outcome,
+        }
+    }
+    attempt().await
 }
 
 async fn versions_of(client: &Client, info: &GridInfo, key: &Key) -> Result<Vec<Root>> {

@@ -92,6 +92,15 @@ fn an_administrators_sync_follows_every_domain_and_its_deletions() {
     assert_eq!(totals(&first, "--config second.toml sync --to first.toml --deletions")["deleted"], 0);
     assert_eq!(totals(&first, "sync --to second.toml")["versions"], 0);
     assert_eq!(totals(&first, "sync db --to second.toml --domain acme --again")["versions"], 1);
+
+    let sealed =
+        "set -e; gridvault secret create key; head -c 9M /dev/urandom >dump; gridvault put sealed dump --secret key
+        gridvault sync --to second.toml; export GRIDVAULT_CONFIG=second.toml
+        gridvault get sealed --secret key | cmp - dump; echo more >>dump";
+    first.shell(sealed).succeeds();
+    assert!(totals(&first, "--config second.toml put sealed dump --secret key")["new_bytes"].as_u64().unwrap() < MIB);
+    first.run("--config second.toml sync sealed --to first.toml").succeeds();
+    first.shell("gridvault get sealed --secret key | cmp - dump").succeeds();
 }
 
 #[test]
