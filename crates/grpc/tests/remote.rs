@@ -190,7 +190,9 @@ impl BlockApi for Mirror {
     }
 
     async fn list(&self, request: ListRequest) -> Result<Listing> {
-        Ok(Listing { roots: vec![root_telling("k".parse()?, request)], more: true })
+        let root = root_telling("k".parse()?, request);
+        let digest = gridvault_api::Digest { deleted: 1, first_lock_ms: 2, ..gridvault_api::Digest::of(&root) };
+        Ok(Listing { roots: vec![root], more: true, digests: [(gridvault_api::Day(3), digest)].into_iter().collect() })
     }
 }
 

@@ -10,6 +10,10 @@ use futures::TryStreamExt;
 use gridvault_api::{AdminCommand, DEFAULT_DOMAIN, DomainChange, Gateway, NewToken, Role, Root, Token};
 use gridvault_block::Salt;
 use gridvault_client::{Client, PutOptions, SyncOptions, Synced};
+use gridvault_wire::{
+    Request,
+    leader::{List, ListConfirmed},
+};
 use parking_lot::Mutex;
 use tracing::level_filters::LevelFilter;
 
@@ -150,6 +154,15 @@ impl Site {
         crate::abandoning::abandon(&self.operator, gridvault_protocol::prefix::Prefix::ALL)
             .await
             .expect("an abandonment");
+    }
+
+    /// What the leaders have replied to listings so far.
+    pub fn listed_bytes(&self) -> u64 {
+        [List::KIND, ListConfirmed::KIND].map(|kind| self.grid.world.wires.bytes_replied(kind)).iter().sum()
+    }
+
+    pub fn skip_to_tomorrow(&self) {
+        self.grid.world.skip_to(self.grid.world.wall_clock_ms() + 24 * 3600 * 1000);
     }
 
     /// Delays every message, and so makes a sync last.

@@ -267,3 +267,24 @@ fn r23_no_deletion_follows_while_a_newer_version_cannot_be_copied() {
         second.restore("monday").await.unwrap();
     });
 }
+
+#[test]
+fn a_day_that_both_grids_have_is_not_listed_until_one_of_its_locks_changes() {
+    sites().run(async |first, second| {
+        let (read_bytes, month) =
+            (|| first.listed_bytes() + second.listed_bytes(), Duration::from_secs(30 * 24 * 3600));
+        for number in 0..50 {
+            first.back_up(&number.to_string(), &first.data(10)).await;
+        }
+        sync(first, second).await;
+        second.client.remove(&key("1"), None).await.unwrap();
+        [first, second].iter().for_each(|site| site.skip_to_tomorrow());
+        first.back_up("0", &first.data(10)).await;
+        let before = read_bytes();
+        assert!(matches!(sync(first, second).await[..], [Synced::Copied(_)]));
+        assert!((1..1000).contains(&(read_bytes() - before)), "a root takes over 100 bytes");
+
+        first.client.lock(&key("7"), Version(1), Until::After(month)).await.unwrap();
+        assert!(matches!(sync(first, second).await[..], [Synced::Updated(_)]));
+    });
+}
