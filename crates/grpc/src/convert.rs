@@ -368,6 +368,7 @@ impl Wire for ListRequest {
         let after =
             after.map(|(key, Version(version))| proto::list_request::After { key: key.to_string(), version, domain });
         proto::ListRequest {
+            knows_behind: true,
             prefix,
             all_versions,
             after,
@@ -381,8 +382,18 @@ impl Wire for ListRequest {
     }
 
     fn decode(request: proto::ListRequest) -> Result<Self> {
-        let proto::ListRequest { prefix, all_versions, after, limit, partial, last_known, for_one_key, shelf, days } =
-            request;
+        let proto::ListRequest {
+            prefix,
+            all_versions,
+            after,
+            limit,
+            partial,
+            last_known,
+            for_one_key,
+            shelf,
+            days,
+            ..
+        } = request;
         let shelf = match proto::Shelf::try_from(shelf) {
             Ok(proto::Shelf::Versions) => Shelf::Versions,
             Ok(proto::Shelf::Unfinished) if all_versions => Shelf::Unfinished,

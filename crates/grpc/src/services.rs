@@ -187,8 +187,18 @@ impl Blocks for Services {
     }
 
     async fn list(&self, request: Request<ListRequest>) -> Reply<ListReply> {
-        let request = Wire::decode(request.into_inner());
-        reply(async { Ok(self.0.list(request?).await?.encode()) }).await
+        let request = request.into_inner();
+        let goes_by_numbers = request.all_versions && !request.knows_behind;
+        reply(async {
+            let listing = self.0.list(Wire::decode(request)?).await?;
+            // Such a caller's retention would keep the late copy, and delete the newest version.
+            if let Some(late) = listing.roots.iter().find(|root| goes_by_numbers && root.behind.is_some()) {
+                let why = "has a copy that is older than its number says; upgrade this client to list its versions";
+                return Err(Error::Invalid(format!("{} {why}", late.key)));
+            }
+            Ok(listing.encode())
+        })
+        .await
     }
 
     async fn time(&self, request: Request<TimeRequest>) -> Reply<TimeReply> {

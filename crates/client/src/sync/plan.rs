@@ -19,7 +19,6 @@ pub(super) struct Plan<'a> {
 }
 
 pub(super) fn make<'a>(listed: &'a Listed, from: &GridInfo, to: &GridInfo, options: &SyncOptions) -> Plan<'a> {
-    let comes_from = |root: &Root, info: &GridInfo| root.facts.origin.as_ref().is_some_and(|it| it.grid == info.grid);
     let own_records = listed.target.iter().filter(|root| root.key.is_reserved() && !root.is_copy());
     let own_records = BTreeSet::from_iter(own_records.map(|root| &root.key));
     let is_unwanted = |root: &Root| {
@@ -49,6 +48,11 @@ pub(super) fn make<'a>(listed: &'a Listed, from: &GridInfo, to: &GridInfo, optio
         plan.orphans.extend(unmatched.into_values().filter(|copy| comes_from(copy, from) && from.has_salt(copy.salt)));
     }
     plan
+}
+
+/// Whether `root` is a copy of a version that was first written to this grid.
+pub(super) fn comes_from(root: &Root, info: &GridInfo) -> bool {
+    root.facts.origin.as_ref().is_some_and(|origin| origin.grid == info.grid)
 }
 
 /// Whether a copy is to get its original's hold and annotation. They go together, since S3 describes one in the other.

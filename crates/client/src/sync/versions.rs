@@ -9,7 +9,7 @@ use tokio::{sync::mpsc, time::sleep};
 
 use super::{
     Run, Synced,
-    plan::{facts_of_copy, must_amend},
+    plan::{comes_from, facts_of_copy, must_amend},
     trees::Tree,
     unfinished::Unfinished,
 };
@@ -106,7 +106,8 @@ impl Run<'_> {
             let (source, key) = (&self.source.client, &copy.key);
             let (left, there) =
                 try_join(versions_of(source, &self.from, key), versions_of(self.target, &self.to, key)).await?;
-            let newest = left.iter().max_by_key(|root| root.order());
+            // What came from the target and is not there, the target has deleted itself.
+            let newest = left.iter().filter(|root| !comes_from(root, &self.to)).max_by_key(|root| root.order());
             if newest.is_some_and(|newest| there.iter().all(|root| root.id != newest.id))
                 || !self.is_gone(copy, &left).await?
             {

@@ -288,3 +288,17 @@ fn a_day_that_both_grids_have_is_not_listed_until_one_of_its_locks_changes() {
         assert!(matches!(sync(first, second).await[..], [Synced::Updated(_)]));
     });
 }
+
+#[test]
+fn a_deletion_follows_although_the_target_has_deleted_its_own_newer_version() {
+    sites().run(async |first, second| {
+        let older = first.back_up("db", &first.data(10)).await;
+        let newer = second.back_up("db", &first.data(10)).await;
+        join(sync(first, second), sync(second, first)).await;
+        first.client.delete(&older.key, Deletion::of(&older)).await.unwrap();
+        second.client.delete(&newer.key, Deletion::of(&newer)).await.unwrap();
+        let options = SyncOptions { deletions: true, returns: false, ..SyncOptions::default() };
+        first.sync_to(second, &options).await.unwrap();
+        assert_eq!(second.versions().await, []);
+    });
+}
