@@ -1,5 +1,5 @@
 //! What a grid knows of a *packed leaf*: a block whose data only a client can turn into content, because it is sealed, or
-//! a delta, or both. A delta's children are its *bases*. docs/streams.md has the format.
+//! a delta, or both. A delta's children are its *bases*. docs/secrets.md has the format.
 
 use crate::{BadBlock, MAX_DATA_BYTES};
 

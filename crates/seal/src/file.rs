@@ -1,11 +1,13 @@
 //! A secret as text, for a file or for paper. It is read however an editor has saved it, or a person has typed it.
 
-use aes_gcm_siv::{Aes256GcmSiv, KeyInit, aead::Aead};
 use data_encoding::{Encoding, Specification};
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
-use crate::{Secret, secret::first};
+use crate::{
+    Secret,
+    secret::{Cipher, first},
+};
 
 /// The most that a file with a secret or a passphrase may hold.
 pub const MAX_FILE_BYTES: usize = 16 << 10;
@@ -63,10 +65,10 @@ impl Passphrase {
     }
 
     /// Each salt gives a key of its own, which is used once, so the nonce can be zero.
-    fn cipher(&self, salt: &[u8; 16]) -> Aes256GcmSiv {
+    fn cipher(&self, salt: &[u8; 16]) -> Cipher {
         let (mut key, cost) = ([0; 32], scrypt::Params::new(SCRYPT_LOG_N, 8, 1).expect("the cost is valid"));
         scrypt::scrypt(self.0.as_bytes(), salt, &cost, &mut key).expect("the key's length is valid");
-        Aes256GcmSiv::new(&key.into())
+        Cipher::new(&key)
     }
 }
 
@@ -77,8 +79,8 @@ impl SecretFile {
 
     /// `salt` must be drawn at random.
     pub fn locked(secret: &Secret, passphrase: &Passphrase, salt: [u8; 16]) -> Self {
-        let sealed = passphrase.cipher(&salt).encrypt(&Default::default(), &Self::of(secret).encoded()[..]);
-        Self(Contents::Locked { salt, sealed: sealed.expect("a secret is short") })
+        let sealed = passphrase.cipher(&salt).encrypt([0; 12], b"", &Self::of(secret).encoded());
+        Self(Contents::Locked { salt, sealed })
     }
 
     pub fn has_passphrase(&self) -> bool {
@@ -90,7 +92,7 @@ impl SecretFile {
             Contents::Open(bytes, compresses) => Ok(Secret::new(*bytes, *compresses)),
             Contents::Locked { salt, sealed } => {
                 let cipher = passphrase.ok_or(BadFile::NeedsPassphrase)?.cipher(salt);
-                let open = cipher.decrypt(&Default::default(), &sealed[..]).or(Err(BadFile::WrongPassphrase))?;
+                let open = cipher.decrypt([0; 12], b"", sealed).ok_or(BadFile::WrongPassphrase)?;
                 postcard::from_bytes::<Self>(&open).or(Err(BadFile::Unknown))?.open(None)
             }
         }

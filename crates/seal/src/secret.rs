@@ -2,10 +2,7 @@
 
 use std::fmt;
 
-use aes_gcm_siv::{
-    Aes256GcmSiv, KeyInit,
-    aead::{Aead, Payload},
-};
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use gridvault_block::Address;
 
 use crate::CutKey;
@@ -22,7 +19,7 @@ pub struct Secret {
     ids: [u8; 32],
     nonces: [u8; 32],
     pub(crate) roots: [u8; 32],
-    cipher: Aes256GcmSiv,
+    cipher: Cipher,
     pub cuts: CutKey,
 }
 
@@ -37,7 +34,7 @@ impl Secret {
             ids: key("ids"),
             nonces: key("nonces"),
             roots: key("roots"),
-            cipher: Aes256GcmSiv::new(&key("bodies").into()),
+            cipher: Cipher::new(&key("bodies")),
             cuts: CutKey::new(&key("cuts")),
         }
     }
@@ -62,13 +59,36 @@ impl Secret {
         // The message goes first, since BLAKE3 is fastest on input that is aligned to its chunks.
         hasher.update(msg).update(aad).update(&(aad.len() as u64).to_le_bytes());
         let nonce: [u8; NONCE_BYTES] = first(hasher.finalize().as_bytes());
-        let sealed = self.cipher.encrypt(&nonce.into(), Payload { msg, aad }).expect("a block is far below 64 GiB");
-        [start, &nonce, &sealed].concat()
+        [start, &nonce, &self.cipher.encrypt(nonce, aad, msg)].concat()
     }
 
     pub(crate) fn decrypt(&self, aad: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
         let (nonce, msg) = sealed.split_first_chunk::<NONCE_BYTES>()?;
-        self.cipher.decrypt(&(*nonce).into(), Payload { msg, aad }).ok()
+        self.cipher.decrypt(*nonce, aad, msg)
+    }
+}
+
+/// AES-256-GCM-SIV. The library calls its key less safe because the caller chooses the nonces.
+pub(crate) struct Cipher(LessSafeKey);
+
+impl Cipher {
+    pub fn new(key: &[u8; 32]) -> Self {
+        Self(LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key).expect("the key has the right length")))
+    }
+
+    pub fn encrypt(&self, nonce: [u8; NONCE_BYTES], aad: &[u8], msg: &[u8]) -> Vec<u8> {
+        let mut sealed = Vec::with_capacity(msg.len() + OVERHEAD_BYTES);
+        sealed.extend_from_slice(msg);
+        let sealing = self.0.seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(aad), &mut sealed);
+        sealing.expect("a block is far below 64 GiB");
+        sealed
+    }
+
+    pub fn decrypt(&self, nonce: [u8; NONCE_BYTES], aad: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
+        let mut msg = sealed.to_vec();
+        let bytes = self.0.open_in_place(Nonce::assume_unique_for_key(nonce), Aad::from(aad), &mut msg).ok()?.len();
+        msg.truncate(bytes);
+        Some(msg)
     }
 }
 

@@ -22,7 +22,7 @@ impl BlockApi for Canned {
 
     async fn hello(&self) -> Result<GridInfo> {
         Ok(GridInfo {
-                requires_secret: false,
+            requires_secret: false,
             domain: Domain::SHARED,
             grid: 7,
             other_salts: Vec::new(),

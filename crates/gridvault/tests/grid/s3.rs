@@ -646,6 +646,8 @@ fn what_another_program_said_of_a_backup_is_never_replaced_or_lost() {
            refused s3api get-object --bucket web --key home mirror
            refused s3 mv s3://web/home mirror
            refused s3api put-object-tagging --bucket web --key home --tagging 'TagSet=[{Key=c,Value=d}]'
+           gridvault secret create own; gridvault put web/sealed home/file --secret own
+           refused s3api get-object --bucket web --key sealed mirror
            gridvault restore web/home restored; cmp home/file restored/file"#,
     );
 }

@@ -13,8 +13,10 @@ mod http2;
 mod map;
 mod monitor;
 mod node;
+mod packed;
 mod registry;
 mod s3;
+mod secret;
 mod tls;
 mod tree;
 mod wires;
@@ -27,7 +29,8 @@ pub struct Target {
 
 impl Target {
     pub fn has_varints(&self) -> bool {
-        !["http2", "clients", "tree", "wires", "tls", "config", "monitor", "exclusions", "cache"].contains(&self.name)
+        !["http2", "clients", "tree", "wires", "tls", "config", "monitor", "exclusions", "secret", "cache"]
+            .contains(&self.name)
     }
 }
 
@@ -44,6 +47,8 @@ pub static TARGETS: &[Target] = &targets![
     monitor,
     clients,
     block,
+    packed,
+    secret,
     tree,
     catalog,
     catalog_index,

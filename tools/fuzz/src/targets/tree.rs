@@ -5,8 +5,9 @@ use std::{sync::Arc, time::Duration};
 use arbitrary::{Arbitrary, Unstructured};
 use gridvault_api::expiry::{Judge, Policy, TimeZone};
 use gridvault_api::{Root, StoredBlock, Version};
-use gridvault_block::{Block, Child, Compressed, Height, Salt, Subtree};
+use gridvault_block::{Address, Block, Child, Compressed, Height, Salt, Subtree};
 use gridvault_client::Progress;
+use gridvault_seal::Packer;
 
 use crate::{
     canned::Canned,
@@ -28,6 +29,8 @@ enum Part {
         bytes: u8,
     },
     Raw(Vec<u8>, Vec<u8>),
+    /// A packed leaf of so many bytes, on any of the blocks before it.
+    Delta(Vec<u8>, u8),
 }
 
 pub fn run(input: &[u8]) {
@@ -46,7 +49,15 @@ pub fn run(input: &[u8]) {
             let bytes = children.iter().fold(0u64, |sum, child| sum.wrapping_add(child.2));
             (Block { children: children.into_iter().map(child).collect(), data: Default::default() }, height, bytes)
         };
+        let compress = if matches!(part, Part::Delta(..)) { Compressed::packed } else { Compressed::raw };
         let (block, height, bytes) = match part {
+            Part::Delta(bases, length) => {
+                let children = Vec::from_iter(bases.iter().take(20).map(|back| child(earlier(*back))));
+                let (packer, content) = (Packer { salt: Salt::default(), secret: None }, vec![7; length.into()]);
+                let data = packer.delta(packer.name(&content).hash(), &content, &children, &[]).unwrap_or_default();
+                let depth = children.iter().map(|base| base.subtree.height.depth() + 1).max().unwrap_or(0);
+                (Block { children, data }, Height::packed(depth).0, length.into())
+            }
             Part::Leaf(byte, length) => (Block::leaf(vec![byte; length.into()]), 0, length.into()),
             Part::Pointer(runs) => {
                 pointer(runs.iter().take(4).flat_map(|&(back, times)| vec![earlier(back); times.into()]).collect())
@@ -58,8 +69,10 @@ pub fn run(input: &[u8]) {
                 1,
             ),
         };
-        built.push((block.address(Salt::default()), height, bytes));
-        let stored = StoredBlock { compressed: Compressed::raw(block.data), children: block.children };
+        let compressed = compress(block.data);
+        let address = Address::of_decoded(compressed.codec, Salt::default(), &block.children, &compressed.bytes);
+        built.push((address, height, bytes));
+        let stored = StoredBlock { compressed, children: block.children };
         canned.0.insert(built[built.len() - 1].0, stored);
     }
 
