@@ -8,14 +8,14 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use gridvault_api::Error;
-use gridvault_client::Sealing;
+use gridvault_api::{Error, Key};
+use gridvault_client::{Client, Sealing};
 use gridvault_grpc::ClientConfig;
 use gridvault_seal::{BadFile, MAX_FILE_BYTES, Passphrase, Secret, SecretFile};
 use gridvault_tls::{write_new_secret, write_secret};
 
 use crate::{
-    commands::console::{note, print},
+    commands::console::{named, note, print},
     connect::GridArgs,
 };
 
@@ -115,9 +115,28 @@ fn text(secret: &Secret, passphrase: Option<Passphrase>) -> String {
 impl SecretArgs {
     /// Call this only once: the files may be pipes, and it may ask for the passphrase.
     pub fn sealing(&self, config: &ClientConfig) -> anyhow::Result<Option<Sealing>> {
-        let Some(path) = self.secret.as_ref().or(config.secret.as_ref()) else { return Ok(None) };
+        let Some(path) = self.secret.as_ref().or(config.secret.as_ref()) else {
+            let why = "a passphrase is given, but no secret; name its file with --secret";
+            return self.passphrase_file.as_ref().map_or(Ok(None), |_| Err(Error::Denied(why.into()).into()));
+        };
         let token = config.grant().map(|grant| grant.serial);
         Ok(Some(Sealing { secret: Arc::new(self.open(path)?), token, reads_unsealed: self.unsealed }))
+    }
+
+    /// Asks beside a plain backup whether it follows a sealed one. That is no reason to refuse it: whoever may append to
+    /// the key could then stop its backups.
+    pub fn warn_if_forgotten(&self, client: &Client, key: &Key) {
+        if client.secret().is_some() || self.unsealed {
+            return;
+        }
+        let (client, key) = (client.clone(), key.clone());
+        tokio::spawn(async move {
+            if let Ok(Some(last)) = client.newest_own(&key).await
+                && last.facts.seal.is_some()
+            {
+                note(format_args!("warning: {} is sealed, but this backup has no --secret and is not", named(&last)));
+            }
+        });
     }
 
     fn open(&self, path: &Path) -> Result<Secret, Error> {

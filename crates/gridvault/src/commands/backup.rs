@@ -63,6 +63,7 @@ pub struct Args {
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let Scope { config, client, traffic, .. } = args.domain.connect_for_content(grid).await?;
     let put = args.version.options(&client, &config, &args.key).await?;
+    grid.secret.warn_if_forgotten(&client, &args.key);
     let (progress, done) = (put.progress.clone(), done(&put));
     let exclusions = exclusions(&args)?;
     let options = BackupOptions {

@@ -80,7 +80,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                 },
             };
             format!(
-                "{}  {:>10}  {:>6}  {}{}{}{}{}",
+                "{}  {:>10}  {:>6}  {}{}{}{}{}{}",
                 rfc3339(root.time_ms),
                 if is_marker { "deleted".into() } else { size(root.bytes) },
                 format!("v{}", root.version),
@@ -90,6 +90,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                     Completeness::Incomplete => "  (incomplete)",
                     Completeness::Unfinished => "  (unfinished)",
                 },
+                if root.facts.seal.is_some() { "  (sealed)" } else { "" },
                 if root.is_copy() { "  (copy)" } else { "" },
                 domains.suffix(root.domain).await?,
                 lock

@@ -140,6 +140,7 @@ fn ask_the_time(client: &Client, key: &Key) -> Arc<OnceLock<SignedTime>> {
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let Scope { config, client, traffic, .. } = args.domain.connect_for_content(grid).await?;
     let options = args.version.options(&client, &config, &args.key).await?;
+    grid.secret.warn_if_forgotten(&client, &args.key);
     let done = done(&options);
     let started = Instant::now();
     let (stored, read_bytes, trouble) = if args.export.names_a_disk() {

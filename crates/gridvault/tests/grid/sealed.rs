@@ -102,6 +102,10 @@ fn a_missing_or_wrong_secret_is_a_clear_error_with_no_output() {
     assert_eq!((grid.versions("file"), grid.versions("folder")), (vec![2], vec![2]));
     grid.shell("gridvault restore folder back --secret own && diff -r folder back").succeeds();
 
+    grid.run("backup folder folder --passphrase-file own").exits(77);
+    assert!(grid.run("ls folder").succeeds().text().contains("(sealed)"));
+    grid.shell("gridvault put file 2>said -- timeout 60 sh -c 'until grep sealed said; do sleep 0.05; done'")
+        .succeeds();
     grid.run("backup folder folder").succeeds();
     assert!(grid.run("files folder --secret own").exits(77).text().contains("--unsealed"));
     grid.run("files folder --secret own --unsealed").succeeds();

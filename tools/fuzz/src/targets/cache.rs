@@ -16,7 +16,12 @@ static WRITTEN: LazyLock<(Vec<u8>, Vec<Record>)> = LazyLock::new(|| {
     let fingerprinter = keys.fingerprinter("");
     let records = Vec::from_iter((0..600u32).map(|bytes| {
         let content = bytes.to_le_bytes();
-        Record { fingerprint: fingerprinter.of(&content), bytes, name: Address::of(Salt::default(), &[], &content) }
+        Record {
+            fingerprint: fingerprinter.of(&content),
+            bytes,
+            name: Address::of(Salt::default(), &[], &content),
+            packed: None,
+        }
     }));
     let mut writer = Writer::new(cache.create(NAME).unwrap(), keys).unwrap();
     records.iter().for_each(|record| writer.push(*record));

@@ -158,7 +158,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         ..Root::default()
     };
     let facts = Some(Facts { kind: 1, leading_mark_bytes: 1, trailing_mark_bytes: 1, ..Facts::default() });
-    let began = Some(TimeReply { time_ms: 1, mac: short.clone() });
+    let began = Some(TimeReply { time_ms: 1, mac: short.clone(), ..Default::default() });
     let retain =
         Some(Retention { receipt: Some(receipt.clone()), facts, metadata: short.clone(), began, ..Default::default() });
     let delete = Some(write_root_request::Delete::Only(1));
@@ -173,6 +173,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         (
             0,
             HelloReply {
+                requires_secret: false,
                 domain: 1,
                 salt: vec![1; 16].into(),
                 placement: 1,

@@ -113,6 +113,7 @@ impl BlockApi for Agreeable {
 
     async fn hello(&self) -> Result<GridInfo> {
         Ok(GridInfo {
+            requires_secret: false,
             domain: Domain::SHARED,
             grid: 7,
             other_salts: Vec::new(),
