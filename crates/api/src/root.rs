@@ -132,7 +132,8 @@ pub struct Root {
     pub locked_until_ms: u64,
     /// Like `locked_until_ms`, except that an administrator can change or lift a hold with an [`Amendment`].
     pub held_until_ms: u64,
-    /// When this grid accepted the root. It is never before `time_ms`, and is later only for a copy.
+    /// When this grid accepted the root. It is never before `time_ms`, and is later only for a copy, or if the wall
+    /// clocks were behind the guarded time. Ages count from this.
     pub arrived_ms: u64,
     /// Set in a copy that was not its key's newest version when it arrived.
     pub behind: Option<Behind>,

@@ -97,7 +97,7 @@ impl Pass {
 
     async fn give_up_unfinished(&self) -> Result<()> {
         let is_due = |root: &&Root| {
-            self.time.earliest_ms.saturating_sub(root.time_ms) > UNFINISHED_LASTS_MS
+            self.time.earliest_ms.saturating_sub(root.arrived_ms) > UNFINISHED_LASTS_MS
                 || self.node.quotas.is_full(&self.map, root.domain)
         };
         for some in Vec::from_iter(self.state.roots.all_unfinished().filter(is_due)).chunks(SERIES_AT_ONCE) {

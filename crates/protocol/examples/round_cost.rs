@@ -99,8 +99,11 @@ impl Grid {
             delete: Some(Deletion::Through(Version(night))),
             ..RootRequest::blank(RequestId(u128::from(night).to_le_bytes()), epoch, key)
         };
-        self.waiting[supernode(&request.key.address())]
-            .push(Record::Root { request: request.into(), stamp: Default::default() });
+        self.waiting[supernode(&request.key.address())].push(Record::Root {
+            request: request.into(),
+            stamp: Default::default(),
+            arrived_ms: 0,
+        });
         self.commit();
     }
 

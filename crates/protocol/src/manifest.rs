@@ -155,8 +155,9 @@ pub enum Record {
     /// These unconfirmed copies could not be read after more than three of their holders had been given up. They count
     /// as lost, until the `possible_holders` show that the batch never reached nine slots (R6).
     PresumedLost { copies: Vec<(Address, Location)>, possible_holders: PossibleHolders },
-    /// Writes, amends or deletes versions of a key.
-    Root { request: Box<RootRequest>, stamp: Stamp },
+    /// Writes, amends or deletes versions of a key. A new version's age counts from `arrived_ms`, if that is after the
+    /// stamp's time, as it is while the wall clocks are behind.
+    Root { request: Box<RootRequest>, stamp: Stamp, arrived_ms: u64 },
     /// Follows `BeginTerm` in the first batch of a supernode that has been abandoned. It goes on in the grid's epoch, and
     /// above every number that it may have given out (R22).
     StartOver { epoch: Epoch, version_floor: Version, tokens: Option<Box<Tokens>> },

@@ -238,7 +238,7 @@ impl<'a> Grid<'a> {
         });
         let supernode = self.supernode(&request.key.address());
         if let Outcome::Rooted(made) =
-            self.supernodes[supernode].record(Record::Root { request, stamp: Default::default() })
+            self.supernodes[supernode].record(Record::Root { request, stamp: Default::default(), arrived_ms: 0 })
         {
             let live = &mut self.keys[key].live;
             live.retain(|(version, _)| !delete.is_some_and(|delete| delete.names(*version)));

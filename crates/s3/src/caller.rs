@@ -10,6 +10,7 @@ use std::{
 use async_trait::async_trait;
 use futures::stream;
 use gridvault_api::{Grant, Key, RESERVED_KEYS, Retention, Role, Serial, Token, TokenKey};
+use gridvault_block::Domain;
 use gridvault_client::{Change, Client};
 use hyper::{
     HeaderMap,
@@ -182,6 +183,17 @@ impl Callers {
     fn connect_to(&self, grid: Option<u64>) -> ConnectAs {
         let (key, connect) = (self.key.clone(), self.connect.clone());
         Arc::new(move |grant| connect(grid.map_or_else(|| key.sign(grant), |grid| key.sign_for(grid, grant))))
+    }
+
+    /// Makes the callers as which the endpoint applies a domain's lifecycle rules.
+    pub fn for_retention(&self) -> impl Fn(Domain) -> Caller + Send + Sync + use<> {
+        let (key, connect, grid, memory) =
+            (self.key.clone(), self.connect.clone(), self.grid.clone(), self.memory.clone());
+        let own = Self { key, connect, grid, memory, has_dns_name: false, by_access_key: Mutex::default() };
+        move |domain| {
+            let connect = own.connect_to(own.grid.get().copied());
+            Caller::new(&Grant::retention(domain), &connect, own.memory.for_another_token(), Arc::default())
+        }
     }
 
     /// Returns the token's caller that has the fewest requests in progress.

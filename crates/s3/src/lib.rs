@@ -10,6 +10,7 @@ mod caller;
 mod checksum;
 mod errors;
 mod http;
+mod lifecycle;
 mod listing;
 mod memory;
 mod multipart;
@@ -85,11 +86,13 @@ impl Endpoint {
             service
         });
         let (memory, has_dns_name) = (Memory::new(self.memory_bytes), self.dns_name.is_some());
-        parsing.set_access(Callers::new(self.token_key, self.connect, self.grid, memory, has_dns_name));
+        let callers = Callers::new(self.token_key, self.connect, self.grid, memory, has_dns_name);
+        let caller_in = callers.for_retention();
+        parsing.set_access(callers);
         verifying.set_route(http::Relay(parsing.build()));
         tokio::select! {
             never = http::serve(listener, self.tls, verifying.build(), self.memory_bytes) => never,
-            never = multipart::sweep::sweep_for_ever(sweeper, self.abandon_after) => never,
+            never = multipart::sweep::sweep_for_ever(sweeper, caller_in, self.abandon_after) => never,
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::{
     REGION, bucket,
     caller::Caller,
     http::as_sent,
-    listing, multipart,
+    lifecycle, listing, multipart,
     object::{Object, copy, delete, lock, read, write},
 };
 
@@ -97,7 +97,21 @@ impl S3 for Operations {
         &self,
         request: S3Request<GetBucketLifecycleConfigurationInput>,
     ) -> Reply<GetBucketLifecycleConfigurationOutput> {
-        never_set(&*caller(&request)?, &request.input.bucket, S3ErrorCode::NoSuchLifecycleConfiguration).await
+        lifecycle::get(&*caller(&request)?, &request.input.bucket).await.map(S3Response::new)
+    }
+
+    async fn put_bucket_lifecycle_configuration(
+        &self,
+        request: S3Request<PutBucketLifecycleConfigurationInput>,
+    ) -> Reply<PutBucketLifecycleConfigurationOutput> {
+        lifecycle::put(&*caller(&request)?, request.input).await.map(done)
+    }
+
+    async fn delete_bucket_lifecycle(
+        &self,
+        request: S3Request<DeleteBucketLifecycleInput>,
+    ) -> Reply<DeleteBucketLifecycleOutput> {
+        lifecycle::set(&*caller(&request)?, &request.input.bucket, &[]).await.map(done)
     }
 
     async fn get_bucket_policy(&self, request: S3Request<GetBucketPolicyInput>) -> Reply<GetBucketPolicyOutput> {

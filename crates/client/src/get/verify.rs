@@ -64,14 +64,10 @@ pub enum Wholeness {
 impl Client {
     /// Puts each of `roots` to the check that a backup must pass to commit (R10). That reads no data.
     pub async fn check_trees(&self, roots: &[&Root]) -> Vec<Wholeness> {
-        let check = async |tops: &[Address]| {
-            let check = |gateway: Arc<dyn Gateway>| async move { Ok(gateway.check(tops.to_vec(), &|| true).await) };
-            Session::new(self).check(None, check).await
-        };
         let tops = Vec::from_iter(BTreeSet::from_iter(roots.iter().map(|root| root.address)));
         let (mut groups, mut found) = (Vec::from_iter(tops.chunks(MAX_ADDRESSES)), BTreeMap::new());
         while !groups.is_empty() {
-            let checks = std::mem::take(&mut groups).into_iter().map(async |group| (group, check(group).await));
+            let checks = Vec::from_iter(groups.drain(..).map(|group| self.check_group(group)));
             for (group, outcome) in stream::iter(checks).buffered(CHECKS_AT_ONCE).collect::<Vec<_>>().await {
                 match outcome {
                     Ok(Ok(())) => found.extend(group.iter().map(|top| (*top, Wholeness::Whole))),
@@ -85,6 +81,12 @@ impl Client {
             }
         }
         roots.iter().map(|root| found.get(&root.address).cloned().unwrap_or(Wholeness::Unknown)).collect()
+    }
+
+    /// Returns `tops` with the grid's answer about them.
+    async fn check_group<'a>(&self, tops: &'a [Address]) -> (&'a [Address], Result<api::Result<()>>) {
+        let check = |gateway: Arc<dyn Gateway>| async move { Ok(gateway.check(tops.to_vec(), &|| true).await) };
+        (tops, Session::new(self).check(None, check).await)
     }
 
     /// Reads and checks every block under `root`. A stream must also be one that [`Client::get`] can restore.

@@ -10,13 +10,13 @@ use crate::harness::{Grid, MIB, recipe, wait_until};
 
 const DAY: i64 = 24 * 3600;
 
-fn faketime() -> String {
+pub fn faketime() -> String {
     let library = format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
     format!("LD_PRELOAD={library} FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1")
 }
 
 /// A grid all of whose nodes follow one time server, which `./clock TIME` sets. Clients keep the true time.
-fn grid_with_a_time_server(time: &str) -> Grid {
+pub fn grid_with_a_time_server(time: &str) -> Grid {
     let grid = Grid::up("--nodes 12");
     grid.local("down").succeeds();
     let clock = "printf '%+d\\n' $(($(date -u -d \"$1\" +%s) - $(date +%s))) >offset.new && mv offset.new offset";

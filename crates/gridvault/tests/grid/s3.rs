@@ -2,6 +2,7 @@
 
 mod abandoned;
 mod copied;
+mod lifecycle;
 mod overtaken;
 
 use std::{

@@ -139,7 +139,7 @@ impl<'a> BatchBuilder<'a> {
     /// Checks a root request again, against the roots as this batch will leave them. Thousands of requests may have
     /// passed the check on arrival against the same acknowledged state.
     pub fn screen_root(&mut self, items: &[Item]) -> Result<(), Fault> {
-        let [Item::Record(Record::Root { request, stamp })] = items else { return Ok(()) };
+        let [Item::Record(Record::Root { request, stamp, .. })] = items else { return Ok(()) };
         let roots = self.roots.as_ref().unwrap_or(&self.state.roots);
         let screened = roots.screen(request, stamp, self.state.epoch(), self.chain.peers.any_full());
         self.roots = Some(screened.map_err(|outcome| match *outcome {
@@ -220,7 +220,7 @@ mod tests {
         let amend = Some(Amendment { version, was, was_held_until_ms: None, annotation, held_until_ms: 0 });
         let key = "k".repeat(MAX_KEY_BYTES).parse().unwrap();
         let request = RootRequest { amend, ..RootRequest::blank(RequestId([0; 16]), Epoch(1), key) };
-        let record = Record::Root { request: request.into(), stamp: Default::default() };
+        let record = Record::Root { request: request.into(), stamp: Default::default(), arrived_ms: 0 };
         assert!(frame::encode(&record).len() <= Item::Record(record).weight());
     }
 

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use gridvault_api::{ClockStatus, Grant, Role, Root};
+use gridvault_api::{ClockStatus, Root};
 use gridvault_platform::Host;
 use gridvault_protocol::{
     QUORUM, SLOTS,
@@ -61,24 +61,25 @@ impl Clock {
     /// The time to put on a new root: this node's if it is near the peers' median, or else that median. Expiry goes by
     /// this date, so one wrong clock must not make tonight's backup look like the oldest.
     pub async fn date_ms(&self) -> Result<u64, Fault> {
-        self.date_by(|reading| reading.wall_ms).await
+        Ok(self.dates().await?.0)
     }
 
-    /// The date of a root request. A probation counts from its version's date, so clocks that are behind must not set that.
-    pub async fn date_for(&self, by: &Grant) -> Result<u64, Fault> {
-        if by.role < Role::Write { self.date_by(ClockReading::latest_ms).await } else { self.date_ms().await }
-    }
-
-    async fn date_by(&self, account: fn(ClockReading) -> u64) -> Result<u64, Fault> {
+    /// That date, and the [`Root::arrived_ms`] that goes with it.
+    pub async fn dates(&self) -> Result<(u64, u64), Fault> {
         let own_if_near = |time_ms| own_if_near(&*self.host, time_ms);
         let lately = self.last_reading.lock().filter(|(_, at)| at.elapsed() < QUORUM_TIME_LASTS);
-        let expected_ms = lately.map(|(reading, at)| account(reading).saturating_add(at.elapsed().as_millis() as u64));
-        if let Some(own_ms) = expected_ms.and_then(own_if_near) {
-            return Ok(own_ms);
-        }
-        let reading = self.lock_times().await?;
-        *self.last_reading.lock() = Some((reading, Instant::now()));
-        Ok(own_if_near(account(reading)).unwrap_or(account(reading)))
+        let own_ms = lately
+            .and_then(|(reading, at)| own_if_near(reading.wall_ms.saturating_add(at.elapsed().as_millis() as u64)));
+        let (date_ms, reading) = match own_ms.zip(lately) {
+            Some((own_ms, (reading, _))) => (own_ms, reading),
+            None => {
+                let reading = self.lock_times().await?;
+                *self.last_reading.lock() = Some((reading, Instant::now()));
+                (own_if_near(reading.wall_ms).unwrap_or(reading.wall_ms), reading)
+            }
+        };
+        let behind_ms = Some(reading.latest_ms() - reading.wall_ms).filter(|ms| Duration::from_millis(*ms) > MAX_SKEW);
+        Ok((date_ms, date_ms.saturating_add(behind_ms.unwrap_or(0))))
     }
 
     pub async fn lock_times(&self) -> Result<ClockReading, Fault> {

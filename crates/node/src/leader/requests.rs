@@ -304,12 +304,15 @@ impl Leader {
             Arc::make_mut(&mut by).longest_lock.iter_mut().for_each(|longest| *longest = length.max(*longest));
         }
         let salt = request.retain.as_ref().and_then(|retention| retention.salt).unwrap_or(map.salt_of(by.domain));
-        let stamp = Stamp { salt, time_ms: self.clock.date_for(&by).await?, by, witnessed_ms };
+        let (time_ms, arrived_ms) = self.clock.dates().await?;
+        let stamp = Stamp { salt, time_ms, by, witnessed_ms };
         let bytes = request.retain.as_ref().map_or(deleted_bytes, |retain| retain.receipt.subtree.bytes);
         let pace = if bytes >= LARGE_BYTES { Pace::Bulk } else { Pace::Prompt };
         let outcome = match state.roots.screen_on_arrival(&request, &stamp, state.epoch(), self.chain.peers.any_full())
         {
-            Ok(()) => self.sequencer.record_at(pace, Record::Root { request: Box::new(request), stamp }).await?,
+            Ok(()) => {
+                self.sequencer.record_at(pace, Record::Root { request: Box::new(request), stamp, arrived_ms }).await?
+            }
             // This answer needs no batch, so as for a lookup a quorum must confirm that the term has not ended (R7).
             Err(outcome) => self.chain.peers.confirm().await.map(|()| *outcome)?,
         };

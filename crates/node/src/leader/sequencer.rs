@@ -232,7 +232,7 @@ impl Sequencer {
                 break;
             }
             let Proposal { mut items, weight, token, pace, reply } = proposal;
-            if let [Item::Record(Record::Root { request, stamp })] = &mut items[..] {
+            if let [Item::Record(Record::Root { request, stamp, .. })] = &mut items[..] {
                 self.tickets.check(request, stamp.by.domain, Some(state.position.next()));
             }
             if !fits {
@@ -325,7 +325,7 @@ impl Backlog {
         // `frees_space` counts lifting a version's hold as a deletion, since the version cannot be deleted before that.
         let must_wait = |item: &Item| match item {
             // A deletion may free the space that the checkpoint needs, so deletions go on up to twice the limit.
-            Item::Record(Record::Root { request, stamp }) if state.roots.frees_space(&stamp.by, request) => {
+            Item::Record(Record::Root { request, stamp, .. }) if state.roots.frees_space(&stamp.by, request) => {
                 self.bytes / 2 > self.max_bytes
             }
             Item::Block { .. } | Item::Record(Record::Root { .. } | Record::Hint { .. }) => true,

@@ -121,7 +121,10 @@ impl State {
             }
             Record::Touch { address, oldest_receipt } => return self.touch(*address, *oldest_receipt),
             Record::CloseContainer => self.index.close(),
-            Record::Root { request, stamp } => return self.roots.apply(request, stamp, self.epoch()),
+            Record::Root { request, stamp, arrived_ms } => {
+                let finish = |root: Root| Root { arrived_ms: root.arrived_ms.max(*arrived_ms), ..root };
+                return self.roots.apply_with(request, stamp, self.epoch(), finish);
+            }
             Record::UntypedRoot { request, stamp } => return self.roots.apply_untyped(request, stamp, self.epoch()),
             Record::Issue { token, revoked, audit_event } => {
                 let issued = self.tokens.issue(token, *revoked, audit_event.id.time_ms);

@@ -331,7 +331,13 @@ impl Roots {
     }
 
     /// `finish` has the last word on a new root.
-    fn apply_with(&mut self, request: &RootRequest, stamp: &Stamp, epoch: Epoch, finish: fn(Root) -> Root) -> Outcome {
+    pub(super) fn apply_with(
+        &mut self,
+        request: &RootRequest,
+        stamp: &Stamp,
+        epoch: Epoch,
+        finish: impl Fn(Root) -> Root,
+    ) -> Outcome {
         if let Some(outcome) = self.retry_or_expired(request, &stamp.by, epoch) {
             return outcome;
         }
@@ -343,7 +349,7 @@ impl Roots {
     }
 
     /// Applies a request atomically: either all of it, or none.
-    fn decide(&mut self, request: &RootRequest, stamp: &Stamp, finish: fn(Root) -> Root) -> Result<Option<Root>> {
+    fn decide(&mut self, request: &RootRequest, stamp: &Stamp, finish: impl Fn(Root) -> Root) -> Result<Option<Root>> {
         let (key, by) = (&request.key, &*stamp.by);
         if request.only_if.is_some_and(|condition| !condition.holds(|version| self.look_up(by, key, version))) {
             return Err(Error::Conflict);

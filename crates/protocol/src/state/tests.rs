@@ -139,7 +139,7 @@ pub fn pointer(number: u32, child: u32, location: Location, receipt: u64) -> Rec
 }
 
 pub fn root(request: RootRequest) -> Record {
-    Record::Root { request: Box::new(request), stamp: Default::default() }
+    Record::Root { request: Box::new(request), stamp: Default::default(), arrived_ms: 0 }
 }
 
 pub fn condemned(block: u32, epoch: u64) -> (Address, RefCount) {
@@ -243,7 +243,7 @@ fn send(chain: &mut Chain, by: &Grant, request: RootRequest, is_full: bool) -> O
     let screened = chain.state.roots.screen(&request, &stamp, chain.state.epoch(), is_full).map(drop);
     assert_eq!(chain.state.roots.screen_on_arrival(&request, &stamp, chain.state.epoch(), is_full), screened);
     match screened {
-        Ok(()) => chain.append([Record::Root { request: request.into(), stamp }]).remove(0),
+        Ok(()) => chain.append([Record::Root { request: request.into(), stamp, arrived_ms: 0 }]).remove(0),
         Err(outcome) => *outcome,
     }
 }

@@ -34,7 +34,7 @@ pub async fn create(caller: &Caller, input: CreateBucketInput) -> S3Result<Creat
             caller,
             bucket,
             None,
-            &Settings { created_ms: now_ms(), versioning, has_object_lock, default_lock: None },
+            &Settings { created_ms: now_ms(), versioning, has_object_lock, ..Settings::default() },
         )
         .await?;
     }
@@ -42,7 +42,7 @@ pub async fn create(caller: &Caller, input: CreateBucketInput) -> S3Result<Creat
     let create = |found: Option<Settings>| match found {
         Some(settings) if has_object_lock && !settings.has_object_lock => Err(s3_error!(BucketAlreadyOwnedByYou)),
         Some(settings) => Ok(settings),
-        None => Ok(Settings { created_ms: now_ms(), versioning, has_object_lock, default_lock: None }),
+        None => Ok(Settings { created_ms: now_ms(), versioning, has_object_lock, ..Settings::default() }),
     };
     edit(caller, bucket, create).await?;
     Ok(CreateBucketOutput { location: Some(format!("/{bucket}")) })

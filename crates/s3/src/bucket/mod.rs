@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     caller::Caller,
     errors::{InS3Terms, MAX_ATTEMPTS, conflict},
+    lifecycle::Rule,
     names,
     record::Record,
     retention::DefaultLock,
@@ -43,6 +44,13 @@ pub struct Settings {
     /// Off by default, for the same reason as `has_object_lock`. Set it to lock the objects of clients that ask for no
     /// lock themselves. Nothing was measured, and there is no journal entry.
     pub default_lock: Option<DefaultLock>,
+    #[serde(deserialize_with = "rules_if_any")]
+    pub lifecycle: Vec<Rule>,
+}
+
+/// The record of an earlier release ends where the rules would begin.
+fn rules_if_any<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<Rule>, D::Error> {
+    Ok(Vec::deserialize(from).unwrap_or_default())
 }
 
 impl Settings {
@@ -129,6 +137,11 @@ impl Found {
         }
         Ok(Self::Record(found.if_found()?.map(Box::new)))
     }
+}
+
+/// The settings in a bucket's record, unless the bucket has been deleted.
+pub fn settings_in(record: &Root) -> Option<Settings> {
+    Recorded::of(record).filter(|it| it.stage != Stage::Deleted).map(|it| it.settings)
 }
 
 /// Whether `root` is the record of a bucket that has been deleted, or is about to be.

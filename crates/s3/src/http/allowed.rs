@@ -30,7 +30,8 @@ impl Allowed {
             "GetBucketAcl" => ("acl", &[], Empty),
             "GetBucketCors" => ("cors", &[], Empty),
             "GetBucketEncryption" => ("encryption", &[], Empty),
-            "GetBucketLifecycleConfiguration" => ("lifecycle", &[], Empty),
+            "GetBucketLifecycleConfiguration" | "DeleteBucketLifecycle" => ("lifecycle", &[], Empty),
+            "PutBucketLifecycleConfiguration" => ("lifecycle", &[TRANSITIONS], Xml(LIFECYCLE_XML)),
             "GetBucketLocation" => ("location", &[], Empty),
             "GetBucketPolicy" => ("policy", &[], Empty),
             "GetBucketTagging" => ("tagging", &[], Empty),
@@ -123,7 +124,12 @@ const READ: &str = "range if-match if-none-match if-modified-since if-unmodified
 const ATTRIBUTES: &str = "x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker";
 const LISTING: &str = "x-amz-optional-object-attributes";
 const BYPASS: &str = "x-amz-bypass-governance-retention";
+/// Terraform always sends it. It bears only on transitions, which no rule can have.
+const TRANSITIONS: &str = "x-amz-transition-default-minimum-object-size";
 
+const LIFECYCLE_XML: &str = "Rule/ID Rule/Status Rule/Prefix Rule/Filter/Prefix Rule/Expiration/Days
+    Rule/Expiration/ExpiredObjectDeleteMarker Rule/NoncurrentVersionExpiration/NoncurrentDays
+    Rule/NoncurrentVersionExpiration/NewerNoncurrentVersions Rule/AbortIncompleteMultipartUpload/DaysAfterInitiation";
 const LOCK_CONFIGURATION_XML: &str =
     "ObjectLockEnabled Rule/DefaultRetention/Mode Rule/DefaultRetention/Days Rule/DefaultRetention/Years";
 const PARTS_XML: &str = "Part/PartNumber Part/ETag

@@ -98,7 +98,7 @@ pub async fn abort_all(caller: &Caller, bucket: &str) -> S3Result<()> {
 }
 
 /// False if the upload had ended already, in either way, or may have.
-async fn try_to_abort(caller: &Caller, name: &UploadName) -> S3Result<bool> {
+pub async fn try_to_abort(caller: &Caller, name: &UploadName) -> S3Result<bool> {
     for _ in 0..MAX_ATTEMPTS {
         let Some(recorded) = Recorded::look_up(caller, name).await? else { return Ok(false) };
         let fate = recorded.settle(caller, name).await?;

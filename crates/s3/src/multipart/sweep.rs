@@ -1,25 +1,36 @@
-//! Deletes abandoned multipart uploads, and parts whose upload is gone. Every endpoint does so, which is harmless.
+//! Deletes abandoned multipart uploads, and parts whose upload is gone, after applying the lifecycle rules. Every
+//! endpoint does so, which is harmless.
 
 use std::{convert::Infallible, pin::pin, time::Duration};
 
 use futures::TryStreamExt;
+use gridvault_block::Domain;
 use gridvault_client::Client;
 use s3s::S3Result;
 use tokio::time::sleep;
 
 use super::{discard, discard_parts};
 use crate::{
+    caller::Caller,
     errors::InS3Terms,
+    lifecycle::apply::apply_all,
     names::{PARTS, UPLOADS, UploadName},
 };
 
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
-pub async fn sweep_for_ever(records_client: Client, abandon_after: Duration) -> Infallible {
+pub async fn sweep_for_ever(
+    records_client: Client,
+    caller_in: impl Fn(Domain) -> Caller + Sync,
+    abandon_after: Duration,
+) -> Infallible {
     loop {
         // Add jitter, so that the endpoints do not all sweep at once.
         sleep((abandon_after / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE).mul_f64(rand::random_range(0.5..1.0))).await;
+        if let Err(error) = apply_all(&records_client, &caller_in).await {
+            tracing::warn!(%error, "cannot apply lifecycle rules");
+        }
         if let Err(error) = sweep(&records_client, abandon_after).await {
             tracing::warn!(%error, "cannot sweep away abandoned uploads");
         }
@@ -30,7 +41,7 @@ async fn sweep(records_client: &Client, abandon_after: Duration) -> S3Result<()>
     let mut records = pin!(records_client.list(UPLOADS, false));
     while let Some(record) = records.try_next().await.s3()? {
         // The grid has dated the upload and its parts, so only the grid's time says how old they are.
-        let now_ms = records_client.time_ms(&record.key).await.s3()?;
+        let now_ms = records_client.grid_time(&record.key).await.s3()?.earliest_ms;
         let idle_since_ms = now_ms.saturating_sub(abandon_after.as_millis().try_into().unwrap_or(u64::MAX));
         let Some(name) = UploadName::of_record(&record.key).filter(|_| record.time_ms < idle_since_ms) else {
             continue;

@@ -1,0 +1,95 @@
+//! What lifecycle rules call for in one key. It is a pure function of the versions' plain fields and the time.
+
+use gridvault_api::{Kind, Root, expiry::PROBATION};
+
+use super::Rule;
+
+const DAY_MS: u64 = 86_400_000;
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Due<'a> {
+    /// The oldest first.
+    pub noncurrent: Vec<&'a Root>,
+    /// The newest version: an object that has expired, or a marker that hides nothing.
+    pub current: Option<&'a Root>,
+}
+
+/// As in S3, the days end at the next midnight of UTC.
+pub fn have_passed(days: Option<u32>, since_ms: u64, now_ms: u64) -> bool {
+    days.is_some_and(|days| since_ms.div_ceil(DAY_MS) + u64::from(days) <= now_ms / DAY_MS)
+}
+
+/// `versions` are all of one key's, the oldest first. A key with a version that S3 did not write is left alone.
+pub fn due<'a>(rules: &[&Rule], versions: &'a [Root], now_ms: u64) -> Due<'a> {
+    let has_backups = versions.iter().any(|root| matches!(root.facts.kind, Kind::Stream | Kind::Directory));
+    let Some(newest) = versions.last().filter(|_| !has_backups) else { return Due::default() };
+    let is_on_probation =
+        |root: &Root| root.by_append && u128::from(now_ms.saturating_sub(root.arrived_ms)) < PROBATION.as_millis();
+    let (mut noncurrent, mut trusted_newer) = (Vec::new(), 0);
+    for (root, successor) in versions.iter().zip(&versions[1..]).rev() {
+        trusted_newer += u32::from(!is_on_probation(successor));
+        let ends_it = |rule: &&Rule| {
+            trusted_newer > rule.noncurrent_kept.unwrap_or(0)
+                && have_passed(rule.noncurrent_days, successor.arrived_ms, now_ms)
+        };
+        noncurrent.extend((rules.iter().any(ends_it) && !root.is_locked(now_ms)).then_some(root));
+    }
+    noncurrent.reverse();
+    let has_expired = rules.iter().any(|rule| have_passed(rule.expiry_days, newest.arrived_ms, now_ms));
+    let is_due = match newest.is_delete_marker() {
+        true => versions.len() == 1 && (has_expired || rules.iter().any(|rule| rule.drops_lone_markers == Some(true))),
+        false => has_expired,
+    };
+    Due { noncurrent, current: is_due.then_some(newest) }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridvault_api::{Facts, Version};
+
+    use super::*;
+
+    /// Written at noon of that day, which is also its number.
+    fn version(day: u64, kind: Kind) -> Root {
+        let (version, arrived_ms) = (Version(day), day * DAY_MS + DAY_MS / 2);
+        Root { version, arrived_ms, facts: Facts::of(kind), ..Root::blank("b/o".parse().unwrap()) }
+    }
+
+    fn going(rule: &Rule, versions: &[Root], day: u64) -> Vec<u64> {
+        let Due { noncurrent, current } = due(&[rule], versions, day * DAY_MS);
+        noncurrent.into_iter().chain(current).map(|root| root.version.0).collect()
+    }
+
+    #[test]
+    fn a_version_ages_from_the_midnight_after_its_successor_came() {
+        let (rule, mut versions) =
+            (Rule { noncurrent_days: Some(2), ..Rule::default() }, [1, 10, 20].map(|day| version(day, Kind::Object)));
+        assert_eq!([12, 13, 999].map(|day| going(&rule, &versions, day)), [vec![], vec![1], vec![1, 10]]);
+        assert_eq!(going(&Rule { noncurrent_kept: Some(1), ..rule.clone() }, &versions, 999), [1]);
+        versions[0].held_until_ms = u64::MAX;
+        assert_eq!(going(&rule, &versions, 999), [10]);
+        versions[0] = version(1, Kind::Stream);
+        assert!(going(&rule, &versions, 999).is_empty());
+    }
+
+    #[test]
+    fn a_flood_by_an_append_token_pushes_nothing_out_for_a_week() {
+        let versions = [1, 10, 11, 12].map(|day| Root { by_append: true, ..version(day, Kind::Object) });
+        for (noncurrent_kept, first_day) in [(None, 18), (Some(2), 20)] {
+            let rule = Rule { noncurrent_days: Some(1), noncurrent_kept, ..Rule::default() };
+            assert_eq!([first_day - 1, first_day].map(|day| going(&rule, &versions, day)), [vec![], vec![1]]);
+        }
+    }
+
+    #[test]
+    fn a_marker_stays_while_it_hides_a_version() {
+        let versions = [version(1, Kind::Object), version(2, Kind::DeleteMarker)];
+        for rule in [
+            Rule { expiry_days: Some(1), ..Rule::default() },
+            Rule { drops_lone_markers: Some(true), ..Rule::default() },
+        ] {
+            assert!(going(&rule, &versions, 999).is_empty());
+            assert_eq!(going(&rule, &versions[1..], 999), [2]);
+        }
+    }
+}
