@@ -196,9 +196,9 @@ impl Admission {
         stalled.filter(|(_, refused, _)| refused.is_none() || *refused == token).map(|(prefix, ..)| prefix).collect()
     }
 
-    /// Whether the token has lately written less than half as much through this node as the mean.
+    /// Whether the token has lately written less than three quarters as much through this node as the mean.
     pub fn is_very_light(&self, token: Serial) -> bool {
-        self.state.lock().usage[LARGE].is_under(Some(token), 2)
+        self.state.lock().usage[LARGE].is_under(Some(token), 3)
     }
 
     /// How many large writes wait for their turn at this node.

@@ -30,11 +30,11 @@ impl Usage {
 
     /// Whether the token has used less than the mean. A token that has the node to itself is not light.
     pub fn is_light(&self, token: Option<Serial>) -> bool {
-        self.is_under(token, 1)
+        self.is_under(token, 4)
     }
 
-    /// Whether the token has used less than `1 / part` of the mean.
-    pub fn is_under(&self, token: Option<Serial>, part: usize) -> bool {
-        self.by_token.get(&token).is_none_or(|used| used * part * self.by_token.len() < self.total)
+    /// Whether the token has used less than so many `quarters` of the mean.
+    pub fn is_under(&self, token: Option<Serial>, quarters: usize) -> bool {
+        self.by_token.get(&token).is_none_or(|used| 4 * used * self.by_token.len() < quarters * self.total)
     }
 }
