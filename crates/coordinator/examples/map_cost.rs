@@ -139,6 +139,7 @@ fn node(number: u64, disks: u64) -> NodeReport {
             mount,
             capacity_bytes: 5 << 40,
             used_bytes: 0,
+            headroom_bytes: 0,
             limit_bytes: 5 << 40,
             full: false,
             failed: false,

@@ -105,6 +105,8 @@ pub struct DiskReport {
     pub mount: Mount,
     pub capacity_bytes: u64,
     pub used_bytes: u64,
+    /// What the disk keeps free for further copies of its metadata.
+    pub headroom_bytes: u64,
     /// What `used_bytes` may grow to before the disk is full, with its file system's other files as they are now.
     pub limit_bytes: u64,
     /// Only the disk's reserve is left. Its supernodes refuse new blocks, but accept every other record.

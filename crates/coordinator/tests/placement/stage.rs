@@ -201,6 +201,7 @@ impl Script {
                 mount,
                 capacity_bytes: 1 << 40,
                 used_bytes: 0,
+                headroom_bytes: 0,
                 limit_bytes: 1 << 40,
                 full: false,
                 failed: false,

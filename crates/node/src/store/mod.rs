@@ -239,6 +239,7 @@ impl Store {
             mount: self.mount,
             capacity_bytes: self.capacity_bytes,
             used_bytes: self.volume.used_bytes(),
+            headroom_bytes: self.headroom_bytes(),
             limit_bytes: self.limit_bytes(),
             full: self.is_full(),
             failed: self.volume.failure().is_some(),

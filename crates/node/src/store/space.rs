@@ -111,12 +111,16 @@ impl Store {
         self.volume.used_bytes() + self.bytes_until_full().unwrap_or(0).saturating_sub(journal)
     }
 
+    /// For a new checkpoint beside the old one, and a round result that names every block. With small blocks, it can be
+    /// most of the disk.
+    pub(super) fn headroom_bytes(&self) -> u64 {
+        2 * self.volume.state_bytes()
+    }
+
     fn bytes_until_full(&self) -> Option<u64> {
         const GIB: u64 = 1 << 30;
         let reserve = (self.capacity_bytes / 8).min((self.capacity_bytes / 32).max(8 * GIB));
-        // The headroom is for a new checkpoint beside the old one, and a round result that names every block. With
-        // small blocks, it can be most of the disk.
-        let (headroom, space) = (2 * self.volume.state_bytes(), self.volume.space());
+        let (headroom, space) = (self.headroom_bytes(), self.volume.space());
         let of_capacity =
             self.capacity_bytes.checked_sub(self.volume.used_bytes() + reserve.max(reserve / 2 + headroom));
         let of_file_system = space.free_bytes.checked_sub(GIB.min(space.total_bytes / 8) + headroom);
@@ -138,7 +142,7 @@ impl Store {
 
     /// How many bytes batches may take and still leave the headroom for a checkpoint. It is 0 only if the disk is full.
     pub fn spare_bytes(&self) -> u64 {
-        let spare = self.volume.free_bytes_beyond(LEFT_BY_BATCHES).saturating_sub(2 * self.volume.state_bytes());
+        let spare = self.volume.free_bytes_beyond(LEFT_BY_BATCHES).saturating_sub(self.headroom_bytes());
         if self.is_full() { 0 } else { spare.max(1) }
     }
 

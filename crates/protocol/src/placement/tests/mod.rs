@@ -30,6 +30,7 @@ fn node(number: u64, rack: u64, capacity_bytes: u64) -> NodeReport {
         mount: Mount(0),
         capacity_bytes,
         used_bytes: 0,
+        headroom_bytes: 0,
         limit_bytes: capacity_bytes - capacity_bytes / 32,
         full: false,
         failed: false,
