@@ -58,11 +58,15 @@ pub async fn destroy_nodes(user: &User, roots: &[Root]) -> Check {
     }
     if !stopped.is_empty() {
         grid.world.mark("fault: six disks of a supernode are destroyed");
+        let (at_first, short) = (map()?, stopped);
         sleep(A_WHILE).await;
-        if without_majority(&*map()?, &lost_disks) != stopped {
-            return Err(format!("R5: one of {stopped:?} has gone on without a majority"));
+        let stopped = without_majority(&*map()?, &lost_disks);
+        // Of the two terms of a handover only one can have the last batch, and a majority of that one is enough.
+        let may_go_on = |prefix| terms_of(&at_first.supernodes[prefix]).any(|slots| !is_short(slots, &lost_disks));
+        if !short.iter().filter(|it| stopped.contains(it) || !may_go_on(&it.0)).eq(&stopped) {
+            return Err(format!("R5: one of {short:?} has gone on without a majority"));
         }
-        if let Some(off_site) = off_site {
+        if let Some(off_site) = off_site.filter(|_| !stopped.is_empty()) {
             return go_on_without(user, &stopped, &lost, &known, &off_site).await;
         }
         wrecks.drain(SLOTS - MAJORITY..).for_each(|contents| grid.add_node_with(contents));
@@ -124,10 +128,16 @@ async fn go_on_without(
 
 /// The terms that have lost six disks or more, or that take over from one that has.
 fn without_majority(map: &Map, lost: &BTreeSet<DiskId>) -> Vec<(Prefix, Term)> {
-    let is_short = |slots: &[Slot]| slots.iter().filter(|slot| !lost.contains(&slot.owner.disk)).count() < MAJORITY;
-    let supernodes = map.supernodes.values();
-    let short = supernodes.filter(|it| is_short(&it.slots) || it.predecessor.iter().any(|it| is_short(&it.slots)));
+    let short = map.supernodes.values().filter(|it| terms_of(it).any(|slots| is_short(slots, lost)));
     short.map(|supernode| (supernode.prefix, supernode.term)).collect()
+}
+
+fn terms_of(supernode: &gridvault_protocol::map::Supernode) -> impl Iterator<Item = &[Slot; SLOTS]> {
+    supernode.predecessor.iter().map(|before| &before.slots).chain([&supernode.slots])
+}
+
+fn is_short(slots: &[Slot], lost: &BTreeSet<DiskId>) -> bool {
+    slots.iter().filter(|slot| !lost.contains(&slot.owner.disk)).count() < MAJORITY
 }
 
 /// Returns whether some node was kept for the sake of a majority.

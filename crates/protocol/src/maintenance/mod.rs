@@ -139,10 +139,10 @@ impl TaskPlanner<'_> {
             repairs.splice(..0, self.most_overdue_scrub());
         }
         let reexaminations = self.reexaminations(writable).filter(|_| self.reexamine).collect();
-        let has_none_to_spare = |spread: &Spread| spread.iter().flatten().count() <= QUORUM;
-        let [first, second] = match self.unconfirmed.iter().any(has_none_to_spare) {
-            true => [reexaminations, urgent],
-            false => [urgent, reexaminations],
+        // Commits wait for unconfirmed blocks, and repairs can take hours.
+        let [first, second] = match self.unconfirmed.is_empty() {
+            false => [reexaminations, urgent],
+            true => [urgent, reexaminations],
         };
         let logs = self.owners_where(|_, owner| owner.joined && owner.log_checked.is_none());
         // An owner that is still fetching the last checkpoint could not seal the next.
