@@ -35,6 +35,10 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 072 [Registry rollback and split brain](072-registry-rollback-and-split-brain.md)
 - 076 [Size limits shared by writers and readers](076-size-limits.md)
 - 079 [Keeping the last copies of fragments, and disks that return](079-last-copies-and-returning-disks.md)
+- 1300 [Abandoning a supernode](1300-abandoning-a-supernode.md)
+- 1301 [Rounds recount while blocks are missing](1301-rounds-recount-while-blocks-are-missing.md)
+- 1302 [A commit check that outlasts the timeout](1302-a-long-commit-check.md)
+- 1303 [Full disks with lost blocks still stay full](1303-full-disks-with-lost-blocks-stay-full.md)
 
 ## Garbage collection, repair and expansion
 
@@ -88,6 +92,8 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 103 [Removing the beat](103-removing-the-beat.md)
 - 143 [The grid's cost in a later night](143-the-grids-cost-in-a-later-night.md)
 - 1154 [Performance, as measured up to 0.1.0](1154-performance-up-to-0.1.0.md)
+- 1222 [A changed file is read once, unless a snapshot could pass for its file system](1222-a-changed-file-is-read-once.md)
+- 1241 [A commit seldom waits for a roll call](1241-a-commit-seldom-waits-for-a-roll-call.md)
 
 ## Scale
 
@@ -135,6 +141,16 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 086 [What an `append` token may protect](086-what-an-append-token-may-protect.md)
 - 1151 [One block format for deltas and secrets: the packed leaf](1151-the-packed-leaf.md)
 - 1152 [The changes from 61067e5 to 0.1.0](1152-changes-before-0.1.0.md)
+- 1280 [A domain's settings are in the map](1280-domain-settings-in-the-map.md)
+- 1281 [The guarded time outlasts restarts](1281-guarded-time-across-restarts.md)
+- 1282 [Usage is counted, and not stored](1282-usage-is-counted-not-stored.md)
+- 1283 [Quotas, and locks that could fill the grid](1283-quotas.md)
+- 1284 [The grid applies retention policies](1284-retention-in-the-grid.md)
+- 1285 [Removing a domain, and erasing its bytes](1285-leaving-and-erasing.md)
+- 1286 [S3's lifecycle rules](1286-s3-lifecycle-rules.md)
+- 1360 [One file costs one file: an index for the catalog](1360-an-index-for-the-catalog.md)
+- 1361 [`mount`, `diff` and `--at`](1361-mount-diff-and-times.md)
+- 1362 [A program that installs anywhere](1362-a-program-that-installs-anywhere.md)
 
 ## Testing
 
@@ -274,6 +290,8 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1084 [Scrubs beside a node that keeps restarting](1084-scrubs-beside-a-node-that-keeps-restarting.md)
 - 1060 [A backup is checked as it commits](1060-a-backup-is-checked-as-it-commits.md)
 - 1061 [Going round a supernode that is down](1061-going-round-a-supernode-that-is-down.md)
+- 1240 [A failed read is kept by the owners until the map has it](1240-a-failed-read-is-kept-by-the-owners.md)
+- 1363 [A commit waited for the whole repair](1363-a-commit-waited-for-the-whole-repair.md)
 
 ## Bugs: disks and their files
 
@@ -416,6 +434,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1105 [A mount that came late was forgotten, and a remote file was believed](1105-late-mounts-and-remote-files.md)
 - 1106 [Three kinds of text had two meanings, and the wrong one was taken](1106-names-with-two-meanings.md)
 - 1107 [A hard-linked file of an overlay was still left out, once](1107-an-untraceable-file-is-lost-until-a-scan-is-exact.md)
+- 1220 [An overlay's copy took the inode number of a deleted file](1220-a-copy-took-a-deleted-files-number.md)
 
 ## Bugs: S3
 
