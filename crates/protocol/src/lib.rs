@@ -47,9 +47,9 @@ pub mod served;
 pub mod spill;
 pub mod state;
 pub mod status;
+pub mod stored;
 pub mod survey;
 pub mod trend;
-pub mod untyped;
 pub mod usage;
 mod varint;
 

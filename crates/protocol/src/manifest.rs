@@ -18,7 +18,7 @@ use crate::{
     map::{DiskId, Holder, Position, Term},
     prefix::Prefix,
     state::{Hint, Tokens},
-    untyped::UntypedRequest,
+    stored::untyped::UntypedRequest,
 };
 
 /// The most blocks in one container. This bounds the messages that list a container's blocks.

@@ -15,7 +15,7 @@ use gridvault_block::Epoch;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::untyped::UntypedRoot;
+use crate::stored::untyped::UntypedRoot;
 
 /// The limit on remembered changes for a token that has no `room_bytes`: about a million in three epochs.
 const MAX_CHANGE_BYTES: u64 = 256 << 20;

@@ -35,7 +35,7 @@ use super::{AuditEvents, Hints, KeySizes, Outcome, Requests, filtered, root_byte
 use crate::{
     manifest::Stamp,
     prefix::Prefix,
-    untyped::{self, UntypedRequest},
+    stored::untyped::{self, UntypedRequest},
     usage::{Amounts, Tally, is_a_backup},
 };
 

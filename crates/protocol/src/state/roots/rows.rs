@@ -11,7 +11,7 @@ use crate::state::{
     Hint,
     requests::{Answered, Name},
 };
-use crate::untyped::UntypedRoot;
+use crate::stored::untyped::UntypedRoot;
 
 /// One row of any of those tables.
 #[derive(Serialize, Deserialize)]
