@@ -16,6 +16,7 @@ use gridvault_block::Epoch;
 use gridvault_protocol::{
     abandonment::Abandonment,
     health::Unswept,
+    invariant,
     manifest::ContainerId,
     map::{Holder, Map, Supernode},
     prefix::Prefix,
@@ -205,6 +206,7 @@ impl Sweeper {
         for (index, &(id, slot)) in files.iter().enumerate() {
             if releases.iter().all(|release| release.files.get(index) == Some(&true)) {
                 let file = FileName::Chain(chain, ChainFile::Container(id, slot));
+                invariant!("R11", !releases.is_empty(), "{file} would be deleted though no leader was asked");
                 let _claims = self.claims.lock_for_deletion().await;
                 self.claims.check_unclaimed(map, chain)?;
                 self.store.remove(file).await?;
