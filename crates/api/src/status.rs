@@ -26,10 +26,8 @@ pub struct Status {
     pub unconfirmed_blocks: u64,
     /// Every leader has finished its checks, and knows of no block that cannot be read. Until then, the three counts
     /// above may be zero only because nobody has looked yet.
-    #[serde(default)]
     pub loss_ruled_out: bool,
     /// Supernodes whose leader is out of reach, or has yet to take stock. The counts and sizes may leave those out.
-    #[serde(default)]
     pub unreported_supernodes: u32,
     /// The total size of all live backups, before deduplication and compression.
     pub logical_bytes: u64,
@@ -57,18 +55,13 @@ pub struct Status {
     /// Set if a coordinator is running but cannot act, because the nodes reject the map in its registry.
     pub ungoverned: Option<Ungoverned>,
     /// Set while a supernode waits for certain disks, and no others will do. It says which, and what to do.
-    #[serde(default)]
     pub standstill: Option<String>,
     /// The median of the nodes' clocks. `None` if fewer than nine answer.
-    #[serde(default)]
     pub clock: Option<ClockStatus>,
-    #[serde(default)]
     pub crowding: Option<Crowding>,
     /// Every supernode that has ever been abandoned.
-    #[serde(default)]
     pub abandoned: Vec<crate::Abandoned>,
     /// Some backups may lack blocks that were in those. `lost_blocks` does not count them.
-    #[serde(default)]
     pub lacks_abandoned_blocks: bool,
     pub nodes: Vec<NodeStatus>,
     pub supernodes: Vec<SupernodeStatus>,
@@ -213,7 +206,6 @@ pub struct CollectionStatus {
     /// How many supernodes have finished the current epoch's round.
     pub round_results: u32,
     /// When the next epoch is due, in milliseconds since 1970. It opens only once the round has ended everywhere.
-    #[serde(default)]
     pub next_epoch_ms: u64,
     /// Blocks that no root reaches and that are waiting to be killed, before erasure coding.
     pub condemned_bytes: u64,
@@ -226,7 +218,6 @@ pub struct CollectionStatus {
     /// An audit or a round found wrong reference counts, so garbage collection has stopped removing blocks.
     pub audit_failed: bool,
     /// Set while the blocks are kept that an abandoned supernode has left without a root: when that ends.
-    #[serde(default)]
     pub orphans_kept_until_ms: Option<u64>,
 }
 
@@ -249,14 +240,11 @@ pub struct NodeStatus {
     /// The resources that the node's process has used since it started. Zero while the node is down.
     pub usage: Usage,
     /// For each disk, a number that is drawn anew whenever the node opens it, and so at each restart.
-    #[serde(default)]
     pub mounts: Vec<u64>,
     /// The folders that the node was given, and that it cannot write to. One stays here after its data has been rebuilt.
-    #[serde(default)]
     pub failed_folders: Vec<FailedFolder>,
     /// The folders whose disks have been found slow to read or to write. Other disks stand in for them where they can.
     /// One stays here until it has been quick for about a minute.
-    #[serde(default)]
     pub slow_folders: Vec<String>,
 }
 
@@ -286,7 +274,6 @@ pub struct SupernodeStatus {
     pub peers: Vec<String>,
     pub health: Health,
     /// Under seven of its disks answer. It goes on once they are back, or it has been abandoned.
-    #[serde(default)]
     pub stopped: bool,
     pub writable: bool,
     /// The fewest fragments that any of its blocks has on live, caught-up nodes.
