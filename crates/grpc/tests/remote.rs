@@ -386,6 +386,8 @@ async fn malformed_requests_are_invalid_and_do_no_harm() {
         ("Blocks/Renew", proto::RenewRequest { receipts: vec![Default::default()] }.encode_to_vec()),
         ("Blocks/WriteRoot", Vec::new()),
         ("Blocks/LookUp", Vec::new()),
+        // The reply has a late copy, which this caller would take for the newest version.
+        ("Blocks/List", proto::ListRequest { all_versions: true, ..Default::default() }.encode_to_vec()),
         ("Blocks/Read", vec![0xff; 20]),
         ("Operator/Execute", proto::Document { json: "[".repeat(10_000) }.encode_to_vec()),
     ] {

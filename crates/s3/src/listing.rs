@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use base64_simd::URL_SAFE_NO_PAD as BASE64;
-use gridvault_api::{MAX_LISTED, Role, Version};
+use gridvault_api::{Behind, MAX_LISTED, Role, Root, Version};
 use gridvault_client::walk::{Entry, Walk};
 use s3s::{S3Result, dto, dto::*, s3_error};
 
@@ -203,7 +203,8 @@ pub async fn objects_v2(caller: &Caller, input: ListObjectsV2Input) -> S3Result<
 struct History {
     /// The newest of the versions that are still to be listed, up to about a page of them.
     versions: VecDeque<Object>,
-    latest: Version,
+    /// The [`gridvault_api::Root::order`] of the newest.
+    latest: Option<(Behind, Version)>,
     /// How many were written with the id "null". If an older release has left several, each goes by its number.
     nulls: usize,
 }
@@ -238,7 +239,8 @@ impl VersionPage {
                 return;
             }
             let version_id = Some(if history.nulls > 1 { root.version.to_string() } else { object.version_id() });
-            let (key, is_latest) = (query.encoded(query.name(root.key.as_str())), Some(root.version == history.latest));
+            let (key, is_latest) =
+                (query.encoded(query.name(root.key.as_str())), Some(Some(root.order()) == history.latest));
             let (last_modified, owner) = (Some(modified(root)), Some(owner.clone()));
             if object.description.is_delete_marker {
                 self.markers.push(DeleteMarkerEntry { is_latest, key, last_modified, owner, version_id });
@@ -267,9 +269,13 @@ pub async fn versions(caller: &Caller, input: ListObjectVersionsInput) -> S3Resu
     let below = match input.version_id_marker.as_deref().filter(|_| !marker.is_empty()) {
         None | Some("") => None,
         Some(NULL) => {
-            Object::null_version(caller, &names::object(&input.bucket, &marker)?).await?.map(|it| it.root.version)
+            Object::null_version(caller, &names::object(&input.bucket, &marker)?).await?.map(|it| it.root.order())
         }
-        Some(number) => Some(parse_version(number)?),
+        Some(number) => {
+            let (key, version) = (names::object(&input.bucket, &marker)?, parse_version(number)?);
+            let marked = caller.client.look_up(&key, Some(version)).await.if_found()?;
+            Some(marked.unwrap_or(Root { version, ..Root::blank(key) }).order())
+        }
     };
     let (marked, after) = (query.key(&marker), Version(if below.is_some() { 0 } else { u64::MAX }));
     let mut walk = query.walk(&caller.client, "").all_versions().after(&marked, after);
@@ -287,11 +293,12 @@ pub async fn versions(caller: &Caller, input: ListObjectVersionsInput) -> S3Resu
                 }
             }
             Some(Entry::Root(root)) => {
-                let (version, object) = (root.version, Object::from(root));
-                (key, history.latest) = (Some(object.root.key.clone()), version);
+                let (order, object) = (root.order(), Object::from(root));
+                (key, history.latest) = (Some(object.root.key.clone()), history.latest.max(Some(order)));
                 history.nulls += usize::from(object.description.is_null());
-                if object.root.key.as_str() != marked || Some(version) < below {
-                    history.versions.push_back(object);
+                if object.root.key.as_str() != marked || Some(order) < below {
+                    let place = history.versions.partition_point(|other| other.root.order() < order);
+                    history.versions.insert(place, object);
                 }
                 if history.versions.len() > query.most + 1 {
                     history.versions.pop_front();

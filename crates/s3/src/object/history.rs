@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use futures::TryStreamExt;
-use gridvault_api::{Deletion, Key, Root, RootTicket, Version};
+use gridvault_api::{Deletion, Key, ListRequest, Root, RootTicket, Version};
 use gridvault_client::Change;
 
 use super::description::{Description, Naming};
@@ -37,8 +37,9 @@ impl History {
     /// A listing asks every supernode, so it is spared for the usual object, which is its key's only version.
     pub async fn up_to(caller: &Caller, newest: &Root) -> s3s::S3Result<Self> {
         let mut history = Self::default();
-        // A copy has not replaced what its original did.
-        if !newest.is_copy() && Description::of(newest).is_some_and(|description| description.naming == Naming::Alone) {
+        if Description::of(newest).is_some_and(|it| it.naming == Naming::Alone)
+            && !has_a_copy(caller, &newest.key).await?
+        {
             history.add(newest);
             return Ok(history);
         }
@@ -93,7 +94,15 @@ impl History {
     }
 }
 
-/// Visits a key's versions, the oldest first. The last page is filled with whatever keys begin with this one.
+/// Whether either of a key's first two versions is a copy. A copy replaces nothing, so a version that was written alone may
+/// have company after all.
+async fn has_a_copy(caller: &Caller, key: &Key) -> s3s::S3Result<bool> {
+    let request =
+        ListRequest { prefix: key.to_string(), all_versions: true, for_one_key: true, limit: 2, ..Default::default() };
+    Ok(caller.client.list_page(&request).await.s3()?.roots.iter().any(|root| root.key == *key && root.is_copy()))
+}
+
+/// Visits a key's versions, in the order of their numbers. The last page is filled with whatever keys begin with this one.
 pub async fn for_each_version(caller: &Caller, key: &Key, mut visit: impl FnMut(Root)) -> s3s::S3Result<()> {
     let _reservation = caller.memory.reserve_for_a_search().await?;
     let mut roots = pin!(caller.client.list(key.as_str(), true));

@@ -69,8 +69,11 @@ impl Object {
 
     pub async fn newest_that(caller: &Caller, key: &Key, fits: impl Fn(&Self) -> bool) -> S3Result<Option<Self>> {
         let mut newest = None;
-        history::for_each_version(caller, key, |root| newest = Some(Self::from(root)).filter(&fits).or(newest.take()))
-            .await?;
+        let consider = |root| {
+            let rivals = Some(Self::from(root)).filter(&fits).into_iter().chain(newest.take());
+            newest = rivals.max_by_key(|object| object.root.order());
+        };
+        history::for_each_version(caller, key, consider).await?;
         Ok(newest)
     }
 

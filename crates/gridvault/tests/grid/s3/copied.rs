@@ -31,8 +31,10 @@ fn a_copied_bucket_has_its_settings_versions_tags_and_holds() {
     python(
         &first,
         "s3.put_object_tagging(Bucket='vault', Key='held', Tagging={'TagSet': [{'Key': 'k', 'Value': 'v'}]})
-         s3.put_object(Bucket='plain', Key='o', Body=b'new')",
+         s3.put_object(Bucket='plain', Key='o', Body=b'new'); s3.put_object(Bucket='plain', Key='late', Body=b'1')
+         s3.put_object(Bucket='vault', Key='late', Body=b'1')",
     );
+    python(&second, "for bucket in 'plain', 'vault': s3.put_object(Bucket=bucket, Key='late', Body=b'22')");
     sync();
     second.run("rm vault/held").exits(77);
     python(
@@ -40,7 +42,10 @@ fn a_copied_bucket_has_its_settings_versions_tags_and_holds() {
         "assert s3.get_bucket_versioning(Bucket='vault')['Status'] == 'Enabled'
          assert s3.head_object(Bucket='vault', Key='held')['Metadata'] == {'a': 'b'}
          assert s3.get_object_tagging(Bucket='vault', Key='held')['TagSet'] == [{'Key': 'k', 'Value': 'v'}]
-         assert [it['Key'] for it in s3.list_objects_v2(Bucket='vault')['Contents']] == ['held']
+         assert [it['Key'] for it in s3.list_objects_v2(Bucket='vault')['Contents']] == ['held', 'late']
+         pages = s3.get_paginator('list_object_versions').paginate(Bucket='vault', Prefix='late', MaxKeys=1)
+         assert [(it['Size'], it['IsLatest']) for page in pages for it in page['Versions']] == [(2, True), (1, False)]
+         s3.delete_object(Bucket='plain', Key='late')
          assert s3.get_object(Bucket='vault', Key='hidden', VersionId='1')['Body'].read() == b'2'
          s3.copy_object(Bucket='plain', Key='p', CopySource='plain/o'); s3.delete_object(Bucket='plain', Key='o')
          assert s3.get_object(Bucket='plain', Key='p')['Body'].read() == b'new'
