@@ -125,7 +125,7 @@ impl<'a> Tree<'a> {
         let (client, salt) = (&self.source.client, self.root.salt);
         let wanted = Vec::from_iter(sizes.iter().map(|(address, bytes)| (*address, Some(*bytes))));
         let content_bytes = sizes.iter().map(|(_, bytes)| *bytes as usize).sum();
-        let turn = self.run.window.turn_to_read(client.reads.limit(client), content_bytes).await;
+        let turn = self.run.window.turn_to_read(|| client.reads.limit(client), content_bytes).await;
         let blocks = self.run.source.read(&self.source, &wanted).await?;
         self.run.window.note_read(content_bytes, stored_bytes(blocks.iter().map(|block| &block.compressed)));
         drop(turn);
@@ -168,7 +168,7 @@ impl<'a> Tree<'a> {
             });
             let count = fitting.count().max(1);
             let bytes = stored_bytes(blocks[..count].iter().map(|block| &block.compressed));
-            let turn = self.run.window.turn_to_write(client.writes.limit(client), bytes).await;
+            let turn = self.run.window.turn_to_write(|| client.writes.limit(client), bytes).await;
             let receipts = self.run.write_some(&self.target, &mut blocks[..count]).await?;
             drop(turn);
             let (written, rest) = blocks.split_at_mut(receipts.len());

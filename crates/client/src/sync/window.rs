@@ -26,26 +26,24 @@ pub(super) struct Window {
     /// A block stays in memory until its children are stored. So each height has its own memory, or parents could take all
     /// of it and wait for ever.
     memory: Mutex<BTreeMap<u8, Arc<Semaphore>>>,
-    link_bytes: usize,
-    reads: Semaphore,
-    writes: Semaphore,
+    reads: Link,
+    writes: Link,
     /// How many bytes of content a stored byte has lately stood for. A parent tells only the former.
     compression: Mutex<f64>,
 }
 
 impl Window {
-    /// With a limit, both links are slow. Each then holds half a second's bytes, so that writing soon follows reading.
+    /// With a limit, reading is as slow as writing. Half a second's bytes are then read at once, so that writing soon begins.
     pub fn new(memory_bytes: usize, bytes_per_second: Option<u64>) -> Self {
         let link_bytes = memory_bytes / GROUPS * GROUPS_ON_A_LINK;
-        let link_bytes = bytes_per_second.map_or(link_bytes, |rate| link_bytes.min(rate as usize / 2)).max(1);
-        let [reads, writes] = [LINK_PERMITS; 2].map(Semaphore::new);
-        Self { memory_bytes, memory: Mutex::default(), link_bytes, reads, writes, compression: 1.0.into() }
+        let reads = Link::new(bytes_per_second.map_or(link_bytes, |rate| link_bytes.min(rate as usize / 2)));
+        Self { memory_bytes, memory: Mutex::default(), reads, writes: Link::new(link_bytes), compression: 1.0.into() }
     }
 
     /// Divides blocks into groups of one height, and keeps neighbours together.
     pub fn groups(&self, mut blocks: Vec<Child>) -> Vec<Vec<Child>> {
         blocks.sort_by_key(|block| block.subtree.height.0);
-        let by_link = ((self.link_bytes / GROUPS_ON_A_LINK) as f64 * *self.compression.lock()) as usize;
+        let by_link = ((self.reads.bytes / GROUPS_ON_A_LINK) as f64 * *self.compression.lock()) as usize;
         let (mut groups, mut filled) = (Vec::<Vec<Child>>::new(), 0);
         for block in blocks {
             filled += self.room(&block);
@@ -85,9 +83,13 @@ impl Window {
         bytes.clamp(self.memory_bytes / SMALL_GROUPS, self.memory_bytes)
     }
 
-    pub async fn turn_to_read(&self, call_bytes: usize, content_bytes: usize) -> Option<SemaphorePermit<'_>> {
+    pub async fn turn_to_read(
+        &self,
+        call_bytes: impl Fn() -> usize,
+        content_bytes: usize,
+    ) -> Option<SemaphorePermit<'_>> {
         let likely_bytes = (content_bytes as f64 / *self.compression.lock()) as usize;
-        self.turn(&self.reads, call_bytes, likely_bytes).await
+        self.reads.turn(call_bytes, likely_bytes).await
     }
 
     pub fn note_read(&self, content_bytes: usize, stored_bytes: usize) {
@@ -98,15 +100,33 @@ impl Window {
         }
     }
 
-    pub async fn turn_to_write(&self, call_bytes: usize, bytes: usize) -> Option<SemaphorePermit<'_>> {
-        self.turn(&self.writes, call_bytes, bytes).await
+    pub async fn turn_to_write(&self, call_bytes: impl Fn() -> usize, bytes: usize) -> Option<SemaphorePermit<'_>> {
+        self.writes.turn(call_bytes, bytes).await
+    }
+}
+
+/// The calls to one grid.
+struct Link {
+    bytes: usize,
+    /// Only the first in line works out its share, since the pacing may change while it waits.
+    line: tokio::sync::Mutex<()>,
+    shares: Semaphore,
+}
+
+impl Link {
+    fn new(bytes: usize) -> Self {
+        Self { bytes: bytes.max(1), line: Default::default(), shares: Semaphore::new(LINK_PERMITS) }
     }
 
     /// A link carries no more at once than a backup's few calls would, which are paced to `call_bytes` each. Pointer blocks
     /// have no bytes, and do not wait: they lead to the next leaves.
-    async fn turn<'a>(&self, link: &'a Semaphore, call_bytes: usize, bytes: usize) -> Option<SemaphorePermit<'a>> {
-        let room = call_bytes.saturating_mul(CALLS_AT_ONCE).min(self.link_bytes);
-        link.acquire_many((bytes.min(room) * LINK_PERMITS / room) as u32).await.ok()
+    async fn turn(&self, call_bytes: impl Fn() -> usize, bytes: usize) -> Option<SemaphorePermit<'_>> {
+        if bytes == 0 {
+            return None;
+        }
+        let _first = self.line.lock().await;
+        let room = call_bytes().saturating_mul(CALLS_AT_ONCE).min(self.bytes);
+        self.shares.acquire_many((bytes.min(call_bytes()).min(room) * LINK_PERMITS / room) as u32).await.ok()
     }
 }
 
