@@ -25,7 +25,7 @@ use super::{
 use crate::{Client, Options, Result, chunking::Chunker, sealer::LeafId, tree::Child};
 
 /// Enough concurrent jobs to scan a cached file as fast as the put's own task can follow.
-const MAX_JOBS: usize = 6;
+const MAX_JOBS: usize = 4;
 
 /// A leaf with its data, or a subtree that is already stored, which has no data here.
 #[derive(Clone)]
