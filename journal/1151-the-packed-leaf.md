@@ -1,6 +1,7 @@
 # 1151. One block format for deltas and secrets: the packed leaf
 
-**This is a design. None of it is built.** Figures marked † are from an offline model of the format, run on databases,
+**This is the design.** [1200](1200-the-packed-leaf-in-the-grid.md) to [1202](1202-keyed-cuts-by-spans.md) say what was built, and overturn its rule for cuts.
+Figures marked † are from an offline model of the format, run on databases,
 dumps and tars at 128ae735, and not from a grid.
 
 ## The problem
