@@ -70,6 +70,16 @@ impl<'a> Healer<'a> {
         Ok(())
     }
 
+    /// Heals the versions' lists, once the stream has given all the leaves that it can.
+    pub async fn finish(self) {
+        let mut seen = BTreeSet::new();
+        for root in self.versions.iter().flatten() {
+            if let Err(error @ Error::TimedOut(_)) = self.upload.heal_lists(root, &mut seen).await {
+                return tracing::warn!(%error, "going on without healing the lists of earlier versions");
+            }
+        }
+    }
+
     async fn try_to_heal(&mut self, batch: &mut Batch, bytes: u64) -> Result<()> {
         self.upload.seal_borrowed(&mut batch.segments, |_| false).await;
         let leaves = batch.segments.iter().flat_map(|segment| &segment.children);
@@ -190,12 +200,13 @@ impl Client {
                 upload.write_leaves(found).await?;
             }
         }
+        upload.heal_lists(root, &mut BTreeSet::new()).await?;
         Ok(Mended { healed_bytes: progress.new_bytes(), ..mended })
     }
 }
 
 impl Upload<'_> {
-    async fn missing(&self, mut leaves: BTreeSet<Address>) -> Result<BTreeSet<Address>> {
+    pub async fn missing(&self, mut leaves: BTreeSet<Address>) -> Result<BTreeSet<Address>> {
         for hit in self.query(&Vec::from_iter(leaves.iter().copied())).await? {
             leaves.remove(&hit.address);
         }

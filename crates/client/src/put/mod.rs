@@ -31,6 +31,7 @@ mod carry;
 mod descent;
 mod detour;
 mod heal;
+mod heal_lists;
 mod homes;
 mod leaves;
 mod memo;
@@ -591,6 +592,9 @@ async fn store_tree<'u>(
                 healer.heal(&mut batch).await?;
             }
             drop(batches.send(take_over(upload, batch, proofs)));
+        }
+        if let Some(healer) = healer {
+            healer.finish().await;
         }
         Ok(())
     };

@@ -124,8 +124,10 @@ impl<'a> TreeBuilder<'a> {
 
     /// The list of the ids of sealed leaves. It goes where the last of them goes. A small stream is nobody's base.
     fn list_for(&self, leaves: &[Pending]) -> Option<Pending> {
-        let is_of_use = leaves.iter().any(|leaf| leaf.id.is_some() && leaf.child.subtree.height.is_packed());
-        let last = leaves.last().filter(|_| is_of_use && !self.upload.is_small)?;
+        let is_of_use = leaves.iter().any(|leaf| leaf.child.subtree.height.is_packed());
+        // A list with gaps could not be made again if it were lost.
+        let is_whole = leaves.iter().all(|leaf| leaf.id.is_some());
+        let last = leaves.last().filter(|_| is_of_use && is_whole && !self.upload.is_small)?;
         let (mut list, data) = self.upload.sealer.list(leaves.iter().map(|leaf| leaf.id));
         list.address = list.address.at(last.child.address.home());
         Some(self.upload.pending(

@@ -214,3 +214,14 @@ async fn an_altered_byte_never_reaches_the_output() {
         assert!(data.starts_with(&output));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn any_later_backup_of_a_key_heals_the_lists_of_its_earlier_versions() {
+    let grid = Grid::default();
+    let root = put(&sealed(&grid), &noise("monday", 100_000)).await.unwrap().root;
+    grid.state().blocks.retain(|_, (_, subtree)| *subtree != Subtree::LIST);
+    grid.state().tells_of_a_loss = true;
+    put(&grid.client_number(1).with_sealing(Some(sealing(1))), b"other data").await.unwrap();
+    let state = grid.state();
+    assert!(state.under([root.address]).iter().all(|block| state.blocks.contains_key(block)));
+}

@@ -119,7 +119,7 @@ impl Index {
         self.damaged.iter().filter_map(|(address, damage)| Some((*address, *damage, self.get(address)?)))
     }
 
-    /// The blocks that are recorded as lost, other than lists. No restore needs one, and nothing may ever write it again.
+    /// The blocks that are recorded as lost, other than lists. No restore needs one.
     pub fn losses(&self) -> impl Iterator<Item = Entry> {
         let lost = self.damaged().filter(|(_, damage, _)| *damage == Damage::Lost).map(|(.., entry)| entry);
         lost.filter(|entry| entry.shape.subtree != gridvault_block::Subtree::LIST)

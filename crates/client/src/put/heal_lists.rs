@@ -1,0 +1,59 @@
+//! Writes the lost lists of earlier versions again. No restore needs them, but the grid is not healthy while it lacks one.
+//!
+//! A list holds only the ids of its siblings. So it can be made again whenever those can be read, and takes no source.
+
+use std::collections::BTreeSet;
+
+use gridvault_api::Root;
+use gridvault_block::Child;
+
+use super::{upload::Upload, writer::NewLeaf};
+use crate::{
+    Part, Result,
+    get::fetch::{read, wanted},
+    tree::split_list,
+};
+
+const POINTERS_AT_ONCE: usize = 256;
+
+impl Upload<'_> {
+    /// Call this after the version's leaves have been healed. Versions share pointer blocks, which `seen` remembers.
+    pub async fn heal_lists(&self, root: &Root, seen: &mut BTreeSet<u64>) -> Result<()> {
+        // The top of a shorter stream may be a leaf, which cannot be read if it is lost.
+        let may_have_lists = (root.facts.seal.is_some() || root.facts.has_deltas)
+            && root.bytes > self.session.client.options.chunking.longest_leaf() as u64;
+        let mut unread = Vec::from_iter(may_have_lists.then(|| Part::top(root)));
+        while !unread.is_empty() {
+            let mut pointers = unread.split_off(unread.len().saturating_sub(POINTERS_AT_ONCE));
+            pointers.retain(|it| !self.detour.avoids(&it.child.address) && seen.insert(it.child.address.fingerprint()));
+            let blocks = read(self.session, root.salt, &wanted(&pointers)).await?;
+            let lists = blocks.iter().filter_map(|block| Some(split_list(&block.children).1?.address));
+            let mut lost = self.missing(lists.filter(|list| !self.detour.avoids(list)).collect()).await?;
+            for (pointer, block) in pointers.iter().zip(&blocks) {
+                unread.extend(pointer.children(block)?.into_iter().filter(|part| !part.is_leaf()));
+                if let (leaves, Some(list)) = split_list(&block.children)
+                    && lost.remove(&list.address)
+                {
+                    self.heal_list(leaves, list).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn heal_list(&self, leaves: &[Child], list: Child) -> Result<()> {
+        let addresses = BTreeSet::from_iter(leaves.iter().map(|leaf| leaf.address));
+        if addresses.iter().any(|leaf| self.detour.avoids(leaf)) || !self.missing(addresses).await?.is_empty() {
+            return Ok(());
+        }
+        let mut ids = Vec::new();
+        for leaves in leaves.chunks(self.session.client.options.chunking.mean_children()) {
+            let wanted = Vec::from_iter(leaves.iter().map(|leaf| (leaf.address, Some(leaf.subtree.bytes))));
+            ids.extend(read(self.session, self.salt, &wanted).await?.iter().map(|it| Some(self.sealer.id(&it.data))));
+        }
+        match self.sealer.list(ids.into_iter()) {
+            (made, _) if made.address.hash() != list.address.hash() => Ok(()),
+            (_, data) => self.write_leaves(vec![NewLeaf { address: list.address, data, share: None }]).await,
+        }
+    }
+}
