@@ -1,5 +1,7 @@
 # 1024. Two waits in placement, and a folder of everybody
 
+Its open case is mended in [1321](1321-a-term-that-added-nothing.md).
+
 **A hung disk waited for a spare's probation** ([951](951-a-hung-disk-waits-for-the-spares-probation.md)). An owner that hangs or is
 cut off may now be relieved by a disk on probation, ranked last, if that disk has no commit waiting. The first version let two
 hung owners stand in for each other, since one that has just been replaced is free and looks idle. A unit test caught it. The

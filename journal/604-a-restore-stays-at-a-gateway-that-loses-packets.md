@@ -1,5 +1,7 @@
 # 604. A restore stays at a gateway that loses packets
 
+Mended for several restores too, in [1322](1322-one-queue-for-reads-and-writes.md).
+
 **How it showed.** In the fault test, a read waited 16 s for its turn, where the checker allows 15. Its gateway was one of two
 nodes that lost 30% of their packets. Other reads of that restore took under 0.2 s at another gateway. The restore ended
 after 27 s, with the right bytes.
