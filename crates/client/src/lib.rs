@@ -60,6 +60,7 @@ pub struct Client {
     gateways: Arc<Gateways>,
     options: Options,
     sealing: Option<Sealing>,
+    own_token: Option<gridvault_api::Serial>,
     writes: Arc<Pacing>,
     reads: Arc<Pacing>,
 }
@@ -113,7 +114,7 @@ impl Client {
         options: Options,
     ) -> Self {
         let gateways = Arc::new(Gateways::new(host.clone(), endpoints, Arc::new(connect)));
-        Self { host, gateways, options, sealing: None, writes: Arc::default(), reads: Arc::default() }
+        Self { host, gateways, options, sealing: None, own_token: None, writes: Arc::default(), reads: Arc::default() }
     }
 
     /// A client of the same grid with connections of its own, for example for another token. The two clients share the
@@ -122,7 +123,7 @@ impl Client {
         &self,
         connect: impl Fn(&str) -> gridvault_api::Result<Arc<dyn Gateway>> + Send + Sync + 'static,
     ) -> Self {
-        Self { gateways: Arc::new(self.gateways.sibling(Arc::new(connect))), ..self.clone() }
+        Self { gateways: Arc::new(self.gateways.sibling(Arc::new(connect))), own_token: None, ..self.clone() }
     }
 
     /// Returns the configured gateways, followed by those that the grid reports, unless `discover` is off.

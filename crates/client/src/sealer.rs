@@ -113,7 +113,13 @@ impl Sealer {
 
     /// A leaf as it is sent, given its block's data.
     pub fn block(&self, address: Address, data: &Bytes) -> NewBlock {
-        let compressed = self.header(data).map_or_else(|| Compressed::new(data), |_| Compressed::packed(data.clone()));
+        // Content may look like a list, but does not have a list's address.
+        let is_list = || {
+            Header::read(data).is_ok_and(Header::is_list)
+                && Address::of_packed(self.packer.salt, &[], data).hash() == address.hash()
+        };
+        let is_packed = self.header(data).is_some() || is_list();
+        let compressed = if is_packed { Compressed::packed(data.clone()) } else { Compressed::new(data) };
         NewBlock { address, children: Vec::new(), compressed }
     }
 

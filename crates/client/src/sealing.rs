@@ -38,6 +38,12 @@ impl Client {
         Self { sealing, ..self.clone() }
     }
 
+    /// A client that believes the lists of ids in the plain versions that its own token has written. Without them and its
+    /// cache, it must send again each leaf that is stored as a delta.
+    pub fn with_own_token(&self, own_token: Option<Serial>) -> Self {
+        Self { own_token, ..self.clone() }
+    }
+
     pub fn secret(&self) -> Option<&Arc<Secret>> {
         self.sealing.as_ref().map(|sealing| &sealing.secret)
     }
@@ -91,7 +97,8 @@ impl Client {
     pub(crate) fn believes_lists_of(&self, root: &Root) -> bool {
         let believes =
             |it: &Sealing| it.token.is_none_or(|own| root.is_written_by(own)) && it.secret.unseal(root).is_ok();
-        self.sealing.as_ref().is_some_and(believes)
+        let is_own = self.own_token.is_some_and(|own| root.is_written_by(own));
+        self.sealing.as_ref().map_or(is_own && root.facts.has_deltas && root.facts.seal.is_none(), believes)
     }
 
     pub(crate) fn packer(&self, salt: Salt) -> Packer {

@@ -179,6 +179,7 @@ impl Backup<'_> {
         series.retain(|root| self.follows(root));
         let mut own = series.iter().filter(|root| !read_all && token.is_none_or(|token| root.is_written_by(token)));
         let previous = match own.find_map(|root| Some((root, Trust::of(self.client, root)?))) {
+            Some((root, _)) if put.whole && root.facts.has_deltas => None,
             Some((root, trust)) => Some((root.clone(), trust, self.catalog_of(root).await?)),
             None => None,
         };

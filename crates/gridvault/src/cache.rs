@@ -59,13 +59,24 @@ impl Folder {
         Ok(openat(&self.0, name, flags, Mode::RUSR | Mode::WUSR)?.into())
     }
 
+    fn begin(&self, name: &str, is_large: bool) -> io::Result<Box<dyn CacheDraft>> {
+        let (published, name) = (format!("{name}{PUBLISHED}"), format!("{name}{DRAFT}"));
+        // Mostly there is none.
+        let _ = unlinkat(&self.0, &name, AtFlags::empty());
+        let file = self.open_file(&name, OFlags::CREATE | OFlags::EXCL | OFlags::WRONLY)?;
+        Ok(Box::new(Draft { folder: self.clone(), name, published, file, is_large, room: 0 }))
+    }
+
     /// Deletes the files that are too old, and then the least recently used until there is room for `wanted` more bytes.
-    fn make_room(&self, wanted: u64, own_draft: &str) -> io::Result<()> {
+    ///
+    /// A large draft gets only what is free of half the room. The other half is for the file that it will replace.
+    fn make_room(&self, wanted: u64, draft: &Draft) -> io::Result<()> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let mut files = Vec::<(u64, u64, CString)>::new();
         for entry in Dir::read_from(&self.0)? {
             let name = entry?.file_name().to_owned();
             if caches::is_file(name.to_bytes())
+                && !(draft.is_large && name.to_bytes() == draft.published.as_bytes())
                 && let Ok(stat) = statat(&self.0, &name, AtFlags::SYMLINK_NOFOLLOW)
             {
                 files.push((now.abs_diff(stat.st_mtime as u64), stat.st_size as u64, name));
@@ -73,9 +84,9 @@ impl Folder {
         }
         files.sort();
         let (space, mut used) = (fstatvfs(&self.0)?, files.iter().map(|(_, bytes, _)| bytes).sum::<u64>());
-        let allowed = (space.f_bavail * space.f_frsize + used) / ONE_IN;
-        for (age, bytes, name) in files.iter().rev().filter(|(.., name)| name.to_bytes() != own_draft.as_bytes()) {
-            if *age > MAX_UNUSED_SECONDS || used + wanted > allowed {
+        let allowed = (space.f_bavail * space.f_frsize + used) / ONE_IN / if draft.is_large { 2 } else { 1 };
+        for (age, bytes, name) in files.iter().rev().filter(|(.., name)| name.to_bytes() != draft.name.as_bytes()) {
+            if *age > MAX_UNUSED_SECONDS || (used + wanted > allowed && !draft.is_large) {
                 // Another backup may have been quicker.
                 let _ = unlinkat(&self.0, name, AtFlags::empty());
                 used -= bytes;
@@ -111,11 +122,11 @@ impl Cache for Folder {
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn CacheDraft>> {
-        let (published, name) = (format!("{name}{PUBLISHED}"), format!("{name}{DRAFT}"));
-        // Mostly there is none.
-        let _ = unlinkat(&self.0, &name, AtFlags::empty());
-        let file = self.open_file(&name, OFlags::CREATE | OFlags::EXCL | OFlags::WRONLY)?;
-        Ok(Box::new(Draft { folder: self.clone(), name, published, file, room: 0 }))
+        self.begin(name, false)
+    }
+
+    fn create_large(&self, name: &str) -> io::Result<Box<dyn CacheDraft>> {
+        self.begin(name, true)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -144,6 +155,7 @@ struct Draft {
     name: String,
     published: String,
     file: File,
+    is_large: bool,
     /// How much may be appended before the folder is asked again.
     room: u64,
 }
@@ -156,7 +168,7 @@ impl CacheDraft for Draft {
     fn append(&mut self, data: &[u8]) -> io::Result<()> {
         let bytes = data.len() as u64;
         if bytes > self.room {
-            self.folder.make_room(bytes.max(STEP_BYTES), &self.name)?;
+            self.folder.make_room(bytes.max(STEP_BYTES), self)?;
             self.room = bytes.max(STEP_BYTES);
         }
         self.room -= bytes;

@@ -48,7 +48,7 @@ impl Nights {
         };
         self.0.lock().entry(key_of(0)).or_insert(last.clone());
 
-        let (number, content) = (last.number + 1, edited(dice, &last.content));
+        let (number, content) = (last.number + 1, updated(dice, &edited(dice, &last.content)));
         let meanwhile = async {
             let supernodes = || grid.map().map_or(0, |map| map.supernodes.len());
             let (supernodes_before, epoch, mut mishaps) = (supernodes(), grid.epoch(), Vec::new());
@@ -73,6 +73,14 @@ impl Nights {
             let keys = if is_dated { "dated keys" } else { "one key" };
             grid.world.mark(&format!("a backup on a base: {keys}, {placement:?}"));
             mishaps.iter().for_each(|mishap| grid.world.mark(&format!("a base that is {mishap} during a backup")));
+        }
+        if root.facts.has_deltas {
+            grid.world.mark(if root.facts.seal.is_some() {
+                "a sealed backup with deltas"
+            } else {
+                "a plain backup with deltas"
+            });
+            mishaps.iter().for_each(|mishap| grid.world.mark(&format!("deltas on a base that is {mishap}")));
         }
         self.0.lock().insert(key_of(0), Night { number, content, root: root.clone() });
         user.restore(&root).await
@@ -108,6 +116,13 @@ pub async fn interrupted<T>(
 /// Several times what a client reads at once, so that a backup of it is under way by its middle.
 pub fn first_night(dice: &Dice) -> Bytes {
     dice.bytes(dice.within(14 << 10..=24 << 10)).into()
+}
+
+/// `content` with single bytes changed here and there, as in a database. Those leaves become deltas.
+fn updated(dice: &Dice, content: &Bytes) -> Bytes {
+    let (mut content, step) = (content.to_vec(), dice.scale(200..=100_000) as usize);
+    content.iter_mut().skip(dice.within(0..step)).step_by(step).for_each(|byte| *byte ^= 1);
+    content.into()
 }
 
 /// `content` with a few parts overwritten, inserted, deleted, moved, repeated or set to zeros.

@@ -91,7 +91,8 @@ impl User {
                 Ok(Arc::new(link) as Arc<dyn Gateway>)
             }
         };
-        let client = Client::new(process.platform().host, grid.nodes(), connect, options);
+        let client =
+            Client::new(process.platform().host, grid.nodes(), connect, options).with_own_token(Some(grant.serial));
         Self { grid: grid.clone(), process, client, token, grant, timeout }
     }
 
@@ -139,7 +140,7 @@ impl User {
         let tag = self.grid.transcript.begin_backup(Some(content.clone()));
         tracing::debug!("put {key}: {tag:?}, {} bytes, replace: {}", content.len(), options.replace);
         let cache = Some(self.grid.caches.for_a_backup(&self.grid.world));
-        let options = PutOptions { metadata: tag.clone(), cache, ..options };
+        let options = PutOptions { metadata: tag.clone(), cache, whole: options.whole || options.replace, ..options };
         let outcome = self.client.put(key, source, options).await.map(|stored| stored.root);
         tracing::debug!("put {key}: {outcome:?}");
         match &outcome {

@@ -5,6 +5,7 @@
 //! | Header | A random secret (32 bytes), and a MAC of the file's identity (32) |
 //! | Pages | Each a frame with some hundred records, in about the order of the stream |
 //! | Index | A frame with a sample of the fingerprints, the *hooks*, each with the offset of its page |
+//! | Top | A frame with the address of the tree that the file describes, if its writer names one |
 //! | Footer | The offset of the index (8) |
 //!
 //! A frame is a length (4), a MAC (32), and a list in postcard. A reader keeps the pages that it has last found something
@@ -27,12 +28,11 @@ const HEADER_BYTES: u64 = 64;
 const FRAME_HEAD_BYTES: u64 = 36;
 /// 16 MiB of a stream.
 const RECORDS_IN_PAGE: usize = 256;
-const PAGES_IN_MEMORY: usize = 16;
 /// Loading a page costs about as much as hashing a leaf. So even a shuffled stream loses little to its hooks.
 const RECORDS_PER_HOOK: u64 = 16;
 /// All the hooks of 64 GiB. Of a longer stream the least are kept, which is an even sample.
 const MAX_HOOKS: usize = 1 << 16;
-const MAX_FRAME_BYTES: usize = 2 << 20;
+const MAX_FRAME_BYTES: usize = 4 << 20;
 
 /// Content with this fingerprint begins with a leaf of this length and name: its id, at the home of its own hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +42,22 @@ pub struct Record {
     pub name: Address,
     /// The block that holds the leaf, unless that is a plain one.
     pub packed: Option<gridvault_block::Child>,
+}
+
+/// What a file can hold.
+pub trait Filed: Clone + Serialize + DeserializeOwned {
+    const PAGES_IN_MEMORY: usize;
+
+    /// The fingerprints by which it is found. All records of a type have as many.
+    fn keys(&self) -> &[Fingerprint];
+}
+
+impl Filed for Record {
+    const PAGES_IN_MEMORY: usize = 16;
+
+    fn keys(&self) -> &[Fingerprint] {
+        std::slice::from_ref(&self.fingerprint)
+    }
 }
 
 /// A file's secret, bound to the rules by which its records were made. Under other rules the file reads as damaged.
@@ -70,21 +86,22 @@ fn hook(fingerprint: Fingerprint) -> Option<u64> {
     Some(fingerprint.short()).filter(|&hook| hook < u64::MAX / RECORDS_PER_HOOK)
 }
 
-pub struct Reader {
+pub struct Reader<T = Record> {
     file: Box<dyn CacheFile>,
     pub keys: Keys,
+    pub top: Option<Address>,
     /// Sorted.
     hooks: Vec<(u64, u64)>,
     /// The most recently used is first.
-    pages: VecDeque<Page>,
+    pages: VecDeque<Page<T>>,
 }
 
-struct Page {
+struct Page<T> {
     offset: u64,
     next: u64,
     /// A page that is damaged has none.
-    records: Vec<Record>,
-    /// The first byte of each record's fingerprint, so that a search touches little memory.
+    records: Vec<T>,
+    /// The first byte of each key of each record, so that a search touches little memory.
     tags: Vec<u8>,
 }
 
@@ -93,53 +110,71 @@ struct Page {
 enum Frame {
     Page,
     Index,
+    Top,
 }
 
-impl Reader {
+impl<T: Filed> Reader<T> {
     /// Fails for a copy, whose secret the owner of the original knows too.
     pub fn new(file: Box<dyn CacheFile>, rules: &[u8]) -> io::Result<Self> {
         let keys = Keys::new(read_array(&*file, 0)?, rules);
         if keys.mac(&file.identity()?) != read_array::<32>(&*file, 32)? {
             return Err(io::Error::other("it is a copy, or damaged"));
         }
-        let mut reader = Self { file, keys, hooks: Vec::new(), pages: VecDeque::new() };
+        let mut reader = Self { file, keys, top: None, hooks: Vec::new(), pages: VecDeque::new() };
         let index = u64::from_le_bytes(read_array(&*reader.file, reader.file.bytes()?.saturating_sub(8))?);
-        reader.hooks = reader.read_frame(Frame::Index, index).unwrap_or_default().0;
+        if let Some((hooks, end)) = reader.read_frame(Frame::Index, index) {
+            reader.hooks = hooks;
+            reader.top = reader.read_frame(Frame::Top, end).and_then(|(mut top, _)| top.pop());
+        }
         reader.use_page(HEADER_BYTES);
         Ok(reader)
     }
 
-    pub fn find(&mut self, fingerprint: Fingerprint) -> Option<Record> {
-        let (record, offset, next) = self.find_in_memory(fingerprint).or_else(|| {
+    pub fn find(&mut self, fingerprint: Fingerprint) -> Option<T> {
+        self.locate(fingerprint).map(|(records, index)| records[index].clone())
+    }
+
+    /// Also returns the records before and after it in its page.
+    pub fn find_with_neighbours(&mut self, fingerprint: Fingerprint) -> Option<(T, Vec<T>)> {
+        let (records, index) = self.locate(fingerprint)?;
+        let neighbours = records[..index].last().into_iter().chain(records.get(index + 1));
+        Some((records[index].clone(), neighbours.cloned().collect()))
+    }
+
+    /// A page's records, and the index among them.
+    fn locate(&mut self, fingerprint: Fingerprint) -> Option<(&[T], usize)> {
+        let (index, offset, next) = self.find_in_memory(fingerprint).or_else(|| {
             let index = self.hooks.binary_search_by_key(&hook(fingerprint)?, |&(hook, _)| hook).ok()?;
             self.use_page(self.hooks[index].1);
             self.find_in_memory(fingerprint)
         })?;
         self.use_page(next);
         self.use_page(offset);
-        Some(record)
+        Some((&self.pages[0].records, index))
     }
 
-    /// Also returns the offsets of the record's page and of the next.
-    fn find_in_memory(&self, fingerprint: Fingerprint) -> Option<(Record, u64, u64)> {
+    /// Returns the record's index in its page, and the offsets of that page and of the next.
+    fn find_in_memory(&self, fingerprint: Fingerprint) -> Option<(usize, u64, u64)> {
         self.pages.iter().find_map(|Page { offset, next, records, tags }| {
-            let index = memchr_iter(fingerprint.0[0], tags).find(|&index| records[index].fingerprint == fingerprint)?;
-            Some((records[index], *offset, *next))
+            let keys = records.first()?.keys().len();
+            let tag = memchr_iter(fingerprint.0[0], tags)
+                .find(|tag| records[tag / keys].keys()[tag % keys] == fingerprint)?;
+            Some((tag / keys, *offset, *next))
         })
     }
 
     fn use_page(&mut self, offset: u64) {
         let held = self.pages.iter().position(|page| page.offset == offset).and_then(|at| self.pages.remove(at));
         let page = held.unwrap_or_else(|| {
-            let (records, next) = self.read_frame::<Record>(Frame::Page, offset).unwrap_or_default();
-            Page { offset, next, tags: records.iter().map(|record| record.fingerprint.0[0]).collect(), records }
+            let (records, next) = self.read_frame::<T>(Frame::Page, offset).unwrap_or_default();
+            Page { offset, next, tags: records.iter().flat_map(T::keys).map(|key| key.0[0]).collect(), records }
         });
         self.pages.push_front(page);
-        self.pages.truncate(PAGES_IN_MEMORY);
+        self.pages.truncate(T::PAGES_IN_MEMORY);
     }
 
     /// Also returns the offset of the frame's end.
-    fn read_frame<T: DeserializeOwned>(&self, kind: Frame, offset: u64) -> Option<(Vec<T>, u64)> {
+    fn read_frame<Item: DeserializeOwned>(&self, kind: Frame, offset: u64) -> Option<(Vec<Item>, u64)> {
         let bytes = u32::from_le_bytes(read_array(&*self.file, offset).ok()?) as usize;
         let mac = read_array::<32>(&*self.file, offset + 4).ok().filter(|_| bytes <= MAX_FRAME_BYTES)?;
         let mut body = vec![0; bytes];
@@ -154,25 +189,25 @@ fn read_array<const BYTES: usize>(file: &dyn CacheFile, offset: u64) -> io::Resu
     file.read_exact_at(&mut array, offset).map(|()| array)
 }
 
-pub struct Writer {
+pub struct Writer<T = Record> {
     draft: Box<dyn CacheDraft>,
     keys: Keys,
     /// `None` once a write has failed. What was written before is still of use.
     end: Option<u64>,
-    page: Vec<Record>,
+    page: Vec<T>,
     hooks: BTreeMap<u64, u64>,
 }
 
-impl Writer {
+impl<T: Filed> Writer<T> {
     pub fn new(mut draft: Box<dyn CacheDraft>, keys: Keys) -> io::Result<Self> {
         draft.append(&[keys.secret, keys.mac(&draft.identity()?).into()].concat())?;
         Ok(Self { draft, keys, end: Some(HEADER_BYTES), page: Vec::new(), hooks: BTreeMap::new() })
     }
 
-    pub fn push(&mut self, record: Record) {
+    pub fn push(&mut self, record: T) {
         let Some(page) = self.end else { return };
-        self.hooks.extend(hook(record.fingerprint).map(|hook| (hook, page)));
-        if self.hooks.len() > MAX_HOOKS {
+        self.hooks.extend(record.keys().iter().filter_map(|key| Some((hook(*key)?, page))));
+        while self.hooks.len() > MAX_HOOKS {
             self.hooks.pop_last();
         }
         self.page.push(record);
@@ -181,11 +216,20 @@ impl Writer {
         }
     }
 
-    pub fn publish(mut self) -> io::Result<()> {
+    pub fn has_failed(&self) -> bool {
+        self.end.is_none()
+    }
+
+    pub fn publish(self) -> io::Result<()> {
+        self.publish_for(None)
+    }
+
+    pub fn publish_for(mut self, top: Option<Address>) -> io::Result<()> {
         self.end_page();
         let hooks = Vec::from_iter(std::mem::take(&mut self.hooks));
         let index = self.end.unwrap_or_default();
         self.write_frame(Frame::Index, &hooks);
+        self.write_frame(Frame::Top, top.as_slice());
         self.write(&index.to_le_bytes());
         self.draft.publish()
     }
@@ -233,7 +277,7 @@ mod tests {
 
     /// Fails if any answer is wrong.
     fn misses<'a>(cache: &MemoryCache, records: impl IntoIterator<Item = &'a Record>) -> usize {
-        let mut reader = Reader::new(cache.open("file").unwrap(), RULES).ok();
+        let mut reader = Reader::<Record>::new(cache.open("file").unwrap(), RULES).ok();
         let mut find = |record: &Record| reader.as_mut()?.find(record.fingerprint).inspect(|it| assert_eq!(it, record));
         records.into_iter().filter(|record| find(record).is_none()).count()
     }
@@ -268,6 +312,6 @@ mod tests {
 
     #[test]
     fn a_file_that_was_made_by_other_rules_is_refused() {
-        assert!(Reader::new(written(1).0.open("file").unwrap(), b"other rules").is_err());
+        assert!(Reader::<Record>::new(written(1).0.open("file").unwrap(), b"other rules").is_err());
     }
 }

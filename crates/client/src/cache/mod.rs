@@ -19,6 +19,11 @@ pub trait Cache: Debug + Send + Sync {
     /// Begins a file, which is discarded unless it is published.
     fn create(&self, name: &str) -> io::Result<Box<dyn CacheDraft>>;
 
+    /// The same for a large file, which must take no room from others. Else a cache that is too small for all would keep none.
+    fn create_large(&self, name: &str) -> io::Result<Box<dyn CacheDraft>> {
+        self.create(name)
+    }
+
     fn remove(&self, name: &str) -> io::Result<()>;
 }
 

@@ -63,6 +63,8 @@ pub enum FullRead {
     Unmarked(u64),
     #[error("the version with that checkpoint has been deleted meanwhile, or is not whole")]
     NotWhole,
+    #[error("the version with that checkpoint has deltas, and this one is to have none")]
+    HasDeltas,
 }
 
 impl Client {
@@ -82,6 +84,7 @@ impl Client {
         on_full_read: impl FnOnce(FullRead) + Send,
     ) -> Result<Stored> {
         on_full_read(match bitmaps.previous_of(disk) {
+            Ok(previous) if options.whole && previous.facts.has_deltas => FullRead::HasDeltas,
             Ok(previous) => {
                 let sample = if bitmaps.is_check_due() { Sample::All } else { Sample::Some };
                 let (base, metadata) = (Some(previous.key.clone()), self.checkpoint(&bitmaps, sample != Sample::All));

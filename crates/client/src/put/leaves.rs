@@ -19,6 +19,7 @@ use gridvault_platform::{Completion, Host, completion};
 use parking_lot::Mutex;
 
 use super::{
+    deltas::Note,
     scanner::{Guesses, Scanner},
     source::{Fetch, Portion, Source},
 };
@@ -35,22 +36,39 @@ pub(crate) struct Leaf {
     pub child: Child,
     /// The data of its block, which for a plain leaf is its content.
     pub data: Option<Bytes>,
-    /// The block is a packed one that an earlier backup made, and `data` is only its content, which must not be sent.
+    /// The block is a packed one that may not have to be stored, and `data` is only its content, which must not be sent.
     pub is_borrowed: bool,
     /// The address is where an earlier backup has the block. Otherwise the block may move to another home.
     pub is_placed: bool,
     /// The data was freed because the base seems to have the leaf, and can be read again if it has not.
     pub is_freed: bool,
+    pub note: Option<Box<Note>>,
 }
 
 impl Leaf {
     /// The leaf whose id is `id`, and which the block `child` holds as this `data`.
     pub fn known(id: LeafId, child: Child, data: Bytes) -> Self {
-        Self { id: Some(id), child, data: Some(data), is_placed: false, is_freed: false, is_borrowed: false }
+        Self {
+            id: Some(id),
+            child,
+            data: Some(data),
+            is_placed: false,
+            is_freed: false,
+            is_borrowed: false,
+            note: None,
+        }
     }
 
     pub fn stored(child: Child) -> Self {
-        Self { id: LeafId::of(child), child, data: None, is_placed: true, is_freed: false, is_borrowed: false }
+        Self {
+            id: LeafId::of(child),
+            child,
+            data: None,
+            is_placed: true,
+            is_freed: false,
+            is_borrowed: false,
+            note: None,
+        }
     }
 }
 

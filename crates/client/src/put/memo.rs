@@ -100,6 +100,6 @@ impl Memo {
     }
 }
 
-fn or_without<T>(outcome: io::Result<T>) -> Option<T> {
+pub(super) fn or_without<T>(outcome: io::Result<T>) -> Option<T> {
     outcome.inspect_err(|error| tracing::debug!(%error, "going on without a file of the cache")).ok()
 }

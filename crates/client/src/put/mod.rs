@@ -11,7 +11,8 @@
 //! 1. `source` reads the stream a buffer at a time (a *portion*), and `leaves` has a `scanner` chunk and hash it on
 //!    several cores, unless `memo` finds the result in the client's cache.
 //! 2. `segments` groups the leaves by the pointer block that they will share, and passes them on in *batches*.
-//! 3. `base` finds a batch's blocks in an earlier backup, and takes over those that have not changed.
+//! 3. `base` finds a batch's blocks in an earlier backup, and takes over those that have not changed. `deltas` stores
+//!    those that have changed a little as their difference from it.
 //! 4. `tree_builder` gathers batches into a *wave*, has `homes` choose where its new leaves go, and builds its pointer
 //!    blocks.
 //! 5. `upload` asks the grid which of a wave's blocks it already has, and `writer` compresses and sends the rest.
@@ -28,6 +29,7 @@
 mod base;
 mod borrowed;
 mod carry;
+mod deltas;
 mod descent;
 mod detour;
 mod heal;
@@ -70,6 +72,7 @@ use tokio::{sync::mpsc, time::sleep};
 use self::{
     base::{Base, choose_salt, find_candidates, take_over},
     carry::Held,
+    deltas::Deltas,
     heal::Healer,
     leaves::leaves,
     memo::Memo,
@@ -154,6 +157,11 @@ pub struct PutOptions {
     /// Off by default, since this crate has no files of its own. Set it for backups that recur: it saves a third of a later
     /// night's CPU time (journal 1221).
     pub cache: Option<Arc<dyn Cache>>,
+    /// Write no deltas, and take none over from an earlier version. Otherwise a put with a `cache` writes them.
+    ///
+    /// Off by default, since deltas save most of what a database sends (journal 1380). Set it if overwritten bytes must
+    /// not live on in a delta's base, or for readers of release 0.1.
+    pub whole: bool,
     /// The counters that the put updates. Do not share them between puts.
     pub progress: Arc<Progress>,
 }
@@ -418,12 +426,34 @@ impl Put<'_> {
             Some(cache) => Some(Arc::new(Memo::open(client, cache, &upload.sealer, self.key, &ground.1).await)),
             None => None,
         };
-        let hint = BaseHint { is_cached: memo.as_ref().is_some_and(|memo| memo.knows_the_stream()), ..hint };
-        let scanner =
-            Scanner { sealer: upload.sealer.clone(), memo: memo.clone(), progress: self.options.progress.clone() };
+        // The length of a delta shows what a secret without compression is meant to hide.
+        let writes_deltas = !self.options.whole && client.secret().is_none_or(|secret| secret.compresses());
+        let deltas = match self.options.cache.clone().filter(|_| memo.is_some() && writes_deltas) {
+            Some(cache) => Deltas::open(upload, cache, self.key, &ground.1).await,
+            None => None,
+        };
+        let deltas = deltas.map(|deltas| upload.deltas.get_or_init(|| Arc::new(deltas)).clone());
+        let knows_deltas = ground.1.first().is_none_or(|base| !base.facts.has_deltas)
+            || deltas.as_ref().is_some_and(|it| it.is_current);
+        let hint =
+            BaseHint { is_cached: knows_deltas && memo.as_ref().is_some_and(|memo| memo.knows_the_stream()), ..hint };
+        let scanner = Scanner {
+            sealer: upload.sealer.clone(),
+            memo: memo.clone(),
+            deltas: deltas.clone(),
+            is_whole: self.options.whole,
+            progress: self.options.progress.clone(),
+        };
         let top = store_tree(upload, hint, ground, leaves(client, scanner, first, input)).await?;
         if let Some(memo) = memo {
             client.host.compute(move || memo.publish()).await;
+        }
+        if let Some(deltas) = deltas {
+            let top = top.child.address;
+            client.host.compute(move || deltas.publish(top)).await;
+        }
+        if self.options.whole && top.child.subtree.height.has_deltas() {
+            return Err(invalid("a whole backup cannot take over a subtree that has deltas"));
         }
         Ok(top)
     }
@@ -579,7 +609,7 @@ async fn store_tree<'u>(
         let mut base = Base::new(upload, &candidates, hint);
         let mut healer = Healer::new(upload, hint);
         let may_free = healer.is_none();
-        if upload.reread.is_some() || upload.sealer.seals() {
+        if upload.reread.is_some() || upload.sealer.seals() || candidates.iter().any(|it| it.facts.has_deltas) {
             base.read_start().await?;
         }
         loop {
@@ -600,7 +630,10 @@ async fn store_tree<'u>(
     };
     let taking_over = async move {
         let mut taken = received(to_take_over).buffered(usize::MAX);
-        while let Some(run) = taken.try_next().await? {
+        while let Some((run, settled)) = taken.try_next().await? {
+            if let Some(deltas) = upload.deltas.get().cloned() {
+                session.client.host.compute(move || deltas.remember(settled)).await;
+            }
             drop(runs.send(run));
         }
         Ok(())

@@ -6,9 +6,10 @@
 use std::{ptr, sync::Arc};
 
 use bytes::Bytes;
-use gridvault_block::Address;
+use gridvault_block::{Address, Height};
 
 use super::{
+    deltas::{Deltas, Note},
     leaves::Leaf,
     memo::{Memo, Recall},
     source::{Piece, Portion},
@@ -23,6 +24,9 @@ use crate::{
 pub(super) struct Scanner {
     pub sealer: Sealer,
     pub memo: Option<Arc<Memo>>,
+    pub deltas: Option<Arc<Deltas>>,
+    /// See [`super::PutOptions::whole`].
+    pub is_whole: bool,
     pub progress: Arc<Progress>,
 }
 
@@ -53,7 +57,7 @@ impl Guesses {
 
 impl Scanner {
     pub fn without_cache(sealer: Sealer) -> Self {
-        Self { sealer, memo: None, progress: Arc::default() }
+        Self { sealer, memo: None, deltas: None, is_whole: true, progress: Arc::default() }
     }
 
     fn decide(&self, data: &[u8], at_end: bool) -> Option<Decision> {
@@ -104,7 +108,7 @@ impl Scanner {
         let (mut leaves, mut records) = (Vec::<Leaf>::with_capacity(cuts.len()), Vec::new());
         for (index, cut) in cuts.iter().enumerate() {
             leaves.push(match (cut, cuts[..index].last()) {
-                (Cut::Stored(child), _) => Leaf::stored(*child),
+                (Cut::Stored(child), _) => self.stored(*child),
                 // Comparing is far cheaper than hashing, and a run of one byte gives the same leaf again and again.
                 (Cut::Leaf(content, _), Some(Cut::Leaf(last, _)))
                     if ptr::eq(&**last, &**content) || last == content =>
@@ -120,7 +124,7 @@ impl Scanner {
                     let record = recall.map(|recall| recall.record(content, hash));
                     let name = record.map_or_else(|| hash(content), |it| it.name);
                     let leaf = self.leaf(name, record.and_then(|it| it.packed), content.clone());
-                    let packed = Some(leaf.child).filter(|child| child.subtree.height.is_packed());
+                    let packed = Some(leaf.child).filter(|child| child.subtree.height == Height::packed(0));
                     records.extend(record.map(|record| Record { packed, ..record }));
                     leaf
                 }
@@ -130,13 +134,26 @@ impl Scanner {
         leaves
     }
 
+    fn stored(&self, child: Child) -> Leaf {
+        let deltas = self.deltas.as_ref().filter(|_| child.subtree.height.is_leaf());
+        let (leaf, note) = (Leaf::stored(child), deltas.and_then(|deltas| deltas.note_of_stored(child)));
+        Leaf { id: leaf.id.or(note.as_deref().map(Note::id)), note, ..leaf }
+    }
+
     /// Seals `content`, unless its block is `recalled` from the cache, or a list of the base names one.
     fn leaf(&self, name: Address, recalled: Option<Child>, content: Bytes) -> Leaf {
         let id = LeafId(name.hash());
-        if let Some(child) = recalled.or_else(|| self.sealer.listed.lock().get(&id).copied()) {
-            return Leaf { is_borrowed: true, ..Leaf::known(id, child, content) };
+        let note = self.deltas.as_ref().and_then(|deltas| deltas.note(name, &content));
+        let delta = self.deltas.as_ref().and_then(|deltas| deltas.delta_of(note.as_ref()?));
+        let listed = self.sealer.listed.lock().get(&id).copied().filter(|it| it.subtree.height.is_packed());
+        if let Some(child) =
+            listed.filter(|it| !(self.is_whole && it.subtree.height.has_deltas())).or(delta).or(recalled)
+        {
+            return Leaf { is_borrowed: true, note, ..Leaf::known(id, child, content) };
         }
         self.progress.sealed.add(if self.sealer.seals() { content.len() as u64 } else { 0 });
-        self.sealer.leaf_named(name, content)
+        let is_borrowed = self.sealer.seals() && note.as_deref().is_some_and(Note::may_become_a_delta);
+        let leaf = self.sealer.leaf_named(name, content.clone());
+        Leaf { data: if is_borrowed { Some(content) } else { leaf.data }, is_borrowed, note, ..leaf }
     }
 }

@@ -135,7 +135,8 @@ impl<'a> Batcher<'a> {
                     (leaf.id, leaf.child.address) == (next.id, address) && (leaf.data.is_some() || leaf.is_freed)
                 };
                 let is_repeat = self.open.iter().any(is_first);
-                let is_freed = !is_repeat && next.data.is_some() && may_free(address);
+                // Reading a delta's content again would not give its block.
+                let is_freed = !is_repeat && !subtree.height.has_deltas() && next.data.is_some() && may_free(address);
                 let trim = |leaf: Leaf| Leaf { data: leaf.data.filter(|_| !is_repeat && !is_freed), is_freed, ..leaf };
                 self.open.extend(self.hashed.next().map(trim));
                 self.copy_if_sparse();

@@ -6,7 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -24,6 +24,7 @@ use tokio::{
 
 use super::{
     carry::Held,
+    deltas::Deltas,
     descent::DESCENTS_AT_ONCE,
     detour::Detour,
     receipt_table::{BlockRef, ReceiptTable, State},
@@ -157,6 +158,10 @@ pub(super) struct Upload<'a> {
     /// The gateway did not derive the receipts that it was last asked for.
     pub is_derive_refused: AtomicBool,
     pub detour: Detour,
+    /// Set if the backup may write deltas.
+    pub deltas: OnceLock<Arc<Deltas>>,
+    /// The last stretch of the stream that had deltas, and their home.
+    pub home_of_deltas: Mutex<Option<(u64, Home)>>,
     /// `Some` while the commit may yet be given blocks to carry.
     pub held: Mutex<Option<Held>>,
 }
@@ -185,6 +190,8 @@ impl<'a> Upload<'a> {
             reread,
             is_derive_refused: AtomicBool::new(false),
             detour,
+            deltas: OnceLock::new(),
+            home_of_deltas: Mutex::default(),
             held: Mutex::default(),
         })
     }

@@ -25,6 +25,7 @@ impl Upload<'_> {
     /// Writes each bundle by itself, so that it waits for no other supernode, and the other leaves together.
     pub async fn write_leaves(&self, leaves: Vec<NewLeaf>) -> Result<()> {
         self.progress.new.add(leaves.iter().map(|leaf| self.sealer.content_bytes(&leaf.data)).sum());
+        self.deltas.get().inspect(|deltas| deltas.note_written(leaves.iter().map(|leaf| leaf.address)));
         let mut at_home = BTreeMap::<Home, usize>::new();
         leaves.iter().for_each(|leaf| *at_home.entry(leaf.address.home()).or_default() += 1);
         let mut bundles = BTreeMap::<Option<Home>, Vec<NewLeaf>>::new();
@@ -63,7 +64,7 @@ impl Upload<'_> {
     async fn write(&self, mut blocks: Vec<NewBlock>) -> Result<()> {
         let (client, mut turn) = (&self.session.client, None);
         // Pointer blocks take no turn: they are small, and their children's receipts must be renewed while they wait.
-        let has_leaves = blocks.iter().any(|block| block.children.is_empty());
+        let has_leaves = blocks.iter().any(|block| block.children.is_empty() || block.compressed.data_bytes > 0);
         let must_take_turns = || has_leaves && client.writes.limit(client) < MAX_WRITE_BYTES;
         while !blocks.is_empty() {
             if turn.is_none() && must_take_turns() {

@@ -8,7 +8,7 @@ use futures::{
     future::{BoxFuture, ready},
 };
 use gridvault_api::{Key, Root, Serial};
-use gridvault_client::{Client, Disk, Error, Extents, FullRead, PutOptions, ReadTwice, Unchecked};
+use gridvault_client::{Client, Disk, Error, Extents, FullRead, MemoryCache, PutOptions, ReadTwice, Unchecked};
 use parking_lot::Mutex;
 
 use super::{Grid, ledger, noise};
@@ -22,13 +22,21 @@ struct Image {
     is_hole: Vec<bool>,
     is_dirty: Vec<bool>,
     bitmap: Option<String>,
+    options: PutOptions,
     reads: Mutex<Vec<Range<u64>>>,
 }
 
 impl Image {
     fn of(data: Vec<u8>) -> Self {
         let clusters = vec![false; data.len().div_ceil(CLUSTER)];
-        Self { data, is_hole: clusters.clone(), is_dirty: clusters, bitmap: None, reads: Mutex::default() }
+        Self {
+            data,
+            is_hole: clusters.clone(),
+            is_dirty: clusters,
+            bitmap: None,
+            options: PutOptions::default(),
+            reads: Mutex::default(),
+        }
     }
 
     fn write(&mut self, offset: usize, data: &[u8]) {
@@ -62,7 +70,8 @@ impl Image {
         let bitmaps = client.name_bitmaps("test-".into(), base, token).await.unwrap();
         let (mut full_read, new) = (None, bitmaps.new_name());
         self.reads.lock().clear();
-        let putting = client.put_changes(key, self, bitmaps, PutOptions::default(), |why| full_read = Some(why));
+        let options = PutOptions { progress: Arc::default(), ..self.options.clone() };
+        let putting = client.put_changes(key, self, bitmaps, options, |why| full_read = Some(why));
         let root = putting.await.unwrap().root;
         assert!(client.get_bytes(&root).await.unwrap() == self.data);
         self.is_dirty.fill(false);
@@ -120,6 +129,24 @@ async fn a_backup_by_bitmap_is_the_tree_of_a_full_read_whatever_has_changed() {
             let whole = client.put_bytes(&"whole".parse().unwrap(), image.data.clone(), PutOptions::default()).await;
             assert_eq!(root.address, whole.unwrap().root.address, "{bytes} bytes, night {night}");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leaf_that_a_bitmap_has_skipped_for_nights_still_gets_a_delta() {
+    for sealing in [None, Some(crate::secrets::sealing(1))] {
+        let (grid, mut image) = (Grid::default(), Image::of(noise("disk", 300_000)));
+        let client = grid.client().with_sealing(sealing);
+        let deltas = || grid.state().blocks.values().filter(|(_, subtree)| subtree.height.depth() > 0).count();
+        image.options.cache = Some(Arc::new(MemoryCache::default()));
+        for night in 0..6 {
+            assert_eq!(image.back_up(&client, &ledger()).await.1.is_none(), night > 0);
+            assert!(deltas() >= 7 * night, "night {night}: {}", deltas());
+            (0..10).for_each(|place| image.write(place * 30_000 + night * 4000, b"!"));
+        }
+        image.options.whole = true;
+        let (root, full_read) = image.back_up(&client, &ledger()).await;
+        assert!(!root.facts.has_deltas && matches!(full_read, Some(FullRead::HasDeltas)));
     }
 }
 

@@ -179,6 +179,7 @@ impl State {
         let root = retain.map(|Retention { receipt, facts, metadata, .. }| {
             self.versions += 1;
             let (address, bytes) = (receipt.address, receipt.subtree.bytes);
+            let facts = gridvault_api::Facts { has_deltas: receipt.subtree.height.has_deltas(), ..facts };
             Root { version: Version(self.versions), address, bytes, facts, metadata, ..Root::blank(key) }
         });
         self.roots.extend(root.clone());
@@ -264,7 +265,7 @@ impl BlockApi for Door {
         self.serve("query", |state| {
             state.asked.extend(&addresses);
             let suspects_a_loss = state.suspects_a_loss;
-            let is_hit = |receipt: &Receipt| receipt.subtree.height.is_leaf() || !suspects_a_loss;
+            let is_hit = |receipt: &Receipt| !receipt.subtree.height.has_children() || !suspects_a_loss;
             Ok(addresses.iter().map(|address| state.receipt(*address).filter(is_hit)).collect())
         })
         .await

@@ -3,6 +3,7 @@
 mod bases;
 mod cache;
 mod chains;
+mod deltas;
 mod disks;
 mod faults;
 mod grid;

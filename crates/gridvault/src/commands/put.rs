@@ -97,6 +97,11 @@ pub struct VersionArgs {
     // in the cases that docs/directories.md and docs/cache.md list.
     #[arg(long)]
     pub read_all: bool,
+    /// Write no deltas, and build on none. --replace and --read-all imply it
+    // Overwritten bytes then do not live on in a delta's base, and a release 0.1 can read the version. Off by default, since
+    // deltas save nine tenths of what a database sends (journal 1380). Turn it on in the cases that docs/deltas.md lists.
+    #[arg(long)]
+    whole: bool,
 }
 
 impl VersionArgs {
@@ -116,6 +121,7 @@ impl VersionArgs {
         }
         Ok(PutOptions {
             cache: if self.read_all || heal.is_some() { None } else { crate::cache::of_this_user() },
+            whole: self.whole || self.replace || self.read_all || heal.is_some(),
             heal,
             began: ask_the_time(client, key),
             uptime: Some(gridvault_os::uptime),

@@ -124,7 +124,8 @@ impl DomainArg {
     /// For a command that writes or reads content, and so needs the secret if there is one.
     pub async fn connect_for_content(&self, grid: &GridArgs) -> anyhow::Result<Scope> {
         let scope = self.connect(grid).await?;
-        Ok(Scope { client: scope.client.with_sealing(grid.secret.sealing(&scope.config)?), ..scope })
+        let client = scope.client.with_own_token(scope.config.grant().map(|grant| grant.serial));
+        Ok(Scope { client: client.with_sealing(grid.secret.sealing(&scope.config)?), ..scope })
     }
 
     pub async fn connect_with(&self, grid: &GridArgs, config: ClientConfig) -> anyhow::Result<Scope> {

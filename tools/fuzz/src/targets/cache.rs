@@ -52,7 +52,7 @@ pub fn run(input: &[u8]) {
         }
     }
     cache.with_files(|files| files.insert(NAME.into(), file));
-    let Ok(mut reader) = Reader::new(cache.open(NAME).unwrap(), b"") else { return };
+    let Ok(mut reader) = Reader::<Record>::new(cache.open(NAME).unwrap(), b"") else { return };
     for record in WRITTEN.1.iter().rev() {
         assert!(reader.find(record.fingerprint).is_none_or(|found| found == *record));
     }

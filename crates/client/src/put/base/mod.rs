@@ -32,6 +32,7 @@ use self::{
     cache::{Cache, Node, Place},
 };
 use super::{
+    deltas::Settled,
     leaves::Leaf,
     receipt_table::BlockRef,
     segments::{Batch, PERMIT_BYTES, Segment},
@@ -245,6 +246,14 @@ impl<'a> Base<'a> {
             let end = self.anchors.end_of(segment.children.iter().map(|leaf| leaf.child)).unwrap_or(self.position);
             let middle = Position { offset: end.offset.saturating_sub(segment.bytes().div_ceil(2)), ..end };
             nodes.extend(self.cache.match_segment(self.upload.salt, segment, middle));
+            let new = segment.children.iter_mut().filter(|leaf| !leaf.is_placed);
+            for alike in new.flat_map(|leaf| &mut leaf.note).flat_map(|note| note.alike()) {
+                if let Some((child, parent)) = self.cache.find(alike.address, middle) {
+                    *alike = child;
+                    nodes.push(parent.clone());
+                }
+            }
+            nodes.dedup_by_key(|node| Arc::as_ptr(node));
         }
         self.identify(segments).await;
         // A derived receipt could cover a block in a supernode that is down.
@@ -347,14 +356,21 @@ impl<'a> Base<'a> {
 ///
 /// A stream's data is kept until now because the gateway derives nothing while a block may be lost (R10). The leaves are
 /// then queried at their addresses in the base, and the missing ones are written there, which also heals older versions.
-pub(super) async fn take_over(upload: &Upload<'_>, mut batch: Batch, proofs: Vec<Proof>) -> Result<Run> {
+pub(super) async fn take_over(
+    upload: &Upload<'_>,
+    mut batch: Batch,
+    proofs: Vec<Proof>,
+) -> Result<(Run, Vec<Settled>)> {
     let mut derived = BTreeMap::new();
     for proof in proofs {
         let receipts = proof.derive(upload).await?;
         upload.is_derive_refused.store(receipts.is_empty(), Relaxed);
         derived.extend(receipts.into_iter().map(|receipt| (receipt.address, receipt)));
     }
+    let _renewed = upload.write_deltas(&mut batch, &mut derived).await?;
     upload.seal_borrowed(&mut batch.segments, |block| derived.contains_key(block)).await;
+    let leaves = batch.segments.iter_mut().flat_map(|segment| &mut segment.children);
+    let settled = Vec::from_iter(leaves.filter_map(|leaf| upload.deltas.get()?.settle(leaf)));
     let data_bytes = |segment: &Segment| segment.children.iter().flat_map(|leaf| &leaf.data).map(Bytes::len).sum();
     let held_bytes: usize = batch.segments.iter().map::<usize, _>(data_bytes).sum();
     let (mut blocks, mut receipts, mut freed, mut offset) = (Vec::new(), Vec::new(), Vec::new(), batch.offset);
@@ -398,7 +414,7 @@ pub(super) async fn take_over(upload: &Upload<'_>, mut batch: Batch, proofs: Vec
     let needed: usize = blocks.iter().map(|block| 1 + block.data_bytes() / PERMIT_BYTES).sum();
     let mut share = batch.share;
     drop(share.split(share.num_permits().saturating_sub(needed)));
-    Ok(Run { blocks, share })
+    Ok((Run { blocks, share }, settled))
 }
 
 impl Proof {
