@@ -329,7 +329,12 @@ async fn disaster(grid: &Arc<Grid>, during_a_night: bool) -> Check {
         let backup = writer.put(&root.key, &content, stream::iter([Ok(content.clone())]), PutOptions::default());
         let mended = async { user.restore(&backup.await?).await }.await;
         mended.map_err(|error| format!("R10: after a disaster, a new backup of {root:?} is not whole: {error}"))?;
-        let healed = user.restore(&root).await;
+        let mut healed = user.restore(&root).await;
+        if healed.is_err() && root.facts.has_deltas {
+            grid.world.mark("a delta that is lost in a disaster");
+            healed = restore_whole_leaves(&user.sealing(root.facts.seal.is_some()), &root, &content).await;
+            unknown.push(root.clone());
+        }
         healed.map_err(|error| format!("R6: a new backup of the same data has not healed {root:?}: {error}"))?;
     }
     access::end_locks(&user, &unknown).await?;
@@ -339,6 +344,22 @@ async fn disaster(grid: &Arc<Grid>, during_a_night: bool) -> Check {
     }
     user.carry_out(AdminCommand::Collect { audit: true }).await?;
     grid.transcript.set_beyond_the_promise(false);
+    Ok(())
+}
+
+/// Only a copy can heal a delta, since its content gives neither it nor its bases. This reads all the other leaves.
+async fn restore_whole_leaves(user: &User, root: &Root, content: &[u8]) -> gridvault_client::Result<()> {
+    let mut offset = 0;
+    while offset < root.bytes {
+        let leaf = user.client.subtrees_for_ranges(root, std::slice::from_ref(&(offset..offset + 1))).await?[0];
+        let expected = &content[offset as usize..leaf.range().end as usize];
+        if !leaf.child.subtree.height.has_deltas()
+            && user.client.get(root, leaf.range()).read_to_end().await? != expected
+        {
+            user.grid.world.fail(format!("P1: {root:?} has other bytes at {offset} than were backed up"));
+        }
+        offset = leaf.range().end;
+    }
     Ok(())
 }
 
