@@ -8,6 +8,7 @@ mod changing_sources;
 mod clocks;
 mod collection;
 mod database;
+mod deltas;
 mod directories;
 mod disks;
 mod domains;
