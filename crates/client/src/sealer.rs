@@ -113,23 +113,22 @@ impl Sealer {
 
     /// A leaf as it is sent, given its block's data.
     pub fn block(&self, address: Address, data: &Bytes) -> NewBlock {
-        // Content may look like a list, but does not have a list's address.
-        let is_list = || {
-            Header::read(data).is_ok_and(Header::is_list)
-                && Address::of_packed(self.packer.salt, &[], data).hash() == address.hash()
-        };
-        let is_packed = self.header(data).is_some() || is_list();
-        let compressed = if is_packed { Compressed::packed(data.clone()) } else { Compressed::new(data) };
-        NewBlock { address, children: Vec::new(), compressed }
+        let packed = self.header(address, data).map(|_| Compressed::packed(data.clone()));
+        NewBlock { address, children: Vec::new(), compressed: packed.unwrap_or_else(|| Compressed::new(data)) }
     }
 
     /// A leaf's size in its stream, given its block's data.
-    pub fn content_bytes(&self, data: &[u8]) -> u64 {
-        self.header(data).map_or(data.len() as u64, |header| header.bytes.into())
+    pub fn content_bytes(&self, address: Address, data: &[u8]) -> u64 {
+        self.header(address, data).map_or(data.len() as u64, |header| header.bytes.into())
     }
 
-    fn header(&self, data: &[u8]) -> Option<Header> {
-        let sealed = || Header::read(data).ok().filter(|header| header.is_sealed);
-        (self.seals() && !data.is_empty()).then(|| sealed().expect("a client with a secret sends no plain text"))
+    /// `None` for a plain leaf.
+    fn header(&self, address: Address, data: &[u8]) -> Option<Header> {
+        let header = Header::read(data).ok();
+        if self.seals() && !data.is_empty() {
+            return Some(header.filter(|it| it.is_sealed).expect("a client with a secret sends no plain text"));
+        }
+        // Content may look like a list, but does not have a list's address.
+        header.filter(|it| it.is_list() && Address::of_packed(self.packer.salt, &[], data).hash() == address.hash())
     }
 }

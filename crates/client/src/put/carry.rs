@@ -46,7 +46,7 @@ impl Upload<'_> {
         let Some(held) = held.as_mut().filter(|_| fits) else { return false };
         held.leaves.extend(leaves.iter().map(|leaf| (leaf.address, leaf.data.clone())));
         held.parents.append(parents);
-        self.progress.new.add(leaves.iter().map(|leaf| self.sealer.content_bytes(&leaf.data)).sum());
+        self.progress.new.add(leaves.iter().map(|leaf| self.sealer.content_bytes(leaf.address, &leaf.data)).sum());
         true
     }
 

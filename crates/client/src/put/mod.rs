@@ -429,7 +429,7 @@ impl Put<'_> {
         // The length of a delta shows what a secret without compression is meant to hide.
         let writes_deltas = !self.options.whole && client.secret().is_none_or(|secret| secret.compresses());
         let deltas = match self.options.cache.clone().filter(|_| memo.is_some() && writes_deltas) {
-            Some(cache) => Deltas::open(upload, cache, self.key, &ground.1).await,
+            Some(cache) => Deltas::open(upload, cache, hint, &ground.1).await,
             None => None,
         };
         let deltas = deltas.map(|deltas| upload.deltas.get_or_init(|| Arc::new(deltas)).clone());

@@ -220,8 +220,8 @@ impl<'a> Upload<'a> {
         if is_whole_tree && self.hold_back(&missing, &mut parents) {
             return Ok(());
         }
-        let is_all_new =
-            missing.iter().map(|leaf| self.sealer.content_bytes(&leaf.data)).sum::<u64>() > wave_bytes / 8 * 7;
+        let is_all_new = missing.iter().map(|leaf| self.sealer.content_bytes(leaf.address, &leaf.data)).sum::<u64>()
+            > wave_bytes / 8 * 7;
         self.is_all_new.store(is_all_new, Relaxed);
         let is_expected = |leaf: &NewLeaf| !self.is_small && answers.get(&leaf.address) == Some(&Answer::Expected);
         for leaf in missing.iter_mut().filter(|leaf| !self.is_small && (!is_all_new || is_expected(leaf))) {

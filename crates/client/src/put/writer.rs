@@ -24,7 +24,7 @@ pub(super) struct NewLeaf {
 impl Upload<'_> {
     /// Writes each bundle by itself, so that it waits for no other supernode, and the other leaves together.
     pub async fn write_leaves(&self, leaves: Vec<NewLeaf>) -> Result<()> {
-        self.progress.new.add(leaves.iter().map(|leaf| self.sealer.content_bytes(&leaf.data)).sum());
+        self.progress.new.add(leaves.iter().map(|leaf| self.sealer.content_bytes(leaf.address, &leaf.data)).sum());
         self.deltas.get().inspect(|deltas| deltas.note_written(leaves.iter().map(|leaf| leaf.address)));
         let mut at_home = BTreeMap::<Home, usize>::new();
         leaves.iter().for_each(|leaf| *at_home.entry(leaf.address.home()).or_default() += 1);

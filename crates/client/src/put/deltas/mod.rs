@@ -29,7 +29,7 @@ use self::{
     recipe::{Likeness, Lineage},
     sums::{Cover, Sums},
 };
-use super::{leaves::Leaf, memo::or_without, upload::Upload};
+use super::{BaseHint, leaves::Leaf, memo::or_without, upload::Upload};
 use crate::{
     Cache, Chunking, Fingerprint, Fingerprinter,
     cache::file::{Filed, Keys, Reader, Writer},
@@ -126,7 +126,7 @@ pub(super) struct Deltas {
     waiting: Mutex<VecDeque<Settled>>,
     /// For each new leaf among those, whether it has been written.
     written: Mutex<BTreeMap<ContentHash, bool>>,
-    /// The file of an earlier key of the same series, whose place tonight's takes.
+    /// The file of an earlier key, whose place tonight's takes.
     superseded: Option<String>,
     /// The file was made with the likeliest base, and so knows all its deltas.
     pub is_current: bool,
@@ -138,14 +138,17 @@ pub(super) struct Deltas {
 
 impl Deltas {
     /// `None` if tonight's sums cannot be kept.
-    pub async fn open(upload: &Upload<'_>, cache: Arc<dyn Cache>, key: &Key, bases: &[Root]) -> Option<Self> {
+    pub async fn open(upload: &Upload<'_>, cache: Arc<dyn Cache>, hint: BaseHint<'_>, bases: &[Root]) -> Option<Self> {
+        let key = hint.key;
         let (client, sealer) = (&upload.session.client, &upload.sealer);
         let name = |key: &Key| sealer.name(format!("sums\0{}", key.as_str()).as_bytes()).to_string();
         let is_of_series = |base: &&Root| base.key == *key || base.key.differs_only_in_time(key);
-        let earlier = Vec::from_iter(bases.iter().filter(is_of_series).map(|base| name(&base.key)));
+        // A named base hands its file on. So of many clones that name one image, only the first takes that for its own.
+        let is_earlier = |base: &&Root| is_of_series(base) || Some(&base.key) == hint.named;
+        let earlier = Vec::from_iter(bases.iter().filter(is_earlier).map(|base| name(&base.key)));
         let (own, secret, rules) = (name(key), new_secret(&*client.host), [b"sums 1 ", &sealer.rules()[..]].concat());
         let (chunking, top) = (client.options.chunking, bases.first().filter(is_of_series).map(|base| base.address));
-        let base_has_deltas = bases.iter().find(is_of_series).is_some_and(|base| base.facts.has_deltas);
+        let base_has_deltas = bases.iter().find(is_earlier).is_some_and(|base| base.facts.has_deltas);
         let open = move || {
             let read = |name: &str| or_without(cache.open(name).and_then(|file| Reader::new(file, &rules)));
             let (reader, name) = earlier.into_iter().find_map(|name| Some((read(&name)?, name))).unzip();
