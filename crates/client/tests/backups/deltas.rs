@@ -124,6 +124,18 @@ async fn small_changes_cost_little_also_where_a_chain_must_begin_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stream_that_mostly_gains_new_data_stays_without_deltas() {
+    for mut machine in Machine::of_each_kind().await {
+        for night in 1..=5 {
+            machine.data.extend(noise(&night.to_string(), night * night * 5000));
+            machine.data[night * 50_000] ^= 1;
+            machine.back_up().await;
+            assert!(!machine.newest().facts.has_deltas);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn dead_bases_are_bounded() {
     for mut machine in Machine::of_each_kind().await {
         for night in 1..=12 {

@@ -141,7 +141,8 @@ async fn a_leaf_that_a_bitmap_has_skipped_for_nights_still_gets_a_delta() {
         image.options.cache = Some(Arc::new(MemoryCache::default()));
         for night in 0..6 {
             assert_eq!(image.back_up(&client, &ledger()).await.1.is_none(), night > 0);
-            assert!(deltas() >= 7 * night, "night {night}: {}", deltas());
+            // The first few changes of a series are stored whole.
+            assert!(deltas() + 5 >= 7 * night, "night {night}: {}", deltas());
             (0..10).for_each(|place| image.write(place * 30_000 + night * 4000, b"!"));
         }
         image.options.whole = true;

@@ -44,6 +44,9 @@ const FEATURES: usize = 4;
 const MAX_ALIKE: usize = 4;
 /// A leaf that gives less than this part of a delta is not worth its reader's time.
 const LEAST_SHARE: u32 = 16;
+/// A series begins to have deltas once they save this many leaves in one backup, and this part of all that is new in it.
+const LEAST_SAVED_LEAVES: u64 = 4;
+const LEAST_SAVED_SHARE: u64 = 4;
 /// The entries that may wait to learn who wrote their leaves. They stand for 256 MiB, and take 10.
 const MAX_WAITING: usize = 4096;
 
@@ -126,6 +129,8 @@ pub(super) struct Deltas {
     waiting: Mutex<VecDeque<Settled>>,
     /// For each new leaf among those, whether it has been written.
     written: Mutex<BTreeMap<ContentHash, bool>>,
+    /// The bytes of the new leaves so far, and those of them that deltas could save.
+    tally: Mutex<(u64, u64)>,
     /// The file of an earlier key, whose place tonight's takes.
     superseded: Option<String>,
     /// The file was made with the likeliest base, and so knows all its deltas.
@@ -164,6 +169,7 @@ impl Deltas {
                 is_full: false.into(),
                 waiting: Mutex::default(),
                 written: Mutex::default(),
+                tally: Mutex::default(),
                 superseded: name.filter(|name| *name != own),
                 is_current,
                 base_has_deltas,
@@ -223,6 +229,15 @@ impl Deltas {
         }
         neighbours.into_iter().for_each(|entry| take(&mut cover, entry));
         (cover.uncovered_bytes * 2 <= bytes).then(|| Likeness { leaves, spans: cover.spans() })
+    }
+
+    /// Whether a batch is to have deltas, if they would save so many of its new bytes. A version without any can be healed from
+    /// its data, which is worth more than the few leaves at the edges of what is new.
+    fn are_worth_it(&self, new_bytes: u64, saved_bytes: u64) -> bool {
+        let (new, saved) = &mut *self.tally.lock();
+        (*new, *saved) = (*new + new_bytes, *saved + saved_bytes);
+        let enough = (LEAST_SAVED_LEAVES * self.chunking.mean_leaf_bytes() as u64).max(*new / LEAST_SAVED_SHARE);
+        self.base_has_deltas || *saved >= enough
     }
 
     /// Takes the note of a leaf whose block will not change any more.

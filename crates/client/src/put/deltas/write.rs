@@ -61,7 +61,14 @@ impl Upload<'_> {
         let mut seen = BTreeSet::new();
         let mut planned =
             Vec::from_iter(leaves.filter_map(|leaf| Planned::new(leaf, derived)).filter(|it| seen.insert(it.id)));
-        if planned.is_empty() {
+        let new = batch
+            .segments
+            .iter()
+            .flat_map(|segment| &segment.children)
+            .filter(|leaf| !leaf.is_placed && leaf.note.is_some());
+        let new_bytes = new.map(|leaf| leaf.child.subtree.bytes).sum();
+        let saved_bytes = planned.iter().flat_map(|it| &it.recipe.copies).map(|copy| u64::from(copy.bytes)).sum();
+        if !self.deltas.get().is_some_and(|deltas| deltas.are_worth_it(new_bytes, saved_bytes)) || planned.is_empty() {
             return Ok(Vec::new());
         }
         let table = &self.receipt_table;
