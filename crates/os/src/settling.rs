@@ -18,6 +18,8 @@ use parking_lot::Mutex;
 
 /// The free space may be off by `1 / N` of itself, or by [`LEAST_BYTES`]. So a roomy disk hardly ever waits for it.
 const SHARE_OF_FREE: u64 = 16;
+/// So many free blocks are not reported, or a 64th of a tiny file system.
+const SPARE_BLOCKS: u64 = 32;
 const LEAST_BYTES: u64 = 64 << 10;
 /// So many free inodes are worth all of a small file system, and 8 GiB of a large one.
 const AMPLE_INODES: u64 = 4096;
@@ -59,7 +61,9 @@ impl Settling {
 fn reported_space(folder: &File) -> io::Result<Space> {
     let counts = fstatvfs(folder)?;
     let unit = counts.fragment_size();
-    let (total_bytes, free_bytes) = (counts.blocks() * unit, counts.blocks_available() * unit);
+    // Writes are reserved in bytes, but each file and folder takes whole blocks.
+    let free_blocks = counts.blocks_available().saturating_sub(SPARE_BLOCKS.min(counts.blocks() / 64));
+    let (total_bytes, free_bytes) = (counts.blocks() * unit, free_blocks * unit);
     let worth_of_inodes = worth_of_inodes(counts.files_available(), counts.files(), total_bytes);
     Ok(Space { total_bytes, free_bytes: free_bytes.min(worth_of_inodes), max_free_bytes: worth_of_inodes })
 }

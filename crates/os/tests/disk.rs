@@ -232,3 +232,27 @@ fn the_free_space_of_btrfs_follows_what_is_written_and_deleted() {
     names.iter().for_each(|name| files.remove(name).unwrap());
     assert!(between + 48 * MIB < before.min(free()), "{before}, then {between}, then {}", free());
 }
+
+#[test]
+fn the_free_space_of_a_tiny_file_system_can_be_written_though_each_file_takes_whole_blocks() {
+    const FILES: u64 = 16;
+    let Some(mounted) = std::env::var_os("TINY_FOLDER") else {
+        let place = tempdir().unwrap();
+        let when_mounted = |then: &str| {
+            let script = format!("mount -t tmpfs -o size=8m none $1; {then}");
+            let mut command = Command::new("unshare");
+            command.args(["--mount", "bash", "-ec", &script]).arg(std::env::current_exe().unwrap()).arg(place.path());
+            command.status().is_ok_and(|status| status.success())
+        };
+        match when_mounted("true") {
+            true => assert!(when_mounted("TINY_FOLDER=$1 $0 the_free_space_of_a_tiny")),
+            false => eprintln!("skipped: this needs root"),
+        }
+        return;
+    };
+    let files = OsDisk::open(mounted.as_ref()).unwrap().files();
+    let free = files.space().unwrap().free_bytes;
+    assert!(free > 7 << 20, "{free}");
+    (0..FILES).for_each(|name| files.write(&name.to_string(), 0, &[1]).unwrap());
+    files.write("rest", 0, &vec![1; (free - FILES) as usize]).unwrap();
+}
