@@ -1,4 +1,4 @@
-"""A client whose cache is lost, rolled back and damaged between nights that differ in very little."""
+"""A client whose cache is lost, rolled back and damaged between nights that differ so little as to give deltas."""
 
 import random
 import shutil
@@ -35,16 +35,17 @@ class Caching(Feature):
                 path.write_bytes(data)
 
     def night(self, rng: random.Random, _: int) -> None:
-        """Every other piece has four bytes. A night changes one of those, or exchanges two large ones."""
-        key = f"cached/{rng.randrange(2)}"
+        """Every other piece has four bytes. A night changes some of those, or exchanges two large ones."""
+        key = rng.choice(["cached/0", "cached/1", "cached/sealed/0"])
         if old := self.workload.mine(key):
             pieces = list(self.calls.live[old[-1]][0])
         else:
             pieces = [each for large in recipe(rng, 20 * MIB) for each in (large, *recipe(rng, 4))]
-        a, b = rng.sample(range(0, len(pieces), 2), 2)
         if rng.random() < 0.8:
-            pieces[a + 1] = recipe(rng, 4)[0]
+            for small in rng.sample(range(1, len(pieces), 2), rng.choice([1, 12])):
+                pieces[small] = recipe(rng, 4)[0]
         else:
+            a, b = rng.sample(range(0, len(pieces) - 1, 2), 2)
             pieces[a], pieces[b] = pieces[b], pieces[a]
         self.mistreat(rng)
         if (stored := self.calls.put(key, pieces, cache=self.cache.name))["exit"] == 0:

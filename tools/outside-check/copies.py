@@ -12,7 +12,7 @@ from grid import BIN, sh
 from record import Entry
 from workload import Client, Feature
 
-PREFIXES = ["kept/", "nights/", "dirs/", "hot/"]
+PREFIXES = ["kept/", "nights/", "dirs/", "hot/", "cached/"]
 
 
 class Copies(Feature):
