@@ -88,7 +88,13 @@ impl NodeReport {
         let same_chain = |(now, before): (&ChainReport, &ChainReport)| {
             let progress = |it: &ChainReport| it.contents.map(|it| (it.epoch, it.inherited_bytes > 0));
             let membership = |it: &ChainReport| (it.prefix, it.term, it.condition, progress(it));
-            (membership(now), &now.awaited, &now.survey) == (membership(before), &before.awaited, &before.survey)
+            // An empty supernode has no spreads. That it has got its first blocks, and holds them whole, is a change of size.
+            let has_only_grown = |(now, before): (&Survey, &Survey)| {
+                now.caught_up == [true; SLOTS] && Survey { spreads: Vec::new(), ..now.clone() } == *before
+            };
+            (membership(now), &now.awaited) == (membership(before), &before.awaited)
+                && (now.survey == before.survey
+                    || now.survey.as_ref().zip(before.survey.as_ref()).is_some_and(has_only_grown))
         };
         (&self.info, self.map, self.leading.len()) != (&before.info, before.map, before.leading.len())
             || self.governance != before.governance
