@@ -103,6 +103,10 @@ fn the_grid_deletes_what_its_preview_said_while_a_node_dies() {
     }
     assert_eq!(grid.run("domain set acme --keep-last 1 --dry-run").succeeds().text().matches("delete  ").count(), 3);
     grid.run("gc").succeeds();
+    for mistyped in ["law/*", "/law", "law "] {
+        let refusal = grid.command("domain set acme --keep-all --prefix").argument(mistyped).run().exits(1);
+        assert!(refusal.stderr.contains("no key begins with"), "{}", refusal.stderr);
+    }
     grid.run("domain set acme --prefix law --keep-all").succeeds();
     grid.run("domain set acme --keep-last 2 --timezone europe/berlin").succeeds();
     let said = grid.run("domain set acme --keep-yearly 1").succeeds().stderr;

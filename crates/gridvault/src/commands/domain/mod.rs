@@ -69,6 +69,7 @@ pub async fn run(grid: &GridArgs, command: Command) -> anyhow::Result<()> {
             policy::preview(grid, &name, &settings, false).await?;
         }
         Command::Set { name, set, policy, .. } => {
+            policy.check_prefix(grid, &name).await?;
             let policy =
                 if policy.is_empty() { None } else { Some(policy.change(&find(client, &name).await?.settings)?) };
             anyhow::ensure!(policy.is_some() || *set != set::Set::default(), "name a setting; see `domain set --help`");

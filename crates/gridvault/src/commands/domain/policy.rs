@@ -2,7 +2,7 @@
 
 use anyhow::{Context, ensure};
 use gridvault_api::{
-    DomainChange, DomainSettings, KeptPolicy,
+    DomainChange, DomainSettings, KeptPolicy, ListRequest,
     expiry::{Policy, TimeZone},
 };
 use humantime::format_duration;
@@ -44,6 +44,20 @@ pub struct PolicyArgs {
 impl PolicyArgs {
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    /// An exemption that is mistyped would leave its keys to the domain's policy.
+    pub async fn check_prefix(&self, grid: &GridArgs, name: &str) -> anyhow::Result<()> {
+        let is_odd =
+            |it: &&str| it.contains(['*', '?']) || it.starts_with('/') || it.starts_with("./") || it.trim() != *it;
+        let Some(prefix) = self.prefix.as_deref().filter(is_odd).filter(|_| !self.inherit) else { return Ok(()) };
+        let request = ListRequest { prefix: prefix.into(), limit: 1, ..ListRequest::default() };
+        let listed = DomainArg::named(name).connect(grid).await?.client.list_page(&request).await?;
+        ensure!(
+            !listed.roots.is_empty(),
+            "no key begins with {prefix:?}; a prefix is no pattern, and its slashes and blanks count"
+        );
+        Ok(())
     }
 
     /// What is not named stays as it is in `settings`, so that adding a rule never drops another.
