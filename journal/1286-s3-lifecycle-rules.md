@@ -19,3 +19,8 @@ as soon as they were mended. So every root's `arrived_ms` is the later of the wa
 It replaces the special date that [1281](1281-guarded-time-across-restarts.md) gave an `append` token's versions.
 
 Filters by tag are refused: a tag can change between the listing and the deletion.
+
+**A loss, found the day that this landed.** A rule at a second site expired an object's copy while the first site had a newer version. That
+one then arrived behind the rule's marker, was deleted as noncurrent, and was never copied again. A sync back also carried the marker to the
+first site, where it hid the live object. Now `Expiration` spares an object that is a copy. Not copying such markers, and not counting them
+as newer, would have kept the rule, but takes a special case in `sync` and another in the order of versions.

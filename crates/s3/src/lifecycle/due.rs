@@ -38,7 +38,8 @@ pub fn due<'a>(rules: &[&Rule], versions: &'a [Root], now_ms: u64) -> Due<'a> {
     let has_expired = rules.iter().any(|rule| have_passed(rule.expiry_days, newest.arrived_ms, now_ms));
     let is_due = match newest.is_delete_marker() {
         true => versions.len() == 1 && (has_expired || rules.iter().any(|rule| rule.drops_lone_markers == Some(true))),
-        false => has_expired,
+        // A marker made here would hide a newer version that has yet to be copied, and be copied back to hide the original.
+        false => has_expired && !newest.is_copy(),
     };
     Due { noncurrent, current: is_due.then_some(newest) }
 }
@@ -79,6 +80,14 @@ mod tests {
             let rule = Rule { noncurrent_days: Some(1), noncurrent_kept, ..Rule::default() };
             assert_eq!([first_day - 1, first_day].map(|day| going(&rule, &versions, day)), [vec![], vec![1]]);
         }
+    }
+
+    #[test]
+    fn an_object_that_is_a_copy_does_not_expire() {
+        let (rule, mut versions) = (Rule { expiry_days: Some(1), ..Rule::default() }, [version(1, Kind::Object)]);
+        assert_eq!(going(&rule, &versions, 999), [1]);
+        versions[0].facts.origin = Some(postcard::from_bytes(&[0; 64]).unwrap());
+        assert!(going(&rule, &versions, 999).is_empty());
     }
 
     #[test]
