@@ -39,6 +39,11 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1301 [Rounds recount while blocks are missing](1301-rounds-recount-while-blocks-are-missing.md)
 - 1302 [A commit check that outlasts the timeout](1302-a-long-commit-check.md)
 - 1303 [Full disks with lost blocks still stay full](1303-full-disks-with-lost-blocks-stay-full.md)
+- 1320 [One life cycle for a disk](1320-one-life-cycle-for-a-disk.md)
+- 1321 [Two failovers that depended on the schedule](1321-a-term-that-added-nothing.md)
+- 1322 [One queue for reads and writes, and crowds at a slow gateway](1322-one-queue-for-reads-and-writes.md)
+- 1323 [A lone client lost its place at the cores](1323-a-lone-client-loses-its-place.md)
+- 1324 [A disk that was full of metadata kept getting its slots back](1324-a-disk-full-of-metadata.md)
 
 ## Garbage collection, repair and expansion
 
@@ -94,6 +99,8 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1154 [Performance, as measured up to 0.1.0](1154-performance-up-to-0.1.0.md)
 - 1222 [A changed file is read once, unless a snapshot could pass for its file system](1222-a-changed-file-is-read-once.md)
 - 1241 [A commit seldom waits for a roll call](1241-a-commit-seldom-waits-for-a-roll-call.md)
+- 1221 [The client remembers its cuts and names, by keyed fingerprint](1221-the-clients-cache.md)
+- 1380 [Deltas from the sums of slivers](1380-deltas-from-sums-of-slivers.md)
 
 ## Scale
 
@@ -151,6 +158,13 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1360 [One file costs one file: an index for the catalog](1360-an-index-for-the-catalog.md)
 - 1361 [`mount`, `diff` and `--at`](1361-mount-diff-and-times.md)
 - 1362 [A program that installs anywhere](1362-a-program-that-installs-anywhere.md)
+- 1200 [The packed leaf in the grid](1200-the-packed-leaf-in-the-grid.md)
+- 1201 [Secrets in the client](1201-secrets.md)
+- 1202 [Keyed cuts: one draw for a span](1202-keyed-cuts-by-spans.md)
+- 1260 [Copies on a second grid](1260-copies-on-a-second-grid.md)
+- 1261 [Unfinished roots](1261-unfinished-roots.md)
+- 1262 [A limit on the rate](1262-a-limit-on-the-rate.md)
+- 1263 [Filling a long link](1263-filling-a-long-link.md)
 
 ## Testing
 
@@ -180,6 +194,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1150 [A quicker test loop, and 60 mutations in place of 539](1150-the-test-loop.md)
 - 1165 [A page for disasters](1165-a-page-for-disasters.md)
 - 1160 [Attack the cures for directories, disks and S3, and review the changed fault tests](1160-attack-directories-disks-and-s3.md)
+- 1340 [Attacking secrets, the cache, sync, tenants and abandonment](1340-attacking-the-features-of-a-service.md)
 
 ## Code review and terminology
 
