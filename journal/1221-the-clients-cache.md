@@ -49,7 +49,7 @@ thread seemed to save 0.05, and eight arenas 0.15 of new data. Both are near the
 
 | | Target | Reached |
 |---|---|---|
-| A later night from a file | 0.55 | 0.68; 0.55 with AVX-512, on a busy machine |
+| A later night from a file | 0.55 | 0.68; 0.56 with AVX-512, on a busy machine |
 | From a pipe | near that | 0.1 to 0.3 more. The kernel frees the pipe's pages in the reader's time. |
 | One cached file | 8 GB/s | 6.4 GB/s unchanged (3.8 before), and 3.1 on a later night (2.5 before) |
 | Memory | 160 MiB | 39 MiB unchanged, 76 on a later night, 113 for new data. Nothing over 4 GiB was measured. |

@@ -2,7 +2,7 @@
 //! asks no leader about a block that it finds there. The gateway derives that block's receipt from the receipt for the
 //! base's top (R21).
 //!
-//! A base is only a hint. The client hashes every byte itself, and a base can only tell it where a block with that hash
+//! A base is only a hint. The client names every leaf itself, and a base can only tell it where a block with that hash
 //! is stored. So a base that is unrelated, deleted, damaged or hostile costs time, and never a wrong byte.
 //!
 //! A base may be far too large for memory, so `cache` holds only the part near the *position*: the place in the base
