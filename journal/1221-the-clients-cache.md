@@ -60,6 +60,23 @@ bookkeeping. For new data, zstd is about 55% of the profile, sending 22%, and cu
 A later night's reads have no long pause before the last 0.1 s, and a larger window does not speed it up. The put's own thread is busy for over half of the time, and
 only it starts jobs. That is the likeliest limit, but moving the connection off it did not help, so it is not shown.
 
+## With deltas, and beside the peers
+
+All figures above are from before deltas. With default settings, which include them, 7d230e42 has no gain over 128ae735 on this stream. Deltas are the only
+large change to the client in between, but `--whole` was not run beside it. These are CPU seconds a GB less start-up, clients and grid together, on the same kind
+of machine: `scripts/bench/compare --workloads one-stream --scale 1.34`, the median of three runs by turns, and the worst.
+
+| | Second night | Of it, the client | All new | Of it, the client |
+|---|--:|--:|--:|--:|
+| 128ae735, file | 1.84 (1.91) | 0.99 | 11.8 (12.1) | 4.2 |
+| 128ae735, pipe | 2.34 (2.41) | 1.29 | 12.0 (12.9) | 4.6 |
+| 7d230e42, file | 2.01 (2.10) | 1.05 | 14.0 (14.3) | 5.7 |
+| 7d230e42, pipe | 2.39 (2.48) | 1.28 | 14.1 (14.2) | 5.9 |
+| 7d230e42, open file | 2.23 (2.32) | 1.19 | 14.0 (16.1) | 5.9 |
+| borg | 3.38 (3.79) | | 5.3 (5.8) | |
+| bupstash | 6.18 (7.53) | | 7.3 (7.7) | |
+| restic, from conda-forge | 6.13 (7.49) | | 13.6 (13.8) | |
+
 ## Other inputs
 
 One run each on a busy machine, the client's CPU seconds. A tree of 29,000 source files with 404 MiB took 2.5 on its first night (borg 5.6, bupstash 4.8 with

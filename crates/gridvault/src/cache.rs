@@ -9,7 +9,7 @@ use std::{
     io::{self, Seek, Write},
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
     path::Path,
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::SystemTime,
 };
 
@@ -36,6 +36,14 @@ pub fn of_this_user() -> Option<Arc<dyn Cache>> {
     Some(Arc::new(folder.inspect_err(|error| tracing::debug!(%error, "going on without a cache")).ok()?))
 }
 
+/// Each draft that this process has begun, with its folder and name.
+static BEGUN: Mutex<Vec<(Folder, String, File)>> = Mutex::new(Vec::new());
+
+/// Call this before the process ends. A job of a backup that has failed may still hold a draft, and would never drop it.
+pub fn discard_drafts() {
+    BEGUN.lock().expect("no holder panics").drain(..).for_each(|(folder, name, file)| folder.discard(&name, &file));
+}
+
 #[derive(Clone, Debug)]
 struct Folder(Arc<File>);
 
@@ -54,6 +62,14 @@ impl Folder {
         Ok(folder)
     }
 
+    /// Does nothing if the draft has been published, or another has taken its name.
+    fn discard(&self, name: &str, draft: &File) {
+        let named = statat(&self.0, name, AtFlags::SYMLINK_NOFOLLOW);
+        if named.is_ok_and(|named| draft.metadata().is_ok_and(|own| own.ino() == named.st_ino)) {
+            let _ = unlinkat(&self.0, name, AtFlags::empty());
+        }
+    }
+
     fn open_file(&self, name: &str, flags: OFlags) -> io::Result<File> {
         let flags = flags | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
         Ok(openat(&self.0, name, flags, Mode::RUSR | Mode::WUSR)?.into())
@@ -64,6 +80,7 @@ impl Folder {
         // Mostly there is none.
         let _ = unlinkat(&self.0, &name, AtFlags::empty());
         let file = self.open_file(&name, OFlags::CREATE | OFlags::EXCL | OFlags::WRONLY)?;
+        BEGUN.lock().expect("no holder panics").push((self.clone(), name.clone(), file.try_clone()?));
         Ok(Box::new(Draft { folder: self.clone(), name, published, file, is_large, room: 0 }))
     }
 
@@ -182,9 +199,6 @@ impl CacheDraft for Draft {
 
 impl Drop for Draft {
     fn drop(&mut self) {
-        let named = statat(&self.folder.0, &self.name, AtFlags::SYMLINK_NOFOLLOW);
-        if named.is_ok_and(|named| self.file.metadata().is_ok_and(|own| own.ino() == named.st_ino)) {
-            let _ = unlinkat(&self.folder.0, &self.name, AtFlags::empty());
-        }
+        self.folder.discard(&self.name, &self.file);
     }
 }

@@ -143,6 +143,7 @@ fn block_on_with(mut runtime: Builder, command: impl Future<Output = anyhow::Res
     let outcome = runtime.block_on(command);
     // A thread may still be blocked on stdin, and is not worth waiting for.
     runtime.shutdown_background();
+    cache::discard_drafts();
     outcome
 }
 
