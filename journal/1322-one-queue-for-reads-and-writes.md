@@ -16,4 +16,13 @@ now says that in one bit. A read in a crowd is sent on if a read that began afte
 | It has had no waiting read for twice as long as one last waited | Within the limit |
 
 The second rule also keeps a true crowd in place while the gateways with few clients finish early. All scenarios in `crowds.rs` that assert
-this pass unchanged. Other seeds and real links were not tried.
+this pass unchanged. Real links were not tried.
+
+**A thin crowd was then sent on** under the schedule of 2f3bc589. So the other gateways count as free only once the disks have had no queue
+for a while. The margin of the 40 restores is narrow, and 6 s was chosen with these figures in view.
+
+| That while | The thin crowd of 2f3bc589 | The 40 restores, seeds 1 to 8 |
+|---|---|---|
+| None | Sent on | 41 to 56 s; one miss |
+| 6 s | Stays | 44 to 52 s |
+| 10 s | Stays | 44 to 57 s; two misses |

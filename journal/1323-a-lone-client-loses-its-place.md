@@ -20,3 +20,5 @@ Forgiving each token its first 8 MiB lost: the worst of 12 runs was 0.51.
 4.9 s. In another, three supernodes had writes waiting for 11 s. The run without a fault itself varies from 16.0 to 18.5 s, so much of the 3 s
 that a fault may add is spent on chance. On hard disks, a small backup after a late fault has missed by 0.04 and by 0.4 s with the tests' own
 seed, and slow sources have missed their 90%. Those were not traced.
+
+On hard disks the cores are not what a lone client waits for, and it took 0.51 there once more after this change, at 2f3bc589.

@@ -29,12 +29,13 @@ const SEAT_COUNTS_FOR: Duration = Duration::from_secs(1);
 const STANDSTILL: Duration = Duration::from_secs(10);
 /// A read that takes less widens the window by its cost, and any other narrows it.
 const QUICK: Duration = Duration::from_secs(2);
-/// A gateway is *crowded* while this many streams compete for a window or its reads meet a queue at a disk, and for
-/// five minutes more.
+/// A gateway is *crowded* while this many streams compete for a window, and for five minutes more.
 const CROWD: usize = 3;
 const CROWDED_FOR: Duration = Duration::from_secs(300);
 /// How long a read waits at a gateway that is not crowded, before it is sent to another.
 const SEND_ON_AFTER: Duration = Duration::from_secs(6);
+/// Other gateways are free in the last seconds of any crowd. So that counts only once the disks have had no queue for so long.
+const DISKS_QUIET_FOR: Duration = SEND_ON_AFTER;
 /// The sizes of a window, in blocks. An idle gateway has the first, which is about one read of a restore.
 const FIRST_WINDOW: usize = 128;
 const SMALLEST_WINDOW: usize = LARGE_READ_BLOCKS;
@@ -87,6 +88,8 @@ pub struct Reads {
     queue: Queue<ReadClaim, Arc<Progress>>,
     windows: [usize; CLASSES],
     crowded_at: Option<Instant>,
+    /// When a read that has ended last met a queue at a disk.
+    queued_at: Option<Instant>,
     /// After a long wait, the gateway counts as busy for twice as long. In a crowd, one with few clients finishes early.
     busy_until: Option<Instant>,
     /// When the last read to succeed began, if it found most other gateways free.
@@ -123,11 +126,16 @@ impl ReadAdmission {
     /// other, and is served. In a crowd it stays, unless the others were still free when it had already waited long.
     fn sends_on(&self, read: &ReadClaim) -> bool {
         let state = &mut *self.state.lock();
-        let is_crowded = state.last_crowded().is_some_and(|at| at.elapsed() < CROWDED_FOR);
+        let queued_at = state.last_queued();
+        let is_crowded = state.crowded_at.max(queued_at).is_some_and(|at| at.elapsed() < CROWDED_FOR);
         let Some(waiter) = state.queue.kept_place(read.class(), read) else { return false };
         let waited = waiter.since.map_or(SEND_ON_AFTER, |since| since.elapsed());
         state.busy_until = state.busy_until.max(Some(Instant::now() + CROWDED_FOR.min(2 * waited)));
-        let free_at = if is_crowded { state.others_free_at } else { Some(Instant::now()) };
+        let free_at = if is_crowded {
+            state.others_free_at.filter(|at| queued_at.is_none_or(|queued| *at >= queued + DISKS_QUIET_FOR))
+        } else {
+            Some(Instant::now())
+        };
         waiter.since.take_if(|since| free_at >= Some(*since + SEND_ON_AFTER)).is_some()
     }
 
@@ -187,7 +195,7 @@ impl ReadPermit<'_> {
 impl Drop for ReadPermit<'_> {
     fn drop(&mut self) {
         let state = &mut *self.admission.state.lock();
-        state.crowded_at = state.last_crowded();
+        state.queued_at = state.last_queued();
         state.queue.admitted.remove(&self.number);
         state.admit_waiters();
     }
@@ -205,8 +213,8 @@ impl Admitted {
 impl Default for Reads {
     fn default() -> Self {
         let (queue, windows) = (Queue::new(CLASSES), [FIRST_WINDOW; CLASSES]);
-        let [crowded_at, busy_until, others_free_at, last_success, failed_since_success] = [None; _];
-        Self { queue, windows, crowded_at, busy_until, others_free_at, last_success, failed_since_success }
+        let [crowded_at, queued_at, busy_until, others_free_at, last_success, failed_since_success] = [None; _];
+        Self { queue, windows, crowded_at, queued_at, busy_until, others_free_at, last_success, failed_since_success }
     }
 }
 
@@ -253,10 +261,10 @@ impl Reads {
         claims.filter(move |claim| claim.class() == class)
     }
 
-    /// A gateway may have got few of a crowd's clients. It then learns of the others from the queues at the disks.
-    fn last_crowded(&self) -> Option<Instant> {
+    /// Reads that queue at the disks would do so from any gateway, however free.
+    fn last_queued(&self) -> Option<Instant> {
         let running = self.queue.admitted.values().flat_map(|it| &it.running);
-        running.filter_map(|progress| progress.last_queued()).chain(self.crowded_at).max()
+        running.filter_map(|progress| progress.last_queued()).chain(self.queued_at).max()
     }
 
     /// Whether enough streams wait, together with those that they wait for.
