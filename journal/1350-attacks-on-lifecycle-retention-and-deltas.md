@@ -11,6 +11,10 @@ beside its page of the manual, and then run on local grids of 12 node processes,
 | A lifecycle rule's marker hides a newer copy | The second grid expires objects after 30 days. One is overwritten in the first grid, and the rule expires the old copy before the next `sync`. The new copy is hidden at once, and deleted as noncurrent two days later. A `sync` back hides the object in the first grid, which has no rule. | Copies are placed by their dates, and the marker is dated when the rule ran. It was also copied like a user's deletion. |
 | An exemption that matches nothing | `domain set --keep-all` with the prefix `legal/*`, `/tax` or `mail` and a blank exits 0. The domain's policy then deletes two of each key's three versions. | Any text was a prefix. |
 
+The steps of the last two pass at 273fec64: a rule spares copies, and such a prefix is refused. The first still failed there, going by its
+unchanged code. So did the mirror image of the second, in a run: an object is overwritten in the second grid on day 29, and the first grid's rule expires the
+original before the `sync` back. That marker hides the new version in both grids, and the first then deletes its copy.
+
 ## What held
 
 | Attack | Result |
