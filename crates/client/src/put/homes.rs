@@ -12,9 +12,13 @@
 //! 5. The rest of each bundle goes to the home of its head.
 //!
 //! So a leaf is seldom stored more than twice: once in a bundle, and once at its own home. While wave after wave finds
-//! nothing, as a database's do, the stream counts as *private*, and only its heads are asked for.
+//! nothing, as a database's do, the stream counts as *private*, only its heads are asked for, and its bundles end by
+//! their bytes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::Ordering::Relaxed,
+};
 
 use futures::future::try_join;
 use gridvault_api::Answer;
@@ -31,6 +35,8 @@ const LEAVES_PER_PROBE: usize = 4;
 const MAX_PROBES: usize = 16;
 /// A stream is private once this many bundles' worth of leaves in a row have found nothing, which is 8 MiB.
 const PRIVATE_AFTER: usize = 2;
+/// A private stream's bundle fills one write, with up to this many segments' worth of data, which is 8 MiB.
+const SEGMENTS_IN_BUNDLE: u64 = 2;
 /// Changes are sparse if fewer than one leaf in this many is new.
 const SPARSE: u64 = 32;
 /// A leaf spills if one that was found is within this many segments of it in the stream, which is 12 MiB.
@@ -59,6 +65,7 @@ struct Homeless {
     own: Address,
     /// Where it begins in the wave.
     offset: u64,
+    bytes: u64,
 }
 
 type Answers = BTreeMap<Address, Answer>;
@@ -78,7 +85,11 @@ impl<'a> Homes<'a> {
                 && self.recent_home(child.address).is_none()
                 && chosen.insert(child.address.hash(), (child.address.home(), Lookup::Due)).is_none()
             {
-                leaves.push(Homeless { own: child.address, offset });
+                leaves.push(Homeless {
+                    own: child.address,
+                    offset,
+                    bytes: data.as_ref().map_or(0, |it| it.len() as u64),
+                });
             }
             offset = offset.saturating_add(child.subtree.bytes);
         }
@@ -161,17 +172,22 @@ impl<'a> Homes<'a> {
     }
 
     fn cut_into_bundles<'l>(&self, leaves: &'l [Homeless]) -> Vec<&'l [Homeless]> {
-        let (mut bundles, mut start) = (Vec::new(), 0);
+        // Nobody else cuts a private stream, so its bundles can be as few and as large as writes allow.
+        let total: u64 = leaves.iter().map(|leaf| leaf.bytes).sum();
+        let segment = self.chunking().mean_segment_bytes();
+        let most = self.upload.data_in_a_write.load(Relaxed).clamp(segment / 2, SEGMENTS_IN_BUNDLE * segment);
+        let enough = total.div_ceil(total.div_ceil(most).max(1));
+        let (mut bundles, mut start, mut bytes) = (Vec::new(), 0, 0);
         for (end, leaf) in (1..).zip(leaves) {
-            if self.chunking().ends_pointer(end - start, leaf.own) {
+            bytes += leaf.bytes;
+            let is_full = match self.is_private() {
+                true => bytes >= enough,
+                false => self.chunking().ends_pointer(end - start, leaf.own),
+            };
+            if is_full || end == leaves.len() {
                 bundles.push(&leaves[start..end]);
-                start = end;
+                (start, bytes) = (end, 0);
             }
-        }
-        if start < leaves.len() {
-            // The rest of a private stream's wave joins the last bundle, which saves three calls.
-            start -= bundles.pop_if(|_| self.is_private()).map_or(0, <[_]>::len);
-            bundles.push(&leaves[start..]);
         }
         bundles
     }

@@ -16,6 +16,7 @@
 //! 4. `tree_builder` gathers batches into a *wave*, has `homes` choose where its new leaves go, and builds its pointer
 //!    blocks.
 //! 5. `upload` asks the grid which of a wave's blocks it already has, and `writer` compresses and sends the rest.
+//!    `pointers` has the pointer blocks of several waves written together.
 //!
 //! `receipt_table` holds each block's receipt until its parent is stored, and `renewal` keeps the receipt valid.
 //! `reread` lets a backup of a file free the data of unchanged leaves early. `descent` gets the receipts of stored
@@ -37,6 +38,7 @@ mod heal_lists;
 mod homes;
 mod leaves;
 mod memo;
+mod pointers;
 mod receipt_table;
 mod renewal;
 mod reread;
@@ -639,10 +641,14 @@ async fn store_tree<'u>(
         Ok(())
     };
     let building = TreeBuilder::new(upload, placement).run(to_build_on, waves);
-    let storing = received(to_store).map(Ok).try_for_each_concurrent(None, |wave| upload.store(wave));
+    let (written, to_point_to) = mpsc::unbounded_channel();
+    let writing = received(to_store).map(|wave| upload.store_leaves(wave)).buffer_unordered(usize::MAX);
+    let writing = writing.map_ok(move |wave| drop(written.send(wave))).try_collect::<()>();
+    let pointing = pointers::gathered(session.client.options, to_point_to).map(Ok);
+    let storing = try_join(writing, pointing.try_for_each_concurrent(None, |wave| upload.store_parents(wave)));
     // The future is boxed because rustc cannot otherwise prove that a put is `Send`.
     let all: BoxFuture<'_, _> = Box::pin(try_join4(reading, taking_over, building, storing));
-    all.await.map(|((), (), top, ())| top)
+    all.await.map(|((), (), top, _)| top)
 }
 
 fn received<T>(mut channel: mpsc::UnboundedReceiver<T>) -> impl Stream<Item = T> {

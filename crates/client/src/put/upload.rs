@@ -7,7 +7,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -144,6 +144,8 @@ pub(super) struct Upload<'a> {
     pub sealer: Sealer,
     pub receipt_table: Arc<ReceiptTable>,
     pub compressed_memory: Semaphore,
+    /// How much data fills a write, if it compresses as the last leaves did.
+    pub data_in_a_write: AtomicU64,
     /// The turns that writes of leaves take while their size is limited by the link.
     pub link_turns: Semaphore,
     pub descents: Semaphore,
@@ -182,6 +184,7 @@ impl<'a> Upload<'a> {
             sealer: session.client.sealer(salt),
             receipt_table: Arc::default(),
             compressed_memory: Semaphore::new(MAX_COMPRESSED_BYTES / PERMIT_BYTES),
+            data_in_a_write: AtomicU64::new(session.client.options.write_bytes as u64),
             link_turns: Semaphore::new(CALLS_AT_ONCE),
             descents: Semaphore::new(DESCENTS_AT_ONCE),
             progress,
@@ -212,13 +215,13 @@ impl<'a> Upload<'a> {
         }
     }
 
-    /// Returns once every pointer block of the wave has a receipt, or is held back for the commit.
-    pub async fn store(&self, Wave { mut parents, mut share, is_whole_tree }: Wave) -> Result<()> {
+    /// Writes the wave's missing leaves, unless they are held back for the commit. Returns what is left of the wave.
+    pub async fn store_leaves(&self, Wave { mut parents, mut share, is_whole_tree }: Wave) -> Result<Wave> {
         let wave_bytes: u64 = parents.iter().map(Parent::leaf_bytes).sum();
         let answers = self.deduplicate(&mut parents).await?;
         let mut missing = claim_missing(&mut parents, &mut share);
         if is_whole_tree && self.hold_back(&missing, &mut parents) {
-            return Ok(());
+            return Ok(Wave { parents, share, is_whole_tree });
         }
         let is_all_new = missing.iter().map(|leaf| self.sealer.content_bytes(leaf.address, &leaf.data)).sum::<u64>()
             > wave_bytes / 8 * 7;
@@ -230,11 +233,15 @@ impl<'a> Upload<'a> {
         }
         let (expected, missing) = missing.into_iter().partition(is_expected);
         try_join(self.write_leaves(missing), self.write_unless_others_do(expected)).await?;
+        self.progress.done.add(parents.iter().map(Parent::leaf_bytes).sum());
+        Ok(Wave { parents, share, is_whole_tree })
+    }
 
+    /// Returns once each of the wave's pointer blocks has a receipt.
+    pub async fn store_parents(&self, Wave { mut parents, share: _share, .. }: Wave) -> Result<()> {
         parents.sort_by_key(Parent::height);
         for level in parents.chunk_by(|a, b| a.height() == b.height()) {
             self.store_pointers(level).await?;
-            self.progress.done.add(level.iter().map(Parent::leaf_bytes).sum());
         }
         Ok(())
     }

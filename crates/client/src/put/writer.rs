@@ -1,6 +1,6 @@
 //! The last stage of a backup: compresses the missing leaves, and writes blocks to the grid.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -39,6 +39,7 @@ impl Upload<'_> {
     }
 
     async fn compress_and_write(&self, leaves: Vec<NewLeaf>) -> Result<()> {
+        let uncompressed_bytes = data_bytes(&leaves) as u64;
         let memory = self.compressed_memory.acquire_many((data_bytes(&leaves) / PERMIT_BYTES) as u32).await;
         let host = &self.session.client.host;
         let jobs = split_evenly(leaves, JOB_BYTES, |leaf| leaf.data.len()).into_iter();
@@ -49,6 +50,9 @@ impl Upload<'_> {
         let compressed = join_all(jobs.map(compress)).await;
         let (blocks, _shares): (Vec<_>, Vec<_>) = compressed.into_iter().flatten().unzip();
         let compressed_bytes: usize = blocks.iter().map(|block| block.compressed.bytes.len()).sum();
+        // A little less, since a bundle that just misses would take two writes.
+        let room = (self.session.client.options.write_bytes.min(MAX_WRITE_BYTES) / 16 * 15) as u64;
+        self.data_in_a_write.store(room * uncompressed_bytes / compressed_bytes.max(1) as u64, Relaxed);
         let _memory = memory.ok().and_then(|mut memory| memory.split(compressed_bytes / PERMIT_BYTES));
         self.write_blocks(blocks).await
     }
