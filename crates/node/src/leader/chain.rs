@@ -12,12 +12,14 @@ use gridvault_platform::Host;
 use gridvault_protocol::{
     SLOTS,
     checkpoint::Children,
+    detector::timeouts::LATE,
     manifest::{Link, Manifest, Record},
     map::{Position, Supernode},
     state::{Recount, State},
 };
 use gridvault_wire::{
     Fault,
+    control::LastAcknowledged,
     peer::{Fragments, Shard},
 };
 use tokio::sync::watch;
@@ -106,12 +108,14 @@ impl Chain {
     async fn load(&self, before: Option<Snapshot>) -> Result<(Arc<State>, Manifest), Fault> {
         let Supernode { prefix, term, start, leader, ref slots, .. } = self.supernode;
         let shard = self.peers.joined(leader).await?;
-        // Unless this node saw the last batch of the previous term acknowledged, its blocks count as damaged (R6).
-        let previous_acknowledged = before.as_ref().is_some_and(|before| before.open && before.state.position == start);
+        let saw_it_acknowledged = before.as_ref().is_some_and(|before| before.open && before.state.position == start);
         let known = before.map(|before| Arc::unwrap_or_clone(before.state));
         let loaded = self.disk.state_reader.load_state(shard, start, known).await;
         let mut state = loaded.inspect_err(|fault| self.peers.mark_broken(fault))?;
 
+        // Unless the last batch of the previous term is known to have been acknowledged, its blocks count as damaged (R6).
+        let previous_acknowledged =
+            saw_it_acknowledged || (state.index.has_tail() && self.last_reported().await == Some(start));
         let peers = Box::new(slots.each_ref().map(|slot| slot.owner));
         let link = Link { position: Position::first_of(term), previous: start };
         let mut first = Manifest { link, records: vec![Record::BeginTerm { prefix, peers, previous_acknowledged }] };
@@ -130,6 +134,13 @@ impl Chain {
         let (state, first) = self.host.compute(apply).await;
         self.snapshot.send_replace(Some(Snapshot { state: state.clone(), open: false }));
         Ok((state, first))
+    }
+
+    /// The last batch that a leader has reported to the coordinators as acknowledged, if one of them answers at once.
+    async fn last_reported(&self) -> Option<Position> {
+        let request = LastAcknowledged { grid: self.map.current().ok()?.grid, prefix: self.supernode.prefix };
+        let coordinators = &self.peers.coordinators;
+        coordinators.ask_active(&request, coordinators.stretched(LATE)).await.ok()?
     }
 
     /// The published state. `None` until it has been loaded.

@@ -39,7 +39,7 @@ const TIMEOUT: Duration = Duration::from_secs(8);
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Peers {
-    coordinators: Arc<CoordinatorLink>,
+    pub coordinators: Arc<CoordinatorLink>,
     rpc: Arc<Rpc>,
     pub shards: [Shard; SLOTS],
     /// Which slots have a mounted disk. An owner that was down when the term was created can never join it.

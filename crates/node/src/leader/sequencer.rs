@@ -34,9 +34,11 @@ use crate::{Node, local_map::LocalMap, tasks::Tasks, wait::within};
 const MAX_QUICK_RECORDS: usize = 512;
 /// Admission control keeps the queue far shorter than this, so a proposal that has waited this long is stuck.
 const TIMEOUT: Duration = Duration::from_secs(20);
-/// After this long without a proposal, the sequencer writes an empty batch. That puts on record that the last batch was
+/// After this long without a proposal, the sequencer writes an empty batch. That puts in the log that the last batch was
 /// acknowledged, so that its blocks are not in doubt after a failover (R6).
 const IDLE: Duration = Duration::from_millis(300);
+/// The same while a coordinator is heard. Heartbeats tell it of the last batch, and the next leader asks it.
+const IDLE_WITH_A_COORDINATOR: Duration = Duration::from_secs(60);
 
 /// A proposal whose items are in the current batch, and which is waiting for its answer.
 struct Taken {
@@ -166,7 +168,7 @@ impl Sequencer {
                 _ = closing.changed() => continue,
                 proposal = queue.next() => Some(proposal),
                 () = std::future::ready(()), if is_next_due => None,
-                () = tokio::time::sleep(IDLE), if state.index.has_tail() => None,
+                () = self.until_idle(), if state.index.has_tail() => None,
             };
             backlog.update(self.backlog());
             let (batch, pace, taken) = self.form_batch(&state, first, &mut queue, &mut backlog);
@@ -188,6 +190,11 @@ impl Sequencer {
                 drop(reply.send(if has_raced { Err(raced()) } else { Ok(own) }));
             }
         }
+    }
+
+    async fn until_idle(&self) {
+        tokio::time::sleep(IDLE).await;
+        drop(tokio::time::timeout(IDLE_WITH_A_COORDINATOR, self.chain.peers.coordinators.until_lost()).await);
     }
 
     /// Makes the new copies of damaged blocks replace the old copies, and returns the blocks that stay unsound.
