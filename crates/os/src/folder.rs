@@ -4,6 +4,7 @@ use std::{
     collections::HashSet,
     fs::{self, File, TryLockError},
     io::{self, ErrorKind},
+    ops::Range,
     os::{
         fd::AsRawFd,
         unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
@@ -298,6 +299,10 @@ impl Files for Folder {
         if synced.is_ok() {
             probe::evict(&open.file);
         }
+    }
+
+    fn release(&self, name: &str, bytes: Range<u64>) {
+        self.open.get(name).inspect(|open| probe::release(&open.file, bytes));
     }
 
     fn read_scattered(&self, files: &mut [(String, Vec<Stretch>)], reach: Reach) -> usize {

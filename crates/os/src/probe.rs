@@ -7,6 +7,7 @@
 use std::{
     fs::File,
     io::{self, ErrorKind},
+    ops::Range,
     os::{
         fd::AsRawFd,
         unix::fs::{FileExt, OpenOptionsExt},
@@ -43,6 +44,17 @@ pub(crate) fn read_first_page(file: &File) -> io::Result<bool> {
 pub(crate) fn evict(file: &File) {
     // It fails only for what is no regular file.
     let _ = posix_fadvise(file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
+}
+
+/// Like [`evict`], for bytes that have been appended. The cache keeps its last, partial piece for the next append, so the
+/// range is widened to take in the piece that the append before has left.
+pub(crate) fn release(file: &File, bytes: Range<u64>) {
+    const LARGEST_PIECE_BYTES: u64 = 2 << 20;
+    let whole = |offset: u64, unit: u64| (offset / unit * unit) as i64;
+    let (start, end) = (whole(bytes.start, LARGEST_PIECE_BYTES), whole(bytes.end, PAGE_BYTES as u64));
+    if start < end {
+        let _ = posix_fadvise(file, start, end - start, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
+    }
 }
 
 /// A file without a name, which is too long to lie among the metadata, never changes, and is of no use to anybody else.

@@ -61,6 +61,9 @@ pub trait Files: Send + Sync {
     /// Drops the file from the cache, so that the next reads show what the device holds. It may sync the file first.
     fn evict(&self, _name: &str) {}
 
+    /// A hint that these bytes have been appended and synced, and will not be read soon.
+    fn release(&self, _name: &str, _bytes: Range<u64>) {}
+
     /// Lets go of a file that has been synced, and that nobody is using.
     fn close(&self, _name: &str) {}
 

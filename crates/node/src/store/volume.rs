@@ -577,6 +577,11 @@ impl Volume {
         self.change_durably(|files| files.sync(&name.to_string()))
     }
 
+    /// See [`Files::release`].
+    pub(super) fn release(&self, name: FileName, bytes: std::ops::Range<u64>) {
+        self.files.release(&name.to_string(), bytes);
+    }
+
     /// Syncs a file that another task may delete at any time. A missing file does not mark the disk as failed.
     pub fn sync_if_there(&self, name: FileName) -> io::Result<()> {
         self.sync_together(&[name])

@@ -279,9 +279,11 @@ impl Journal {
                 }
                 edit => edit.apply(volume),
             })?;
-            for direct_write in &direct_writes {
-                volume.write(direct_write.name, direct_write.offset, &direct_write.bytes)?;
-                volume.sync(direct_write.name)?;
+            for &DirectWrite { name, offset, ref bytes } in &direct_writes {
+                volume.write(name, offset, bytes)?;
+                volume.sync(name)?;
+                // The next write then gets these pages, which is much cheaper than fresh ones, and displaces no log.
+                volume.release(name, offset..offset + bytes.len() as u64);
             }
             volume.measure_space();
             Ok(Some(group.len() as u64))
