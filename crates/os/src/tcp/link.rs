@@ -4,6 +4,7 @@ use std::{
     collections::HashMap,
     convert::Infallible,
     io,
+    net::SocketAddr,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -26,6 +27,7 @@ use super::{
 
 /// A link that has had no calls for this long is closed. In a large grid, the memory of idle links would add up.
 const LONGEST_IDLE: Duration = Duration::from_secs(30);
+const RESOLVE_EVERY: Duration = Duration::from_secs(20);
 /// While a call is waiting, a keepalive frame is sent if nothing else has been sent for this long.
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(2);
 
@@ -98,12 +100,13 @@ impl Link {
     }
 
     async fn run(&self, to: &str, tls: &Connector, lane: Lane) -> io::Result<()> {
-        let (reader, mut writer) = stream::connect(to, tls).await?;
+        let (address, (reader, mut writer)) = stream::connect(to, tls).await?;
         writer.write_all(&frame::greeting(lane)).await?;
         tokio::select! {
             Err(error) = self.queue.send(writer) => Err(error),
             Err(error) = self.receive(reader) => Err(error),
             () = self.close_when_idle() => Ok(()),
+            () = until_moved(to, address) => Err(io::Error::other("its name has come to stand for another address")),
         }
     }
 
@@ -139,6 +142,16 @@ impl Link {
         let mut calls = self.calls.lock();
         calls.closed = true;
         calls.waiting.drain().for_each(|(_, caller)| drop(caller.send(Err(why.clone()))));
+    }
+}
+
+/// Returns once the name `to` no longer stands for `address`. Another node may have that address, and answer every call.
+async fn until_moved(to: &str, address: SocketAddr) {
+    loop {
+        tokio::time::sleep(RESOLVE_EVERY).await;
+        if to.parse::<SocketAddr>().is_err() && crate::resolve(to).await.is_ok_and(|now| !now.contains(&address)) {
+            return;
+        }
     }
 }
 

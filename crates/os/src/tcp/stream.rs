@@ -1,7 +1,7 @@
 //! Turns sockets into byte streams. The rest of the transport sees only `AsyncRead` and `AsyncWrite`, so this is the
 //! one place that knows of TLS.
 
-use std::{io, time::Duration};
+use std::{io, net::SocketAddr, time::Duration};
 
 use gridvault_tls::{Acceptor, Connector, Stream};
 use socket2::{SockRef, TcpKeepalive};
@@ -26,10 +26,10 @@ const PROBES: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(9
 pub async fn connect(
     to: &str,
     tls: &Connector,
-) -> io::Result<(impl AsyncRead + Unpin + use<>, impl AsyncWrite + Unpin + use<>)> {
+) -> io::Result<(SocketAddr, (impl AsyncRead + Unpin + use<>, impl AsyncWrite + Unpin + use<>))> {
     let addresses = crate::resolve(to).await?;
     let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&addresses[..])).await??;
-    Ok(halves(timeout(HANDSHAKE_TIMEOUT, tls.connect(tuned(socket)?)).await??))
+    Ok((socket.peer_addr()?, halves(timeout(HANDSHAKE_TIMEOUT, tls.connect(tuned(socket)?)).await??)))
 }
 
 /// With TLS, this returns only once the caller has proved that it is a member of the grid.
