@@ -5,13 +5,13 @@
 
 use std::{
     ops::Range,
-    sync::{LazyLock, OnceLock},
+    sync::{Arc, LazyLock, OnceLock},
 };
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use gridvault_block::{Codec, Compressed, MAX_DATA_BYTES};
 use rusty_erasure::{Coder, DecodePlan, Matrix};
-use serde::{Deserialize, Deserializer, Serialize, de};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{QUORUM, SLOTS};
@@ -109,21 +109,30 @@ impl Payload {
 }
 
 /// The twelve fragments of a payload.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug)]
 pub struct Encoded {
     pub payload: Payload,
-    fragments: Bytes,
+    /// For each slot, the fragments of all the blocks that were coded together.
+    rows: Arc<[Bytes; SLOTS]>,
+    /// Where this block's begin.
+    offset: usize,
+}
+
+impl Serialize for Encoded {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        (self.payload, std::array::from_fn::<_, SLOTS, _>(|slot| Self::row(&[self], slot))).serialize(to)
+    }
 }
 
 /// Checks the length, on which [`Encoded::fragment`] relies.
 impl<'de> Deserialize<'de> for Encoded {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         #[derive(Deserialize)]
-        struct Fields(Payload, #[serde(deserialize_with = "gridvault_block::zero_copy::bytes")] Bytes);
+        struct Fragment(#[serde(deserialize_with = "gridvault_block::zero_copy::bytes")] Bytes);
 
-        let Fields(payload, fragments) = Fields::deserialize(from)?;
-        match fragments.len() == SLOTS * payload.fragment_bytes() as usize {
-            true => Ok(Self { payload, fragments }),
+        let (payload, fragments) = <(Payload, [Fragment; SLOTS])>::deserialize(from)?;
+        match fragments.iter().all(|fragment| fragment.0.len() == payload.fragment_bytes() as usize) {
+            true => Ok(Self { payload, rows: fragments.map(|fragment| fragment.0).into(), offset: 0 }),
             false => Err(de::Error::custom("the fragments do not fit their payload")),
         }
     }
@@ -131,6 +140,58 @@ impl<'de> Deserialize<'de> for Encoded {
 
 impl Encoded {
     pub fn new(compressed: &Compressed) -> Self {
+        let mut rows = Rows::for_blocks([compressed]);
+        rows.add(compressed);
+        rows.finish().next().expect("one block has been added")
+    }
+
+    pub fn fragment(&self, slot: usize) -> &[u8] {
+        &self.rows[slot][self.offset..self.end()]
+    }
+
+    /// One slot's fragments of `blocks`, end to end. Nothing is copied if the blocks were coded together, in this order.
+    pub fn row(blocks: &[&Self], slot: usize) -> Bytes {
+        let follows = |pair: &[&Self]| Arc::ptr_eq(&pair[0].rows, &pair[1].rows) && pair[0].end() == pair[1].offset;
+        match blocks.first().zip(blocks.last()).filter(|_| blocks.windows(2).all(follows)) {
+            Some((first, last)) => first.rows[slot].slice(first.offset..last.end()),
+            None => Vec::from_iter(blocks.iter().map(|block| block.fragment(slot))).concat().into(),
+        }
+    }
+
+    fn end(&self) -> usize {
+        self.offset + self.payload.fragment_bytes() as usize
+    }
+}
+
+/// One buffer into which a write's blocks are coded. It has a row for each slot, which is what that slot's peer appends
+/// to its container.
+#[derive(Default)]
+pub struct Rows {
+    rows: [BytesMut; SLOTS],
+    payloads: Vec<Payload>,
+}
+
+impl Rows {
+    /// With room for exactly these blocks.
+    pub fn for_blocks<'a>(blocks: impl IntoIterator<Item = &'a Compressed>) -> Self {
+        let length = row_bytes(blocks);
+        let mut buffer = BytesMut::with_capacity(SLOTS * length);
+        Self { rows: std::array::from_fn(|_| take_room(&mut buffer, length)), payloads: Vec::new() }
+    }
+
+    /// Takes the room of the next blocks out of empty rows, so that another thread can code them.
+    pub fn part_for<'a>(&mut self, blocks: impl IntoIterator<Item = &'a Compressed>) -> Self {
+        let length = row_bytes(blocks);
+        Self { rows: self.rows.each_mut().map(|row| take_room(row, length)), payloads: Vec::new() }
+    }
+
+    /// Nothing is copied if full parts are put back in their order.
+    pub fn append(&mut self, part: Self) {
+        self.rows.iter_mut().zip(part.rows).for_each(|(row, more)| row.unsplit(more));
+        self.payloads.extend(part.payloads);
+    }
+
+    pub fn add(&mut self, compressed: &Compressed) {
         crate::note_coding(compressed.bytes.len());
         let payload = Payload {
             codec: compressed.codec,
@@ -138,31 +199,45 @@ impl Encoded {
             compressed_bytes: compressed.bytes.len() as u32,
             digest: xxh3_64(&compressed.bytes),
         };
-        let (width, stride) = (payload.column_bytes(), payload.fragment_bytes() as usize);
-        let mut fragments = Vec::with_capacity(stride * SLOTS);
-        for (slot, column) in compressed.bytes.chunks(width.max(1)).enumerate() {
-            fragments.resize(stride * slot, 0);
-            fragments.extend_from_slice(column);
-        }
-        fragments.resize(stride * SLOTS, 0);
-
-        let (data, parity) = fragments.split_at_mut(stride * QUORUM);
+        let width = payload.column_bytes();
+        let mut columns = compressed.bytes.chunks(width.max(1));
+        let mut fragments = self.rows.each_mut().map(|row| {
+            let start = row.len();
+            row.extend_from_slice(columns.next().unwrap_or_default());
+            row.resize(start + payload.fragment_bytes() as usize, 0);
+            &mut row[start..]
+        });
         for part in vector_parts(width) {
-            let data: Vec<_> = data.chunks(stride).map(|column| &column[part.clone()]).collect();
-            let mut parity: Vec<_> = parity.chunks_mut(stride).map(|column| &mut column[part.clone()]).collect();
-            CODER.encode(&data, &mut parity).expect("there are 9 + 3 columns of one length");
+            let [data @ .., first, second, third] = fragments.each_mut().map(|fragment| &mut fragment[part.clone()]);
+            let coded = CODER.encode(&data.map(|column| &*column), &mut [first, second, third]);
+            coded.expect("there are 9 + 3 columns of one length");
         }
-        for (slot, fragment) in fragments.chunks_mut(stride).enumerate() {
+        for (slot, fragment) in fragments.into_iter().enumerate() {
             let (column, checksum) = fragment.split_at_mut(width);
             checksum.copy_from_slice(&payload.checksum(slot, column));
         }
-        Self { payload, fragments: fragments.into() }
+        self.payloads.push(payload);
     }
 
-    pub fn fragment(&self, slot: usize) -> &[u8] {
-        let stride = self.payload.fragment_bytes() as usize;
-        &self.fragments[stride * slot..][..stride]
+    /// The blocks, in the order in which they were added.
+    pub fn finish(self) -> impl Iterator<Item = Encoded> {
+        let (rows, mut offset) = (Arc::new(self.rows.map(BytesMut::freeze)), 0);
+        self.payloads.into_iter().map(move |payload| {
+            let encoded = Encoded { payload, rows: rows.clone(), offset };
+            offset = encoded.end();
+            encoded
+        })
     }
+}
+
+fn row_bytes<'a>(blocks: impl IntoIterator<Item = &'a Compressed>) -> usize {
+    blocks.into_iter().map(|block| block.bytes.len().div_ceil(QUORUM) + CHECKSUM_BYTES).sum()
+}
+
+/// Takes the first `bytes` of an empty buffer's capacity.
+fn take_room(buffer: &mut BytesMut, bytes: usize) -> BytesMut {
+    let rest = buffer.split_off(bytes);
+    std::mem::replace(buffer, rest)
 }
 
 /// Covers `0..width` with ranges of whole SIMD vectors, since the coder is many times slower on a partial vector. The
@@ -230,5 +305,30 @@ mod tests {
         assert!(encoded.payload.verifies(0, encoded.fragment(0)));
         assert!(!encoded.payload.verifies(1, encoded.fragment(0)));
         assert!(!encoded.payload.verifies(0, other.fragment(0)));
+    }
+
+    #[test]
+    fn blocks_that_are_coded_together_get_the_fragments_that_each_would_get_alone() {
+        let block = |length: usize| Compressed::raw((0..length).map(|at| (at * 31 + length) as u8).collect());
+        let blocks = [700, 0, 1, 9, 576, 40_001, 63].map(block);
+        for per_part in 1..=blocks.len() {
+            let (mut room, mut all) = (Rows::for_blocks(&blocks), Rows::default());
+            for some in blocks.chunks(per_part) {
+                let mut part = room.part_for(some);
+                some.iter().for_each(|block| part.add(block));
+                all.append(part);
+                all.append(room.part_for([]));
+            }
+            let (together, alone) = (Vec::from_iter(all.finish()), blocks.each_ref().map(Encoded::new));
+            for (slot, chosen) in
+                (0..SLOTS).flat_map(|slot| [(slot, &[0, 1, 2, 3, 4, 5, 6][..]), (slot, &[0, 2, 5, 4])])
+            {
+                let row = Encoded::row(&Vec::from_iter(chosen.iter().map(|it| &together[*it])), slot);
+                assert_eq!(row, Vec::from_iter(chosen.iter().map(|it| alone[*it].fragment(slot))).concat());
+                assert_eq!(row.as_ptr() == together[0].fragment(slot).as_ptr(), chosen.len() == blocks.len());
+            }
+            let sent: Encoded = postcard::from_bytes(&postcard::to_stdvec(&together[5]).unwrap()).unwrap();
+            assert!((0..SLOTS).all(|slot| sent.fragment(slot) == alone[5].fragment(slot)));
+        }
     }
 }

@@ -191,10 +191,8 @@ impl<'a> BatchBuilder<'a> {
 
     pub fn finish(self) -> Batch {
         let fragments = self.blocks.first().map(|&(Location { container, offset, .. }, _)| {
-            std::array::from_fn(|slot| {
-                let fragments: Vec<_> = self.blocks.iter().map(|(_, encoded)| encoded.fragment(slot)).collect();
-                Fragments { container, offset, bytes: fragments.concat().into() }
-            })
+            let blocks = Vec::from_iter(self.blocks.iter().map(|(_, encoded)| encoded));
+            std::array::from_fn(|slot| Fragments { container, offset, bytes: Encoded::row(&blocks, slot) })
         });
         Batch { records: self.records, fragments }
     }

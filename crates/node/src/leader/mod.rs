@@ -17,13 +17,14 @@
 //! | `AskRelease` | Disks that want to delete files | [`Reconciler`] |
 //! | `Step`, `Conclude`, `Pull` | The coordinator and other leaders, for garbage collection | [`Collector`] |
 //!
-//! A write goes from `requests.rs`, which verifies and erasure-codes its blocks, to the [`Sequencer`], which puts them
+//! A write goes from `coding.rs`, which verifies and erasure-codes its blocks, to the [`Sequencer`], which puts them
 //! into a batch (`batch.rs`) and has the peers store that batch (`peers.rs`). The sequencer then publishes the new
 //! state on the [`Chain`], and the write is answered with receipts.
 
 mod batch;
 mod chain;
 pub mod clock;
+mod coding;
 mod holders;
 mod leaders;
 mod peers;

@@ -6,13 +6,13 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::future::join_all;
 use gridvault_api::{
     Act, AdminCommand, Answer, AuditEvent, Error, Grant, Issued, Key, ListRequest, Listing, Lock, Pace, Role, Root,
     Serial, Until,
 };
-use gridvault_block::{Address, BadBlock, Domain, Epoch, Receipt, ReceiptKey};
+use gridvault_block::{Address, Domain, Epoch, Receipt, ReceiptKey};
 use gridvault_protocol::{
+    invariant,
     locate::{BlockLocation, how_many_fit, pointers_among},
     manifest::{Record, Stamp},
     map::{self, Map},
@@ -33,6 +33,7 @@ use super::{
     batch::Item,
     chain::OPENING_TIMEOUT,
     clock::excuse_for,
+    coding::Coding,
     sequencer::{not_writable, raced},
 };
 use crate::{
@@ -48,8 +49,6 @@ const DISK_TIMEOUT: Duration = Duration::from_millis(700);
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Writing or deleting the root of a backup this large counts as a bulk write, and may wait for group commit.
 const LARGE_BYTES: u64 = 8 << 20;
-/// A large write is verified in this many jobs, which by default have half a MiB each.
-const JOBS_PER_WRITE: usize = 8;
 
 impl Leader {
     // Blocks.
@@ -171,55 +170,41 @@ impl Leader {
         let is_hit = |BlockWrite { address, shape, .. }: &BlockWrite| {
             matches!(self.reach.offer(&state, shape.domain, address), Offer::Hit(_))
         };
-        let hits = uploads.iter().map(is_hit).collect();
+        let hits = Vec::from_iter(uploads.iter().map(is_hit));
+        let coding = Coding::new(&map, uploads, &hits);
         let data_bytes: usize = uploads.iter().map(|upload| upload.data.unverified_bytes()).sum();
         // A small write is verified in under a millisecond, and waking a compute thread would add a tenth or more.
         // But how long decoding takes is up to the client, so that is never done on an async thread.
         let is_small = self.limits.is_small_write(data_bytes);
-        let verified = match is_small && !uploads.iter().any(|upload| upload.data.needs_decoding()) {
-            true => verify_and_encode(&map, uploads.clone(), hits),
+        let rows = match is_small && !uploads.iter().any(|upload| upload.data.needs_decoding()) {
+            true => coding.run(),
             // A light token has gone ahead at admission, and would lose that in the queue for the cores.
-            false if is_small || self.admission.is_very_light(token) => {
-                let (map, uploads) = (map.clone(), uploads.clone());
-                self.host.compute(move || verify_and_encode(&map, uploads, hits)).await
-            }
-            false => self.verify_in_bulk(&map, uploads.clone(), hits).await,
+            false if is_small || self.admission.is_very_light(token) => self.host.compute(move || coding.run()).await,
+            false => coding.run_in_bulk(&*self.host).await,
         };
-        let (blocks, items) = verified.map_err(Error::from)?;
-        for ((upload, _), item) in uploads.iter_mut().zip(&blocks).filter(|(_, block)| !block.is_hit).zip(&items) {
-            if let Item::Block { encoded, .. } = item {
-                upload.data = BlockData::Verified(encoded.clone());
-            }
+        let (mut coded, mut items) = (rows.map_err(Error::from)?.finish(), Vec::new());
+        for (upload, _) in uploads.iter_mut().zip(&hits).filter(|(_, is_hit)| !**is_hit) {
+            let encoded = match &upload.data {
+                BlockData::Verified(encoded) => encoded.clone(),
+                BlockData::Unverified(compressed) => {
+                    let encoded = coded.next().expect("each such block has been coded");
+                    let is_its_own = encoded.payload.compressed_bytes as usize == compressed.bytes.len();
+                    invariant!("R2", is_its_own, "block {} would be stored with another's fragments", upload.address);
+                    encoded
+                }
+            };
+            upload.data = BlockData::Verified(encoded.clone());
+            let BlockWrite { address, ref shape, oldest_receipt, .. } = *upload;
+            items.push(Item::Block { address, shape: shape.clone(), oldest_receipt, encoded });
         }
 
         let mut outcomes = self.sequencer.propose(items, Some(token), pace).await?.into_iter();
         let key = self.map.receipt_key(&map);
-        let receipt = |Verified { address, shape, is_hit }| {
+        let receipt = |(upload, is_hit): (&BlockWrite, bool)| {
             let epoch = if is_hit { state.epoch() } else { touched_in(outcomes.next().ok_or(Fault::Fenced)?)? };
-            Ok(sign(&key, address, shape, epoch))
+            Ok(sign(&key, upload.address, (&upload.shape).into(), epoch))
         };
-        blocks.into_iter().map(receipt).collect()
-    }
-
-    /// Does [`verify_and_encode`] in several bulk jobs. A job that goes ahead of those still waits for the running ones.
-    async fn verify_in_bulk(
-        &self,
-        map: &Arc<Map>,
-        uploads: Vec<BlockWrite>,
-        hits: Vec<bool>,
-    ) -> Result<(Vec<Verified>, Vec<Item>), BadBlock> {
-        let (per_job, mut uploads) = (uploads.len().div_ceil(JOBS_PER_WRITE).max(1), uploads.into_iter());
-        let jobs = hits.chunks(per_job).map(|hits| {
-            let (map, uploads, hits) = (map.clone(), uploads.by_ref().take(per_job).collect(), hits.to_vec());
-            self.host.compute_bulk(move || verify_and_encode(&map, uploads, hits))
-        });
-        let (mut blocks, mut items) = (Vec::new(), Vec::new());
-        for part in join_all(jobs).await {
-            let (more_blocks, more_items) = part?;
-            blocks.extend(more_blocks);
-            items.extend(more_items);
-        }
-        Ok((blocks, items))
+        uploads.iter().zip(hits).map(receipt).collect()
     }
 
     /// Exchanges receipts for receipts of the current epoch, for a backup that runs long (R14).
@@ -467,32 +452,6 @@ impl Leader {
         let snapshot = timeout(OPENING_TIMEOUT, ready).await;
         Ok((self.map.current()?, snapshot.map_err(|_| not_writable())?.state))
     }
-}
-
-/// An upload that has been checked against its address.
-struct Verified {
-    address: Address,
-    shape: ShapeSummary,
-    is_hit: bool,
-}
-
-/// Checks every upload against its address, even a duplicate (R2), and erasure-codes the uploads that are not hits.
-/// Returns all the blocks, and an item for each that is not a hit.
-fn verify_and_encode(
-    map: &Map,
-    uploads: Vec<BlockWrite>,
-    hits: Vec<bool>,
-) -> Result<(Vec<Verified>, Vec<Item>), BadBlock> {
-    let (mut blocks, mut items) = (Vec::with_capacity(uploads.len()), Vec::new());
-    for (upload, is_hit) in uploads.into_iter().zip(hits) {
-        upload.verify(map)?;
-        let BlockWrite { address, shape, oldest_receipt, data } = upload;
-        blocks.push(Verified { address, shape: (&shape).into(), is_hit });
-        if !is_hit {
-            items.push(Item::Block { address, shape, oldest_receipt, encoded: data.encode() });
-        }
-    }
-    Ok((blocks, items))
 }
 
 fn sign(key: &ReceiptKey, address: Address, shape: ShapeSummary, epoch: Epoch) -> Receipt {

@@ -355,3 +355,28 @@ fn r6_a_block_without_data_needs_no_healing() {
     assert_eq!(grid.holders_of(parent.address).len(), 12);
     assert!(is_offered(&grid, &peers[0], parent.address));
 }
+
+#[test]
+fn r6_a_batch_is_soon_out_of_doubt_and_with_a_coordinator_that_takes_no_other_batch() {
+    for has_a_coordinator in [true, false] {
+        let grid = grid();
+        let (peers, data) = (grid.peers(), grid.data(500));
+        // The first round of garbage collection writes a batch too.
+        grid.wait(Duration::from_secs(20));
+        if !has_a_coordinator {
+            grid.strike(&grid.coordinators(), ProcessFault::Kill);
+        }
+        let block = leaf(&data, Compressed::raw(data.clone()));
+        write(&grid, &peers[11], &block).unwrap();
+        let appended = || grid.bytes_replied::<gridvault_wire::peer::Append>();
+        let before = appended();
+        grid.wait(Duration::from_secs(2));
+        assert_eq!(appended() == before, has_a_coordinator);
+
+        grid.blackout();
+        grid.calm();
+        grid.settle();
+        assert!(!grid.has_reached("an unconfirmed batch"));
+        assert_eq!(read(&grid, &peers[11], block.address), Ok(data));
+    }
+}
