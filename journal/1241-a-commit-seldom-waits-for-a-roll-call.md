@@ -24,3 +24,13 @@ and is still gathered after the request, so the promise has not changed.
 
 **What still waits.** Backups over 32 MiB that write next to nothing, and follow one another on an idle grid, get two commits a second. So do
 smaller ones with over four homes in a grid of over 48 disks.
+
+**Measured** on 16 local nodes of a busy machine, as the median (and the worst) of twelve puts in a row of a file that is stored, in ms. It was one
+run of each, so it shows that the wait has gone, and not that the times are equal. The changes were not measured apart.
+
+| | 1 MiB | 8 MiB | 64 MiB |
+|---|--:|--:|--:|
+| 128ae735 | 61 (95) | 49 (108) | 98 (138) |
+| With these changes | 76 (113) | 88 (111) | 500 (503) |
+
+With every read of one leader's disk delayed by 2.5 s, eight puts in a row of an unchanged 256 MiB took 0.57 to 0.97 s each.
