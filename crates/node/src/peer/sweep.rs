@@ -198,7 +198,8 @@ impl Sweeper {
             self.rpc.ask(node, &request, TIMEOUT).await
         };
         let releases: Vec<Release> = try_join_all(map.descendants(chain).map(ask)).await?;
-        if releases.is_empty() && !self.is_of_a_dropped_split(map, chain, &files) && !self.is_abandoned(map, chain) {
+        let is_set_aside = releases.is_empty() && self.is_abandoned(map, chain);
+        if releases.is_empty() && !is_set_aside && !self.is_of_a_dropped_split(map, chain, &files) {
             return Err(not_now("the map is older than the disk"));
         }
         self.note_nearly_released(chain, &files, &releases);
@@ -206,7 +207,8 @@ impl Sweeper {
         for (index, &(id, slot)) in files.iter().enumerate() {
             if releases.iter().all(|release| release.files.get(index) == Some(&true)) {
                 let file = FileName::Chain(chain, ChainFile::Container(id, slot));
-                invariant!("R11", !releases.is_empty(), "{file} would be deleted though no leader was asked");
+                let may_go = is_set_aside || !releases.is_empty();
+                invariant!("R11", may_go, "{file} would be deleted though no leader was asked");
                 let _claims = self.claims.lock_for_deletion().await;
                 self.claims.check_unclaimed(map, chain)?;
                 self.store.remove(file).await?;
