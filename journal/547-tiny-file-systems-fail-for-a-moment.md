@@ -8,5 +8,5 @@ restore failed. One run with 32 MiB in their place held, and so did tmpfs of 1 t
 is less than one block.
 
 **Fix.** A disk leaves 32 blocks, or a 64th of a smaller file system, out of the free space that it reports. The reproduction failed once
-more just before that, and then passed two runs of two. It took over a minute, so `the_free_space_of_a_tiny_file_system…` in
-`crates/os/tests/disk.rs` takes its place, and tests only the cause. The cost is 128 KiB a disk.
+more just before that, and then passed two runs of two. It takes over a minute, and so runs nightly, as
+`scripts/check/tiny-file-systems.py`. `the_free_space_of_a_tiny_file_system…` in `crates/os/tests/disk.rs` tests the cause. The cost is 128 KiB a disk.
