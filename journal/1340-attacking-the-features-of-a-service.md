@@ -12,9 +12,9 @@ itself. Nearly every finding needed two mechanisms at once.
 | `expire` of 0.1.0 beside a copy that came late | It went by the numbers, and deleted the newest version | Mended |
 | S3 beside such a copy | The older version was `IsLatest`, and came back after `DeleteObject` | Mended |
 | `domain rm` at the second grid | That domain could never be synced there again | Mended |
-| Three deaths during a write, and a slow repair | The commit waited for a block of the last batch until it timed out | 2 of 5 tries, and at 554dd05b too. After the mend, still 1 of 4, at a load average of 170. |
+| Three deaths during a write, and a slow repair | The commit waited for a block of the last batch until it timed out | 2 of 5 tries, and at 554dd05b too. After the mend, 2 of 20 tries still took over 40 s, with a budget of 1 MiB; why is not known. |
 | The guide's way out of an unreadable journal, on three disks, with rot on a fourth | 12 of 13 backups were lost. None is, if the old file is kept as `journal/unread-N`. | The guide says so |
-| Two nodes exchange addresses, and the name server is 10 s late | One was still down after 100 s | Open: heartbeats seem to keep the link to the wrong node alive |
+| Two nodes exchange addresses, and the name server is 10 s late | One was still down after 100 s | A link ends when its name stands for another address |
 | `put --passphrase-file` without a secret | It stored plain text | Mended |
 | `recover.py --secret`, installed as the guide says | It lacked a library | Mended |
 
@@ -70,3 +70,4 @@ It has 16 more promises. Their clients run under every fault, and each run ends 
 |---|---|--:|---|
 | 1340, 1341 | | | A few phases, to mend the new checks themselves |
 | 1342 | 92fc353f, a debug build | 22,597 | 62 of 64 kept. One sealed put timed out in `crowd`, which broke `writes-go-on` and `sealed`: the slow repair above. |
+| 1343 | ba560272, a debug build | 20,592 | All 65 kept, at a load average of 118 on 32 cores |
