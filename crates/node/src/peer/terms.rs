@@ -308,6 +308,11 @@ impl Terms {
             let has_moved_on = replica.promise() > Promise::fenced(term) && replica.status.lock().log.contains(end);
             return if has_moved_on { Ok(()) } else { Err(Fault::Fenced) };
         }
+        // A term may end before a disk that has come back joins it. Its log then no longer looks old when it joins the next.
+        let map = self.map.current()?;
+        for supernode in map.descendants(prefix) {
+            self.keep_old_files(&map, supernode).await?;
+        }
         replica.drop_rotten_end(&self.store, end).await?;
         self.catch_up.copy_through(&replica, holder, end, &sources).await
     }
