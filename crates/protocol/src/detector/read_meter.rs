@@ -10,6 +10,8 @@ use super::timeouts::{READ_ERRORS_EXPLAIN, SLOW_READ, SLOW_READS_LAST};
 /// The pause after a test read that was quick, and after one that was slow.
 const PAUSE_IF_QUICK: Duration = Duration::from_secs(10);
 const PAUSE_IF_SLOW: Duration = Duration::from_secs(1);
+/// A test read that is still under way after this long is judged by the time that it has taken so far.
+const OVERDUE: Duration = Duration::from_secs(120);
 
 /// Running counts of a disk's reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,6 +30,13 @@ struct Test {
     began: Duration,
     jobs_ahead: u64,
     requests: u64,
+}
+
+impl Test {
+    /// The time so far is divided by all that the read may have queued behind.
+    fn service_time(self, counts: ReadCounts, now: Duration) -> Duration {
+        now.saturating_sub(self.began).div_f64((1 + self.jobs_ahead + counts.requests - self.requests) as f64)
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -68,11 +77,10 @@ impl ReadMeter {
         self.test = Some(Test { began: now, jobs_ahead: self.jobs.len() as u64, requests: counts.requests });
     }
 
-    /// The time is divided by all that the read may have queued behind, which gives the service time.
     pub fn end_test(&mut self, counts: ReadCounts, now: Duration) {
-        let Some(Test { began, jobs_ahead, requests }) = self.test.take() else { return };
-        let service = now.saturating_sub(began).div_f64((1 + jobs_ahead + counts.requests - requests) as f64);
-        let (since, quickest) = self.slow.unwrap_or((began, service));
+        let Some(test) = self.test.take() else { return };
+        let service = test.service_time(counts, now);
+        let (since, quickest) = self.slow.unwrap_or((test.began, service));
         self.slow = (service > SLOW_READ).then_some((since, service.min(quickest)));
         self.next_test = now + if self.slow.is_some() { PAUSE_IF_SLOW } else { PAUSE_IF_QUICK };
         self.had_a_late_job = false;
@@ -86,6 +94,8 @@ impl ReadMeter {
         }
         let has_lasted = |since: Duration| now >= self.excused_until.max(since + SLOW_READS_LAST);
         let read = self.slow.filter(|(since, _)| has_lasted(*since)).map(|(_, quickest)| quickest);
+        let overdue = self.test.filter(|test| has_lasted(test.began) && now >= test.began + OVERDUE);
+        let read = read.or(overdue.map(|test| test.service_time(counts, now)).filter(|it| *it > SLOW_READ));
         let hangs = self.test.filter(|test| has_lasted(test.began) && test.requests == counts.requests);
         (read.unwrap_or_default(), hangs.map_or(Duration::ZERO, |test| now - test.began))
     }
@@ -129,6 +139,16 @@ mod tests {
     fn a_disk_is_tested_only_if_it_is_late_and_then_seldom() {
         assert_eq!(measure(0, QUIET, |_| TICK), (0, FINE));
         assert_eq!(measure(1, QUIET, |_| TICK), (6, FINE));
+    }
+
+    #[test]
+    fn an_overdue_test_read_is_slow_unless_other_reads_explain_it() {
+        let mut meter = ReadMeter::default();
+        meter.begin_test(ReadCounts::default(), Duration::ZERO);
+        let mut read = |requests, now| meter.timing(ReadCounts { requests, errors: 0 }, now).0;
+        assert_eq!(read(3, OVERDUE / 2), Duration::ZERO);
+        assert_eq!(read(3, OVERDUE), OVERDUE / 4);
+        assert_eq!(read(10_000, OVERDUE), Duration::ZERO);
     }
 
     #[test]
