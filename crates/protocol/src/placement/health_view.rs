@@ -184,6 +184,11 @@ impl HealthView {
         contents.map_or((self.footprint_of_all * prefix.share()) as u64, |contents| contents.slot_footprint())
     }
 
+    /// Whether any leader has reported its contents. Otherwise every [footprint](Self::slot_footprint) seems to be zero.
+    pub(super) fn knows_footprints(&self) -> bool {
+        self.chains.values().any(|chain| chain.contents.is_some())
+    }
+
     /// The nodes whose fragments in `spread` still count. Those of a disk that has since been remounted do not (R8).
     pub fn holding(&self, spread: &Spread) -> impl Iterator<Item = NodeId> {
         let live = spread.iter().flatten().filter(|(holder, mount)| self.mount(*holder) == Some(*mount));

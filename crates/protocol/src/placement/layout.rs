@@ -111,6 +111,8 @@ pub(super) struct Disk {
     pub bytes: f64,
     /// How many more bytes it takes to make the disk full, after those that are being copied to it.
     pub room: f64,
+    /// How many slots are being copied to the disk.
+    pub arriving: i32,
     pub draining: bool,
     /// Whether the disk takes part in balancing: it is not draining, and is up or expected back.
     pub counts: bool,
@@ -196,6 +198,7 @@ impl Layout {
                 && let Some(disk) = self.disks.get_mut(&slot.owner)
             {
                 disk.borrowed += if slot.absent_owner.is_some() { share } else { 0.0 };
+                disk.arriving += sign as i32;
                 disk.bytes += sign * health_view.slot_bytes(supernode.prefix) as f64;
                 disk.room -= sign * health_view.slot_footprint(supernode.prefix) as f64;
             }

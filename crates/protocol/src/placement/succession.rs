@@ -492,8 +492,11 @@ impl Draft<'_> {
         }
         let bytes = self.health_view.slot_bytes(self.next.prefix);
         let footprint = self.health_view.slot_footprint(self.next.prefix);
+        let knows_footprints = self.health_view.knows_footprints();
         let rank = |holder: Holder, disk: &Disk| {
-            let is_roomy = disk.fullness_with(bytes) < NEARLY_FULL && disk.has_room_for(footprint);
+            // Slots of unknown size may already have taken all of a disk's room.
+            let is_room_known = knows_footprints || disk.arriving == 0;
+            let is_roomy = is_room_known && disk.fullness_with(bytes) < NEARLY_FULL && disk.has_room_for(footprint);
             // What makes a disk slow may be its node's network.
             let helps = if slow { holder.node != slot.owner.node } else { is_roomy };
             let is_doubtful = !self.is_sound(holder);
