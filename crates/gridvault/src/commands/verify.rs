@@ -123,8 +123,11 @@ async fn all(scope: &Scope) -> anyhow::Result<()> {
     let client = &scope.unconfined;
     // A scrub may never end while blocks are unreachable, so name the affected backups first.
     let mut walked = is_in_trouble(&client.status().await?);
-    if walked {
-        walk(scope).await?;
+    if walked && let Err(verdict) = walk(scope).await {
+        if let Err(error) = scrub_for_more(client).await {
+            note(format_args!("The scrub has not finished: {error}"));
+        }
+        return Err(verdict);
     }
     let admin_reply = client.execute(AdminCommand::Scrub).await.context("cannot start a scrub")?;
     loop {
@@ -161,6 +164,16 @@ async fn all(scope: &Scope) -> anyhow::Result<()> {
             return Ok(());
         }
     }
+}
+
+/// A walk stops at each backup's first lost block. Rot that nobody has read would give hits to the backup that is to heal it.
+async fn scrub_for_more(client: &Client) -> Result<(), Error> {
+    let cannot_end = |status: &Status| status.coordinator.is_none() || needs_an_absent_disk(status);
+    if !cannot_end(&client.status().await?) {
+        note("Scrubbing, to find all that is lost. Run this again afterwards, since that may concern more backups.");
+        client.wait_unless(&client.execute(AdminCommand::Scrub).await?, cannot_end).await?;
+    }
+    Ok(())
 }
 
 /// Waits a while for the checks that follow a failover, which are far cheaper than reading every backup.
