@@ -22,5 +22,6 @@ Filters by tag are refused: a tag can change between the listing and the deletio
 
 **A loss, found the day that this landed.** A rule at a second site expired an object's copy while the first site had a newer version. That
 one then arrived behind the rule's marker, was deleted as noncurrent, and was never copied again. A sync back also carried the marker to the
-first site, where it hid the live object. Now `Expiration` spares an object that is a copy. Not copying such markers, and not counting them
-as newer, would have kept the rule, but takes a special case in `sync` and another in the order of versions.
+first site, where it hid the live object. Now `Expiration` spares an object that is a copy. I took that for the whole cure, and it was
+not: after a failover, the first site's marker on its own original hid a version written at the second. So a rule's marker is also never
+copied, and never counts as newer than a copy.

@@ -101,6 +101,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1241 [A commit seldom waits for a roll call](1241-a-commit-seldom-waits-for-a-roll-call.md)
 - 1221 [The client remembers its cuts and names, by keyed fingerprint](1221-the-clients-cache.md)
 - 1380 [Deltas from the sums of slivers](1380-deltas-from-sums-of-slivers.md)
+- 1242 [Fewer and larger batches, and one buffer for a write](1242-fewer-and-larger-batches.md)
 
 ## Scale
 
@@ -195,6 +196,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1165 [A page for disasters](1165-a-page-for-disasters.md)
 - 1160 [Attack the cures for directories, disks and S3, and review the changed fault tests](1160-attack-directories-disks-and-s3.md)
 - 1340 [Attacking secrets, the cache, sync, tenants and abandonment](1340-attacking-the-features-of-a-service.md)
+- 1350 [Attacks on lifecycle rules, retention and deltas](1350-attacks-on-lifecycle-retention-and-deltas.md)
 
 ## Code review and terminology
 

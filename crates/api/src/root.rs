@@ -183,6 +183,11 @@ impl Root {
         self.token == token && !self.is_copy()
     }
 
+    /// A delete marker that a lifecycle rule has made. It speaks only of the versions that this grid had then.
+    pub fn is_marker_of_a_rule(&self) -> bool {
+        self.is_delete_marker() && self.token == Serial::RETENTION
+    }
+
     pub fn is_copy(&self) -> bool {
         self.facts.origin.is_some()
     }

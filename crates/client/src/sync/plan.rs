@@ -42,6 +42,7 @@ pub(super) fn make<'a>(listed: &'a Listed, from: &GridInfo, to: &GridInfo, optio
             None => plan.missing.push(original),
         }
     }
+    plan.missing.retain(|root| !root.is_marker_of_a_rule());
     plan.missing.sort_by_key(|root| (!root.key.is_reserved(), &root.key, root.order()));
     if options.deletions && listed.is_complete {
         // The target's domain may also hold copies of other domains of the same grid. Their salts tell them apart.

@@ -28,7 +28,7 @@ pub fn as_copy<'a, I: Iterator<Item = &'a Root>>(new: Root, origin: &Origin, oth
         Some(theirs) if theirs.grid == origin.grid => {
             theirs.version > origin.version && copy.time_ms <= other.arrived_ms.saturating_add(NUMBER_COUNTS_FOR_MS)
         }
-        _ => (other.time_ms, other.id) > (copy.time_ms, copy.id),
+        _ => !other.is_marker_of_a_rule() && (other.time_ms, other.id) > (copy.time_ms, copy.id),
     };
     let behind = others().filter(is_newer).map(Root::order).min().map(|next| {
         let previous = others().map(Root::order).filter(|it| *it < next && it.0.version == next.0.version).max();
