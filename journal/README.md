@@ -43,6 +43,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1321 [Two failovers that depended on the schedule](1321-a-term-that-added-nothing.md)
 - 1322 [One queue for reads and writes, and crowds at a slow gateway](1322-one-queue-for-reads-and-writes.md)
 - 1323 [A lone client lost its place at the cores](1323-a-lone-client-loses-its-place.md)
+- 1402 [Stand-ins are matched exactly in a small grid](1402-stand-ins-are-matched-exactly.md)
 - 1324 [A disk that was full of metadata kept getting its slots back](1324-a-disk-full-of-metadata.md)
 
 ## Garbage collection, repair and expansion

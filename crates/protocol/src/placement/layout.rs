@@ -10,7 +10,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use super::{HealthView, NEARLY_FULL};
+use super::{HealthView, NEARLY_FULL, matching};
 use crate::{
     QUORUM, SLOTS,
     id_map::IdMap,
@@ -28,6 +28,8 @@ const MAX_NARROW_WEIGHT: f64 = 4.0;
 /// No disk is given a slot that takes it beyond this fraction of what it holds when full. A full disk loses its slots,
 /// so without the gap they would go back and forth.
 const FULL_ENOUGH: f64 = 0.95;
+/// Stand-ins are matched exactly in grids of up to this many disks. In larger ones a supernode has many to choose from.
+const MAX_MATCHED_DISKS: usize = 2 * SLOTS;
 
 pub struct Layout {
     /// In the order of their ids.
@@ -50,6 +52,8 @@ pub struct Layout {
     quotas: Vec<usize>,
     /// The narrow supernodes that hold more than their shares, each with the share that it counts for.
     weights: BTreeMap<Prefix, f64>,
+    /// In a small grid, the supernodes that are about to need a stand-in, each with the nodes that it keeps.
+    waiting: BTreeMap<Prefix, Vec<NodeId>>,
 }
 
 /// Whether a supernode has under half of the mean share. Uniform addresses seldom make one, but clients that aim many
@@ -116,6 +120,8 @@ pub(super) struct Disk {
     pub draining: bool,
     /// Whether the disk takes part in balancing: it is not draining, and is up or expected back.
     pub counts: bool,
+    /// Whether it is up, and holds up no writes.
+    pub works: bool,
 }
 
 impl Disk {
@@ -146,6 +152,7 @@ impl Layout {
             places: IdMap::default(),
             quotas: Vec::new(),
             weights: weigh_the_narrow(map, health_view),
+            waiting: BTreeMap::new(),
         };
         for (&node, member) in &map.nodes {
             for (&disk, &capacity) in &member.disks {
@@ -162,6 +169,7 @@ impl Layout {
         for (&holder, disk) in &mut layout.disks {
             let expected = disk.share > 0.0 && !health_view.is_gone(map, holder);
             disk.counts = !disk.draining && (health_view.disk(holder).is_some() || expected);
+            disk.works = health_view.disk(holder).is_some() && !health_view.holds_up_writes(holder);
             layout.roomy.extend((disk.fullness_with(0) < NEARLY_FULL).then_some(holder));
         }
         layout.set_quotas(map);
@@ -187,6 +195,11 @@ impl Layout {
         let has_failed =
             |slot: &Slot| health_view.disk(slot.owner).is_none() || health_view.holds_up_writes(slot.owner);
         let needs_a_stand_in = supernode.slots.iter().any(has_failed);
+        self.waiting.remove(&supernode.prefix);
+        if needs_a_stand_in && sign > 0.0 && self.disks.iter().nth(MAX_MATCHED_DISKS).is_none() {
+            let kept = supernode.slots.iter().filter(|slot| !has_failed(slot)).map(|slot| slot.owner.node);
+            self.waiting.insert(supernode.prefix, kept.collect());
+        }
         for slot in &supernode.slots {
             if needs_a_stand_in && let Some(disk) = self.disks.get_mut(&slot.owner) {
                 disk.barred += share;
@@ -324,10 +337,28 @@ impl Layout {
         self.drained.contains(&node)
     }
 
+    /// The disks that `prefix` must leave to the other waiting supernodes, if no disk is to stand in twice.
+    fn needed_by_others(&self, prefix: Prefix) -> BTreeSet<Holder> {
+        let unused =
+            || self.counted().filter(|(_, disk)| disk.works && disk.borrowed <= 0.0).map(|(holder, _)| *holder);
+        if !self.waiting.contains_key(&prefix) || self.waiting.len() > unused().count() {
+            return BTreeSet::new();
+        }
+        let choices = |kept: &[NodeId]| {
+            let vacancy = self.vacancy_beside(kept.iter().copied());
+            let admitted = || unused().filter(|holder| vacancy.admits(holder.node));
+            let least = admitted().map(|holder| self.crowding(&vacancy, holder.node)).min();
+            admitted().filter(|holder| Some(self.crowding(&vacancy, holder.node)) == least).collect::<Vec<_>>()
+        };
+        let others = self.waiting.iter().filter(|(other, _)| **other != prefix);
+        matching::indispensable(&Vec::from_iter(others.map(|(_, kept)| choices(kept))))
+    }
+
     /// The best disk for a slot of `prefix`: by `rank`, which may rule a disk out, then by spread, then by load.
     ///
-    /// Among equals it is the disk that can help the fewest other supernodes. In a small grid each has only a few to
-    /// choose from, so the last would often have to take a disk that stands in already, and all would wait for that one.
+    /// Among equals it is a disk that the other supernodes can spare, and then the one that can help the fewest of them.
+    /// In a small grid each has only a few to choose from, so the last would often have to take a disk that stands in
+    /// already, and all would wait for that one.
     pub(super) fn choose<R: Ord>(
         &self,
         vacancy: &Vacancy,
@@ -344,11 +375,12 @@ impl Layout {
         prefix: Prefix,
         rank: impl Fn(Holder, &Disk) -> Option<R>,
     ) -> Option<Holder> {
-        let (weight, mut best) = (self.weight(prefix), None);
+        let (weight, needed, mut best) = (self.weight(prefix), self.needed_by_others(prefix), None);
         for (&holder, disk) in candidates {
             let Some(rank) = rank(holder, disk) else { continue };
             let load = sort_key(disk.load_with(disk.borrowed + weight));
-            let mut key = (rank, [0; 2], load, Reverse(sort_key(disk.barred)), tiebreak(prefix, holder), holder);
+            let use_to_others = (needed.contains(&holder), Reverse(sort_key(disk.barred)));
+            let mut key = (rank, [0; 2], load, use_to_others, tiebreak(prefix, holder), holder);
             let is_best = |key: &_| best.as_ref().is_none_or(|best| key < best);
             // The placement checks are costly, so they are made only for a disk that would be the best if uncrowded.
             if is_best(&key) && vacancy.admits(holder.node) {

@@ -15,6 +15,7 @@ mod handover;
 mod health_view;
 mod layout;
 mod loss;
+mod matching;
 mod membership;
 mod merge;
 mod preview;
