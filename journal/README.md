@@ -45,6 +45,9 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1323 [A lone client lost its place at the cores](1323-a-lone-client-loses-its-place.md)
 - 1402 [Stand-ins are matched exactly in a small grid](1402-stand-ins-are-matched-exactly.md)
 - 1324 [A disk that was full of metadata kept getting its slots back](1324-a-disk-full-of-metadata.md)
+- 1400 [A disk keeps its old files before it adopts a log](1400-old-files-before-adopting-a-log.md)
+- 1401 [An overdue test read counts before it ends](1401-overdue-test-reads.md)
+- 1403 [Slots of unknown size kept a full grid from resting](1403-slots-of-unknown-size.md)
 
 ## Garbage collection, repair and expansion
 
