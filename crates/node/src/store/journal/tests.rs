@@ -124,7 +124,7 @@ async fn neither_commits_nor_removals_wait_for_a_flush_and_a_replay_brings_no_re
     let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
     let disk = Arc::new(Gated(disk_in(&folder), Mutex::default()));
     let (store, _) = Store::open(&tasks, disk.clone(), None, Limits::default(), Arc::default(), None).await.unwrap();
-    let commit = |name| store.commit(Edit::replace(name, "abc"));
+    let commit = |name| store.commit_batch(Edit::replace(name, "abc"), None, gridvault_api::Pace::Prompt);
     commit(CONTAINER).await.unwrap();
     let (place, flush) = oneshot::channel();
     *disk.1.lock() = Some(place);
@@ -132,10 +132,11 @@ async fn neither_commits_nor_removals_wait_for_a_flush_and_a_replay_brings_no_re
     assert!(flushed.as_mut().now_or_never().is_none());
     let flush = flush.await.unwrap();
 
+    let other_log = FileName::Chain("0".parse().unwrap(), ChainFile::Log);
     let meanwhile = async {
-        commit(FileName::Map).await?;
+        commit(other_log).await?;
         store.remove(CONTAINER).await?;
-        store.remove(FileName::Map).await?;
+        store.remove(other_log).await?;
         commit(FileName::Chain(Prefix::ALL, ChainFile::Log)).await
     };
     tokio::time::timeout(Duration::from_secs(60), meanwhile).await.unwrap().unwrap();
@@ -145,7 +146,7 @@ async fn neither_commits_nor_removals_wait_for_a_flush_and_a_replay_brings_no_re
         copy.write(name, 0, &store.volume.read_all(name).unwrap()).unwrap();
     }
     replay(&copy, &store.limits).unwrap();
-    assert_eq!([CONTAINER, FileName::Map].map(|name| copy.length(name)), [None; 2]);
+    assert_eq!([CONTAINER, other_log].map(|name| copy.length(name)), [None; 2]);
     disk.submit(flush);
     assert_eq!(flushed.await, Ok(()));
 }
@@ -188,11 +189,11 @@ async fn a_replay_brings_back_nothing_of_a_file_that_a_draft_has_replaced() {
     let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
     let disk = disk_in(&folder);
     let (store, _) = Store::open(&tasks, disk, None, Limits::default(), Arc::default(), None).await.unwrap();
-    store.commit(Edit::replace(CONTAINER, "a long old file")).await.unwrap();
+    store.commit_batch(Edit::replace(CONTAINER, "a long old file"), None, gridvault_api::Pace::Prompt).await.unwrap();
     let draft = store.draft();
     store.volume.write(draft, 0, b"new").unwrap();
     store.install(draft, CONTAINER).await.unwrap();
-    store.commit(Edit::replace_from(CONTAINER, 3, "er")).await.unwrap();
+    store.commit_batch(Edit::replace_from(CONTAINER, 3, "er"), None, gridvault_api::Pace::Prompt).await.unwrap();
     tasks.end();
     store.quiesce().await;
     replay(&store.volume, &store.limits).unwrap();
@@ -210,7 +211,14 @@ async fn store_with_tails(folder: &tempfile::TempDir, tasks: &Tasks) -> Arc<Stor
     let limits = Limits { segment_bytes: 1 << 20, ..Limits::default() };
     let store = Store::open(tasks, disk_in(folder), None, limits, Arc::default(), None).await.unwrap().0;
     for (offset, bytes) in [(0, "abc"), (3, "def"), (6, "ghi")] {
-        store.commit(vec![Edit::Write { name: CONTAINER, offset, bytes: bytes.into() }]).await.unwrap();
+        store
+            .commit_batch(
+                vec![Edit::Write { name: CONTAINER, offset, bytes: bytes.into() }],
+                None,
+                gridvault_api::Pace::Prompt,
+            )
+            .await
+            .unwrap();
     }
     store
 }
