@@ -71,3 +71,14 @@ It has 16 more promises. Their clients run under every fault, and each run ends 
 | 1340, 1341 | | | A few phases, to mend the new checks themselves |
 | 1342 | 92fc353f, a debug build | 22,597 | 62 of 64 kept. One sealed put timed out in `crowd`, which broke `writes-go-on` and `sealed`: the slow repair above. |
 | 1343 | ba560272, a debug build | 20,592 | All 65 kept, at a load average of 118 on 32 cores |
+
+## Two later runs of the outside check
+
+| Seed | Commit | Broken |
+|---|---|---|
+| 1344 | b2988aa6, with the larger batches of 1242 | `abandon-goes-on` |
+| 1345, six phases | d3671e0f | `abandon-goes-on`, `no-false-alarm` |
+
+Neither lost data or gave a wrong byte. After the abandonment the grid never turned healthy. That is very likely the check's fault: it left one
+broken backup of 12 MiB that it neither read nor removed, and the counts of bytes show just that one. The check has not been mended and run again.
+The false alarm was one `status` that said `unavailable`, and listed seven healthy nodes as down, while a partition of three nodes healed.

@@ -35,3 +35,6 @@ original before the `sync` back. That marker hides the new version in both grids
 the known limit that only a scrub finds rot. The clue was a `verify` that took half a second in one run and five in another.
 
 **Not tried:** disks with bitmaps, `recover.py`, frozen leaders, a policy that changes within a pass, and quotas during a failover.
+
+**Since mended:** `verify` scrubs although a backup is known to be broken, and a rule's marker hides no copy (1286). All three reproductions
+pass. The project has no test of its own yet for the scrub, or for the marker after a failover.

@@ -15,3 +15,5 @@ that have begun already; I have not traced it.
 **A wrong check, found the same day.** Seed 21000412 destroyed six nodes during a handover. The old term kept a majority, was fenced, and had
 written no closing batch, so the supernode rightly went on. The simulator demanded that it stop, since the *new* term had no majority. It now
 demands that only where neither term has one. What was acknowledged is checked as before.
+
+**Not all of it is cured.** On a much busier machine, 2 of 20 tries still took over 40 s; before the cure, 2 of 5 did.
