@@ -48,6 +48,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1400 [A disk keeps its old files before it adopts a log](1400-old-files-before-adopting-a-log.md)
 - 1401 [An overdue test read counts before it ends](1401-overdue-test-reads.md)
 - 1403 [Slots of unknown size kept a full grid from resting](1403-slots-of-unknown-size.md)
+- 1404 [Writes waited for a checkpoint that could not begin](1404-writes-wait-for-a-checkpoint-that-cannot-begin.md)
 
 ## Garbage collection, repair and expansion
 

@@ -19,7 +19,10 @@ use gridvault_protocol::{
     state::{Outcome, State},
 };
 use gridvault_wire::Fault;
-use tokio::sync::{oneshot, watch};
+use tokio::{
+    sync::{oneshot, watch},
+    time::Instant,
+};
 
 use super::{
     batch::{Added, Batch, BatchBuilder, Item},
@@ -49,6 +52,8 @@ struct Taken {
 /// The length of the log on the leader's own disk, and who has written it in this term.
 #[derive(Default)]
 struct Backlog {
+    /// Since when the log has been over its limit, and how many items have passed all the same.
+    stall: Option<(Instant, usize)>,
     bytes: u64,
     max_bytes: u64,
     shares: Shares,
@@ -321,6 +326,17 @@ impl Backlog {
             self.shares.shrink(self.bytes, bytes);
         }
         (self.bytes, self.max_bytes) = (bytes, max_bytes);
+        self.stall = (bytes > max_bytes).then(|| self.stall.unwrap_or((Instant::now(), 0)));
+    }
+
+    /// A checkpoint cannot begin while new owners are fetching the last one, which takes long on a small budget. So once in
+    /// each long stall, a few items pass.
+    fn lets_pass(&mut self, items: usize) -> bool {
+        const LONG_STALL: Duration = Duration::from_secs(30);
+        const ITEMS: usize = 16;
+        let stall =
+            self.stall.as_mut().filter(|(since, passed)| since.elapsed() >= LONG_STALL && passed + items <= ITEMS);
+        stall.map(|(_, passed)| *passed += items).is_some()
     }
 
     /// Backpressure: refuses a client's items, with a retryable error, while its token has used up its share of the
@@ -328,7 +344,7 @@ impl Backlog {
     ///
     /// Checkpoints run under the background budget and writes do not, so without this a log could grow until the disks
     /// were full. The grid's own records are never held back: they grow with the state, not with what clients send.
-    fn check(&self, state: &State, token: Option<Serial>, items: &[Item]) -> Result<(), Fault> {
+    fn check(&mut self, state: &State, token: Option<Serial>, items: &[Item]) -> Result<(), Fault> {
         // `frees_space` counts lifting a version's hold as a deletion, since the version cannot be deleted before that.
         let must_wait = |item: &Item| match item {
             // A deletion may free the space that the checkpoint needs, so deletions go on up to twice the limit.
@@ -339,7 +355,10 @@ impl Backlog {
             Item::Record(Record::Touch { .. }) => self.bytes > self.max_bytes,
             Item::Record(_) => false,
         };
-        if !self.shares.has_room(token, self.bytes, self.max_bytes) && items.iter().any(must_wait) {
+        if !self.shares.has_room(token, self.bytes, self.max_bytes)
+            && items.iter().any(must_wait)
+            && !self.lets_pass(items.len())
+        {
             gridvault_protocol::mark("a write that is held back for a checkpoint");
             let why = "a supernode's checkpoint has fallen behind its writes; a larger `gridvault budget` speeds it up";
             return Err(Fault::NotNow(why.into()));
