@@ -171,6 +171,8 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1261 [Unfinished roots](1261-unfinished-roots.md)
 - 1262 [A limit on the rate](1262-a-limit-on-the-rate.md)
 - 1263 [Filling a long link](1263-filling-a-long-link.md)
+- 1661 [A shorter manual](1661-a-shorter-manual.md)
+- 1662 [The corner cases of the rules, as they stood at 6abab656](1662-corner-cases-of-the-rules.md)
 
 ## Testing
 

@@ -1,4 +1,4 @@
-//! Checks a grid's promises from outside, in the manner of Jepsen. `docs/promises.md` lists them.
+//! Checks a grid's promises from outside, in the manner of Jepsen. `README.md` lists them.
 //!
 //! [`load`] uses a grid and writes a [`record`] of every request and answer. [`check`] judges that record. [`run`] does
 //! both on one machine, against a grid that it starts and then mistreats.

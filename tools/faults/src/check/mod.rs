@@ -1,4 +1,4 @@
-//! Judges a record. Each [`Rule`] is a row of `docs/promises.md`.
+//! Judges a record. Each [`Rule`] is a row of this crate's `README.md`.
 
 mod audit_events;
 mod bases;
