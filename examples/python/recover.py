@@ -27,7 +27,9 @@ import zstandard
 from packed import Secret, content_of, varint
 
 FORMAT_MD = pathlib.Path(__file__).parents[2] / "docs" / "format.md"
-SLOTS, COLUMNS = 12, 9
+SLOTS = 12
+# Parts of a payload's form.
+ZSTD, PARITY_FOUR = 1, 4
 # How the metadata begins of untyped roots that are not simply a file.
 DELETE_MARKER, INCOMPLETE, DIRECTORY = b"gvo\x01\x01", b"incomplete ", b"gridvault directory "
 
@@ -195,12 +197,12 @@ def rows(run, pages):
 
 def location_in(entry):
     word, digest = struct.unpack_from("<QQ", entry)
-    source = io.BytesIO(entry[16:])
+    flags, source = (entry[17], io.BytesIO(entry[18:])) if entry[16] == 0 else (0, io.BytesIO(entry[16:]))
     container = {"term": varint(source), "number": varint(source)}
     narrow = word >> 6 & 2**18 - 1, word >> 24 & 2**17 - 1, word >> 41
     data_bytes, compressed_bytes, offset = [varint(source) for _ in range(3)] if word & 8 else narrow
-    codec = "Zstd" if word & 2 else "Raw", None
-    payload = {"codec": codec, "data_bytes": data_bytes, "compressed_bytes": compressed_bytes, "digest": digest}
+    form = flags | (ZSTD if word & 2 else 0)
+    payload = {"form": form, "data_bytes": data_bytes, "compressed_bytes": compressed_bytes, "digest": digest}
     return {"container": container, "offset": offset, "payload": payload}
 
 
@@ -210,8 +212,12 @@ def decompress(compressed, data_bytes):
     return zstd.stream_reader(compressed, read_across_frames=True).read(data_bytes)
 
 
+def data_columns(payload: dict) -> int:
+    return 8 if payload["form"] & PARITY_FOUR else 9
+
+
 def column_bytes(payload):
-    return -(-payload["compressed_bytes"] // COLUMNS)
+    return -(-payload["compressed_bytes"] // data_columns(payload))
 
 
 def times(a, b):
@@ -223,17 +229,18 @@ TIMES = [bytes(times(a, b) for b in range(256)) for a in range(256)]
 
 
 def solve(columns):
-    """Reed-Solomon decoding: recovers data columns 0 to 8 from any nine columns, by Gaussian elimination."""
+    """Reed-Solomon decoding: recovers the data columns from any as many columns, by Gaussian elimination."""
+    needed = len(columns)
     # Each row of the matrix is a column's coefficients, followed by that column's bytes.
-    weight = lambda slot, j: int(slot == j) if slot < COLUMNS else TIMES[slot ^ j].index(1)
-    matrix = [bytes(weight(slot, j) for j in range(COLUMNS)) + column for slot, column in columns.items()]
-    for j in range(COLUMNS):
-        pivot = matrix.pop(next(at for at in range(j, COLUMNS) if matrix[at][j]))
+    weight = lambda slot, j: int(slot == j) if slot < needed else TIMES[slot ^ j].index(1)
+    matrix = [bytes(weight(slot, j) for j in range(needed)) + column for slot, column in columns.items()]
+    for j in range(needed):
+        pivot = matrix.pop(next(at for at in range(j, needed) if matrix[at][j]))
         pivot = pivot.translate(TIMES[TIMES[pivot[j]].index(1)])
         less = lambda row: (int.from_bytes(row) ^ int.from_bytes(pivot.translate(TIMES[row[j]]))).to_bytes(len(row))
         matrix = [less(row) if row[j] else row for row in matrix]
         matrix.insert(j, pivot)
-    return b"".join(row[COLUMNS:] for row in matrix)
+    return b"".join(row[needed:] for row in matrix)
 
 
 Root = collections.namedtuple("Root", "key time_ms address bytes salt kind is_complete")
@@ -286,6 +293,9 @@ class Grid:
                     for copy in copies:
                         self.note(copy["address"], {**copy["location"], "container": into, "offset": offset})
                         offset += column_bytes(copy["location"]["payload"]) + 4
+                case "Moved", moves:
+                    for move in moves:
+                        self.note(move["address"], move["to"])
 
     def gather_run(self, run, directory_offset):
         if not (body := next(frames(run, directory_offset), None)):
@@ -314,19 +324,20 @@ class Grid:
 
     def data_of(self, address, payload):
         """Takes fragments from every place where a payload has lain, since an old disk may have missed a rewrite."""
-        columns, width = {}, column_bytes(payload)
+        columns, width, needed = {}, column_bytes(payload), data_columns(payload)
+        seed = payload["digest"] + (SLOTS if payload["form"] & PARITY_FOUR else 0)
         places = [location for location in self.locations[address] if location["payload"] == payload]
         for location, slot in itertools.product(places, range(SLOTS)):
             # Other supernodes have containers of the same name, but their fragments will fail the checksum.
             for disk, path in self.containers[container_name(location["container"], slot)]:
                 fragment = bytes(disk.read(path)[location["offset"] : location["offset"] + width + 4])
-                checksum = xxhash.xxh3_64_intdigest(fragment[:width], (payload["digest"] + slot) % 2**64) % 2**32
-                if fragment[width:] == struct.pack("<I", checksum) and len(columns) < COLUMNS:
+                checksum = xxhash.xxh3_64_intdigest(fragment[:width], (seed + slot) % 2**64) % 2**32
+                if fragment[width:] == struct.pack("<I", checksum) and len(columns) < needed:
                     columns[slot] = fragment[:width]
-        if len(columns) == COLUMNS:
+        if len(columns) == needed:
             compressed = solve(columns)[: payload["compressed_bytes"]]
             if xxhash.xxh3_64_intdigest(compressed) == payload["digest"]:
-                return decompress(compressed, payload["data_bytes"]) if payload["codec"][0] == "Zstd" else compressed
+                return decompress(compressed, payload["data_bytes"]) if payload["form"] & ZSTD else compressed
 
     def leaves(self, address, salt, secret):
         children = self.children.get(address, [])

@@ -28,6 +28,39 @@ pub struct DomainSettings {
     pub other_salts: Vec<Salt>,
     /// Every new leaf and version must be sealed.
     pub requires_secret: bool,
+    /// That of new blocks. Compaction converts the others.
+    pub parity: Parity,
+}
+
+/// How many of a block's 12 fragments may be lost. Each stored block has its own, whatever its domain has chosen since.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Parity {
+    /// Reed-Solomon 9+3.
+    #[default]
+    Three,
+    /// Reed-Solomon 8+4, which takes an eighth more disk.
+    Four,
+}
+
+impl Parity {
+    pub const fn fragments(self) -> usize {
+        match self {
+            Self::Three => 3,
+            Self::Four => 4,
+        }
+    }
+
+    /// Any so many fragments give the block back.
+    pub const fn data_fragments(self) -> usize {
+        12 - self.fragments()
+    }
+}
+
+impl fmt::Display for Parity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}+{}", self.data_fragments(), self.fragments())
+    }
 }
 
 /// A retention policy that the grid applies by itself.
@@ -56,6 +89,7 @@ pub enum DomainChange {
     RequiresSecret(bool),
     /// Drops all settings, even the salts. Only a gateway sends it, for a removed domain that has no block left.
     Reset,
+    Parity(Parity),
 }
 
 impl DomainSettings {
@@ -70,6 +104,7 @@ impl DomainSettings {
             DomainChange::Reset => *self = Self::default(),
             DomainChange::QuotaBytes(bytes) => self.quota_bytes = bytes,
             DomainChange::RequiresSecret(requires) => self.requires_secret = requires,
+            DomainChange::Parity(parity) => self.parity = parity,
             DomainChange::LockFor(length) => self.lock_for = length.filter(|length| !length.is_zero()),
             DomainChange::Policy { prefix, policy: None } => drop(self.policies.remove(&prefix)),
             DomainChange::Policy { prefix, policy: Some(policy) } => self.set_policy(prefix, policy)?,
@@ -120,9 +155,19 @@ pub struct DomainUsage {
     pub index_bytes: u64,
     /// The records of its versions, which all 12 peers keep.
     pub root_bytes: u64,
+    /// The part of `stored_bytes` that is coded 8+4.
+    pub parity_four_bytes: u64,
 }
 
 impl DomainUsage {
+    /// The part of `stored_bytes` that has another parity than `chosen`.
+    pub fn unconverted_bytes(&self, chosen: Parity) -> u64 {
+        match chosen {
+            Parity::Three => self.parity_four_bytes,
+            Parity::Four => self.stored_bytes.saturating_sub(self.parity_four_bytes),
+        }
+    }
+
     /// What counts against the quota.
     pub fn charged_bytes(&self) -> u64 {
         self.stored_bytes.saturating_add(self.index_bytes)

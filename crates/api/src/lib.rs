@@ -36,7 +36,7 @@ pub use blocks::{
 pub use carried::{MAX_CARRIED, write_carried};
 pub use digest::{Day, Digest, Digests};
 pub use domain::{
-    Crowding, DomainChange, DomainFigures, DomainSettings, DomainUsage, KeptPolicy, MAX_POLICIES, UsageList,
+    Crowding, DomainChange, DomainFigures, DomainSettings, DomainUsage, KeptPolicy, MAX_POLICIES, Parity, UsageList,
 };
 pub use error::{Error, Result};
 pub use facts::{Completeness, Facts, GridTime, Kind, Origin, Seal, SignedTime, VersionId, WriteOrder};

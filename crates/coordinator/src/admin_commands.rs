@@ -145,6 +145,9 @@ impl PendingCommands {
                 {
                     self.waiting.push((at, submitted, reply))
                 }
+                Err(Refusal::WouldLoseData { .. }) if device_check.is_some_and(|check| check.is_incomplete) => {
+                    _ = reply.send(Err(Error::Unavailable("the other disks are checking what they hold".into())));
+                }
                 // The clocks may have been set right since the last heartbeats.
                 Err(_)
                     if matches!(submitted.command, AdminCommand::ConfirmClocks { .. })

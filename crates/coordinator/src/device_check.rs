@@ -1,16 +1,25 @@
-//! Fresh evidence for `node forget` (R20): which disks answer a read of their devices now.
+//! Fresh evidence for `node forget` (R20): which disks answer a read of their devices now, and which supernodes
+//! can do with eight disks.
 //!
 //! Reports and surveys come from memory, so a drive that has died, hangs or was emptied looks sound until it is used.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use gridvault_protocol::{
-    map::{Holder, Mount},
+    map::{Holder, Map, Mount, Supernode},
     placement::HealthView,
+    prefix::Prefix,
+    self_survey,
 };
-use gridvault_wire::{ask, peer::Attest};
-use tokio::{sync::oneshot, time::Instant};
+use gridvault_wire::{
+    Fault, ask,
+    peer::{Attest, Shard, SurveyItself},
+};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout},
+};
 
 use crate::shared::Shared;
 
@@ -20,6 +29,10 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 pub struct DeviceCheck {
     pub began: Instant,
     answered: BTreeSet<(Holder, Mount)>,
+    /// The supernodes that have passed a [`self_survey`], each with the owners that it rests on.
+    self_surveyed: Vec<(Prefix, Vec<Holder>)>,
+    /// Some owner is still at its self-survey, so a later check may do better.
+    pub is_incomplete: bool,
 }
 
 impl DeviceCheck {
@@ -40,11 +53,46 @@ impl DeviceCheck {
             Some((holder, attestation.ok()?.mount))
         };
         let disks = Vec::from_iter(health_view.working_disks().map(|(holder, _)| holder));
-        Self { began, answered: join_all(disks.into_iter().map(attest)).await.into_iter().flatten().collect() }
+        let in_doubt = map.supernodes.values().filter(|it| health_view.needs_a_self_survey(&map, it));
+        let surveys = join_all(in_doubt.map(|supernode| have_owners_survey(shared, &map, supernode)));
+        let (answered, surveys) = join(join_all(disks.into_iter().map(attest)), surveys).await;
+        Self {
+            began,
+            answered: answered.into_iter().flatten().collect(),
+            is_incomplete: surveys.iter().any(Result::is_err) && !surveys.iter().any(|it| matches!(it, Ok(None))),
+            self_surveyed: surveys.into_iter().flatten().flatten().collect(),
+        }
     }
 
-    /// Marks the disks that have not answered under their present mounts.
+    /// Marks the disks that have not answered under their present mounts, and the supernodes that have passed.
     pub fn annotate(&self, health_view: &mut HealthView) {
         health_view.mark_unresponsive(|holder, disk| !self.answered.contains(&(holder, disk.mount)));
+        self.self_surveyed.iter().for_each(|(prefix, owners)| health_view.note_self_survey(*prefix, owners));
+    }
+}
+
+struct StillAtWork;
+
+/// Gives the owners that have passed, if those are enough.
+async fn have_owners_survey(
+    shared: &Shared,
+    map: &Map,
+    supernode: &Supernode,
+) -> Result<Option<(Prefix, Vec<Holder>)>, StillAtWork> {
+    let survey = async |shard @ Shard { holder, .. }: Shard| {
+        let endpoint = &map.nodes.get(&holder.node).ok_or(Fault::Misdirected)?.info.peer_endpoint;
+        let request = SurveyItself(shard);
+        let asked = shared.unless_down(holder.node, ask(shared.network(), endpoint, &request, Duration::MAX));
+        let end = timeout(TIMEOUT, asked).await.unwrap_or(Err(Fault::Queued { has_moved: false }))?;
+        Ok(end.map(|end| (holder, end)))
+    };
+    let owners = Shard::all_of(supernode).filter(|it| it.is_owners(supernode) && !map.is_forgotten(it.holder));
+    let answers = join_all(owners.map(survey)).await;
+    let is_at_work = answers.iter().any(|answer| matches!(answer, Err(Fault::Queued { .. })));
+    let (passed, ends): (Vec<_>, Vec<_>) = answers.into_iter().flatten().flatten().unzip();
+    match self_survey::are_enough(supernode, shared.watch.lock().acknowledged.of(supernode.prefix), &ends) {
+        true => Ok(Some((supernode.prefix, passed))),
+        false if is_at_work => Err(StillAtWork),
+        false => Ok(None),
     }
 }

@@ -92,8 +92,13 @@ impl Attested {
         self.0.insert((holder, mount));
     }
 
-    pub fn can_read(&self, spread: &Spread) -> bool {
-        spread.iter().flatten().filter(|mount| self.0.contains(mount)).count() >= QUORUM
+    pub fn count(&self, spread: &Spread) -> usize {
+        spread.iter().flatten().filter(|mount| self.0.contains(mount)).count()
+    }
+
+    /// A survey relies on as few as eight disks only for 8+4 blocks, and then on all of them.
+    pub fn can_read(&self, relied_on: &Spread) -> bool {
+        self.count(relied_on) >= relied_on.iter().flatten().count().min(QUORUM)
     }
 }
 

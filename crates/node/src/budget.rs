@@ -10,7 +10,10 @@ use std::{sync::Arc, time::Duration};
 use gridvault_protocol::map::{Map, Settings};
 use gridvault_wire::peer::Urgency;
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::Instant};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::Instant,
+};
 
 /// The part of the budget that is left while the node is taking backups.
 const SHARE_WHILE_BUSY: f64 = 1.0 / 3.0;
@@ -19,10 +22,13 @@ const SHARE_WHILE_BUSY: f64 = 1.0 / 3.0;
 const BUSY_FOR: Duration = Duration::from_secs(3);
 /// A change of the budget is noticed this soon, even by work that is already waiting.
 const LONGEST_SLEEP: Duration = Duration::from_millis(250);
+/// Each recoding holds all 12 files of a container in memory.
+const RECODINGS_AT_ONCE: usize = 2;
 
 pub struct Budget {
     map: watch::Receiver<Option<Arc<Map>>>,
     account: Mutex<Account>,
+    recodings: Semaphore,
 }
 
 struct Account {
@@ -34,7 +40,13 @@ struct Account {
 impl Budget {
     pub fn new(map: watch::Receiver<Option<Arc<Map>>>) -> Self {
         let now = Instant::now();
-        Self { map, account: Mutex::new(Account { debt_bytes: 0.0, as_of: now, busy_until: now }) }
+        let account = Mutex::new(Account { debt_bytes: 0.0, as_of: now, busy_until: now });
+        Self { map, account, recodings: Semaphore::new(RECODINGS_AT_ONCE) }
+    }
+
+    /// Waits until one of the node's leaders may recode a container. The turn ends when the result is dropped.
+    pub async fn turn_to_recode(&self) -> impl Send {
+        self.recodings.acquire().await
     }
 
     /// Notes that a backup is being served, which slows background work for a while.

@@ -11,7 +11,7 @@ use std::{
 use gridvault_api::DomainUsage;
 use gridvault_block::{Address, Domain};
 use gridvault_protocol::{
-    QUORUM, SLOTS,
+    SLOTS,
     checkpoint::Children,
     manifest::Location,
     map::{DiskId, Map, Supernode},
@@ -40,7 +40,7 @@ pub struct FragmentCount {
     /// How many blocks have no good fragment on their slots' owners, how many have one, and so on up to 12. This and
     /// the next leave out the garbage that is known to be damaged, or that a write in flight has left.
     pub blocks_by_fragments: [u64; SLOTS + 1],
-    /// Blocks with fewer than 9 good fragments on all the disks together, whether or not the disks are their owners.
+    /// Blocks with too few good fragments on all the disks together, whether or not the disks are their owners.
     pub unreadable_blocks: u64,
     /// Blocks that the grid knows to be damaged. Their fragments are counted only if a live root reaches them.
     pub damaged_blocks: u64,
@@ -214,7 +214,7 @@ fn unreadable(prefix: Prefix, locations: &[Location], disks: &[Disk]) -> u64 {
         let found = slots_found.iter_mut().zip(disk.has_fragments(prefix, slot, locations));
         found.for_each(|(slots, is_good)| slots.extend(is_good.then_some(slot)));
     }
-    slots_found.iter().filter(|slots| slots.len() < QUORUM).count() as u64
+    slots_found.iter().zip(locations).filter(|(slots, at)| slots.len() < at.payload.fragments_needed()).count() as u64
 }
 
 /// How many containers and logs on this disk are needed by no supernode.

@@ -19,7 +19,7 @@ use gridvault_protocol::{
 
 use crate::{
     peer::{
-        fragments::read_fragments,
+        fragments::has_fragments,
         log::{Log, log_file, run_reader},
         replica::{Promise, Replica},
     },
@@ -144,9 +144,7 @@ impl Inspector {
 
     /// For each of a supernode's `locations`, whether the disk has a good fragment of it for this slot.
     pub fn has_fragments(&self, supernode: Prefix, slot: u8, locations: &[Location]) -> Vec<bool> {
-        let fragments =
-            locations.chunks(1024).flat_map(|some| read_fragments(&self.volume, supernode, slot, some)).zip(locations);
-        fragments.map(|(bytes, at)| bytes.and_then(|it| at.payload.good_copy(slot.into(), &it)).is_some()).collect()
+        has_fragments(&self.volume, supernode, slot, locations)
     }
 }
 

@@ -21,7 +21,7 @@ use gridvault_wire::{
     peer::{
         Append, AskBases, AtPeer, Attest, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, ConfirmAll,
         CopyFragments, Fill, Find, FragmentsRead, IsAppending, Join, MarkFailedReads, Ping, ReadFragments, ReadLog,
-        ReadRun, Salvage, Sweep, TakeInventory, TellEnd, Testify,
+        ReadRun, Salvage, SurveyItself, Sweep, TakeInventory, TellEnd, Testify,
     },
     reject,
     roll_call::RollCall,
@@ -85,6 +85,7 @@ impl Service for Node {
             ReadFragments => |request| self.read_fragments(request).await,
             CopyFragments => |request| self.peer(request.0.holder)?.fragment_reader.copy_fragments(request).await,
             TakeInventory => |request| self.peer(request.0.holder)?.inventory.take_inventory(request).await,
+            SurveyItself => |request| self.peer(request.0.holder)?.survey_itself(request).await,
             Fill => |request| self.peer(request.shard.holder)?.filler.fill(request).await,
             CheckDisk => |request| self.peer(request.0.holder)?.inventory.check_disk(request).await,
             CheckLog => |request| self.peer(request.0.holder)?.log_scrubber.clone().check_log(request).await,

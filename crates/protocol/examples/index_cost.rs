@@ -60,8 +60,13 @@ fn address(number: u64) -> Address {
 fn block(number: u64) -> (Shape, Location) {
     let digest = block_digest(number);
     let data_bytes = (16 << 10) + (digest % (96 << 10)) as u32;
-    let payload =
-        Payload { codec: Codec::Zstd, data_bytes, compressed_bytes: data_bytes / (1 + (digest >> 62) as u32), digest };
+    let payload = Payload {
+        codec: Codec::Zstd,
+        parity: gridvault_api::Parity::Three,
+        data_bytes,
+        compressed_bytes: data_bytes / (1 + (digest >> 62) as u32),
+        digest,
+    };
     let container = ContainerId { term: Term(1 + number / 200_000), number: (number % 200_000 / 2000) as u32 };
     let offset = (number % 2000) as u32 * 3700;
     let (subtree, children) = match number % 64 {

@@ -68,7 +68,13 @@ impl Grid {
         let address = Address::of(Salt::default(), &children, name.map(u64::to_le_bytes).as_flattened());
         let at = supernode(&address);
         if self.states[at].index.get(&address).is_none() {
-            let payload = Payload { codec: Codec::Raw, data_bytes: 36, compressed_bytes: 36, digest: 0 };
+            let payload = Payload {
+                codec: Codec::Raw,
+                parity: gridvault_api::Parity::Three,
+                data_bytes: 36,
+                compressed_bytes: 36,
+                digest: 0,
+            };
             let (number, offset) = (self.stored[at] / 2048, self.stored[at] % 2048 * payload.fragment_bytes());
             self.stored[at] += 1;
             let location = Location { container: ContainerId { term: Term(1), number }, offset, payload };

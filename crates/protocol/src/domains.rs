@@ -3,7 +3,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use gridvault_api::{DomainChange, DomainSettings, Error, Result};
+use gridvault_api::{DomainChange, DomainSettings, Error, Parity, Result};
 use gridvault_block::Domain;
 use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
@@ -32,10 +32,20 @@ impl Domains {
         self.0.values().any(|settings| !settings.policies.is_empty())
     }
 
-    /// Drops the settings of a domain that is gone, except the salts that its blocks may still have.
+    /// Whether any domain has chosen 8+4.
+    pub fn has_parity_four(&self) -> bool {
+        self.0.values().any(|settings| settings.parity == Parity::Four)
+    }
+
+    /// This costs only as much as has changed, if one was made from the other.
+    pub fn differ_in_parity(&self, other: &Self) -> bool {
+        self.changed_since(other).iter().any(|(domain, settings)| settings.parity != other.of(domain).parity)
+    }
+
+    /// Drops the settings of a domain that is gone, except the salts and the parity that its blocks may still have.
     pub fn wind_up(&mut self, domain: Domain) {
-        let other_salts = self.of(domain).other_salts.clone();
-        self.set(domain, DomainSettings { other_salts, ..DomainSettings::default() }.into());
+        let DomainSettings { other_salts, parity, .. } = self.of(domain).clone();
+        self.set(domain, DomainSettings { other_salts, parity, ..DomainSettings::default() }.into());
     }
 
     /// Makes all of the changes, or none.

@@ -1,46 +1,84 @@
-//! Reed-Solomon 9+3 erasure coding, one block at a time.
+//! Reed-Solomon erasure coding, 9+3 or 8+4, one block at a time.
 //!
 //! The code is systematic, over GF(2^8), with ISA-L's Cauchy matrix. The compressed bytes are padded with zeros and cut
-//! into nine equal columns, from which three parity columns are computed. Each fragment is a column and its checksum.
+//! into nine or eight equal columns, from which the parity columns are computed. A fragment is a column and its checksum.
 
 use std::{
     ops::Range,
-    sync::{Arc, LazyLock, OnceLock},
+    sync::{Arc, OnceLock},
 };
 
 use bytes::{Bytes, BytesMut};
+use gridvault_api::Parity;
 use gridvault_block::{Codec, Compressed, MAX_DATA_BYTES};
 use rusty_erasure::{Coder, DecodePlan, Matrix};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{QUORUM, SLOTS};
+use crate::SLOTS;
 
 pub(crate) const CHECKSUM_BYTES: usize = 4;
 
-static CODER: LazyLock<Coder> = LazyLock::new(|| {
-    Matrix::cauchy(QUORUM, SLOTS - QUORUM).and_then(rusty_erasure::coder).expect("9 + 3 is a valid code")
-});
+fn coder(parity: Parity) -> &'static Coder {
+    static CODERS: [OnceLock<Coder>; 2] = [const { OnceLock::new() }; 2];
+    CODERS[parity as usize].get_or_init(|| {
+        let matrix = Matrix::cauchy(parity.data_fragments(), parity.fragments());
+        matrix.and_then(rusty_erasure::coder).expect("9+3 and 8+4 are valid codes")
+    })
+}
 
-/// The cached decoding matrix for a set of fragments. Making one costs more than decoding a block, and there are only
-/// 298 ways to lack up to three slots.
-fn decode_plan(present: [bool; SLOTS]) -> Option<&'static DecodePlan> {
-    static PLANS: [OnceLock<Option<Box<DecodePlan>>>; 1 << SLOTS] = [const { OnceLock::new() }; 1 << SLOTS];
-    let pattern = present.iter().fold(0, |bits, present| bits << 1 | usize::from(*present));
-    let missing = || (0..QUORUM).filter(|&slot| !present[slot]).collect::<Vec<_>>();
-    PLANS[pattern].get_or_init(|| CODER.decode_plan(&present, &missing()).ok().map(Box::new)).as_deref()
+/// The cached decoding matrix for a set of fragments. Making one costs more than decoding a block, and there are under
+/// 800 ways to lack up to four slots.
+fn decode_plan(parity: Parity, present: [bool; SLOTS]) -> Option<&'static DecodePlan> {
+    static PLANS: [OnceLock<Option<Box<DecodePlan>>>; 2 << SLOTS] = [const { OnceLock::new() }; 2 << SLOTS];
+    let pattern = present.iter().fold(parity as usize, |bits, present| bits << 1 | usize::from(*present));
+    let missing = || (0..parity.data_fragments()).filter(|&slot| !present[slot]).collect::<Vec<_>>();
+    PLANS[pattern].get_or_init(|| coder(parity).decode_plan(&present, &missing()).ok().map(Box::new)).as_deref()
 }
 
 /// Identifies one compressed form of a block. Two clients may compress a block differently, so a fragment verifies only
 /// against the payload that it was cut from, and fragments of different forms cannot be mixed (R9).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "StoredPayload", into = "StoredPayload")]
 pub struct Payload {
     pub codec: Codec,
+    pub parity: Parity,
     pub data_bytes: u32,
-    #[serde(deserialize_with = "read_compressed_bytes")]
     pub compressed_bytes: u32,
-    #[serde(with = "postcard::fixint::le")]
     pub digest: u64,
+}
+
+/// A [`Payload`] in records and messages.
+#[derive(Serialize, Deserialize)]
+struct StoredPayload {
+    /// The codec in the low two bits, and [`Payload::flags`] above them.
+    form: u8,
+    data_bytes: u32,
+    #[serde(deserialize_with = "read_compressed_bytes")]
+    compressed_bytes: u32,
+    #[serde(with = "postcard::fixint::le")]
+    digest: u64,
+}
+
+const CODEC_BITS: u8 = 3;
+const PARITY_FOUR: u8 = 4;
+
+impl From<Payload> for StoredPayload {
+    fn from(payload @ Payload { codec, data_bytes, compressed_bytes, digest, .. }: Payload) -> Self {
+        Self { form: codec as u8 | payload.flags(), data_bytes, compressed_bytes, digest }
+    }
+}
+
+impl TryFrom<StoredPayload> for Payload {
+    type Error = &'static str;
+
+    fn try_from(
+        StoredPayload { form, data_bytes, compressed_bytes, digest }: StoredPayload,
+    ) -> Result<Self, Self::Error> {
+        let codec = [Codec::Raw, Codec::Zstd, Codec::Packed].get(usize::from(form & CODEC_BITS));
+        let plain = codec.map(|&codec| Self { codec, parity: Parity::Three, data_bytes, compressed_bytes, digest });
+        plain.and_then(|plain| plain.with_flags(form & !CODEC_BITS)).ok_or("the payload's form is unknown")
+    }
 }
 
 /// Bounds the length, since buffers are allocated from it before any checksum can be verified.
@@ -50,6 +88,17 @@ fn read_compressed_bytes<'de, D: Deserializer<'de>>(from: D) -> Result<u32, D::E
 }
 
 impl Payload {
+    /// How the block is erasure coded, as records and index entries store it. No flag is set for plain 9+3.
+    pub(crate) fn flags(&self) -> u8 {
+        if self.parity == Parity::Four { PARITY_FOUR } else { 0 }
+    }
+
+    /// `None` if some flag is unknown.
+    pub(crate) fn with_flags(self, flags: u8) -> Option<Self> {
+        let parity = if flags & PARITY_FOUR == 0 { Parity::Three } else { Parity::Four };
+        (flags & !PARITY_FOUR == 0).then_some(Self { parity, ..self })
+    }
+
     /// The length of each of its fragments.
     pub fn fragment_bytes(&self) -> u32 {
         (self.column_bytes() + CHECKSUM_BYTES) as u32
@@ -58,7 +107,7 @@ impl Payload {
     /// How many fragments [`Self::decode`] needs. An empty payload, such as that of a stream's pointer block, needs
     /// none. So it is read without asking any disk, and repair can always make its fragments again.
     pub fn fragments_needed(&self) -> usize {
-        if self.compressed_bytes == 0 { 0 } else { QUORUM }
+        if self.compressed_bytes == 0 { 0 } else { self.parity.data_fragments() }
     }
 
     /// Whether `fragment` belongs to this payload and this slot, and is not corrupt.
@@ -73,25 +122,25 @@ impl Payload {
         good.map(|copy| copies.slice_ref(copy))
     }
 
-    /// Puts the payload together from any nine verified fragments.
+    /// Puts the payload together from verified fragments, if there are enough.
     pub fn decode(&self, fragments: &[Option<Bytes>; SLOTS]) -> Option<Compressed> {
         crate::note_coding(self.compressed_bytes as usize);
-        let width = self.column_bytes();
+        let (width, data) = (self.column_bytes(), self.parity.data_fragments());
         let columns = fragments.each_ref().map(|fragment| fragment.as_ref()?.get(..width));
-        let mut bytes = Vec::with_capacity(width * QUORUM);
-        for column in &columns[..QUORUM] {
+        let mut bytes = Vec::with_capacity(width * data);
+        for column in &columns[..data] {
             match column {
                 Some(column) => bytes.extend_from_slice(column),
                 None => bytes.resize(bytes.len() + width, 0),
             }
         }
-        if self.fragments_needed() > 0 && columns[..QUORUM].contains(&None) {
-            let plan = decode_plan(columns.map(|column| column.is_some()))?;
+        if self.fragments_needed() > 0 && columns[..data].contains(&None) {
+            let plan = decode_plan(self.parity, columns.map(|column| column.is_some()))?;
             for part in vector_parts(width) {
                 let sources = columns.map(|column| Some(&column?[part.clone()]));
                 let gaps = bytes.chunks_mut(width).zip(columns).filter(|(_, column)| column.is_none());
                 let mut gaps: Vec<_> = gaps.map(|(gap, _)| &mut gap[part.clone()]).collect();
-                CODER.recover_with(plan, &sources, &mut gaps).ok()?;
+                coder(self.parity).recover_with(plan, &sources, &mut gaps).ok()?;
             }
         }
         bytes.truncate(self.compressed_bytes as usize);
@@ -100,11 +149,13 @@ impl Payload {
     }
 
     fn column_bytes(&self) -> usize {
-        (self.compressed_bytes as usize).div_ceil(QUORUM)
+        (self.compressed_bytes as usize).div_ceil(self.parity.data_fragments())
     }
 
     fn checksum(&self, slot: usize, column: &[u8]) -> [u8; CHECKSUM_BYTES] {
-        (xxh3_64_with_seed(column, self.digest.wrapping_add(slot as u64)) as u32).to_le_bytes()
+        // A tiny block's columns are as wide with either parity, so that goes into the seed too.
+        let seed = self.digest.wrapping_add((slot + SLOTS * self.parity as usize) as u64);
+        (xxh3_64_with_seed(column, seed) as u32).to_le_bytes()
     }
 }
 
@@ -139,9 +190,9 @@ impl<'de> Deserialize<'de> for Encoded {
 }
 
 impl Encoded {
-    pub fn new(compressed: &Compressed) -> Self {
-        let mut rows = Rows::for_blocks([compressed]);
-        rows.add(compressed);
+    pub fn new(compressed: &Compressed, parity: Parity) -> Self {
+        let mut rows = Rows::for_blocks([(compressed, parity)]);
+        rows.add(compressed, parity);
         rows.finish().next().expect("one block has been added")
     }
 
@@ -173,14 +224,14 @@ pub struct Rows {
 
 impl Rows {
     /// With room for exactly these blocks.
-    pub fn for_blocks<'a>(blocks: impl IntoIterator<Item = &'a Compressed>) -> Self {
+    pub fn for_blocks<'a>(blocks: impl IntoIterator<Item = (&'a Compressed, Parity)>) -> Self {
         let length = row_bytes(blocks);
         let mut buffer = BytesMut::with_capacity(SLOTS * length);
         Self { rows: std::array::from_fn(|_| take_room(&mut buffer, length)), payloads: Vec::new() }
     }
 
     /// Takes the room of the next blocks out of empty rows, so that another thread can code them.
-    pub fn part_for<'a>(&mut self, blocks: impl IntoIterator<Item = &'a Compressed>) -> Self {
+    pub fn part_for<'a>(&mut self, blocks: impl IntoIterator<Item = (&'a Compressed, Parity)>) -> Self {
         let length = row_bytes(blocks);
         Self { rows: self.rows.each_mut().map(|row| take_room(row, length)), payloads: Vec::new() }
     }
@@ -191,10 +242,11 @@ impl Rows {
         self.payloads.extend(part.payloads);
     }
 
-    pub fn add(&mut self, compressed: &Compressed) {
+    pub fn add(&mut self, compressed: &Compressed, parity: Parity) {
         crate::note_coding(compressed.bytes.len());
         let payload = Payload {
             codec: compressed.codec,
+            parity,
             data_bytes: compressed.data_bytes,
             compressed_bytes: compressed.bytes.len() as u32,
             digest: xxh3_64(&compressed.bytes),
@@ -208,9 +260,16 @@ impl Rows {
             &mut row[start..]
         });
         for part in vector_parts(width) {
-            let [data @ .., first, second, third] = fragments.each_mut().map(|fragment| &mut fragment[part.clone()]);
-            let coded = CODER.encode(&data.map(|column| &*column), &mut [first, second, third]);
-            coded.expect("there are 9 + 3 columns of one length");
+            let [data @ .., ninth, a, b, c] = fragments.each_mut().map(|fragment| &mut fragment[part.clone()]);
+            let data = data.map(|column| &*column);
+            let coded = match parity {
+                Parity::Four => coder(parity).encode(&data, &mut [ninth, a, b, c]),
+                Parity::Three => {
+                    let data: [_; 9] = std::array::from_fn(|slot| data.get(slot).copied().unwrap_or(ninth));
+                    coder(parity).encode(&data, &mut [a, b, c])
+                }
+            };
+            coded.expect("there are 12 columns of one length");
         }
         for (slot, fragment) in fragments.into_iter().enumerate() {
             let (column, checksum) = fragment.split_at_mut(width);
@@ -230,8 +289,8 @@ impl Rows {
     }
 }
 
-fn row_bytes<'a>(blocks: impl IntoIterator<Item = &'a Compressed>) -> usize {
-    blocks.into_iter().map(|block| block.bytes.len().div_ceil(QUORUM) + CHECKSUM_BYTES).sum()
+fn row_bytes<'a>(blocks: impl IntoIterator<Item = (&'a Compressed, Parity)>) -> usize {
+    blocks.into_iter().map(|(block, parity)| block.bytes.len().div_ceil(parity.data_fragments()) + CHECKSUM_BYTES).sum()
 }
 
 /// Takes the first `bytes` of an empty buffer's capacity.
@@ -253,6 +312,8 @@ fn vector_parts(width: usize) -> impl Iterator<Item = Range<usize>> {
 mod tests {
     use super::*;
 
+    const PARITIES: [Parity; 2] = [Parity::Three, Parity::Four];
+
     fn noise(length: usize) -> Compressed {
         Compressed::raw((0..length).map(|at| xxh3_64(&at.to_le_bytes()) as u8).collect())
     }
@@ -262,33 +323,60 @@ mod tests {
     }
 
     #[test]
-    fn all_220_ways_to_lose_three_fragments_decode() {
-        let losses = (0..SLOTS).flat_map(|a| (0..a).flat_map(move |b| (0..b).map(move |c| [a, b, c])));
-        assert_eq!(losses.clone().count(), 220);
-        for length in [0, 1, 8, 9, 10, 575, 576, 577, 32_771] {
-            let compressed = noise(length);
-            let encoded = Encoded::new(&compressed);
-            for lost in losses.clone() {
-                assert_eq!(encoded.payload.decode(&without(&encoded, &lost)).as_ref(), Some(&compressed), "{lost:?}");
+    fn every_way_to_lose_as_many_fragments_as_the_parity_decodes_and_none_to_lose_more() {
+        for (parity, length) in
+            PARITIES.into_iter().flat_map(|it| [1, 8, 9, 10, 575, 576, 577, 32_771].map(|n| (it, n)))
+        {
+            let (compressed, mut ways) = (noise(length), 0);
+            let encoded = Encoded::new(&compressed, parity);
+            for pattern in 0..1 << SLOTS {
+                let lost = Vec::from_iter((0..SLOTS).filter(|slot| pattern >> slot & 1 == 1));
+                if lost.len() == parity.fragments() {
+                    assert_eq!(
+                        encoded.payload.decode(&without(&encoded, &lost)).as_ref(),
+                        Some(&compressed),
+                        "{lost:?}"
+                    );
+                    ways += 1;
+                } else if lost.len() == parity.fragments() + 1 {
+                    assert_eq!(encoded.payload.decode(&without(&encoded, &lost)), None);
+                }
             }
+            assert_eq!(ways, if parity == Parity::Three { 220 } else { 495 });
         }
     }
 
     #[test]
-    fn eight_fragments_give_nothing() {
-        let encoded = Encoded::new(&noise(1000));
-        assert_eq!(encoded.payload.decode(&without(&encoded, &[0, 1, 2, 3])), None);
+    fn an_empty_block_needs_no_fragment() {
+        for parity in PARITIES {
+            assert_eq!(Encoded::new(&noise(0), parity).payload.decode(&Default::default()), Some(noise(0)));
+        }
+    }
+
+    #[test]
+    fn a_payload_keeps_its_parity_and_one_of_an_older_format_is_nine_and_three() {
+        for (codec, parity) in
+            [Codec::Raw, Codec::Zstd, Codec::Packed].into_iter().flat_map(|it| PARITIES.map(|p| (it, p)))
+        {
+            let payload = Payload { codec, parity, data_bytes: 300, compressed_bytes: 200, digest: 7 };
+            let mut stored = postcard::to_stdvec(&payload).unwrap();
+            assert_eq!(postcard::from_bytes(&stored), Ok(payload));
+            let older = postcard::to_stdvec(&(codec, 300u32, 200u32, 7u64.to_le_bytes())).unwrap();
+            assert_eq!(stored == older, parity == Parity::Three);
+            stored[0] |= 64;
+            assert!(postcard::from_bytes::<Payload>(&stored).is_err());
+        }
     }
 
     #[test]
     fn parity_is_that_of_isa_l() {
-        let encoded = Encoded::new(&Compressed::raw("gridvault".into()));
+        let encoded = Encoded::new(&Compressed::raw("gridvault".into()), Parity::Three);
         assert_eq!([9, 10, 11].map(|slot| encoded.fragment(slot)[0]), [47, 27, 177]);
     }
 
     #[test]
     fn no_flipped_bit_verifies() {
-        let encoded = Encoded::new(&noise(200));
+        let encoded = Encoded::new(&noise(200), Parity::Three);
         for bit in 0..encoded.fragment(4).len() * 8 {
             let mut fragment = encoded.fragment(4).to_vec();
             fragment[bit / 8] ^= 1 << (bit % 8);
@@ -298,28 +386,31 @@ mod tests {
 
     #[test]
     fn a_fragment_verifies_only_for_its_own_slot_and_packing() {
-        let encoded = Encoded::new(&Compressed::raw(vec![0; 90].into()));
+        let encoded = Encoded::new(&Compressed::raw(vec![0; 90].into()), Parity::Three);
         let mut repacked = vec![0; 90];
         repacked[89] = 1;
-        let other = Encoded::new(&Compressed::raw(repacked.into()));
+        let other = Encoded::new(&Compressed::raw(repacked.into()), Parity::Three);
         assert!(encoded.payload.verifies(0, encoded.fragment(0)));
         assert!(!encoded.payload.verifies(1, encoded.fragment(0)));
         assert!(!encoded.payload.verifies(0, other.fragment(0)));
+        let [three, four] = PARITIES.map(|parity| Encoded::new(&noise(8), parity));
+        assert!(!three.payload.verifies(8, four.fragment(8)));
     }
 
     #[test]
     fn blocks_that_are_coded_together_get_the_fragments_that_each_would_get_alone() {
         let block = |length: usize| Compressed::raw((0..length).map(|at| (at * 31 + length) as u8).collect());
         let blocks = [700, 0, 1, 9, 576, 40_001, 63].map(block);
+        let blocks = blocks.each_ref().map(|block| (block, PARITIES[block.bytes.len() % 2]));
         for per_part in 1..=blocks.len() {
-            let (mut room, mut all) = (Rows::for_blocks(&blocks), Rows::default());
+            let (mut room, mut all) = (Rows::for_blocks(blocks), Rows::default());
             for some in blocks.chunks(per_part) {
-                let mut part = room.part_for(some);
-                some.iter().for_each(|block| part.add(block));
+                let mut part = room.part_for(some.iter().copied());
+                some.iter().for_each(|(block, parity)| part.add(block, *parity));
                 all.append(part);
                 all.append(room.part_for([]));
             }
-            let (together, alone) = (Vec::from_iter(all.finish()), blocks.each_ref().map(Encoded::new));
+            let (together, alone) = (Vec::from_iter(all.finish()), blocks.map(|(it, parity)| Encoded::new(it, parity)));
             for (slot, chosen) in
                 (0..SLOTS).flat_map(|slot| [(slot, &[0, 1, 2, 3, 4, 5, 6][..]), (slot, &[0, 2, 5, 4])])
             {

@@ -43,6 +43,7 @@ pub mod report;
 pub mod roll_call;
 pub mod round;
 mod rows;
+pub mod self_survey;
 pub mod served;
 pub mod spill;
 pub mod state;
@@ -53,9 +54,9 @@ pub mod trend;
 pub mod usage;
 mod varint;
 
-/// The number of peers in a supernode, which is also the number of erasure-coded fragments of a block (9 + 3).
+/// The number of peers in a supernode, which is also the number of erasure-coded fragments of a block.
 pub const SLOTS: usize = 12;
-/// The number of fragments needed to read a block, and of peers needed to end or confirm a term.
+/// The number of peers needed to end or confirm a term. No block needs more [fragments](erasure::Payload) than that.
 pub const QUORUM: usize = 9;
 /// A term ends only if this many of its own disks answer, however many have been given up (R5). Two majorities overlap,
 /// so disks that have fallen behind cannot go on by themselves.

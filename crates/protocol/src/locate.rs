@@ -75,6 +75,7 @@ impl Mentions {
                 }
                 Record::Healed { address, .. } => drop(self.all.insert((tag(address), batch))),
                 Record::Rewrite { copies, .. } => self.all.extend(copies.iter().map(|(it, _)| (tag(it), batch))),
+                Record::Moved(moves) => self.all.extend(moves.iter().map(|(it, ..)| (tag(it), batch))),
                 _ => {}
             }
         }
@@ -125,6 +126,7 @@ impl Search {
                 Record::Rewrite { into, copies } => {
                     rewritten(*into, copies).for_each(|(address, _, to)| self.add(&address, to));
                 }
+                Record::Moved(moves) => moves.iter().for_each(|(address, _, to)| self.add(address, *to)),
                 _ => {}
             }
         }

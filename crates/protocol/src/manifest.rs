@@ -161,6 +161,8 @@ pub enum Record {
     /// Follows `BeginTerm` in the first batch of a supernode that has been abandoned. It goes on in the grid's epoch, and
     /// above every number that it may have given out (R22).
     StartOver { epoch: Epoch, version_floor: Version, tokens: Option<Box<Tokens>> },
+    /// Like [`Self::Rewrite`], if some of the blocks have been erasure coded anew. Each has its old and its new location.
+    Moved(Vec<(Address, Location, Location)>),
 }
 
 /// All the disks that may have had fragments of a block, each with its slot.

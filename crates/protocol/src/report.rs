@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::{FailedFolder, RegistryFault, Ungoverned, Usage};
+use gridvault_api::{FailedFolder, Parity, RegistryFault, Ungoverned, Usage};
 use gridvault_block::Epoch;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,7 @@ use crate::{
     map::{DiskId, GridId, Holder, Map, Membership, Mount, NodeId, NodeInfo, Position, Term},
     prefix::Prefix,
     served::Served,
+    usage::{fragment_bytes, weakest_parity},
 };
 
 /// A node's answer to the coordinator's probe.
@@ -179,6 +180,8 @@ pub struct Contents {
     pub has_round_result: bool,
     pub blocks: u64,
     pub compressed_bytes: u64,
+    /// The part of those that is coded 8+4.
+    pub parity_four_bytes: u64,
     /// The size of the blocks' entries and children. Like roots, these are replicated to every peer, not erasure-coded.
     pub index_bytes: u64,
     pub root_bytes: u64,
@@ -192,14 +195,23 @@ pub struct Contents {
 }
 
 impl Contents {
+    /// The least parity of any block that has data.
+    pub fn weakest_parity(&self) -> Option<Parity> {
+        weakest_parity(self.compressed_bytes, self.parity_four_bytes)
+    }
+
+    fn fragment_bytes(&self) -> u64 {
+        fragment_bytes(self.compressed_bytes, self.parity_four_bytes)
+    }
+
     /// What one slot takes on a disk.
     pub fn slot_bytes(&self) -> u64 {
-        (self.compressed_bytes / QUORUM as u64).saturating_add(self.index_bytes).saturating_add(self.root_bytes)
+        self.fragment_bytes().saturating_add(self.index_bytes).saturating_add(self.root_bytes)
     }
 
     /// How much nearer to full one slot brings a disk. Garbage is moved too, and metadata needs its headroom.
     pub fn slot_footprint(&self) -> u64 {
-        let data_bytes = self.compressed_bytes.saturating_add(self.garbage_bytes) / QUORUM as u64;
+        let data_bytes = self.fragment_bytes().saturating_add(self.garbage_bytes / QUORUM as u64);
         data_bytes.saturating_add(self.headroom() / 2).saturating_add(self.headroom())
     }
 
@@ -238,10 +250,10 @@ pub struct Survey {
     pub awaits_close: bool,
     /// The size of the fragments that the owners still lack.
     pub pending_bytes: u64,
-    /// Blocks that a backup may need, and of which this leader can reach fewer than 9 fragments. Any such block sets
+    /// Blocks that a backup may need, and of which this leader can reach too few fragments. Any such block sets
     /// [`Map::loss_suspected`] (R10).
     pub lost_blocks: u64,
-    /// Blocks that have 9 fragments only with those on failed disks. These set `loss_suspected` too.
+    /// Blocks that have enough fragments only with those on failed disks. These set `loss_suspected` too.
     pub endangered_blocks: u64,
     /// Those of the lost blocks that may only be cut off from this leader. Used only for the status.
     pub possible_losses: Vec<PossibleLoss>,
@@ -266,6 +278,10 @@ pub struct Survey {
     pub rewriting: bool,
     /// Some repair or rewrite does not fit on its owners, and no rewrite of this supernode is about to change that.
     pub lacks_room: bool,
+    /// The compressed size of the undamaged blocks that have yet to get their domain's parity.
+    pub unconverted_bytes: u64,
+    /// Those all wait for room.
+    pub conversion_lacks_room: bool,
     /// The latest `gridvault gc` (see [`crate::map::Collection`]) for which compaction has finished and freed the
     /// space.
     pub compacted: Epoch,
@@ -274,12 +290,19 @@ pub struct Survey {
 }
 
 impl Survey {
+    /// How many disks of one of its spreads are needed, in a supernode whose blocks need `at_most` so many. A spread of
+    /// eight that has left no block short has only 8+4 blocks.
+    pub(crate) fn needed_of(&self, spread: &Spread, at_most: usize) -> usize {
+        let eight = Parity::Four.data_fragments();
+        if spread.iter().flatten().count() == eight && !self.is_short_of_fragments() { eight } else { at_most }
+    }
+
     /// R10: whether some block cannot be read that a client may have been told is stored.
     pub fn suspects_a_loss(&self) -> bool {
         self.is_short_of_fragments() || self.unconfirmed_blocks > 0
     }
 
-    /// Whether some block that a backup may need has fewer than 9 fragments on working disks.
+    /// Whether some block that a backup may need has too few fragments on working disks.
     pub fn is_short_of_fragments(&self) -> bool {
         self.lost_blocks > 0 || self.endangered_blocks > 0
     }

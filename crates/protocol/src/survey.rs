@@ -15,6 +15,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use gridvault_api::Parity;
 use gridvault_block::Address;
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +23,7 @@ use crate::{
     QUORUM, SLOTS,
     checkpoint::Weight,
     maintenance::Urgency,
-    manifest::ContainerId,
+    manifest::{ContainerId, Location},
     map::{DiskId, Holder, Map, Mount, Slot, Supernode},
     report::{PossibleLoss, Spread, Survey},
     state::{Container, Damage, Entry, State},
@@ -30,9 +31,13 @@ use crate::{
 
 /// A remounted disk counts as caught up once this much of each slot's newest data has been read and verified (R8). If
 /// any of the sample is corrupt, the whole slot is verified. Otherwise the rest is left to scrubbing.
-const SAMPLE_BYTES: u64 = 128 << 20;
+pub(crate) const SAMPLE_BYTES: u64 = 128 << 20;
 /// Each fragment counts as at least this many bytes of the sample, since verifying it has a fixed cost.
 const MIN_FRAGMENT_COST: u64 = 512;
+
+pub(crate) fn sample_cost(container: &Container) -> u64 {
+    u64::from(container.length).max(u64::from(container.blocks) * MIN_FRAGMENT_COST)
+}
 
 /// How far a disk can be relied on, from worst to best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -203,12 +208,20 @@ impl Files<'_> {
         })
     }
 
-    /// The offset up to which nine slots have the container, on disks of at least that state.
-    fn ninth_longest(&self, least: DiskState) -> u32 {
+    /// Gives the offset up to which so many slots have the container, on disks of at least that state.
+    fn reach(&self, least: DiskState) -> impl Fn(usize) -> u32 + Copy + use<> {
         let mut lengths = self.lengths(least);
         lengths.sort_unstable();
-        lengths[SLOTS - QUORUM]
+        move |slots| lengths[SLOTS - slots]
     }
+}
+
+/// Some undamaged blocks of a container that have data.
+#[derive(Clone, Copy)]
+struct Blocks {
+    end: u32,
+    fragments_needed: usize,
+    count: u32,
 }
 
 fn fragments_in(spread: &Spread) -> usize {
@@ -235,29 +248,70 @@ pub struct Finding {
     pub owners: [Possession; SLOTS],
     /// The working disks that have all of those blocks.
     pub spread: Spread,
-    /// Set if some of those blocks have fewer than nine fragments on working disks.
+    /// The most fragments that any of those blocks may need.
+    fragments_needed: usize,
+    /// Set if some of those blocks have too few fragments on working disks.
     pub shortage: Option<Shortage>,
     /// The container is among the newest, which a new mount must verify (R8).
     sampled: bool,
 }
 
-/// The blocks of a container that lie beyond its ninth longest file.
+/// The blocks of a container that lie beyond its ninth longest file, or the eighth if they are coded 8+4.
 #[derive(Clone, Debug)]
 pub struct Shortage {
-    /// Nine working disks have the container up to this offset. The blocks with data that end beyond it are *out of
+    /// Enough working disks have the container up to this offset. The blocks with data that end beyond it are *out of
     /// reach*, and are reported missing to writers, as damaged blocks are.
     pub reach: u32,
     /// The working disks that have it that far.
     holders: Spread,
-    /// Nine disks of any kind have the container up to this offset, unless they have all its blocks. Repair stops
+    /// Enough disks of any kind have the container up to this offset, unless they have all its blocks. Repair stops
     /// there, and so leaves no hole that a later survey could take for a fragment.
     pub repairable: Option<u32>,
     /// For each slot, how far a previous owner has the container. A move takes that along, though it is too little.
     left_behind: [u32; SLOTS],
     /// How many blocks are out of reach, but can still be read with the help of failed disks.
     endangered: u64,
-    /// How many blocks cannot be read, by the slots that have a fragment of them.
-    lost: BTreeMap<[bool; SLOTS], u64>,
+    /// How many blocks cannot be read, by the slots that have a fragment of them and the number that they need.
+    lost: BTreeMap<([bool; SLOTS], usize), u64>,
+    pub evacuation: Option<Evacuation>,
+}
+
+/// A container's 8+4 blocks that can be read, although repair stops short of them for want of a 9+3 block.
+#[derive(Clone, Copy, Debug)]
+pub struct Evacuation {
+    /// See [`can_be_evacuated`].
+    pub up_to: u32,
+    /// Of the container that they would make.
+    pub length: u64,
+}
+
+/// Whether the block can be read from the eight files that reach as far as `up_to`, for all that is known.
+pub fn can_be_evacuated(state: &State, address: &Address, location: &Location, up_to: u32) -> bool {
+    location.payload.fragments_needed() == Parity::Four.data_fragments()
+        && location.end() <= up_to
+        && state.index.damage(address).is_none_or(|damage| damage == Damage::Unconfirmed)
+}
+
+impl Shortage {
+    fn of(files: &Files, blocks: &[Blocks]) -> Option<Self> {
+        let [any, readable, working] =
+            [DiskState::Dead, DiskState::Readable, DiskState::Working].map(|least| files.reach(least));
+        let [repairable, reach] = [any, working].map(|reach| {
+            blocks.iter().filter_map(|it| Some(reach(it.fragments_needed)).filter(|reach| *reach < it.end)).min()
+        });
+        let (reach, lengths) = (reach?, files.lengths(DiskState::Readable));
+        let (mut lost, mut endangered) = (BTreeMap::new(), 0);
+        for &Blocks { end, fragments_needed, count } in blocks.iter().filter(|it| it.end > working(it.fragments_needed))
+        {
+            let sum = match end > readable(fragments_needed) {
+                true => lost.entry((lengths.map(|length| length >= end), fragments_needed)).or_default(),
+                false => &mut endangered,
+            };
+            *sum += u64::from(count);
+        }
+        let holders = files.spread(DiskState::Working, |held| held.length >= reach);
+        Some(Self { reach, holders, repairable, left_behind: files.left_behind(), endangered, lost, evacuation: None })
+    }
 }
 
 impl Finding {
@@ -274,7 +328,7 @@ impl Finding {
     pub fn relied_on(&self) -> Option<Spread> {
         match &self.shortage {
             Some(shortage) => (shortage.reach > 0).then_some(shortage.holders),
-            None => (self.fragments() >= QUORUM).then_some(self.spread),
+            None => (self.fragments() >= self.fragments_needed).then_some(self.spread),
         }
     }
 
@@ -293,29 +347,16 @@ impl Finding {
         self.repairable().is_none() || self.fillable(slot) > 0
     }
 
-    /// Compares the files with the container's undamaged blocks that have data. `ends` says how many of those end at
-    /// which offset.
-    fn judge(&mut self, files: &Files, ends: impl Iterator<Item = (u32, u32)> + Clone) {
-        let needed = ends.clone().map(|(end, _)| end).max().unwrap_or(0);
-        self.spread = files.spread(DiskState::Working, |held| held.length >= needed);
-        self.shortage = (needed > 0 && self.fragments() < QUORUM).then(|| {
-            let [repairable, readable, reach] =
-                [DiskState::Dead, DiskState::Readable, DiskState::Working].map(|least| files.ninth_longest(least));
-            let repairable = Some(repairable).filter(|repairable| *repairable < needed);
-            let holders = files.spread(DiskState::Working, |held| held.length >= reach);
-            let left_behind = files.left_behind();
-            let mut shortage =
-                Shortage { reach, holders, repairable, left_behind, endangered: 0, lost: BTreeMap::new() };
-            let lengths = files.lengths(DiskState::Readable);
-            for (end, blocks) in ends.filter(|(end, _)| *end > reach) {
-                let count = match end > readable {
-                    true => shortage.lost.entry(lengths.map(|length| length >= end)).or_default(),
-                    false => &mut shortage.endangered,
-                };
-                *count += u64::from(blocks);
-            }
-            shortage
-        });
+    /// Compares the files with the container's undamaged blocks that have data.
+    fn judge(&mut self, files: &Files, blocks: &[Blocks]) {
+        let length = blocks.iter().map(|it| it.end).max().unwrap_or(0);
+        self.fragments_needed = blocks.iter().map(|it| it.fragments_needed).max().unwrap_or(QUORUM);
+        self.spread = files.spread(DiskState::Working, |held| held.length >= length);
+        self.shortage = if self.fragments() < self.fragments_needed { Shortage::of(files, blocks) } else { None };
+        if self.shortage.is_none() && !blocks.is_empty() {
+            // A ninth file may have all the 9+3 blocks, and end before the 8+4 ones.
+            self.fragments_needed = self.fragments_needed.min(self.fragments());
+        }
 
         let (id, sampled) = (self.id, self.sampled);
         self.owners = std::array::from_fn(|slot| {
@@ -340,17 +381,19 @@ impl Finding {
 /// Returns a finding for each container, newest first. `state` must date from before the holders were asked, or their
 /// files may seem too short.
 ///
-/// This reads no index entry, so it takes every block to lie at the end of its container. If a finding then has a
-/// shortage, [`compare_blocks`] says how much of that is true.
+/// This reads no index entry, so it takes every block to lie at the end of its container, and to have the least parity
+/// of any in the supernode. If a finding then has a shortage, [`compare_blocks`] says how much of that is true.
 pub fn compare(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<Finding> {
     let mut findings = Vec::new();
-    let mut newer_bytes = 0;
+    let (mut newer_bytes, fragments_needed) = (0, state.index.weakest_parity().unwrap_or_default().data_fragments());
     for (id, (container, sound_blocks)) in undamaged_blocks(state).into_iter().rev() {
         let sampled = newer_bytes < SAMPLE_BYTES;
-        newer_bytes += u64::from(container.length).max(u64::from(container.blocks) * MIN_FRAGMENT_COST);
+        newer_bytes += sample_cost(&container);
         let (owners, spread) = ([Possession::Lacks; SLOTS], [None; SLOTS]);
-        let mut finding = Finding { id, container, sound_blocks, owners, spread, shortage: None, sampled };
-        finding.judge(&Files { id, supernode, holdings }, std::iter::once((container.length, sound_blocks)));
+        let mut finding =
+            Finding { id, container, sound_blocks, owners, spread, fragments_needed, shortage: None, sampled };
+        let blocks = Blocks { end: container.length, fragments_needed, count: sound_blocks };
+        finding.judge(&Files { id, supernode, holdings }, &[blocks]);
         findings.push(finding);
     }
     findings
@@ -367,41 +410,57 @@ pub(crate) fn undamaged_blocks(state: &State) -> BTreeMap<ContainerId, (Containe
 /// Judges the findings that have a shortage again, block by block. This takes a pass over the whole index.
 pub fn compare_blocks(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS], findings: &mut [Finding]) {
     let short = findings.iter().filter(|finding| finding.is_out_of_reach());
-    let mut ends: BTreeMap<_, _> = short.map(|finding| (finding.id, Vec::new())).collect();
+    let mut listed: BTreeMap<_, _> = short.map(|finding| (finding.id, Vec::new())).collect();
+    let eighth_longest =
+        |&id| Files { id, supernode, holdings }.reach(DiskState::Readable)(Parity::Four.data_fragments());
+    let mut evacuations: BTreeMap<_, _> =
+        listed.keys().map(|id| (*id, Evacuation { up_to: eighth_longest(id), length: 0 })).collect();
     for (address, Entry { location, .. }) in state.index.range(..) {
-        if let Some(ends) = ends.get_mut(&location.container)
-            && location.payload.fragments_needed() > 0
-            && state.index.damage(&address).is_none()
+        let Some(blocks) = listed.get_mut(&location.container) else { continue };
+        let fragments_needed = location.payload.fragments_needed();
+        if fragments_needed > 0 && state.index.damage(&address).is_none() {
+            blocks.push(Blocks { end: location.end(), fragments_needed, count: 1 });
+        }
+        if let Some(evacuation) = evacuations.get_mut(&location.container)
+            && can_be_evacuated(state, &address, &location, evacuation.up_to)
         {
-            ends.push(location.end());
+            evacuation.length += u64::from(location.payload.fragment_bytes());
         }
     }
     for finding in findings {
-        if let Some(ends) = ends.get(&finding.id) {
-            finding.judge(&Files { id: finding.id, supernode, holdings }, ends.iter().map(|end| (*end, 1)));
+        let Some(blocks) = listed.get(&finding.id) else { continue };
+        finding.judge(&Files { id: finding.id, supernode, holdings }, blocks);
+        if let Some(shortage) = finding.shortage.as_mut().filter(|it| it.repairable.is_some()) {
+            shortage.evacuation = evacuations.remove(&finding.id).filter(|it| it.length > 0);
         }
     }
 }
 
-/// The unconfirmed blocks with data, in batches: a term's last batch lies at the end of one container. Gives how many
-/// blocks of each batch may have been acknowledged, and the working disks that have all of it, or `None` if it cannot be
-/// read.
-fn unconfirmed_batches(
-    state: &State,
-    supernode: &Supernode,
-    holdings: &[Holdings; SLOTS],
-) -> Vec<(u64, Option<Spread>)> {
-    let mut batches = BTreeMap::<ContainerId, (u64, u32)>::new();
+/// The unconfirmed blocks of one parity that a term's last batch has left at the end of a container.
+struct UnconfirmedBatch {
+    /// How many of them may have been acknowledged.
+    blocks: u64,
+    fragments_needed: usize,
+    /// The working disks that have them all, or `None` if they cannot be read.
+    spread: Option<Spread>,
+}
+
+fn unconfirmed_batches(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<UnconfirmedBatch> {
+    let mut batches = BTreeMap::<(ContainerId, usize), (u64, u32)>::new();
     for (_, damage, Entry { location, .. }) in state.index.damaged() {
         if damage != Damage::Lost && location.payload.fragments_needed() > 0 {
-            let (blocks, end) = batches.entry(location.container).or_default();
+            let (blocks, end) = batches.entry((location.container, location.payload.fragments_needed())).or_default();
             (*blocks, *end) = (*blocks + u64::from(damage == Damage::Unconfirmed), location.end().max(*end));
         }
     }
-    let judge = |(id, (blocks, end))| {
+    let judge = |((id, fragments_needed), (blocks, end))| {
         let (files, has_it) = (Files { id, supernode, holdings }, |held: &Held| held.length >= end && !held.has_holes);
-        let is_readable = fragments_in(&files.spread(DiskState::Readable, has_it)) >= QUORUM;
-        (blocks, is_readable.then(|| files.spread(DiskState::Working, has_it)))
+        let is_readable = fragments_in(&files.spread(DiskState::Readable, has_it)) >= fragments_needed;
+        UnconfirmedBatch {
+            blocks,
+            fragments_needed,
+            spread: is_readable.then(|| files.spread(DiskState::Working, has_it)),
+        }
     };
     batches.into_iter().map(judge).collect()
 }
@@ -409,7 +468,7 @@ fn unconfirmed_batches(
 /// The working disks that have each batch of unconfirmed blocks. Such a batch may have been acknowledged, so it counts
 /// in the margin like any other. It is left out only if it cannot be read, since it then most likely never was (R6).
 pub(crate) fn unconfirmed_spreads(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<Spread> {
-    unconfirmed_batches(state, supernode, holdings).into_iter().filter_map(|(_, spread)| spread).collect()
+    unconfirmed_batches(state, supernode, holdings).into_iter().filter_map(|batch| batch.spread).collect()
 }
 
 /// The blocks that are presumed lost, though their batch never reached nine slots: every possible holder has answered this
@@ -462,19 +521,19 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
     };
     let unheard = unheard(supernode, holdings);
     let shortages = || findings.iter().filter_map(|finding| finding.shortage.as_ref());
-    let mut short = BTreeMap::<[bool; SLOTS], u64>::new();
+    let mut short = BTreeMap::<([bool; SLOTS], usize), u64>::new();
     for (slots, blocks) in shortages().flat_map(|shortage| &shortage.lost) {
         *short.entry(*slots).or_default() += blocks;
     }
-    let doubt = |(slots, blocks): ([bool; SLOTS], u64)| PossibleLoss {
+    let doubt = |((slots, needed), blocks): (([bool; SLOTS], usize), u64)| PossibleLoss {
         blocks,
-        slots_needed: QUORUM - slots.iter().filter(|has_it| **has_it).count(),
+        slots_needed: needed - slots.iter().filter(|has_it| **has_it).count(),
         unheard: unheard.iter().copied().filter(|(slot, _)| !slots[usize::from(*slot)]).collect(),
     };
     let recorded = state.index.losses().count() as u64;
-    let unreadable = unconfirmed_batches(state, supernode, holdings).into_iter().filter(|(_, spread)| spread.is_none());
-    let unconfirmed = unconfirmed(unreadable.map(|(blocks, _)| blocks).sum(), supernode, &unheard);
-    let undecided = unconfirmed.is_some();
+    let unreadable = unconfirmed_batches(state, supernode, holdings).into_iter().filter(|it| it.spread.is_none());
+    let unconfirmed = Vec::from_iter(unreadable.filter_map(|batch| unconfirmed(batch, supernode, &unheard)));
+    let undecided = !unconfirmed.is_empty();
     let possible_losses: Vec<_> = short.into_iter().map(doubt).chain(unconfirmed).collect();
     let absent_owner_unreached = |slot: &u8| {
         let (absent_owner, answered) =
@@ -544,24 +603,25 @@ fn unheard(supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<(u8, Hold
     unheard
 }
 
-/// Decides whether `blocks` unconfirmed blocks that cannot be read count as lost (R6). Normally such a block was never
-/// acknowledged. But with more than three previous owners away, it may have been acknowledged and be out of reach.
-fn unconfirmed(blocks: u64, supernode: &Supernode, unheard: &[(u8, Holder)]) -> Option<PossibleLoss> {
+/// Decides whether unconfirmed blocks that cannot be read count as lost (R6). Normally such a block was never
+/// acknowledged. But with more previous owners away than it has parity, it may only be out of reach.
+fn unconfirmed(batch: UnconfirmedBatch, supernode: &Supernode, unheard: &[(u8, Holder)]) -> Option<PossibleLoss> {
+    let UnconfirmedBatch { blocks, fragments_needed, .. } = batch;
     let casts_doubt = |(slot, holder): &(u8, Holder)| {
         let slot = &supernode.slots[usize::from(*slot)];
         slot.previous_owners.contains(holder) && !slot.is_stray(*holder)
     };
     let unheard: Vec<_> = unheard.iter().copied().filter(casts_doubt).collect();
-    let slots_needed = slots_too_many(&unheard);
+    let slots_needed = slots_too_many(&unheard, fragments_needed);
     (slots_needed > 0 && blocks > 0).then_some(PossibleLoss { blocks, slots_needed, unheard })
 }
 
 /// By how many slots the loss of these holders exceeds what a block can bear.
-pub fn slots_too_many(holders: &[(u8, Holder)]) -> usize {
+pub fn slots_too_many(holders: &[(u8, Holder)], fragments_needed: usize) -> usize {
     let slots: BTreeSet<_> = holders.iter().map(|(slot, _)| slot).collect();
     // A node that has left two slots still had only one fragment of any block (R12).
     let nodes: BTreeSet<_> = holders.iter().map(|(_, holder)| holder.node).collect();
-    slots.len().min(nodes.len()).saturating_sub(SLOTS - QUORUM)
+    slots.len().min(nodes.len()).saturating_sub(SLOTS - fragments_needed)
 }
 
 #[cfg(test)]
@@ -626,7 +686,7 @@ mod tests {
     #[test]
     fn a_node_that_has_lost_two_disks_in_two_slots_has_cost_a_block_one_fragment() {
         let holder = |(slot, node): (u8, _)| (slot, Holder { node: NodeId(node), disk: DiskId(slot.into()) });
-        let too_many = |nodes: [_; 4]| slots_too_many(&Vec::from_iter((0..).zip(nodes).map(holder)));
+        let too_many = |nodes: [_; 4]| slots_too_many(&Vec::from_iter((0..).zip(nodes).map(holder)), QUORUM);
         assert_eq!([[1, 2, 3, 4], [1, 2, 3, 3]].map(too_many), [1, 0]);
     }
 }

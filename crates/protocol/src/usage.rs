@@ -4,13 +4,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridvault_api::{Completeness, DomainUsage, Root};
+use gridvault_api::{Completeness, DomainUsage, Parity, Root};
 use gridvault_block::Domain;
 use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    QUORUM, SLOTS,
+    SLOTS,
     map::{Map, Position},
     prefix::Prefix,
     state::{Entry, State, index_bytes, root_bytes},
@@ -19,19 +19,22 @@ use crate::{
 /// The fields of a [`DomainUsage`], in their order. A client can describe 2^64 bytes in a few blocks, so 64 bits would not
 /// let that be subtracted again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Amounts([u128; 6]);
+pub struct Amounts([u128; 7]);
 
 impl Amounts {
-    pub(crate) const KEY: Self = Self([1, 0, 0, 0, 0, 0]);
+    pub(crate) const KEY: Self = Self([1, 0, 0, 0, 0, 0, 0]);
 
     pub(crate) fn of_block(entry: &Entry) -> Self {
         let index_bytes = index_bytes(1, entry.shape.children.into());
-        Self([0, 0, 0, entry.location.payload.compressed_bytes.into(), index_bytes.into(), 0])
+        let payload = entry.location.payload;
+        let (bytes, has_four) =
+            (payload.compressed_bytes.into(), payload.fragments_needed() == Parity::Four.data_fragments());
+        Self([0, 0, 0, bytes, index_bytes.into(), 0, if has_four { bytes } else { 0 }])
     }
 
     pub(crate) fn of_root(root: &Root) -> Self {
         let versions = u128::from(is_a_backup(root));
-        Self([0, versions, versions * u128::from(root.bytes), 0, 0, root_bytes(root).into()])
+        Self([0, versions, versions * u128::from(root.bytes), 0, 0, root_bytes(root).into(), 0])
     }
 
     pub(crate) fn plus(self, other: Self) -> Self {
@@ -45,29 +48,46 @@ impl Amounts {
 
 impl From<Amounts> for DomainUsage {
     fn from(Amounts(amounts): Amounts) -> Self {
-        let [keys, versions, logical_bytes, stored_bytes, index_bytes, root_bytes] =
+        let [keys, versions, logical_bytes, stored_bytes, index_bytes, root_bytes, parity_four_bytes] =
             amounts.map(|amount| amount.try_into().unwrap_or(u64::MAX));
-        Self { keys, versions, logical_bytes, stored_bytes, index_bytes, root_bytes }
+        Self { keys, versions, logical_bytes, stored_bytes, index_bytes, root_bytes, parity_four_bytes }
     }
 }
 
 /// How much of disks with this capacity a domain takes, with its parity and its copies of metadata.
 pub fn percent_of(capacity_bytes: u64, usage: DomainUsage) -> u32 {
-    let slot_bytes = usage.stored_bytes as f64 / QUORUM as f64 + usage.index_bytes as f64 + usage.root_bytes as f64;
+    let slot_bytes = fragment_bytes(usage.stored_bytes, usage.parity_four_bytes) as f64
+        + usage.index_bytes as f64
+        + usage.root_bytes as f64;
     (100.0 * slot_bytes * SLOTS as f64 / capacity_bytes.max(1) as f64) as u32
+}
+
+/// One slot's share of so many compressed bytes, of which `parity_four_bytes` are coded 8+4.
+pub(crate) fn fragment_bytes(bytes: u64, parity_four_bytes: u64) -> u64 {
+    bytes.saturating_sub(parity_four_bytes) / Parity::Three.data_fragments() as u64
+        + parity_four_bytes / Parity::Four.data_fragments() as u64
+}
+
+/// The least parity among such bytes, if there are any.
+pub(crate) fn weakest_parity(bytes: u64, parity_four_bytes: u64) -> Option<Parity> {
+    (bytes > 0).then_some(if bytes > parity_four_bytes { Parity::Three } else { Parity::Four })
 }
 
 pub(crate) fn is_a_backup(root: &Root) -> bool {
     !root.key.is_reserved() && root.facts.completeness != Completeness::Unfinished
 }
 
-/// Amounts for each domain that has any. Copies share what has not changed.
+/// Amounts for each domain that has any, and their total. Copies share what has not changed.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Tally(OrdMap<Domain, Amounts>);
+pub struct Tally(OrdMap<Domain, Amounts>, Amounts);
 
 impl Tally {
     pub fn of(&self, domain: Domain) -> Amounts {
         self.0.get(&domain).copied().unwrap_or_default()
+    }
+
+    pub fn total(&self) -> DomainUsage {
+        self.1.into()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Domain, DomainUsage)> {
@@ -76,7 +96,7 @@ impl Tally {
 
     pub(crate) fn add(&mut self, domain: Domain, amounts: Amounts) {
         match self.0.get_mut(&domain) {
-            Some(sum) => *sum = sum.plus(amounts),
+            Some(sum) => (*sum, self.1) = (sum.plus(amounts), self.1.plus(amounts)),
             None => self.set(domain, amounts),
         }
     }
@@ -90,6 +110,7 @@ impl Tally {
     }
 
     fn set(&mut self, domain: Domain, amounts: Amounts) {
+        self.1 = self.1.minus(self.of(domain)).plus(amounts);
         if amounts == Amounts::default() {
             self.0.remove(&domain)
         } else {

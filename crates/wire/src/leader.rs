@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use gridvault_api::{
-    AdmitOutcome, Answer, Grant, Key, ListRequest, Listing, Pace, Root, RootRequest, RootTicket, Serial, Version,
+    AdmitOutcome, Answer, Grant, Key, ListRequest, Listing, Pace, Parity, Root, RootRequest, RootTicket, Serial,
+    Version,
 };
 use gridvault_block::{Address, BadBlock, Codec, Compressed, Domain, Epoch, Receipt};
 use gridvault_platform::Lane;
@@ -139,6 +140,10 @@ pub enum BlockData {
 }
 
 impl BlockWrite {
+    pub fn parity(&self, map: &Map) -> Parity {
+        map.domains.of(self.shape.domain).parity
+    }
+
     /// Checks the block against its address, unless that has been done.
     pub fn verify(&self, map: &Map) -> Result<(), BadBlock> {
         let Self { address, shape, data: BlockData::Unverified(compressed), .. } = self else { return Ok(()) };
@@ -149,9 +154,9 @@ impl BlockWrite {
 }
 
 impl BlockData {
-    pub fn encode(self) -> Encoded {
+    pub fn encode(self, parity: Parity) -> Encoded {
         match self {
-            Self::Unverified(compressed) => Encoded::new(&compressed),
+            Self::Unverified(compressed) => Encoded::new(&compressed, parity),
             Self::Verified(encoded) => encoded,
         }
     }

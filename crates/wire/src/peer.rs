@@ -51,6 +51,7 @@ requests! {
     29: CopyFragments => FragmentsRead, on Copy;
 
     30: TakeInventory => Inventory, on Read;
+    152: SurveyItself => Option<Position>, on Background;
     31: Fill => Filled, on Background;
     23: Checkpointing => (), on Background;
     32: CheckLog => (), on Background;
@@ -358,6 +359,11 @@ pub struct CopyFragments(pub ReadFragments, pub Urgency);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TakeInventory(pub Shard);
 
+/// Asks an owner whether all of a supernode's blocks are coded 8+4, and it has a fragment of each. If so, it says where its
+/// log ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SurveyItself(pub Shard);
+
 /// Makes an owner's file of a container hold the wanted fragments, verified and durable.
 ///
 /// The owner takes each fragment from the cheapest source: its own disk, a previous owner, or Reed-Solomon decoding
@@ -370,12 +376,29 @@ pub struct Fill {
     /// The minimum length of the file.
     pub length: u32,
     pub wanted: Vec<Wanted>,
+    pub recoded: Recoded,
     pub urgency: Urgency,
     /// The slots whose owners the leader does not hear either. They may be gone for good, so a fill does not fail for
     /// their silence, but names the fragments that it cannot get without them.
     pub absent: [bool; SLOTS],
     /// Previous owners that are asked only for what cannot be decoded.
     pub last_resorts: Vec<Holder>,
+}
+
+impl Fill {
+    /// The containers that its blocks are in now, with repeats.
+    pub fn sources(&self) -> impl Iterator<Item = ContainerId> {
+        self.wanted.iter().map(|wanted| wanted.from.container).chain(self.recoded.sources.iter().copied())
+    }
+}
+
+/// Fragments that the leader has coded anew for a rewrite. They lie at the end of the new file.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Recoded {
+    /// The containers that those blocks are leaving.
+    pub sources: BTreeSet<ContainerId>,
+    #[serde(deserialize_with = "gridvault_block::zero_copy::bytes")]
+    pub row: Bytes,
 }
 
 /// One fragment that a [`Fill`] must put at `offset`.
@@ -391,7 +414,7 @@ pub struct Wanted {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Filled {
-    /// Indexes of the wanted fragments for which fewer than 9 others could be found.
+    /// Indexes of the wanted fragments for which too few others could be found.
     pub unreadable: Vec<u32>,
     /// The file existed, and had corrupt fragments in it.
     pub was_rotten: bool,

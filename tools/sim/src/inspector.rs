@@ -10,6 +10,7 @@ use std::{
     sync::Arc,
 };
 
+use gridvault_api::Parity;
 use gridvault_block::Address;
 use gridvault_node::inspect::Inspector;
 use gridvault_protocol::{
@@ -39,12 +40,13 @@ pub fn check_fragments(grid: &Grid, blocks: &BTreeSet<Address>, harmed: usize) -
     let durable = DurableDisks::of(grid, &stored);
     let map = durable.newer_map().unwrap_or_else(|| Map::clone(&stored));
     let durable = DurableDisks { map: &map, ..durable };
-    let enough = check_at_least(&durable, blocks, SLOTS.saturating_sub(harmed), |_| true, Dataless::InFragments);
+    let enough = check_at_least(&durable, blocks, |_| SLOTS.saturating_sub(harmed), |_| true, Dataless::InFragments);
     enough.map_err(|shortage| format!("P1, P3: with {harmed} nodes harmed, {shortage}"))
 }
 
-/// The margin is true: on the nodes that are up, each live block has 9 fragments, and one more for each node that the
-/// status says may fail. The `unsound` nodes may have harm that the grid cannot know of yet. Returns that margin.
+/// The margin is true: on the nodes that are up, each live block has the fragments that it needs, and one more for each
+/// node that the status says may fail. The `unsound` nodes may have harm that the grid cannot know of yet.
+/// Returns that margin.
 ///
 /// The status is computed from the reports that the nodes would give at this very instant, so no fault comes between.
 pub fn check_margin(grid: &Grid, unsound: &[String]) -> Check<usize> {
@@ -58,7 +60,8 @@ pub fn check_margin(grid: &Grid, unsound: &[String]) -> Check<usize> {
         status(&map, &nodes.map(|(id, node)| (id, node.report())).collect(), Default::default()).margin.nodes as usize;
     if margin > 0 {
         let blocks = grid.transcript.reachable_from(&grid.transcript.certainly_live());
-        let (durable, least) = (DurableDisks::of(grid, &map), QUORUM + margin - unsound.len());
+        let (durable, least) =
+            (DurableDisks::of(grid, &map), |parity: Parity| parity.data_fragments() + margin - unsound.len());
         let enough = check_at_least(&durable, &blocks, least, |name| running(name).is_some(), Dataless::InLogs);
         enough.map_err(|shortage| format!("R8: the status says that {margin} more nodes may fail, but {shortage}"))?;
     }
@@ -79,12 +82,15 @@ enum Dataless {
 fn check_at_least(
     durable: &DurableDisks,
     blocks: &BTreeSet<Address>,
-    least: usize,
+    least: impl Fn(Parity) -> usize,
     counts: impl Fn(&str) -> bool,
     dataless: Dataless,
 ) -> Check {
-    for supernode in durable.map.supernodes.values() {
-        let Some(state) = durable.state(supernode) else { continue };
+    let states = Vec::from_iter(durable.map.supernodes.values().filter_map(|it| Some((it, durable.state(it)?))));
+    let has_four =
+        durable.map.domains.has_parity_four() || states.iter().any(|(_, it)| it.index.parity_four_bytes() > 0);
+    let without_data = if has_four { Parity::Four } else { Parity::Three };
+    for (supernode, state) in states {
         let blocks: Vec<_> = blocks.range(supernode.prefix.addresses()).collect();
         let locate = |address: &&Address| {
             let entry = state.index.get(address).ok_or_else(|| format!("the live block {address:?} is in no index"));
@@ -104,6 +110,11 @@ fn check_at_least(
             }
         }
         for ((address, location), (slots, nodes)) in blocks.iter().zip(locations).zip(found) {
+            // A block without data is never converted. It must have as many fragments as any other of its supernode.
+            let least = least(match location.payload.fragments_needed() {
+                0 => state.index.weakest_parity().unwrap_or(without_data),
+                _ => location.payload.parity,
+            });
             let is_in_enough_logs = || {
                 dataless == Dataless::InLogs
                     && location.payload.fragments_needed() == 0
@@ -165,7 +176,7 @@ pub fn count_fragments(grid: &Grid) -> BTreeMap<Address, usize> {
     map.supernodes.values().flat_map(|supernode| living.count_fragments(supernode)).collect()
 }
 
-/// R20: only a slot's owner is told to delete a container while some live block of the supernode has fewer than 9
+/// R20: only a slot's owner is told to delete a container while some live block of the supernode has too few
 /// fragments on its living holders.
 pub fn check_release(
     grid: &Grid,
@@ -193,7 +204,9 @@ pub fn check_release(
             && entries.all(|entry| !containers.contains(&entry.location.container))
     };
     let mut counts = living.count_fragments(supernode).into_iter();
-    match counts.find(|(address, count)| *count < QUORUM && live.contains(address) && !is_elsewhere(address)) {
+    let needed =
+        |address: &Address| state.index.get(address).map_or(QUORUM, |it| it.location.payload.fragments_needed());
+    match counts.find(|(address, count)| *count < needed(address) && live.contains(address) && !is_elsewhere(address)) {
         Some((address, count)) => {
             let (damage, at) =
                 (state.index.damage(&address), state.index.get(&address).map(|it| it.location.container));

@@ -29,6 +29,7 @@ mod nights;
 mod old_data;
 mod oracle;
 mod outage;
+mod parity;
 mod plan;
 mod read_errors;
 mod rig;

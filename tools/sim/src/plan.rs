@@ -80,6 +80,8 @@ pub enum Theme {
     FullDisks,
     /// In no ordinary plan. If asked for, twelve nodes write into pages that cannot be read, and are drained meanwhile.
     BadPages,
+    /// One more user, who keeps changing the domains' parity. After the random run all choose 8+4, and lose four nodes.
+    Parity,
 }
 
 impl Theme {
@@ -151,7 +153,7 @@ impl Plan {
                 Theme::Outage | Theme::OldData | Theme::Crowd | Theme::Leaderless | Theme::Attrition => {}
                 Theme::FullDisks | Theme::Handovers | Theme::BadPages => {}
                 Theme::Greed | Theme::ReadErrors | Theme::HungRounds => {}
-                Theme::Shortages | Theme::Thief => {}
+                Theme::Shortages | Theme::Thief | Theme::Parity => {}
                 Theme::WideTrees => plan.add_wide_trees(&dice),
                 Theme::Registries => plan.add_careless_operator(&dice),
                 Theme::Scarcity => plan.add_scarcity(&dice),
@@ -173,6 +175,7 @@ impl Plan {
         plan.themes.extend(Dice::new(seed ^ 0x1ead_e71e55).chance(0.12).then_some(Theme::Leaderless));
         plan.themes.extend(Dice::new(seed ^ 0x5_9a2e5).chance(0.12).then_some(Theme::Spares));
         plan.themes.extend(Dice::new(seed ^ 0xb20_4e17).chance(0.08).then_some(Theme::BrokenLinks));
+        plan.themes.extend(Dice::new(seed ^ 0x8_a2d4).chance(0.1).then_some(Theme::Parity));
         plan
     }
 

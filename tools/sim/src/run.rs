@@ -36,6 +36,7 @@ use crate::{
     nights,
     old_data::back_up_old_data_in_an_outage,
     outage::outage,
+    parity::convert_and_lose_four,
     plan::{Plan, Theme},
     read_errors::with_reads_that_fail,
     rig::Rig,
@@ -43,7 +44,7 @@ use crate::{
     spares::{behind_broken_links, with_none_to_spare},
     thief::{hide_behind_wrong_clocks, steal_an_administrator},
     user::{HEALING_TIME, User, key},
-    workload::Workload,
+    workload::{Activity, Workload},
     world::{DiskFault, Marks, ProcessFault},
 };
 
@@ -128,6 +129,9 @@ async fn run_plan(grid: &Arc<Grid>, plan: &Plan) -> Check {
     if plan.has(Theme::Tenants) {
         access::check_revocation(&User::new(grid, "checker", TIMEOUT)).await?;
     }
+    if plan.has(Theme::Parity) {
+        convert_and_lose_four(grid, &User::new(grid, "checker", TIMEOUT)).await?;
+    }
     if plan.has(Theme::Leaderless) {
         without_coordinators(grid, &User::new(grid, "checker", TIMEOUT)).await?;
     }
@@ -200,6 +204,10 @@ async fn random_run(grid: &Arc<Grid>, plan: &Plan) -> Check {
     }
     if plan.has(Theme::SlowLinks) {
         users.push((user("far").behind(SlowLink::draw(dice)), &plan.activities));
+    }
+    let changes_of_parity = vec![Activity::ChooseParities];
+    if plan.has(Theme::Parity) {
+        users.push((user("fickle"), &changes_of_parity));
     }
     let nemesis = Arc::new(Nemesis::new(grid, users.iter().map(|(user, _)| user.process.name.clone()).collect()));
     let workload = Arc::new(Workload::new(dice, plan.keys));

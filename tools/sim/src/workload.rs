@@ -6,7 +6,7 @@ use std::{io, time::Duration};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use gridvault_api::{
-    self as api, AdminCommand, BlockApi, Grant, Key, NewBlock, Pace, RequestId, Retention, RootRequest,
+    self as api, AdminCommand, BlockApi, Grant, Key, NewBlock, Pace, Parity, RequestId, Retention, RootRequest,
 };
 use gridvault_block::{Block, Compressed, Epoch, Home, Receipt};
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ use crate::{
     grid::salt_of,
     hostile::Attack,
     nights::Nights,
+    parity::set_parities,
     rights,
     user::{User, key},
     world::{Dice, ProcessFault},
@@ -45,6 +46,7 @@ pub enum Activity {
     BuildByHand,
     Collect,
     Scrub,
+    ChooseParities,
     /// The next of a series of large backups that share most of their data.
     Night {
         is_dated: bool,
@@ -152,6 +154,10 @@ impl Workload {
                 drop(timeout(dice.millis(5..=300), backup).await);
             }
             Activity::BuildByHand => drop(build_by_hand(user, key).await),
+            Activity::ChooseParities => {
+                drop(set_parities(user, || if dice.chance(0.6) { Parity::Four } else { Parity::Three }).await);
+                sleep(dice.millis(100..=8_000)).await;
+            }
             Activity::Collect => drop(user.client.execute(AdminCommand::Collect { audit: dice.chance(0.5) }).await),
             Activity::Scrub => drop(user.client.execute(AdminCommand::Scrub).await),
             Activity::Night { is_dated } => drop(self.nights.back_up(user, &key, is_dated).await),

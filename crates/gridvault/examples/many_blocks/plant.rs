@@ -77,7 +77,11 @@ pub fn plant(dir: &Path, backups: u64) -> Result<()> {
                 let shape =
                     Shape { domain: Domain::SHARED, subtree: Subtree { height: Height(height), bytes }, children };
                 let prefix = map.supernode_of(&address).expect("they cover every address").prefix;
-                shares.entry(prefix).or_default().push((address, shape, Encoded::new(&Compressed::raw(block.data))));
+                shares.entry(prefix).or_default().push((
+                    address,
+                    shape,
+                    Encoded::new(&Compressed::raw(block.data), Default::default()),
+                ));
             };
             let top = top_of(backup, |tree| {
                 let levels = [tree.leaves, tree.pointers, vec![tree.top]].into_iter().zip(0..);

@@ -51,7 +51,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::{
     admin_commands::AdminCommands,
-    fail_fast::until_out_of_reach,
+    fail_fast::{SlotsNeeded, until_out_of_reach},
     leaderless::Asker,
     read::Reader,
     router::{Router, supernode_of},
@@ -380,10 +380,11 @@ impl BlockApi for Gateway {
 
     async fn admit_read(&self, ReadIntent { stream, first, blocks }: ReadIntent) -> Result<AdmitOutcome> {
         let flow = Flow { token: Some(self.grant.serial), stream };
+        let needed = SlotsNeeded::default();
         tokio::select! {
             biased;
             outcome = self.read_admission.ask(ReadClaim { flow, first: Some(first), blocks }) => outcome,
-            error = until_out_of_reach(&self.router, std::slice::from_ref(&first)) => {
+            error = until_out_of_reach(&self.router, std::slice::from_ref(&first), &needed) => {
                 Err(self.router.coordinators.explain_read(error))
             }
         }
@@ -527,7 +528,8 @@ async fn relieve_leader(host: &dyn Host, map: Arc<Map>, bundle: Vec<BlockWrite>)
     gridvault_protocol::mark("a bundle that its gateway codes");
     let prepare = move |upload: BlockWrite| {
         upload.verify(&map)?;
-        Ok(BlockWrite { data: BlockData::Verified(upload.data.encode()), ..upload })
+        let parity = upload.parity(&map);
+        Ok(BlockWrite { data: BlockData::Verified(upload.data.encode(parity)), ..upload })
     };
     // Not a bulk job: the write has had its turn at its leader, whose window it holds meanwhile.
     host.compute(move || bundle.into_iter().map(prepare).collect()).await

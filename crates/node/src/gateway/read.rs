@@ -1,4 +1,4 @@
-//! A client's read: locate the blocks, at their leaders or else at any peer, and then gather nine fragments of each.
+//! A client's read: locate the blocks, at their leaders or else at any peer, and then gather enough fragments of each.
 
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
@@ -23,7 +23,7 @@ use tokio::time::timeout;
 
 use super::{
     RollCalls,
-    fail_fast::until_out_of_reach,
+    fail_fast::{SlotsNeeded, until_out_of_reach},
     router::{Router, by_supernode, supernode_of},
 };
 use crate::{
@@ -62,10 +62,11 @@ impl Reader<'_> {
         let (mut blocks, mut bytes) = (Vec::new(), 0);
         while blocks.len() < addresses.len() && bytes <= MAX_READ_BYTES {
             let window = &addresses[blocks.len()..addresses.len().min(blocks.len() + WINDOW)];
+            let needed = SlotsNeeded::default();
             let read = tokio::select! {
                 biased;
-                read = self.router.retries().run_unexplained(|| self.read_window(window, bytes, reserve)) => read?,
-                error = until_out_of_reach(self.router, window) => return Err(error),
+                read = self.router.retries().run_unexplained(|| self.read_window(window, bytes, reserve, &needed)) => read?,
+                error = until_out_of_reach(self.router, window, &needed) => return Err(error),
             };
             bytes += read.iter().map(|block| weight(block.compressed.bytes.len(), &block.children)).sum::<usize>();
             blocks.extend(read);
@@ -85,6 +86,7 @@ impl Reader<'_> {
         addresses: &[Address],
         mut bytes: usize,
         reserve: Reserve<'_>,
+        needed: &SlotsNeeded,
     ) -> Result<Vec<StoredBlock>> {
         let map = self.router.map.current()?;
         let (mut places, source) = self.locate_all(&map, addresses).await?;
@@ -95,6 +97,7 @@ impl Reader<'_> {
             wanted += 1;
         }
         places.truncate(wanted);
+        needed.note(&places);
         reserve(bytes)?;
 
         let compressed = self.fetch(&map, addresses, &places, source).await?;
@@ -326,7 +329,7 @@ impl Reader<'_> {
     /// Chooses the error for a block with too few fragments. Whoever is told of a loss deletes the backup, or makes
     /// another that must not rely on the lost copy. So the block is called lost only if
     ///
-    /// - the holders that did not answer could not make up nine fragments,
+    /// - the holders that did not answer could not make up for what it lacks,
     /// - the grid has taken the failure in (R10),
     /// - a coordinator knows of no disk that has come back and is not read yet (R20), and
     /// - the block has not moved meanwhile.
@@ -339,7 +342,8 @@ impl Reader<'_> {
         is_taken_in: bool,
     ) -> Result<Infallible> {
         let supernode = supernode_of(map, &address)?;
-        let why = format!("block {address} has only {} of the {QUORUM} fragments that it needs", shortfall.found);
+        let Shortfall { found, needed, .. } = shortfall;
+        let why = format!("block {address} has only {found} of the {needed} fragments that it needs");
         let in_reach = || Error::Unavailable(format!("{why} in reach"));
         let in_doubt = |shortfall: &Shortfall| shortfall.might_be_met(|shard| !map.is_forgotten(shard.holder));
         if in_doubt(shortfall) {

@@ -166,7 +166,8 @@ impl<'a> Gathering<'a> {
                 let is_silent = |slot| silent.iter().any(|shard| usize::from(shard.slot) == slot);
                 let is_bad = |slot: usize| block.fragments[slot].is_none() && (block.flawed[slot] || !is_silent(slot));
                 let met_rot = (0..SLOTS).any(|slot| is_bad(slot) && block.flawed[slot]);
-                Shortfall { found: block.found, has_bad_slot: (0..SLOTS).any(is_bad), met_rot, silent }
+                let needed = block.location.payload.fragments_needed();
+                Shortfall { found: block.found, needed, has_bad_slot: (0..SLOTS).any(is_bad), met_rot, silent }
             })
         })
     }

@@ -19,7 +19,6 @@ use gridvault_api::Serial;
 use gridvault_block::Compressed;
 use gridvault_platform::Host;
 use gridvault_protocol::{
-    QUORUM,
     manifest::Location,
     map::{Holder, Supernode},
 };
@@ -111,10 +110,11 @@ impl Purpose {
     }
 }
 
-/// Fewer than nine good fragments were found.
+/// Too few good fragments were found.
 #[derive(Clone, Debug)]
 pub struct Shortfall {
     pub found: usize,
+    pub needed: usize,
     /// The holders that did not answer, in slots for which nothing was found.
     pub silent: Vec<Shard>,
     /// Whether some slot's fragment is corrupt, unreadable or gone, so that silence is not the only cause.
@@ -124,10 +124,10 @@ pub struct Shortfall {
 }
 
 impl Shortfall {
-    /// Whether there might be nine after all, if the silent holders that pass `counts` were to answer.
+    /// Whether there might be enough after all, if the silent holders that pass `counts` were to answer.
     pub fn might_be_met(&self, counts: impl Fn(&Shard) -> bool) -> bool {
         let slots: BTreeSet<_> = self.silent.iter().filter(|shard| counts(shard)).map(|shard| shard.slot).collect();
-        self.found + slots.len() >= QUORUM
+        self.found + slots.len() >= self.needed
     }
 }
 

@@ -226,10 +226,11 @@ mod tests {
     fn r19_the_largest_write_and_the_largest_rewrite_are_never_refused() {
         const { assert!(MAX_WRITE_BYTES + MAX_ADDRESSES * RECORD_WEIGHT <= MAX_PROPOSAL_BYTES) };
         let into = ContainerId { term: Term(u64::MAX), number: u32::MAX };
-        let payload = Encoded::new(&Compressed::raw(vec![0; MAX_DATA_BYTES].into())).payload;
+        let payload = Encoded::new(&Compressed::raw(vec![0; MAX_DATA_BYTES].into()), Default::default()).payload;
         let copy = (Address([0; 32]), Location { container: into, offset: u32::MAX, payload });
         // A container that is just short of its limit takes one more batch.
         let blocks = MAX_CONTAINER_BLOCKS as usize + (BATCH_BYTES + MAX_PROPOSAL_BYTES) / RECORD_WEIGHT;
         assert!(Item::Record(Record::Rewrite { into, copies: vec![copy; blocks] }).weight() <= MAX_PROPOSAL_BYTES);
+        assert!(Item::Record(Record::Moved(vec![(copy.0, copy.1, copy.1); blocks])).weight() <= MAX_PROPOSAL_BYTES);
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
+use gridvault_api::Parity;
 use gridvault_block::{BadBlock, Compressed};
 use gridvault_platform::Host;
 use gridvault_protocol::{erasure::Rows, map::Map};
@@ -21,7 +22,7 @@ pub struct Coding {
 impl Coding {
     pub fn new(map: &Arc<Map>, uploads: &[BlockWrite], hits: &[bool]) -> Self {
         let blocks = Vec::from_iter(uploads.iter().cloned().zip(hits.iter().copied()));
-        Self { map: map.clone(), rows: Rows::for_blocks(blocks.iter().filter_map(to_code)), blocks }
+        Self { map: map.clone(), rows: Rows::for_blocks(blocks.iter().filter_map(|it| to_code(map, it))), blocks }
     }
 
     /// Checks every block, even a duplicate (R2). Codes those that are no hits, and have not been coded before.
@@ -29,7 +30,7 @@ impl Coding {
         let Self { ref map, blocks, mut rows } = self;
         for block @ (upload, _) in &blocks {
             upload.verify(map)?;
-            to_code(block).inspect(|compressed| rows.add(compressed));
+            to_code(map, block).inspect(|(compressed, parity)| rows.add(compressed, *parity));
         }
         Ok(rows)
     }
@@ -38,7 +39,7 @@ impl Coding {
     pub async fn run_in_bulk(self, host: &dyn Host) -> Result<Rows, BadBlock> {
         let Self { map, blocks, mut rows } = self;
         let jobs = blocks.chunks(blocks.len().div_ceil(JOBS_PER_WRITE).max(1)).map(|blocks| {
-            let rows = rows.part_for(blocks.iter().filter_map(to_code));
+            let rows = rows.part_for(blocks.iter().filter_map(|it| to_code(&map, it)));
             let part = Self { map: map.clone(), blocks: blocks.to_vec(), rows };
             host.compute_bulk(move || part.run())
         });
@@ -50,9 +51,9 @@ impl Coding {
     }
 }
 
-fn to_code((upload, is_hit): &(BlockWrite, bool)) -> Option<&Compressed> {
+fn to_code<'a>(map: &Map, (upload, is_hit): &'a (BlockWrite, bool)) -> Option<(&'a Compressed, Parity)> {
     match &upload.data {
-        BlockData::Unverified(compressed) if !is_hit => Some(compressed),
+        BlockData::Unverified(compressed) if !is_hit => Some((compressed, upload.parity(map))),
         _ => None,
     }
 }

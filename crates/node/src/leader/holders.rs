@@ -17,7 +17,7 @@ use crate::attest::{self, Attested};
 const TIMEOUT: Duration = Duration::from_secs(8);
 
 impl Leader {
-    /// R6: succeeds if each container that counts as in reach had nine working disks at some time after the call.
+    /// R6: succeeds if nine owners, and enough disks of each container in reach, worked at some time after the call.
     pub(super) async fn check_holders(&self) -> Result<(), Fault> {
         if self.holders_check.run(|_| self.holders_attest()).await {
             return Ok(());
@@ -29,8 +29,8 @@ impl Leader {
 
     async fn holders_attest(&self) -> bool {
         let Supernode { prefix, term, .. } = self.chain.supernode;
-        let mut spreads = self.reach.read().relied_on().clone();
-        spreads.insert(attest::owners(&self.chain.supernode));
+        let (mut spreads, owners) = (self.reach.read().relied_on().clone(), attest::owners(&self.chain.supernode));
+        spreads.insert(owners);
 
         let holders = BTreeSet::from_iter(spreads.iter().flatten().flatten().map(|(holder, _)| *holder));
         let ask = |holder| attest::ask(&self.rpc, Attest { holder, terms: vec![(prefix, term)] }, TIMEOUT);
@@ -39,7 +39,7 @@ impl Leader {
         while let Some((holder, answer)) = answers.next().await {
             let Ok(answer) = answer else { continue };
             attested.add(holder, answer.mount);
-            if spreads.iter().all(|spread| attested.can_read(spread)) {
+            if attested.count(&owners) >= QUORUM && spreads.iter().all(|spread| attested.can_read(spread)) {
                 return true;
             }
         }

@@ -153,7 +153,8 @@ impl Sequencer {
         let (mut closing, mut was_overdue) = (self.closing.subscribe(), false);
         let mut backlog = Backlog::default();
         // Only the next batch shows the peers that a root was acknowledged. Until then its key cannot be looked up
-        // without this leader (R7), so that batch follows at once, even if it is empty.
+        // without this leader (R7), so that batch follows at once, even if it is empty. Likewise after a
+        // conversion, which `node forget` cannot count on until then.
         let mut is_next_due = false;
         loop {
             let is_overdue = self.is_checkpoint_overdue();
@@ -182,7 +183,7 @@ impl Sequencer {
             if taken.is_empty() && !state.index.has_tail() && !is_next_due {
                 continue;
             }
-            is_next_due = batch.records.iter().any(Record::bears_on_lookups);
+            is_next_due = batch.records.iter().any(|it| it.bears_on_lookups() || matches!(it, Record::Moved(_)));
             let outcomes = self.commit(&mut state, batch, pace).await?;
             let is_touched = |item: &&Added| matches!(outcomes[item.record], Outcome::Touched(_));
             let stored = taken.iter().flat_map(|taken| &taken.items).filter(is_touched).filter_map(|item| item.block);
@@ -278,7 +279,10 @@ impl Sequencer {
         self.chain.append(&manifest, fragments, pace).await?;
 
         let slow = |record: &Record| {
-            matches!(record, Record::Advance { .. } | Record::RoundResult { .. } | Record::Rewrite { .. })
+            matches!(
+                record,
+                Record::Advance { .. } | Record::RoundResult { .. } | Record::Rewrite { .. } | Record::Moved(_)
+            )
         };
         let is_slow = manifest.records.len() > MAX_QUICK_RECORDS || manifest.records.iter().any(slow);
         let mut next = State::clone(state);

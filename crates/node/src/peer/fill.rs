@@ -18,7 +18,7 @@ use gridvault_platform::Host;
 use gridvault_protocol::{
     QUORUM, SLOTS,
     erasure::Encoded,
-    manifest::ContainerId,
+    manifest::{ContainerId, Location},
     map::{Holder, Supernode, Term},
     survey::Room,
 };
@@ -131,17 +131,20 @@ struct Image {
 
 impl Image {
     /// Starts from the fragments that this disk already has, on its device.
-    fn from_disk(volume: &Volume, Fill { shard, container, length, wanted, absent, .. }: Fill) -> Self {
+    fn from_disk(volume: &Volume, Fill { shard, container, length, wanted, recoded, absent, .. }: Fill) -> Self {
         // Bytes that nobody asked for stay too: a block may have been healed into them since the leader looked.
         let file = container_file(volume, shard.prefix, container, shard.slot).inspect(|file| volume.evict(*file));
         let read = file.map_or(Ok(Salvaged::default()), |file| volume.salvage_all(file));
         let (unread, Salvaged { mut bytes, has_bad_sectors }) = (read.is_err(), read.unwrap_or_default());
-        let changed = bytes.len() < length as usize;
+        let mut changed = bytes.len() < length as usize;
         let old_gap = file.and_then(|file| Some(gaps_in(volume, file).first()?.1));
         let old_length = file.and_then(|file| volume.length(file)).unwrap_or(0) as u32;
         let (old_end, stops_short) =
             old_gap.map_or((old_length, false), |gap| (gap.min(old_length), length < old_length));
         bytes.resize(bytes.len().max(length as usize), 0);
+        let row = &mut bytes[length as usize - recoded.row.len()..length as usize];
+        changed |= *row != recoded.row;
+        row.copy_from_slice(&recoded.row);
 
         let slot = usize::from(shard.slot);
         let present = |Wanted { from, offset, .. }: &Wanted| {
@@ -296,12 +299,15 @@ impl Filler {
     pub async fn fill(&self, request: Fill) -> Result<Filled, Fault> {
         let Fill { shard, container, length, urgency, .. } = request;
         check_place(&shard, request.wanted.iter().map(|wanted| wanted.offset).fold(length, u32::max))?;
+        if request.recoded.row.len() > length as usize {
+            return Err(Fault::Malformed("the fragments are longer than their file".into()));
+        }
         let serving = self.requests.lock_of((own_file(&shard, container), shard.term, urgency));
         let Ok(_serving) = serving.try_lock() else {
             return self.progress.check().and(Err(Fault::Queued { has_moved: false }));
         };
         // A rewrite counts twice, since it reads every byte and writes it again.
-        let rewrite = request.wanted.iter().any(|wanted| wanted.from.container != container);
+        let rewrite = request.sources().any(|source| source != container);
         // The budget is spent before the lock is taken: a scrub may wait for its budget as long as any repair runs, and
         // must not hold a repair up (R13).
         let _turn = self.take_turn(&shard, (length as usize).saturating_mul(1 + usize::from(rewrite)), urgency).await?;
@@ -425,7 +431,7 @@ impl Filler {
     /// Picks the part of the disk's room that a fill may use (R13).
     fn share_of_room(&self, request: &Fill) -> impl Fn(Room) -> u64 + use<> {
         let Fill { shard, container, length, ref wanted, urgency, .. } = *request;
-        let sources: BTreeSet<_> = wanted.iter().map(|wanted| wanted.from.container).collect();
+        let sources: BTreeSet<_> = request.sources().collect();
         let old = container_file(&self.store.volume, shard.prefix, container, shard.slot);
         let was_there = old.and_then(|file| self.store.volume.length(file)) >= Some(length.into());
         let is_rewrite = sources.iter().any(|source| *source != container);
@@ -532,8 +538,10 @@ impl Filler {
             return Ok(None);
         }
         let slot = image.slot;
-        let recode = move |compressed| Bytes::copy_from_slice(Encoded::new(&compressed).fragment(slot));
-        let recode_all = move || blocks.into_iter().map(|block| block.ok().map(recode)).collect::<Vec<_>>();
+        let recode = move |(block, at): (Result<_, _>, Location)| {
+            Some(Bytes::copy_from_slice(Encoded::new(&block.ok()?, at.payload.parity).fragment(slot)))
+        };
+        let recode_all = move || blocks.into_iter().zip(locations).map(recode).collect::<Vec<_>>();
         Ok(Some(image.take(missing, self.host.compute_bulk(recode_all).await)))
     }
 

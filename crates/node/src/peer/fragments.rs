@@ -261,3 +261,10 @@ fn term_without_ownership(map: &Map, ReadFragments { holder, spans, .. }: &ReadF
     };
     spans.iter().all(is_anothers).then_some(supernode.term)
 }
+
+/// For each of `locations`, whether the disk has a fragment that verifies.
+pub fn has_fragments(volume: &Volume, supernode: Prefix, slot: u8, locations: &[Location]) -> Vec<bool> {
+    let fragments =
+        locations.chunks(1024).flat_map(|some| read_fragments(volume, supernode, slot, some)).zip(locations);
+    fragments.map(|(bytes, at)| bytes.and_then(|it| at.payload.good_copy(slot.into(), &it)).is_some()).collect()
+}

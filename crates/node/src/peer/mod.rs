@@ -30,6 +30,7 @@ pub mod replica;
 mod replicas;
 mod salvaged;
 mod saved_map;
+mod self_survey;
 mod state_reader;
 mod sweep;
 mod terms;
@@ -88,6 +89,8 @@ pub struct Peer {
     pub filler: Filler,
     /// Deletes the files that leaders have released. Answers `Sweep`.
     pub sweeper: Arc<Sweeper>,
+    replicas: Arc<Replicas>,
+    self_surveys: self_survey::Outcomes,
     tasks: Tasks,
 }
 
@@ -141,6 +144,8 @@ impl Peer {
             log_scrubber,
             sweeper,
             deputy,
+            replicas,
+            self_surveys: Default::default(),
             tasks,
         }))
     }

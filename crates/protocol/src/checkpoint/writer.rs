@@ -55,6 +55,7 @@ impl Delta {
                 }
                 Record::Touch { address, .. } | Record::Healed { address, .. } => note(address)?,
                 Record::Rewrite { copies, .. } => copies.iter().try_for_each(|(address, _)| note(address))?,
+                Record::Moved(moves) => moves.iter().try_for_each(|(address, ..)| note(address))?,
                 Record::RoundResult { ref_counts, .. } => {
                     ref_counts.iter().try_for_each(|(address, _)| note(address))?
                 }

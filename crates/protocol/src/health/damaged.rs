@@ -10,7 +10,7 @@ use gridvault_block::Address;
 use super::{Repair, Surveyed};
 use crate::{
     SLOTS,
-    manifest::{ContainerId, Record},
+    manifest::{ContainerId, Location, Record},
     map::{Holder, Map, Supernode},
     report::PossibleLoss,
     state::{Damage, State},
@@ -170,7 +170,8 @@ impl Damaged {
         // Strays do not count (R20).
         let holders = || supernode.holders().filter(|(slot, it)| !supernode.slots[usize::from(*slot)].is_stray(*it));
         let are_too_many = |test: &dyn Fn(Holder) -> bool| {
-            slots_too_many(&Vec::from_iter(holders().filter(|(_, holder)| test(*holder)))) > 0
+            let away = Vec::from_iter(holders().filter(|(_, holder)| test(*holder)));
+            move |block: Location| slots_too_many(&away, block.payload.fragments_needed()) > 0
         };
         let is_unheard = |holder| filled.silent.contains(&holder) || unheard.iter().any(|(_, it)| *it == holder);
         let follows_a_loss = are_too_many(&|holder| map.is_forgotten(holder));
@@ -183,8 +184,8 @@ impl Damaged {
             let verdict = match state.index.damage(&address) {
                 Some(_) if !unreadable.contains(&index) => &mut whole,
                 Some(Damage::Unconfirmed | Damage::Unacknowledged) if is_referenced() => &mut lost,
-                Some(Damage::Unconfirmed) if follows_a_loss => &mut presumed_lost,
-                Some(Damage::Unconfirmed) if !is_undecided => &mut unacknowledged,
+                Some(Damage::Unconfirmed) if follows_a_loss(location) => &mut presumed_lost,
+                Some(Damage::Unconfirmed) if !is_undecided(location) => &mut unacknowledged,
                 Some(Damage::Lost) if self.never_complete.contains(&address) && !is_referenced() => &mut unacknowledged,
                 _ => continue,
             };

@@ -54,7 +54,7 @@ pub type File = (ContainerId, u8);
 /// Which of a container's undamaged blocks can be relied on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ContainerHealth {
-    /// All of them: each has nine fragments on disks that work and answer.
+    /// All of them: each has the fragments that it needs on disks that work and answer.
     Sound,
     /// Those that end at or before this offset. The others are *out of reach*.
     Short { reach: u32 },
@@ -105,6 +105,12 @@ pub struct Filled {
 }
 
 impl Filled {
+    /// Those of `blocks` that some owner could not get.
+    pub fn unreadable_among(&self, blocks: &[(Address, Location)]) -> Vec<(Address, Location)> {
+        let indexes = BTreeSet::from_iter(self.unreadable.values().flatten());
+        indexes.into_iter().filter_map(|index| blocks.get(*index as usize).copied()).collect()
+    }
+
     /// Those of `blocks` that were thought sound, and that some owner could not get.
     pub fn losses(&self, state: &State, blocks: &[(Address, Location)]) -> Vec<(Address, Location)> {
         undamaged(state, blocks, BTreeSet::from_iter(self.unreadable.values().flatten()))
@@ -325,7 +331,7 @@ impl SupernodeHealth {
         state.index.get(address).is_some_and(is_readable) && state.index.damage(address).is_none()
     }
 
-    /// The sets of disks that must still work, nine of each, for the blocks that count as readable to be so.
+    /// The sets of disks that must still work for the blocks that count as readable to be so.
     pub fn relied_on(&self) -> &BTreeSet<Spread> {
         &self.relied_on
     }

@@ -1,6 +1,7 @@
 //! Plans a leader's background work from its survey, most urgent first (R13): repair, checkpoints, compaction and
 //! scrubbing.
 
+mod conversion;
 mod rewrites;
 #[cfg(test)]
 mod tests;
@@ -9,13 +10,14 @@ use std::{cmp::Reverse, collections::BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::conversion::Conversion;
 use crate::{
     QUORUM, SLOTS,
     manifest::ContainerId,
     map::{Scrub, Settings, Supernode},
     report::Spread,
     state::State,
-    survey::{Finding, Holdings, Inventory, Possession},
+    survey::{Evacuation, Finding, Holdings, Inventory, Possession},
 };
 
 /// As a fraction of 2^64. Its multiples spread evenly, however many are taken.
@@ -57,6 +59,13 @@ pub enum MaintenanceTask {
     },
     /// Copy the undamaged blocks of these containers into a new container.
     Rewrite(Vec<ContainerId>),
+    /// The same, and give the blocks the parity that their domains have chosen.
+    Convert(Vec<ContainerId>, Conversion),
+    /// Rewrite the 8+4 blocks that end by this offset. Their 9+3 neighbours keep them from being repaired in place.
+    Evacuate {
+        container: ContainerId,
+        up_to: u32,
+    },
     /// Close the open container, since only closed containers are checked or rewritten.
     Close,
     CheckLog(u8),
@@ -78,6 +87,9 @@ pub struct TaskPlanner<'a> {
     pub suspects: &'a BTreeSet<(ContainerId, u8)>,
     /// Containers whose last rewrite has failed.
     pub failed_rewrites: &'a BTreeSet<ContainerId>,
+    pub conversion: Conversion,
+    /// See [`Conversion::containers`].
+    pub unconverted: &'a BTreeSet<ContainerId>,
     /// Some supernode of the grid may have blocks that cannot be read.
     pub loss_suspected: bool,
     /// All 12 peers have taken the term's first batch, so records can be written.
@@ -131,11 +143,14 @@ impl TaskPlanner<'_> {
 
         // An overdue checkpoint throttles backups, and repairs can take hours. So only critical repairs go before it.
         let least_urgent = if self.checkpoint_overdue { Urgency::Critical } else { Urgency::High };
-        let (urgent, mut repairs): (Vec<_>, Vec<_>) = self
+        let (mut urgent, mut repairs): (Vec<_>, Vec<_>) = self
             .repairs(&rewrites)
             .partition(|task| matches!(task, MaintenanceTask::Fill { urgency, .. } if *urgency >= least_urgent));
+        urgent.splice(..0, self.evacuations().filter(|_| writable));
+        let may_convert = writable && rewrites.is_empty() && (scrubbing.is_empty() || !self.scrub.requested);
+        let conversions = if may_convert && !self.unconverted.is_empty() { self.conversions() } else { Vec::new() };
         // A node that keeps restarting always has files to verify. That must not keep the others from finding their rot.
-        if !repairs.is_empty() {
+        if !repairs.is_empty() || !conversions.is_empty() {
             repairs.splice(..0, self.most_overdue_scrub());
         }
         let reexaminations = self.reexaminations(writable).filter(|_| self.reexamine).collect();
@@ -148,7 +163,7 @@ impl TaskPlanner<'_> {
         // An owner that is still fetching the last checkpoint could not seal the next.
         let checkpoint = checkpoint.filter(|_| logs.is_empty());
         let logs = logs.into_iter().map(MaintenanceTask::CheckLog).collect();
-        let lists = [first, second, logs, checkpoint.into_iter().collect(), repairs, rewrites, scrubbing];
+        let lists = [first, second, logs, checkpoint.into_iter().collect(), repairs, rewrites, conversions, scrubbing];
         MaintenanceTasks {
             awaits_close: self.open && !writable && lists.iter().flatten().any(|task| *task == MaintenanceTask::Close),
             list: lists.into_iter().flatten().filter(|task| writable || *task != MaintenanceTask::Close).collect(),
@@ -236,6 +251,17 @@ impl TaskPlanner<'_> {
                 Possession::Holds(_) => self.suspects.contains(&(finding.id, slot as u8)),
             });
             self.fill(finding, slots, urgency)
+        })
+    }
+
+    fn evacuations(&self) -> impl Iterator<Item = MaintenanceTask> {
+        self.findings.iter().filter_map(|finding| {
+            let Evacuation { up_to, length } = finding.shortage.as_ref()?.evacuation?;
+            let task = match self.is_open(finding.id) {
+                true => MaintenanceTask::Close,
+                false => MaintenanceTask::Evacuate { container: finding.id, up_to },
+            };
+            self.owners().all(|owner| length <= owner.room.growth).then_some(task)
         })
     }
 

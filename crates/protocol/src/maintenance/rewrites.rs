@@ -120,7 +120,7 @@ impl TaskPlanner<'_> {
     }
 
     /// Groups sources, in order, into rewrites of about one container each, or less if an owner is short of room.
-    fn group_into_rewrites<'f>(
+    pub(super) fn group_into_rewrites<'f>(
         &self,
         sources: impl IntoIterator<Item = &'f Finding>,
     ) -> impl Iterator<Item = MaintenanceTask> {

@@ -40,6 +40,8 @@ fn tasks_with_log(fragments: &[usize], log_bytes: u64, change: impl FnOnce(&mut 
         scrub: &Scrub::default(),
         suspects: &BTreeSet::new(),
         failed_rewrites: &BTreeSet::new(),
+        conversion: Conversion::BothWays,
+        unconverted: &BTreeSet::new(),
         loss_suspected: false,
         open: true,
         reexamine: false,

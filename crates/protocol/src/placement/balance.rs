@@ -15,7 +15,7 @@ use super::{
     succession::transfer_slot,
 };
 use crate::{
-    QUORUM, SLOTS,
+    SLOTS,
     map::{Holder, Map, Slot, Supernode},
     prefix::Prefix,
     report::Survey,
@@ -187,7 +187,8 @@ fn is_whole(map: &Map, supernode: &Supernode, health_view: &HealthView) -> bool 
         if survey.lost_blocks == 0 {
             return health_view.fragments(supernode, survey) == SLOTS;
         }
-        let mut in_reach = survey.spreads.iter().filter(|spread| spread.iter().flatten().count() >= QUORUM);
+        let needed = health_view.fragments_needed(supernode);
+        let mut in_reach = survey.spreads.iter().filter(|spread| spread.iter().flatten().count() >= needed);
         // Disks that have been given up will never settle whether a last batch was acknowledged.
         let awaits_a_verdict = survey.undecided && survey.unheard.iter().any(|(_, holder)| !map.is_forgotten(*holder));
         (survey.endangered_blocks == 0 && !awaits_a_verdict && survey.unjoined.is_empty())

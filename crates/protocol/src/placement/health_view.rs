@@ -5,6 +5,8 @@ use std::{
     time::Duration,
 };
 
+use gridvault_api::Parity;
+
 use super::membership::missing_disks;
 use crate::{
     id_map::IdMap,
@@ -16,6 +18,12 @@ use crate::{
 /// The nodes that must both last for a slot to count. They differ only while it is not known how far a move has got.
 pub type Keepers = [NodeId; 2];
 
+/// The slots on which some of a supernode's blocks depend, and how many of those the blocks need.
+pub struct Holding {
+    pub slots: Vec<Keepers>,
+    pub needed: usize,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct HealthView {
     up: IdMap<NodeId, ()>,
@@ -26,6 +34,10 @@ pub struct HealthView {
     chains: BTreeMap<Prefix, ChainReport>,
     /// The footprint that a slot of all addresses would have, going by the leaders that have reported.
     footprint_of_all: f64,
+    /// Whether some supernode has 8+4 blocks, or some domain has chosen that.
+    uses_parity_four: bool,
+    /// The supernodes that have passed a [self-survey](crate::self_survey).
+    self_surveyed: BTreeSet<Prefix>,
     /// The disks that the map lists under a node that is up, and that the node does not have, not even as failed.
     pub(super) missing: BTreeSet<Holder>,
     /// Disks that are reported to work, but whose devices do not answer. What they hold is not counted on.
@@ -75,6 +87,8 @@ impl HealthView {
             (bytes + contents.slot_footprint() as f64, shares + prefix.share())
         });
         health_view.footprint_of_all = bytes / shares;
+        let mut contents = health_view.chains.values().filter_map(|chain| chain.contents);
+        health_view.uses_parity_four = contents.any(|it| it.parity_four_bytes > 0) || map.domains.has_parity_four();
         health_view
     }
 
@@ -204,7 +218,7 @@ impl HealthView {
     /// Each set of slots on which some of the supernode's blocks depend. The margin and `node forget` go by this, so it
     /// has only what a disk that works now has shown under its present mount: in this term's survey or, until there is
     /// one, in an earlier term's.
-    pub fn holdings(&self, supernode: &Supernode) -> Vec<Vec<Keepers>> {
+    pub fn holdings(&self, supernode: &Supernode) -> Vec<Holding> {
         let survey = self.survey(supernode);
         let has_joined = |index: usize| survey.is_some_and(|survey| !survey.unjoined.contains(&(index as u8)));
         // Roots are in the log. An owner that has not been seen to join has it too, unless the map shows it as behind.
@@ -222,13 +236,58 @@ impl HealthView {
             }
             self.holding(&spread).map(|node| [node; 2]).collect()
         };
-        let spreads = survey.iter().flat_map(|survey| survey.spreads.iter().chain(&survey.unconfirmed_spreads));
-        spreads.map(verified).chain([log]).collect()
+        let needed = self.fragments_needed(supernode);
+        let mut holdings = vec![Holding { slots: log, needed }];
+        if let Some(survey) = survey {
+            let holding = |spread| Holding { slots: verified(spread), needed: survey.needed_of(spread, needed) };
+            holdings.extend(survey.spreads.iter().map(holding));
+            holdings.extend(survey.unconfirmed_spreads.iter().map(|it| Holding { slots: verified(it), needed }));
+        }
+        holdings
+    }
+
+    /// The most fragments that any of the supernode's blocks may need. One without data must not lower the margin of a
+    /// grid whose data is all coded 8+4, nor raise that of any other.
+    pub fn fragments_needed(&self, supernode: &Supernode) -> usize {
+        let without_data = if self.uses_parity_four { Parity::Four } else { Parity::Three };
+        let parity = self.contents(supernode).map(|contents| contents.weakest_parity().unwrap_or(without_data));
+        // 8+4 blocks that are being converted may need nine at any moment.
+        let is_converting = self.survey(supernode).is_some_and(|survey| survey.unconverted_bytes > 0);
+        parity.filter(|_| !is_converting).unwrap_or(Parity::Three).data_fragments()
+    }
+
+    /// Whether the disks that work have shown enough fragments of every block. That includes the blocks of an interrupted
+    /// write: they were probably never acknowledged, but that is a guess, and an operator wipes what the grid lets go (R6).
+    pub(super) fn has_shown_enough(&self, map: &Map, supernode: &Supernode) -> bool {
+        let has_enough = |holding: &Holding| holding.slots.len() >= holding.needed;
+        !self.has_unreadable_blocks(supernode)
+            && (self.self_surveyed.contains(&supernode.prefix)
+                || (!self.may_have_lost_blocks(map, supernode) && self.holdings(supernode).iter().all(has_enough)))
+    }
+
+    fn has_unreadable_blocks(&self, supernode: &Supernode) -> bool {
+        self.survey(supernode).is_some_and(|survey| survey.lost_blocks > 0 || survey.unconfirmed_blocks > 0)
+    }
+
+    /// Whether the owners might show what no leader has.
+    pub fn needs_a_self_survey(&self, map: &Map, supernode: &Supernode) -> bool {
+        self.uses_parity_four
+            && self.contents(supernode).and_then(|it| it.weakest_parity()) != Some(Parity::Three)
+            && supernode.slots.iter().filter(|slot| self.responds(slot.owner)).count() >= Parity::Four.data_fragments()
+            && !self.has_unreadable_blocks(supernode)
+            && !self.has_shown_enough(map, supernode)
+    }
+
+    pub fn note_self_survey(&mut self, prefix: Prefix, passed: &[Holder]) {
+        if passed.iter().all(|owner| self.responds(*owner)) {
+            crate::mark("a supernode that has surveyed itself");
+            self.self_surveyed.insert(prefix);
+        }
     }
 
     /// The fewest fragments that any of the supernode's blocks is known to have. This is what operators are told.
     pub fn known_fragments(&self, supernode: &Supernode) -> usize {
-        self.holdings(supernode).iter().map(Vec::len).min().unwrap_or(0)
+        self.holdings(supernode).iter().map(|holding| holding.slots.len()).min().unwrap_or(0)
     }
 
     /// Like [`Self::known_fragments`], but counts only the logs of owners that have joined the present term.

@@ -37,7 +37,9 @@ impl Losses {
             match health_view.survey(supernode) {
                 Some(survey) if survey.suspects_a_loss() || (survey.undecided && was_suspected()) => true,
                 // A survey may be older than the latest failure, but it says who holds what.
-                Some(survey) => exposed && health_view.fragments(supernode, survey) < QUORUM,
+                Some(survey) => {
+                    exposed && health_view.fragments(supernode, survey) < health_view.fragments_needed(supernode)
+                }
                 None => exposed || was_suspected(),
             }
         });

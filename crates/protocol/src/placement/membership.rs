@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridvault_api::ForgetCost;
+use gridvault_api::{ForgetCost, Parity};
 
 use super::{HealthView, balance::stranded_slots};
 use crate::{
@@ -280,8 +280,7 @@ fn leaves_majorities(map: &Map, health_view: &HealthView, disks: &[Holder]) -> b
     terms.all(|slots| !slots.iter().any(goes) || slots.iter().filter(stays).count() >= MAJORITY)
 }
 
-/// R6: whether blocks of an interrupted write cannot be read. They were probably never acknowledged, but that is a guess,
-/// and an operator wipes what the grid has let go.
+/// R6: whether blocks of an interrupted write cannot be read.
 fn has_unconfirmed_blocks(health_view: &HealthView, supernode: &Supernode) -> bool {
     health_view.survey(supernode).is_some_and(|survey| survey.unconfirmed_blocks > 0)
 }
@@ -297,22 +296,21 @@ fn name_the_unresponsive(nodes: &BTreeSet<String>) -> String {
 /// How much redundancy would be left without `disks`. Other disks that are down do not count, since they may never
 /// return. Nor does a disk that has turned up in another node: it may be an old copy, and no leader has seen its files.
 fn cost_of_forgetting(map: &Map, health_view: &HealthView, disks: &[Holder]) -> ForgetCost {
-    let fragments_left = |supernode: &Supernode| {
-        let left = health_view.known_fragments(supernode);
-        let is_short =
-            health_view.may_have_lost_blocks(map, supernode) || has_unconfirmed_blocks(health_view, supernode);
-        if is_short { left.min(QUORUM - 1) } else { left }
-    };
-    // R20: a disk that was replaced long ago is in no slot, and may still have the fragments that a lost block lacks.
-    // So may those of a node that has been forgotten already, and so has none in the map.
-    let may_need_them = |supernode: &&Supernode| {
-        supernode.slots.iter().flat_map(Slot::holders).any(|it| disks.contains(&it))
-            || fragments_left(supernode) < QUORUM
-    };
-    let left: Vec<_> = map.supernodes.values().filter(may_need_them).map(fragments_left).collect();
-    ForgetCost {
-        supernodes: left.len() as u32,
-        unreadable_supernodes: left.iter().filter(|fragments| **fragments < QUORUM).count() as u32,
-        fewest_fragments: left.into_iter().min().unwrap_or(SLOTS) as u32,
+    let mut cost = ForgetCost { supernodes: 0, unreadable_supernodes: 0, fewest_fragments: SLOTS as u32 };
+    for supernode in map.supernodes.values() {
+        let (is_readable, known) =
+            (health_view.has_shown_enough(map, supernode), health_view.known_fragments(supernode));
+        // R20: a disk that was replaced long ago is in no slot, and may still have the fragments that a lost block lacks.
+        // So may those of a node that has been forgotten already, and so has none in the map.
+        if !is_readable || supernode.slots.iter().flat_map(Slot::holders).any(|it| disks.contains(&it)) {
+            let left = match is_readable {
+                true => known.max(Parity::Four.data_fragments()),
+                false => known.min(health_view.fragments_needed(supernode) - 1),
+            };
+            cost.supernodes += 1;
+            cost.unreadable_supernodes += u32::from(!is_readable);
+            cost.fewest_fragments = cost.fewest_fragments.min(left as u32);
+        }
     }
+    cost
 }

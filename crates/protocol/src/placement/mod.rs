@@ -29,7 +29,7 @@ pub use balance::{Move, Plan, plan};
 pub use ending::{Ending, Fenced};
 pub use formation::form;
 pub use handover::{closing_position, finish_handovers, hand_over, may_close, may_hand_over, rescue_handover};
-pub use health_view::HealthView;
+pub use health_view::{HealthView, Holding};
 pub use layout::Layout;
 pub use loss::Losses;
 pub use membership::{Refusal, admit, drain, drain_if_there_is_room, forget, refresh};

@@ -94,6 +94,9 @@ const REF_COUNT_SHIFT: u32 = 4;
 /// The shift and the width in bits of three fields: data length, compressed length and offset.
 const SIZES: [(u32, u32); 3] = [(6, 18), (24, 17), (41, 23)];
 
+/// In the place of the container's term, since terms begin at 1: the next byte is [`Payload::flags`].
+const FLAGS_FOLLOW: u8 = 0;
+
 // A marked entry has one more byte of flags. The low three bits are its touches, and these are the others.
 const HAS_ROUND_RESULT: u8 = 8;
 const EARLIER_REF_COUNT_SHIFT: u32 = 4;
@@ -117,7 +120,7 @@ impl Entry {
         bytes.first_chunk().is_some_and(|word| u64::from_le_bytes(*word) >> REF_COUNT_SHIFT & 3 == 3)
     }
 
-    /// Appends the encoded entry, at most 138 bytes, as written in `epoch`.
+    /// Appends the encoded entry, at most 140 bytes, as written in `epoch`.
     pub(crate) fn write(&self, epoch: Epoch, to: &mut Vec<u8>) {
         let Location { container, offset, payload } = self.location;
         let sizes = [payload.data_bytes, payload.compressed_bytes, offset].map(u64::from);
@@ -135,6 +138,9 @@ impl Entry {
         }
         to.extend(word.to_le_bytes());
         to.extend(payload.digest.to_le_bytes());
+        if payload.flags() != 0 || container.term.0 == 0 {
+            to.extend([FLAGS_FOLLOW, payload.flags()]);
+        }
         varint::put_all(to, [container.term.0, container.number.into()]);
         if wide {
             varint::put_all(to, sizes);
@@ -178,7 +184,11 @@ impl Entry {
     #[inline]
     pub(crate) fn as_written(bytes: &[u8]) -> Option<(Self, Option<Epoch>)> {
         let (word, bytes) = bytes.split_first_chunk()?;
-        let (digest, mut bytes) = bytes.split_first_chunk()?;
+        let (digest, bytes) = bytes.split_first_chunk()?;
+        let (flags, mut bytes) = match bytes {
+            [FLAGS_FOLLOW, flags, rest @ ..] => (*flags, rest),
+            _ => (0, bytes),
+        };
         let (word, digest, bytes) = (u64::from_le_bytes(*word), u64::from_le_bytes(*digest), &mut bytes);
         let container = ContainerId { term: Term(varint::take(bytes)?), number: varint::take(bytes)? as u32 };
         let [data_bytes, compressed_bytes, offset] = match word & WIDE {
@@ -200,7 +210,8 @@ impl Entry {
             0 => Codec::Raw,
             _ => Codec::Zstd,
         };
-        let location = Location { container, offset, payload: Payload { codec, data_bytes, compressed_bytes, digest } };
+        let plain = Payload { codec, parity: Default::default(), data_bytes, compressed_bytes, digest };
+        let location = Location { container, offset, payload: plain.with_flags(flags)? };
         let ref_count = read_ref_count((word >> REF_COUNT_SHIFT) as u8, bytes)?;
         let mut entry = Self { shape, location, ref_count, round_result: None, touched: Touches::default() };
         if word & MARKED == 0 {

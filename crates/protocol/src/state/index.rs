@@ -1,16 +1,20 @@
 //! The deduplication index: which blocks a supernode has, where they are stored, and which of them are damaged.
 
-use std::{collections::BTreeMap, ops::RangeBounds};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeBounds,
+};
 
+use gridvault_api::Parity;
 use gridvault_block::Address;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Container, Entry, EpochState, Outcome, Recount, Segments, Touches, filtered, sums::Sums, table::Table};
 use crate::{
-    manifest::{ContainerId, Location, PossibleHolders, RefCount, Shape, rewritten},
+    manifest::{ContainerId, Location, PossibleHolders, RefCount, Shape},
     prefix::Prefix,
-    usage::{Amounts, Tally},
+    usage::{Amounts, Tally, weakest_parity},
 };
 
 /// The approximate size in a checkpoint of `entries` index entries and `children` child pointers.
@@ -142,6 +146,16 @@ impl Index {
         self.sums.compressed_bytes
     }
 
+    /// The part of [`Self::compressed_bytes`] that is coded 8+4.
+    pub fn parity_four_bytes(&self) -> u64 {
+        self.usage.total().parity_four_bytes
+    }
+
+    /// The least parity of any block that has data.
+    pub fn weakest_parity(&self) -> Option<Parity> {
+        weakest_parity(self.compressed_bytes(), self.parity_four_bytes())
+    }
+
     /// See [`index_bytes`].
     pub fn bytes(&self) -> u64 {
         index_bytes(self.sums.blocks, self.sums.children)
@@ -267,8 +281,10 @@ impl Index {
 
     /// Moves only the entries that still point at their source copies, so that a rewrite cannot undo a kill or a
     /// healing that came in between (R11).
-    pub(super) fn rewrite(&mut self, into: ContainerId, copies: &[(Address, Location)]) {
-        for (address, from, to) in rewritten(into, copies) {
+    pub(super) fn rewrite(&mut self, moves: impl Iterator<Item = (Address, Location, Location)>) {
+        let mut made = BTreeSet::new();
+        for (address, from, to) in moves {
+            made.insert(to.container);
             self.extend_length(to);
             if self.lies_at(&address, from) {
                 self.relocate(address, to);
@@ -276,7 +292,7 @@ impl Index {
                 crate::mark("a kill during a rewrite");
             }
         }
-        self.drop_if_empty(into);
+        made.into_iter().for_each(|id| self.drop_if_empty(id));
     }
 
     /// Totals the blocks under `part`. This is the only step of a split that reads every entry, so parts can be counted

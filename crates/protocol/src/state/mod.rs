@@ -46,7 +46,7 @@ pub use self::{
     tokens::{ADMIN_ADDRESS, Tokens},
 };
 use crate::{
-    manifest::{ContainerId, Location, Manifest, Record, Shape},
+    manifest::{ContainerId, Location, Manifest, Record, Shape, rewritten},
     map::{Position, Term},
     prefix::Prefix,
     report::Contents,
@@ -141,7 +141,8 @@ impl State {
             Record::PresumedLost { copies, possible_holders } => self.index.presume_lost(copies, possible_holders),
             Record::Whole(copies) => self.index.set_damage(copies, None),
             Record::Healed { address, location } => return self.index.heal(*address, *location),
-            Record::Rewrite { into, copies } => self.index.rewrite(*into, copies),
+            Record::Rewrite { into, copies } => self.index.rewrite(rewritten(*into, copies)),
+            Record::Moved(moves) => self.index.rewrite(moves.iter().copied()),
             Record::RoundResult { epoch, ref_counts, last } => {
                 self.collection.add_to_round_result(*epoch, ref_counts, *last, &mut self.index)
             }
@@ -240,6 +241,7 @@ impl State {
             has_round_result: self.collection.has_round_result(),
             blocks: self.index.len() as u64,
             compressed_bytes: self.index.compressed_bytes(),
+            parity_four_bytes: self.index.parity_four_bytes(),
             index_bytes: self.index.bytes(),
             root_bytes: self.roots.sizes.total_bytes().saturating_add(self.roots.hints.bytes()),
             largest_key_bytes: self.roots.sizes.largest_bytes(),

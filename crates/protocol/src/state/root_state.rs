@@ -43,6 +43,7 @@ impl RootState {
                 | Record::PresumedLost { .. }
                 | Record::Whole(_)
                 | Record::Healed { .. }
+                | Record::Moved(_)
                 | Record::Rewrite { .. } => {}
                 _ => drop(self.0.apply_record(record, None)),
             }

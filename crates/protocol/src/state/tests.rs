@@ -119,7 +119,13 @@ pub fn container(term: u64, number: u32) -> ContainerId {
 
 /// The place of a container's `index`th block.
 pub fn at(container: ContainerId, index: u32) -> Location {
-    let payload = Payload { codec: Codec::Raw, data_bytes: 90, compressed_bytes: 90, digest: 0 };
+    let payload = Payload {
+        codec: Codec::Raw,
+        parity: gridvault_api::Parity::Three,
+        data_bytes: 90,
+        compressed_bytes: 90,
+        digest: 0,
+    };
     Location { container, offset: index * FRAGMENT, payload }
 }
 

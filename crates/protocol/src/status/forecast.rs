@@ -106,20 +106,22 @@ fn lacks_space(map: &Map, health_view: &HealthView) -> bool {
     })
 }
 
-/// Whether some repair or rewrite does not fit, and no compaction is under way that could change that.
+/// Whether some repair, rewrite or conversion does not fit, and no compaction is under way that could change that.
 fn waits_for_room(map: &Map, health_view: &HealthView) -> bool {
     let surveys = || map.supernodes.values().filter_map(|supernode| health_view.survey(supernode));
-    surveys().any(|survey| survey.lacks_room) && surveys().all(|survey| survey.lacks_room || !survey.rewriting)
+    surveys().any(|survey| survey.lacks_room || survey.conversion_lacks_room)
+        && surveys().all(|survey| survey.lacks_room || !survey.rewriting)
 }
 
 /// A lower bound on the time that the outstanding copying takes. It counts only what each node has to write.
 fn copying_seconds(map: &Map, health_view: &HealthView, plan: &Plan) -> u64 {
     let moves = plan.moves.iter().map(|step| (step.to, health_view.slot_bytes(step.prefix)));
     let repairs = map.supernodes.values().flat_map(|supernode| shortfalls(health_view, supernode));
-    let splits = map.supernodes.values().flat_map(|supernode| {
-        let share = contents(supernode, health_view).inherited_bytes / QUORUM as u64;
+    let rewrites = map.supernodes.values().flat_map(|supernode| {
+        let unconverted_bytes = health_view.survey(supernode).map_or(0, |survey| survey.unconverted_bytes);
+        let share = contents(supernode, health_view).inherited_bytes.saturating_add(unconverted_bytes) / QUORUM as u64;
         supernode.slots.iter().map(move |slot| (slot.owner, share))
     });
-    let to_write = sum_by_key(moves.chain(repairs).chain(splits).map(|(holder, bytes)| (holder.node, bytes)));
+    let to_write = sum_by_key(moves.chain(repairs).chain(rewrites).map(|(holder, bytes)| (holder.node, bytes)));
     to_write.into_values().max().unwrap_or(0).div_ceil(map.settings.budget_bytes_per_second.max(1))
 }

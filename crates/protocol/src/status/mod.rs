@@ -53,7 +53,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
         && ungoverned.is_none()
         && map.loss_suspected == (unconfirmed_blocks > 0)
         && supernodes.iter().all(|supernode| supernode.moving_slots == 0 && !supernode.splitting)
-        && surveys().flatten().all(|survey| !survey.rewriting)
+        && surveys().flatten().all(|survey| !survey.rewriting && survey.unconverted_bytes == 0)
         && nodes.iter().all(|node| node.drained || !node.draining)
         && reports.values().all(|report| is_swept(map, report) && report.objection(map).is_none())
         && all().filter_map(|one| health_view.chain(one)).all(|chain| chain.awaited.is_empty())

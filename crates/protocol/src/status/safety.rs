@@ -9,7 +9,7 @@ use crate::{
     QUORUM, SLOTS,
     id_map::IdMap,
     map::{Holder, Map, NodeInfo, Supernode},
-    placement::HealthView,
+    placement::{HealthView, Holding},
     report::{PossibleLoss, Spread, Survey},
 };
 
@@ -22,7 +22,9 @@ pub fn health(supernode: &Supernode, health_view: &HealthView) -> Health {
         |survey: &Survey| !survey.check_pending && survey.lost_blocks == 0 && !survey.caught_up.contains(&false);
     match health_view.survey(supernode) {
         _ if up < QUORUM => Health::Unavailable,
-        Some(survey) if lost_blocks(survey, health_view) > 0 || has_shrunk(survey, health_view) => Health::Unavailable,
+        Some(survey) if lost_blocks(survey, health_view) > 0 || has_shrunk(supernode, survey, health_view) => {
+            Health::Unavailable
+        }
         Some(survey) if serving && is_whole(survey) && health_view.known_fragments(supernode) == SLOTS => {
             Health::Healthy
         }
@@ -49,16 +51,17 @@ fn slots_alive(holders: &[(u8, Holder)], health_view: &HealthView) -> BTreeSet<u
         .collect()
 }
 
-/// Whether so many holders have failed that some container has fewer than nine fragments on the rest. A disk that has
+/// Whether so many holders have failed that some container has too few fragments on the rest. A disk that has
 /// been remounted has not failed: what it has is only unknown, and counts in no margin until the next survey (R8).
-fn has_shrunk(survey: &Survey, health_view: &HealthView) -> bool {
+fn has_shrunk(supernode: &Supernode, survey: &Survey, health_view: &HealthView) -> bool {
+    let needed = health_view.fragments_needed(supernode);
     let unheard = slots_alive(&survey.unheard, health_view);
     // A container that was already short of fragments in the survey is counted in its lost blocks, unless failed disks
     // make up the difference.
-    let is_uncounted = |spread: &&Spread| spread.iter().flatten().count() >= QUORUM || survey.endangered_blocks > 0;
+    let is_uncounted = |spread: &&Spread| spread.iter().flatten().count() >= needed || survey.endangered_blocks > 0;
     survey.spreads.iter().filter(is_uncounted).any(|spread| {
         let is_held = |slot: &usize| spread[*slot].is_some_and(|(holder, _)| health_view.disk(holder).is_some());
-        (0..SLOTS).filter(|slot| is_held(slot) || unheard.contains(slot)).count() < QUORUM
+        (0..SLOTS).filter(|slot| is_held(slot) || unheard.contains(slot)).count() < needed
     })
 }
 
@@ -82,7 +85,7 @@ pub fn margin(map: &Map, health_view: &HealthView) -> Margin {
         for (&node, member) in &map.nodes {
             domains.insert(node, *firsts.entry(domain(&member.info)).or_insert(node));
         }
-        let each = holdings.iter().map(|slots| {
+        let each = holdings.iter().map(|Holding { slots, needed }| {
             let keepers = slots.iter().map(|keepers| keepers.each_ref().map(|node| domains.get(node)));
             let distinct = keepers.flat_map(|[one, other]| [one, other.filter(|_| other != one)]);
             let mut holding: Vec<_> = distinct.flatten().collect();
@@ -92,7 +95,7 @@ pub fn margin(map: &Map, health_view: &HealthView) -> Margin {
             let mut left = slots.len();
             let survives = |lost: &&usize| {
                 left = left.saturating_sub(**lost);
-                left >= QUORUM
+                left >= *needed
             };
             held.iter().rev().take_while(survives).count() as u32
         });

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use gridvault_block::{Compressed, MAX_DATA_BYTES};
 use gridvault_protocol::{
-    QUORUM, SLOTS,
+    SLOTS,
     erasure::{Encoded, Payload},
 };
 
@@ -18,10 +18,10 @@ pub fn run(input: &[u8]) {
         assert!(data.len() == compressed.data_bytes as usize && data.len() <= MAX_DATA_BYTES);
     }
 
-    let encoded = Encoded::new(&compressed);
+    let encoded = Encoded::new(&compressed, claimed.parity);
     let fragments: [_; SLOTS] =
         std::array::from_fn(|slot| (missing >> slot & 1 == 0).then(|| Bytes::copy_from_slice(encoded.fragment(slot))));
-    if fragments.iter().flatten().count() >= QUORUM {
+    if fragments.iter().flatten().count() >= claimed.parity.data_fragments() {
         assert_eq!(encoded.payload.decode(&fragments).as_ref(), Some(&compressed));
     }
     claimed.verifies(0, bytes);
@@ -32,7 +32,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let text = include_bytes!("block.rs");
     let seed = |data: Vec<u8>| {
         let compressed = Compressed::new(&data.into());
-        join([encode(&(0b101u16, Encoded::new(&compressed).payload)), compressed.bytes.into()])
+        join([encode(&(0b101u16, Encoded::new(&compressed, Default::default()).payload)), compressed.bytes.into()])
     };
     [Vec::new(), text[..20].into(), text.into(), vec![0; MAX_DATA_BYTES]].map(seed).into()
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::Context;
-use gridvault_api::{AdminCommand, DomainChange, Placement};
+use gridvault_api::{AdminCommand, DomainChange, Parity, Placement};
 use gridvault_client::Client;
 use gridvault_grpc::ClientConfig;
 use humantime::format_duration;
@@ -28,6 +28,11 @@ pub struct Set {
     // `exact` is off by default. See `Placement::Exact` for its gain and when to choose it (journal 108 and 128).
     #[arg(long, value_parser = placements())]
     placement: Option<Placement>,
+    /// How many of a block's 12 fragments may be lost: 3, or 4 for an eighth more disk. Stored blocks are converted in the
+    /// background; `domain list` shows what is left
+    // 4 is off by default, since it costs disk. It is some 70 times safer in a large grid's power cut (journal 1520).
+    #[arg(long, value_name = "3|4", value_parser = parse_parity)]
+    parity: Option<Parity>,
     /// Let the domain hold copies of the domain that this client's configuration is for, in another grid
     #[arg(long, value_name = "CONFIG")]
     copies_from: Option<PathBuf>,
@@ -51,6 +56,12 @@ fn or_none<T>(parse: fn(&str) -> Result<T, String>) -> impl Fn(&str) -> Result<O
     move |text| if text.trim().eq_ignore_ascii_case("none") { Ok(None) } else { parse(text).map(Some) }
 }
 
+fn parse_parity(text: &str) -> Result<Parity, String> {
+    let (typed, all) = (String::from_iter(text.split_whitespace()), [Parity::Three, Parity::Four]);
+    let found = all.into_iter().find(|parity| [parity.fragments().to_string(), parity.to_string()].contains(&typed));
+    found.ok_or_else(|| "the parity is 3 (9+3) or 4 (8+4)".into())
+}
+
 /// Completes "the domain has ...".
 pub fn describe(change: &DomainChange) -> String {
     match change {
@@ -64,6 +75,7 @@ pub fn describe(change: &DomainChange) -> String {
         DomainChange::Policy { prefix, policy: Some(it) } => {
             format!("the policy {}", super::policy::describe(prefix, it))
         }
+        DomainChange::Parity(parity) => format!("{parity} erasure coding; older blocks follow in the background"),
         DomainChange::RequiresSecret(true) => "a rule that new backups must be sealed".into(),
         DomainChange::RequiresSecret(false) => "no rule that backups must be sealed".into(),
     }
@@ -72,6 +84,7 @@ pub fn describe(change: &DomainChange) -> String {
 impl Set {
     fn changes(&self) -> Vec<DomainChange> {
         let mut changes = Vec::new();
+        changes.extend(self.parity.map(DomainChange::Parity));
         changes.extend(self.quota.map(DomainChange::QuotaBytes));
         changes.extend(self.lock_for.map(DomainChange::LockFor));
         changes.extend(self.require_secret.map(DomainChange::RequiresSecret));

@@ -25,8 +25,19 @@ pub async fn run(client: &Client, as_json: bool) -> anyhow::Result<()> {
     if as_json {
         return all.try_for_each(|(name, info, usage)| print(object(name, info, usage)).map(drop));
     }
-    let header =
-        ["DOMAIN", "KEYS", "VERSIONS", "LOGICAL", "STORED", "QUOTA", "USED", "PLACEMENT", "LOCKS", "RETENTION"];
+    let header = [
+        "DOMAIN",
+        "KEYS",
+        "VERSIONS",
+        "LOGICAL",
+        "STORED",
+        "QUOTA",
+        "USED",
+        "PLACEMENT",
+        "PARITY",
+        "LOCKS",
+        "RETENTION",
+    ];
     let rows = all.map(|(name, info, usage)| row(name, info, usage));
     let rows = Vec::from_iter([header.map(String::from).into()].into_iter().chain(rows));
     print(table(&rows, &[1, 2, 3, 4, 5, 6]))?;
@@ -44,6 +55,8 @@ fn object(
         "placement": placement, "keys": of(|it| it.keys), "versions": of(|it| it.versions),
         "logical_bytes": of(|it| it.logical_bytes), "stored_bytes": of(|it| it.stored_bytes),
         "index_bytes": of(|it| it.index_bytes), "quota_bytes": settings.quota_bytes,
+        "parity": settings.parity.fragments(),
+        "unconverted_bytes": usage.map(|it| it.unconverted_bytes(settings.parity)),
         "requires_secret": settings.requires_secret,
         "lock_for_seconds": settings.lock_for.map(|length| length.as_secs()), "policies": settings.policies,
     })
@@ -60,6 +73,10 @@ fn row(name: &str, DomainInfo { placement, settings, .. }: &DomainInfo, usage: O
         settings.quota_bytes.map(size),
         usage.zip(settings.quota_bytes).and_then(percent).map(|percent| format!("{percent}%")),
         Some(placement.to_string()),
+        Some(match usage.map_or(0, |it| it.unconverted_bytes(settings.parity)) {
+            0 => settings.parity.to_string(),
+            left => format!("{}, {} to convert", settings.parity, size(left)),
+        }),
         settings.lock_for.map(|length| humantime::format_duration(length).to_string()),
         settings.policies.first_key_value().map(|(prefix, first)| match settings.policies.len() - 1 {
             0 => super::policy::describe(prefix, first),

@@ -1,6 +1,6 @@
 //! Carrying out one maintenance task: repair, scrubbing, compaction or a checkpoint.
 //!
-//! The leader moves no fragments itself. It tells the owners to *fill* a container, and each owner gets its fragments
+//! The leader tells the owners to *fill* a container, and each owner gets its fragments
 //! from its own disk, from a previous owner, or by Reed-Solomon decoding from nine other slots (`peer/fill.rs`). The
 //! order is always copy, verify, and only then commit a record (R11).
 
@@ -19,14 +19,15 @@ use gridvault_block::Address;
 use gridvault_protocol::{
     SLOTS,
     health::{Event, Filled, Repair},
-    maintenance::{MaintenanceTask, Urgency},
-    manifest::{ContainerId, Location, Record, rewritten},
+    maintenance::{Conversion, MaintenanceTask, Urgency},
+    manifest::{ContainerId, Location, Record},
     map::Position,
     state::State,
+    survey::can_be_evacuated,
 };
 use gridvault_wire::{
     Fault, Request,
-    peer::{CheckLog, CheckpointStep, Checkpointing, Fill, Shard, Wanted},
+    peer::{CheckLog, CheckpointStep, Checkpointing, Fill, Recoded, Shard, Wanted},
 };
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
@@ -40,15 +41,19 @@ const RESEND_EVERY: Duration = Duration::from_secs(10);
 /// Bounds the copies of a request that a lossy network can leave unanswered while the owner is at work.
 const MOST_UNANSWERED: usize = 16;
 
-const ALL_SLOTS: [u8; SLOTS] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11];
+pub(super) const ALL_SLOTS: [u8; SLOTS] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11];
 
-/// On disks with room for so many containers, rewrites do not get in each other's way.
-const AMPLE_CONTAINERS: u64 = 64;
+/// What one slot's file of a container is to have. See [`Fill`].
+pub(super) struct Share {
+    pub length: u32,
+    pub wanted: Vec<Wanted>,
+    pub recoded: Recoded,
+}
 
 /// The owners' combined replies to a request to fill one container.
 #[derive(Default)]
-struct FillResult {
-    filled: Filled,
+pub(super) struct FillResult {
+    pub filled: Filled,
     rotten_slots: Vec<u8>,
     /// Some damaged block could not be read only because an owner did not answer.
     in_doubt: bool,
@@ -89,7 +94,9 @@ impl Reconciler {
                 return Ok(filled.rotten_slots);
             }
             MaintenanceTask::Reexamine(container) => return self.reexamine(state, *container, &blocks).await,
-            MaintenanceTask::Rewrite(_) => self.rewrite(state, blocks).await?,
+            MaintenanceTask::Rewrite(_) => self.compact(state, blocks, None).await?,
+            MaintenanceTask::Convert(_, conversion) => self.compact(state, blocks, Some(*conversion)).await?,
+            MaintenanceTask::Evacuate { up_to, .. } => self.evacuate(state, blocks, *up_to).await?,
             MaintenanceTask::Close => drop(self.sequencer.record(Record::CloseContainer).await?),
             MaintenanceTask::CheckLog(slot) => self.check_log(*slot).await?,
             MaintenanceTask::Checkpoint { thorough } => self.checkpoint(*thorough).await?,
@@ -149,12 +156,13 @@ impl Reconciler {
         let up_to = up_to.unwrap_or([u32::MAX; SLOTS]);
         let share = |slot: u8| {
             let end = up_to[usize::from(slot)];
-            (length.min(end), blocks.iter().take_while(|(_, location)| location.end() <= end).map(wanted).collect())
+            let wanted = blocks.iter().take_while(|(_, location)| location.end() <= end).map(wanted).collect();
+            Share { length: length.min(end), wanted, recoded: Recoded::default() }
         };
         let check = self.reach.read().begin_check();
         let result = self.fill(container, share, slots, urgency).await?;
         self.reach.handle(Event::Repaired(Repair { state, container, blocks, filled: &result.filled }, up_to, check));
-        self.record_losses(state, blocks, &result.filled).await?;
+        self.record_losses(result.filled.losses(state, blocks), &result.filled).await?;
         Ok(result)
     }
 
@@ -178,60 +186,48 @@ impl Reconciler {
         Ok(result.rotten_slots)
     }
 
-    /// Copies blocks into a new container, and commits the move: the core of compaction. Blocks keep their order, so
-    /// that those which were written together can still be read together. Damaged blocks stay behind, with whatever
-    /// fragments they have left.
-    async fn rewrite(&self, state: &State, mut copies: Vec<(Address, Location)>) -> Result<(), Fault> {
-        copies.retain(|(address, _)| state.index.damage(address).is_none());
-        let into = self.chain.pins.new_container(self.chain.supernode.term);
-        let wanted = |(_, from, to): (_, _, Location)| Wanted { from, offset: to.offset, damaged: false };
-        let length = rewritten(into, &copies).last().map_or(0, |(_, _, to)| to.end());
-        let copy = async {
-            let share = |_| (length, rewritten(into, &copies).map(wanted).collect());
-            for slots in self.turns_of_owners()? {
-                let result = self.fill(into, share, &slots, Urgency::Normal).await?;
-                self.record_losses(state, &copies, &result.filled).await?;
+    /// Compacts `blocks` into a new container, and converts those that `conversion` asks for. Damaged blocks stay behind,
+    /// with whatever fragments they have left.
+    async fn compact(
+        &self,
+        state: &State,
+        blocks: Vec<(Address, Location)>,
+        conversion: Option<Conversion>,
+    ) -> Result<(), Fault> {
+        let (map, mut copies, mut recodings) = (self.map.current()?, Vec::new(), Vec::new());
+        for (address, location) in blocks.into_iter().filter(|(address, _)| state.index.damage(address).is_none()) {
+            match conversion.and_then(|it| it.of(&state.index.get(&address)?, &map.domains)) {
+                Some(parity) => recodings.push((address, location, parity)),
+                None => copies.push((address, location)),
             }
-            Ok::<_, Fault>(())
-        };
-        copy.await.inspect_err(|_| self.chain.pins.unpin(into))?;
-        // Even if this fails, the record may end up in the chain, so the container must stay pinned for now.
-        self.sequencer.record(Record::Rewrite { into, copies }).await.inspect_err(|_| self.chain.pins.abandon(into))?;
-        self.chain.pins.unpin(into);
-        gridvault_protocol::mark("a rewritten container");
-        Ok(())
-    }
-
-    /// The groups of slots in which a rewrite's owners get their copies, one group after another.
-    ///
-    /// A rewrite needs room on all 12 disks. If each gave its last room to whichever leaders asked first, every rewrite
-    /// might fail on some disk, again and again. So scarce room is taken as locks are: in one order for all (R13).
-    fn turns_of_owners(&self) -> Result<Vec<Vec<u8>>, Fault> {
-        let container_length = u64::from(self.map.current()?.settings.container_length());
-        if self.chain.peers.spare_bytes() >= AMPLE_CONTAINERS * container_length {
-            return Ok(vec![ALL_SLOTS.into()]);
         }
-        let mut slots = ALL_SLOTS;
-        slots.sort_by_key(|slot| self.chain.peers.shards[usize::from(*slot)].holder);
-        Ok(slots.map(|slot| vec![slot]).into())
+        self.rewrite(state, copies, recodings, Urgency::Normal).await
     }
 
-    /// `share` gives the length of a slot's file, and the fragments that it is to have.
-    async fn fill(
+    /// Those of a term's last batch may never have been whole, so they go only after the others.
+    async fn evacuate(&self, state: &State, mut blocks: Vec<(Address, Location)>, up_to: u32) -> Result<(), Fault> {
+        gridvault_protocol::mark("8+4 blocks that leave a container with losses");
+        blocks.retain(|(address, location)| can_be_evacuated(state, address, location, up_to));
+        let (sound, unconfirmed): (Vec<_>, _) =
+            blocks.into_iter().partition(|(it, _)| state.index.damage(it).is_none());
+        self.rewrite(state, if sound.is_empty() { unconfirmed } else { sound }, Vec::new(), Urgency::Critical).await
+    }
+
+    pub(super) async fn fill(
         &self,
         container: ContainerId,
-        share: impl Fn(u8) -> (u32, Vec<Wanted>),
+        share: impl Fn(u8) -> Share,
         slots: &[u8],
         urgency: Urgency,
     ) -> Result<FillResult, Fault> {
         let absent = self.absent_owners();
         let fill = async |slot: u8| {
-            let (shard, (length, wanted)) = (self.chain.peers.shards[usize::from(slot)], share(slot));
+            let (shard, Share { length, wanted, recoded }) = (self.chain.peers.shards[usize::from(slot)], share(slot));
             // Commits wait until a term's last batch has been reexamined (R10), so that waits for no silent node.
             let is_awaited = wanted.iter().any(|it| it.damaged);
             let unheard = self.reach.read().unheard().to_vec().into_iter();
             let last_resorts = unheard.filter(|it| is_awaited && it.0 == slot).map(|(_, holder)| holder).collect();
-            let request = Fill { shard, container, length, wanted, urgency, absent, last_resorts };
+            let request = Fill { shard, container, length, wanted, recoded, urgency, absent, last_resorts };
             self.ask_owner(shard, &request).await
         };
         let mut result = FillResult { filled: Filled { absent, ..Filled::default() }, ..FillResult::default() };
@@ -254,8 +250,7 @@ impl Reconciler {
 
     /// Records as lost the blocks that were thought sound and could not be read. Fails if there were any, since some
     /// owner has then left its file as it was.
-    async fn record_losses(&self, state: &State, blocks: &[(Address, Location)], filled: &Filled) -> Result<(), Fault> {
-        let lost = filled.losses(state, blocks);
+    pub(super) async fn record_losses(&self, lost: Vec<(Address, Location)>, filled: &Filled) -> Result<(), Fault> {
         if lost.is_empty() {
             return Ok(());
         }

@@ -10,9 +10,11 @@
 mod inventory;
 mod maintenance;
 mod release;
+mod rewrite;
 mod schedule;
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -24,8 +26,11 @@ use futures::{StreamExt, channel::mpsc};
 use gridvault_platform::Host;
 use gridvault_protocol::{
     SLOTS,
+    domains::Domains,
     health::{Agenda, Event, Look, Surveyed},
-    maintenance::{MaintenanceTask, TaskPlanner},
+    limits::Limits,
+    maintenance::{Conversion, MaintenanceTask, TaskPlanner},
+    manifest::ContainerId,
     map::{Map, Position, Supernode},
     report::Survey,
     state::State,
@@ -44,7 +49,9 @@ use super::{
     reach::Reach,
     sequencer::Sequencer,
 };
-use crate::{Node, budget::Budget, coordinator_link::CoordinatorLink, local_map::LocalMap, rpc::Rpc};
+use crate::{
+    Node, budget::Budget, coordinator_link::CoordinatorLink, gather::BlockReader, local_map::LocalMap, rpc::Rpc,
+};
 
 /// The pause after an inventory in which too few disks answered.
 const INVENTORY_PAUSE: Duration = Duration::from_millis(100);
@@ -67,6 +74,8 @@ pub struct Reconciler {
     coordinators: Arc<CoordinatorLink>,
     rpc: Arc<Rpc>,
     budget: Arc<Budget>,
+    block_reader: Arc<BlockReader>,
+    limits: Limits,
     chain: Arc<Chain>,
     sequencer: Arc<Sequencer>,
     reach: Arc<Reach>,
@@ -77,6 +86,8 @@ pub struct Reconciler {
     /// Whether all of the latest checkpoint has been written.
     is_sealing: AtomicBool,
     unwritten_run: Mutex<Option<UnwrittenRun>>,
+    /// The domains' settings by which the last survey went.
+    surveyed_domains: Mutex<Domains>,
 }
 
 impl Reconciler {
@@ -87,6 +98,8 @@ impl Reconciler {
             coordinators: node.coordinators.clone(),
             rpc: node.rpc.clone(),
             budget: node.budget.clone(),
+            block_reader: node.block_reader.clone(),
+            limits: node.config.limits,
             chain,
             sequencer,
             reach,
@@ -95,6 +108,7 @@ impl Reconciler {
             has_checkpointed: AtomicBool::new(false),
             is_sealing: AtomicBool::new(false),
             unwritten_run: Mutex::default(),
+            surveyed_domains: Mutex::default(),
         }
     }
 
@@ -125,6 +139,7 @@ impl Reconciler {
             };
             let concerns_us = |newer: &Map| {
                 newer.supernodes.get(&supernode.prefix) != Some(&supernode)
+                    || newer.domains.differ_in_parity(&map.domains)
                     || (newer.loss_suspected && !map.loss_suspected)
                     || (&newer.scrub, newer.collection.requested) != (&map.scrub, map.collection.requested)
             };
@@ -197,6 +212,12 @@ impl Reconciler {
         let thorough = state.epoch() >= requested && before.compacted.max(map.collection.compacted) < requested;
         let (settings, scrub, open) = (&map.settings, &map.scrub, open && !self.chain.peers.is_broken());
         let failed_rewrites = self.backlog.lock().failed_rewrites();
+        let conversion = Conversion::with_room_on(map, supernode, holdings);
+        let convertible_bytes = conversion.bytes(&state, &map.domains);
+        let unconverted = match open && convertible_bytes > 0 {
+            true => self.find_unconverted(&state, map, conversion).await,
+            false => BTreeSet::new(),
+        };
         let planner = TaskPlanner {
             state: &state,
             supernode,
@@ -207,6 +228,8 @@ impl Reconciler {
             scrub,
             suspects: &suspects,
             failed_rewrites: &failed_rewrites,
+            conversion,
+            unconverted: &unconverted,
             loss_suspected: map.loss_suspected,
             open,
             reexamine,
@@ -226,6 +249,11 @@ impl Reconciler {
         survey.awaits_close = tasks.awaits_close;
         survey.rewriting = tasks.rewriting || unswept;
         survey.lacks_room = tasks.lacks_room && !unswept;
+        survey.unconverted_bytes = match conversion {
+            Conversion::BothWays => convertible_bytes,
+            Conversion::Shrinking => Conversion::BothWays.bytes(&state, &map.domains),
+        };
+        survey.conversion_lacks_room = survey.unconverted_bytes > 0 && convertible_bytes == 0 && !survey.rewriting;
         survey.scrubbed = tasks.scrubbed.unwrap_or_default().max(before.scrubbed);
         let compacted = thorough && tasks.compacted && !unswept;
         survey.compacted = if compacted { requested } else { before.compacted.max(map.collection.compacted) };
@@ -235,9 +263,11 @@ impl Reconciler {
             !survey.unreached_absent_owners.is_empty() || !open || (thorough && !compacted) || survey.inherits;
         let waiting = waiting || survey.lacks_room;
         self.reach.handle(Event::Summarized(surveyed, Box::new(survey)));
+        self.surveyed_domains.lock().clone_from(&map.domains);
 
-        // While blocks are out of reach, each survey reads the whole index.
-        let blocks_read = if findings.iter().any(Finding::is_out_of_reach) { state.index.len() } else { 0 };
+        // While blocks are out of reach or unconverted, each survey reads the whole index.
+        let reads_index = findings.iter().any(Finding::is_out_of_reach) || !unconverted.is_empty();
+        let blocks_read = if reads_index { state.index.len() } else { 0 };
         let counting = Duration::from_micros(blocks_read as u64);
         self.backlog.lock().take_turns(&mut tasks.list);
         let checkpoint_needs_budget = self.sequencer.is_checkpoint_overdue() && !self.is_sealing.load(Relaxed);
@@ -251,6 +281,11 @@ impl Reconciler {
         }
     }
 
+    async fn find_unconverted(&self, state: &Arc<State>, map: &Map, conversion: Conversion) -> BTreeSet<ContainerId> {
+        let (state, domains) = (state.clone(), map.domains.clone());
+        self.host.compute(move || conversion.containers(&state, &domains)).await
+    }
+
     /// Cuts short the pause before the next survey.
     pub fn wake(&self) {
         self.reach.ask_for_a_survey();
@@ -259,7 +294,16 @@ impl Reconciler {
     /// See [`gridvault_protocol::health::SupernodeHealth::survey`].
     pub fn last_survey(&self) -> Option<Survey> {
         let (snapshot, supernode) = (self.chain.snapshot()?, self.chain.in_map());
-        self.reach.read().survey(&snapshot.state, supernode.as_ref().unwrap_or(&self.chain.supernode))
+        // The grid must not seem settled between a change of parity and the next survey.
+        let changed = self.map.current().ok().filter(|map| map.domains.differ_in_parity(&self.surveyed_domains.lock()));
+        let mut survey =
+            self.reach.read().survey(&snapshot.state, supernode.as_ref().unwrap_or(&self.chain.supernode))?;
+        if let Some(map) = changed {
+            survey.unconverted_bytes =
+                Conversion::BothWays.bytes(&snapshot.state, &map.domains).max(survey.unconverted_bytes);
+            survey.conversion_lacks_room = false;
+        }
+        Some(survey)
     }
 }
 

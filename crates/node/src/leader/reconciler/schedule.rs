@@ -58,7 +58,8 @@ impl Kind {
             MaintenanceTask::Fill { urgency, .. } => Self::Fill(*urgency),
             MaintenanceTask::Reexamine(_) | MaintenanceTask::FillDamaged { .. } => Self::Reexamination,
             MaintenanceTask::OverdueScrub { .. } => Self::OverdueScrub,
-            MaintenanceTask::Rewrite(_) => Self::Rewrite,
+            MaintenanceTask::Rewrite(_) | MaintenanceTask::Convert(..) => Self::Rewrite,
+            MaintenanceTask::Evacuate { .. } => Self::Fill(Urgency::Critical),
             MaintenanceTask::Close => Self::Close,
             MaintenanceTask::CheckLog(_) => Self::CheckLog,
             MaintenanceTask::Checkpoint { .. } => Self::Checkpoint,
@@ -250,8 +251,9 @@ fn containers_of(task: &MaintenanceTask) -> &[ContainerId] {
         MaintenanceTask::Fill { container, .. }
         | MaintenanceTask::OverdueScrub { container, .. }
         | MaintenanceTask::Reexamine(container)
+        | MaintenanceTask::Evacuate { container, .. }
         | MaintenanceTask::FillDamaged { container, .. } => std::slice::from_ref(container),
-        MaintenanceTask::Rewrite(sources) => sources,
+        MaintenanceTask::Rewrite(sources) | MaintenanceTask::Convert(sources, _) => sources,
         MaintenanceTask::Close | MaintenanceTask::CheckLog(_) | MaintenanceTask::Checkpoint { .. } => &[],
     }
 }
