@@ -1,5 +1,7 @@
 # 1001. Where keys lie, and whose history a key has
 
+*The index of names was not built: see [1660](1660-listing-a-prefix-without-every-node.md).*
+
 This is a decision, made so that the format of roots changes only once ([1000](1000-typed-roots.md)). Neither part is
 built, and nothing here was measured but the listings of today.
 

@@ -5,6 +5,7 @@ use std::{
     collections::BTreeSet,
     fmt,
     str::FromStr,
+    sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -31,7 +32,7 @@ pub const BUCKET_KEYS: &str = ".gridvault/s3/buckets/";
 /// The name of a backup: 1 to [`MAX_KEY_BYTES`] bytes of UTF-8, without NUL.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
-pub struct Key(String);
+pub struct Key(Arc<str>);
 
 impl Key {
     pub fn as_str(&self) -> &str {
@@ -55,7 +56,7 @@ impl TryFrom<String> for Key {
         match key.len() {
             0 => Err(Error::Invalid("a key must not be empty".into())),
             _ if key.contains('\0') => Err(Error::Invalid("a key must not contain NUL".into())),
-            1..=MAX_KEY_BYTES => Ok(Self(key)),
+            1..=MAX_KEY_BYTES => Ok(Self(key.into())),
             bytes => Err(Error::Invalid(format!("a key of {bytes} bytes is over the limit of {MAX_KEY_BYTES}"))),
         }
     }
@@ -519,6 +520,13 @@ pub struct ListRequest {
     pub last_known: bool,
     /// Ask only the supernode of the key that equals `prefix`, so that the others may be down. Longer keys may be missing.
     pub for_one_key: bool,
+    /// With `for_one_key` and `all_versions`: only that key's versions which come just before this one in [`Root::order`],
+    /// in one page. It may be short, and is empty only if there are none.
+    pub older_than: Option<Version>,
+    /// The caller can wait half a second, which spares a large grid a call to every node.
+    ///
+    /// Off by default, for callers that make many listings in a row. Set it for one that many clients make (journal 1660).
+    pub is_patient: bool,
     /// Any but the default needs `all_versions`.
     pub shelf: Shelf,
     /// Unless it is empty, only the versions that began on these days. It needs `all_versions`.

@@ -145,6 +145,21 @@ impl Client {
         self.pages(ListRequest { prefix: prefix.to_owned(), all_versions, ..ListRequest::default() })
     }
 
+    /// Like [`Self::list`], for a listing that every client may make every night. See [`ListRequest::is_patient`].
+    pub fn list_patiently(&self, prefix: &str, all_versions: bool) -> impl Stream<Item = Result<Root>> + Send + use<> {
+        self.pages(ListRequest { prefix: prefix.to_owned(), all_versions, is_patient: true, ..ListRequest::default() })
+    }
+
+    /// The key's newest version in each domain, or all its versions. Only its own supernode is asked.
+    pub fn list_one(&self, key: &Key, all_versions: bool) -> impl Stream<Item = Result<Root>> + Send + use<> {
+        self.pages_of(key.clone(), ListRequest { all_versions, ..ListRequest::default() })
+    }
+
+    fn pages_of(&self, key: Key, request: ListRequest) -> impl Stream<Item = Result<Root>> + Send + use<> {
+        let roots = self.pages(ListRequest { prefix: key.to_string(), for_one_key: true, ..request });
+        roots.try_take_while(move |root| ready(Ok(root.key == key)))
+    }
+
     /// What interrupted backups and copies have left under the keys that begin with `prefix`.
     pub fn list_unfinished(&self, prefix: &str) -> impl Stream<Item = Result<Root>> + Send + use<> {
         let prefix = prefix.to_owned();
@@ -182,10 +197,8 @@ impl Client {
     }
 
     async fn list_key(&self, key: &Key, all_versions: bool, last_known: bool) -> Result<Vec<Root>> {
-        let request =
-            ListRequest { prefix: key.to_string(), all_versions, last_known, for_one_key: true, ..Default::default() };
-        let of_key = self.pages(request);
-        let roots: Vec<_> = of_key.try_take_while(|root| ready(Ok(root.key == *key))).try_collect().await?;
+        let request = ListRequest { all_versions, last_known, ..ListRequest::default() };
+        let roots: Vec<_> = self.pages_of(key.clone(), request).try_collect().await?;
         if roots.iter().any(|root| root.domain != roots[0].domain) {
             let why = format!("several domains have a key named {key}; --domain chooses one");
             return Err(Error::Refused(api::Error::Invalid(why)));
@@ -211,7 +224,7 @@ impl Client {
     }
 
     pub async fn list_all(&self, prefix: &str, all_versions: bool) -> Result<Vec<Root>> {
-        self.list(prefix, all_versions).try_collect().await
+        self.list_patiently(prefix, all_versions).try_collect().await
     }
 
     /// Deletes one version, or all current versions for `None`, and returns which. It is an error if there is none.
@@ -262,7 +275,7 @@ pub(crate) async fn newest_own(session: &Session, key: &Key) -> Result<Option<Ro
         // Several domains have the key. A listing begins with the newest version in each domain.
         Err(Error::Refused(api::Error::Invalid(_))) => {
             let own = session.grid_info().await?.domain;
-            let of_key = session.client.list(key.as_str(), false).try_take_while(|root| ready(Ok(root.key == *key)));
+            let of_key = session.client.list_one(key, false);
             pin!(of_key.try_filter(|root| ready(root.domain == own))).try_next().await
         }
         Err(error) => Err(error),

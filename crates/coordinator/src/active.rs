@@ -29,7 +29,7 @@ use crate::{
     admin_commands::{self, Answered, PendingCommands, Reply},
     audit_log,
     balancer::Balancer,
-    delivery, heartbeat, rebuild,
+    delivery, heartbeat, names, rebuild,
     round::{self, Outcome},
     schedule::Schedule,
     shared::{Shared, TICK},
@@ -91,6 +91,7 @@ impl Active {
         shared.spawn(rebuild::rebuild_if_refused(shared.clone()));
         shared.spawn(acknowledged::keep_storing(shared.clone(), acknowledged));
         shared.spawn(usage::keep_books(shared.clone()));
+        shared.spawn(names::keep_names(shared.clone()));
         shared.spawn(audit_log::keep_storing(shared.clone()));
         let mut active = Self {
             shared: shared.clone(),

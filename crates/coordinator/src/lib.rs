@@ -24,6 +24,7 @@ mod form;
 mod heartbeat;
 mod history;
 mod lease;
+mod names;
 mod rebuild;
 mod registrations;
 mod returning;
@@ -60,6 +61,7 @@ pub use gridvault_wire::control::{Form, Formed};
 use gridvault_wire::{
     Fault, Incoming, Request,
     control::{ConfirmLoss, LastAcknowledged, ProbeNodes, ReadTrend, Register, SavedMap, Submit, WaitingForDisks},
+    names::FindKeys,
     roll_call::TakeRoll,
     usage::{AskUsage, AskVerdicts},
 };
@@ -317,6 +319,10 @@ impl Service for Coordinator {
             AskVerdicts::KIND => {
                 let verdicts = self.active.lock().upgrade().and_then(|active| active.books.verdicts());
                 request.serve(async |AskVerdicts| verdicts.ok_or_else(stands_by)).await
+            }
+            FindKeys::KIND => {
+                let active = self.active.lock().upgrade().ok_or_else(stands_by);
+                request.serve(async |request| names::find_keys(&*active?, request).await).await
             }
             TakeRoll::KIND => {
                 let active = self.active.lock().upgrade().ok_or_else(stands_by);

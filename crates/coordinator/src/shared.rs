@@ -17,7 +17,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Coordinator, history::History, roll_call::RollCalls, usage::Books, watch::Watch};
+use crate::{Coordinator, history::History, names::Directory, roll_call::RollCalls, usage::Books, watch::Watch};
 
 pub const TICK: Duration = Duration::from_millis(100);
 const MAX_DELIVERIES: usize = 64;
@@ -34,6 +34,7 @@ pub struct Shared {
     pub bulletin: Mutex<Bulletin>,
     pub roll_calls: RollCalls,
     pub books: Books,
+    pub directory: Directory,
     /// The audit events that have last been stored in a chain, and so may leave the map.
     pub logged: Mutex<BTreeSet<AuditEventId>>,
     /// Wakes the main loop for an immediate step.
@@ -59,6 +60,7 @@ impl Shared {
             bulletin: Mutex::default(),
             roll_calls: RollCalls::default(),
             books: Books::default(),
+            directory: Directory::default(),
             logged: Mutex::default(),
             wake: Notify::new(),
             suspected: Notify::new(),

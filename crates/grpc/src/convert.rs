@@ -356,8 +356,20 @@ impl Wire for ListRequest {
     type Message = proto::ListRequest;
 
     fn encode(self) -> proto::ListRequest {
-        let Self { prefix, all_versions, after, after_domain, limit, partial, last_known, for_one_key, shelf, days } =
-            self;
+        let Self {
+            prefix,
+            all_versions,
+            after,
+            after_domain,
+            limit,
+            partial,
+            last_known,
+            for_one_key,
+            older_than,
+            is_patient,
+            shelf,
+            days,
+        } = self;
         let shelf = match shelf {
             Shelf::Versions => proto::Shelf::Versions,
             Shelf::Unfinished => proto::Shelf::Unfinished,
@@ -376,6 +388,8 @@ impl Wire for ListRequest {
             partial,
             last_known,
             for_one_key,
+            older_than: older_than.map(|version| version.0),
+            is_patient,
             shelf: shelf.into(),
             days: days.into_iter().map(Wire::encode).collect(),
         }
@@ -390,6 +404,8 @@ impl Wire for ListRequest {
             partial,
             last_known,
             for_one_key,
+            older_than,
+            is_patient,
             shelf,
             days,
             ..
@@ -412,6 +428,8 @@ impl Wire for ListRequest {
             partial,
             last_known,
             for_one_key,
+            older_than: older_than.map(Version),
+            is_patient,
             shelf,
             days: days.into_iter().map(Wire::decode).collect::<Result<_>>()?,
         })

@@ -340,6 +340,8 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
     same!(list(ListRequest::default()));
     let after = Some((key, Version(2)));
     same!(list(ListRequest {
+        is_patient: true,
+        older_than: Some(Version(7)),
         prefix: "n".into(),
         all_versions: true,
         after: after.clone(),

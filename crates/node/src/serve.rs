@@ -18,6 +18,7 @@ use gridvault_wire::{
         AddHint, Admit, Announce, AskRelease, FindHints, List, ListConfirmed, Locate, LookUp, Query, Renew, Suspect,
         TakeTicket, Unreadable, VoidTickets, Vouch, Write, WriteRoot,
     },
+    names::ReadNames,
     peer::{
         Append, AskBases, AtPeer, Attest, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, ConfirmAll,
         CopyFragments, Fill, Find, FragmentsRead, IsAppending, Join, MarkFailedReads, Ping, ReadFragments, ReadLog,
@@ -121,6 +122,7 @@ impl Service for Node {
             StoreAuditEvents => |request| self.leaders.get(request.leader)?.store_audit_events(request).await,
             ReadAuditEvents => |request| self.leaders.get(request.leader)?.read_audit_events(request).await,
             ReadUsage => |request| self.leaders.get(request.leader)?.read_usage(request),
+            ReadNames => |request| self.leaders.get(request.leader)?.read_names(request),
             Suspect => |request| self.leaders.get(request.leader)?.suspect(request).await,
             Unreadable => |request| self.leaders.get(request.leader)?.note_unreadable(request).await,
             AskRelease => |request| self.leaders.get(request.leader)?.release(request).await,

@@ -35,6 +35,7 @@ pub mod locate;
 pub mod maintenance;
 pub mod manifest;
 pub mod map;
+pub mod names;
 pub mod placement;
 pub mod prefix;
 pub mod region;

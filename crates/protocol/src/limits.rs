@@ -31,6 +31,8 @@ pub struct Limits {
     pub hint_from_bytes: u64,
     /// A backup of up to this size has a roll call of its own, if it lies on few disks. A larger one shares the next.
     pub own_roll_call_bytes: u64,
+    /// In a grid of more nodes than this, a patient listing first asks the coordinator where to look.
+    pub list_all_up_to_nodes: usize,
     /// The most that a node lets one token have in flight, of large writes and again of small ones.
     pub write_window_bytes: usize,
     /// The most domains. A domain with backups outlives its tokens, so domains must not fill the table of tokens.
@@ -47,6 +49,7 @@ impl Default for Limits {
             spill_after_bytes: 64 << 20,
             hint_from_bytes: 2 << 20,
             own_roll_call_bytes: 32 << 20,
+            list_all_up_to_nodes: 32,
             write_window_bytes: 32 << 20,
             domains: 1 << 16,
         }

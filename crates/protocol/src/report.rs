@@ -148,6 +148,8 @@ pub struct ChainReport {
     pub condition: Condition,
     /// The last batch that the leader has acknowledged. The default until the term is open.
     pub acknowledged: Position,
+    /// With the term, the [edition](crate::names::Edition) of the supernode's names.
+    pub name_changes: u64,
     /// The last epoch in which this leader has applied the domains' retention policies.
     pub retained: Epoch,
     /// Slots that have kept a batch, or the term's opening, waiting for over a second with no sign of progress; each

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use base64_simd::URL_SAFE_NO_PAD as BASE64;
-use gridvault_api::{Behind, MAX_LISTED, Role, Root, Version};
+use gridvault_api::{Behind, Key, ListRequest, MAX_LISTED, Role, Root, Version};
 use gridvault_client::walk::{Entry, Walk};
 use s3s::{S3Result, dto, dto::*, s3_error};
 
@@ -209,6 +209,32 @@ struct History {
     nulls: usize,
 }
 
+impl History {
+    /// Over `most` of the versions before this one, or all of them, without reading the others. `None` if one of them was
+    /// written as "null", since what it is called depends on the others.
+    async fn below(caller: &Caller, key: &Key, version: Version, most: usize) -> S3Result<Option<Self>> {
+        let latest = caller.client.look_up(key, None).await.if_found()?.map(|root| root.order());
+        let mut history = Self { latest, ..Self::default() };
+        while history.versions.len() <= most {
+            let request = ListRequest {
+                prefix: key.to_string(),
+                all_versions: true,
+                for_one_key: true,
+                older_than: Some(history.versions.front().map_or(version, |oldest| oldest.root.version)),
+                limit: (most + 1 - history.versions.len()) as u32,
+                ..ListRequest::default()
+            };
+            let mut older = caller.client.list_page(&request).await.s3()?.roots;
+            if older.is_empty() {
+                break;
+            }
+            older.sort_by_key(Root::order);
+            older.into_iter().rev().for_each(|root| history.versions.push_front(root.into()));
+        }
+        Ok(Some(history).filter(|it| !it.versions.iter().any(|object| object.description.is_null())))
+    }
+}
+
 struct VersionPage {
     room: Room,
     versions: Vec<ObjectVersion>,
@@ -277,10 +303,19 @@ pub async fn versions(caller: &Caller, input: ListObjectVersionsInput) -> S3Resu
             Some(marked.unwrap_or(Root { version, ..Root::blank(key) }).order())
         }
     };
-    let (marked, after) = (query.key(&marker), Version(if below.is_some() { 0 } else { u64::MAX }));
+    let (marked, mut page) = (query.key(&marker), VersionPage::new(query.room()));
+    let is_in_no_folder = |rest: &str| query.delimiter.is_empty() || !rest.contains(&query.delimiter);
+    let rest = match below.filter(|_| marker.strip_prefix(&query.prefix).is_some_and(is_in_no_folder)) {
+        Some((_, version)) => {
+            History::below(caller, &names::object(&input.bucket, &marker)?, version, query.most).await?
+        }
+        None => Some(History::default()),
+    };
+    let after = Version(if rest.is_some() { u64::MAX } else { 0 });
+    page.add(&query, rest.unwrap_or_default(), &caller.owner());
     let mut walk = query.walk(&caller.client, "").all_versions().after(&marked, after);
-    let (mut page, mut history, mut key) = (VersionPage::new(query.room()), History::default(), None);
-    loop {
+    let (mut history, mut key) = (History::default(), None);
+    while !page.is_truncated {
         let entry = walk.next().await.s3()?;
         if !matches!(&entry, Some(Entry::Root(root)) if key.as_ref() == Some(&root.key)) {
             page.add(&query, std::mem::take(&mut history), &caller.owner());

@@ -8,6 +8,7 @@
 pub mod access;
 pub mod control;
 pub mod leader;
+pub mod names;
 pub mod peer;
 pub mod roll_call;
 pub mod round;

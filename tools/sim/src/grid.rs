@@ -79,7 +79,7 @@ impl Default for Shape {
             racks: 1,
             coordinators: 1,
             settings,
-            limits: Limits { own_roll_call_bytes: 8 << 10, ..Limits::default() },
+            limits: Limits { own_roll_call_bytes: 8 << 10, list_all_up_to_nodes: 0, ..Limits::default() },
             window_bytes: gridvault_client::Options::default().window_bytes,
             leaf_bytes: 256,
             hardware: None,

@@ -429,12 +429,14 @@ impl BlockApi for Link {
     }
 
     async fn list(&self, request: ListRequest) -> Result<Listing> {
-        let everything = request == ListRequest { all_versions: true, limit: request.limit, ..ListRequest::default() };
+        let ListRequest { prefix, limit, is_patient, .. } = request.clone();
+        let everything = request
+            == ListRequest { all_versions: true, prefix: prefix.clone(), limit, is_patient, ..ListRequest::default() };
         self.call(rights::to_list(&self.grant, &request.prefix), move |link, gateway| async move {
             let began = link.grid.transcript.tick();
             let listing = link.judge("list", None, gateway.list(request).await)?;
             if everything && !listing.more {
-                link.expect(link.grid.transcript.listed(&link.grant, began, &listing.roots));
+                link.expect(link.grid.transcript.listed(&link.grant, began, &prefix, &listing.roots));
             }
             Ok(listing)
         })

@@ -223,9 +223,9 @@ impl Transcript {
     }
 
     /// `roots` are all the live versions of all keys that `by` may see.
-    pub fn listed(&self, by: &Grant, began: Tick, roots: &[Root]) -> Check {
+    pub fn listed(&self, by: &Grant, began: Tick, prefix: &str, roots: &[Root]) -> Check {
         roots.iter().try_for_each(|root| self.saw(by, &root.key, root))?;
-        for key in self.keys().iter().filter(|key| rights::may_name(by, key)) {
+        for key in self.keys().iter().filter(|key| rights::may_name(by, key) && key.as_str().starts_with(prefix)) {
             self.read(by, began, key, Action::List(roots.iter().filter(|root| root.key == *key).cloned().collect()));
         }
         Ok(())

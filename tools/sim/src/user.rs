@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::Stream;
+use futures::{Stream, TryStreamExt};
 use gridvault_api::{
     self as api, AdminCommand, AdminReply, BlockApi, Gateway, Grant, Health, Key, Role, Root, Status, Token,
 };
@@ -181,7 +181,11 @@ impl User {
     }
 
     pub async fn roots(&self) -> Check<Vec<Root>> {
-        self.client.list_all("", true).await.map_err(|error| format!("P2: the roots cannot be listed: {error}"))
+        self.client
+            .list("", true)
+            .try_collect()
+            .await
+            .map_err(|error| format!("P2: the roots cannot be listed: {error}"))
     }
 
     pub async fn wait_until(&self, what: &str, holds: impl Fn(&Status) -> bool) -> Check<Status> {

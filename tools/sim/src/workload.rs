@@ -109,6 +109,9 @@ impl Workload {
                 let (content, replace) = (self.content(dice), matches!(activity, Activity::Replace));
                 let source = stream::iter([Ok(content.clone())]);
                 drop(user.back_up_from(&key, &content, source, replace).await);
+                if replace {
+                    drop(user.client.list_all(key.as_str(), true).await);
+                }
             }
             Activity::Restore => {
                 if let Ok(root) = user.client.look_up(&key, None).await {
@@ -122,6 +125,7 @@ impl Workload {
                 }
             }
             Activity::List => {
+                drop(user.client.list_all(key.as_str(), true).await);
                 if let Some(root) = dice.pick(user.roots().await.unwrap_or_default()) {
                     drop(user.client.look_up(&root.key, Some(root.version)).await);
                     drop(user.restore(&root).await);

@@ -168,6 +168,7 @@ impl Script {
             let slots = supernode.slots.each_ref();
             let spreads = vec![slots.map(|slot| Some((slot.owner, slot.mount?)))];
             ChainReport {
+                name_changes: 0,
                 retained: Default::default(),
                 prefix: supernode.prefix,
                 term: supernode.term,

@@ -46,7 +46,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let mut roots = pin!(match args.last_known.last_known {
         _ if args.unfinished => scope.client.list_unfinished(&prefix).boxed(),
         true => scope.client.list_last_known(&prefix, args.versions).boxed(),
-        false => scope.client.list(&prefix, args.versions).boxed(),
+        false => scope.client.list_patiently(&prefix, args.versions).boxed(),
     });
     let (now_ms, mut is_empty) = (OnceCell::new(), true);
     while let Some(root) = roots.try_next().await.map_err(|error| args.last_known.advise(error))? {

@@ -1,5 +1,5 @@
 //! One page of a listing of backups. Keys are spread by their hashes, so every supernode is asked for its part, and
-//! the sorted parts are merged.
+//! the sorted parts are merged. A patient listing asks only those that the coordinator [cannot rule out](gridvault_protocol::names).
 //!
 //! Each supernode is first asked for about twice its even share of a page. The few whose parts stop before the end of
 //! the page are then asked for a whole page.
@@ -11,12 +11,16 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, stream};
-use gridvault_api::{Error, Grant, Key, ListRequest, Listing, MAX_KEY_BYTES, MAX_LISTING_BYTES, Result};
+use gridvault_api::{Error, Grant, Key, ListRequest, Listing, MAX_KEY_BYTES, MAX_LISTING_BYTES, Result, Shelf};
 use gridvault_protocol::{
+    SLOTS,
     map::{NodeId, Supernode},
     prefix::Prefix,
 };
-use gridvault_wire::leader::{List, ListConfirmed, Share};
+use gridvault_wire::{
+    leader::{List, ListConfirmed, Share},
+    names::{FindKeys, PATIENCE},
+};
 
 use super::{confirm::confirmed_supernodes, leaderless::Asker, router::Router};
 
@@ -30,6 +34,8 @@ const SPARE_BYTES: usize = 4 << 10;
 /// What the supernodes have answered. It holds about two pages at most, however many supernodes there are.
 struct Parts {
     request: ListRequest,
+    /// If set, only the supernodes that overlap these have anything to say.
+    only: Option<Vec<Prefix>>,
     /// If a supernode splits after it has answered, its part covers its children.
     by_prefix: BTreeMap<Prefix, Listing>,
     /// Roots that sort after the horizon may have been dropped, since a whole page came before them.
@@ -45,7 +51,11 @@ pub async fn list_page(router: &Router, grant: &Arc<Grant>, request: &ListReques
     }
     let size = request.page_size();
     let mut parts = Parts::new(request.clone());
+    if request.older_than.is_some() && !(request.for_one_key && request.all_versions) {
+        return Err(Error::Invalid("older_than needs for_one_key and all_versions".into()));
+    }
     if request.for_one_key {
+        parts.only = Some(vec![Prefix::of(&Key::try_from(request.prefix.clone())?.address())]);
         ask_remaining(router, grant, &mut parts, request, 1, |_| (size, MAX_LISTING_BYTES)).await?;
         return parts.page();
     }
@@ -53,11 +63,34 @@ pub async fn list_page(router: &Router, grant: &Arc<Grant>, request: &ListReques
         let of = |whole: usize, spare| whole.min((2.0 * whole as f64 * supernode.prefix.share()) as usize + spare);
         (of(size, SPARE_ROOTS), of(MAX_LISTING_BYTES, SPARE_BYTES))
     };
-    ask_nodes(router, grant, &mut parts, request, share).await?;
-    ask_remaining(router, grant, &mut parts, request, SHARES_AT_ONCE, share).await?;
+    parts.only = few_supernodes(router, grant, request).await;
+    if let Some(count) = parts.only.as_ref().map(|only| only.len().max(1)) {
+        gridvault_protocol::mark("a listing that asks only some supernodes");
+        let share = |_: &Supernode| (size, MAX_LISTING_BYTES.min(2 * MAX_LISTING_BYTES / count + SPARE_BYTES));
+        ask_remaining(router, grant, &mut parts, request, SHARES_AT_ONCE, share).await?;
+    } else {
+        ask_nodes(router, grant, &mut parts, request, share).await?;
+        ask_remaining(router, grant, &mut parts, request, SHARES_AT_ONCE, share).await?;
+    }
     parts.drop_short_parts();
     ask_remaining(router, grant, &mut parts, request, PAGES_AT_ONCE, |_| (size, MAX_LISTING_BYTES)).await?;
     parts.page()
+}
+
+/// The supernodes that may have a part, if it takes fewer calls to ask each of them than to ask every node. That is never so
+/// for a listing of several pages.
+async fn few_supernodes(router: &Router, grant: &Grant, request: &ListRequest) -> Option<Vec<Prefix>> {
+    let (map, coordinators) = (router.map.current().ok()?, &router.coordinators);
+    if !request.is_patient || request.after.is_some() || request.shelf != Shelf::Versions {
+        return None;
+    }
+    let find = FindKeys { grid: map.grid, readable: grant.readable(), prefix: request.prefix.clone() };
+    let found = tokio::select! {
+        biased;
+        () = coordinators.until_lost() => None,
+        found = coordinators.ask_active(&find, coordinators.stretched(2 * PATIENCE)) => found.ok(),
+    };
+    found.filter(|found| found.len() * SLOTS <= 2 * map.nodes.len())
 }
 
 /// Asks each node once for the parts of all its leaders whose terms are confirmed. Failures only leave parts missing.
@@ -101,11 +134,11 @@ async fn ask_remaining(
     // The first round may be long in a large grid, and counts as waiting only if this gateway may be cut off.
     let mut retries = parts.by_prefix.is_empty().then(|| router.retries());
     let asker = Asker::new(router, grant);
-    let only = request.for_one_key.then(|| Key::try_from(request.prefix.clone())).transpose()?.map(|key| key.address());
     loop {
         let map = router.map.current()?;
         let unheard = map.supernodes.values().filter(|it| !parts.covers(it.prefix));
-        let unheard = unheard.filter(|it| only.is_none_or(|address| it.prefix.contains(&address)));
+        let unheard =
+            unheard.filter(|it| parts.only.as_ref().is_none_or(|only| only.iter().any(|one| one.overlaps(it.prefix))));
         let ask = async |supernode: &Supernode, (limit, max_bytes): (usize, usize)| {
             let request = ListRequest { limit: limit as u32, ..request.clone() };
             let list =
@@ -131,7 +164,7 @@ async fn ask_remaining(
 
 impl Parts {
     fn new(request: ListRequest) -> Self {
-        Self { request, by_prefix: BTreeMap::new(), horizon: None, bytes: 0 }
+        Self { request, only: None, by_prefix: BTreeMap::new(), horizon: None, bytes: 0 }
     }
 
     fn covers(&self, prefix: Prefix) -> bool {

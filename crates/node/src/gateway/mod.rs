@@ -486,7 +486,9 @@ impl BlockApi for Gateway {
     }
 
     async fn list(&self, request: ListRequest) -> Result<Listing> {
-        list::list_page(&self.router, &self.grant, &request).await
+        let is_patient =
+            request.is_patient && self.router.map.current()?.nodes.len() > self.limits.list_all_up_to_nodes;
+        list::list_page(&self.router, &self.grant, &ListRequest { is_patient, ..request }).await
     }
 
     fn take_leader_calls(&self) -> u64 {

@@ -13,7 +13,7 @@
 //! | `Issue`, `ReadTokens`, `ReadDomains`, `ReadIdleDomains`, `FreeDomains` | Gateways, about access tokens | `requests.rs` |
 //! | `StoreAuditEvents`, `ReadAuditEvents` | Gateways, about the audit log | `requests.rs` |
 //! | `Suspect`, `Unreadable` | Readers that found a corrupt fragment, or too few good ones | [`Reach`] |
-//! | `ReadUsage` | The coordinator, about what domains hold | This file |
+//! | `ReadUsage`, `ReadNames` | The coordinator, about what domains hold | This file |
 //! | `AskRelease` | Disks that want to delete files | [`Reconciler`] |
 //! | `Step`, `Conclude`, `Pull` | The coordinator and other leaders, for garbage collection | [`Collector`] |
 //!
@@ -47,6 +47,7 @@ use gridvault_protocol::{
     health::Event,
     limits::Limits,
     map::Supernode,
+    names::{Edition, Names},
     region::Region,
     report::{ChainReport, Condition},
     state::State,
@@ -55,6 +56,7 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault,
     leader::{AskRelease, Release, Suspect, Unreadable},
+    names::ReadNames,
     round::{Conclude, Conclusion, Step},
     usage::{ReadUsage, UsageNews},
 };
@@ -174,12 +176,14 @@ impl Leader {
             _ => Condition::Opening,
         };
         let acknowledged = snapshot.as_ref().filter(|it| it.open).map(|it| it.state.position).unwrap_or_default();
+        let name_changes = snapshot.as_ref().map_or(0, |it| it.state.roots.name_changes());
         let (contents, survey) = (snapshot.map(|snapshot| snapshot.state.contents()), self.reconciler.last_survey());
         ChainReport {
             prefix: self.chain.supernode.prefix,
             term: self.chain.supernode.term,
             condition,
             acknowledged,
+            name_changes,
             retained: *self.retained.lock(),
             awaited: self.chain.peers.awaited(SILENT),
             contents,
@@ -199,6 +203,11 @@ impl Leader {
             news: sums.news(told, known),
             tenants: state.tokens.tenants(&self.map.current()?.access.revoked),
         })
+    }
+
+    pub fn read_names(&self, ReadNames { max_bytes, .. }: ReadNames) -> Result<(Edition, Names), Fault> {
+        let state = self.chain.snapshot().filter(|snapshot| snapshot.open).ok_or_else(sequencer::not_writable)?.state;
+        Ok(((self.chain.supernode.term, state.roots.name_changes()), state.roots.names(max_bytes as usize)))
     }
 
     pub async fn suspect(&self, request: Suspect) -> Result<(), Fault> {

@@ -5,6 +5,7 @@
 //! administrator sees all domains, so for an administrator one key can name several different backups.
 
 mod copies;
+mod names;
 mod rows;
 mod tenants;
 mod unfinished;
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 pub use self::rows::RootRow;
 use self::{
     copies::{Tombstone, Tombstones},
+    names::NameChanges,
     tenants::Tenants,
     versions::Versions,
 };
@@ -44,6 +46,7 @@ const MAX_EMPTY_KEYS: usize = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Roots {
+    /// The keys that have a live version.
     #[serde(deserialize_with = "super::read_map")]
     keys: OrdMap<Key, History>,
     /// The highest version of any key that has been forgotten. New keys start above it, so versions only rise (R2).
@@ -63,13 +66,17 @@ pub struct Roots {
     pub sizes: KeySizes,
     pub audit_events: AuditEvents,
     pub hints: Hints,
-    /// This table and the next are stored only as rows.
+    /// The keys that had versions once. No listing walks them. This table and the next two are stored only as rows.
+    #[serde(skip)]
+    emptied: OrdMap<Key, History>,
     #[serde(skip)]
     unfinished: OrdMap<(Key, Version), Root>,
     #[serde(skip)]
     tombstones: Tombstones,
     #[serde(skip)]
     pub(crate) usage: Tally,
+    #[serde(skip)]
+    name_changes: NameChanges,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -188,6 +195,14 @@ impl Roots {
     }
 
     fn list_versions(&self, by: &Grant, request: &ListRequest, max_bytes: usize) -> Listing {
+        if let Some(version) = request.older_than {
+            let older = self.keys.get(&*request.prefix).into_iter().flat_map(|it| it.live.older_than(version));
+            let seen = older.filter(|root| by.readable().sees(root.domain) && by.covers(root.key.as_str()));
+            // The gateway must not have to cut it, since it would cut the wrong end.
+            let mut roots = Listing::page_of(seen, request.page_size(), max_bytes / 2).roots;
+            roots.sort_by_key(|root| root.version);
+            return Listing { roots, ..Listing::default() };
+        }
         let after = request.after.as_ref().map(|(key, version)| (key, *version));
         let first = after.map_or("", |(key, _)| key.as_str()).max(&request.prefix);
         let keys = self.keys.range::<_, str>((Bound::Included(first), Bound::Unbounded));
@@ -195,11 +210,16 @@ impl Roots {
             .take_while(|(key, _)| key.as_str().starts_with(&request.prefix))
             .filter(|(key, _)| by.covers(key.as_str()))
             .flat_map(|(key, history)| {
-                let all = request.all_versions.then(|| history.seen_by(by));
                 let newest = (!request.all_versions).then(|| history.newest_of_each_domain(by));
                 let last = after.filter(|(last, _)| key == *last);
                 let listed = last.and_then(|(_, version)| history.listed_through(by, request, version));
-                let roots = all.into_iter().flatten().chain(newest.into_iter().flatten());
+                let all =
+                    request.all_versions.then(|| history.live.range(Version(listed.unwrap_or(0))..=Version(u64::MAX)));
+                let roots = all
+                    .into_iter()
+                    .flatten()
+                    .filter(|root| by.readable().sees(root.domain))
+                    .chain(newest.into_iter().flatten());
                 roots.filter(move |root| Some(request.place_of(root).1) > listed)
             })
             .filter(|root| request.days.is_empty() || request.days.contains(&Day::of(root.began_ms)));
@@ -382,7 +402,7 @@ impl Roots {
         let Some(Retention { receipt, facts, metadata, began, annotation, salt: _ }) = request.retain.clone() else {
             return Ok(None);
         };
-        let last = self.keys.get(key).map_or(self.floor, |history| history.last);
+        let last = self.keys.get(key).or_else(|| self.emptied.get(key)).map_or(self.floor, |history| history.last);
         let mut root = finish(Root {
             key: key.clone(),
             version: Version(last.0.saturating_add(1)),
@@ -407,7 +427,7 @@ impl Roots {
             return Ok(Some(self.keep_unfinished(root)));
         }
         self.drop_predecessor_of(&root);
-        let history = self.keys.entry(key.clone()).or_insert(History { last, ..History::default() });
+        let history = self.history_to_fill(&mut root.key);
         if let Some(origin) = root.facts.origin.clone() {
             root = copies::as_copy(root, &origin, || history.of_domain(receipt.domain));
         }
@@ -420,6 +440,15 @@ impl Roots {
             self.log(request, stamp, Act::Held { key: key.clone(), domain, version, until_ms: held_until_ms });
         }
         Ok(Some(root))
+    }
+
+    /// The history of a key that is about to get a live version. All its versions come to share one copy of `key`.
+    fn history_to_fill(&mut self, key: &mut Key) -> &mut History {
+        self.keys.extend(self.emptied.remove_with_key(key));
+        if let Some((shared, _)) = self.keys.get_key_value(key) {
+            *key = shared.clone();
+        }
+        self.keys.entry(key.clone()).or_default()
     }
 
     /// If the request is for a copy, the version that has its id already. Fails if no such copy may be made.
@@ -463,6 +492,9 @@ impl Roots {
                 let tombstone = Tombstone { domain, id: root.id, began_ms: root.began_ms, deleted_ms: stamp.time_ms };
                 self.tombstones.insert((key.clone(), root.version), tombstone);
             }
+        }
+        if self.keys.get(&key).is_some_and(|history| history.live.is_empty()) {
+            self.emptied.extend(self.keys.remove_with_key(&key));
         }
         let (first, last, versions) = (first.version, last.version, doomed.len() as u64);
         let bytes = doomed.iter().fold(0, |sum: u64, root| sum.saturating_add(root.bytes));
@@ -561,6 +593,7 @@ impl Roots {
         let step = if change > 0 { Tenants::add } else { Tenants::remove };
         let history = self.keys.get_mut(&root.key).filter(|_| is_a_backup(root));
         let is_only_version = history.is_some_and(|history| step(&mut history.tenants, root.domain));
+        self.name_changes.0 += u64::from(is_only_version || root.key.is_reserved());
         let amounts = Amounts::of_root(root).plus(if is_only_version { Amounts::KEY } else { Amounts::default() });
         if change > 0 { self.usage.add(root.domain, amounts) } else { self.usage.subtract(root.domain, amounts) }
     }
@@ -586,20 +619,17 @@ impl Roots {
     }
 
     fn forget_empty_keys(&mut self) {
-        let empty = self.keys.values().filter(|history| history.live.is_empty());
-        let lasts: Vec<_> = empty.map(|history| history.last).collect();
-        if lasts.len() > MAX_EMPTY_KEYS {
-            self.floor = lasts.into_iter().fold(self.floor, Version::max);
-            self.keys = filtered(&self.keys, |_, history| !history.live.is_empty());
+        if self.emptied.len() > MAX_EMPTY_KEYS {
+            self.floor = std::mem::take(&mut self.emptied).values().map(|it| it.last).fold(self.floor, Version::max);
         }
     }
 
     pub fn narrow(&mut self, prefix: Prefix) {
         let ours = |key: &Key| prefix.contains(&key.address());
-        let keys = self.keys.iter().filter(|(key, _)| ours(key));
-        self.keys = keys
-            .map(|(key, history)| (key.clone(), History { bytes: 0, tenants: Tenants::default(), ..history.clone() }))
-            .collect();
+        for keys in [&mut self.keys, &mut self.emptied] {
+            let uncounted = |history: &History| History { bytes: 0, tenants: Tenants::default(), ..history.clone() };
+            *keys = keys.iter().filter(|(key, _)| ours(key)).map(|(key, it)| (key.clone(), uncounted(it))).collect();
+        }
         self.sizes = KeySizes::default();
         self.changes = filtered(&self.changes, |(key, _), _| ours(key));
         self.frozen_changes = filtered(&self.frozen_changes, |(key, _), _| ours(key));

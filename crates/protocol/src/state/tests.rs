@@ -414,6 +414,42 @@ fn versions_are_not_reused_after_their_keys_are_forgotten() {
 }
 
 #[test]
+fn the_names_cover_every_key_and_are_said_to_have_changed_whenever_they_have() {
+    let (mut chain, all) = (Chain::new(), ["a", "a-b", "a/", "a/b", "a/c/d", "a0", "b", ".gridvault/x", ".gridvault0"]);
+    for id in 0..300u32 {
+        let dice = *blake3::hash(&id.to_le_bytes()).as_bytes();
+        let (name, before) = (all[usize::from(dice[0]) % all.len()], chain.state.roots.clone());
+        match dice[1] % 2 {
+            0 => drop(chain.retain(name, id)),
+            _ => chain.delete(name, id, Deletion::Through(Version(u64::MAX))),
+        }
+        let (roots, names) = (&chain.state.roots, chain.state.roots.names(1 << 20));
+        assert!(names == before.names(1 << 20) || roots.name_changes() != before.name_changes());
+        for prefix in all.iter().flat_map(|name| (0..=name.len()).map(|length| &name[..length])) {
+            let has = roots.live().any(|root| root.key.as_str().starts_with(prefix));
+            assert_eq!(names.may_have(Domain::SHARED, prefix), has, "{prefix}");
+            assert!(!has || roots.names(50).may_have(Domain::ANY, prefix), "{prefix}");
+        }
+        assert!(!names.may_have(Domain(7), "a"));
+    }
+}
+
+#[test]
+fn the_versions_before_one_are_listed_even_if_it_is_gone() {
+    let mut chain = Chain::new();
+    for id in 0..12 {
+        chain.retain(if id < 6 { "a" } else { "ab" }, id);
+    }
+    chain.delete("a", 100, Deletion::Only(Version(4)));
+    for (version, expected) in [(9, &[5, 6][..]), (6, &[3, 5]), (4, &[2, 3]), (2, &[1]), (1, &[])] {
+        let older_than = Some(Version(version));
+        let request = ListRequest { prefix: "a".into(), older_than, limit: 2, ..ListRequest::default() };
+        let page = chain.state.roots.list(&Grant::founder(), &request, usize::MAX);
+        assert_eq!(Vec::from_iter(page.roots.iter().map(|root| root.version.0)), expected);
+    }
+}
+
+#[test]
 fn pages_of_a_listing_name_each_root_once() {
     let mut chain = Chain::new();
     for (name, id) in ["a", "b/1", "b/1", "b/2", "b/3", "b/3", "b/4", "c"].into_iter().zip(0..) {

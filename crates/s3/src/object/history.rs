@@ -34,7 +34,7 @@ pub struct Replacement {
 }
 
 impl History {
-    /// A listing asks every supernode, so it is spared for the usual object, which is its key's only version.
+    /// A search takes memory, so it is spared for the usual object, which is its key's only version.
     pub async fn up_to(caller: &Caller, newest: &Root) -> s3s::S3Result<Self> {
         let mut history = Self::default();
         if Description::of(newest).is_some_and(|it| it.naming == Naming::Alone)
@@ -102,11 +102,11 @@ async fn has_a_copy(caller: &Caller, key: &Key) -> s3s::S3Result<bool> {
     Ok(caller.client.list_page(&request).await.s3()?.roots.iter().any(|root| root.key == *key && root.is_copy()))
 }
 
-/// Visits a key's versions, in the order of their numbers. The last page is filled with whatever keys begin with this one.
+/// Visits a key's versions, in the order of their numbers.
 pub async fn for_each_version(caller: &Caller, key: &Key, mut visit: impl FnMut(Root)) -> s3s::S3Result<()> {
     let _reservation = caller.memory.reserve_for_a_search().await?;
-    let mut roots = pin!(caller.client.list(key.as_str(), true));
-    while let Some(root) = roots.try_next().await.s3()?.filter(|root| root.key == *key) {
+    let mut roots = pin!(caller.client.list_one(key, true));
+    while let Some(root) = roots.try_next().await.s3()? {
         visit(root);
     }
     Ok(())

@@ -39,9 +39,11 @@ enum Row {
 impl Roots {
     /// Empties the large tables, and yields their rows. [`Self::restore`] puts them back.
     pub fn take_rows(&mut self) -> impl Iterator<Item = RootRow> + Send + use<> {
-        let keys = take(&mut self.keys).into_iter().flat_map(|(key, History { last, live, bytes, .. })| {
-            std::iter::once(Row::Key { key, last, bytes }).chain(live.into_values().map(Row::Live))
-        });
+        let keys = take(&mut self.keys).into_iter().chain(take(&mut self.emptied)).flat_map(
+            |(key, History { last, live, bytes, .. })| {
+                std::iter::once(Row::Key { key, last, bytes }).chain(live.into_values().map(Row::Live))
+            },
+        );
         let changes = take(&mut self.changes).into_iter().map(|(id, change)| Row::Change(id, change));
         let frozen = take(&mut self.frozen_changes).into_iter().map(|(id, change)| Row::FrozenChange(id, change));
         let answers = take(&mut self.requests).into_answers().map(|(id, answered)| Row::Answer(id, answered));
@@ -53,12 +55,12 @@ impl Roots {
 
     pub fn restore(&mut self, RootRow(row): RootRow) {
         match row {
-            Row::Key { key, last, bytes } => drop(self.keys.insert(key, History { last, bytes, ..History::default() })),
-            Row::Live(root) => {
+            Row::Key { key, last, bytes } => {
+                drop(self.emptied.insert(key, History { last, bytes, ..History::default() }))
+            }
+            Row::Live(mut root) => {
+                self.history_to_fill(&mut root.key).live.insert(root.clone());
                 self.count_usage(&root, 1);
-                if let Some(history) = self.keys.get_mut(&root.key) {
-                    history.live.insert(root);
-                }
             }
             Row::Change(id, change) => drop(self.changes.insert(id, change)),
             Row::FrozenChange(id, change) => drop(self.frozen_changes.insert(id, change)),

@@ -11,6 +11,10 @@ pub struct Tenants {
 }
 
 impl Tenants {
+    pub fn domains(&self) -> impl Iterator<Item = Domain> {
+        self.lowest.iter().map(|(domain, _)| domain).chain(self.others.keys()).copied()
+    }
+
     /// Returns whether this is the domain's first version.
     pub fn add(&mut self, domain: Domain) -> bool {
         self.others.extend(self.lowest.take_if(|(lowest, _)| *lowest > domain));

@@ -3,18 +3,19 @@
 //! A deletion may name a hundred thousand versions, and be refused because one is locked. A client can repeat such a
 //! request endlessly, so refusing it must not require a scan of every version.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
-use gridvault_api::{Root, Version};
+use gridvault_api::{Behind, Root, Version};
 use gridvault_block::Domain;
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Versions {
-    /// A tree's node has room for many entries, and most keys have one. So the roots themselves lie elsewhere.
-    roots: OrdMap<Version, Arc<Root>>,
-    /// An index of the versions that have a lock or a hold, even an expired one. It is rebuilt from `roots` on loading.
+    /// The one with the lowest number. Most keys have no other, and then no tree is allocated.
+    first: Option<Arc<Root>>,
+    others: OrdMap<Version, Arc<Root>>,
+    /// An index of the versions that have a lock or a hold, even an expired one. It is rebuilt on loading.
     locks: Locks,
     /// How many of the versions are older than their numbers say. Mostly none, and then nothing is scanned for them.
     late: usize,
@@ -22,23 +23,33 @@ pub struct Versions {
 
 impl Versions {
     pub fn is_empty(&self) -> bool {
-        self.roots.is_empty()
+        self.first.is_none()
     }
 
     pub fn get(&self, version: &Version) -> Option<&Root> {
-        self.roots.get(version).map(Arc::as_ref)
+        self.first.as_ref().filter(|it| it.version == *version).or_else(|| self.others.get(version)).map(Arc::as_ref)
     }
 
     pub fn values(&self) -> impl DoubleEndedIterator<Item = &Root> {
-        self.roots.values().map(Arc::as_ref)
+        self.first.iter().chain(self.others.values()).map(Arc::as_ref)
     }
 
     pub fn into_values(self) -> impl Iterator<Item = Root> {
-        self.roots.into_iter().map(|(_, root)| Arc::unwrap_or_clone(root))
+        self.first.into_iter().chain(self.others.into_iter().map(|(_, root)| root)).map(Arc::unwrap_or_clone)
     }
 
-    pub fn range(&self, versions: RangeInclusive<Version>) -> impl Iterator<Item = &Root> {
-        self.roots.range(versions).map(|(_, root)| &**root)
+    pub fn range(&self, versions: RangeInclusive<Version>) -> impl DoubleEndedIterator<Item = &Root> {
+        let first = self.first.as_ref().filter(|root| versions.contains(&root.version));
+        first.into_iter().chain(self.others.range(versions).map(|(_, root)| root)).map(Arc::as_ref)
+    }
+
+    /// The versions that come before this one, which may be gone, the newest first.
+    pub fn older_than(&self, version: Version) -> impl Iterator<Item = &Root> {
+        let before = self.get(&version).map_or((Behind { version, rank: u64::MAX }, version), Root::order);
+        let mut sorted = Vec::from_iter(self.values().take_while(|_| self.late > 0));
+        sorted.sort_by_key(|root| root.order());
+        let numbered = self.range(Version(0)..=version).rev().take_while(|_| self.late == 0);
+        numbered.chain(sorted.into_iter().rev()).filter(move |root| root.order() < before)
     }
 
     /// Replaces the root that had its version, if there was one.
@@ -49,11 +60,19 @@ impl Versions {
             self.locks = set(self.locks.take(), place(root.domain, root.version), until_ms);
         }
         self.late += usize::from(root.behind.is_some());
-        self.roots.insert(root.version, root.into());
+        self.others.extend(self.first.take_if(|first| first.version > root.version).map(|it| (it.version, it)));
+        match self.first {
+            None => self.first = Some(root.into()),
+            Some(_) => drop(self.others.insert(root.version, root.into())),
+        }
     }
 
     pub fn remove(&mut self, version: Version) {
-        if let Some(root) = self.roots.remove(&version) {
+        let removed = self.first.take_if(|first| first.version == version).or_else(|| self.others.remove(&version));
+        if let Some(next) = self.others.keys().next().copied().filter(|_| self.first.is_none()) {
+            self.first = self.others.remove(&next);
+        }
+        if let Some(root) = removed {
             self.locks = set(self.locks.take(), place(root.domain, version), 0);
             self.late -= usize::from(root.behind.is_some());
         }
@@ -61,7 +80,7 @@ impl Versions {
 
     /// The copies in the domain of `root` that are older than it, although their numbers are higher.
     pub fn late_behind<'a>(&'a self, root: &'a Root) -> impl Iterator<Item = &'a Root> {
-        let above = self.roots.range(root.version..).map(|(_, other)| &**other).take_while(|_| self.late > 0);
+        let above = self.range(root.version..=Version(u64::MAX)).take_while(|_| self.late > 0);
         above.filter(|other| other.domain == root.domain && other.order() < root.order())
     }
 
@@ -75,7 +94,7 @@ impl Versions {
 
 impl Serialize for Versions {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.roots.serialize(serializer)
+        BTreeMap::from_iter(self.values().map(|root| (root.version, root))).serialize(serializer)
     }
 }
 
