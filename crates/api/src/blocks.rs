@@ -148,7 +148,8 @@ pub trait BlockApi: Send + Sync + 'static {
 
     /// Returns up to [`MAX_BASES`] backups that a new version of `key` may build on, the likeliest first: the key's
     /// newest version, and those of keys that resemble it, such as last night's if the key contains a date. All are of
-    /// the caller's domain, and the caller may read them.
+    /// the caller's domain, and the caller may read them. Before them comes the unfinished root that the caller's token has
+    /// left under the key, or else under last night's, if there is one.
     ///
     /// Call it once, before a large backup. It costs a constant number of calls to supernodes. It is only advice: it
     /// may miss a backup, or return one with unrelated content.

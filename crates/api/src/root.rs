@@ -184,6 +184,10 @@ impl Root {
         self.token == token && !self.is_copy()
     }
 
+    pub fn is_unfinished(&self) -> bool {
+        self.facts.completeness == Completeness::Unfinished
+    }
+
     /// A delete marker that a lifecycle rule has made. It speaks only of the versions that this grid had then.
     pub fn is_marker_of_a_rule(&self) -> bool {
         self.is_delete_marker() && self.token == Serial::RETENTION

@@ -31,6 +31,7 @@ mod splice;
 mod subtrees;
 mod sync;
 mod tree;
+mod unfinished;
 pub mod walk;
 
 use std::{fmt::Display, sync::Arc, time::Duration};
@@ -47,7 +48,7 @@ use gateways::Gateways;
 pub use get::{Download, TreeReader, Wholeness};
 use pacing::Pacing;
 pub use progress::Progress;
-pub use put::{LastCheck, Mended, Piece, PutOptions, Staged, Stored};
+pub use put::{LastCheck, Mended, Piece, PutOptions, Staged, Stored, Trailer};
 pub use roots::{Change, RequestName};
 pub use sealing::Sealing;
 pub use sync::{SyncOptions, SyncProgress, Synced};

@@ -134,7 +134,7 @@ impl Client {
         Session::new(self).call(|gateway| async move { gateway.void_tickets().await }).await
     }
 
-    /// The backups that a new version of `key` may build on, the likeliest first.
+    /// The backups that a new version of `key` may build on, the likeliest first. The first may be unfinished.
     pub async fn bases(&self, key: &Key) -> Result<Vec<Root>> {
         Session::new(self).call(|gateway| async move { gateway.bases(key.clone()).await }).await
     }
@@ -216,6 +216,9 @@ impl Client {
             let Some(mut request) = request else { return Ok::<_, Error>(None) };
             let asked = &request;
             let page = session.call(|gateway| async move { gateway.list(asked.clone()).await }).await?;
+            if request.shelf == api::Shelf::Versions && page.roots.iter().any(Root::is_unfinished) {
+                return Err(Error::Broken("the grid has listed an unfinished backup as a version".into()));
+            }
             let last = page.roots.last().filter(|_| page.more);
             let next = last.map(|last| request.resume_after(last)).map(|()| request);
             Ok(Some((stream::iter(page.roots.into_iter().map(Ok)), (session, next))))
@@ -284,8 +287,8 @@ pub(crate) async fn newest_own(session: &Session, key: &Key) -> Result<Option<Ro
 
 pub(crate) async fn look_up(session: &Session, key: &Key, version: Option<Version>) -> Result<Root> {
     let root = session.call(|gateway| async move { gateway.look_up(key.clone(), version).await }).await?;
-    // A seal vouches for the key that its root names.
-    match root.key == *key && version.is_none_or(|version| version == root.version) {
+    // A seal vouches for the key that its root names, and also holds for an unfinished root, which is no version.
+    match root.key == *key && !root.is_unfinished() && version.is_none_or(|version| version == root.version) {
         true => Ok(root),
         false => Err(Error::Broken(format!(
             "the grid has answered with version {} of {:?}",

@@ -65,10 +65,9 @@ impl Client {
         }
     }
 
-    /// Whether a backup of this client may have any leaf in common with `root`. An unfinished one has no seal.
+    /// Whether a backup of this client may have any leaf in common with `root`.
     pub(crate) fn may_share_leaves(&self, root: &Root) -> bool {
         root.facts.seal.as_ref().map(|seal| seal.secret) == self.secret().map(|secret| secret.name())
-            || root.facts.completeness == api::Completeness::Unfinished
     }
 
     /// A client that packs and opens leaves as the writer of `root` did.

@@ -176,7 +176,7 @@ impl Backup<'_> {
     async fn last_night(&self) -> Result<(Option<Previous>, Vec<PathBuf>)> {
         let BackupOptions { token, read_all, put, .. } = self.options;
         let mut series = self.client.bases(self.key).await?;
-        series.retain(|root| self.follows(root));
+        series.retain(|root| self.follows(root) && !root.is_unfinished());
         let mut own = series.iter().filter(|root| !read_all && token.is_none_or(|token| root.is_written_by(token)));
         let previous = match own.find_map(|root| Some((root, Trust::of(self.client, root)?))) {
             Some((root, _)) if put.whole && root.facts.has_deltas => None,

@@ -250,7 +250,8 @@ impl BlockApi for Remote {
 
     async fn bases(&self, key: Key) -> Result<Vec<Root>> {
         let request = proto::BasesRequest { key: key.to_string() };
-        Wire::decode(self.reply(self.blocks().await?.bases(request).await)?.roots)
+        let reply = self.reply(self.blocks().await?.bases(request).await)?;
+        Wire::decode(Vec::from_iter(reply.unfinished.into_iter().chain(reply.roots)))
     }
 
     async fn time(&self, key: Key) -> Result<GridTime> {

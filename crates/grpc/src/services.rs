@@ -183,7 +183,12 @@ impl Blocks for Services {
 
     async fn bases(&self, request: Request<BasesRequest>) -> Reply<BasesReply> {
         let key = request.into_inner().key.try_into();
-        reply(async { Ok(BasesReply { roots: self.0.bases(key?).await?.encode() }) }).await
+        reply(async {
+            let (mut unfinished, roots): (Vec<_>, Vec<_>) =
+                self.0.bases(key?).await?.into_iter().partition(|root| root.is_unfinished());
+            Ok(BasesReply { roots: roots.encode(), unfinished: unfinished.pop().map(Wire::encode) })
+        })
+        .await
     }
 
     async fn list(&self, request: Request<ListRequest>) -> Reply<ListReply> {

@@ -38,6 +38,8 @@ struct Pass {
     map: Arc<Map>,
     state: Arc<State>,
     time: GridTime,
+    /// One of its disks is full.
+    is_full: bool,
 }
 
 impl Node {
@@ -47,7 +49,7 @@ impl Node {
             let done = *leader.retained.lock();
             let epoch = self.map.wait_until(|map| map.collection.epoch > done).await.collection.epoch;
             let (mut passes, mut version) = (0, 0);
-            while let Err(error) = self.clone().pass_over(leader.open_state().await).await {
+            while let Err(error) = self.clone().pass_over(&leader).await {
                 let latest = self.map().map_or(0, |map| map.version);
                 let may_get_better =
                     std::mem::replace(&mut version, latest) != latest || self.coordinators.bulletin().outage.is_some();
@@ -62,14 +64,14 @@ impl Node {
         }
     }
 
-    async fn pass_over(self: Arc<Self>, state: Arc<State>) -> Result<()> {
-        let map = self.map.current()?;
+    async fn pass_over(self: Arc<Self>, leader: &Leader) -> Result<()> {
+        let (state, map) = (leader.open_state().await, self.map.current()?);
         if !map.domains.has_policies() && state.roots.all_unfinished().next().is_none() {
             return Ok(());
         }
         // Any key's peers will do.
         let time = Gateway::new(&self, Grant::retention(Domain::SHARED), None).time("retention".parse()?).await?;
-        Pass { node: self, map, state, time }.run().await
+        Pass { node: self, map, state, time, is_full: leader.has_a_full_disk() }.run().await
     }
 }
 
@@ -98,6 +100,7 @@ impl Pass {
     async fn give_up_unfinished(&self) -> Result<()> {
         let is_due = |root: &&Root| {
             self.time.earliest_ms.saturating_sub(root.arrived_ms) > UNFINISHED_LASTS_MS
+                || self.is_full
                 || self.node.quotas.is_full(&self.map, root.domain)
         };
         for some in Vec::from_iter(self.state.roots.all_unfinished().filter(is_due)).chunks(SERIES_AT_ONCE) {

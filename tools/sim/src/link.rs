@@ -26,6 +26,7 @@ use crate::{
     grid::Grid,
     grid::salt_of,
     history::Refusal,
+    resuming::concerns_no_version,
     rights::{self, Right},
     slow_link::SlowLink,
     world::{Direction, Miss, Process},
@@ -365,7 +366,7 @@ impl BlockApi for Link {
         let right = rights::to_write_root(&self.grant, &request);
         self.call(right, move |link, gateway| async move {
             // A forbidden request stays out of the history, where any effect that it had would then lack a cause.
-            if right == Right::No {
+            if right == Right::No || concerns_no_version(&request) {
                 return gateway.commit(blocks, request, &|| true).await;
             }
             link.grid.transcript.root_asked(&link.grant, &request);
@@ -421,7 +422,13 @@ impl BlockApi for Link {
         self.call(right, move |link, gateway| async move {
             let bases = link.judge("bases", None, gateway.bases(key).await)?;
             let is_own = |base: &Root| base.domain == link.grant.domain && rights::may_name(&link.grant, &base.key);
-            let fair = bases.len() <= MAX_BASES && bases.iter().all(is_own);
+            let resumes = bases.first().is_some_and(|it| it.is_unfinished() && it.token == link.grant.serial);
+            if resumes {
+                link.grid.world.mark("a backup that is offered its unfinished root");
+            }
+            let versions = &bases[usize::from(resumes)..];
+            let fair =
+                versions.len() <= MAX_BASES && !versions.iter().any(Root::is_unfinished) && bases.iter().all(is_own);
             link.expect(fair.then_some(()).ok_or_else(|| format!("{:?} was offered the bases {bases:?}", link.grant)));
             Ok(bases)
         })

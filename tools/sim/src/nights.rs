@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::sleep};
 
 use crate::{
+    resuming::{perhaps_stopped, resumable},
     user::{User, key},
     workload::await_epoch,
     world::Dice,
@@ -43,12 +44,15 @@ impl Nights {
             Some(last) => last,
             None => {
                 let content = first_night(dice);
-                Night { number: 0, root: user.back_up(&key_of(0), &content).await?, content }
+                perhaps_stopped(user, &key_of(0), &content).await;
+                let root = user.put(&key_of(0), &content, stream::iter([Ok(content.clone())]), resumable()).await?;
+                Night { number: 0, root, content }
             }
         };
         self.0.lock().entry(key_of(0)).or_insert(last.clone());
 
         let (number, content) = (last.number + 1, updated(dice, &edited(dice, &last.content)));
+        perhaps_stopped(user, &key_of(number), &content).await;
         let meanwhile = async {
             let supernodes = || grid.map().map_or(0, |map| map.supernodes.len());
             let (supernodes_before, epoch, mut mishaps) = (supernodes(), grid.epoch(), Vec::new());
@@ -108,7 +112,7 @@ pub async fn interrupted<T>(
         drop(resume);
         done
     };
-    let backup = user.back_up_from(key, content, stream::iter([Ok(first)]).chain(rest), false);
+    let backup = user.put(key, content, stream::iter([Ok(first)]).chain(rest), resumable());
     let (outcome, (has_base, done)) = join(backup, interrupting).await;
     (outcome, has_base, done)
 }

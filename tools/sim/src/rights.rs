@@ -1,7 +1,7 @@
 //! A reference model of authorization: what each token may do, written from `docs/security.md`. It shares no code with
 //! the gateway's guard, which it checks.
 
-use gridvault_api::{Grant, Key, Kind, NewToken, RESERVED_KEYS, Role, RootRequest, Token, Until};
+use gridvault_api::{Deletion, Grant, Key, Kind, NewToken, RESERVED_KEYS, Role, RootRequest, Token, Until};
 use gridvault_block::Domain;
 
 /// Whether a token has the right to a call.
@@ -55,7 +55,9 @@ pub fn to_write_root(grant: &Grant, request: &RootRequest) -> Right {
     let RootRequest { key, retain, delete, lock, amend, .. } = request;
     let role = if amend.is_some() || (key.is_reserved() && !grant.prefix.starts_with(RESERVED_KEYS)) {
         Role::Admin
-    } else if delete.is_some() || retain.as_ref().is_some_and(|it| it.facts.kind == Kind::DeleteMarker) {
+    } else if delete.is_some_and(|it| !matches!(it, Deletion::Unfinished(_)))
+        || retain.as_ref().is_some_and(|it| it.facts.kind == Kind::DeleteMarker)
+    {
         Role::Write
     } else {
         Role::Append

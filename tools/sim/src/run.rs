@@ -39,6 +39,7 @@ use crate::{
     parity::convert_and_lose_four,
     plan::{Plan, Theme},
     read_errors::with_reads_that_fail,
+    resuming,
     rig::Rig,
     slow_link::{SlowLink, there_and_back},
     spares::{behind_broken_links, with_none_to_spare},
@@ -126,6 +127,9 @@ async fn run_plan(grid: &Arc<Grid>, plan: &Plan) -> Check {
         restore_from_full_file_systems(grid).await?;
     }
     random_run(grid, plan).await?;
+    if plan.has(Theme::Nights) {
+        resuming::free_all(&User::new(grid, "checker", TIMEOUT)).await?;
+    }
     if plan.has(Theme::Tenants) {
         access::check_revocation(&User::new(grid, "checker", TIMEOUT)).await?;
     }
@@ -380,7 +384,7 @@ async fn lose_base(user: &User, disaster: impl Future<Output = Check>) -> Check 
     user.back_up(&key, &content).await.map_err(|error| format!("P4: a settled grid took no backup: {error}"))?;
     let (outcome, has_base, struck) = nights::interrupted(user, &key, &content, disaster).await;
     struck?;
-    let Ok(root) = outcome else { return Ok(()) };
+    let Ok(root) = outcome else { return resuming::free_all(user).await };
     let mut download = user.sealing(root.facts.seal.is_some()).client.get(&root, root.bytes / 2..root.bytes);
     while download.next().await.map_err(|error| format!("R21: a known loss has spread: {error}"))?.is_some() {}
     if has_base {

@@ -139,7 +139,7 @@ impl User {
     ) -> Result<Root, Error> {
         let tag = self.grid.transcript.begin_backup(Some(content.clone()));
         tracing::debug!("put {key}: {tag:?}, {} bytes, replace: {}", content.len(), options.replace);
-        let cache = Some(self.grid.caches.for_a_backup(&self.grid.world));
+        let cache = options.cache.clone().or_else(|| Some(self.grid.caches.for_a_backup(&self.grid.world)));
         let options = PutOptions { metadata: tag.clone(), cache, whole: options.whole || options.replace, ..options };
         let outcome = self.client.put(key, source, options).await.map(|stored| stored.root);
         tracing::debug!("put {key}: {outcome:?}");

@@ -38,7 +38,11 @@ fn each_host_finds_its_own_last_night_in_as_few_calls_on_a_grid_of_any_size() {
             for host in 0..8 {
                 let calls = grid.leader_calls();
                 assert_eq!(bases(&grid, &key(host, tonight)), [key(host, last_night)]);
-                assert_eq!(grid.leader_calls() - calls, 3, "its own key, the hint, and the key that the hint names");
+                assert_eq!(
+                    grid.leader_calls() - calls,
+                    5,
+                    "its own key and the hint, for versions and for unfinished roots, and the key that the hint names"
+                );
                 back_up(&grid, &key(host, tonight));
                 grid.delete(&key(host, last_night));
             }

@@ -39,6 +39,7 @@ const RACES: &[&str] = &[
     "a backup on a base: one key, Grouped",
     "a backup on a base: dated keys, Exact",
     "a backup on a base: dated keys, Grouped",
+    "a backup that is offered its unfinished root",
     "a base that is deleted during a backup",
     "a base that is held through garbage collection during a backup",
     "a base that is split during a backup",

@@ -23,7 +23,7 @@ impl Client {
 
 /// The homes that were down when the backup began.
 #[derive(Default)]
-pub(super) struct Detour(pub Vec<RangeInclusive<Home>>);
+pub(crate) struct Detour(pub Vec<RangeInclusive<Home>>);
 
 impl Detour {
     pub fn is_needed(&self) -> bool {

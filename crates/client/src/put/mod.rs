@@ -23,6 +23,7 @@
 //! subtrees while the grid gives no hits on pointer blocks, and `heal` then writes what earlier versions have lost.
 //! `borrowed` seals the leaves that a backup with a secret had hoped not to send.
 //! `detour` goes round supernodes that are down, and `carry` leaves a small backup's blocks for its commit to write.
+//! `keeper` writes unfinished roots for what `frontier` says is stored, so that an interrupted backup can go on.
 //!
 //! This file runs the stages together, and then writes the root, which commits the backup. The window
 //! (`Options::window_bytes`) provides backpressure: reading stops while that much data is in flight.
@@ -33,9 +34,11 @@ mod carry;
 mod deltas;
 mod descent;
 mod detour;
+mod frontier;
 mod heal;
 mod heal_lists;
 mod homes;
+mod keeper;
 mod leaves;
 mod memo;
 mod pointers;
@@ -76,6 +79,7 @@ use self::{
     carry::Held,
     deltas::Deltas,
     heal::Healer,
+    keeper::Keeper,
     leaves::leaves,
     memo::Memo,
     scanner::Scanner,
@@ -90,7 +94,9 @@ use crate::{
 };
 pub(crate) use base::BaseHint;
 pub use carry::Staged;
+pub(crate) use detour::Detour;
 pub use heal::Mended;
+pub use keeper::Trailer;
 pub(crate) use leaves::Leaf;
 pub(crate) use receipt_table::{BlockRef, ReceiptTable};
 pub(crate) use renewal::keep_receipts_valid;
@@ -164,6 +170,13 @@ pub struct PutOptions {
     /// Off by default, since deltas save most of what a database sends (journal 1380). Set it if overwritten bytes must
     /// not live on in a delta's base, or for readers of release 0.1.
     pub whole: bool,
+    /// Keep what has been sent from garbage collection for a week, and build on what an interrupted backup has left.
+    ///
+    /// Off by default, since it takes room for a put that nobody may repeat. Set it for backups: one that is stopped ten
+    /// times then sends its bytes about once (journal 1580).
+    pub is_resumable: bool,
+    /// Added to what a resumable put keeps.
+    pub trailer: Option<Arc<dyn Trailer>>,
     /// The counters that the put updates. Do not share them between puts.
     pub progress: Arc<Progress>,
 }
@@ -174,6 +187,7 @@ impl PutOptions {
             named: self.base.as_ref(),
             version: self.base_version,
             heal: self.heal.as_ref(),
+            resumes: self.is_resumable,
             ..BaseHint::of(key)
         }
     }
@@ -201,7 +215,8 @@ impl Client {
     /// Stores `source` as a new version of `key`. The source's buffers are not copied, and should be at least 1 MiB
     /// each.
     ///
-    /// Dropping the future abandons the backup. Garbage collection later removes the blocks that were sent.
+    /// Dropping the future abandons the backup. Garbage collection later removes the blocks that were sent, unless it
+    /// [is resumable](PutOptions::is_resumable).
     pub async fn put(
         &self,
         key: &Key,
@@ -389,41 +404,52 @@ impl Put<'_> {
         let upload = Upload::new(session, self.salt, &self.options.progress, is_small, self.reread).await?;
         *upload.held.lock() = (is_small && self.options.heal.is_none()).then(Held::default);
         let hint = self.options.hint(self.key);
-        let mut keeping = pin!(keep_alive(&upload));
+        let (mut keeping, keeper) = (pin!(keep_alive(&upload)), Keeper::new(self, &upload));
         let storing = async {
-            let top = self.store(&upload, hint, first, input).await?;
+            let top = self.store(&upload, &keeper, hint, first, input).await?;
             if let Some(check) = self.options.last_check.clone() {
                 check.run().await.map_err(Error::Input)?;
             }
+            drop(keeper.writing.lock().await);
             Ok::<_, Error>(top)
         };
-        let top = tokio::select! {
+        let stored = tokio::select! {
             biased;
-            top = storing => top?,
+            top = storing => top,
             error = &mut keeping => return Err(error),
+            never = keeper.run() => match never {},
         };
+        if let Err(Error::Input(_)) = stored {
+            keeper.keep_at_last().await;
+        }
+        let top = stored?;
         // From here a renewal error must not cancel the root request, because the request's outcome would then be
         // unknown.
         let keeping = async {
             keeping.await;
             std::future::pending().await
         };
-        tokio::select! {
+        let root = tokio::select! {
             biased;
-            root = self.commit(&upload, &top) => root,
+            root = self.commit(&upload, &top) => root?,
             never = keeping => never,
-        }
+        };
+        keeper.free_predecessor().await;
+        Ok(root)
     }
 
     /// Stores the stream's tree, with the help of the cache.
     async fn store<'u>(
         &self,
         upload: &'u Upload<'u>,
+        keeper: &Keeper<'_>,
         hint: BaseHint<'_>,
         first: Portion,
         input: &mut Source<'_>,
     ) -> Result<Pending> {
         let (client, ground) = (&self.session.client, survey(upload, hint).await?);
+        let predecessor = ground.1.first().filter(|base| base.is_unfinished());
+        *keeper.predecessor.lock() = predecessor.cloned();
         let memo = match self.options.cache.clone().filter(|_| !first.is_last) {
             Some(cache) => Some(Arc::new(Memo::open(client, cache, &upload.sealer, self.key, &ground.1).await)),
             None => None,
@@ -437,8 +463,12 @@ impl Put<'_> {
         let deltas = deltas.map(|deltas| upload.deltas.get_or_init(|| Arc::new(deltas)).clone());
         let knows_deltas = ground.1.first().is_none_or(|base| !base.facts.has_deltas)
             || deltas.as_ref().is_some_and(|it| it.is_current);
-        let hint =
-            BaseHint { is_cached: knows_deltas && memo.as_ref().is_some_and(|memo| memo.knows_the_stream()), ..hint };
+        let hint = BaseHint {
+            is_cached: knows_deltas
+                && predecessor.is_none()
+                && memo.as_ref().is_some_and(|memo| memo.knows_the_stream()),
+            ..hint
+        };
         let scanner = Scanner {
             sealer: upload.sealer.clone(),
             memo: memo.clone(),

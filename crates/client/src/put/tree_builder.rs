@@ -103,6 +103,9 @@ impl<'a> TreeBuilder<'a> {
         if !block.child.subtree.height.is_leaf() && block.lookup != Lookup::InBase {
             self.upload.progress.done.add(block.child.subtree.bytes);
         }
+        if let Some(frontier) = &mut *self.upload.frontier.lock() {
+            frontier.advance(&block, self.upload.receipt_table.optional_ref(block.child.address));
+        }
         let completed = self.builder.push(block.child, block);
         self.add_parents(completed);
     }
@@ -156,6 +159,9 @@ impl<'a> TreeBuilder<'a> {
                 self.parents.push(parent);
             } else {
                 self.upload.progress.done.add(parent.leaf_bytes());
+            }
+            if let Some(frontier) = &mut *self.upload.frontier.lock() {
+                frontier.add_parent(itself, self.upload.receipt_table.optional_ref(itself.address));
             }
             completed = self.builder.push(itself, pending);
         }

@@ -27,6 +27,7 @@ use super::{
     deltas::Deltas,
     descent::DESCENTS_AT_ONCE,
     detour::Detour,
+    frontier::Frontier,
     receipt_table::{BlockRef, ReceiptTable, State},
     reread::Reread,
     segments::PERMIT_BYTES,
@@ -35,6 +36,7 @@ use super::{
 use crate::{
     Error, Progress, Result,
     pacing::CALLS_AT_ONCE,
+    progress::Counter,
     sealer::{LeafId, Sealer},
     session::{MAX_TRIES, Session, check_answer_count},
 };
@@ -166,6 +168,10 @@ pub(super) struct Upload<'a> {
     pub home_of_deltas: Mutex<Option<(u64, Home)>>,
     /// `Some` while the commit may yet be given blocks to carry.
     pub held: Mutex<Option<Held>>,
+    /// `Some` if the backup writes unfinished roots.
+    pub frontier: Mutex<Option<Frontier>>,
+    /// What has been sent in the writes that the grid has acknowledged.
+    pub written_bytes: Counter,
 }
 
 impl<'a> Upload<'a> {
@@ -196,6 +202,8 @@ impl<'a> Upload<'a> {
             deltas: OnceLock::new(),
             home_of_deltas: Mutex::default(),
             held: Mutex::default(),
+            frontier: Mutex::default(),
+            written_bytes: Counter::default(),
         })
     }
 

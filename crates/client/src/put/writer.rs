@@ -77,7 +77,7 @@ impl Upload<'_> {
             turn = turn.filter(|_| must_take_turns());
             let (count, _) = Pacing::fitting(client.writes.limit(client), blocks.iter().map(NewBlock::weight));
             let written = self.write_some(&mut blocks[..count]).await?;
-            blocks.drain(..written);
+            self.written_bytes.add(blocks.drain(..written).map(|block| block.weight() as u64).sum());
         }
         Ok(())
     }

@@ -1,23 +1,23 @@
 //! Keeps what has been copied of a key's trees from garbage collection, in case the sync is killed.
 //!
-//! Now and then the stored subtrees that have no parent yet are given one, and that an unfinished root. The next sync
-//! never reads it: it only finds that those subtrees are hits.
+//! The next sync never reads the [unfinished root](crate::unfinished): it only finds that its subtrees are hits.
 
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
-use bytes::Bytes;
 use gridvault_api::{Completeness, Facts, Key, NewBlock, Retention};
-use gridvault_block::{Address, Compressed, MAX_CHILDREN, Receipt, Subtree};
+use gridvault_block::{Address, Receipt, Subtree};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::Run;
-use crate::{Change, Error, Result, session::Session};
+use crate::{
+    Change, Chunking, Result,
+    put::Detour,
+    session::Session,
+    unfinished::{Adopter, pays_for},
+};
 
 const KEEP_EVERY: Duration = Duration::from_secs(2);
-/// An unfinished root is written only once this much has been sent for each subtree that it names, which takes about 75
-/// bytes. So these roots add 2% at most.
-const SENT_BYTES_PER_SUBTREE: usize = 4 << 10;
 /// Less than this is not worth a root.
 const MIN_SENT_BYTES: usize = 256 << 10;
 
@@ -71,7 +71,9 @@ impl Unfinished {
 
     fn take_if_due(&self) -> Vec<Address> {
         let mut state = self.state.lock();
-        if state.sent_bytes < state.orphans.len() * SENT_BYTES_PER_SUBTREE + MIN_SENT_BYTES {
+        if state.sent_bytes < MIN_SENT_BYTES
+            || !pays_for(state.orphans.len(), state.sent_bytes as u64, Chunking::STANDARD)
+        {
             return Vec::new();
         }
         state.sent_bytes = 0;
@@ -79,18 +81,14 @@ impl Unfinished {
     }
 }
 
-async fn write(run: &Run<'_>, key: &Key, mut level: Vec<Receipt>) -> Result<()> {
-    let session = Session::new(run.target);
-    while level.len() > 1 {
-        let mut parents = Vec::new();
-        for children in level.chunks(MAX_CHILDREN) {
-            let address = Address::of(run.to.salt, &Vec::from_iter(children.iter().map(Receipt::child)), &[]);
-            let parent = NewBlock { address, children: children.to_vec(), compressed: Compressed::raw(Bytes::new()) };
-            parents.push(run.write_some(&session, &mut [parent]).await?.pop().ok_or(Error::EXPIRED)?);
-        }
-        level = parents;
+async fn write(run: &Run<'_>, key: &Key, mut orphans: Vec<Receipt>) -> Result<()> {
+    if orphans.is_empty() {
+        return Ok(());
     }
-    let Some(top) = level.pop() else { return Ok(()) };
+    orphans.sort_by_key(|orphan| orphan.subtree.height.level());
+    let (session, sent_bytes, detour) = (&Session::new(run.target), &run.options.progress.sent, &Detour::default());
+    let top =
+        Adopter { session, salt: run.to.salt, receipts: &run.receipts, sent_bytes, detour }.tree_over(orphans).await?;
     let facts = Facts { completeness: Completeness::Unfinished, ..Facts::default() };
     let retain = Some(Retention { facts, ..Retention::of(top) });
     run.target.change(key, Change { retain, ..Change::default() }).await.map(drop)

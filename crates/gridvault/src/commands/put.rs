@@ -123,6 +123,7 @@ impl VersionArgs {
             cache: if self.read_all || heal.is_some() { None } else { crate::cache::of_this_user() },
             whole: self.whole || self.replace || self.read_all || heal.is_some(),
             heal,
+            is_resumable: true,
             began: ask_the_time(client, key),
             uptime: Some(gridvault_os::uptime),
             replace: self.replace,

@@ -3,13 +3,14 @@
 //! Keys are spread over the supernodes by their hashes, so a key tells nothing of where last night's is. Instead, the
 //! gateway that writes a large backup's root leaves a hint under each of the key's stems. A later key with one of those
 //! stems finds the hint, and looks up the key that it names. Hints are only advice, so no call fails for one.
+//! An unfinished root leaves its hint under a stem of its own, so that it displaces none of a version.
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::{join, join_all};
-use gridvault_api::{Grant, Key, MAX_BASES, Result, Root, Stems};
+use futures::future::{join_all, join4};
+use gridvault_api::{Grant, Key, ListRequest, MAX_BASES, MAX_LISTING_BYTES, Result, Root, Shelf, Stems};
 use gridvault_block::Address;
-use gridvault_wire::leader::{AddHint, FindHints, LookUp};
+use gridvault_wire::leader::{AddHint, FindHints, List, LookUp};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::router::Router;
@@ -18,6 +19,12 @@ use super::router::Router;
 const ADD_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a search waits for busy leaders. A backup without its base would add far more to their load.
 const FIND_TIMEOUT: Duration = Duration::from_secs(10);
+/// So many tokens may have left a key unfinished, and each still finds its own root.
+const MAX_UNFINISHED: u32 = 16;
+
+fn stem_for_unfinished(timeless: &[Address]) -> Option<Address> {
+    timeless.first().map(|stem| Address(stem.0.map(|byte| !byte)))
+}
 
 /// Call this only once the root is written, so that failed backups do not displace the hint of the last good one.
 pub async fn add_hints(router: &Router, by: &Arc<Grant>, root: &Root) {
@@ -26,7 +33,12 @@ pub async fn add_hints(router: &Router, by: &Arc<Grant>, root: &Root) {
         let request = |leader| AddHint { leader, by: by.clone(), stem, key: root.key.clone(), time_ms: root.time_ms };
         drop(timeout(ADD_TIMEOUT, router.retries().run(|| router.ask_leader_of(stem, request))).await);
     };
-    join_all(timeless.into_iter().chain(numberless).map(add)).await;
+    let stems = if root.is_unfinished() {
+        Vec::from_iter(stem_for_unfinished(&timeless))
+    } else {
+        [timeless, numberless].concat()
+    };
+    join_all(stems.into_iter().map(add)).await;
 }
 
 /// Fails only if the key's own supernode does not answer, which would fail the backup anyway.
@@ -35,17 +47,21 @@ pub async fn find(router: &Router, grant: &Grant, key: &Key) -> Result<Vec<Root>
     let by = Arc::new(grant.clone().within(grant.domain)?);
     let Stems { timeless, numberless } = Stems::of(by.domain, key);
     let search = Search { router, by, key, deadline: Instant::now() + FIND_TIMEOUT };
-    let (own, mut bases) = join(search.newest(key), search.under_each(timeless)).await;
+    let earlier = timeout_at(search.deadline, search.unfinished_under(stem_for_unfinished(&timeless)));
+    let unfinished = timeout_at(search.deadline, search.unfinished(key));
+    let (own, mut bases, unfinished, earlier) =
+        join4(search.newest(key), search.under_each(timeless), unfinished, earlier).await;
     if let Some(own) = own? {
         // The key's own version may be the older one, as when keys are named for the days of the week.
         bases.insert(bases.iter().take_while(|base| base.time_ms > own.time_ms).count(), own);
     }
+    let earlier = earlier.ok().flatten().filter(|it| bases.iter().all(|base| base.time_ms <= it.time_ms));
     // The stems without a number may well lead to another host's backup, so they are the last resort.
     if bases.is_empty() {
         bases = search.under_each(numberless).await;
     }
     bases.truncate(MAX_BASES);
-    Ok(bases)
+    Ok(unfinished.ok().flatten().or(earlier).into_iter().chain(bases).collect())
 }
 
 struct Search<'a> {
@@ -75,13 +91,31 @@ impl Search<'_> {
 
     /// The newest version of the first key under the stem that has one, apart from the key that is being written.
     async fn under(&self, stem: Address) -> Option<Root> {
-        let request = |leader| FindHints { leader, by: self.by.clone(), stem };
-        let keys = self.router.retries().run(|| self.router.ask_leader_of(stem, request)).await.ok()?;
-        for key in keys.iter().filter(|key| *key != self.key) {
-            if let Ok(Some(root)) = self.newest(key).await {
+        for key in self.other_keys_under(stem).await {
+            if let Ok(Some(root)) = self.newest(&key).await {
                 return Some(root);
             }
         }
         None
+    }
+
+    async fn other_keys_under(&self, stem: Address) -> Vec<Key> {
+        let request = |leader| FindHints { leader, by: self.by.clone(), stem };
+        let keys = self.router.retries().run(|| self.router.ask_leader_of(stem, request)).await;
+        keys.into_iter().flatten().filter(|key| key != self.key).collect()
+    }
+
+    /// What the caller's token has left under `key`.
+    async fn unfinished(&self, key: &Key) -> Option<Root> {
+        let (prefix, shelf) = (key.to_string(), Shelf::Unfinished);
+        let request = ListRequest { prefix, all_versions: true, limit: MAX_UNFINISHED, shelf, ..Default::default() };
+        let max_bytes = MAX_LISTING_BYTES as u32;
+        let list = |leader| List { leader, by: self.by.clone(), request: request.clone(), max_bytes };
+        let listing = self.router.retries().run(|| self.router.ask_leader_of(key.address(), list)).await.ok()?;
+        listing.roots.into_iter().find(|root| root.key == *key && root.token == self.by.serial)
+    }
+
+    async fn unfinished_under(&self, stem: Option<Address>) -> Option<Root> {
+        self.unfinished(self.other_keys_under(stem?).await.first()?).await
     }
 }

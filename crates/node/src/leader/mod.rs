@@ -191,6 +191,10 @@ impl Leader {
         }
     }
 
+    pub fn has_a_full_disk(&self) -> bool {
+        self.chain.peers.any_full()
+    }
+
     pub(crate) async fn open_state(&self) -> Arc<State> {
         self.chain.snapshot_where(|snapshot| snapshot.open).await.state
     }

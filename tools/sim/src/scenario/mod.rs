@@ -25,6 +25,7 @@ use crate::{
     Check,
     grid::{Grid, Shape, within},
     link::Link,
+    resuming::{self, Stop},
     rig::Rig,
     run::collect_exactly,
     user::{HEALING_TIME, User, key},
@@ -73,6 +74,31 @@ impl SimGrid {
         let (first, second) = (content.slice(..content.len() / 2), content.slice(content.len() / 2..));
         let source = crate::workload::paced([(Duration::ZERO, first), (lull, second)]);
         self.begin(name, |user| async move { user.back_up_from(&key, &content, source, false).await })
+    }
+
+    /// Backs up `content` as `by`. With a `stop`, the stream does not end there, and the backup is given up.
+    pub fn put_until(
+        &self,
+        by: &Grant,
+        seals: bool,
+        name: &str,
+        content: Bytes,
+        stop: Option<Stop>,
+        options: gridvault_client::PutOptions,
+    ) {
+        self.with(async |user| {
+            let (user, key) = (user.with_token(user.grid.token(by)).sealing(seals), key(name));
+            let Some(stop) = stop else {
+                let putting = user.put(&key, &content, futures::stream::iter([Ok(content.clone())]), options);
+                return putting.await.map(drop).map_err(|error| error.to_string());
+            };
+            resuming::stopped(&user, &key, content, stop, options).await;
+            Ok(())
+        });
+    }
+
+    pub fn unfinished(&self) -> Vec<Root> {
+        self.with(resuming::unfinished)
     }
 
     /// Writes one block, as a client does.

@@ -27,6 +27,7 @@ mod probation;
 mod quarantine;
 mod rebuilding;
 mod registries;
+mod resuming;
 mod retiring;
 mod returning;
 mod second_grid;

@@ -80,12 +80,23 @@ pub(crate) struct BaseHint<'a> {
     pub heal: Option<&'a Root>,
     /// The client's cache knows the stream's last backup.
     pub is_cached: bool,
+    /// What an interrupted backup has left may be a candidate. It is then the first.
+    pub resumes: bool,
 }
 
 impl<'a> BaseHint<'a> {
     /// For a whole backup.
     pub fn of(key: &'a Key) -> Self {
-        Self { key, named: None, version: None, offset: 0, max_bytes: u64::MAX, heal: None, is_cached: false }
+        Self {
+            key,
+            named: None,
+            version: None,
+            offset: 0,
+            max_bytes: u64::MAX,
+            heal: None,
+            is_cached: false,
+            resumes: false,
+        }
     }
 }
 
@@ -100,6 +111,8 @@ struct Candidate {
     top: Part,
     /// Keeps the receipt for the top renewed, and so the whole tree stored even if its version is deleted.
     top_ref: Arc<BlockRef>,
+    /// It ends where its backup was interrupted, and the stream then goes on in the next candidate.
+    is_unfinished: bool,
     /// The search goes on from here.
     searched_to: u64,
     /// A read has failed for good, as when the backup has been collected or is no stream. It is not read any further.
@@ -145,6 +158,8 @@ async fn offered(session: &Session, hint: BaseHint<'_>) -> Result<Vec<Root>> {
         }
         let similar = session.call(|gateway| async move { gateway.bases(hint.key.clone()).await }).await;
         roots.extend(or_nothing(similar)?);
+        roots.retain(|root| hint.resumes || !root.is_unfinished());
+        roots.sort_by_key(|root| !root.is_unfinished());
     }
     Ok(roots)
 }
@@ -170,7 +185,7 @@ pub(super) async fn choose_salt(session: &Session, hint: BaseHint<'_>) -> Result
 }
 
 /// A backup goes on without what it cannot get of a base, unless the grid does not answer at all.
-fn or_nothing<T: Default>(outcome: Result<T>) -> Result<T> {
+pub(super) fn or_nothing<T: Default>(outcome: Result<T>) -> Result<T> {
     match outcome {
         Err(error) if !matches!(error, Error::TimedOut(_)) => {
             tracing::debug!(%error, "going on without a part of the base");
@@ -190,6 +205,7 @@ impl<'a> Base<'a> {
         let candidate = |root: &Root| Candidate {
             top: Part::top(root),
             top_ref: Arc::new(upload.receipt_table.optional_ref(root.address)),
+            is_unfinished: root.is_unfinished(),
             searched_to: offset.saturating_sub(look_back),
             is_broken: false,
             has_usable_lists: !upload.detour.is_needed() && upload.session.client.believes_lists_of(root),
@@ -297,9 +313,13 @@ impl<'a> Base<'a> {
         // Rounding the end makes it move seldom, and so by many blocks at a time.
         let step = (ahead / 2).next_power_of_two();
         let end = offset.saturating_add(bytes.saturating_mul(2)).saturating_add(step / 2) | (step - 1);
-        self.read(candidate, offset.saturating_sub(bytes)..end, self.allowance(candidate)).await?;
-        if self.needs_lists && !self.is_skipping && self.candidates[candidate].has_usable_lists {
-            self.read_lists(self.cache.within(candidate, offset..end)).await;
+        let Candidate { top, is_unfinished, .. } = self.candidates[candidate];
+        let last = candidate + usize::from(is_unfinished && end > top.range().end);
+        for candidate in candidate..=last.min(self.candidates.len() - 1) {
+            self.read(candidate, offset.saturating_sub(bytes)..end, self.allowance(candidate)).await?;
+            if self.needs_lists && !self.is_skipping && self.candidates[candidate].has_usable_lists {
+                self.read_lists(self.cache.within(candidate, offset..end)).await;
+            }
         }
         Ok(())
     }

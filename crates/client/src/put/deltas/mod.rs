@@ -153,7 +153,10 @@ impl Deltas {
         let earlier = Vec::from_iter(bases.iter().filter(is_earlier).map(|base| name(&base.key)));
         let (own, secret, rules) = (name(key), new_secret(&*client.host), [b"sums 1 ", &sealer.rules()[..]].concat());
         let (chunking, top) = (client.options.chunking, bases.first().filter(is_of_series).map(|base| base.address));
-        let base_has_deltas = bases.iter().find(is_earlier).is_some_and(|base| base.facts.has_deltas);
+        let base_has_deltas = [false, true].into_iter().any(|is_unfinished| {
+            let base = bases.iter().filter(is_earlier).find(|base| base.is_unfinished() == is_unfinished);
+            base.is_some_and(|base| base.facts.has_deltas)
+        });
         let open = move || {
             let read = |name: &str| or_without(cache.open(name).and_then(|file| Reader::new(file, &rules)));
             let (reader, name) = earlier.into_iter().find_map(|name| Some((read(&name)?, name))).unzip();
