@@ -258,3 +258,46 @@ tests:
           - exp_labels: { job: sync, instance: c, severity: critical }
             exp_annotations:
               summary: The sync to the second grid is not running, or cannot be scraped.
+
+  - name: tenants miss, fail and fill their quotas, and then the jobs cannot be listed
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_domain_overdue_jobs{job="g",domain="acme"}', values: 2x70 }
+      - { series: 'gridvault_domain_flagged_jobs{job="g",domain="acme"}', values: 1x70 }
+      - { series: 'gridvault_domain_failed_jobs{job="g",domain="acme"}', values: 3x70 }
+      - { series: 'gridvault_domain_failed_jobs{job="g",domain="retried"}', values: 1x20 stale }
+      - { series: 'gridvault_domain_charged_bytes{job="g",domain="acme"}', values: 95x70 }
+      - { series: 'gridvault_domain_charged_bytes{job="g",domain="retried"}', values: 500x70 }
+      - { series: 'gridvault_domain_quota_bytes{job="g",domain="acme"}', values: 100x70 }
+      - { series: 'gridvault_jobs_known{job="g"}', values: 1x70 0x20 }
+    alert_rule_test:
+      - eval_time: 65m
+        alertname: GridvaultBackupsOverdue
+        exp_alerts:
+          - exp_labels: { job: g, domain: acme, severity: critical }
+            exp_annotations:
+              summary: acme has missed backups (2). `gridvault overdue` names them.
+      - eval_time: 65m
+        alertname: GridvaultBackupsFailed
+        exp_alerts:
+          - exp_labels: { job: g, domain: acme, severity: warning }
+            exp_annotations:
+              summary: acme has failed backups (3). `gridvault overdue --problems` says why.
+      - eval_time: 65m
+        alertname: GridvaultBackupsFlagged
+        exp_alerts:
+          - exp_labels: { job: g, domain: acme, severity: warning }
+            exp_annotations:
+              summary: acme has backups that are suddenly all new or far smaller (1).
+      - eval_time: 65m
+        alertname: GridvaultQuotaNearlyUsed
+        exp_alerts:
+          - exp_labels: { job: g, domain: acme, severity: warning }
+            exp_annotations:
+              summary: acme has used 95% of its quota.
+      - eval_time: 90m
+        alertname: GridvaultBackupsUnknown
+        exp_alerts:
+          - exp_labels: { job: g, severity: warning }
+            exp_annotations:
+              summary: The backup jobs cannot be listed, so a missed backup would raise no alert.

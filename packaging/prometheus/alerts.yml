@@ -145,6 +145,41 @@ groups:
         annotations:
           summary: Garbage collection has not advanced for a day, so no space is being freed.
 
+  - name: gridvault-tenants
+    rules:
+      - alert: GridvaultBackupsOverdue
+        expr: max by (job, domain) (gridvault_domain_overdue_jobs) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.domain }} has missed backups ({{ $value }}). `gridvault overdue` names them."
+
+      - alert: GridvaultBackupsFailed
+        expr: max by (job, domain) (gridvault_domain_failed_jobs) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.domain }} has failed backups ({{ $value }}). `gridvault overdue --problems` says why."
+
+      - alert: GridvaultBackupsFlagged
+        expr: max by (job, domain) (gridvault_domain_flagged_jobs) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.domain }} has backups that are suddenly all new or far smaller ({{ $value }})."
+
+      - alert: GridvaultBackupsUnknown
+        expr: max by (job) (gridvault_jobs_known) == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The backup jobs cannot be listed, so a missed backup would raise no alert.
+
+      - alert: GridvaultQuotaNearlyUsed
+        expr: max by (job, domain) (gridvault_domain_charged_bytes / gridvault_domain_quota_bytes) >= 0.9
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.domain }} has used {{ $value | humanizePercentage }} of its quota."
+
   # These come from `gridvault sync --follow`. Give it a job whose name begins with `sync`.
   - name: gridvault-second-site
     rules:

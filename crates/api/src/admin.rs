@@ -7,8 +7,8 @@ use gridvault_block::{Domain, Epoch};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbandonCost, AuditEvent, AuditEventId, DomainChange, DomainSettings, Error, Health, Issued, NewToken, Placement,
-    Planned, Result, Serial, Status, Token, UsageList,
+    AbandonCost, AuditEvent, AuditEventId, DomainChange, DomainSettings, Error, Expectation, Health, Issued, JobReport,
+    Key, LastNight, NewToken, Placement, Planned, Result, Serial, Status, Token, UsageList,
 };
 
 /// The calls that an operator makes.
@@ -138,6 +138,25 @@ pub enum AdminCommand {
         domain: String,
         number: Domain,
     },
+    /// Say that a backup is running or has failed. It needs only the permission to store that key.
+    ReportJob(JobReport),
+    /// List the jobs that the caller can see. It needs only the read role.
+    ListJobs,
+    /// Say how often a token is to back up. `was_set_ms` is that of its present [`Expectation`], so a late copy does nothing.
+    Expect {
+        name: String,
+        serial: Serial,
+        every: Option<std::time::Duration>,
+        was_set_ms: u64,
+    },
+    ListExpectations,
+    /// Stop listing a job, unless it is heard of after `through_ms`.
+    DismissJob {
+        serial: Serial,
+        domain: Domain,
+        key: Key,
+        through_ms: u64,
+    },
 }
 
 /// What [`AdminCommand::Set`] changes.
@@ -241,6 +260,8 @@ pub enum AdminReply {
     Ticket(u64),
     Usage(UsageList),
     WouldAbandon(AbandonCost),
+    Jobs(LastNight),
+    Expectations(BTreeMap<Serial, Expectation>),
 }
 
 /// The result of [`AdminCommand::Preview`].
@@ -275,6 +296,7 @@ impl AdminReply {
             | Self::Tokens(_)
             | Self::AuditEvents(_) => true,
             Self::Domains(_) | Self::Usage(_) | Self::Ticket(_) | Self::WouldAbandon(_) => true,
+            Self::Jobs(_) | Self::Expectations(_) => true,
             Self::Collected { epoch } => status.collection.compacted >= *epoch,
             Self::Scrubbed { pass } => status.scrubbed >= *pass,
             // A gateway that finds no quorum for some supernode may have an old map, in which the node holds nothing.

@@ -49,6 +49,10 @@ pub enum Act {
     Annotated { key: Key, domain: Domain, version: Version },
     /// A supernode's log was full, and has lost this many events in all. The id and the token are those of the latest.
     Dropped { events: u64 },
+    /// A deletion was refused, because of the token's role or prefix.
+    Refused { key: Key, domain: Domain },
+    /// An administrator has read data of a domain other than the default. The version is known if it was looked up first.
+    Read { domain: Domain, key: Option<Key>, version: Option<Version> },
 }
 
 impl Act {
@@ -58,7 +62,10 @@ impl Act {
             | Self::Thwarted { key, .. }
             | Self::Locked { key, .. }
             | Self::Held { key, .. }
-            | Self::Annotated { key, .. } => Some(key),
+            | Self::Annotated { key, .. }
+            | Self::Refused { key, .. }
+            | Self::Ordered(AdminCommand::DismissJob { key, .. }) => Some(key),
+            Self::Read { key, .. } => key.as_ref(),
             Self::Ordered(_) | Self::Dropped { .. } => None,
         }
     }
@@ -70,7 +77,10 @@ impl Act {
             | Self::Thwarted { domain, .. }
             | Self::Locked { domain, .. }
             | Self::Held { domain, .. }
-            | Self::Annotated { domain, .. } => Some(*domain),
+            | Self::Annotated { domain, .. }
+            | Self::Refused { domain, .. }
+            | Self::Read { domain, .. }
+            | Self::Ordered(AdminCommand::DismissJob { domain, .. }) => Some(*domain),
             Self::Ordered(AdminCommand::RemoveDomain { number, .. }) => Some(*number),
             Self::Ordered(AdminCommand::SetPlacement { number, .. } | AdminCommand::SetDomain { number, .. }) => {
                 *number

@@ -119,6 +119,17 @@ impl DomainSettings {
         self.lock_for.filter(|_| is_backup && !request.key.is_reserved())
     }
 
+    /// The keys that retention takes for one series are one job too, however they are named.
+    pub fn joint_job_name(&self, name: &str) -> String {
+        match self.policies.iter().rfind(|(prefix, _)| crate::is_under(name, prefix)) {
+            Some((prefix, policy)) if policy.together && prefix.ends_with(char::is_alphanumeric) => {
+                format!("{prefix}/*")
+            }
+            Some((prefix, policy)) if policy.together => format!("{prefix}*"),
+            _ => name.into(),
+        }
+    }
+
     fn set_policy(&mut self, prefix: String, policy: KeptPolicy) -> Result<()> {
         policy.zone()?;
         if prefix.len() > MAX_KEY_BYTES {
@@ -175,7 +186,7 @@ impl DomainUsage {
 }
 
 /// One domain, as the metrics show it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DomainFigures {
     pub name: String,
     pub usage: DomainUsage,

@@ -20,6 +20,8 @@ pub struct Facts {
     pub seal: Option<Box<Seal>>,
     /// Set in a copy of another grid's version.
     pub origin: Option<Box<Origin>>,
+    /// How much of it the grid did not have before, if its writer says.
+    pub new_percent: Option<u8>,
 }
 
 impl Facts {
@@ -34,7 +36,10 @@ impl Facts {
     /// Refuses facts that contradict each other.
     pub fn check(&self) -> Result<()> {
         let invalid = |why: &str| Err(Error::Invalid(why.into()));
-        let Self { kind, completeness, has_files, order: _, has_deltas: _, seal, origin } = self;
+        let Self { kind, completeness, has_files, order: _, has_deltas: _, seal, origin, new_percent } = self;
+        if *new_percent > Some(100) {
+            return invalid("no more than all of a version can be new");
+        }
         if *completeness == Completeness::Incomplete && !matches!(kind, Kind::Stream | Kind::Directory) {
             return invalid("only a stream or a directory can be incomplete");
         }

@@ -17,6 +17,7 @@ mod domain;
 mod error;
 pub mod expiry;
 mod facts;
+mod jobs;
 pub mod marks;
 pub mod plain;
 mod root;
@@ -40,6 +41,7 @@ pub use domain::{
 };
 pub use error::{Error, Result};
 pub use facts::{Completeness, Facts, GridTime, Kind, Origin, Seal, SignedTime, VersionId, WriteOrder};
+pub use jobs::{Backup, Expectation, Flag, Group, Job, JobReport, JobState, LastNight, Run};
 pub use root::{
     Amendment, BUCKET_KEYS, Behind, Condition, Deletion, Key, LAST_TIME_MS, ListRequest, Listing, Lock, MAX_KEY_BYTES,
     MAX_LISTED, MAX_LISTING_BYTES, MAX_METADATA_BYTES, RESERVED_KEYS, RequestId, Retention, Root, RootRequest,

@@ -4,7 +4,8 @@
 //! Times are left out of every stem. Any other number may count nights or name a host, and the key does not say which.
 //! So a key has several stems, each without one such number.
 //!
-//! This is policy. Hints keep only a stem's hash, so a change here costs some backups their base for one night.
+//! This is policy. Hints keep only a stem's hash, so a change here costs some backups their base for one night. It may
+//! also rename jobs, whose old names then become overdue.
 
 use std::{ops::Range, sync::LazyLock};
 
@@ -112,6 +113,20 @@ impl Key {
     pub fn differs_only_in_time(&self, other: &Self) -> bool {
         let stem = |key| Stems::of(Domain::SHARED, key).timeless.first().copied();
         self == other || stem(self).is_some_and(|own| stem(other) == Some(own))
+    }
+
+    /// The name of the job that this key belongs to: the key with a `*` for each of its times.
+    pub fn job_name(&self) -> String {
+        let (key, mut name, mut from) = (self.as_str(), String::new(), 0);
+        for (kind, span) in variable_parts(key.as_bytes()) {
+            let follows_a_time = from > 0 && matches!(&key[from..span.start], "" | "-" | "_" | "." | " ");
+            let is_a_clock = matches!(span.len(), 4 | 6) && &key[span.start..] < "24";
+            if kind != Kind::Number && !follows_a_time {
+                name.extend([&key[from..span.start], "*"]);
+            }
+            from = if kind != Kind::Number || follows_a_time && is_a_clock { span.end } else { from };
+        }
+        name + &key[from..]
     }
 
     /// Like [`Self::differs_only_in_time`], but only whole dates count. Use it where a wrong guess would do harm.

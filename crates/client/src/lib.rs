@@ -23,6 +23,7 @@ mod get;
 mod pacing;
 mod progress;
 mod put;
+mod reporting;
 mod roots;
 mod sealer;
 mod sealing;

@@ -27,6 +27,7 @@ mod lease;
 mod names;
 mod rebuild;
 mod registrations;
+mod relay;
 mod returning;
 mod roll_call;
 mod round;
@@ -61,6 +62,7 @@ pub use gridvault_wire::control::{Form, Formed};
 use gridvault_wire::{
     Fault, Incoming, Request,
     control::{ConfirmLoss, LastAcknowledged, ProbeNodes, ReadTrend, Register, SavedMap, Submit, WaitingForDisks},
+    jobs::AskFigures,
     names::FindKeys,
     roll_call::TakeRoll,
     usage::{AskUsage, AskVerdicts},
@@ -315,6 +317,10 @@ impl Service for Coordinator {
             AskUsage::KIND => {
                 let active = self.active.lock().upgrade().ok_or_else(stands_by);
                 request.serve(async |request| Ok(usage::answer(&active?, request).await)).await
+            }
+            AskFigures::KIND => {
+                let active = self.active.lock().upgrade().ok_or_else(stands_by);
+                request.serve(async |AskFigures| Ok(usage::figures(&*active?).await)).await
             }
             AskVerdicts::KIND => {
                 let verdicts = self.active.lock().upgrade().and_then(|active| active.books.verdicts());

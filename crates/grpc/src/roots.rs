@@ -121,6 +121,7 @@ impl Wire for (Facts, Bytes) {
             has_files: facts.has_files,
             order: facts.order.map(order),
             has_deltas: facts.has_deltas,
+            new_percent: facts.new_percent.map(Into::into),
             seal: facts.seal.as_ref().map(|seal| [&seal.secret[..], &seal.mac].concat()).unwrap_or_default().into(),
             leading_mark_bytes: place.start as u32,
             trailing_mark_bytes: (marked.len() - place.end) as u32,
@@ -159,6 +160,7 @@ impl Wire for (Facts, Bytes) {
             has_files: facts.has_files,
             order: facts.order.map(order),
             has_deltas: facts.has_deltas,
+            new_percent: facts.new_percent.map(|percent| percent.try_into().unwrap_or(u8::MAX)),
             seal,
             ..Facts::of(kind)
         };

@@ -1,35 +1,35 @@
 // The page's entry point: keeps the token, polls the grid every few seconds, and draws the sections.
 
+import { showJobs, showRoom, showTenants, showVerdict } from './night.js';
 import { showNodes } from './nodes.js';
-import { byId, show, spotlight } from './parts.js';
+import { Refusal, ask, byId, show, spotlight } from './parts.js';
 import { showPlots } from './plots.js';
-import { showSummary } from './summary.js';
+import { headline, showSummary } from './summary.js';
 import { showTree } from './tree.js';
+import { forgetVersions, openVersions } from './versions.js';
 
-const TIMEOUT_MS = 20_000;
-const main = document.querySelector('main');
+const TYPING_PAUSE_MS = 120;
+const view = new URLSearchParams(location.search).has('grid') ? 'grid' : 'night';
+const main = byId(view);
 
 let span = 'minutes';
+let choice = { find: '', skip: 0 }; // Which jobs are listed. It may also have a `group`.
 let latest; // The last answers, and when they came.
 let timer;
 let asked = 0; // An answer to any but the newest question is dropped.
 
-class Refusal extends Error {}
-
-async function ask(path) {
-  const headers = sessionStorage.token ? { authorization: `Bearer ${sessionStorage.token}` } : {};
-  const reply = await fetch(path, { headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
-  if (reply.ok) return reply.json();
-  throw new (reply.status === 401 ? Refusal : Error)((await reply.text()).trim());
-}
+const QUESTIONS = {
+  grid: () => [ask(`api/trend/${span}`)],
+  night: () => [ask('api/jobs', choice), ask('api/tenants', { find: byId('find-tenant').value }), ask('api/growth')],
+};
 
 async function refresh() {
   clearTimeout(timer);
   const question = ++asked;
-  const [status, trend] = await Promise.allSettled([ask('api/status'), ask(`api/trend/${span}`)]);
+  const [status, ...answers] = await Promise.allSettled([ask('api/status'), ...QUESTIONS[view]()]);
   if (question !== asked) return;
   if (status.reason instanceof Refusal) return showSignIn(sessionStorage.token && status.reason.message);
-  if (status.value) latest = { status: status.value, trend: trend.value, at: new Date() };
+  if (status.value) latest = { status: status.value, answers, at: new Date() };
   // Poll a large grid less often, because its status costs more.
   timer = setTimeout(() => document.hidden || refresh(), 2000 + 8 * (latest?.status.nodes.length ?? 0));
   [byId('sign-in').hidden, byId('leave').hidden] = [true, !sessionStorage.token];
@@ -41,11 +41,35 @@ function draw() {
   main.hidden = !latest;
   if (!latest) return;
   show('source', `as of ${latest.at.toLocaleTimeString([], { hourCycle: 'h23' })}`);
+  (view === 'grid' ? drawGrid : drawNight)(latest.status, ...latest.answers);
+}
+
+function drawNight(status, night, tenants, growth) {
+  const [trouble, [tone, health]] = [showVerdict(night), headline(status)];
+  // A grid whose backups are in trouble is not called healthy.
+  document.title = [(tone !== 'good' || !trouble) && health, trouble, 'Gridvault'].filter(Boolean).join(' · ');
+  showJobs(night, choice, job => openVersions(job, latest.answers[0].value.time_ms));
+  showTenants(tenants);
+  showRoom(status, growth);
+}
+
+function drawGrid(status, trend) {
   for (const button of byId('spans').children) button.setAttribute('aria-pressed', button.value === span);
-  showSummary(latest.status);
-  showNodes(latest.status);
-  showTree(latest.status);
-  showPlots(latest.trend);
+  showSummary(status);
+  showNodes(status);
+  showTree(status);
+  showPlots(trend.value);
+}
+
+function chooseJobs(group, skip = 0) {
+  choice = { ...(group && { group }), find: byId('find').value, skip };
+  clearTimeout(timer);
+  [timer, asked] = [setTimeout(refresh, TYPING_PAUSE_MS), asked + 1];
+}
+
+function turnPage(by) {
+  const { skip, step } = latest.answers[0].value.list;
+  chooseJobs(choice.group, Math.max(0, skip + by * step));
 }
 
 // Shows that the status is stale, so that a page that has lost contact does not go on looking healthy.
@@ -63,6 +87,8 @@ function showSignIn(refusal) {
   [main.hidden, byId('trouble').hidden, byId('leave').hidden, byId('sign-in').hidden] = [true, true, true, false];
   clearTimeout(timer);
   show('source');
+  show('jobs');
+  forgetVersions();
   show('refusal', refusal);
   byId('token').focus();
 }
@@ -77,7 +103,7 @@ function enter(token) {
 // A link may carry the token after `#token=`, which a browser never sends. It is removed from the address bar at once.
 function start() {
   const [, token] = location.hash.split('#token=');
-  history.replaceState(null, '', location.pathname);
+  history.replaceState(null, '', location.pathname + location.search);
   if (token) enter(token);
   else refresh();
 }
@@ -91,6 +117,23 @@ byId('sign-in').onsubmit = event => { event.preventDefault(); enter(byId('token'
 byId('leave').onclick = () => showSignIn('');
 byId('search').oninput = () => showNodes(latest.status);
 byId('spans').onclick = ({ target }) => { span = target.value ?? span; refresh(); };
+for (const button of byId('groups').children) {
+  button.onclick = () => {
+    byId('find').value = '';
+    chooseJobs(button.value !== choice.group && button.value);
+  };
+}
+byId('find').oninput = () => chooseJobs();
+byId('find-tenant').oninput = () => chooseJobs(choice.group, choice.skip);
+byId('earlier').onclick = () => turnPage(-1);
+byId('later').onclick = () => turnPage(1);
+byId('close').onclick = forgetVersions;
+byId(`to-${view}`).setAttribute('aria-current', 'page');
+document.onkeydown = event => {
+  if (event.key !== '/' || event.target.matches('input')) return;
+  event.preventDefault();
+  byId(view === 'grid' ? 'search' : 'find').focus();
+};
 document.addEventListener('visibilitychange', () => document.hidden || refresh());
 Object.assign(window, { onhashchange: start, onresize: draw, onpointermove: pointAway, onscroll: pointAway });
 start();

@@ -1,5 +1,16 @@
 // Helpers that all sections share. Text enters the page only as text, never as markup, which prevents script injection.
 
+const TIMEOUT_MS = 20_000;
+
+export class Refusal extends Error {}
+
+export async function ask(path, query = {}) {
+  const headers = sessionStorage.token ? { authorization: `Bearer ${sessionStorage.token}` } : {};
+  const reply = await fetch(`${path}?${new URLSearchParams(query)}`, { headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
+  if (reply.ok) return reply.json();
+  throw new (reply.status === 401 ? Refusal : Error)((await reply.text()).trim());
+}
+
 export const byId = id => document.getElementById(id);
 
 function fill(element, attributes, children) {
@@ -24,6 +35,9 @@ export function show(id, ...children) {
 export const bar = (share, tone) =>
   html('div', { class: `bar ${tone}` }, html('i', { style: `width: ${100 * Math.min(share || 0, 1)}%` }));
 export const fact = (name, value) => html('div', { class: 'fact' }, html('span', {}, name), html('span', {}, value));
+export const pill = (tone, text) => html('span', { class: `pill ${tone}` }, text);
+// Commands stand between backticks.
+export const withCode = text => text.split('`').map((part, at) => (at % 2 ? html('code', {}, part) : part));
 export const legend = entries =>
   html('div', { class: 'legend' }, entries.map(([tone, name]) => html('span', { class: tone }, name)));
 
@@ -67,6 +81,11 @@ export function duration(seconds) {
   const [length, unit] = units.find(([length]) => seconds >= 2 * length) ?? [1, 'second'];
   return count(Math.round(seconds / length), unit);
 }
+
+// In the viewer's time zone. A lock may outlast the last date that a browser knows.
+export const moment = ms => new Date(Math.min(ms, Date.UTC(9999, 11, 30)))
+  .toLocaleString('en-GB', { dateStyle: 'medium', timeStyle: 'short' });
+export const ago = (ms, now) => (now - ms < 120_000 ? 'just now' : `${duration((now - ms) / 1000)} ago`);
 
 // The fullness at which alerts on space begin. A disk keeps up to an eighth of its capacity in reserve.
 export const NEARLY_FULL = 0.8;

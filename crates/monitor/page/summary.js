@@ -2,6 +2,7 @@
 
 import {
   NEARLY_FULL, bar, byId, count, duration, fact, fullness, html, largest, number, percent, rounded, show, size, sum,
+  withCode,
 } from './parts.js';
 
 const [SLOTS, NEEDED] = [12, 9];
@@ -35,7 +36,7 @@ const UNGOVERNED = ['warn', 'Not governed', 'Every block has all its fragments, 
 const UNCHECKED = ['warn', 'Degraded', 'It is not known whether every backup can be read.'];
 
 // What needs doing, the most urgent first. Commands stand between backticks.
-function advice(status) {
+export function advice(status) {
   const some = nodes => nodes.slice(0, 3).map(node => node.name).join(', ') + (nodes.length > 3 ? ', …' : '');
   const down = status.nodes.filter(node => !node.up && !node.drained);
   const failing = status.nodes.filter(node => node.failed_disks || node.failed_folders.length);
@@ -63,11 +64,14 @@ function advice(status) {
   ].filter(Boolean);
 }
 
-function showHealth(status) {
+export function headline(status) {
   const onlyUngoverned = status.ungoverned && status.health === 'healthy';
   const isUnchecked = status.health === 'degraded' && (status.unreported_supernodes || status.doubtful_blocks);
-  const [tone, word, meaning] = onlyUngoverned ? UNGOVERNED : isUnchecked ? UNCHECKED : HEADLINES[status.health];
-  const withCode = text => text.split('`').map((part, at) => (at % 2 ? html('code', {}, part) : part));
+  return onlyUngoverned ? UNGOVERNED : isUnchecked ? UNCHECKED : HEADLINES[status.health];
+}
+
+function showHealth(status) {
+  const [tone, word, meaning] = headline(status);
   const margin = (left, thing, tone) =>
     html('span', {}, html('b', { class: tone }, left), left === 1 ? thing : `${thing}s`);
   const or = () => html('span', { class: 'faint' }, 'or');

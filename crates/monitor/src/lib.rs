@@ -7,14 +7,17 @@
 //! | `/readyz` | no | 200 if it can do its job, else 503 and why not |
 //! | `/` | no | The web page: files from `page/`, which hold no data |
 //! | `/metrics` | yes | For Prometheus |
-//! | `/api/status`, `/api/trend/SPAN` | yes | The page's data, as JSON |
+//! | `/api/status`, `/api/trend/SPAN`, `/api/growth`, `/api/tenants`, `/api/jobs` | yes | The page's data, as JSON |
+//! | `/api/versions`, and the names in `/api/jobs` | an administrator's | Tenants' clients and keys |
 //!
 //! The port speaks both HTTPS and HTTP, but accepts a token over plain HTTP only from the same machine.
 
+mod kept;
 mod metrics;
 mod plot;
 mod routes;
 mod server;
+mod service;
 
 use async_trait::async_trait;
 use gridvault_api::{DomainFigures, Result, Status};
@@ -23,7 +26,7 @@ use gridvault_protocol::{
     trend::{Sample, Span},
 };
 
-pub use crate::server::serve;
+pub use crate::{server::serve, service::Backups};
 
 /// The daemon that is being monitored.
 #[async_trait]
@@ -41,6 +44,11 @@ pub trait Subject: Send + Sync + 'static {
 
     /// Samples of the grid's recent history, oldest first.
     async fn recall(&self, span: Span) -> Result<Vec<Sample>>;
+
+    /// `None` for a process that is no member of a grid.
+    fn backups(&self) -> Option<&dyn Backups> {
+        None
+    }
 }
 
 /// What a daemon's metrics are made from.

@@ -11,10 +11,16 @@ use hyper::{
     header::{self, HeaderValue},
     http::request::Parts,
 };
-use serde::Serialize;
-use tokio::{sync::Mutex, time::Instant};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::time::timeout;
 
-use crate::{Subject, metrics, plot::Plot};
+use crate::{
+    Backups, Readings, Subject,
+    kept::Kept,
+    metrics,
+    plot::{Growth, Plot},
+    service::{self, Service},
+};
 
 const TEXT: &str = "text/plain; charset=utf-8";
 const JSON: &str = "application/json";
@@ -24,17 +30,22 @@ const METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 /// How long a status is cached, so that many viewers do not multiply the load on the grid.
 const STATUS_LASTS: Duration = Duration::from_secs(1);
+/// Metrics are needed most when supernodes do not answer, so a scrape waits only briefly for the jobs.
+const JOBS_TIMEOUT: Duration = Duration::from_secs(3);
 
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 12] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../page/style.css")),
+    ("/night.css", "text/css; charset=utf-8", include_str!("../page/night.css")),
     ("/main.js", SCRIPT, include_str!("../page/main.js")),
+    ("/night.js", SCRIPT, include_str!("../page/night.js")),
     ("/nodes.js", SCRIPT, include_str!("../page/nodes.js")),
     ("/parts.js", SCRIPT, include_str!("../page/parts.js")),
     ("/plots.js", SCRIPT, include_str!("../page/plots.js")),
     ("/summary.js", SCRIPT, include_str!("../page/summary.js")),
     ("/tree.js", SCRIPT, include_str!("../page/tree.js")),
+    ("/versions.js", SCRIPT, include_str!("../page/versions.js")),
 ];
 
 type Answer = Result<(&'static str, Bytes), Refusal>;
@@ -52,12 +63,13 @@ impl From<Error> for Refusal {
 
 pub struct Routes {
     subject: Arc<dyn Subject>,
-    status: Mutex<Option<(Instant, Answer)>>,
+    status: Kept<Answer>,
+    service: Service,
 }
 
 impl Routes {
     pub fn new(subject: Arc<dyn Subject>) -> Self {
-        Self { subject, status: Mutex::default() }
+        Self { subject, status: Kept::default(), service: Service::default() }
     }
 
     /// Answers one request. `is_exposed` means that the connection is unencrypted and comes from another machine.
@@ -99,11 +111,13 @@ impl Routes {
             return Ok((kind, text.into()));
         }
         self.subject.admit(token(request)).await?;
+        let viewer = || self.backups()?.grant(token(request)).map_err(Refusal::from);
         match path {
-            "/metrics" => {
-                let text = metrics::encode(self.subject.readings().await?, self.subject.readiness().is_ok());
-                Ok((METRICS, text.map_err(failure)?.into()))
-            }
+            "/metrics" => self.metrics().await,
+            "/api/jobs" => json(&self.service.jobs(self.backups()?, viewer()?, query(request)?).await?),
+            "/api/tenants" => json(&self.service.tenants(self.backups()?, query(request)?).await?),
+            "/api/versions" => json(&service::versions(self.backups()?, viewer()?, query(request)?).await?),
+            "/api/growth" => self.growth().await,
             "/api/status" => self.status().await,
             "/api/trend/minutes" => self.trend(Span::Minutes).await,
             "/api/trend/hours" => self.trend(Span::Hours).await,
@@ -112,14 +126,31 @@ impl Routes {
         }
     }
 
+    fn backups(&self) -> Result<&dyn Backups, Refusal> {
+        self.subject.backups().ok_or_else(|| Refusal(StatusCode::NOT_FOUND, "this process shows no backups".into()))
+    }
+
+    async fn metrics(&self) -> Answer {
+        let readings = self.subject.readings().await?;
+        let last_night = match self.subject.backups().filter(|_| matches!(readings, Readings::Active(..))) {
+            Some(backups) => timeout(JOBS_TIMEOUT, self.service.last_night(backups)).await.ok().and_then(Result::ok),
+            None => None,
+        };
+        Ok((METRICS, metrics::encode(readings, last_night, self.subject.readiness().is_ok()).map_err(failure)?.into()))
+    }
+
     async fn status(&self) -> Answer {
-        let mut kept = self.status.lock().await;
-        if let Some((_, answer)) = kept.as_ref().filter(|(at, _)| at.elapsed() < STATUS_LASTS) {
-            return answer.clone();
+        self.status.get(STATUS_LASTS, async { json(&self.subject.status().await?) }).await
+    }
+
+    /// By the longest span that has enough samples.
+    async fn growth(&self) -> Answer {
+        for span in [Span::Days, Span::Hours, Span::Minutes] {
+            if let Some(growth) = Growth::of(&self.subject.recall(span).await?) {
+                return json(&growth);
+            }
         }
-        let answer = self.subject.status().await.map_err(Refusal::from).and_then(|status| json(&status));
-        *kept = Some((Instant::now(), answer.clone()));
-        answer
+        json(&None::<Growth>)
     }
 
     async fn trend(&self, span: Span) -> Answer {
@@ -130,6 +161,11 @@ impl Routes {
 fn token(request: &Parts) -> Option<&str> {
     let (scheme, token) = request.headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
+}
+
+fn query<T: DeserializeOwned>(request: &Parts) -> Result<T, Refusal> {
+    let parsed = serde_urlencoded::from_str(request.uri.query().unwrap_or_default());
+    parsed.map_err(|error| Refusal(StatusCode::BAD_REQUEST, error.to_string()))
 }
 
 fn json(value: &impl Serialize) -> Answer {

@@ -60,7 +60,7 @@ use gridvault_protocol::{
     spill::Memory,
     trend::{Sample, Span},
 };
-use gridvault_wire::{Fault, control::ReadTrend};
+use gridvault_wire::{Fault, control::ReadTrend, jobs::AskFigures};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
@@ -69,7 +69,7 @@ use crate::{
     budget::Budget,
     coordinator_link::CoordinatorLink,
     expected::Expected,
-    gateway::{Gateway, Meter, NodeGate, Postponements, Quotas, RollCalls},
+    gateway::{Gateway, Meter, NodeGate, Postponements, Quotas, RollCalls, Sightings},
     gather::BlockReader,
     leader::Leaders,
     local_map::LocalMap,
@@ -129,6 +129,7 @@ pub struct Node {
     roll_calls: Arc<RollCalls>,
     meter: Arc<Meter>,
     quotas: Arc<Quotas>,
+    sightings: Arc<Sightings>,
     admission: Arc<Admission>,
     read_admission: Arc<ReadAdmission>,
 }
@@ -173,6 +174,7 @@ impl Node {
             roll_calls: Arc::default(),
             meter: Arc::default(),
             quotas: Arc::default(),
+            sightings: Arc::default(),
             admission: Arc::new(Admission::new(config.limits)),
             read_admission: Arc::default(),
             config,
@@ -207,6 +209,16 @@ impl Node {
     /// The grid's recent metrics, from the active coordinator. `None` if no coordinator answers.
     pub async fn recall(&self, span: Span) -> Option<Vec<Sample>> {
         self.coordinators.ask_active(&ReadTrend(span), TREND_TIMEOUT).await.ok()
+    }
+
+    /// What each domain holds, from the active coordinator. `None` if no coordinator answers.
+    pub async fn domain_figures(&self) -> Option<Vec<gridvault_api::DomainFigures>> {
+        self.coordinators.ask_active(&AskFigures, TREND_TIMEOUT).await.ok()
+    }
+
+    /// The jobs of all domains.
+    pub async fn last_night(&self) -> gridvault_api::Result<gridvault_api::LastNight> {
+        Gateway::new(self, Grant::authority(), None).admin_commands().last_night().await
     }
 
     fn peers(&self) -> Vec<Arc<Peer>> {

@@ -9,6 +9,7 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Request,
     access::{ReadDomains, ReadTokens},
+    jobs::{KeptJobs, ReadJobs},
     leader::{List, LookUp},
 };
 
@@ -65,5 +66,19 @@ impl Question for ReadDomains {
     fn answer(&self, _: &Roots, tokens: &Tokens, _: &Access) -> Result<Self::Reply> {
         let seen = tokens.domains().filter(|(_, domain)| self.readable.sees(*domain));
         Ok(seen.map(|(name, domain)| (name.to_owned(), domain)).collect())
+    }
+}
+
+impl Question for ReadJobs {
+    fn addressee(&self) -> Leader {
+        self.leader
+    }
+
+    fn answer(&self, roots: &Roots, _: &Tokens, _: &Access) -> Result<Self::Reply> {
+        let seen = roots.jobs.parts().filter(|part| self.readable.is_some_and(|it| it.sees(part.id.domain)));
+        Ok(KeptJobs {
+            parts: seen.cloned().collect(),
+            expectations: roots.jobs.expectations.clone().into_iter().collect(),
+        })
     }
 }

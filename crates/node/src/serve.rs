@@ -14,6 +14,7 @@ use gridvault_wire::{
         StoreAuditEvents,
     },
     control::{Adopt, Deltas, Echo, Fence, Prepare, Probe, ProbeNodes, SavedMap},
+    jobs::{AskLastNight, ChangeJob, ListFor, ReadJobs},
     leader::{
         AddHint, Admit, Announce, AskRelease, FindHints, List, ListConfirmed, Locate, LookUp, Query, Renew, Suspect,
         TakeTicket, Unreadable, VoidTickets, Vouch, Write, WriteRoot,
@@ -63,6 +64,8 @@ impl Service for Node {
             Ping => |_ping| Ok(()),
             Echo => |request| Ok(request.0),
             ReadClock => |_request| Ok(self.read_clock()),
+            AskLastNight => |_request| Ok(self.last_night().await?),
+            ListFor => |request| Ok(self.gate(None).gateway(request.by).list(request.request).await?),
             AwaitRevocation => |request| self.until_revoked(request).await,
             Deltas => |request| Ok(self.map.apply_deltas(&request.0)),
             Prepare => |request| self.promise(request.generation).await,
@@ -97,6 +100,7 @@ impl Service for Node {
             AtPeer<LookUp> => |request| self.answer_at_peer(request).await,
             AtPeer<List> => |request| self.answer_at_peer(request).await,
             AtPeer<ReadTokens> => |request| self.answer_at_peer(request).await,
+            AtPeer<ReadJobs> => |request| self.answer_at_peer(request).await,
             AtPeer<ReadDomains> => |request| self.answer_at_peer(request).await,
 
             Announce => |request| self.leaders.get(request.query.leader)?.announce(request).await,
@@ -121,6 +125,8 @@ impl Service for Node {
             FreeDomains => |request| self.leaders.get(request.leader)?.free_domains(request).await,
             StoreAuditEvents => |request| self.leaders.get(request.leader)?.store_audit_events(request).await,
             ReadAuditEvents => |request| self.leaders.get(request.leader)?.read_audit_events(request).await,
+            ChangeJob => |request| self.leaders.get(request.leader)?.change_job(request).await,
+            ReadJobs => |request| self.leaders.get(request.leader)?.answer(request).await,
             ReadUsage => |request| self.leaders.get(request.leader)?.read_usage(request),
             ReadNames => |request| self.leaders.get(request.leader)?.read_names(request),
             Suspect => |request| self.leaders.get(request.leader)?.suspect(request).await,

@@ -28,6 +28,7 @@ pub mod erasure;
 pub mod frame;
 pub mod health;
 mod id_map;
+pub mod last_night;
 pub mod leaderless;
 pub mod limits;
 pub mod lineage;

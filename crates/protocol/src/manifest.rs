@@ -17,7 +17,7 @@ use crate::{
     erasure::Payload,
     map::{DiskId, Holder, Position, Term},
     prefix::Prefix,
-    state::{Hint, Tokens},
+    state::{Hint, JobChange, Tokens},
     stored::untyped::UntypedRequest,
 };
 
@@ -163,6 +163,8 @@ pub enum Record {
     StartOver { epoch: Epoch, version_floor: Version, tokens: Option<Box<Tokens>> },
     /// Like [`Self::Rewrite`], if some of the blocks have been erasure coded anew. Each has its old and its new location.
     Moved(Vec<(Address, Location, Location)>),
+    /// Changes the record of jobs. An administrator's change comes with its audit event.
+    Job { change: Box<JobChange>, time_ms: u64, audit_event: Option<Box<AuditEvent>> },
 }
 
 /// All the disks that may have had fragments of a block, each with its slot.

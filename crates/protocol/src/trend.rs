@@ -46,6 +46,8 @@ pub struct Sample {
     /// What all gateways have served since the first sample.
     pub served: Served,
     pub stored_bytes: u64,
+    /// The size of all blocks before parity. Unlike `stored_bytes`, it stays as it is while a node is down.
+    pub compressed_bytes: u64,
     pub pending_bytes: u64,
 }
 
@@ -75,6 +77,8 @@ impl Trend {
             }
             let (disks, surveys) = (report.disks.iter(), report.leading.iter().flat_map(|chain| &chain.survey));
             sample.stored_bytes = disks.map(|disk| disk.used_bytes).fold(sample.stored_bytes, u64::saturating_add);
+            let compressed = report.leading.iter().filter_map(|chain| Some(chain.contents?.compressed_bytes));
+            sample.compressed_bytes = compressed.fold(sample.compressed_bytes, u64::saturating_add);
             sample.pending_bytes = surveys.map(|it| it.pending_bytes).fold(sample.pending_bytes, u64::saturating_add);
         }
         for (span, samples) in Span::ALL.into_iter().zip(&mut self.spans) {

@@ -52,7 +52,9 @@ impl AccessActivity {
             Self::BackUpLocked => {
                 let options =
                     PutOptions { replace: dice.chance(0.3), lock: Some(any_end(user)), ..PutOptions::default() };
-                user.put(key, &content, stream::iter([Ok(content.clone())]), options).await?;
+                user.client
+                    .reporting(key, user.put(key, &content, stream::iter([Ok(content.clone())]), options))
+                    .await?;
             }
             Self::Lock => {
                 let Some(root) = any_backup(user).await else { return Ok(()) };

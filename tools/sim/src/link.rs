@@ -467,6 +467,7 @@ impl AdminApi for Link {
     }
 
     async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {
-        self.call(rights::to_order(&self.grant), |_, gateway| async move { gateway.execute(command).await }).await
+        self.call(rights::to_order(&self.grant, &command), |_, gateway| async move { gateway.execute(command).await })
+            .await
     }
 }

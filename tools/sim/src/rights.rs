@@ -1,7 +1,9 @@
 //! A reference model of authorization: what each token may do, written from `docs/security.md`. It shares no code with
 //! the gateway's guard, which it checks.
 
-use gridvault_api::{Deletion, Grant, Key, Kind, NewToken, RESERVED_KEYS, Role, RootRequest, Token, Until};
+use gridvault_api::{
+    AdminCommand, Deletion, Grant, Key, Kind, NewToken, RESERVED_KEYS, Role, RootRequest, Token, Until,
+};
 use gridvault_block::Domain;
 
 /// Whether a token has the right to a call.
@@ -47,8 +49,12 @@ pub fn to_watch(grant: &Grant) -> Right {
     Right::only_if(grant.prefix.is_empty() && grant.domain == Domain::SHARED)
 }
 
-pub fn to_order(grant: &Grant) -> Right {
-    if grant.role == Role::Admin { Right::Depends } else { Right::No }
+pub fn to_order(grant: &Grant, command: &AdminCommand) -> Right {
+    let may = match command {
+        AdminCommand::ReportJob(report) => grant.role >= Role::Append && may_name(grant, &report.key),
+        _ => grant.role == Role::Admin,
+    };
+    if may { Right::Depends } else { Right::No }
 }
 
 pub fn to_write_root(grant: &Grant, request: &RootRequest) -> Right {

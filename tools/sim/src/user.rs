@@ -308,6 +308,8 @@ fn knows_of(map: &Map, admin_reply: &AdminReply) -> bool {
         | AdminReply::Usage(_)
         | AdminReply::Forgotten(_)
         | AdminReply::Ticket(_)
+        | AdminReply::Jobs(_)
+        | AdminReply::Expectations(_)
         | AdminReply::WouldAbandon(_) => false,
     }
 }

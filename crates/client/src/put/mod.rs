@@ -499,7 +499,7 @@ impl Put<'_> {
             return heal::check(&self.session.client, root, &receipt).await.map(|()| root.clone());
         }
         let lock = self.options.lock.map(|until| Lock { version: None, until });
-        let (facts, delete) = (self.facts()?, self.older_versions(receipt.subtree.bytes).await?);
+        let (facts, delete) = (self.facts(receipt.subtree.bytes)?, self.older_versions(receipt.subtree.bytes).await?);
         for _ in 0..MAX_TRIES {
             self.session.client.gateways.saw_epoch(receipt.epoch);
             let asked_in = self.session.client.gateways.epoch();
@@ -539,7 +539,7 @@ impl Put<'_> {
     }
 
     /// Call this after the stream has ended, since only then is it known what it held.
-    fn facts(&self) -> Result<Facts> {
+    fn facts(&self, bytes: u64) -> Result<Facts> {
         let PutOptions { kind, progress, uptime, .. } = self.options;
         let completeness = match (progress.has_omissions.load(Relaxed), self.replaces()) {
             (false, _) => Completeness::Complete,
@@ -552,7 +552,8 @@ impl Put<'_> {
         let epoch = self.session.client.gateways.epoch();
         let order = uptime.map(|read| read());
         let order = order.map(|(boot, uptime)| WriteOrder { epoch, boot, uptime_ms: uptime.as_millis() as u64 });
-        Ok(Facts { completeness, has_files, order, ..Facts::of(*kind) })
+        let new_percent = Some((progress.new_bytes().saturating_mul(100) / bytes.max(1)).min(100) as u8);
+        Ok(Facts { completeness, has_files, order, new_percent, ..Facts::of(*kind) })
     }
 
     fn replaces(&self) -> bool {

@@ -61,11 +61,15 @@ pub struct Args {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let Scope { config, client, traffic, .. } = args.domain.connect_for_content(grid).await?;
+    let scope = args.domain.connect_for_content(grid).await?;
+    args.version.reporting(&scope.client.clone(), &args.key, store(grid, scope, &args)).await
+}
+
+async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, args: &Args) -> anyhow::Result<()> {
     let put = args.version.options(&client, &config, &args.key).await?;
     grid.secret.warn_if_forgotten(&client, &args.key);
     let (progress, done) = (put.progress.clone(), done(&put));
-    let exclusions = exclusions(&args)?;
+    let exclusions = exclusions(args)?;
     let options = BackupOptions {
         put,
         exclusions: exclusions.clone(),

@@ -78,8 +78,12 @@ pub fn count(number: usize, thing: &str) -> String {
 /// Escapes control characters. Any client may have chosen the key, so it must not be able to control the terminal or to
 /// look like a second line.
 pub fn shown(key: &Key) -> String {
+    escaped(key.as_str())
+}
+
+pub fn escaped(text: &str) -> String {
     let shown = |c: char| if c.is_control() { c.escape_default().to_string() } else { c.to_string() };
-    key.as_str().chars().map(shown).collect()
+    text.chars().map(shown).collect()
 }
 
 pub fn named(root: &Root) -> String {

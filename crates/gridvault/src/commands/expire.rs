@@ -114,8 +114,11 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let zone = args.timezone.clone().map_or_else(local_zone, Ok)?;
 
     // The grid would refuse each deletion by itself.
-    if let Some(grant) = scope.config.grant().filter(|_| !args.dry_run) {
-        grant.require(Role::Write, "delete backups")?;
+    if let Some(grant) = scope.config.grant().filter(|_| !args.dry_run)
+        && let Err(denied) = grant.require(Role::Write, "delete backups")
+    {
+        client.report_refused_deletion(&format!("{}*", args.prefix).parse()?).await;
+        return Err(denied.into());
     }
 
     let mut roots = client.list_all(&args.prefix, true).await?;

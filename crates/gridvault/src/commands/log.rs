@@ -77,6 +77,9 @@ fn describe(act: &Act) -> String {
             format!("deleted {versions} of {}, from {first} to {last} ({})", shown(key), size(*bytes))
         }
         Act::Thwarted { key, version, .. } => format!("failed to delete {}: version {version} is locked", shown(key)),
+        Act::Refused { key, .. } => format!("failed to delete {}: the token may not", shown(key)),
+        Act::Read { key: Some(key), version: Some(version), .. } => format!("read {} version {version}", shown(key)),
+        Act::Read { .. } => "read blocks".into(),
         Act::Locked { key, version, until_ms, .. } => {
             format!("locked {} version {version} until {}", shown(key), rfc3339(*until_ms))
         }
@@ -96,6 +99,11 @@ fn describe(act: &Act) -> String {
             format!("chose {}", Vec::from_iter(changes.iter().map(super::domain::describe)).join(", and "))
         }
         Act::Ordered(AdminCommand::RemoveDomain { domain, .. }) => format!("removed the domain {domain}"),
+        Act::Ordered(AdminCommand::Expect { name, every: None, .. }) => format!("expects no backups of {name}"),
+        Act::Ordered(AdminCommand::Expect { name, every: Some(every), .. }) => {
+            format!("expects {name} to back up every {}", humantime::format_duration(*every))
+        }
+        Act::Ordered(AdminCommand::DismissJob { key, .. }) => format!("dismissed the job {}", shown(key)),
         Act::Ordered(command) => format!("ran the admin command {}", json!(command)),
     }
 }

@@ -15,6 +15,7 @@ mod list;
 mod lock;
 mod log;
 mod mount;
+mod overdue;
 mod pipe;
 mod producer;
 mod put;
@@ -66,6 +67,8 @@ pub enum Command {
     Verify(verify::Args),
     /// Show the grid's health, space and nodes
     Status(status::Args),
+    /// List who has missed a backup, and exit 1 if anybody has. Also shows failed, running and odd backups
+    Overdue(overdue::Args),
     /// Run garbage collection now, to free the space of deleted backups
     Gc(admin_commands::GcArgs),
     /// Show or set each node's rate limit for background work: repair, rebalancing and scrubbing
@@ -101,6 +104,7 @@ impl Command {
             Self::Sync(args) => sync::run(grid, args).await,
             Self::Verify(args) => verify::run(grid, args).await,
             Self::Status(args) => status::run(grid, args).await,
+            Self::Overdue(args) => overdue::run(grid, args).await,
             Self::Lock(args) => lock::run(grid, args).await,
             Self::Release(args) => release::run(grid, args).await,
             Self::Token(command) => token::run(grid, command).await,

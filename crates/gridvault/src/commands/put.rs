@@ -105,15 +105,33 @@ pub struct VersionArgs {
 }
 
 impl VersionArgs {
+    /// Keeps the grid's record of the job. A heal is no backup, and has none.
+    pub async fn reporting(
+        &self,
+        client: &Client,
+        key: &Key,
+        work: impl Future<Output = anyhow::Result<()>>,
+    ) -> anyhow::Result<()> {
+        if self.healed(key).is_some() { work.await } else { client.reporting(key, work).await }
+    }
+
+    fn healed(&self, key: &Key) -> Option<u64> {
+        self.base_version.filter(|_| self.base.as_ref().is_none_or(|base| base == key))
+    }
+
     pub async fn options(&self, client: &Client, config: &ClientConfig, key: &Key) -> anyhow::Result<PutOptions> {
         // The grid would refuse too, but only after the whole backup had been sent.
         if let Some(grant) = config.grant() {
-            let allowed = if self.replace { grant.may_delete(key) } else { grant.may_retain(key) };
+            let allowed = if self.replace {
+                super::remove::check_permission(client, config, key).await
+            } else {
+                grant.may_retain(key)
+            };
             allowed.with_context(|| format!("cannot store {}", shown(key)))?;
         }
         // Old data must not become the newest version: `get` would return it, and `expire` would keep it for today's.
         let mut heal = None;
-        if let Some(version) = self.base_version.filter(|_| self.base.as_ref().is_none_or(|base| base == key)) {
+        if let Some(version) = self.healed(key) {
             let adds = self.replace || self.lock_for.is_some();
             anyhow::ensure!(!adds, "--base-version heals a version and adds none, so it cannot replace or lock");
             let found = client.look_up(key, Some(Version(version))).await;
@@ -145,7 +163,11 @@ fn ask_the_time(client: &Client, key: &Key) -> Arc<OnceLock<SignedTime>> {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let Scope { config, client, traffic, .. } = args.domain.connect_for_content(grid).await?;
+    let scope = args.domain.connect_for_content(grid).await?;
+    args.version.reporting(&scope.client.clone(), &args.key, store(grid, scope, &args)).await
+}
+
+async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, args: &Args) -> anyhow::Result<()> {
     let options = args.version.options(&client, &config, &args.key).await?;
     grid.secret.warn_if_forgotten(&client, &args.key);
     let done = done(&options);
@@ -155,7 +177,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
             args.export.put(&client, &config, &args.key, args.version.read_all, options).await?;
         (stored, Some(read_bytes), trouble)
     } else {
-        let (stored, trouble) = put_input(&client, &args, options).await?;
+        let (stored, trouble) = put_input(&client, args, options).await?;
         (stored, None, trouble)
     };
 

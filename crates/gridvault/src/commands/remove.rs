@@ -3,6 +3,8 @@
 use anyhow::Context;
 use futures::TryStreamExt;
 use gridvault_api::{Deletion, Error, Key, Root};
+use gridvault_client::Client;
+use gridvault_grpc::ClientConfig;
 
 use super::{
     console::{note, shown, size},
@@ -29,10 +31,8 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     if args.unfinished {
         return free_unfinished(&scope, &args.key).await.with_context(|| format!("cannot free {key}"));
     }
-    // The grid would refuse too, but only if there is such a key.
-    if let Some(grant) = scope.config.grant() {
-        grant.may_delete(&args.key).with_context(|| format!("cannot remove {key}"))?;
-    }
+    let allowed = check_permission(&scope.client, &scope.config, &args.key).await;
+    allowed.with_context(|| format!("cannot remove {key}"))?;
     let version = args.version.resolve(&scope, &args.key, false).await?;
     let remove = async {
         let found = scope.look_up_even_a_marker(&args.key, version).await?.version;
@@ -46,6 +46,15 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         Deletion::Through(version) => note(format_args!("Deleted {key} up to version {version}")),
     }
     Ok(())
+}
+
+/// Fails unless the token may delete the key, whether or not there is such a key.
+pub async fn check_permission(client: &Client, config: &ClientConfig, key: &Key) -> Result<(), Error> {
+    let allowed = config.grant().map_or(Ok(()), |grant| grant.may_delete(key));
+    if allowed.is_err() {
+        client.report_refused_deletion(key).await;
+    }
+    allowed
 }
 
 async fn free_unfinished(scope: &Scope, key: &Key) -> anyhow::Result<()> {

@@ -8,7 +8,9 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use clap::{Subcommand, builder::TypedValueParser};
-use gridvault_api::{AdminCommand, AdminReply, Grant, Issued, NewToken, Role, rfc3339};
+use futures::future::try_join;
+use gridvault_api::{AdminCommand, AdminReply, Error, Expectation, Grant, Issued, NewToken, Role, Token, rfc3339};
+use gridvault_client::Client;
 use gridvault_grpc::ClientConfig;
 use gridvault_tls::{Authority, write_new_secret};
 use serde_json::json;
@@ -21,13 +23,20 @@ use crate::{
     authority,
     connect::GridArgs,
     stdio,
-    units::{parse_lock_duration, parse_size},
+    units::{parse_duration, parse_lock_duration, parse_size},
 };
 
 #[derive(Subcommand)]
 pub enum Command {
     /// Create a token, and print a complete client configuration that contains it
     Create(Create),
+    /// Change how often a token is expected to back up
+    Set {
+        name: String,
+        /// As for `token create`, or `never`
+        #[arg(long, value_name = "DURATION", value_parser = parse_period)]
+        expect_every: Period,
+    },
     /// Revoke a token on every node, which ends its connections and its running backups
     Revoke {
         name: String,
@@ -40,7 +49,8 @@ pub enum Command {
     /// List the tokens, without their secrets
     #[command(alias = "ls")]
     List {
-        /// Print one JSON object a line, with name, serial, role, prefix, domain, created and revoked
+        /// Print one JSON object a line, with name, serial, role, prefix, domain, created, revoked and
+        /// expect_every_seconds
         // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
         #[arg(long)]
         json: bool,
@@ -76,6 +86,10 @@ pub struct Create {
     /// Quota for the memory that the token's versions take in each supernode [default: 1GiB, about 3 million versions]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     room: Option<u64>,
+    /// Each of the token's jobs is overdue after this long without a complete backup, such as 26h for nightly ones. See
+    /// `gridvault overdue` [default: never]
+    #[arg(long, value_name = "DURATION", value_parser = parse_period)]
+    expect_every: Option<Period>,
     /// Write the configuration to this new file, which only its owner can read, instead of to stdout
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -85,6 +99,14 @@ pub struct Create {
     authority: Option<PathBuf>,
 }
 
+#[derive(Clone, Copy)]
+pub struct Period(Option<Duration>);
+
+fn parse_period(text: &str) -> Result<Period, String> {
+    let is_never = ["never", "none"].contains(&text.trim().to_lowercase().as_str());
+    (!is_never).then(|| parse_duration(text)).transpose().map(Period)
+}
+
 fn roles() -> impl TypedValueParser<Value = Role> {
     clap::builder::PossibleValuesParser::new(Role::ALL.map(Role::name)).try_map(|name| name.parse())
 }
@@ -92,6 +114,9 @@ fn roles() -> impl TypedValueParser<Value = Role> {
 pub async fn run(grid: &GridArgs, command: Command) -> anyhow::Result<()> {
     match command {
         Command::Create(args) => create(grid, args).await?,
+        Command::Set { name, expect_every: Period(every) } => {
+            set(&grid.client()?, &name, every).await.with_context(|| format!("cannot change {name}"))?;
+        }
         Command::Revoke { name, authority } => {
             let client = grid.client_with(&config_of(grid, authority)?, Arc::default())?;
             let command = AdminCommand::RevokeToken { name: name.clone(), serial: None };
@@ -100,14 +125,36 @@ pub async fn run(grid: &GridArgs, command: Command) -> anyhow::Result<()> {
         }
         Command::List { json, authority } => {
             let client = grid.client_with(&config_of(grid, authority)?, Arc::default())?;
-            let AdminReply::Tokens(tokens) = client.execute(AdminCommand::ListTokens).await? else {
-                bail!("the grid did not answer with its tokens");
-            };
+            let tokens = list(&client).await?;
             if !json {
-                print(format_args!("{:24} {:8} {:24} {:16} CREATED", "NAME", "ROLE", "PREFIX", "DOMAIN"))?;
+                print(format_args!(
+                    "{:24} {:8} {:24} {:16} {:20} EXPECTED",
+                    "NAME", "ROLE", "PREFIX", "DOMAIN", "CREATED"
+                ))?;
             }
-            tokens.iter().try_for_each(|token| print(line(token, json)).map(drop))?;
+            tokens.iter().try_for_each(|(token, expected)| print(line(token, expected.every, json)).map(drop))?;
         }
+    }
+    Ok(())
+}
+
+async fn list(client: &Client) -> anyhow::Result<Vec<(Issued, Expectation)>> {
+    let replies = try_join(client.execute(AdminCommand::ListTokens), client.execute(AdminCommand::ListExpectations));
+    let (AdminReply::Tokens(tokens), AdminReply::Expectations(expectations)) = replies.await? else {
+        bail!("the grid did not answer with its tokens");
+    };
+    let expectation = |token: &Issued| expectations.get(&token.grant.serial).copied().unwrap_or_default();
+    Ok(tokens.iter().map(|token| (token.clone(), expectation(token))).collect())
+}
+
+async fn set(client: &Client, name: &str, every: Option<Duration>) -> anyhow::Result<()> {
+    let found = list(client).await?.into_iter().find(|(token, _)| token.grant.name == name);
+    let (token, was) = found.ok_or_else(|| Error::NotFound(format!("there is no token named {name}")))?;
+    let command = AdminCommand::Expect { name: name.into(), serial: token.grant.serial, every, was_set_ms: was.set_ms };
+    client.execute(command).await?;
+    match every.map(humantime::format_duration) {
+        Some(every) => note(format_args!("{name} is expected to back up every {every}")),
+        None => note(format_args!("{name} is not expected to back up")),
     }
     Ok(())
 }
@@ -120,7 +167,9 @@ pub(super) fn config_of(grid: &GridArgs, authority: Option<PathBuf>) -> anyhow::
 }
 
 async fn create(grid: &GridArgs, args: Create) -> anyhow::Result<()> {
-    let Create { name, role, prefix, domain, longest_lock, room, out, authority } = args;
+    let Create { name, role, prefix, domain, longest_lock, room, expect_every, out, authority } = args;
+    let every = expect_every.and_then(|Period(every)| every);
+    every.map_or(Ok(()), |every| Expectation::check(role, every))?;
     let mut config = config_of(grid, authority)?;
     // Check the destination first. Otherwise the token could be created and its secret lost.
     match &out {
@@ -141,6 +190,7 @@ async fn create(grid: &GridArgs, args: Create) -> anyhow::Result<()> {
     let AdminReply::Token(token) = made.with_context(|| format!("cannot create {name}"))? else {
         bail!("the grid did not answer with a token");
     };
+    let serial = Token::stated_grant(&token.id)?.serial;
     let config = ClientConfig { token: Some(token), secret: None, ..config };
     // A domain has the number of its first token.
     if let Some(domain) = domain.filter(|_| config.grant().is_some_and(|grant| grant.domain.0 == grant.serial.0)) {
@@ -151,7 +201,13 @@ async fn create(grid: &GridArgs, args: Create) -> anyhow::Result<()> {
     let config = config.text()?;
     let text =
         format!("# The token {name}, with the role {role}. Keep this where only its owner can read it.\n{config}");
-    hand_over(&text, out.as_deref()).with_context(|| format!("{name} was made, but is lost; revoke it, and try again"))
+    hand_over(&text, out.as_deref())
+        .with_context(|| format!("{name} was made, but is lost; revoke it, and try again"))?;
+    if every.is_some() {
+        let expecting = client.execute(AdminCommand::Expect { name: name.clone(), serial, every, was_set_ms: 0 });
+        expecting.await.with_context(|| format!("{name} was made, but may not be expected; run `token set`"))?;
+    }
+    Ok(())
 }
 
 fn hand_over(config: &str, out: Option<&Path>) -> anyhow::Result<()> {
@@ -165,7 +221,7 @@ fn hand_over(config: &str, out: Option<&Path>) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn line(Issued { grant, domain, created_ms, revoked }: &Issued, as_json: bool) -> String {
+fn line(Issued { grant, domain, created_ms, revoked }: &Issued, every: Option<Duration>, as_json: bool) -> String {
     let Grant { name, serial, role, prefix, .. } = grant;
     let created = (*created_ms > 0).then(|| rfc3339(*created_ms));
     if as_json {
@@ -173,10 +229,15 @@ fn line(Issued { grant, domain, created_ms, revoked }: &Issued, as_json: bool) -
         return json!({
             "name": name, "serial": serial, "role": role, "prefix": prefix, "domain": domain, "created": created,
             "revoked": revoked, "longest_lock_seconds": longest_lock_seconds, "room_bytes": grant.room_bytes,
+            "expect_every_seconds": every.map(|every| every.as_secs()),
         })
         .to_string();
     }
     let prefix = if prefix.is_empty() { "-".into() } else { prefix.escape_debug().to_string() };
     let (domain, created) = (domain.as_deref().unwrap_or("-"), created.as_deref().unwrap_or("with the authority"));
-    format!("{name:24} {role:8} {prefix:24} {domain:16} {created}{}", if *revoked { " (revoked)" } else { "" })
+    let expected = every.map_or("-".into(), |every| format!("every {}", humantime::format_duration(every)));
+    format!(
+        "{name:24} {role:8} {prefix:24} {domain:16} {created:20} {}",
+        if *revoked { "(revoked)" } else { &expected }
+    )
 }

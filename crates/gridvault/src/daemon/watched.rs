@@ -6,9 +6,9 @@ use std::{
 };
 
 use async_trait::async_trait;
-use gridvault_api::{Error, Grant, Result, Status, Token, TokenKey};
+use gridvault_api::{DomainFigures, Error, Grant, LastNight, ListRequest, Listing, Result, Status, Token, TokenKey};
 use gridvault_coordinator::Coordinator;
-use gridvault_monitor::{Readings, Subject};
+use gridvault_monitor::{Backups, Readings, Subject};
 use gridvault_node::Node;
 use gridvault_protocol::{
     map::{GridId, Map},
@@ -71,6 +71,10 @@ impl Watcher {
     }
 }
 
+fn grant_of(key: Option<&TokenKey>, token: Option<&str>) -> Result<Grant> {
+    key.map_or(Ok(Grant::founder()), |key| Ok(Watcher::verified(key, token)?.grant))
+}
+
 fn not_now(why: &str) -> Error {
     Error::Unavailable(why.into())
 }
@@ -114,6 +118,29 @@ impl Subject for WatchedNode {
     async fn recall(&self, span: Span) -> Result<Vec<Sample>> {
         self.joined()?.recall(span).await.ok_or_else(|| not_now("no coordinator is active"))
     }
+
+    fn backups(&self) -> Option<&dyn Backups> {
+        Some(self)
+    }
+}
+
+#[async_trait]
+impl Backups for WatchedNode {
+    fn grant(&self, token: Option<&str>) -> Result<Grant> {
+        grant_of(self.key.as_ref(), token)
+    }
+
+    async fn last_night(&self) -> Result<LastNight> {
+        self.joined()?.last_night().await
+    }
+
+    async fn domains(&self) -> Result<Vec<DomainFigures>> {
+        self.joined()?.domain_figures().await.ok_or_else(|| not_now("no coordinator is active"))
+    }
+
+    async fn list(&self, by: Grant, request: ListRequest) -> Result<Listing> {
+        self.joined()?.gate(None).gateway(by).list(request).await
+    }
 }
 
 impl WatchedCoordinator {
@@ -134,6 +161,11 @@ impl WatchedCoordinator {
             *asked = Some(Instant::now());
         }
         self.coordinator.map().or_else(|| map.clone())
+    }
+
+    fn governing(&self) -> Result<&Coordinator> {
+        let governs = self.coordinator.map().is_some() && self.coordinator.ungoverned().is_none();
+        governs.then_some(&*self.coordinator).ok_or_else(|| self.why_idle())
     }
 
     fn why_idle(&self) -> Error {
@@ -173,5 +205,28 @@ impl Subject for WatchedCoordinator {
 
     async fn recall(&self, span: Span) -> Result<Vec<Sample>> {
         self.coordinator.recall(span).filter(|_| self.coordinator.ungoverned().is_none()).ok_or_else(|| self.why_idle())
+    }
+
+    fn backups(&self) -> Option<&dyn Backups> {
+        Some(self)
+    }
+}
+
+#[async_trait]
+impl Backups for WatchedCoordinator {
+    fn grant(&self, token: Option<&str>) -> Result<Grant> {
+        grant_of(self.key.as_ref(), token)
+    }
+
+    async fn last_night(&self) -> Result<LastNight> {
+        self.governing()?.last_night().await
+    }
+
+    async fn domains(&self) -> Result<Vec<DomainFigures>> {
+        Ok(self.governing()?.domain_figures().await)
+    }
+
+    async fn list(&self, by: Grant, request: ListRequest) -> Result<Listing> {
+        self.governing()?.list_for(by, request).await
     }
 }

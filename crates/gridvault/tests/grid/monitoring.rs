@@ -102,6 +102,12 @@ fn prometheus_sees_the_backups_and_raises_an_alert_for_a_dead_node() {
     let disk = grid.folder_of("node-05").join("disk-1");
     wait_until("it is deleted", || fs::remove_dir_all(&disk).is_ok());
     prometheus.sees(&format!(r#"ALERTS{{alertname="GridvaultDiskFailed", folder="{}"}}"#, disk.display()));
+    // These metrics have series only for a tenant that has a quota, or is in trouble.
+    grid.token("acme", "--role append --domain acme --expect-every 1s");
+    grid.run("domain set acme --quota 1GiB").succeeds();
+    for (source, code) in [("seq 9999", 0), ("seq 9", 0), ("false", 1)] {
+        grid.run_as("acme", &format!("put db -- {source}")).exits(code);
+    }
     // A rule on a metric that has been renamed would pass its own tests, and never fire.
     let alerts = fs::read_to_string(ALERTS).unwrap();
     let words = alerts.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
@@ -141,11 +147,11 @@ fn the_page_shows_the_grid_to_a_watcher_and_not_to_a_tenant() {
     let grid = Grid::up("");
     let said = grid.local("up").succeeds().text();
     let address = said.split([' ', ',']).find(|word| word.starts_with("http://")).expect("`local up` says where it is");
-    let open = |client: &toml::Table| {
-        let address = format!("{address}#token={}", client["token"].as_str().unwrap());
+    let open = |view: &str, client: &toml::Table| {
+        let address = format!("{address}{view}#token={}", client["token"].as_str().unwrap());
         chromium::open(&address, &Path::new(env!("CARGO_TARGET_TMPDIR")).join("page-of-16-nodes.png"))
     };
-    let page = open(&client(&grid, "tenant --role write --domain theirs"));
+    let page = open("", &client(&grid, "tenant --role write --domain theirs"));
     assert!(page.contains("may not see") && !page.contains("node-01"));
 
     let watcher = client(&grid, "watcher --role watch");
@@ -153,8 +159,16 @@ fn the_page_shows_the_grid_to_a_watcher_and_not_to_a_tenant() {
     grid.kill(&["node-16".into()]);
     let expected = ["<title>Degraded", "15 of 16 up", "1 node down (node-16)", "class=\"leaf ", "class=\"area data\""];
     wait_until("the page shows all that", || {
-        let page = open(&watcher);
+        let page = open("?grid", &watcher);
         expected.iter().all(|part| page.contains(part))
+    });
+
+    let prometheus = Prometheus::watch(&grid);
+    client(&grid, "sleeper --role append --domain theirs --expect-every 1s");
+    prometheus.sees(r#"ALERTS{alertname="GridvaultBackupsOverdue",domain="theirs"}"#);
+    wait_until("the page counts it, and names nobody", || {
+        let page = open("", &watcher);
+        page.contains("<strong>1 overdue") && !page.contains("sleeper")
     });
 }
 

@@ -1,8 +1,8 @@
 //! Grid-wide metrics, which the active coordinator exports: the figures of `gridvault status`.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
-use gridvault_api::{DomainFigures, Health, NodeStatus, Obstacle, Status};
+use gridvault_api::{DomainFigures, Group, Health, LastNight, NodeStatus, Obstacle, Status};
 
 use super::MetricWriter;
 
@@ -86,4 +86,20 @@ pub fn domains(out: &mut MetricWriter, domains: &[DomainFigures]) -> fmt::Result
     out.gauges("gridvault_domain_stored_bytes", "The domain's blocks, after compression and before parity.", "domain", each(|it| Some(it.usage.stored_bytes)))?;
     out.gauges("gridvault_domain_charged_bytes", "What counts against the domain's quota: its blocks and their index.", "domain", each(|it| Some(it.usage.charged_bytes())))?;
     out.gauges("gridvault_domain_quota_bytes", "The domain's quota, if it has one.", "domain", each(|it| it.quota_bytes))
+}
+
+/// No label names a client or a key: there are thousands, and whoever may watch need not be one who may see them.
+#[rustfmt::skip]
+pub fn jobs(out: &mut MetricWriter, last_night: Option<&LastNight>) -> fmt::Result {
+    out.flag("gridvault_jobs_known", "1 if the backup jobs could be listed. Otherwise their metrics are absent.", last_night.is_some())?;
+    let Some(last_night) = last_night else { return Ok(()) };
+    let by_domain = |group| {
+        let mut counts = BTreeMap::<_, u64>::new();
+        last_night.jobs.iter().filter(|job| job.is_in(group)).for_each(|job| *counts.entry(&job.domain).or_default() += 1);
+        counts
+    };
+    out.gauges("gridvault_jobs", "Backup jobs in each state. A job may be in several.", "state", last_night.counts().map(|(group, jobs)| (group.name(), jobs)))?;
+    out.gauges("gridvault_domain_overdue_jobs", "The domain's jobs that have missed a backup, if it has any.", "domain", by_domain(Group::Overdue))?;
+    out.gauges("gridvault_domain_failed_jobs", "The domain's jobs whose latest run has failed, if it has any.", "domain", by_domain(Group::Failed))?;
+    out.gauges("gridvault_domain_flagged_jobs", "The domain's jobs that are suddenly all new or far smaller, if it has any.", "domain", by_domain(Group::Flagged))
 }

@@ -6,8 +6,9 @@
 mod grid;
 mod node;
 
-use std::fmt;
+use std::{fmt, sync::Arc};
 
+use gridvault_api::LastNight;
 use procfs::{WithCurrentSystemInfo, process::Process};
 use prometheus_client::{
     collector::Collector,
@@ -18,15 +19,16 @@ use prometheus_client::{
 
 use crate::{Readings, SyncReadings};
 
-pub fn encode(readings: Readings, ready: bool) -> Result<String, fmt::Error> {
+pub fn encode(readings: Readings, last_night: Option<Arc<LastNight>>, ready: bool) -> Result<String, fmt::Error> {
     let (mut registry, mut text) = (Registry::default(), String::new());
-    registry.register_collector(Box::new(Scrape { readings, ready }));
+    registry.register_collector(Box::new(Scrape { readings, last_night, ready }));
     text::encode(&mut text, &registry).map(|()| text)
 }
 
 #[derive(Debug)]
 struct Scrape {
     readings: Readings,
+    last_night: Option<Arc<LastNight>>,
     ready: bool,
 }
 
@@ -53,7 +55,8 @@ impl Collector for Scrape {
             Readings::Active(status, domains) => out
                 .flag("gridvault_coordinator_active", active, true)
                 .and(grid::encode(out, status))
-                .and(grid::domains(out, domains)),
+                .and(grid::domains(out, domains))
+                .and(grid::jobs(out, self.last_night.as_deref())),
             Readings::Sync(readings) => sync(out, readings),
             Readings::StandingBy | Readings::Ungoverned => out.flag("gridvault_coordinator_active", active, false),
         }

@@ -2,18 +2,18 @@ use std::path::Path;
 
 use crate::{
     chromium,
-    described::{TOKEN, serve},
+    described::{ADMIN_TOKEN, TOKEN, serve},
 };
 
-async fn open(token: &str, picture: &str) -> String {
-    let address = format!("http://{}/#token={token}", serve().await);
+async fn open(view: &str, token: &str, picture: &str) -> String {
+    let address = format!("http://{}/{view}#token={token}", serve().await);
     let picture = Path::new(env!("CARGO_TARGET_TMPDIR")).join(picture);
     tokio::task::spawn_blocking(move || chromium::open(&address, &picture)).await.unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn among_a_thousand_nodes_the_page_shows_all_and_names_those_that_matter() {
-    let page = open(TOKEN, "page-of-1000-nodes.png").await;
+    let page = open("?grid", TOKEN, "page-of-1000-nodes.png").await;
     assert!(page.contains("<title>Degraded") && page.contains("998 of 1,000 up"));
     assert_eq!(page.matches("class=\"leaf ").count(), 1524);
     assert_eq!(page.matches("--full:").count(), 1000);
@@ -25,6 +25,18 @@ async fn among_a_thousand_nodes_the_page_shows_all_and_names_those_that_matter()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_wrong_token_gets_the_sign_in_form_and_nothing_else() {
-    let page = open("a-guess", "page-refused.png").await;
+    let page = open("", "a-guess", "page-refused.png").await;
     assert!(page.contains("that is not the token") && !page.contains("node-"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn among_12_000_clients_the_page_opens_on_those_that_need_attention() {
+    let page = open("", ADMIN_TOKEN, "page-of-12000-clients.png").await;
+    assert!(page.contains("<title>Degraded · 4 overdue, 3 failed, 1 flagged") && page.contains("<b>11,994</b>"));
+    assert_eq!(page.matches("aria-haspopup").count(), 7);
+    assert!(page.contains("tenant-299") && page.contains("292 more") && page.contains(" days</b> until full"));
+    assert!(
+        page.contains("class=\"key\">&lt;img src=x&gt;") && !page.contains("<img src=\"x\""),
+        "a key is shown as text"
+    );
 }

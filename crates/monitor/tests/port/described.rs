@@ -1,14 +1,18 @@
-//! A thousand nodes on a bad day, which no test could afford to run.
+//! A thousand nodes and 12,000 clients on a bad day, which no test could afford to run.
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use gridvault_api::{Error, Health, Margin, NodeStatus, Result, Status, SupernodeStatus};
-use gridvault_monitor::{Readings, Subject};
+use gridvault_api::{
+    Backup, DomainFigures, DomainUsage, Error, Flag, Grant, Health, Job, JobState, LastNight, ListRequest, Listing,
+    Margin, NodeStatus, Result, Role, Root, Run, Status, SupernodeStatus,
+};
+use gridvault_monitor::{Backups, Readings, Subject};
 use gridvault_protocol::trend::{Sample, Span};
 use tokio::net::TcpListener;
 
 pub const TOKEN: &str = "the-token";
+pub const ADMIN_TOKEN: &str = "the-administrator";
 /// Nodes choose their own names.
 pub const HOSTILE_NAME: &str = "<img src=x>\"\n";
 const TIB: u64 = 1 << 40;
@@ -72,7 +76,7 @@ impl Subject for Described {
     }
 
     async fn admit(&self, token: Option<&str>) -> Result<()> {
-        (token == Some(TOKEN)).then_some(()).ok_or(Error::Denied("that is not the token".into()))
+        matches!(token, Some(TOKEN | ADMIN_TOKEN)).then_some(()).ok_or(Error::Denied("that is not the token".into()))
     }
 
     async fn readings(&self) -> Result<Readings> {
@@ -109,9 +113,52 @@ impl Subject for Described {
         let next = |step| {
             sample.at_ms += span.length_ms() / 300;
             sample.pending_bytes = 41 * TIB;
+            sample.compressed_bytes = sample.at_ms * (100 * TIB / 86_400_000);
             sample.served.writes.note_success((60 + scatter(step, 20)) << 30, Duration::from_millis(30));
             sample.clone()
         };
         Ok((0..300).map(next).collect())
+    }
+
+    fn backups(&self) -> Option<&dyn Backups> {
+        Some(self)
+    }
+}
+
+fn job(number: u64) -> Job {
+    let failure = (number % 4000 == 7).then(|| HOSTILE_NAME.to_owned());
+    Job {
+        token: format!("client-{number}"),
+        domain: format!("tenant-{}", number / 40),
+        key: Some(failure.clone().unwrap_or(format!("client-{number}/etc"))),
+        every_seconds: Some(26 * 3600),
+        overdue: number % 3000 == 7,
+        state: if failure.is_some() { JobState::Failed } else { JobState::Done },
+        last: Some(Backup::default()),
+        run: failure.map(|why| Run { heard_ms: 0, failure: Some(why), began_ms: 0 }),
+        flag: (number == 99).then_some(Flag::AllNew),
+        ..Job::default()
+    }
+}
+
+#[async_trait]
+impl Backups for Described {
+    fn grant(&self, token: Option<&str>) -> Result<Grant> {
+        Ok(Grant { role: if token == Some(ADMIN_TOKEN) { Role::Admin } else { Role::Write }, ..Grant::founder() })
+    }
+
+    async fn last_night(&self) -> Result<LastNight> {
+        Ok(LastNight { time_ms: 0, jobs: (0..12_000).map(job).collect() })
+    }
+
+    async fn domains(&self) -> Result<Vec<DomainFigures>> {
+        let usage = |number| DomainUsage { stored_bytes: number * TIB, ..DomainUsage::default() };
+        Ok((0..300)
+            .map(|it| DomainFigures { name: format!("tenant-{it}"), usage: usage(it), quota_bytes: None })
+            .collect())
+    }
+
+    async fn list(&self, _: Grant, request: ListRequest) -> Result<Listing> {
+        Ok(Listing { roots: vec![Root::blank(request.prefix.parse()?)], ..Listing::default() })
     }
 }

@@ -5,7 +5,7 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::described::{TOKEN, serve};
+use crate::described::{ADMIN_TOKEN, TOKEN, serve};
 
 /// All that comes back before the connection ends.
 async fn exchange(to: SocketAddr, request: &[u8]) -> String {
@@ -25,13 +25,39 @@ async fn ask(to: SocketAddr, line: &str, token: Option<&str>) -> (u16, String) {
 #[tokio::test]
 async fn nothing_about_the_grid_is_told_without_a_token_and_nothing_is_changed_with_one() {
     let port = serve().await;
-    for path in ["/metrics", "/api/status", "/api/trend/minutes", "/api/trend/hours", "/api/trend/days"] {
+    for path in [
+        "/metrics",
+        "/api/status",
+        "/api/trend/minutes",
+        "/api/trend/hours",
+        "/api/trend/days",
+        "/api/jobs",
+        "/api/tenants",
+        "/api/growth",
+    ] {
         assert_eq!(ask(port, &format!("GET {path}"), None).await.0, 401);
         assert_eq!(ask(port, &format!("GET {path}"), Some("a-guess")).await.0, 401);
         assert_eq!(ask(port, &format!("GET {path}"), Some(TOKEN)).await.0, 200);
         assert_eq!(ask(port, &format!("POST {path}"), Some(TOKEN)).await.0, 405);
     }
     assert_eq!(ask(port, "GET /../../etc/passwd", Some(TOKEN)).await.0, 404);
+}
+
+#[tokio::test]
+async fn only_an_administrator_learns_of_a_client_or_a_key() {
+    let port = serve().await;
+    let versions = "GET /api/versions?domain=1&prefix=client-7%2Fetc&exact=true";
+    for line in ["GET /api/jobs", "GET /api/jobs?find=+CLIENT-11999+etc", versions] {
+        assert!(ask(port, line, Some(ADMIN_TOKEN)).await.1.contains("client-"));
+        assert!(!ask(port, line, Some(TOKEN)).await.1.contains("client-"));
+    }
+    assert_eq!(
+        ask(port, "GET /api/jobs?find=client-7", Some(TOKEN)).await,
+        ask(port, "GET /api/jobs", Some(TOKEN)).await
+    );
+    let (_, metrics) = ask(port, "GET /metrics", Some(ADMIN_TOKEN)).await;
+    assert!(metrics.contains(r#"gridvault_domain_overdue_jobs{domain="tenant-75"} 1"#) && !metrics.contains("client-"));
+    assert_eq!(ask(port, "GET /api/jobs?skip=-1", Some(ADMIN_TOKEN)).await.0, 400);
 }
 
 #[tokio::test]

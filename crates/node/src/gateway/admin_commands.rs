@@ -68,6 +68,15 @@ impl AdminCommands<'_> {
             AdminCommand::ListTokens => self.tokens(None).await.map(AdminReply::Tokens),
             AdminCommand::ListDomains => self.domains().await.map(AdminReply::Domains),
             AdminCommand::ListUsage => Ok(AdminReply::Usage(self.usage_of(self.grant.readable()).await)),
+            AdminCommand::ReportJob(report) => return self.report_job(report).await,
+            AdminCommand::ListJobs => self.last_night().await.map(AdminReply::Jobs),
+            AdminCommand::Expect { name, serial, every, was_set_ms } => {
+                self.expect(name, serial, every, was_set_ms).await
+            }
+            AdminCommand::ListExpectations => self.expectations().await.map(AdminReply::Expectations),
+            AdminCommand::DismissJob { serial, domain, key, through_ms } => {
+                self.dismiss_job(serial, domain, key, through_ms).await
+            }
             AdminCommand::ReadLog { after } => {
                 self.router.retries().run(|| self.audit_events(after)).await.map(AdminReply::AuditEvents)
             }
@@ -123,21 +132,10 @@ impl AdminCommands<'_> {
         (missing == 0).then_some(()).ok_or_else(too_few)
     }
 
-    /// The caller chooses the gateway, so one node's wrong clock must not hide a command in the log's past.
-    async fn audit_event(&self, command: AdminCommand) -> Result<AuditEvent> {
+    pub(super) async fn audit_event(&self, command: AdminCommand) -> Result<AuditEvent> {
         // Commands about tokens need nine of these peers anyway. The others are needed most in an outage.
         let is_about_a_token = matches!(command, AdminCommand::CreateToken(_) | AdminCommand::RevokeToken { .. });
-        let Router { map, coordinators, rpc, .. } = self.router;
-        let read = || async {
-            let peers = peers_of(supernode_of(&*map.current()?, &ADMIN_ADDRESS)?);
-            Ok(match is_about_a_token {
-                true => Some(median_time_ms(rpc, coordinators, &peers).await?),
-                false => median_of_those_up_ms(rpc, &peers).await,
-            })
-        };
-        let median_ms = self.router.retries().run(read).await?;
-        let time_ms = median_ms.filter(|median_ms| own_if_near(self.host, *median_ms).is_none());
-        Ok(self.audit_event_at(time_ms.unwrap_or_else(|| self.host.wall_clock_ms()), command))
+        Ok(self.audit_event_at(date_of_an_event_ms(self.host, self.router, is_about_a_token).await?, command))
     }
 
     fn audit_event_at(&self, time_ms: u64, command: AdminCommand) -> AuditEvent {
@@ -298,16 +296,16 @@ impl AdminCommands<'_> {
         Ok(keepers.filter(|node| answers.get(node) != Some(&Ok(()))).count() < QUORUM)
     }
 
-    async fn token(&self, name: &str) -> Result<Issued> {
+    pub(super) async fn token(&self, name: &str) -> Result<Issued> {
         self.tokens(Some(name)).await?.pop().ok_or_else(|| Error::NotFound(format!("there is no token named {name}")))
     }
 
-    async fn tokens(&self, name: Option<&str>) -> Result<Vec<Issued>> {
+    pub(super) async fn tokens(&self, name: Option<&str>) -> Result<Vec<Issued>> {
         let read = |leader| ReadTokens { leader, name: name.map(Into::into) };
         Asker::new(self.router, self.grant).ask_about(ADMIN_ADDRESS, read).await
     }
 
-    async fn domains(&self) -> Result<BTreeMap<String, DomainInfo>> {
+    pub(super) async fn domains(&self) -> Result<BTreeMap<String, DomainInfo>> {
         let readable = self.grant.readable();
         let read = |leader| ReadDomains { leader, readable };
         let domains = Asker::new(self.router, self.grant).ask_about(ADMIN_ADDRESS, read).await?;
@@ -340,4 +338,18 @@ impl AdminCommands<'_> {
         }
         Ok(audit_events)
     }
+}
+
+/// The caller chooses the gateway, so one node's wrong clock must not hide a command in the log's past.
+pub async fn date_of_an_event_ms(host: &dyn Host, router: &Router, needs_a_quorum: bool) -> Result<u64> {
+    let Router { map, coordinators, rpc, .. } = router;
+    let read = || async {
+        let peers = peers_of(supernode_of(&*map.current()?, &ADMIN_ADDRESS)?);
+        Ok(match needs_a_quorum {
+            true => Some(median_time_ms(rpc, coordinators, &peers).await?),
+            false => median_of_those_up_ms(rpc, &peers).await,
+        })
+    };
+    let median_ms = router.retries().run(read).await?;
+    Ok(median_ms.filter(|median_ms| own_if_near(host, *median_ms).is_none()).unwrap_or_else(|| host.wall_clock_ms()))
 }

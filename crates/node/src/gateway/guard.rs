@@ -154,8 +154,11 @@ impl BlockApi for Guard {
         is_awaited: IsAwaited<'_>,
     ) -> Result<Option<Root>> {
         let grant = self.grant()?;
-        if request.displaces_versions() {
-            grant.may_delete(&request.key)?;
+        if request.displaces_versions()
+            && let Err(denied) = grant.may_delete(&request.key)
+        {
+            self.0.lookout().note_refused_deletion(&request.key).await;
+            return Err(denied);
         }
         if request.amend.is_some() && grant.may_copy(&request.key).is_err() {
             grant.require(Role::Admin, "amend a version")?;
@@ -229,8 +232,10 @@ impl AdminApi for Guard {
     }
 
     async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {
-        if command == AdminCommand::ListDomains {
+        if matches!(command, AdminCommand::ListDomains | AdminCommand::ListJobs) {
             self.reader()?;
+        } else if let AdminCommand::ReportJob(report) = &command {
+            self.grant()?.may_retain(&report.key)?;
         } else if command == AdminCommand::ListUsage {
             // The figures cover the keys of every prefix.
             self.reader()?.may_name("")?;

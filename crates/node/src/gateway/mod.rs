@@ -13,6 +13,7 @@ mod commit;
 mod confirm;
 mod fail_fast;
 mod guard;
+mod jobs;
 mod leaderless;
 mod list;
 mod meter;
@@ -24,6 +25,7 @@ mod retries;
 mod roll_calls;
 mod router;
 mod scatter;
+mod sightings;
 mod status_poll;
 mod tickets;
 
@@ -56,11 +58,12 @@ use self::{
     read::Reader,
     router::{Router, supernode_of},
     scatter::{scatter, scatter_noting},
+    sightings::Lookout,
     status_poll::StatusPoll,
 };
 pub use self::{
     guard::NodeGate, meter::Meter, postponements::Postponements, quotas::Quotas, roll_calls::RollCalls,
-    status_poll::probe_as_witness,
+    sightings::Sightings, status_poll::probe_as_witness,
 };
 use crate::{
     Node,
@@ -82,6 +85,7 @@ pub struct Gateway {
     limits: Limits,
     meter: Arc<Meter>,
     quotas: Arc<Quotas>,
+    sightings: Arc<Sightings>,
     hint_from_bytes: u64,
     /// The caller's rights. `guard.rs` has checked each call against them.
     grant: Arc<Grant>,
@@ -109,6 +113,7 @@ impl Gateway {
             limits: node.config.limits,
             meter: node.meter.clone(),
             quotas: node.quotas.clone(),
+            sightings: node.sightings.clone(),
             hint_from_bytes: node.config.limits.hint_from_bytes,
             grant: grant.into(),
             token_key,
@@ -218,7 +223,21 @@ impl Gateway {
             block_reader: &self.block_reader,
             grant: &self.grant,
             roll_calls: &self.roll_calls,
+            lookout: self.lookout(),
             progress,
+        }
+    }
+
+    fn lookout(&self) -> Lookout<'_> {
+        Lookout { host: &self.host, router: &self.router, grant: &self.grant, sightings: &self.sightings }
+    }
+
+    pub(crate) fn admin_commands(&self) -> AdminCommands<'_> {
+        AdminCommands {
+            host: &*self.host,
+            router: &self.router,
+            grant: &self.grant,
+            token_key: self.token_key.as_ref(),
         }
     }
 
@@ -449,6 +468,7 @@ impl BlockApi for Gateway {
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
         let look_up = |leader| LookUp { leader, by: self.grant.clone(), key: key.clone(), version };
         let root = Asker::new(&self.router, &self.grant).ask_about(key.address(), look_up).await?;
+        root.iter().for_each(|root| self.lookout().note_lookup(root));
         let map = self.router.map.current()?;
         root.ok_or_else(|| {
             let what = match version {
@@ -519,8 +539,7 @@ impl AdminApi for Gateway {
     }
 
     async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {
-        let token_key = self.token_key.as_ref();
-        AdminCommands { host: &*self.host, router: &self.router, grant: &self.grant, token_key }.execute(command).await
+        self.admin_commands().execute(command).await
     }
 }
 

@@ -53,6 +53,7 @@ pub struct Reader<'a> {
     pub block_reader: &'a BlockReader,
     pub grant: &'a Grant,
     pub roll_calls: &'a RollCalls,
+    pub lookout: super::Lookout<'a>,
     pub progress: &'a Progress,
 }
 
@@ -101,6 +102,9 @@ impl Reader<'_> {
         reserve(bytes)?;
 
         let compressed = self.fetch(&map, addresses, &places, source).await?;
+        for (address, place) in addresses.iter().zip(&places) {
+            self.lookout.note_read(*address, place.shape.domain).await;
+        }
         let block = |(place, compressed): (&BlockLocation, _)| StoredBlock {
             children: place.shape.children().to_vec(),
             compressed,

@@ -16,11 +16,12 @@ use gridvault_protocol::{
     locate::{BlockLocation, how_many_fit, pointers_among},
     manifest::{Record, Stamp},
     map::{self, Map},
-    state::{ADMIN_ADDRESS, Hint, Hints, Offer, Outcome, ShapeSummary, State, Tokens},
+    state::{ADMIN_ADDRESS, Hint, Hints, Offer, Outcome, ShapeSummary, State, Tokens, home_of},
 };
 use gridvault_wire::{
     Fault,
     access::{FreeDomains, Issue, ReadAuditEvents, ReadDomains, ReadTokens, StoreAuditEvents},
+    jobs::ChangeJob,
     leader::{
         AddHint, Admit, Announce, BlockData, BlockWrite, FindHints, Locate, Located, Query, Renew, Share, Turn, Write,
         WriteRoot,
@@ -347,6 +348,27 @@ impl Leader {
         Ok(self.chain.state().await?.roots.hints.find(&by, stem))
     }
 
+    // Jobs.
+
+    pub async fn change_job(&self, ChangeJob { by, change, audit_event, .. }: ChangeJob) -> Result<(), Fault> {
+        let (map, state) = self.ready_for_writers().await?;
+        map.access.admits(&by)?;
+        if !state.prefix.contains(&change.home()) {
+            return Err(Fault::Misdirected);
+        }
+        // A full disk's reserve is kept for freeing space (R13).
+        if audit_event.is_none() && self.chain.peers.any_full() {
+            return Err(Error::Full.into());
+        }
+        let (change, time_ms, audit_event) = (change.into(), self.clock.date_ms().await?, audit_event.map(Box::new));
+        let pace = if audit_event.is_some() { Pace::Prompt } else { Pace::Bulk };
+        let item = Item::Record(Record::Job { change, time_ms, audit_event });
+        match self.sequencer.propose(vec![item], Some(by.serial), pace).await?.pop().ok_or(Fault::Fenced)? {
+            Outcome::Refused(error) => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
     // Tokens, domains and the audit log.
 
     /// Whether the authority has lately revoked a token. If administrators could then make more of their kind, a thief
@@ -418,8 +440,14 @@ impl Leader {
         &self,
         StoreAuditEvents { audit_events, .. }: StoreAuditEvents,
     ) -> Result<(), Fault> {
-        self.check_keeps_tokens()?;
+        if !audit_events.iter().all(|it| self.chain.supernode.prefix.contains(&home_of(it))) {
+            return Err(Fault::Misdirected);
+        }
         self.ready_for_writers().await?;
+        // Any client can cause such an event, and a full disk's reserve is kept for freeing space (R13).
+        if self.chain.peers.any_full() && audit_events.iter().any(|it| matches!(it.act, Act::Refused { .. })) {
+            return Err(Error::Full.into());
+        }
         self.sequencer.record(Record::AuditEvents(audit_events)).await.map(drop)
     }
 

@@ -355,7 +355,7 @@ impl Backlog {
             Item::Record(Record::Root { request, stamp, .. }) if state.roots.frees_space(&stamp.by, request) => {
                 self.bytes / 2 > self.max_bytes
             }
-            Item::Block { .. } | Item::Record(Record::Root { .. } | Record::Hint { .. }) => true,
+            Item::Block { .. } | Item::Record(Record::Root { .. } | Record::Hint { .. } | Record::Job { .. }) => true,
             Item::Record(Record::Touch { .. }) => self.bytes > self.max_bytes,
             Item::Record(_) => false,
         };

@@ -6,6 +6,7 @@
 //! never dropped, counts those that were.
 
 use gridvault_api::{Act, AdminCommand, AuditEvent, AuditEventId, MAX_AUDIT_EVENTS, Serial};
+use gridvault_block::Address;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -79,13 +80,16 @@ impl AuditEvents {
     /// Both children of a split keep the count of dropped events, since nobody knows whose they were.
     pub(super) fn narrow(&mut self, prefix: Prefix) {
         let dropped = self.audit_events.remove(&DROPPED);
-        let ours = |audit_event: &AuditEvent| {
-            prefix.contains(&audit_event.act.key().map_or(ADMIN_ADDRESS, |key| key.address()))
-        };
+        let ours = |audit_event: &AuditEvent| prefix.contains(&home_of(audit_event));
         let kept = filtered(&std::mem::take(self).audit_events, |_, audit_event| ours(audit_event));
         kept.into_iter().for_each(|(_, audit_event)| self.add(audit_event));
         self.audit_events.extend(dropped.map(|count| (DROPPED, count)));
     }
+}
+
+/// The address whose supernode keeps the event.
+pub fn home_of(audit_event: &AuditEvent) -> Address {
+    audit_event.act.key().map_or(ADMIN_ADDRESS, |key| key.address())
 }
 
 fn weight(audit_event: &AuditEvent) -> u64 {

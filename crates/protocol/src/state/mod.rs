@@ -11,6 +11,7 @@ mod collection;
 mod entry;
 mod hints;
 mod index;
+mod jobs;
 mod key_sizes;
 mod page;
 mod requests;
@@ -25,17 +26,18 @@ mod tokens;
 
 use std::collections::BTreeMap;
 
-use gridvault_api::{Error, Grant, Root};
+use gridvault_api::{Error, Grant, Kind, Root, RootRequest};
 use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::{
-    audit_events::AuditEvents,
+    audit_events::{AuditEvents, home_of},
     collection::{Collection, EpochState},
     entry::{Entry, ShapeSummary, Touches},
     hints::{Hint, Hints},
     index::{Damage, Index, index_bytes},
+    jobs::{JobChange, JobId, JobPart, Jobs},
     key_sizes::KeySizes,
     requests::{Requests, root_bytes},
     root_state::RootState,
@@ -46,7 +48,7 @@ pub use self::{
     tokens::{ADMIN_ADDRESS, Tokens},
 };
 use crate::{
-    manifest::{ContainerId, Location, Manifest, Record, Shape, rewritten},
+    manifest::{ContainerId, Location, Manifest, Record, Shape, Stamp, rewritten},
     map::{Position, Term},
     prefix::Prefix,
     report::Contents,
@@ -122,16 +124,23 @@ impl State {
             Record::Touch { address, oldest_receipt } => return self.touch(*address, *oldest_receipt),
             Record::CloseContainer => self.index.close(),
             Record::Root { request, stamp, arrived_ms } => {
-                let finish = |root: Root| Root { arrived_ms: root.arrived_ms.max(*arrived_ms), ..root };
-                return self.roots.apply_with(request, stamp, self.epoch(), finish);
+                return self.apply_root(request, stamp, *arrived_ms);
             }
+            Record::Job { change, time_ms, audit_event } => match self.roots.jobs.change(change, *time_ms) {
+                Ok(true) => audit_event.iter().for_each(|it| self.roots.audit_events.add(*it.clone())),
+                Ok(false) => {}
+                Err(error) => return Outcome::Refused(error),
+            },
             Record::UntypedRoot { request, stamp } => return self.roots.apply_untyped(request, stamp, self.epoch()),
             Record::Issue { token, revoked, audit_event } => {
                 let issued = self.tokens.issue(token, *revoked, audit_event.id.time_ms);
                 let issued = issued.inspect(|_| self.roots.audit_events.add(*audit_event.clone()));
                 return issued.map_or_else(Outcome::Refused, |grant| Outcome::Issued(grant.into()));
             }
-            Record::FreeTokens { revoked, domains } => self.tokens.free(revoked, domains),
+            Record::FreeTokens { revoked, domains } => {
+                self.tokens.free(revoked, domains);
+                revoked.iter().for_each(|token| _ = self.roots.jobs.expectations.remove(token));
+            }
             Record::AuditEvents(audit_events) => {
                 audit_events.iter().for_each(|audit_event| self.roots.audit_events.add(audit_event.clone()))
             }
@@ -158,6 +167,23 @@ impl State {
             }
         }
         Outcome::Done
+    }
+
+    /// Applies a root request, and notes what it has done in the record of jobs.
+    fn apply_root(&mut self, request: &RootRequest, stamp: &Stamp, arrived_ms: u64) -> Outcome {
+        let is_a_new_backup = request.retain.is_some() && self.roots.requests.answer(request, &stamp.by).is_none();
+        let doomed = self.roots.versions_to_delete(&stamp.by, request).next();
+        let losing = doomed.filter(|it| matches!(it.facts.kind, Kind::Stream | Kind::Directory)).map(|it| it.domain);
+        let finish = |root: Root| Root { arrived_ms: root.arrived_ms.max(arrived_ms), ..root };
+        let outcome = self.roots.apply_with(request, stamp, self.epoch(), finish);
+        match (&outcome, losing) {
+            (Outcome::Rooted(Some(root)), _) if is_a_new_backup => self.roots.jobs.note_root(root, stamp.time_ms),
+            (_, Some(domain)) if self.roots.look_up(&Grant::retention(domain), &request.key, None).is_none() => {
+                self.roots.jobs.note_removal(&request.key, domain);
+            }
+            _ => {}
+        }
+        outcome
     }
 
     /// The state as a supernode with this prefix will find it: all of it, or its share after a split.

@@ -77,6 +77,8 @@ pub struct Roots {
     pub(crate) usage: Tally,
     #[serde(skip)]
     name_changes: NameChanges,
+    #[serde(skip)]
+    pub jobs: super::Jobs,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -639,6 +641,7 @@ impl Roots {
         self.tombstones = filtered(&self.tombstones, |(key, _), _| ours(key));
         self.clone().keeping().for_each(|root| self.count(root, 1));
         self.audit_events.narrow(prefix);
+        self.jobs.narrow(prefix);
         self.hints.retain(|stem| prefix.contains(stem));
     }
 }

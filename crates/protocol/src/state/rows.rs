@@ -1,10 +1,13 @@
 //! The tables of a [`State`] that can grow large, as rows. A checkpoint stores them a page at a time, so that what is
 //! left of the state fits into one frame of a bounded size (R19).
 
+use std::sync::Arc;
+
+use gridvault_api::{Expectation, Serial};
 use gridvault_block::Address;
 use serde::{Deserialize, Serialize};
 
-use super::{Container, Damage, State, roots::RootRow};
+use super::{Container, Damage, JobPart, State, roots::RootRow};
 use crate::manifest::{ContainerId, PossibleHolders};
 
 #[derive(Serialize, Deserialize)]
@@ -13,6 +16,8 @@ pub enum StateRow {
     Container(ContainerId, Container),
     Damaged(Address, Damage),
     PresumedLost(Address, PossibleHolders),
+    Job(Arc<JobPart>),
+    Expectation(Serial, Expectation),
 }
 
 impl State {
@@ -21,7 +26,10 @@ impl State {
         let containers = std::mem::take(&mut self.index.containers).into_iter();
         let damaged = std::mem::take(&mut self.index.damaged).into_iter();
         let presumed_lost = std::mem::take(&mut self.index.presumed_lost).into_iter();
+        let jobs = std::mem::take(&mut self.roots.jobs);
         (self.roots.take_rows().map(|row| StateRow::Root(row.into())))
+            .chain(jobs.expectations.clone().into_iter().map(|(token, it)| StateRow::Expectation(token, it)))
+            .chain(jobs.into_parts().map(StateRow::Job))
             .chain(containers.map(|(id, container)| StateRow::Container(id, container)))
             .chain(damaged.map(|(address, damage)| StateRow::Damaged(address, damage)))
             .chain(presumed_lost.map(|(address, possible_holders)| StateRow::PresumedLost(address, possible_holders)))
@@ -30,6 +38,8 @@ impl State {
     pub fn restore(&mut self, row: StateRow) {
         match row {
             StateRow::Root(row) => self.roots.restore(*row),
+            StateRow::Job(part) => self.roots.jobs.insert(part),
+            StateRow::Expectation(token, it) => _ = self.roots.jobs.expectations.insert(token, it),
             StateRow::Container(id, container) => drop(self.index.containers.insert(id, container)),
             StateRow::Damaged(address, damage) => drop(self.index.damaged.insert(address, damage)),
             StateRow::PresumedLost(address, possible_holders) => {

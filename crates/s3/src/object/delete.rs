@@ -74,7 +74,10 @@ impl DeleteRequest {
         let key = names::object(bucket, &self.name)?;
         // A delete marker needs the write role too. It destroys nothing, but hides a backup from whoever restores the
         // newest.
-        caller.may(Role::Write, key.as_str())?;
+        if let Err(denied) = caller.may(Role::Write, key.as_str()) {
+            caller.client.report_refused_deletion(&key).await;
+            return Err(denied);
+        }
         let deleted = match self.version_id.is_none() && settings.versioning != Versioning::Never {
             true => self.hide(caller, &key, settings).await.map(Some)?,
             false => self.delete(caller, &key, settings).await?,

@@ -1,0 +1,107 @@
+//! `gridvault overdue`: lists who has missed a backup, and what else has become of last night's jobs.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use gridvault_api::{AdminCommand, Error, Flag, Job, Run, rfc3339};
+use gridvault_client::Client;
+use serde_json::json;
+
+use super::{
+    console::{count, escaped, note, print, size, table},
+    target::DomainArg,
+};
+use crate::connect::GridArgs;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Also list the jobs that have failed or are flagged, and exit 1 for those too
+    // Off by default, since a job that fails once may well succeed in time. Turn it on for the morning check (journal 1560).
+    #[arg(long)]
+    problems: bool,
+    /// List every job, and every client that has none
+    // Off by default, since a fleet has thousands. Turn it on to see what is running or done (journal 1560).
+    #[arg(long)]
+    all: bool,
+    /// Print one JSON object a line, with token, domain, key, last, overdue, state, failure, flag and more
+    // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
+    #[arg(long)]
+    json: bool,
+    /// Say that a job has ended for good. It is listed again if it runs again. KEY is as this command shows it
+    #[arg(long, num_args = 2, value_names = ["TOKEN", "KEY"], action = clap::ArgAction::Set)]
+    #[arg(conflicts_with_all = ["problems", "all", "json"])]
+    dismiss: Vec<String>,
+    #[command(flatten)]
+    domain: DomainArg,
+}
+
+pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
+    let scope = args.domain.connect(grid).await?;
+    let mut last_night = scope.unconfined.last_night().await.context("cannot list the jobs")?;
+    last_night.jobs.retain(|job| scope.domain.is_none_or(|chosen| chosen == job.domain_number));
+    if let [token, key] = &args.dismiss[..] {
+        return dismiss(&scope.unconfined, last_night.jobs, token, key).await;
+    }
+    let is_a_problem = |job: &Job| job.overdue || args.problems && job.needs_attention();
+    let listed = Vec::from_iter(last_night.jobs.iter().filter(|job| args.all || is_a_problem(job)));
+    if !listed.is_empty() {
+        let heading = ["TOKEN", "DOMAIN", "KEY", "LAST", "SIZE", "STATE"].map(String::from).to_vec();
+        print(match args.json {
+            true => Vec::from_iter(listed.iter().map(|job| object(job).to_string())).join("\n"),
+            false => table(&Vec::from_iter([heading].into_iter().chain(listed.iter().map(|job| row(job)))), &[4]),
+        })?;
+    }
+    note(Vec::from_iter(last_night.counts().map(|(group, jobs)| format!("{jobs} {}", group.name()))).join(", "));
+    if last_night.jobs.iter().all(|job| job.every_seconds.is_none()) {
+        note("No token is expected to back up, so none can be overdue; see `gridvault token set --expect-every`");
+    }
+    let problems = listed.iter().filter(|job| is_a_problem(job)).count();
+    ensure!(problems == 0, "{} to look into", count(problems, "job"));
+    Ok(())
+}
+
+async fn dismiss(client: &Client, mut jobs: Vec<Job>, token: &str, key: &str) -> anyhow::Result<()> {
+    jobs.retain(|job| job.token == token && job.key.as_ref().is_some_and(|own| own == key || escaped(own) == key));
+    let unknown = format!("the token {token} has no job {key}; `gridvault overdue --all` lists the jobs");
+    ensure!(!jobs.is_empty(), Error::NotFound(unknown));
+    for Job { serial, domain_number: domain, key, last, run, .. } in jobs {
+        let through_ms = last.map(|last| last.time_ms).max(run.map(|run| run.heard_ms)).unwrap_or(0);
+        let key = key.unwrap_or_default().try_into()?;
+        client.execute(AdminCommand::DismissJob { serial, domain, key, through_ms }).await?;
+    }
+    note(format_args!("{token} is not expected to back up {} any more", escaped(key)));
+    Ok(())
+}
+
+fn object(job: &Job) -> serde_json::Value {
+    let Job { token, domain, key, overdue, state, flag, last, run, .. } = job;
+    json!({
+        "token": token, "domain": domain, "key": key, "last": last.map(|last| rfc3339(last.time_ms)),
+        "overdue": overdue, "expect_every_seconds": job.every_seconds, "state": state, "flag": flag,
+        "version": last.map(|last| last.version), "bytes": last.map(|last| last.bytes),
+        "began": run.as_ref().map(|run| rfc3339(run.began_ms)), "failure": run.as_ref().map(|run| &run.failure),
+    })
+}
+
+fn row(job: &Job) -> Vec<String> {
+    let every = humantime::format_duration(Duration::from_secs(job.every_seconds.unwrap_or(0)));
+    let overdue = job.overdue.then(|| format!("overdue (expected every {every})"));
+    let run = job.run.as_ref().map(|Run { heard_ms, failure, began_ms }| match failure {
+        Some(why) => format!("failed at {}: {}", rfc3339(*heard_ms), escaped(why)),
+        None => format!("running since {}", rfc3339(*began_ms)),
+    });
+    let flag = job.flag.map(|flag| match flag {
+        Flag::AllNew => "suddenly all new".to_owned(),
+        Flag::FarSmaller => "far smaller than the one before".to_owned(),
+    });
+    let usual = if job.last.is_some() { "done" } else { "no recent backup" };
+    let state = [overdue, flag, run].into_iter().flatten().reduce(|first, second| format!("{first}; {second}"));
+    vec![
+        job.token.clone(),
+        job.domain.clone(),
+        job.key.as_deref().map_or("-".into(), escaped),
+        job.last.map_or("-".into(), |last| rfc3339(last.time_ms)),
+        job.last.map_or("-".into(), |last| size(last.bytes)),
+        state.unwrap_or(usual.into()),
+    ]
+}

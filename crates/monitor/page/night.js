@@ -1,0 +1,126 @@
+// The first view: how last night went, the jobs that need attention, the tenants, and how long the space will last.
+
+import {
+  NEARLY_FULL, ago, bar, byId, count, duration, fact, html, moment, number, percent, pill, show, size, sum, withCode,
+} from './parts.js';
+import { advice, headline } from './summary.js';
+
+const GROUPS = { done: 'good', running: 'data', failed: 'bad', overdue: 'bad', flagged: 'warn' };
+const FLAGS = {
+  all_new: ['All new', 'Almost none of it was stored before. Has the source been encrypted?'],
+  far_smaller: ['Far smaller', 'Less than half the size of the backup before it.'],
+};
+// A disk keeps up to an eighth of its capacity in reserve.
+const USABLE = 7 / 8;
+
+// Returns what the tab's title is to say, if anything is wrong.
+export function showVerdict({ value: night, reason }) {
+  const counts = night?.counts ?? {};
+  const wrong = ['overdue', 'failed', 'flagged'].filter(group => counts[group]);
+  const trouble = wrong.map(group => `${number(counts[group])} ${group}`).join(', ');
+  const [tone, words] = reason ? ['warn', 'Last night is not known']
+    : trouble ? [GROUPS[wrong[0]], trouble]
+      : night.expected ? ['good', 'No backup is overdue'] : ['idle', 'No backups are expected yet'];
+  const more = reason ? `The jobs cannot be listed: ${reason.message}.`
+    : night.expected ? `${count(night.expected, 'job')} on a schedule. Others are counted for 24 hours.`
+      : 'Nobody can be overdue until a token has `--expect-every`. Jobs are counted for 24 hours.';
+  byId('verdict').className = `headline ${tone}`;
+  show('verdict', html('strong', {}, words), html('p', { class: 'faint' }, withCode(more)));
+  for (const button of byId('groups').children) {
+    button.className = `card ${counts[button.value] ? GROUPS[button.value] : 'idle'}`;
+    button.querySelector('b').textContent = night ? number(counts[button.value]) : '–';
+  }
+  return reason ? words : trouble;
+}
+
+export function badges({ overdue, state, flag }) {
+  const latest = { failed: 'Failed', running: 'Running', done: !overdue && 'Done', idle: !overdue && 'Idle' }[state];
+  return [overdue && pill('bad', 'Overdue'), latest && pill(GROUPS[state] ?? 'idle', latest), flag && pill('warn', FLAGS[flag][0])];
+}
+
+export function remarks({ run, flag, overdue, every_seconds: every }, now) {
+  return [
+    run && (run.failure === null ? `Began ${ago(run.began_ms, now)}.` : `${moment(run.heard_ms)}: ${run.failure}`),
+    flag && FLAGS[flag][1],
+    overdue && `Expected every ${duration(every)}.`,
+  ].filter(Boolean).map(remark => html('p', {}, remark));
+}
+
+function jobRow(job, now, open) {
+  const { token, domain, key, last } = job;
+  const id = JSON.stringify([job.serial, job.domain_number, key]);
+  return html('tr', {},
+    html('td', { class: 'who' },
+      html('button', { class: 'link', 'data-id': id, 'aria-haspopup': 'dialog', onclick: () => open(job) }, token),
+      html('p', { class: 'faint' }, domain)),
+    html('td', { class: 'key' }, key ?? html('span', { class: 'faint' }, 'no job')),
+    html('td', { class: 'state' }, badges(job)),
+    html('td', { class: 'when', title: last && moment(last.time_ms) },
+      last ? [ago(last.time_ms, now), html('p', { class: 'faint' }, size(last.bytes))] : 'none'),
+    html('td', { class: 'remarks faint' }, remarks(job, now)));
+}
+
+export function showJobs({ value: night }, { group, find }, open) {
+  for (const button of byId('groups').children) button.setAttribute('aria-pressed', button.value === group);
+  const { jobs = [], matching = 0, skip = 0 } = night?.list ?? {};
+  const none = !night ? 'Not known.'
+    : !night.list ? 'Sign in with an administrator’s token to see clients and their keys.'
+      : find.trim() ? 'No client, tenant or key matches.' : group ? `No job is ${group}.` : 'Nothing needs attention.';
+  const titles = ['Client', 'Key', 'State', 'Last backup', 'Details'].map(title => html('th', { scope: 'col' }, title));
+  const fresh = !jobs.length ? html('p', { class: 'empty' }, none)
+    : html('table', { class: 'list' }, html('thead', {}, html('tr', {}, titles)),
+      html('tbody', {}, jobs.map(job => jobRow(job, night.time_ms, open))));
+  // A poll must take away neither the keyboard's place nor a selection.
+  if (!fresh.isEqualNode(byId('jobs').firstChild)) {
+    const focused = document.activeElement.dataset.id;
+    show('jobs', fresh);
+    [...fresh.querySelectorAll('button')].find(button => button.dataset.id === focused)?.focus({ preventScroll: true });
+  }
+  const range = matching ? `${number(skip + 1)}–${number(skip + jobs.length)} of ${number(matching)}` : '';
+  if (byId('range').textContent !== range) show('range', range);
+  show('jobs-title', group || (find.trim() ? 'Found' : 'Needs attention'));
+  byId('find').hidden = Boolean(night && !night.list);
+  byId('pages').hidden = jobs.length === matching;
+  byId('earlier').setAttribute('aria-disabled', !skip);
+  byId('later').setAttribute('aria-disabled', skip + jobs.length >= matching);
+}
+
+export function showTenants({ value: tenants, reason }) {
+  if (reason) return show('tenants', html('p', { class: 'empty' }, `Not known: ${reason.message}.`));
+  const most = Math.max(...tenants.largest.map(({ usage }) => usage.stored_bytes));
+  const row = ({ name, usage, quota_bytes: quota }) => {
+    const share = quota && (usage.stored_bytes + usage.index_bytes) / quota;
+    const tone = quota === 0 || share >= 1 ? 'bad' : share >= NEARLY_FULL ? 'warn' : 'data';
+    const limit = quota === null ? 'no quota' : `${percent(quota ? share : 1)} of ${size(quota)}`;
+    return html('li', {},
+      html('div', { class: 'fact' }, html('b', {}, name), html('b', {}, size(usage.stored_bytes))),
+      bar(usage.stored_bytes / most, tone),
+      fact(`${size(usage.logical_bytes)} in ${count(usage.versions, 'version')}`, html('span', { class: `quota ${tone}` }, limit)));
+  };
+  show('tenants', tenants.largest.length ? html('ul', {}, tenants.largest.map(row)) : html('p', { class: 'empty' }, 'No tenant matches.'),
+    tenants.rest ? fact(`${number(tenants.rest)} more`, size(tenants.rest_bytes)) : []);
+}
+
+export function showRoom(status, { value: growth }) {
+  const up = status.nodes.filter(node => node.up);
+  const [used, capacity] = [sum(up.map(node => node.used_bytes)), sum(up.map(node => node.capacity_bytes))];
+  // Parity adds a third or a half. In a nearly empty grid the ratio is mostly that of its logs.
+  const daily = growth && growth.bytes_a_day * Math.min(1.6, Math.max(4 / 3, used / status.compressed_bytes || 0));
+  const days = Math.floor(Math.max(0, USABLE * capacity - used) / daily);
+  const [value, words] = used >= USABLE * capacity ? ['Full', 'or very nearly']
+    : !growth ? ['–', 'growth is not measured yet']
+      : daily <= 0 ? ['Not growing', '']
+        : days > 3650 ? ['Over 10 years', 'until full'] : [days ? count(days, 'day') : 'Under a day', 'until full'];
+  const isSoon = used >= NEARLY_FULL * capacity || (daily > 0 && days < 30);
+  show('room', html('h2', {}, 'Space'),
+    html('p', { class: 'figure' }, html('b', { class: isSoon && 'warn' }, value), ' ', words),
+    bar(used / capacity, isSoon ? 'warn' : 'data'),
+    fact('Used', `${size(used)} of ${size(capacity)}`),
+    growth && fact(`Pace of the last ${duration(growth.seconds)}`, `${daily < 0 ? '−' : '+'}${size(Math.abs(daily))} a day`));
+
+  const [tone, word, meaning] = headline(status);
+  show('fitness', html('h2', {}, 'Grid'),
+    html('p', { class: 'figure' }, html('b', { class: tone }, word), ` ${number(up.length)} of ${count(status.nodes.length, 'node')} up`),
+    !status.writable && html('p', { class: 'bad' }, 'Some writes must wait.'),
+    html('p', { class: 'faint' }, withCode(advice(status)[0] ?? meaning), ' ', html('a', { href: '?grid', tabindex: '-1' }, 'More')));
+}

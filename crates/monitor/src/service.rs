@@ -1,0 +1,131 @@
+//! The data of the page's first view: last night's jobs, the tenants, and a client's versions.
+//!
+//! Whoever may watch the grid sees how many jobs are in each group, and each domain's size, as in the metrics. Only an
+//! administrator sees a client's name, a key, or why a backup has failed.
+
+use std::{cmp::Reverse, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use gridvault_api::{
+    DomainFigures, Error, Grant, Group, Job, Key, LastNight, ListRequest, Listing, Result, Role, Root, Version,
+};
+use gridvault_block::Domain;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::kept::Kept;
+
+/// Listing the jobs asks every supernode, so all viewers and scrapes share an answer for this long.
+const LASTS: Duration = Duration::from_secs(3);
+const JOBS_SHOWN: usize = 25;
+const TENANTS_SHOWN: usize = 8;
+
+/// What a daemon can tell of its grid's backups.
+#[async_trait]
+pub trait Backups: Send + Sync {
+    /// The rights of a token that [`crate::Subject::admit`] has admitted.
+    fn grant(&self, token: Option<&str>) -> Result<Grant>;
+
+    async fn last_night(&self) -> Result<LastNight>;
+
+    async fn domains(&self) -> Result<Vec<DomainFigures>>;
+
+    async fn list(&self, by: Grant, request: ListRequest) -> Result<Listing>;
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Query {
+    /// Without one, a search is among all jobs, and otherwise those are shown that need attention.
+    group: Option<Group>,
+    /// Words that must each be in a name or a key, in any case.
+    find: String,
+    skip: usize,
+}
+
+impl Query {
+    fn matcher(&self) -> impl Fn(&[&str]) -> bool {
+        let words = Vec::from_iter(self.find.split_whitespace().map(str::to_lowercase));
+        move |texts| words.iter().all(|word| texts.iter().any(|text| text.to_lowercase().contains(word)))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct VersionsQuery {
+    domain: Domain,
+    prefix: String,
+    /// Whether `prefix` is a whole key.
+    exact: bool,
+    after_key: Option<Key>,
+    after_version: Option<Version>,
+}
+
+#[derive(Default)]
+pub struct Service {
+    last_night: Kept<Result<Arc<LastNight>>>,
+    domains: Kept<Result<Arc<[DomainFigures]>>>,
+}
+
+impl Service {
+    pub async fn last_night(&self, backups: &dyn Backups) -> Result<Arc<LastNight>> {
+        self.last_night.get(LASTS, async { backups.last_night().await.map(Arc::new) }).await
+    }
+
+    pub async fn jobs(&self, backups: &dyn Backups, viewer: Grant, query: Query) -> Result<Value> {
+        let (last_night, matches) = (self.last_night(backups).await?, query.matcher());
+        let counts = Value::from_iter(last_night.counts().map(|(group, jobs)| (group.name(), jobs)));
+        let expected = last_night.jobs.iter().filter(|job| job.every_seconds.is_some()).count();
+        let mut view = json!({"time_ms": last_night.time_ms, "counts": counts, "expected": expected});
+        if viewer.role == Role::Admin {
+            let is_in_group = |job: &Job| match query.group {
+                Some(group) => job.is_in(group),
+                None => !query.find.trim().is_empty() || job.needs_attention(),
+            };
+            let is_found = |job: &Job| matches(&[&job.token, &job.domain, job.key.as_ref().unwrap_or(&job.prefix)]);
+            let mut jobs = Vec::from_iter(last_night.jobs.iter().filter(|job| is_in_group(job) && is_found(job)));
+            let is_named = |job: &Job| job.token.eq_ignore_ascii_case(query.find.trim());
+            jobs.sort_by_key(|job| (!is_named(job), job.rank()));
+            let skip = query.skip.min(jobs.len().saturating_sub(1) / JOBS_SHOWN * JOBS_SHOWN);
+            let shown = Vec::from_iter(jobs.iter().skip(skip).take(JOBS_SHOWN));
+            view["list"] = json!({"matching": jobs.len(), "skip": skip, "step": JOBS_SHOWN, "jobs": shown});
+        }
+        Ok(view)
+    }
+
+    pub async fn tenants(&self, backups: &dyn Backups, query: Query) -> Result<Value> {
+        let all = self.domains.get(LASTS, async { backups.domains().await.map(Arc::from) }).await?;
+        if all.is_empty() {
+            return Err(Error::Unavailable("not every supernode has reported yet".into()));
+        }
+        let matches = query.matcher();
+        let mut found = Vec::from_iter(all.iter().filter(|domain| matches(&[&domain.name])));
+        found.sort_by_key(|it| (!it.name.eq_ignore_ascii_case(query.find.trim()), Reverse(it.usage.stored_bytes)));
+        let rest = found.split_off(TENANTS_SHOWN.min(found.len()));
+        let rest_bytes = rest.iter().map(|domain| domain.usage.stored_bytes).fold(0, u64::saturating_add);
+        Ok(json!({"largest": found, "rest": rest.len(), "rest_bytes": rest_bytes}))
+    }
+}
+
+pub async fn versions(backups: &dyn Backups, viewer: Grant, query: VersionsQuery) -> Result<Value> {
+    viewer.require(Role::Admin, "see keys on this page")?;
+    let VersionsQuery { domain, prefix, exact, after_key, after_version } = query;
+    let request = ListRequest {
+        prefix: prefix.clone(),
+        all_versions: true,
+        for_one_key: exact,
+        after: after_key.zip(after_version),
+        ..ListRequest::default()
+    };
+    let Listing { roots, more, .. } = backups.list(viewer.within(domain)?, request).await?;
+    let describe = |root: &Root| {
+        json!({
+            "key": root.key, "version": root.version, "time_ms": root.time_ms, "began_ms": root.began_ms,
+            "bytes": root.bytes, "new_percent": root.facts.new_percent, "incomplete": root.is_incomplete(),
+            "sealed": root.facts.seal.is_some(), "delete_marker": root.is_delete_marker(),
+            "locked_until_ms": root.locked_until_ms, "held_until_ms": root.held_until_ms,
+        })
+    };
+    let versions = Vec::from_iter(roots.iter().filter(|root| !exact || root.key.as_str() == prefix).map(describe));
+    Ok(json!({"more": more && versions.len() == roots.len(), "versions": versions}))
+}

@@ -1,0 +1,238 @@
+//! A supernode's part of the record of [jobs](gridvault_api::Job): their latest backups, and the runs that made none.
+//!
+//! The record that writes a root also notes it here, so a backup pays no call for that. A job whose keys have dates has
+//! a part in each supernode that has had one of them, and [`crate::last_night`] puts the parts together.
+
+use std::{sync::Arc, time::Duration};
+
+use gridvault_api::{Backup, Error, Expectation, Key, Kind, Result, Root, Run, Serial};
+use gridvault_block::{Address, Domain};
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+
+use super::ADMIN_ADDRESS;
+use crate::{prefix::Prefix, usage::is_a_backup};
+
+/// Some 400 jobs with short keys. Beyond this, a token loses those that it has used least lately, and no other token's.
+const TOKEN_BYTES: u64 = 128 << 10;
+/// The newest, the one that it is compared with, and one to show that this was not the job's first.
+const BACKUPS_KEPT: usize = 3;
+/// What is dated further ahead than this was dated by wrong clocks.
+const CLOCK_SLACK_MS: u64 = 3_600_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct JobId {
+    /// See [`Key::job_name`].
+    pub name: Arc<str>,
+    pub domain: Domain,
+    pub token: Serial,
+}
+
+/// Something that is known of a job. Parts can be added up in any order, and any number of times.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobPart {
+    pub id: JobId,
+    /// The address of its latest key, with which it stays in a split.
+    pub home: Address,
+    /// The newest first.
+    pub backups: Vec<Backup>,
+    pub run: Option<Run>,
+    /// When the job was first heard of.
+    pub first_ms: u64,
+    /// An administrator has said that the job has ended, if nothing is heard of it after this time.
+    pub dismissed_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JobChange {
+    Add(JobPart),
+    /// It is refused unless the token's expectation is still that of `was_set_ms`, so a late copy undoes nothing.
+    Expect {
+        token: Serial,
+        every: Option<Duration>,
+        was_set_ms: u64,
+    },
+}
+
+impl JobChange {
+    /// The address whose supernode takes the change.
+    pub fn home(&self) -> Address {
+        if let Self::Add(part) = self { part.home } else { ADMIN_ADDRESS }
+    }
+}
+
+impl JobPart {
+    pub fn blank(id: JobId, home: Address) -> Self {
+        Self { id, home, backups: Vec::new(), run: None, first_ms: u64::MAX, dismissed_ms: 0 }
+    }
+
+    pub fn of_run(id: JobId, home: Address, run: Run) -> Self {
+        Self { first_ms: run.began_ms, run: Some(run), ..Self::blank(id, home) }
+    }
+
+    pub(crate) fn of_root(root: &Root) -> Self {
+        let name = match (root.facts.kind, root.key.as_str().split_once('/')) {
+            (Kind::Object | Kind::NullObject, Some((bucket, _))) => format!("{bucket}/*"),
+            _ => root.key.job_name(),
+        };
+        let (id, home) = (JobId { name: name.into(), domain: root.domain, token: root.token }, root.key.address());
+        let Root { time_ms, version, began_ms, bytes, .. } = *root;
+        if root.is_incomplete() {
+            let failure = Some(format!("version {version} is incomplete"));
+            return Self::of_run(id, home, Run { heard_ms: time_ms, failure, began_ms });
+        }
+        let backups = vec![Backup { time_ms, version, began_ms, bytes, new_percent: root.facts.new_percent }];
+        Self { backups, first_ms: began_ms, ..Self::blank(id, home) }
+    }
+
+    /// When the job was last heard of.
+    pub fn heard_ms(&self) -> u64 {
+        let of_backups = self.backups.iter().map(|backup| backup.time_ms);
+        of_backups.chain(self.run.as_ref().map(|run| run.heard_ms)).max().unwrap_or(0)
+    }
+
+    pub fn absorb(&mut self, other: &Self) {
+        self.backups.extend(&other.backups);
+        self.backups.sort_unstable_by(|a, b| b.cmp(a));
+        self.backups.dedup();
+        self.backups.truncate(BACKUPS_KEPT);
+        self.run = self.run.take().max(other.run.clone());
+        self.first_ms = self.first_ms.min(other.first_ms);
+        self.dismissed_ms = self.dismissed_ms.max(other.dismissed_ms);
+    }
+
+    /// Leaves out what wrong clocks have dated ahead, since it would hide all that happens until then.
+    pub fn as_of(&self, now_ms: u64) -> Self {
+        let (mut part, latest_ms) = (self.clone(), now_ms.saturating_add(CLOCK_SLACK_MS));
+        part.backups.retain(|backup| backup.time_ms <= latest_ms);
+        part.run.take_if(|run| run.heard_ms > latest_ms);
+        part.dismissed_ms = if part.dismissed_ms > latest_ms { 0 } else { part.dismissed_ms };
+        part
+    }
+
+    fn used_ms(&self) -> u64 {
+        self.heard_ms().max(self.dismissed_ms)
+    }
+
+    fn bytes(&self) -> u64 {
+        let failure = self.run.as_ref().and_then(|run| run.failure.as_ref());
+        (288 + self.id.name.len() + failure.map_or(0, String::len)) as u64
+    }
+}
+
+/// A checkpoint stores these as rows.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Jobs {
+    parts: OrdMap<JobId, Arc<JobPart>>,
+    by_age: OrdSet<(Serial, u64, Domain, Arc<str>)>,
+    token_bytes: OrdMap<Serial, u64>,
+    /// Empty except in the supernode that keeps the tokens.
+    pub expectations: OrdMap<Serial, Expectation>,
+}
+
+impl Jobs {
+    pub fn parts(&self) -> impl Iterator<Item = &Arc<JobPart>> {
+        self.parts.values()
+    }
+
+    pub(super) fn into_parts(self) -> impl Iterator<Item = Arc<JobPart>> {
+        self.parts.into_iter().map(|(_, part)| part)
+    }
+
+    /// Returns false for a copy of a change of expectation that has been made.
+    pub(super) fn change(&mut self, change: &JobChange, time_ms: u64) -> Result<bool> {
+        match *change {
+            JobChange::Add(ref part) => self.add(part.clone(), time_ms),
+            JobChange::Expect { token, every, was_set_ms } => {
+                let old = self.expectations.get(&token).copied().unwrap_or_default();
+                if old.set_ms != was_set_ms {
+                    let raced = || Error::Invalid("somebody else has just changed what is expected of it".into());
+                    return (old.every == every).then_some(false).ok_or_else(raced);
+                }
+                let set_ms = time_ms.max(was_set_ms.saturating_add(1));
+                self.expectations.insert(token, Expectation { every, set_ms });
+            }
+        }
+        Ok(true)
+    }
+
+    pub(super) fn note_root(&mut self, root: &Root, now_ms: u64) {
+        if is_a_backup(root) && !root.is_a_record() && !root.is_delete_marker() {
+            self.add(JobPart::of_root(root), now_ms);
+        }
+    }
+
+    /// Drops the parts whose latest key this is, since the domain has no version of it left.
+    pub(super) fn note_removal(&mut self, key: &Key, domain: Domain) {
+        let (name, home) = (Arc::<str>::from(key.job_name()), key.address());
+        let id = |number| JobId { name: name.clone(), domain, token: Serial(number) };
+        let gone = self.parts.range(id(0)..=id(u32::MAX)).filter(|(_, part)| part.home == home);
+        Vec::from_iter(gone.map(|(id, _)| id.clone())).iter().for_each(|id| drop(self.remove(id)));
+    }
+
+    fn add(&mut self, mut part: JobPart, now_ms: u64) {
+        if let Some(old) = self.remove(&part.id) {
+            let mut old = old.as_of(now_ms);
+            // The order of the log says that this run is over, whatever the clocks say.
+            old.run.take_if(|_| !part.backups.is_empty());
+            part.absorb(&old);
+        }
+        let token = part.id.token;
+        self.insert(part.into());
+        while self.token_bytes.get(&token).is_some_and(|bytes| *bytes > TOKEN_BYTES)
+            && let Some((_, _, domain, name)) = self.by_age.get_next(&(token, 0, Domain(0), "".into())).cloned()
+        {
+            self.remove(&JobId { name, domain, token });
+        }
+    }
+
+    pub(super) fn insert(&mut self, part: Arc<JobPart>) {
+        self.remove(&part.id);
+        let JobId { name, domain, token } = part.id.clone();
+        *self.token_bytes.entry(token).or_default() += part.bytes();
+        self.by_age.insert((token, part.used_ms(), domain, name));
+        self.parts.insert(part.id.clone(), part);
+    }
+
+    fn remove(&mut self, id: &JobId) -> Option<Arc<JobPart>> {
+        let part = self.parts.remove(id)?;
+        self.by_age.remove(&(id.token, part.used_ms(), id.domain, id.name.clone()));
+        let left = self.token_bytes.remove(&id.token).map(|bytes| bytes - part.bytes());
+        self.token_bytes.extend(left.filter(|bytes| *bytes > 0).map(|bytes| (id.token, bytes)));
+        Some(part)
+    }
+
+    pub(super) fn narrow(&mut self, prefix: Prefix) {
+        let whole = std::mem::take(self);
+        if prefix.contains(&ADMIN_ADDRESS) {
+            self.expectations = whole.expectations.clone();
+        }
+        whole.into_parts().filter(|part| prefix.contains(&part.home)).for_each(|part| self.insert(part));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::State;
+
+    #[test]
+    fn a_flood_of_keys_pushes_out_only_its_own_and_the_rest_outlasts_checkpoints_and_splits() {
+        let mut state = State::default();
+        for number in 0..2000 {
+            let (token, blank) = (Serial(number.min(1)), Root::blank(format!("k{number}").parse().unwrap()));
+            state.roots.jobs.note_root(&Root { token, time_ms: number.into(), ..blank }, number.into());
+        }
+        let expect = JobChange::Expect { token: Serial(1), every: Some(Duration::MAX), was_set_ms: 0 };
+        assert_eq!(state.roots.jobs.change(&expect, 7), Ok(true));
+        let jobs = state.roots.jobs.clone();
+        let has = |name: &str| jobs.parts().any(|part| *part.id.name == *name);
+        assert!(has("k0") && !has("k1") && has("k1999") && jobs.token_bytes[&Serial(1)] <= TOKEN_BYTES);
+
+        state.take_rows().for_each(|row| state.restore(row));
+        assert_eq!(state.roots.jobs, jobs);
+        let [low, high] = Prefix::ALL.children().unwrap().map(|half| state.clone().narrowed(half).roots.jobs);
+        assert_eq!(low.parts.len() + high.parts.len(), jobs.parts.len());
+        assert_eq!((low.expectations, high.expectations.len()), (jobs.expectations, 0));
+    }
+}

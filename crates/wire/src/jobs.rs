@@ -1,0 +1,60 @@
+//! Messages about the record of backup jobs.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use gridvault_api::{AuditEvent, DomainFigures, Expectation, Grant, LastNight, ListRequest, Listing, Serial};
+use gridvault_block::Domain;
+use gridvault_protocol::{
+    map::Leader,
+    state::{JobChange, JobPart},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{peer::AtPeer, rpc::requests};
+
+requests! {
+    210: ChangeJob => (), on Ask;
+    211: ReadJobs => KeptJobs, on Ask;
+    212: AtPeer<ReadJobs> => KeptJobs, on Ask;
+    213: AskLastNight => LastNight, on Background;
+    214: ListFor => Listing, on Background;
+    215: AskFigures => Vec<DomainFigures>, on Background;
+}
+
+/// It is sent to the leader of the change's home.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeJob {
+    pub leader: Leader,
+    pub by: Arc<Grant>,
+    pub change: JobChange,
+    /// Set if an administrator makes the change, and not the job's own client.
+    pub audit_event: Option<AuditEvent>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadJobs {
+    pub leader: Leader,
+    /// The domain whose jobs are wanted, [`Domain::ANY`] for all, or `None` for the expectations alone.
+    pub readable: Option<Domain>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeptJobs {
+    pub parts: Vec<Arc<JobPart>>,
+    pub expectations: BTreeMap<Serial, Expectation>,
+}
+
+/// A coordinator has no gateway. For its metrics and its page it asks any node for all jobs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskLastNight;
+
+/// Likewise, for the versions that a viewer of its page has asked for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListFor {
+    pub by: Grant,
+    pub request: ListRequest,
+}
+
+/// For its page, a node asks every coordinator what the domains hold. Standby coordinators answer `NotNow`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskFigures;
