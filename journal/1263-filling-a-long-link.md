@@ -33,3 +33,6 @@ One night of three at the source misses the aim, at a load of 130; I did not tra
 to 1.6 s go into handshakes and listings, and the last pointer blocks and the commit follow the last leaf. So a small night
 cannot fill the link: nights of deltas, of 44 and 46 MB, took 6.6 and 6.5 s, which is 53% and 57%. They sent 1.000 and 0.996
 times the clients' bytes.
+
+With a release build of 6abab656, at a load of about 100, three later nights at the source filled 82, 83 and 83% of the link, and three at the target 89, 87 and 88%.
+They sent 1.004 to 1.005 times the clients' bytes, or up to 1.051 in packets. Nothing in `sync` had been changed for that.

@@ -15,7 +15,7 @@ use gridvault_client::Staged;
 use hyper::HeaderMap;
 use s3s::{
     S3Error, S3Request, S3Result, StdError, TrailingHeaders,
-    crypto::{Checksum as _, Md5},
+    crypto::{Checksum as _, Md5, Sha256},
     dto::StreamingBlob,
     s3_error,
 };
@@ -25,7 +25,7 @@ use crate::{
     caller::Caller,
     checksum::{Algorithm, Checksum, ContentMd5, Hasher},
     errors::{InS3Terms, wrong_payload_hash},
-    http::{Backlog, STALLED},
+    http::{Backlog, STALLED, has_no_length, signed_hash},
 };
 
 /// S3's limit for one request.
@@ -36,9 +36,13 @@ const FIRST_PIECE_BYTES: usize = 128 << 10;
 const HASHED_IN_PLACE_BYTES: usize = 64 << 10;
 
 pub struct Body {
-    frames: StreamingBlob,
+    frames: stream::Fuse<StreamingBlob>,
+    /// Its length, or the limit if it has stated none.
     pub bytes: u64,
+    has_length: bool,
     left_bytes: u64,
+    /// `s3s` verifies the signed hash only of a body with a length. For any other: that hash, and the body's so far.
+    signed: Option<(Vec<u8>, Sha256)>,
     /// The remainder of a frame that extended past the end of the last piece.
     rest: Bytes,
     backlog: Backlog,
@@ -62,14 +66,18 @@ impl Body {
         let headers = request.headers.clone();
         // With a trailer, botocore sends no Content-Length.
         let length = length.or_else(|| headers.get("x-amz-decoded-content-length")?.to_str().ok()?.parse().ok());
+        let has_length = !has_no_length(&headers);
+        let length = if has_length { length } else { Some(MAX_BYTES as i64) };
         let bytes = length.and_then(|it| u64::try_from(it).ok()).ok_or_else(|| s3_error!(MissingContentLength))?;
         if bytes > MAX_BYTES {
-            return Err(s3_error!(EntityTooLarge, "over 5 GiB must be sent in parts"));
+            return Err(too_large());
         }
         Ok(Self {
-            frames: frames.unwrap_or_else(|| s3s::Body::empty().into()),
+            frames: frames.unwrap_or_else(|| s3s::Body::empty().into()).fuse(),
             bytes,
+            has_length,
             left_bytes: bytes,
+            signed: signed_hash(&headers).filter(|_| !has_length).map(|hash| (hash, Sha256::new())),
             rest: Bytes::new(),
             backlog: request.extensions.get().cloned().unwrap_or_default(),
             trailers: request.trailing_headers.clone(),
@@ -112,6 +120,9 @@ impl Body {
             compressed.bytes = reservation.tie_to(compressed.bytes.clone());
         }
         let (md5, checksum) = digests.finish().await?;
+        if self.signed.take().is_some_and(|(signed, hasher)| signed != hasher.finalize()) {
+            return Err(wrong_payload_hash());
+        }
         self.md5.check(md5)?;
         self.check(checksum.as_ref())?;
         Ok(Received { receipt, blocks, md5, checksum })
@@ -138,6 +149,7 @@ impl Body {
         let piece = caller.until_revoked(self.gather(most_bytes)).await?;
         if let Some(piece) = &piece {
             digests.update(piece.clone()).await?;
+            self.signed.iter_mut().for_each(|(_, hasher)| hasher.update(piece));
         }
         Ok(piece)
     }
@@ -151,12 +163,18 @@ impl Body {
             if self.rest.is_empty() {
                 match self.frames.next().await {
                     Some(frame) => self.rest = frame.map_err(bad_body)?,
-                    None if wanted == 0 => return Ok(None),
+                    None if wanted == 0 || !self.has_length => {
+                        self.left_bytes = 0;
+                        return Ok((!piece.is_empty()).then(|| piece.freeze()));
+                    }
                     None => return Err(s3_error!(IncompleteBody, "the body is shorter than it was said to be")),
                 }
                 self.backlog.clear();
             }
             piece.extend_from_slice(&self.rest.split_to(self.rest.len().min(wanted - piece.len())));
+        }
+        if wanted == 0 && !self.has_length {
+            return Err(too_large());
         }
         if wanted == 0 {
             return Err(s3_error!(IncompleteBody, "the body is longer than it was said to be"));
@@ -164,6 +182,10 @@ impl Body {
         self.left_bytes -= wanted as u64;
         Ok(Some(piece.freeze()))
     }
+}
+
+fn too_large() -> S3Error {
+    s3_error!(EntityTooLarge, "over 5 GiB must be sent in parts")
 }
 
 /// Matches on the message, because `s3s` does not export the types of these errors.

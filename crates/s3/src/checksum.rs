@@ -151,7 +151,7 @@ impl Hasher {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checksum {
     pub algorithm: Algorithm,
-    digest: Vec<u8>,
+    pub digest: Vec<u8>,
     /// For a composite checksum (a checksum of the parts' checksums), the number of parts. Otherwise 0.
     pub parts: u16,
 }
@@ -197,8 +197,9 @@ impl Checksum {
         ChecksumType::from_static(if self.parts == 0 { ChecksumType::FULL_OBJECT } else { ChecksumType::COMPOSITE })
     }
 
-    pub fn add_to(&self, headers: &mut HeaderMap) {
-        for (name, value) in [(self.algorithm.header(), &*self.text()), ("x-amz-checksum-type", self.kind().as_str())] {
+    /// `kind` is that of the whole object's checksum, of which this may be a part's.
+    pub fn add_to(&self, headers: &mut HeaderMap, kind: ChecksumType) {
+        for (name, value) in [(self.algorithm.header(), &*self.text()), ("x-amz-checksum-type", kind.as_str())] {
             headers.extend(name.try_into().ok().zip(HeaderValue::from_str(value).ok()).map(|(n, v)| (Some(n), v)));
         }
     }

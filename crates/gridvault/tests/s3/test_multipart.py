@@ -51,6 +51,20 @@ class Multipart(Case):
         self.assertEqual(self.call("get_object_attributes", "a", ObjectAttributes=["ETag"])["ETag"], made["ETag"].strip('"'))
         self.assertEqual(self.call("head_object", "a")["ResponseMetadata"]["HTTPHeaders"]["x-amz-tagging-count"], "1")
 
+    def test_each_part_keeps_its_checksum_also_in_a_copy(self):
+        upload, pieces = self.begin("a", ChecksumAlgorithm="SHA256"), [os.urandom(5 * MIB), b"end"]
+        sums = [base64.b64encode(hashlib.sha256(piece).digest()).decode() for piece in pieces]
+        self.complete("a", upload, [self.send("a", upload, n + 1, pieces[n], ChecksumSHA256=sums[n]) for n in range(2)])
+        self.copy("a", "b")
+        for key in "ab":
+            parts = self.call("get_object_attributes", key, ObjectAttributes=["ObjectParts"])["ObjectParts"]["Parts"]
+            self.assertEqual([part["ChecksumSHA256"] for part in parts], sums)
+            for n in range(2):
+                part = self.call("get_object", key, PartNumber=n + 1, ChecksumMode="ENABLED")
+                self.assertEqual((part["ChecksumSHA256"], part["Body"].read()), (sums[n], pieces[n]))
+                self.assertEqual(part["ResponseMetadata"]["HTTPHeaders"]["x-amz-checksum-type"], "COMPOSITE")
+        self.assertNotIn("ChecksumSHA256", self.call("head_object", "a", Range="bytes=0-1", ChecksumMode="ENABLED"))
+
     def test_an_upload_step_by_step(self):
         first, last = os.urandom(5 * MIB), b"end"
         upload = self.begin("a", Metadata={"m": "1"})

@@ -35,7 +35,10 @@ class ByHand(Case):
         self.put("a", b"precious")
 
     def send(self, line, body=b"", headers={}, signer="header", payload="UNSIGNED-PAYLOAD", unsigned=(), appended=""):
-        """Returns the error's code, or "OK". The `unsigned` headers and the `appended` query are added after signing."""
+        """Returns the error's code, or "OK". The `unsigned` headers and the `appended` query are added after signing.
+
+        A `body` that is a list is sent in those chunks, with no length.
+        """
         method, path = line.split(" ")
         request = AWSRequest(method, f"{os.environ['AWS_ENDPOINT_URL']}/{self.bucket}{path}", headers)
         keys = Credentials(os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"])
@@ -46,10 +49,12 @@ class ByHand(Case):
         connection = http.client.HTTPConnection(url.netloc, timeout=120)
         self.addCleanup(connection.close)
         connection.putrequest(method, f"{url.path}?{url.query}", skip_host="Host" in headers)
+        is_chunked = isinstance(body, list)
+        framing = ("Transfer-Encoding", "chunked") if is_chunked else ("Content-Length", len(body))
         # Version 2 has moved its headers into the query.
-        for name, value in [*(request.headers.items() if signer != "v2" else []), *unsigned, ("Content-Length", len(body))]:
+        for name, value in [*(request.headers.items() if signer != "v2" else []), *unsigned, framing]:
             connection.putheader(name, value)
-        connection.endheaders(body)
+        connection.endheaders(body, encode_chunked=is_chunked)
         reply = connection.getresponse()
         return "OK" if reply.status < 300 else re.search("<Code>(.*?)<", reply.read().decode())[1]
 
@@ -64,6 +69,31 @@ class ByHand(Case):
             with self.subTest(request=request, **more):
                 self.assertEqual(self.send(*request, **more), code)
         self.assertEqual(self.state(), before)
+
+
+class WithoutALength(ByHand):
+    def test_a_chunked_body_is_stored_whole(self):
+        for chunks in [[], [b"a", b"bc"], [bytes(128 << 10)], [os.urandom(700_000) for _ in range(20)]]:
+            data = b"".join(chunks)
+            for how in [{}, {"signer": "v4"}, {"signer": "v2"}, {"payload": hashlib.sha256(data).hexdigest()}]:
+                self.put("b", b"older")
+                self.assertEqual(self.send("PUT /b", chunks, **how), "OK")
+                self.assertEqual(self.get("b"), data)
+
+    def test_a_chunked_body_must_match_its_signed_hash_and_its_md5(self):
+        wrong = hashlib.sha256(b"").hexdigest()
+        self.assert_refused("XAmzContentSHA256Mismatch", [("PUT /a", [b"new"])], payload=wrong)
+        self.assert_refused("BadDigest", [("PUT /a", [b"new"], {"Content-MD5": encoded(bytes(16))})])
+
+
+class RequestIds(Case):
+    def test_each_reply_has_an_id_of_its_own_which_an_error_repeats(self):
+        ids, bodies, s3 = [self.put("a")["ResponseMetadata"]["RequestId"] for _ in range(2)], [], connect()
+        self.assertEqual(len(set(ids)), 2)
+        s3.meta.events.register("after-call.s3", lambda http_response, **_: bodies.append(http_response))
+        with self.refused("NoSuchKey"):
+            self.call("get_object_tagging", "missing", by=s3)
+        self.assertIn(f"<RequestId>{bodies[0].headers['x-amz-request-id']}</RequestId>", bodies[0].text)
 
 
 class Unknown(ByHand):

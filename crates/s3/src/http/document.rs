@@ -8,11 +8,7 @@ use s3s::{
     s3_error,
 };
 
-use super::{
-    allowed::Body,
-    incoming::Shared,
-    screen::{PAYLOAD_HASH, UNSIGNED_PAYLOAD},
-};
+use super::{allowed::Body, incoming::Shared, screen::signed_hash};
 use crate::{
     MAX_XML_BYTES,
     checksum::{Algorithm, ContentMd5, Hasher},
@@ -29,9 +25,7 @@ pub async fn check_document(operation: &str, kind: Body, headers: &HeaderMap, bo
     let document = document
         .ok_or_else(|| s3_error!(MaxMessageLengthExceeded, "the body of {operation} has at most {most_bytes} bytes"))?;
 
-    if let Some(sent) = headers.get(PAYLOAD_HASH).filter(|sent| *sent != UNSIGNED_PAYLOAD)
-        && !hex_simd::decode_to_vec(sent).is_ok_and(|sent| sent == Sha256::checksum(&document))
-    {
+    if signed_hash(headers).is_some_and(|signed| signed != Sha256::checksum(&document)) {
         return Err(wrong_payload_hash());
     }
     ContentMd5::sent(headers)?.check(Md5::checksum(&document))?;

@@ -17,7 +17,7 @@ use bytes::{Bytes, BytesMut};
 use hyper::{
     HeaderMap,
     body::{Body, Frame, Incoming, SizeHint},
-    header::EXPECT,
+    header::{EXPECT, TRANSFER_ENCODING},
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, Sleep, sleep, timeout};
@@ -34,6 +34,11 @@ const LEAST_BYTES: usize = 4 << 10;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(120);
 pub const STALLED: &str = "the body has stopped arriving";
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Whether a body's length is known only once it has ended.
+pub fn has_no_length(headers: &HeaderMap) -> bool {
+    headers.contains_key(TRANSFER_ENCODING) && !headers.contains_key("x-amz-decoded-content-length")
+}
 
 /// The bytes that have been read from the socket since the request's handler last consumed any.
 #[derive(Clone, Default)]

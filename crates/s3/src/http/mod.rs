@@ -5,6 +5,7 @@ mod connections;
 mod document;
 mod hosts;
 mod incoming;
+mod request_id;
 mod screen;
 mod signature;
 mod verified;
@@ -28,14 +29,15 @@ use tokio::{
     net::{TcpListener, TcpStream},
     time::sleep,
 };
+use tracing::Instrument;
 
-use self::connections::Connections;
+use self::{connections::Connections, request_id::RequestId};
 pub use self::{
     connections::Permit,
     document::check_document,
     hosts::{BucketsAsHosts, check_host_is_no_bucket},
-    incoming::{Backlog, STALLED, Shared as SharedBody},
-    screen::{Head, check_head},
+    incoming::{Backlog, STALLED, Shared as SharedBody, has_no_length},
+    screen::{Head, check_head, signed_hash},
     verified::{Relay, Verified, as_sent},
 };
 use crate::memory::RequestMemory;
@@ -85,7 +87,13 @@ async fn open(socket: TcpStream, tls: Acceptor, service: S3Service, permit: Arc<
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(BUFFER_BYTES).max_headers(256);
     // Otherwise hyper may copy a reply into a buffer of its own, and let go of the memory that is reserved for it.
     http.writev(true);
-    let answer = service_fn(|request| answer(request, &service, permit.clone()));
+    let answer = service_fn(|request| async {
+        let id = RequestId::new();
+        let span = tracing::info_span!("request", id = id.as_str());
+        let mut response = answer(request, &service, permit.clone(), &id).instrument(span).await;
+        id.stamp(&mut response);
+        Ok::<_, Infallible>(response)
+    });
     if let Err(error) = http.serve_connection(TokioIo::new(socket), answer).await {
         tracing::debug!(%error, "a connection has ended");
     }
@@ -95,7 +103,8 @@ async fn answer(
     request: Request<Incoming>,
     service: &S3Service,
     permit: Arc<Permit>,
-) -> Result<Response<Body>, Infallible> {
+    id: &RequestId,
+) -> Response<Body> {
     let (mut head, body) = request.into_parts();
     let prepared = screen::prepare(&mut head);
     let body = incoming::Shared::new(&head.headers, body);
@@ -107,7 +116,9 @@ async fn answer(
     let response = match prepared {
         Ok(parsed) => {
             head.extensions.insert(Arc::new(parsed));
-            let call = service.call(Request::from_parts(head, Body::http_body(body.clone())));
+            // `s3s` verifies no request without a length. `Relay` puts such a body back.
+            let shown = if has_no_length(&head.headers) { Body::empty() } else { Body::http_body(body.clone()) };
+            let call = service.call(Request::from_parts(head, shown));
             match AssertUnwindSafe(call).catch_unwind().await {
                 Ok(response) => response.ok().map(xml_reply::corrected),
                 Err(_) => s3_error!(InternalError, "the endpoint has a bug; see its log").to_http_response().ok(),
@@ -115,7 +126,7 @@ async fn answer(
         }
         Err(refusal) => refusal.to_http_response().ok(),
     };
-    let mut response = response.and_then(|response| counted(response, memory)).unwrap_or_else(|| {
+    let mut response = response.and_then(|response| counted(id.note_error(response), memory)).unwrap_or_else(|| {
         let mut failure = Response::new(Body::empty());
         *failure.status_mut() = StatusCode::INTERNAL_SERVER_ERROR;
         failure
@@ -123,7 +134,7 @@ async fn answer(
     if !body.finish().await {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
-    Ok(response)
+    response
 }
 
 /// Makes a reply that is whole in memory count against its token until it has been sent.

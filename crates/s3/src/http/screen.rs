@@ -105,6 +105,12 @@ pub fn prepare(head: &mut Parts) -> S3Result<Head> {
     Ok(Head { query, signature })
 }
 
+/// The SHA-256 that a request has signed for a body that is not `aws-chunked`.
+pub fn signed_hash(headers: &HeaderMap) -> Option<Vec<u8>> {
+    let sent = headers.get(PAYLOAD_HASH).filter(|sent| *sent != UNSIGNED_PAYLOAD)?;
+    Some(hex_simd::decode_to_vec(sent).unwrap_or_default())
+}
+
 fn check_length(name: &str, value_bytes: usize) -> S3Result<()> {
     match name.len() + value_bytes {
         ..=MAX_FIELD_BYTES => Ok(()),

@@ -16,7 +16,7 @@ use s3s::{
     Body, S3Request, S3Response, S3Result, TrailingHeaders, dto::Range, route::S3Route, s3_error, service::S3Service,
 };
 
-use super::Head;
+use super::{Head, SharedBody, has_no_length};
 use crate::object::description::KEPT_HEADERS;
 
 const COPY_SOURCE: &str = "x-amz-copy-source";
@@ -49,7 +49,8 @@ impl S3Route for Relay {
         let S3Request { input, method, uri, headers, mut extensions, credentials, trailing_headers, .. } = request;
         let access_key = credentials.ok_or_else(|| s3_error!(AccessDenied, "the request is not signed"))?.access_key;
         let head: &Arc<Head> = extensions.get().ok_or_else(|| s3_error!(InternalError))?;
-        let mut relayed = Request::new(input);
+        let withheld = extensions.get::<SharedBody>().filter(|_| has_no_length(&headers));
+        let mut relayed = Request::new(withheld.cloned().map_or(input, Body::http_body));
         *relayed.method_mut() = method;
         *relayed.uri_mut() = head.without_signature(&uri)?;
         *relayed.headers_mut() = respelled(headers.clone());

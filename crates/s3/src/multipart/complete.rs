@@ -150,6 +150,10 @@ async fn join(
     let mut description = upload.description.clone();
     (description.etag, description.checksum) = (etag_of(chosen(input)), checksum);
     description.set_parts(&sizes);
+    if description.checksum.is_some() {
+        let checksums = parts.iter().filter_map(|(part, _)| part.checksum.as_ref());
+        description.keep_part_digests(checksums.flat_map(|it| &it.digest).copied().collect());
+    }
 
     let condition = match (WriteCondition::given(headers)?, began_on) {
         (condition @ WriteCondition::Anything, _) | (condition, BeganOn::NotRecorded) => condition,

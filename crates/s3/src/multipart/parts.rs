@@ -86,7 +86,7 @@ pub async fn upload(
     let part = Part { md5: received.md5, checksum: received.checksum };
     part.retain(caller, &key, received.receipt).await?;
     let mut headers = HeaderMap::new();
-    part.checksum.iter().for_each(|checksum| checksum.add_to(&mut headers));
+    part.checksum.iter().for_each(|checksum| checksum.add_to(&mut headers, checksum.kind()));
     Ok(S3Response::with_headers(UploadPartOutput { e_tag: Some(part.etag()), ..Default::default() }, headers))
 }
 

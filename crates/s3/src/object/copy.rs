@@ -103,6 +103,8 @@ async fn try_to_copy(caller: &Caller, request: &S3Request<CopyObjectInput>) -> S
     if let Some(algorithm) = algorithm.filter(|&it| new.checksum.as_ref().is_none_or(|old| old.algorithm != it)) {
         let (md5, checksum) = digests_of(&client, &source.root, all.clone(), Some(algorithm)).await?;
         (new.etag, new.checksum, new.parts) = (Digest { bytes: md5, parts: 0 }, checksum, Vec::new());
+    } else {
+        new.keep_part_digests(old.part_digests);
     }
     let receipt = client.splice(&draft.key, vec![(source.root.clone(), all)]).await.s3()?;
     let copy = draft.commit(caller, &bucket, receipt).await?;

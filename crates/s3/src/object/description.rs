@@ -15,7 +15,7 @@ use s3s::{
     dto::{ETag, Tag},
     s3_error,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{checksum::Checksum, record::Record, retention::Holds};
 
@@ -32,6 +32,8 @@ pub const KEPT_HEADERS: [&str; 7] = [
 const MAX_TAGS: usize = 10;
 /// Part sizes are run-length encoded, since they are nearly always equal. With more runs than this, they are not kept.
 const MAX_RUNS: usize = 128;
+/// What a completion adds to a description after its parts: the upload's id, holds and the write order.
+const LATER_BYTES: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Description {
@@ -48,6 +50,14 @@ pub struct Description {
     pub parts: Vec<(u16, u64)>,
     /// The multipart upload that made the object, by which a retried completion is recognized.
     pub upload: Option<Completion>,
+    /// The digests of the parts' checksums, end to end, if they fit. A record of 0.1.0 ends before this field, or goes on with
+    /// the mark of a write order, whose first byte reads as a length of zero.
+    #[serde(deserialize_with = "if_there")]
+    pub part_digests: Vec<u8>,
+}
+
+fn if_there<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
+    Ok(Vec::deserialize(from).unwrap_or_default())
 }
 
 /// Stored as one string: the id, and then a space and the incarnation if there is one.
@@ -188,6 +198,23 @@ impl Description {
         }
     }
 
+    /// Call this last, since it takes only the room that is left.
+    pub fn keep_part_digests(&mut self, digests: Vec<u8>) {
+        self.part_digests = vec![0; digests.len() + LATER_BYTES];
+        self.part_digests = if self.encode().is_ok() { digests } else { Vec::new() };
+    }
+
+    /// The checksum of a part, numbered from 1, if it was kept.
+    pub fn part_checksum(&self, number: i32) -> Option<Checksum> {
+        let whole = self.checksum.as_ref()?;
+        if self.etag.parts == 0 {
+            return Some(whole.clone());
+        }
+        let start = usize::try_from(number).ok()?.checked_sub(1)? * whole.digest.len();
+        let digest = self.part_digests.get(start..start + whole.digest.len())?.to_vec();
+        Some(Checksum { algorithm: whole.algorithm, digest, parts: 0 })
+    }
+
     /// The byte range of a part, numbered from 1. An object without parts counts as a single part.
     pub fn part(&self, number: u64, object_bytes: u64) -> Option<Range<u64>> {
         if self.parts.is_empty() {
@@ -232,6 +259,28 @@ mod tests {
             let stream = Root { metadata, ..Root::blank("bucket/object".parse().unwrap()) };
             assert_eq!(Description::of(&stream), None);
             assert_eq!(Description::of(&Root { facts, ..stream }), Some(description));
+        }
+    }
+
+    #[test]
+    fn a_record_that_ends_before_the_digests_of_parts_has_none() {
+        let description = Description { tags: vec![("a".into(), "b".into())], ..Description::default() };
+        let (facts, mut metadata) = gridvault_api::marks::unmark(description.encode().unwrap());
+        metadata.truncate(metadata.len() - 1);
+        let order = gridvault_api::WriteOrder { epoch: Default::default(), boot: 2, uptime_ms: 3 };
+        for order in [None, Some(order)] {
+            let facts = gridvault_api::Facts { order, ..facts.clone() };
+            let root = Root { facts, metadata: metadata.clone(), ..Root::blank("bucket/object".parse().unwrap()) };
+            assert_eq!(Description::of(&root).as_ref(), Some(&description));
+        }
+    }
+
+    #[test]
+    fn digests_that_do_not_fit_are_left_out() {
+        let mut description = Description::default();
+        for (bytes, kept) in [(7600, 7600), (8000, 0), (320_000, 0)] {
+            description.keep_part_digests(vec![1; bytes]);
+            assert_eq!(description.part_digests.len(), kept);
         }
     }
 

@@ -9,7 +9,7 @@ use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
 use super::Object;
 use crate::{
     caller::Caller,
-    checksum::Checksum,
+    checksum::{Checksum, with_checksum},
     errors::{InS3Terms, unlisted},
     record::{milliseconds, modified, now_ms},
 };
@@ -63,8 +63,12 @@ macro_rules! answer {
         Preconditions { if_match, if_none_match, if_modified_since, if_unmodified_since }.check(object)?;
         let part = select(object, input.range, input.part_number)?;
         let mut headers = object.description.header_map();
-        if let (Some(checksum), Some(_), None) = (&object.description.checksum, input.checksum_mode, &part) {
-            checksum.add_to(&mut headers);
+        let checksum = match input.part_number {
+            Some(number) => object.description.part_checksum(number),
+            None => object.description.checksum.clone().filter(|_| part.is_none()),
+        };
+        if let (Some(checksum), Some(whole), Some(_)) = (checksum, &object.description.checksum, input.checksum_mode) {
+            checksum.add_to(&mut headers, whole.kind());
         }
         if let tags @ 1.. = object.description.tags.len() {
             headers.insert("x-amz-tagging-count", tags.into());
@@ -191,7 +195,12 @@ fn page_of_parts(object: &Object, input: &GetObjectAttributesInput) -> S3Result<
     let end = total.min(start + most);
     let part = |number: i32| {
         let range = object.description.part(number as u64, object.root.bytes);
-        ObjectPart { part_number: Some(number), size: range.map(|it| length(it.end - it.start)), ..Default::default() }
+        let part = ObjectPart {
+            part_number: Some(number),
+            size: range.map(|it| length(it.end - it.start)),
+            ..Default::default()
+        };
+        with_checksum!(part, object.description.part_checksum(number).as_ref())
     };
     Ok(GetObjectAttributesParts {
         parts: Some((start + 1..=end).map(part).collect()),

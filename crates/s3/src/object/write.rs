@@ -208,7 +208,7 @@ pub async fn put(caller: &Caller, mut request: S3Request<PutObjectInput>) -> S3R
     };
 
     let mut headers = HeaderMap::new();
-    received.checksum.iter().for_each(|checksum| checksum.add_to(&mut headers));
+    received.checksum.iter().for_each(|checksum| checksum.add_to(&mut headers, checksum.kind()));
     draft.description.etag = Digest { bytes: received.md5, parts: 0 };
     draft.description.checksum = received.checksum;
     draft.blocks = received.blocks;
