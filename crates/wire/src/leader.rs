@@ -103,7 +103,7 @@ pub struct Write {
     /// Whose share of the leader's queue and log the blocks take.
     pub token: Serial,
     /// The cost for which a leader has admitted the write, unless its gateway alone has.
-    pub ticket: Option<u32>,
+    pub seat: Option<u32>,
     /// How long the gateway has taken over the leader's work, which counts towards the write's delay.
     pub at_gateway: Duration,
     pub pace: Pace,

@@ -224,7 +224,7 @@ fn an_admitted_write_waits_at_its_leader_for_the_end_of_a_stalled_term_but_not_f
         let (grid, sent) = (SimGrid::new(11, Shape { limits, ..Shape::default() }), Arc::new(AtomicUsize::new(0)));
         let (peers, blocks, counted) = (grid.peers(), leaves(&grid, 64), sent.clone());
         grid.hold(Leg::Request, move |_, write: Write| {
-            counted.fetch_add(write.ticket.is_some().into(), Relaxed);
+            counted.fetch_add(write.seat.is_some().into(), Relaxed);
             false
         });
         grid.call(&peers[1], async |gateway| gateway.admit(WriteIntent::of(&blocks)).await).unwrap();

@@ -332,7 +332,7 @@ impl BlockApi for Gateway {
         let timing = self.meter.begin(|served| &mut served.writes);
         let (cost, is_small) = (claim.cost as u32, self.limits.is_small_write(claim.cost));
         let permit = self.admission.begin(claim).await?;
-        let ticket = (permit.stage != Stage::Gateway).then_some(cost);
+        let seat = (permit.stage != Stage::Gateway).then_some(cost);
         let (host, router, token) = (self.host.clone(), self.router.clone(), self.grant.serial);
         // Leaders cannot cancel a write, so it keeps its permit even if the client hangs up. Otherwise a client could
         // start unlimited work. But nothing is sent again for such a client, since its blocks would only be garbage.
@@ -345,7 +345,7 @@ impl BlockApi for Gateway {
                 None => uploads,
             };
             let at_gateway = began.elapsed();
-            let write = |leader, uploads| Write { leader, uploads, token, ticket, at_gateway, pace, is_small };
+            let write = |leader, uploads| Write { leader, uploads, token, seat, at_gateway, pace, is_small };
             let note = |supernode, is_stored| permit.note_reply(supernode, is_stored);
             let receipts = scatter_noting(&router, &uploads, |upload| upload.address, write, note, &hung_up).await;
             permit.finish(receipts.as_ref().err());

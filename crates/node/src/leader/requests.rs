@@ -114,7 +114,7 @@ impl Leader {
     /// fragments and its part of the window. Its gateway would send it again and again, and each would be coded anew.
     pub async fn write(&self, mut write: Write, leaders: &Leaders) -> Result<Vec<Receipt>, Fault> {
         let claim = |cost| self.claim(write.token, 0, write.uploads.first().map(|upload| upload.address), cost);
-        let permit = write.ticket.map(|cost| self.admission.begin_at_once(claim(cost), write.at_gateway));
+        let permit = write.seat.map(|cost| self.admission.begin_at_once(claim(cost), write.at_gateway));
         match (self.store(&mut write).await, permit) {
             (Ok(receipts), Some(permit)) => {
                 permit.finish(None);
@@ -142,7 +142,7 @@ impl Leader {
     /// Verifies and erasure-codes blocks, and returns their receipts once all 12 peers have the fragments on disk.
     /// The blocks that it has coded are left so in `uploads`.
     async fn store(&self, write: &mut Write) -> Result<Vec<Receipt>, Fault> {
-        let Write { ref mut uploads, token, ticket, pace, .. } = *write;
+        let Write { ref mut uploads, token, seat, pace, .. } = *write;
         let (map, state) = self.ready_for_writers().await?;
         if !uploads.iter().all(|upload| state.honours(upload.oldest_receipt)) {
             return Err(Error::Expired.into());
@@ -160,8 +160,8 @@ impl Leader {
         }
 
         // Gateways retry several times a second while a peer is awaited, and each attempt would be coded in vain. A write
-        // with a ticket waits here instead, and the cores have nothing else to do meanwhile.
-        if ticket.is_none() && !uploads.iter().all(is_stored) {
+        // with a seat waits here instead, and the cores have nothing else to do meanwhile.
+        if seat.is_none() && !uploads.iter().all(is_stored) {
             self.sequencer.check_writable()?;
         }
         // A block that is stored is not stored again, so its writer relies on the old copy.
