@@ -150,7 +150,10 @@ def main():
     print(f"a lookup now succeeds after {time.time() - began:.1f} s")
     if "--restart" in sys.argv:
         coordinator.kill(), coordinator.wait(), start("c1", line)
-    time.sleep(IDLE_S)  # Links that carry no calls are closed after 30 to 60 s.
+    time.sleep(IDLE_S)
+    # Every link to a node must be opened anew, by its name.
+    ended = sp.check_output(["ss", "-tnHK", f"dport > 8000 and dport <= {8000 + NODES}"])
+    assert len(ended.splitlines()) > NODES, "this kernel cannot end sockets"
     ask(f"status --timeout {LIMIT_S}s")
     restored = (
         ask(f"get old after --timeout {LIMIT_S}s")

@@ -1,6 +1,10 @@
 //! The real [`Host`]: a tokio runtime, a pool of compute threads, the system clock, and the process's resource usage.
 
-use std::{io, sync::Arc, time::SystemTime};
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+    time::SystemTime,
+};
 
 use futures::future::BoxFuture;
 use gridvault_platform::{Host, Job, ProcessUsage};
@@ -16,12 +20,18 @@ use crate::pool::Pool;
 pub struct OsHost {
     runtime: Handle,
     compute: Pool,
+    /// The first peak of memory that `getrusage` gave. Any higher one is this process's own.
+    first_peak_bytes: OnceLock<u64>,
 }
 
 impl OsHost {
     /// Must be called inside the tokio runtime that is to run the tasks.
     pub fn current() -> Arc<Self> {
-        Arc::new(Self { runtime: Handle::current(), compute: Pool::new("compute", cores()) })
+        Arc::new(Self {
+            runtime: Handle::current(),
+            compute: Pool::new("compute", cores()),
+            first_peak_bytes: OnceLock::new(),
+        })
     }
 }
 
@@ -57,9 +67,12 @@ impl Host for OsHost {
 
     fn usage(&self) -> ProcessUsage {
         let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) else { return ProcessUsage::default() };
+        let peak_bytes = (usage.max_rss() as u64) << 10;
+        // Every heartbeat asks, and reading `/proc` would be a good part of its cost.
+        let may_be_inherited = peak_bytes == *self.first_peak_bytes.get_or_init(|| peak_bytes);
         ProcessUsage {
             cpu_ms: (usage.user_time() + usage.system_time()).num_milliseconds() as u64,
-            peak_memory_bytes: peak_memory_bytes().unwrap_or((usage.max_rss() as u64) << 10),
+            peak_memory_bytes: may_be_inherited.then(peak_memory_bytes).flatten().unwrap_or(peak_bytes),
         }
     }
 }

@@ -214,3 +214,22 @@ async fn a_keepalive_is_not_answered() {
     caller.read_exact(&mut reply).await.unwrap();
     assert_eq!(reply[..], [&header(1)[..], b"?"].concat());
 }
+
+#[tokio::test]
+async fn a_link_is_still_open_the_next_night() {
+    let (peer, network) = (Peer::start().await, TcpNetwork::new());
+    let only_once = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = only_once.local_addr().unwrap().to_string();
+    let mut onward = TcpStream::connect(&peer.endpoint).await.unwrap();
+    tokio::spawn(async move {
+        let (mut caller, _) = only_once.accept().await.unwrap();
+        drop(only_once);
+        tokio::io::copy_bidirectional(&mut caller, &mut onward).await
+    });
+    for _night in 0..2 {
+        assert_eq!(network.call(&endpoint, Lane::Ask, "ping".into()).await.unwrap(), "ping");
+        tokio::time::pause();
+        tokio::time::sleep(Duration::from_secs(86_400)).await;
+        tokio::time::resume();
+    }
+}

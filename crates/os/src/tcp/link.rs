@@ -1,4 +1,7 @@
 //! The client side of a peer connection: multiplexes calls, and matches replies to them.
+//!
+//! A link stays open until it fails, and sets no timer while it is idle. The larger a grid is, the more seldom any two
+//! of its nodes talk, and a TLS handshake costs as much as several calls.
 
 use std::{
     collections::HashMap,
@@ -15,7 +18,7 @@ use gridvault_tls::Connector;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWriteExt},
-    sync::oneshot,
+    sync::{Notify, oneshot},
     time::{Instant, timeout},
 };
 
@@ -25,8 +28,6 @@ use super::{
     stream,
 };
 
-/// A link that has had no calls for this long is closed. In a large grid, the memory of idle links would add up.
-const LONGEST_IDLE: Duration = Duration::from_secs(30);
 const RESOLVE_EVERY: Duration = Duration::from_secs(20);
 /// While a call is waiting, a keepalive frame is sent if nothing else has been sent for this long.
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(2);
@@ -40,6 +41,7 @@ pub struct Link {
     calls: Mutex<Calls>,
     /// When the last bytes arrived of a reply that is not yet whole.
     last_arrival: Mutex<Option<Instant>>,
+    used: Notify,
 }
 
 #[derive(Default)]
@@ -64,10 +66,9 @@ impl Link {
         let link = Arc::new(Self::default());
         let opened = (Arc::downgrade(&link), link.start(&mut link.calls.lock(), request));
         tokio::spawn(async move {
-            if let Err(error) = link.run(&to, &tls, lane).await {
-                tracing::debug!(to, ?lane, %error, "a connection failed");
-                link.fail(&error);
-            }
+            let Err(error) = link.run(&to, &tls, lane).await;
+            tracing::debug!(to, ?lane, %error, "a connection failed");
+            link.fail(&error);
         });
         opened
     }
@@ -88,6 +89,7 @@ impl Link {
         calls.started += 1;
         calls.last_sent = Some(Instant::now());
         calls.waiting.insert(number, done);
+        self.used.notify_one();
         Call { link: self.clone(), number, place: self.queue.push(Frame { call: number, body }), outcome }
     }
 
@@ -99,14 +101,13 @@ impl Link {
         }
     }
 
-    async fn run(&self, to: &str, tls: &Connector, lane: Lane) -> io::Result<()> {
+    async fn run(&self, to: &str, tls: &Connector, lane: Lane) -> io::Result<Infallible> {
         let (address, (reader, mut writer)) = stream::connect(to, tls).await?;
         writer.write_all(&frame::greeting(lane)).await?;
         tokio::select! {
             Err(error) = self.queue.send(writer) => Err(error),
             Err(error) = self.receive(reader) => Err(error),
-            () = self.close_when_idle() => Ok(()),
-            () = until_moved(to, address) => Err(io::Error::other("its name has come to stand for another address")),
+            () = self.until_moved(to, address) => Err(io::Error::other("its name has come to stand for another address")),
         }
     }
 
@@ -122,13 +123,16 @@ impl Link {
         }
     }
 
-    async fn close_when_idle(&self) {
+    /// Returns once the name `to` no longer stands for `address`. Another node may have that address, and answer every
+    /// call. Only a link that is in use looks its name up.
+    async fn until_moved(&self, to: &str, address: SocketAddr) {
+        if to.parse::<SocketAddr>().is_ok() {
+            return std::future::pending().await;
+        }
         loop {
-            let started = self.calls.lock().started;
-            tokio::time::sleep(LONGEST_IDLE).await;
-            let mut calls = self.calls.lock();
-            if calls.started == started && calls.waiting.is_empty() {
-                calls.closed = true;
+            self.used.notified().await;
+            tokio::time::sleep(RESOLVE_EVERY).await;
+            if crate::resolve(to).await.is_ok_and(|now| !now.contains(&address)) {
                 return;
             }
         }
@@ -142,16 +146,6 @@ impl Link {
         let mut calls = self.calls.lock();
         calls.closed = true;
         calls.waiting.drain().for_each(|(_, caller)| drop(caller.send(Err(why.clone()))));
-    }
-}
-
-/// Returns once the name `to` no longer stands for `address`. Another node may have that address, and answer every call.
-async fn until_moved(to: &str, address: SocketAddr) {
-    loop {
-        tokio::time::sleep(RESOLVE_EVERY).await;
-        if to.parse::<SocketAddr>().is_err() && crate::resolve(to).await.is_ok_and(|now| !now.contains(&address)) {
-            return;
-        }
     }
 }
 

@@ -21,8 +21,8 @@ use super::{
     stream,
 };
 
-/// About twice what every lane of a thousand nodes needs.
-const MAX_CONNECTIONS: usize = 16_384;
+/// Enough for every lane of 7,000 nodes.
+const MAX_CONNECTIONS: usize = 65_536;
 /// Backpressure: no more requests are read from a caller while this many bytes of its replies are unsent.
 const MAX_UNSENT_BYTES: usize = 16 << 20;
 

@@ -19,7 +19,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// `TCP_USER_TIMEOUT`: the kernel drops a connection that has made no progress for this long. By default it would back
 /// off for minutes, and the connection would stay silent long after a network partition had healed.
 const LONGEST_SILENCE: Duration = Duration::from_secs(5);
-/// TCP keepalive probes only clean up after callers that have vanished, since a live caller closes an idle link sooner.
+/// TCP keepalive probes end idle links to processes that have vanished, and keep firewalls from forgetting the others.
 /// They are rare because a node has thousands of connections, and frequent probes would be most of its packets.
 const PROBES: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(90)).with_interval(LONGEST_SILENCE);
 
