@@ -107,7 +107,12 @@ impl StatusPoll<'_> {
         let (indirect, ()) =
             join(self.ask_witnesses(heard, unheard), probes.listen(at_least(UNAVAILABLE_TIMEOUT))).await;
         probes.reports.extend(indirect);
-        self.summarize(&asked, probes.reports).await
+        let last = self.summarize(&asked, probes.reports).await?;
+        // Probes that failed while this gateway was cut off say nothing of their nodes.
+        if status.may_be_cut_off() && !last.may_be_cut_off() && last.health == Health::Unavailable {
+            return Err(Error::Unavailable("this node has only just regained contact with the others".into()));
+        }
+        Ok(last)
     }
 
     /// Indirect probes: asks a few of the nodes that have answered to probe the rest. This works without a coordinator.
