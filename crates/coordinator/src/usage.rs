@@ -12,7 +12,7 @@ use std::{
 use gridvault_api::{Crowding, DomainFigures, DomainUsage, UsageList};
 use gridvault_block::Domain;
 use gridvault_protocol::{
-    map::{Leader, Map, Membership, NodeId, Position},
+    map::{Map, Membership, NodeId, Position},
     prefix::Prefix,
     state::ADMIN_ADDRESS,
     usage::{Ledger, percent_of},
@@ -72,31 +72,34 @@ pub async fn keep_books(shared: Arc<Shared>) {
     }
 }
 
-/// Asks the leaders whose chains have moved.
+/// Asks the leaders whose chains have moved, in one call to each node.
 fn read_news(shared: &Arc<Shared>) {
-    let map = shared.map();
+    let (map, mut moved) = (shared.map(), BTreeMap::<NodeId, Vec<_>>::new());
     for (prefix, position) in positions(shared, &map, None) {
         let mut pages = shared.books.0.lock();
         let known = pages.ledger.known(prefix);
-        if let Some((node, leader)) = map.supernodes[&prefix].leader()
-            && known < position
+        if known < position
+            && let Some((node, leader)) = map.supernodes[&prefix].leader()
             && pages.reading.insert(prefix)
         {
-            shared.spawn(read_from(shared.clone(), node, leader, known));
+            moved.entry(node).or_default().push((leader, known));
         }
     }
+    moved.into_iter().for_each(|(node, leaders)| shared.spawn(read_from(shared.clone(), node, ReadUsage(leaders))));
 }
 
-async fn read_from(shared: Arc<Shared>, node: NodeId, leader: Leader, known: Position) {
-    let (map, request) = (shared.map(), ReadUsage { leader, known });
+async fn read_from(shared: Arc<Shared>, node: NodeId, request: ReadUsage) {
+    let map = shared.map();
     let call = ask(shared.network(), map.endpoint(node).unwrap_or_default(), &request, TIMEOUT);
-    let reply = shared.unless_down(node, call).await;
-    let mut pages = shared.books.0.lock();
-    pages.reading.remove(&leader.prefix);
-    if let Ok(UsageNews { news, tenants }) = reply {
-        pages.ledger.note(&shared.map(), leader.prefix, news);
-        if leader.prefix.contains(&ADMIN_ADDRESS) {
-            pages.tenants = tenants;
+    let mut replies = shared.unless_down(node, call).await.into_iter().flatten();
+    let (map, mut pages) = (shared.map(), shared.books.0.lock());
+    for (leader, _) in request.0 {
+        pages.reading.remove(&leader.prefix);
+        if let Some(Some(UsageNews { news, tenants })) = replies.next() {
+            pages.ledger.note(&map, leader.prefix, news);
+            if leader.prefix.contains(&ADMIN_ADDRESS) {
+                pages.tenants = tenants;
+            }
         }
     }
 }

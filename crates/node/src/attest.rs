@@ -68,7 +68,13 @@ impl Node {
             has_late_disk: checks.iter().any(Result::is_err),
             disks: checks.into_iter().flatten().flatten().collect(),
             terms: terms_of(&map, call.map, &mounts),
-            whole: map.supernodes.values().filter_map(word).collect(),
+            whole: self
+                .leaders
+                .prefixes()
+                .iter()
+                .filter_map(|prefix| map.supernodes.get(prefix))
+                .filter_map(word)
+                .collect(),
         })
     }
 }

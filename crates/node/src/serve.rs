@@ -127,7 +127,7 @@ impl Service for Node {
             ReadAuditEvents => |request| self.leaders.get(request.leader)?.read_audit_events(request).await,
             ChangeJob => |request| self.leaders.get(request.leader)?.change_job(request).await,
             ReadJobs => |request| self.leaders.get(request.leader)?.answer(request).await,
-            ReadUsage => |request| self.leaders.get(request.leader)?.read_usage(request),
+            ReadUsage => |request| Ok(self.leaders.read_usage(request)),
             ReadNames => |request| self.leaders.get(request.leader)?.read_names(request),
             Suspect => |request| self.leaders.get(request.leader)?.suspect(request).await,
             Unreadable => |request| self.leaders.get(request.leader)?.note_unreadable(request).await,

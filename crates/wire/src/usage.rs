@@ -16,17 +16,15 @@ use serde::{Deserialize, Serialize};
 use crate::rpc::requests;
 
 requests! {
-    140: ReadUsage => UsageNews, on Background;
+    140: ReadUsage => Vec<Option<UsageNews>>, on Background;
     141: AskUsage => Standing, on Background;
     142: AskVerdicts => (u64, Arc<Verdicts>), on Background;
 }
 
-/// The coordinator asks a leader whose heartbeat shows another position than `known`.
+/// The coordinator asks those of a node's leaders whose chains have moved, each with the position that it knows. A leader
+/// whose term is not open gives no news.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadUsage {
-    pub leader: Leader,
-    pub known: Position,
-}
+pub struct ReadUsage(pub Vec<(Leader, Position)>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UsageNews {

@@ -13,6 +13,7 @@ use gridvault_wire::{
     Fault,
     leader::{ListConfirmed, Share},
     round::{Pull, Pulled},
+    usage::{ReadUsage, UsageNews},
 };
 use parking_lot::Mutex;
 
@@ -70,6 +71,14 @@ impl Leaders {
             .into_iter()
             .map(|share: Share| self.get(share.leader).ok()?.list_confirmed(&by, &request, share))
             .collect()
+    }
+
+    pub fn read_usage(&self, ReadUsage(asked): ReadUsage) -> Vec<Option<UsageNews>> {
+        asked.into_iter().map(|(leader, known)| self.get(leader).ok()?.read_usage(known).ok()).collect()
+    }
+
+    pub fn prefixes(&self) -> Vec<Prefix> {
+        self.active.lock().keys().copied().collect()
     }
 
     /// Answers a pull of garbage collection changes, which may name several of this node's leaders.

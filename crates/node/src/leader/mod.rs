@@ -46,10 +46,10 @@ use gridvault_protocol::{
     detector::timeouts::SILENT,
     health::Event,
     limits::Limits,
-    map::Supernode,
+    map::{Position, Supernode},
     names::{Edition, Names},
     region::Region,
-    report::{ChainReport, Condition},
+    report::{ChainReport, Condition, Contents},
     state::State,
     usage::Sums,
 };
@@ -58,7 +58,7 @@ use gridvault_wire::{
     leader::{AskRelease, Release, Suspect, Unreadable},
     names::ReadNames,
     round::{Conclude, Conclusion, Step},
-    usage::{ReadUsage, UsageNews},
+    usage::UsageNews,
 };
 use parking_lot::Mutex;
 
@@ -94,6 +94,8 @@ pub struct Leader {
     clock: Clock,
     /// What the coordinator was last told of the domains' usage.
     told: Mutex<Sums>,
+    /// What was last reported, and the position of the state that it describes.
+    contents: Mutex<Option<(Position, Contents)>>,
     /// See [`ChainReport::retained`].
     pub(crate) retained: Mutex<Epoch>,
     /// The loops of the sequencer, the reconciler and the collector, which all end with the term.
@@ -127,6 +129,7 @@ impl Leader {
             holders_check: SharedCheck::default(),
             clock,
             told: Mutex::default(),
+            contents: Mutex::default(),
             retained: Mutex::default(),
             tasks,
             host: node.host.clone(),
@@ -177,7 +180,8 @@ impl Leader {
         };
         let acknowledged = snapshot.as_ref().filter(|it| it.open).map(|it| it.state.position).unwrap_or_default();
         let name_changes = snapshot.as_ref().map_or(0, |it| it.state.roots.name_changes());
-        let (contents, survey) = (snapshot.map(|snapshot| snapshot.state.contents()), self.reconciler.last_survey());
+        let (contents, survey) =
+            (snapshot.map(|snapshot| self.contents_of(&snapshot.state)), self.reconciler.last_survey());
         ChainReport {
             prefix: self.chain.supernode.prefix,
             term: self.chain.supernode.term,
@@ -191,6 +195,13 @@ impl Leader {
         }
     }
 
+    /// Summing up takes a pass over all containers, which a heartbeat must not repeat while nothing is written.
+    fn contents_of(&self, state: &State) -> Contents {
+        let mut last = self.contents.lock();
+        last.take_if(|(position, _)| *position != state.position);
+        last.get_or_insert_with(|| (state.position, state.contents())).1
+    }
+
     pub fn has_a_full_disk(&self) -> bool {
         self.chain.peers.any_full()
     }
@@ -199,7 +210,7 @@ impl Leader {
         self.chain.snapshot_where(|snapshot| snapshot.open).await.state
     }
 
-    pub fn read_usage(&self, ReadUsage { known, .. }: ReadUsage) -> Result<UsageNews, Fault> {
+    fn read_usage(&self, known: Position) -> Result<UsageNews, Fault> {
         let state = self.chain.snapshot().filter(|snapshot| snapshot.open).ok_or_else(sequencer::not_writable)?.state;
         let sums = Sums::of(&state);
         let told = std::mem::replace(&mut *self.told.lock(), sums.clone());

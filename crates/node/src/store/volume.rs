@@ -203,15 +203,13 @@ impl Volume {
 
     /// Every chain that has a file here.
     pub fn chains(&self) -> Vec<Prefix> {
-        let sizes = self.sizes.lock();
-        let mut chains = Vec::new();
-        for name in sizes.lengths.keys() {
-            if let FileName::Chain(prefix, _) = *name
-                && chains.last() != Some(&prefix)
-            {
-                chains.push(prefix);
-            }
-        }
+        let lengths = &self.sizes.lock().lengths;
+        let chain_of = |name: &FileName| if let FileName::Chain(chain, _) = *name { Some(chain) } else { None };
+        let previous =
+            |chain: &Prefix| chain_of(lengths.range(..FileName::Chain(*chain, ChainFile::Promise)).next_back()?.0);
+        // Each new map asks for this, so it skips the containers, of which there may be millions.
+        let mut chains = Vec::from_iter(std::iter::successors(lengths.keys().rev().find_map(chain_of), previous));
+        chains.reverse();
         chains
     }
 
