@@ -35,6 +35,8 @@ enum Command {
     Fill { blocks: u64 },
     /// Lay the same blocks on the disks of a stopped grid, with its 12 copies of each checkpoint as links to one file
     Plant { blocks: u64 },
+    /// Lay so many containers of 8 MiB into each supernode of a stopped grid, as links to one file for each slot
+    PlantContainers { containers: u32 },
     /// Ask for a sample of those blocks and of others, and read some back
     Check { blocks: u64 },
     /// Write and ask without pause for so many seconds, and say how long the longest wait was
@@ -149,7 +151,7 @@ async fn main() -> Result<()> {
     let config = ClientConfig::read(&dir.join("client.toml"))?;
     let connect = |endpoint: &String| Ok(Remote::new(endpoint, &config.credentials()?, Default::default())?);
     let grid: &Grid = Box::leak(Box::new(Grid(config.gateways.iter().map(connect).collect::<Result<_>>()?)));
-    if !matches!(command, Command::Plant { .. }) {
+    if !matches!(command, Command::Plant { .. } | Command::PlantContainers { .. }) {
         _ = trees::SALT.set(grid.call(0, |gateway| gateway.hello()).await?.salt);
     }
     match command {
@@ -162,6 +164,7 @@ async fn main() -> Result<()> {
             plant::plant(&dir, blocks.div_ceil(BACKUP_BLOCKS))?;
             println!("planted in {:.1?}", began.elapsed());
         }
+        Command::PlantContainers { containers } => plant::plant_containers(&dir, containers)?,
         Command::Check { blocks } => {
             let (stored, samples) = (0..blocks.div_ceil(BACKUP_BLOCKS) * FAN_OUT, 500);
             for_each(samples, 16, |sample| grid.check(stored.clone(), sample.is_multiple_of(10))).await?;

@@ -7,6 +7,7 @@ use std::{
     collections::BTreeMap,
     fs,
     io::Write,
+    iter::{from_fn, repeat_with},
     path::{Path, PathBuf},
     sync::{
         Mutex,
@@ -16,7 +17,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use gridvault_block::{Block, Compressed, Domain, Height, Subtree};
+use gridvault_block::{Address, Block, Compressed, Domain, Height, MAX_DATA_BYTES, Subtree};
 use gridvault_node::inspect::Inspector;
 use gridvault_os::OsDisk;
 use gridvault_platform::Disk;
@@ -34,6 +35,8 @@ use gridvault_protocol::{
 
 use crate::trees::{self, FAN_OUT, top_of};
 
+const BLOCKS_IN_A_CONTAINER: usize = 8;
+
 /// One supernode, which must have had no blocks.
 struct Bed {
     state: State,
@@ -44,10 +47,10 @@ struct Bed {
     containers: u32,
 }
 
-pub fn plant(dir: &Path, backups: u64) -> Result<()> {
+fn beds(dir: &Path) -> Result<BTreeMap<Prefix, Mutex<Bed>>> {
     let mut disks = BTreeMap::new();
-    for path in fs::read_dir(dir.join("data"))?.flatten().map(|node| node.path().join("disk-1")) {
-        if path.exists() {
+    for node in fs::read_dir(dir.join("data"))?.flatten() {
+        for path in (1..).map(|number| node.path().join(format!("disk-{number}"))).take_while(|path| path.exists()) {
             let disk = Inspector::recover(OsDisk::open(&path)?.files())?;
             disks.insert(disk.id().context("a disk has no identity")?, (path, disk));
         }
@@ -64,8 +67,39 @@ pub fn plant(dir: &Path, backups: u64) -> Result<()> {
             Mutex::new(Bed { state, delta: Delta::default(), folders: folders.collect(), containers: 0 }),
         );
     }
+    Ok(beds)
+}
 
-    let next = AtomicU64::new(0);
+/// Gives each supernode so many containers. All those of a slot are one file under many names, whose fragments pass a
+/// scrub. The blocks have made-up addresses, so no client can read them.
+pub fn plant_containers(dir: &Path, containers: u32) -> Result<()> {
+    let encoded = Encoded::new(&Compressed::raw(vec![7; MAX_DATA_BYTES].into()), Default::default());
+    let subtree = Subtree { height: Height(0), bytes: MAX_DATA_BYTES as u64 };
+    let shape = Shape { domain: Domain::SHARED, subtree, children: None };
+    let fill = |prefix: Prefix, mut bed: Bed| {
+        let home =
+            repeat_with(|| Address(rand::random())).find(|it| prefix.contains(it)).expect("it has no end").home();
+        let first = ContainerId { term: bed.state.position.term, number: 0 };
+        for number in 0..containers {
+            let block = |_| (Address(rand::random()).at(home), shape.clone(), encoded.clone());
+            let blocks = Vec::from_iter((0..BLOCKS_IN_A_CONTAINER).map(block));
+            if number == 0 {
+                bed.add_container(&blocks)?;
+                continue;
+            }
+            let container = bed.record(&blocks)?;
+            (0..SLOTS).try_for_each(|slot| fs::hard_link(bed.file(first, slot), bed.file(container, slot)))?;
+        }
+        bed.seal()
+    };
+    let beds = Mutex::new(beds(dir)?.into_iter());
+    let next = || beds.lock().expect("nothing has panicked").next();
+    let work = || from_fn(next).try_for_each(|(prefix, bed)| fill(prefix, bed.into_inner().expect("it is unused")));
+    all_at_once((0..thread::available_parallelism()?.get()).map(|_| &work))
+}
+
+pub fn plant(dir: &Path, backups: u64) -> Result<()> {
+    let (beds, next) = (beds(dir)?, AtomicU64::new(0));
     let sow = || {
         while let backup = next.fetch_add(1, Relaxed)
             && backup < backups
@@ -76,7 +110,7 @@ pub fn plant(dir: &Path, backups: u64) -> Result<()> {
                 let children = (height > 0).then(|| block.children.into());
                 let shape =
                     Shape { domain: Domain::SHARED, subtree: Subtree { height: Height(height), bytes }, children };
-                let prefix = map.supernode_of(&address).expect("they cover every address").prefix;
+                let prefix = *beds.keys().find(|it| it.contains(&address)).expect("they cover every address");
                 shares.entry(prefix).or_default().push((
                     address,
                     shape,
@@ -110,15 +144,24 @@ fn all_at_once(jobs: impl Iterator<Item = impl FnOnce() -> Result<()> + Send>) -
 }
 
 impl Bed {
-    fn add_container(&mut self, blocks: &[(gridvault_block::Address, Shape, Encoded)]) -> Result<()> {
+    fn add_container(&mut self, blocks: &[(Address, Shape, Encoded)]) -> Result<()> {
+        let container = self.record(blocks)?;
+        for slot in 0..SLOTS {
+            let fragments: Vec<_> = blocks.iter().map(|(_, _, encoded)| encoded.fragment(slot)).collect();
+            fs::write(self.file(container, slot), fragments.concat())?;
+        }
+        Ok(())
+    }
+
+    fn file(&self, ContainerId { term, number }: ContainerId, slot: usize) -> PathBuf {
+        self.folders[slot].join(format!("container-{term}-{number}.{slot}"))
+    }
+
+    /// Adds a container to the state.
+    fn record(&mut self, blocks: &[(Address, Shape, Encoded)]) -> Result<ContainerId> {
         let (previous, mut offset) = (self.state.position, 0);
         let container = ContainerId { term: previous.term, number: self.containers };
         self.containers += 1;
-        for (slot, folder) in (0..SLOTS).zip(&self.folders) {
-            let fragments: Vec<_> = blocks.iter().map(|(_, _, encoded)| encoded.fragment(slot)).collect();
-            let name = format!("container-{}-{}.{slot}", container.term, container.number);
-            fs::write(folder.join(name), fragments.concat())?;
-        }
         let record = |(address, shape, encoded): &(_, Shape, Encoded)| {
             let location = Location { container, offset, payload: encoded.payload };
             offset = location.end();
@@ -129,7 +172,7 @@ impl Bed {
         self.state.apply(&manifest);
         manifest.records.retain(|record| matches!(record, Record::Block { shape, .. } if shape.has_children()));
         self.delta.scan(&manifest)?;
-        Ok(())
+        Ok(container)
     }
 
     fn seal(mut self) -> Result<()> {
