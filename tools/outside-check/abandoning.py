@@ -4,13 +4,17 @@ import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from calls import Calls, Recipe, edited, recipe, together
+from calls import Calls, Name, Recipe, edited, recipe, together
 from record import Entry
 from workload import MIB
 
 
 def stopped(status: Entry) -> list[str]:
     return [each["prefix"] for each in status["supernodes"] if each["stopped"]]
+
+
+def listed(calls: Calls) -> set[Name]:
+    return {(key, version) for key, version, _ in calls.insist(calls.ls, "")["listed"]}
 
 
 def destroy_and_abandon(calls: Calls, rng: random.Random) -> None:
@@ -37,7 +41,7 @@ def destroy_and_abandon(calls: Calls, rng: random.Random) -> None:
 
 def abandon(calls: Calls, rng: random.Random) -> None:
     calls.record.phase = "abandon"
-    calls.live.clear()
+    calls.live = {name: calls.live[name] for name in listed(calls) & set(calls.live)}
     hosts = {f"doomed/{n}": recipe(rng, rng.choice([100, 300_000, 3 * MIB])) for n in range(96)}
     over = threading.Event()
 
@@ -59,7 +63,7 @@ def abandon(calls: Calls, rng: random.Random) -> None:
             list(load)
         together(lambda name: calls.read(name, timeout=10), list(calls.live), 32)
         new = [(put["key"], put["version"]) for put in together(back_up, hosts.items(), 16) if put["exit"] == 0]
-        reads = together(lambda name: calls.read(name, afterwards=name in new), list(calls.live), 16)
+        reads = together(lambda name: calls.read(name, afterwards=name in new), listed(calls) | set(calls.live), 16)
         together(lambda read: calls.insist(calls.rm, read["key"], read["version"]), [e for e in reads if e["exit"]])
         calls.run("gc", "gc", "--free-orphans")
         calls.run("gc", "gc", "--audit")

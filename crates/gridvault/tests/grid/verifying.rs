@@ -69,6 +69,27 @@ fn such_rot_is_not_waited_for_once_that_node_is_given_up() {
     }
 }
 
+/// A failed restore finds only the first of the lost blocks. The others would give hits to the backup that is to heal them.
+#[test]
+fn after_a_failed_restore_verify_finds_all_the_rot_and_one_backup_heals_it() {
+    let grid = Grid::up("--nodes 12 --slots-per-node 1");
+    let backup = grid.back_up("ledger", recipe(0, 8 * MIB));
+    grid.local("down").succeeds();
+    grid.up_again();
+    grid.run("verify").succeeds();
+    for node in &grid.names("node")[..4] {
+        let overwrite = "dd if=/dev/urandom of=$f bs=4k seek=1 count=$(($(stat -c %s $f) / 4096 - 2)) conv=notrunc";
+        let containers = format!("find {} -name 'container-*' -size +16k", grid.folder_of(node).display());
+        grid.shell(&format!("set -e; for f in $({containers}); do {overwrite}; done")).succeeds();
+    }
+    grid.run("get ledger restored").exits(1);
+    wait_until("some of the loss is known", || grid.status().lost_blocks > 0);
+    let scrubbed = grid.status().scrubbed;
+    assert!(grid.run("verify").exits(1).stdout.starts_with(b"ledger"));
+    wait_until("the status shows the scrub", || grid.status().scrubbed > scrubbed);
+    grid.assert_restores(&[grid.back_up("ledger", recipe(0, 8 * MIB)), backup]);
+}
+
 /// The power fails right after an acknowledgement, and four disks lose their last writes. If the machine is so busy that
 /// the cut comes late, the blocks count as lost rather than as unconfirmed, and the answer must be the same.
 #[test]

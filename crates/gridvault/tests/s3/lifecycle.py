@@ -90,3 +90,22 @@ class Steps(unittest.TestCase):
         self.comes_to("plain", [["live"], []])
         self.refused("NoSuchKey", s3.get_object, Bucket="versioned", Key="tmp/old")
         self.assertEqual(s3.get_object(Bucket="versioned", Key="live")["Body"].read(), b"1")
+
+    def test_an_object_is_to_expire(self):
+        s3.create_bucket(Bucket="mirrored")
+        s3.put_bucket_versioning(Bucket="mirrored", VersioningConfiguration={"Status": "Enabled"})
+        configure("mirrored", [rule("", Expiration={"Days": 3})])
+        s3.put_object(Bucket="mirrored", Key="object", Body=b"old")
+
+    def test_another_is_written(self):
+        s3.put_object(Bucket="mirrored", Key="another", Body=b"later")
+
+    def test_the_object_is_overwritten(self):
+        s3.put_object(Bucket="mirrored", Key="object", Body=b"later")
+
+    def test_only_the_original_expires(self):
+        self.comes_to("mirrored", [["another", "object"], ["object"]])
+
+    def test_the_later_writes_are_current(self):
+        for key in ("another", "object"):
+            self.assertEqual(s3.get_object(Bucket="mirrored", Key=key)["Body"].read(), b"later")
