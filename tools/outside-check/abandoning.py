@@ -26,6 +26,7 @@ def destroy_and_abandon(calls: Calls, rng: random.Random) -> None:
     status = calls.wait_for("calm", lambda status: status["settled"], 20) or status
     supernode = rng.choice([status["supernodes"][0], rng.choice(status["supernodes"])])  # The first has the tokens.
     six = rng.sample(supernode["peers"], 6)
+    grid.kill(*six[:5])  # At once, or stand-ins may replace the first of them.
     for name in six[:5]:
         grid.remove_node(name)
     calls.wait_for("missed", lambda status: not any(n["up"] and n["name"] in six[:5] for n in status["nodes"]), 30)

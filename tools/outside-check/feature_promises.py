@@ -1,4 +1,4 @@
-"""The judge's part for secrets, the second grid and tenants: which entries test each promise, and what breaks it."""
+"""The judge's part for the features of a service: which entries test each promise, and what breaks it."""
 
 from collections.abc import Callable
 
@@ -119,6 +119,20 @@ def tenants(entries: list[Entry], history: History) -> Promises:
     }
 
 
+def resuming(entries: list[Entry]) -> Promises:
+    return {
+        "resumes": (
+            of(entries, "wait", what="unfinished") + of(entries, "put", resumed=True, exit=0),
+            # Of the 64 MiB that have been sent when a backup is first kept, half may still be in flight.
+            lambda e: not e["met"] if e["op"] == "wait" else e["sent_bytes"] > e["size"] - (32 << 20),
+        ),
+        "unfinished": (
+            of(entries, "get", interrupted=True) + of(entries, "unfinished", freed=True),
+            lambda e: e["exit"] not in (3, 75) if e["op"] == "get" else e["rows"],
+        ),
+    }
+
+
 def abandonment(entries: list[Entry]) -> Promises:
     act = [e for e in entries if e["phase"] == "abandon"]
     steps = [e for what in ("stopped", "writable", "whole again") for e in of(act, "wait", what=what)]
@@ -136,5 +150,9 @@ def abandonment(entries: list[Entry]) -> Promises:
 
 def feature_promises(entries: list[Entry], history: History, excused: Test) -> Promises:
     return (
-        secrets(entries, history) | copies(entries, history, excused) | tenants(entries, history) | abandonment(entries)
+        secrets(entries, history)
+        | copies(entries, history, excused)
+        | tenants(entries, history)
+        | resuming(entries)
+        | abandonment(entries)
     )

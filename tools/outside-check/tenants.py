@@ -1,9 +1,8 @@
-"""Tenants: one whose versions the grid expires, and one that keeps running into its quota."""
+"""Tenants: one whose versions the grid expires, one that keeps running into its quota, and one whose parity changes."""
 
-import json
 import random
 
-from calls import incompressible, recipe, serial
+from calls import incompressible, recipe, rows, serial
 from record import Entry
 from workload import MIB, Client, Feature
 
@@ -15,8 +14,9 @@ class Tenants(Feature):
         self.attempts: list[Entry] = []
         self.add("retained", f"--keep-last={KEEP_LAST}")
         self.add("capped", f"--quota={QUOTA}")
+        self.add("recoded", "--parity=4")
         self.record.add(op="tenants", keep_last=KEEP_LAST, quota=QUOTA)
-        return [(self.retained, 3), (self.capped, 2)]
+        return [(self.retained, 3), (self.capped, 2), (self.recoded, 2)]
 
     def add(self, name: str, setting: str) -> None:
         def keep(_: int, out: bytes) -> Entry:
@@ -43,10 +43,16 @@ class Tenants(Feature):
                 if self.calls.read(name, token="capped")["exit"] == 0:
                     self.calls.rm(*name, token="capped")
 
-    def at_rest(self) -> None:
-        def rows(_: int, out: bytes) -> Entry:
-            return {"rows": [json.loads(line) for line in out.splitlines()]}
+    def recoded(self, rng: random.Random, _: int) -> None:
+        """Keeps some blocks in conversion under every fault."""
+        self.calls.put(f"recoded/{next(serial)}", recipe(rng, rng.choice([100, MIB, 5 * MIB])), token="recoded")
+        if len(mine := self.workload.mine("recoded/")) > 12:
+            self.workload.retire(rng.choice(mine))
+        if rng.random() < 0.15 and self.workload.parity.acquire(blocking=False):
+            self.calls.run("admin", "domain", "set", "recoded", f"--parity={rng.choice('34')}")
+            self.workload.parity.release()
 
+    def at_rest(self) -> None:
         for domain in self.calls.insist(self.calls.run, "admin", "domain", "list", "--json", after=rows)["rows"]:
             if domain["domain"] in self.grid.tokens:
                 listed = self.calls.run("admin", "ls", "--versions", "--json", token=domain["domain"], after=rows)

@@ -144,7 +144,9 @@ impl Model for SevenLogs {
                     Some(Mistake::SixLogsWillDo) => ENDING.is_durable(end, adopted + usize::from(adopted == 6), 0),
                     Some(Mistake::SevenWillDoForAnyTerm) => ENDING.is_durable(ENDING.start, adopted, 0),
                 })?;
-                next.recorded = state.chosen;
+                only_if(next.recorded.replace(state.chosen?).is_none())?;
+                // The disks that were not counted on use up none of the three failures that the end must survive.
+                next.groups.iter_mut().for_each(|group| group.rolled_back &= group.adopted);
             }
         }
         next.groups.sort();
