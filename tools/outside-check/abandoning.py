@@ -13,8 +13,8 @@ def stopped(status: Entry) -> list[str]:
     return [each["prefix"] for each in status["supernodes"] if each["stopped"]]
 
 
-def listed(calls: Calls) -> set[Name]:
-    return {(key, version) for key, version, _ in calls.insist(calls.ls, "")["listed"]}
+def listed(calls: Calls, **entry: object) -> set[Name]:
+    return {(key, version) for key, version, _ in calls.insist(calls.ls, "", **entry)["listed"]}
 
 
 def destroy_and_abandon(calls: Calls, rng: random.Random) -> None:
@@ -64,7 +64,8 @@ def abandon(calls: Calls, rng: random.Random) -> None:
             list(load)
         together(lambda name: calls.read(name, timeout=10), list(calls.live), 32)
         new = [(put["key"], put["version"]) for put in together(back_up, hosts.items(), 16) if put["exit"] == 0]
-        reads = together(lambda name: calls.read(name, afterwards=name in new), listed(calls) | set(calls.live), 16)
+        names = listed(calls, after_the_loss=True) | set(calls.live)
+        reads = together(lambda name: calls.read(name, afterwards=name in new), names, 16)
         together(lambda read: calls.insist(calls.rm, read["key"], read["version"]), [e for e in reads if e["exit"]])
         calls.run("gc", "gc", "--free-orphans")
         calls.run("gc", "gc", "--audit")

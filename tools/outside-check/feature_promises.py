@@ -109,7 +109,21 @@ def tenants(entries: list[Entry], history: History) -> Promises:
         plausible = sum(sizes) / 2 <= found["stored_bytes"] <= sum(size * 1.02 + 1000 for size in sizes)
         return counted != [found["keys"], found["versions"], found["logical_bytes"]] or not plausible
 
+    def misreports(call: Entry) -> bool:
+        """It lists a job that surely had a backup in time, or leaves out one that surely had none."""
+        listed = {row["key"] for row in call["rows"]}
+        for key in [key for key in history.writes if key.startswith("expected/")]:
+            begun = [put for put in history.writes[key] if put["start"] < call["end"]]
+            done = [put for put in begun if put["exit"] == 0 and put["end"] < call["start"]]
+            in_time = any(call["end"] - put["start"] < terms["every"] - 1 for put in done)
+            # A write that got no answer may land late, as `History` allows.
+            ages = [call["start"] - put["end"] - (120 if put["exit"] else 0) for put in begun]
+            if in_time if key in listed else done and min(ages) > terms["every"] + 1:
+                return True
+        return bool(call["exit"] != bool(listed))
+
     return {
+        "overdue": ([e for e in of(entries, "overdue") if e["exit"] != 75], misreports),
         "retention": (
             of(entries, "ls", exit=0, prefix="retained/"),
             lambda e: history.wrong_listing(e) or overstays(e),
@@ -141,6 +155,14 @@ def abandonment(entries: list[Entry]) -> Promises:
     return {
         "abandon-refused": (of(act, "abandon", early=True), lambda e: e["exit"] == 0),
         "abandon-goes-on": (steps, lambda e: not e["met"] if e["op"] == "wait" else gave_up(e, entries[0])),
+        "abandon-listing": (
+            of(act, "ls", exit=0, after_the_loss=True),
+            lambda e: any(
+                (read["exit"] == 3) == any([read["key"], read["version"]] == row[:2] for row in e["listed"])
+                for read in of(act, "get")
+                if read["start"] >= e["end"] and read["exit"] != 75
+            ),
+        ),
         "abandon-notice": (
             [e for e in of(act, "get", exit=3) if e["end"] < written],
             lambda e: "abandon" not in e["stderr"],

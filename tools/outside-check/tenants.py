@@ -1,4 +1,4 @@
-"""Tenants: one whose versions the grid expires, one that keeps running into its quota, and one whose parity changes."""
+"""Tenants: with a retention policy, a quota, a parity that keeps changing, and backups that are now and then overdue."""
 
 import random
 
@@ -6,7 +6,7 @@ from calls import incompressible, recipe, rows, serial
 from record import Entry
 from workload import MIB, Client, Feature
 
-KEEP_LAST, QUOTA = 3, 24 * MIB
+KEEP_LAST, QUOTA, EXPECTED_EVERY = 3, 24 * MIB, 15
 
 
 class Tenants(Feature):
@@ -15,8 +15,10 @@ class Tenants(Feature):
         self.add("retained", f"--keep-last={KEEP_LAST}")
         self.add("capped", f"--quota={QUOTA}")
         self.add("recoded", "--parity=4")
-        self.record.add(op="tenants", keep_last=KEEP_LAST, quota=QUOTA)
-        return [(self.retained, 3), (self.capped, 2), (self.recoded, 2)]
+        self.add("expected", "--placement=grouped")
+        self.calls.insist(self.calls.run, "admin", "token", "set", "expected", f"--expect-every={EXPECTED_EVERY}s")
+        self.record.add(op="tenants", keep_last=KEEP_LAST, quota=QUOTA, every=EXPECTED_EVERY)
+        return [(self.retained, 3), (self.capped, 2), (self.recoded, 2), (self.expected, 3)]
 
     def add(self, name: str, setting: str) -> None:
         def keep(_: int, out: bytes) -> Entry:
@@ -51,6 +53,11 @@ class Tenants(Feature):
         if rng.random() < 0.15 and self.workload.parity.acquire(blocking=False):
             self.calls.run("admin", "domain", "set", "recoded", f"--parity={rng.choice('34')}")
             self.workload.parity.release()
+
+    def expected(self, rng: random.Random, _: int) -> None:
+        if rng.random() < 0.6:
+            self.calls.put(f"expected/{rng.choice('aaabc')}", recipe(rng, 100), token="expected")
+        self.calls.run("overdue", "overdue", "--json", token="expected", after=rows)
 
     def at_rest(self) -> None:
         for domain in self.calls.insist(self.calls.run, "admin", "domain", "list", "--json", after=rows)["rows"]:
