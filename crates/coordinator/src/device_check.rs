@@ -29,9 +29,9 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 pub struct DeviceCheck {
     pub began: Instant,
     answered: BTreeSet<(Holder, Mount)>,
-    /// The supernodes that have passed a [`self_survey`], each with the owners that it rests on.
+    /// The supernodes that have passed a [`self_survey`], each with the holders that it rests on.
     self_surveyed: Vec<(Prefix, Vec<Holder>)>,
-    /// Some owner is still at its self-survey, so a later check may do better.
+    /// Some holder is still at its self-survey, so a later check may do better.
     pub is_incomplete: bool,
 }
 
@@ -54,7 +54,7 @@ impl DeviceCheck {
         };
         let disks = Vec::from_iter(health_view.working_disks().map(|(holder, _)| holder));
         let in_doubt = map.supernodes.values().filter(|it| health_view.needs_a_self_survey(&map, it));
-        let surveys = join_all(in_doubt.map(|supernode| have_owners_survey(shared, &map, supernode)));
+        let surveys = join_all(in_doubt.map(|supernode| have_holders_survey(shared, &map, supernode)));
         let (answered, surveys) = join(join_all(disks.into_iter().map(attest)), surveys).await;
         Self {
             began,
@@ -73,8 +73,8 @@ impl DeviceCheck {
 
 struct StillAtWork;
 
-/// Gives the owners that have passed, if those are enough.
-async fn have_owners_survey(
+/// Gives the holders that have passed, if those are enough.
+async fn have_holders_survey(
     shared: &Shared,
     map: &Map,
     supernode: &Supernode,
@@ -84,10 +84,11 @@ async fn have_owners_survey(
         let request = SurveyItself(shard);
         let asked = shared.unless_down(holder.node, ask(shared.network(), endpoint, &request, Duration::MAX));
         let end = timeout(TIMEOUT, asked).await.unwrap_or(Err(Fault::Queued { has_moved: false }))?;
-        Ok(end.map(|end| (holder, end)))
+        Ok(end.map(|end| (holder, (shard.slot, end))))
     };
-    let owners = Shard::all_of(supernode).filter(|it| it.is_owners(supernode) && !map.is_forgotten(it.holder));
-    let answers = join_all(owners.map(survey)).await;
+    // A previous owner has all that its slot should, if the term that replaces it has never opened.
+    let holders = Shard::all_of(supernode).filter(|it| !map.is_forgotten(it.holder));
+    let answers = join_all(holders.map(survey)).await;
     let is_at_work = answers.iter().any(|answer| matches!(answer, Err(Fault::Queued { .. })));
     let (passed, ends): (Vec<_>, Vec<_>) = answers.into_iter().flatten().flatten().unzip();
     match self_survey::are_enough(supernode, shared.watch.lock().acknowledged.of(supernode.prefix), &ends) {

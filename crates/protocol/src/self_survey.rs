@@ -4,7 +4,7 @@
 //! Each remaining owner therefore compares its own files with its own log. If eight have a fragment of every block, every
 //! block is coded 8+4, and their logs agree, nothing is lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridvault_api::Parity;
 
@@ -38,14 +38,17 @@ pub fn fragments_to_verify(state: &State, files: &BTreeMap<ContainerId, Held>) -
     Some(unproven)
 }
 
-/// Whether enough owners have passed, given where their logs end. A log that lacks an acknowledged batch does not count.
-pub fn are_enough(supernode: &Supernode, acknowledged: Position, ends: &[Position]) -> bool {
+/// Whether enough disks have passed, given their slots and where their logs end. A log that lacks an acknowledged batch
+/// does not count.
+pub fn are_enough(supernode: &Supernode, acknowledged: Position, ends: &[(u8, Position)]) -> bool {
     // A closing batch is empty, and may never reach a peer.
     let needed = |it: Position| if it == closing_position(it.term) { Position { number: 0, ..it } } else { it };
     // Each batch shows that the one before it was acknowledged.
-    let before = ends.iter().map(|end| needed(*end)).map(|it| Position { number: it.number.saturating_sub(1), ..it });
+    let before =
+        ends.iter().map(|(_, end)| needed(*end)).map(|it| Position { number: it.number.saturating_sub(1), ..it });
     let least = before.filter(|it| it.number > 0).fold(needed(supernode.start).max(acknowledged), Position::max);
-    ends.iter().filter(|end| **end >= least).count() >= Parity::Four.data_fragments()
+    let slots = BTreeSet::from_iter(ends.iter().filter(|(_, end)| *end >= least).map(|(slot, _)| slot));
+    slots.len() >= Parity::Four.data_fragments()
 }
 
 #[cfg(test)]
@@ -63,11 +66,15 @@ mod tests {
         let slots = std::array::from_fn(|_| Slot::new(Holder { node: NodeId(0), disk: DiskId(0) }, None));
         let supernode =
             Supernode { predecessor: None, prefix: Prefix::ALL, term: Term(2), start: at(1, 9), leader: 0, slots };
-        let passes =
-            |acknowledged, seven, eighth| are_enough(&supernode, acknowledged, &[&[seven; 7][..], &[eighth]].concat());
+        let passes = |acknowledged, seven, eighth| {
+            are_enough(&supernode, acknowledged, &Vec::from_iter((0..7).zip([seven; 7]).chain([(7, eighth)])))
+        };
         assert!(passes(at(2, 3), at(2, 5), at(2, 4)) && passes(at(1, 3), at(2, 1), at(1, 9)));
         assert!(!passes(at(2, 3), at(2, 5), at(2, 3)) && !passes(at(2, 5), at(2, 5), at(2, 4)));
-        assert!(!passes(at(1, 3), at(1, 8), at(1, 8)) && !are_enough(&supernode, at(2, 5), &[at(2, 5); 7]));
+        assert!(
+            !passes(at(1, 3), at(1, 8), at(1, 8))
+                && !are_enough(&supernode, at(2, 5), &[0, 1, 2, 3, 4, 5, 6, 6].map(|slot| (slot, at(2, 5))))
+        );
     }
 
     #[test]
