@@ -61,7 +61,7 @@ pub enum AdminCommand {
     /// Give up a dead node, or the missing disks of a live one. Nothing is deleted, and the disks may still come back.
     Forget {
         node: String,
-        /// Unless this is set, the command is refused if some block has fewer than 9 fragments on the nodes that are
+        /// Unless this is set, the command is refused if some block has too few fragments on the nodes that are
         /// up.
         #[serde(default)]
         accept_data_loss: bool,
@@ -279,7 +279,7 @@ pub struct Preview {
 pub struct ForgetCost {
     /// The number of supernodes that still rely on the forgotten disks.
     pub supernodes: u32,
-    /// How many of those supernodes have blocks with fewer than 9 fragments on the disks that are up.
+    /// How many of those supernodes have blocks with too few fragments on the disks that are up.
     pub unreadable_supernodes: u32,
     /// The fewest fragments that any block of those supernodes has on the disks that are up.
     pub fewest_fragments: u32,

@@ -131,7 +131,7 @@ pub trait BlockApi: Send + Sync + 'static {
         is_awaited: IsAwaited<'_>,
     ) -> Result<Option<Root>>;
 
-    /// Succeeds if, for each block under `tops`, there was a moment after this call when nine working disks held it, and no
+    /// Succeeds if, for each block under `tops`, there was a moment after this call when enough sound disks held it, and no
     /// loss of it was known (R10). It reads no data. Fails as `Lost` if a block is lost or is not stored.
     ///
     /// A large tree waits up to a second for evidence that all callers share, so ask about many trees at once, up to

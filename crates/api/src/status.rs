@@ -16,7 +16,7 @@ pub struct Status {
     pub margin: Margin,
     pub epoch: Epoch,
     pub blocks: u64,
-    /// Blocks that a backup may need, with fewer than 9 fragments on the nodes that are up.
+    /// Blocks that a backup may need, with too few fragments on the nodes that are up.
     pub lost_blocks: u64,
     /// Blocks that cannot be checked or repaired because of a network partition between nodes that are up. They are not
     /// known to be lost.

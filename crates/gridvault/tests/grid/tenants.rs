@@ -160,3 +160,32 @@ fn a_tenant_leaves_as_far_as_locks_allow_and_no_byte_of_it_stays() {
     assert_eq!((holders(), listed(&grid, "leaver")), (String::new(), Value::Null));
     grid.assert_restores(&neighbour);
 }
+
+#[test]
+fn a_domain_that_is_converted_to_eight_and_four_under_load_outlasts_four_nodes() {
+    let grid = Grid::up("--nodes 16");
+    let script = "mkdir in; seq 300000 >in/file; gridvault backup home in; seq 900000 | gridvault put ledger";
+    grid.shell(&format!("set -e; {script}")).succeeds();
+    assert!(grid.run("domain set default --parity 5").exits(2).stderr.contains("3 (9+3) or 4 (8+4)"));
+    let backups = grid.under_load(|load| {
+        load.goes_on();
+        grid.run("domain set default --parity 8+4").succeeds();
+        load.goes_on();
+    });
+    grid.settle();
+    let domain = listed(&grid, "default");
+    assert_eq!((&domain["parity"], &domain["unconverted_bytes"]), (&4.into(), &0.into()));
+    assert_eq!(grid.status().margin.nodes, 4);
+
+    let lost = &grid.peers_of_the_fullest_supernode()[..4];
+    grid.kill(lost);
+    let script = "gridvault restore home out --last-known; diff -r in out
+        gridvault get ledger --last-known >got; seq 900000 | cmp - got";
+    grid.shell(&format!("set -e; {script}")).succeeds();
+    assert_eq!(grid.status().lost_blocks, 0);
+    lost.iter().for_each(|node| drop(grid.run(&format!("node forget {node}")).succeeds()));
+    grid.settle();
+    assert_eq!(grid.status().margin.nodes, 4);
+    grid.run("verify").succeeds();
+    grid.assert_restores(&backups);
+}

@@ -35,7 +35,7 @@ fn safety(out: &mut MetricWriter, status: &Status) -> fmt::Result {
     out.gauge("gridvault_grid_doubtful_blocks", "Blocks that cannot be checked, because nodes do not reach each other.", status.doubtful_blocks)?;
     out.gauge("gridvault_grid_unconfirmed_blocks", "Blocks of interrupted writes that too few disks hold.", status.unconfirmed_blocks)?;
     out.gauge("gridvault_grid_unreported_supernodes", "Supernodes that the counts and sizes may leave out.", status.unreported_supernodes.into())?;
-    out.gauge("gridvault_grid_lost_blocks", "Blocks with fewer than 9 fragments on nodes that are up.", status.lost_blocks)
+    out.gauge("gridvault_grid_lost_blocks", "Blocks with too few fragments on nodes that are up.", status.lost_blocks)
 }
 
 #[rustfmt::skip]

@@ -122,6 +122,25 @@ fn r20_four_of_twelve_nodes_are_forgotten_before_others_are_added() {
 }
 
 #[test]
+fn r20_no_flag_is_needed_if_the_four_are_lost_as_a_fifth_slot_begins_to_move() {
+    let grid = grid_of(17, 0);
+    choose(&grid, Parity::Four);
+    let backups = back_up(&grid, &["monday"]);
+    grid.settle();
+    let (peers, term) = (grid.peers(), grid.supernode().term);
+    grid.hold(Leg::Request, |_, _: Append| true);
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    grid.execute(AdminCommand::Drain { node: peers[11].clone() });
+    grid.wait_for_map(|map| map.supernodes.values().all(|supernode| supernode.term > term));
+    grid.destroy(&peers[..4]);
+    grid.wait(Duration::from_secs(5));
+    grid.let_go();
+    grid.forget(&peers[..4]);
+    assert_eq!(grid.settle().margin.nodes, 4);
+    assert_restorable(&grid, &backups);
+}
+
+#[test]
 fn r20_without_a_leader_the_flag_is_needed_for_one_unconverted_block_or_one_bad_file() {
     let unconverted: fn(&SimGrid) = |grid| drop(put(grid, &tenant(grid, "acme", Role::Write), "theirs"));
     let rotten: fn(&SimGrid) = |grid| grid.rot_containers(&grid.peers()[11..]);
