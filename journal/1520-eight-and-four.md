@@ -53,5 +53,8 @@ Conversion goes after all repair and compaction, and pauses for `gc` and for a s
 for weeks. It does not make blocks larger on a disk with under 5% to spare, or one command could stop all backups. Finding the
 containers takes one more pass over the index for each survey, but only while the sums say that something is left.
 
+Conversion changes every index entry, so checkpoints have stale ones for a while. On simulated disks of 1 MiB, a full grid that went
+back to 9+3 freed a ninth of its fragments and stayed full until `gc`.
+
 Two races needed care. A survey from before the change of the setting must not let the grid seem settled. And while blocks go back
 to 9+3 the margin must count nine, since the first record can be in the logs before any report has it.

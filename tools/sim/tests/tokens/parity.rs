@@ -248,13 +248,19 @@ fn r13_a_full_grid_converts_only_in_the_way_that_frees_space() {
         choose(&grid, from);
         let names = (0..).map(|number| format!("backup {number}"));
         let stored = Vec::from_iter(names.take_while(|name| grid.try_back_up(name, &grid.data(200_000)).is_ok()));
+        let full = grid.status();
         choose(&grid, to);
+        grid.wait(Duration::from_secs(60));
+        let status = grid.status();
         if to == Parity::Four {
-            grid.wait(Duration::from_secs(60));
-            assert_eq!(grid.status().obstacle, Some(Obstacle::Room));
+            assert_eq!(status.obstacle, Some(Obstacle::Room));
             stored.iter().step_by(2).for_each(|name| grid.delete(name));
-            grid.collect();
+        } else {
+            // On disks this small, the stale index entries keep the grid full until a collection drops them.
+            assert!(status.settled && status.stored_bytes < full.stored_bytes, "{status:?}");
+            assert_eq!(usage(&grid, Domain::SHARED).unconverted_bytes(to), 0);
         }
+        grid.collect();
         grid.settle();
         assert_eq!(usage(&grid, Domain::SHARED).unconverted_bytes(to), 0);
         assert!(grid.restore_all().is_ok_and(|backups| backups >= stored.len() / 2));
