@@ -4,6 +4,9 @@
 //! The limiter is a leaky bucket. Work is counted in bytes read, written or received, since its CPU time is roughly
 //! proportional. Work runs up a debt that drains at the grid's configured rate, and waits while the debt is more than
 //! its urgency allows.
+//!
+//! Two kinds of work stand apart. A scheduled scrub has a bucket on each disk, so it takes no longer on a node with many
+//! disks. And work that backups are waiting for is not limited at all.
 
 use std::{sync::Arc, time::Duration};
 
@@ -27,21 +30,28 @@ const RECODINGS_AT_ONCE: usize = 2;
 
 pub struct Budget {
     map: watch::Receiver<Option<Arc<Map>>>,
-    account: Mutex<Account>,
-    recodings: Semaphore,
+    busy_until: Arc<Mutex<Instant>>,
+    account: Arc<Mutex<Account>>,
+    scrub_account: Mutex<Account>,
+    recodings: Arc<Semaphore>,
 }
 
 struct Account {
     debt_bytes: f64,
     as_of: Instant,
-    busy_until: Instant,
+}
+
+impl Account {
+    fn new() -> Mutex<Self> {
+        Mutex::new(Self { debt_bytes: 0.0, as_of: Instant::now() })
+    }
 }
 
 impl Budget {
     pub fn new(map: watch::Receiver<Option<Arc<Map>>>) -> Self {
-        let now = Instant::now();
-        let account = Mutex::new(Account { debt_bytes: 0.0, as_of: now, busy_until: now });
-        Self { map, account, recodings: Semaphore::new(RECODINGS_AT_ONCE) }
+        let busy_until = Arc::new(Mutex::new(Instant::now()));
+        let recodings = Arc::new(Semaphore::new(RECODINGS_AT_ONCE));
+        Self { map, busy_until, account: Arc::new(Account::new()), scrub_account: Account::new(), recodings }
     }
 
     /// Waits until one of the node's leaders may recode a container. The turn ends when the result is dropped.
@@ -49,13 +59,19 @@ impl Budget {
         self.recodings.acquire().await
     }
 
+    /// The same budget, with a bucket of its own for scheduled scrubs.
+    pub fn for_a_disk(&self) -> Arc<Self> {
+        let (map, busy_until, account) = (self.map.clone(), self.busy_until.clone(), self.account.clone());
+        Arc::new(Self { map, busy_until, account, scrub_account: Account::new(), recodings: self.recodings.clone() })
+    }
+
     /// Notes that a backup is being served, which slows background work for a while.
     pub fn yield_to_clients(&self) {
-        self.account.lock().busy_until = Instant::now() + BUSY_FOR;
+        *self.busy_until.lock() = Instant::now() + BUSY_FOR;
     }
 
     pub fn is_busy(&self) -> bool {
-        Instant::now() < self.account.lock().busy_until
+        Instant::now() < *self.busy_until.lock()
     }
 
     /// Waits until work of this urgency may go ahead, and then charges for its `bytes`.
@@ -69,15 +85,17 @@ impl Budget {
     fn try_spend(&self, bytes: usize, urgency: Urgency) -> Option<Duration> {
         // More urgent work pays less for each byte, and may continue at a debt that stops less urgent work.
         let (price, credit_seconds) = match urgency {
-            Urgency::Low => (10.0, 0.0),
+            Urgency::Low => (8.0, 0.0),
             Urgency::Normal => (1.0, 0.05),
             Urgency::High => (0.5, 0.1),
             Urgency::Critical => (0.1, 0.2),
+            Urgency::Awaited => return None,
         };
         let configured = self.map.borrow().as_ref().map(|map| map.settings.budget_bytes_per_second);
         let full_rate = configured.unwrap_or(Settings::default().budget_bytes_per_second).max(1) as f64;
-        let (mut account, now) = (self.account.lock(), Instant::now());
-        let rate = if now < account.busy_until { full_rate * SHARE_WHILE_BUSY } else { full_rate };
+        let account = if urgency == Urgency::Low { &self.scrub_account } else { &*self.account };
+        let (mut account, now) = (account.lock(), Instant::now());
+        let rate = if self.is_busy() { full_rate * SHARE_WHILE_BUSY } else { full_rate };
         account.debt_bytes = (account.debt_bytes - (now - account.as_of).as_secs_f64() * rate).max(0.0);
         account.as_of = now;
 
@@ -87,6 +105,25 @@ impl Budget {
         }
         account.debt_bytes += bytes as f64 * price;
         None
+    }
+}
+
+/// Runs a step of work that backups may come to wait for. Once it `is_awaited`, the step is begun again without a budget,
+/// so it must be safe to cancel and to repeat.
+pub async fn hurried_once<F: Future>(
+    is_awaited: impl Fn() -> bool,
+    urgency: Urgency,
+    step: impl Fn(Urgency) -> F,
+) -> F::Output {
+    let until_awaited = async {
+        while !is_awaited() {
+            tokio::time::sleep(LONGEST_SLEEP).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = until_awaited => step(Urgency::Awaited).await,
+        done = step(urgency) => done,
     }
 }
 
@@ -103,8 +140,10 @@ mod tests {
             }
             budget.spend(Settings::default().budget_bytes_per_second as usize / 1000, urgency).await;
         }
-        // This waits until all of the debt is paid.
-        budget.spend(0, Urgency::Low).await;
+        while budget.account.lock().debt_bytes > 0.0 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            budget.spend(0, Urgency::Normal).await;
+        }
         (began.elapsed().as_secs_f64() * 10.0).round() as u64
     }
 
@@ -114,5 +153,31 @@ mod tests {
         assert_eq!(tenths(Urgency::High, false).await, 5);
         assert_eq!(tenths(Urgency::Critical, false).await, 1);
         assert_eq!(tenths(Urgency::Normal, true).await, 30);
+        assert_eq!(tenths(Urgency::Awaited, true).await, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn r13_a_node_that_is_always_busy_and_repairing_scrubs_twelve_disks_of_20_tb_in_a_month() {
+        const SAMPLE: u32 = 100_000;
+        let node = Budget::new(watch::channel(None).1);
+        let scrub = async |disk: Arc<Budget>| {
+            for _ in 0..20_000_000 / SAMPLE {
+                disk.spend(1_000_000, Urgency::Low).await;
+            }
+        };
+        let repair = async {
+            loop {
+                node.yield_to_clients();
+                node.spend(1 << 20, Urgency::Normal).await;
+            }
+        };
+        let began = Instant::now();
+        tokio::select! {
+            biased;
+            () = repair => {}
+            _ = futures::future::join_all((0..12).map(|_| scrub(node.for_a_disk()))) => {}
+        }
+        let days = (began.elapsed() * SAMPLE).as_secs() / (24 * 3600);
+        assert!((20..30).contains(&days), "{days}");
     }
 }

@@ -34,6 +34,8 @@ use crate::{
 pub(crate) const SAMPLE_BYTES: u64 = 128 << 20;
 /// Each fragment counts as at least this many bytes of the sample, since verifying it has a fixed cost.
 const MIN_FRAGMENT_COST: u64 = 512;
+/// See [`Inventory::is_nearly_full`].
+pub const NEARLY_FULL_PERCENT: u8 = 5;
 
 pub(crate) fn sample_cost(container: &Container) -> u64 {
     u64::from(container.length).max(u64::from(container.blocks) * MIN_FRAGMENT_COST)
@@ -58,6 +60,8 @@ pub struct Inventory {
     pub joined: bool,
     /// The free space that a batch's new blocks may use.
     pub spare_bytes: u64,
+    /// How much of what the disk may hold is still free. At 0 it is full, or nearly.
+    pub free_percent: u8,
     pub room: Room,
     pub containers: BTreeMap<ContainerId, Held>,
     /// Like [`Held::checked`], for the log and its checkpoint. `None` while the disk lacks any run of the checkpoint.
@@ -75,6 +79,7 @@ impl Inventory {
             disk: DiskState::Working,
             joined: false,
             spare_bytes: u64::MAX,
+            free_percent: 100,
             room: Room { repair: u64::MAX, growth: u64::MAX, compaction: u64::MAX },
             containers,
             log_checked: None,
@@ -85,6 +90,11 @@ impl Inventory {
 
     pub fn is_full(&self) -> bool {
         self.spare_bytes == 0
+    }
+
+    /// Whether the disk is so nearly full that compaction must keep up with the backups.
+    pub fn is_nearly_full(&self) -> bool {
+        self.is_full() || self.free_percent < NEARLY_FULL_PERCENT
     }
 
     /// The disk's file of a container, if it is at least `length` bytes long.
@@ -110,7 +120,7 @@ impl Room {
     /// The room for a container that the disk lacks. What other repairs have taken must not keep a container from
     /// getting a fragment to spare.
     pub fn for_repair(&self, urgency: Urgency) -> u64 {
-        if urgency == Urgency::Critical { self.growth } else { self.repair }
+        if urgency >= Urgency::Critical { self.growth } else { self.repair }
     }
 
     /// The room for a rewrite of `length` bytes, after which the disk can delete `freed` bytes.

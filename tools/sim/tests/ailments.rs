@@ -155,7 +155,7 @@ fn r13_a_disk_that_hangs_while_it_seals_a_checkpoint_holds_up_no_repair() {
 }
 
 #[test]
-fn r19_ordinary_repairs_wait_for_an_overdue_checkpoint_while_it_is_written_and_not_while_it_is_sealed() {
+fn r19_repairs_wait_for_no_overdue_checkpoint_that_hangs_while_it_is_written_or_sealed() {
     for is_sealing in [false, true] {
         let limits = Limits { log_backlog_bytes: 8 << 10, ..Limits::default() };
         let mut shape = Shape { nodes: 12, limits, ..Shape::default() };
@@ -171,7 +171,7 @@ fn r19_ordinary_repairs_wait_for_an_overdue_checkpoint_while_it_is_written_and_n
         assert!(grid.restore("monday").is_ok());
         // Sooner than a checkpoint is given up.
         grid.wait(Duration::from_secs(40));
-        assert_eq!(grid.holders_of(leaf).contains(&peers[1]), is_sealing);
+        assert!(grid.holders_of(leaf).contains(&peers[1]));
     }
 }
 

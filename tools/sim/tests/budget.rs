@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridvault_api::{AdminCommand, Health, Status};
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
-use gridvault_wire::peer::{Checkpointing, Compare};
+use gridvault_wire::peer::{Append, Checkpointing, Compare};
 
 /// Each node holds over 20,000 bytes of the backup, and may work through a quarter of that in this time.
 const A_WHILE: Duration = Duration::from_secs(20);
@@ -35,6 +35,50 @@ fn r13_a_repair_goes_no_faster_than_the_budget_and_speeds_up_when_that_is_raised
     grid.carry_out(AdminCommand::SetBudget { bytes_per_second: 1 << 20 });
     grid.wait(A_WHILE);
     assert_eq!((status(&grid).pending_bytes, status(&grid).health), (0, Health::Healthy));
+}
+
+#[test]
+fn r13_a_backup_in_flight_when_three_peers_die_waits_for_no_repair() {
+    for (seed, apart) in [(1, 0), (2, 1500), (3, 4000)] {
+        let mut shape = Shape::default();
+        (shape.settings.container_bytes, shape.settings.rebuild_after) = (64 << 10, Duration::ZERO);
+        let grid = SimGrid::new(seed, shape);
+        grid.back_up("ledger", &grid.data(300_000));
+        grid.settle();
+        grid.carry_out(AdminCommand::SetBudget { bytes_per_second: 10 });
+        let peers = grid.peers();
+        for peer in &peers[1..3] {
+            grid.strike(std::slice::from_ref(peer), ProcessFault::Kill);
+            grid.wait(Duration::from_millis(apart));
+        }
+        grid.back_up("before", &grid.data(20_000));
+        grid.hold(Leg::Reply, |_, append: Append| append.fragments.is_some());
+        let backup = grid.begin_timed_back_up("in flight");
+        grid.wait(Duration::from_millis(300));
+        grid.strike(&grid.peers()[..1], ProcessFault::Kill);
+        grid.let_go();
+        let took = grid.finish(backup);
+        grid.assert_reached("an unconfirmed batch");
+        grid.wait(Duration::from_secs(2));
+        let status = grid.status();
+        assert!(took < Duration::from_secs(5) && status.pending_bytes > 0, "seed {seed}: {took:?}, {status:?}");
+    }
+}
+
+#[test]
+fn r19_backups_wait_for_no_checkpoint_however_low_the_budget_even_if_new_peers_lack_the_last() {
+    let mut shape = Shape::default();
+    (shape.limits.log_backlog_bytes, shape.settings.checkpoint_after_bytes) = (32 << 10, 1 << 10);
+    let grid = SimGrid::new(7, shape);
+    grid.back_up("ledger", &grid.data(100_000));
+    grid.settle();
+    grid.carry_out(AdminCommand::SetBudget { bytes_per_second: 1 });
+    grid.strike(&grid.peers()[..3], ProcessFault::Kill);
+    grid.wait(A_WHILE);
+    let checkpoints = grid.times_reached("a checkpoint");
+    (0..6).for_each(|night| drop(grid.back_up(&format!("night {night}"), &grid.data(100_000))));
+    assert!(grid.times_reached("a checkpoint") > checkpoints + 1);
+    assert!(grid.status().pending_bytes > 0, "repairs keep to the budget");
 }
 
 #[test]

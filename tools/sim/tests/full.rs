@@ -403,3 +403,43 @@ fn a_drain_that_runs_out_of_room_says_so() {
     grid.calm();
     assert!(grid.settle().nodes.iter().any(|node| node.drained));
 }
+
+/// A grid with so much of what it can hold, in small backups of which every container has parts. Epochs pass by themselves.
+fn filled_to(percent: usize) -> (SimGrid, Vec<String>) {
+    let mut shape = Shape { disk_bytes: 4 << 20, leaf_bytes: 48 << 10, ..small_disks(12) };
+    (shape.settings.container_bytes, shape.settings.epoch_every) = (1 << 20, Duration::from_secs(4));
+    shape.settings.slots_per_node = 2;
+    let grid = SimGrid::new(7, shape);
+    let names = (0..).map(|number| format!("old {number}"));
+    let mut names = Vec::from_iter(names.take_while(|name| grid.try_back_up(name, &grid.data(200_000)).is_ok()));
+    names.split_off(names.len() * percent / 100).iter().for_each(|name| grid.delete(name));
+    grid.collect();
+    (grid, names)
+}
+
+#[test]
+fn r13_thin_garbage_is_compacted_ahead_of_need_only_where_room_is_scarce() {
+    for (percent, is_compacted) in [(30, false), (92, true)] {
+        let (grid, names) = filled_to(percent);
+        names.iter().step_by(8).for_each(|name| grid.delete(name));
+        grid.wait(A_WHILE);
+        let (deleted, left) = (names.len() as u64 / 8 * 200_000, grid.status().collection.garbage_bytes);
+        assert_eq!(left < deleted / 2, is_compacted, "at {percent}%, {left} bytes are left of {deleted}");
+    }
+}
+
+#[test]
+fn r13_compaction_keeps_up_with_a_night_on_a_grid_that_is_85_percent_full_whatever_the_budget() {
+    // A large disk is full at 97%.
+    let (grid, names) = filled_to(88);
+    // Enough for garbage collection's rounds. Compaction at this pace would take an hour.
+    grid.carry_out(AdminCommand::SetBudget { bytes_per_second: 1_000 });
+    names.iter().step_by(6).for_each(|name| grid.delete(name));
+    let epoch = grid.epoch();
+    grid.wait_for_map(|map| map.collection.epoch.0 > epoch.0 + 5);
+    for number in 0..names.len() / 6 {
+        grid.back_up(&format!("new {number}"), &grid.data(200_000));
+        grid.wait(Duration::from_millis(500));
+        assert!(grid.status().writable, "after {number} backups");
+    }
+}

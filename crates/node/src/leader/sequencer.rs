@@ -12,17 +12,16 @@ use gridvault_api::{Error, Pace, Serial};
 use gridvault_block::Address;
 use gridvault_platform::Host;
 use gridvault_protocol::{
-    SLOTS, invariant,
+    SLOTS,
+    checkpoint::is_overdue,
+    invariant,
     limits::{Limits, MAX_PROPOSAL_BYTES},
     manifest::{Link, Location, Manifest, Record},
     map::Position,
     state::{Outcome, State},
 };
 use gridvault_wire::Fault;
-use tokio::{
-    sync::{oneshot, watch},
-    time::Instant,
-};
+use tokio::sync::{oneshot, watch};
 
 use super::{
     batch::{Added, Batch, BatchBuilder, Item},
@@ -52,8 +51,6 @@ struct Taken {
 /// The length of the log on the leader's own disk, and who has written it in this term.
 #[derive(Default)]
 struct Backlog {
-    /// Since when the log has been over its limit, and how many items have passed all the same.
-    stall: Option<(Instant, usize)>,
     bytes: u64,
     max_bytes: u64,
     shares: Shares,
@@ -312,8 +309,7 @@ impl Sequencer {
 
     /// Whether the log is half way to its limit, which makes the next checkpoint urgent.
     pub fn is_checkpoint_overdue(&self) -> bool {
-        let (log_bytes, max_bytes) = self.backlog();
-        log_bytes > max_bytes / 2
+        is_overdue(self.backlog())
     }
 
     /// The length of the log on the leader's own disk, and its limit.
@@ -330,25 +326,14 @@ impl Backlog {
             self.shares.shrink(self.bytes, bytes);
         }
         (self.bytes, self.max_bytes) = (bytes, max_bytes);
-        self.stall = (bytes > max_bytes).then(|| self.stall.unwrap_or((Instant::now(), 0)));
-    }
-
-    /// A checkpoint cannot begin while new owners are fetching the last one, which takes long on a small budget. So once in
-    /// each long stall, a few items pass.
-    fn lets_pass(&mut self, items: usize) -> bool {
-        const LONG_STALL: Duration = Duration::from_secs(30);
-        const ITEMS: usize = 16;
-        let stall =
-            self.stall.as_mut().filter(|(since, passed)| since.elapsed() >= LONG_STALL && passed + items <= ITEMS);
-        stall.map(|(_, passed)| *passed += items).is_some()
     }
 
     /// Backpressure: refuses a client's items, with a retryable error, while its token has used up its share of the
     /// log's limit (R19).
     ///
-    /// Checkpoints run under the background budget and writes do not, so without this a log could grow until the disks
+    /// A checkpoint may be slow or fail while writes go on, so without this a log could grow until the disks
     /// were full. The grid's own records are never held back: they grow with the state, not with what clients send.
-    fn check(&mut self, state: &State, token: Option<Serial>, items: &[Item]) -> Result<(), Fault> {
+    fn check(&self, state: &State, token: Option<Serial>, items: &[Item]) -> Result<(), Fault> {
         // `frees_space` counts lifting a version's hold as a deletion, since the version cannot be deleted before that.
         let must_wait = |item: &Item| match item {
             // A deletion may free the space that the checkpoint needs, so deletions go on up to twice the limit.
@@ -359,12 +344,9 @@ impl Backlog {
             Item::Record(Record::Touch { .. }) => self.bytes > self.max_bytes,
             Item::Record(_) => false,
         };
-        if !self.shares.has_room(token, self.bytes, self.max_bytes)
-            && items.iter().any(must_wait)
-            && !self.lets_pass(items.len())
-        {
+        if !self.shares.has_room(token, self.bytes, self.max_bytes) && items.iter().any(must_wait) {
             gridvault_protocol::mark("a write that is held back for a checkpoint");
-            let why = "a supernode's checkpoint has fallen behind its writes; a larger `gridvault budget` speeds it up";
+            let why = "a supernode's checkpoint has fallen behind its writes";
             return Err(Fault::NotNow(why.into()));
         }
         Ok(())

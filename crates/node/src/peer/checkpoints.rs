@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridvault_protocol::{
-    checkpoint::{Checkpoint, Run},
+    checkpoint::{Checkpoint, Run, is_overdue},
     frame::Corrupt,
     map::Holder,
     prefix::Prefix,
@@ -24,7 +24,7 @@ use tokio::{sync::MutexGuard, time::timeout};
 use super::{PEER_TIMEOUT, log::run_file, replica::Replica, replicas::Replicas, supernode_of, trim::Trimmer};
 use crate::{
     Node,
-    budget::Budget,
+    budget::{Budget, hurried_once},
     local_map::LocalMap,
     rpc::Rpc,
     store::{FileName, Store, Volume},
@@ -179,7 +179,7 @@ impl Checkpoints {
             }
             let draft = self.store.draft();
             let fetch = async {
-                self.fetch(run, source, draft, urgency).await?;
+                self.fetch(replica, run, source, draft, urgency).await?;
                 // A sweep removes a log under the write lock, and would not come back for a run installed later.
                 let _write_lock = replica.write_lock.lock().await;
                 if replica.log().exists() { self.store.install(draft, file).await } else { Err(Fault::Misdirected) }
@@ -192,20 +192,44 @@ impl Checkpoints {
         Ok(())
     }
 
-    async fn fetch(&self, run: Run, source: Source, into: FileName, urgency: Option<Urgency>) -> Result<(), Fault> {
+    async fn fetch(
+        &self,
+        replica: &Replica,
+        run: Run,
+        source: Source,
+        into: FileName,
+        urgency: Option<Urgency>,
+    ) -> Result<(), Fault> {
         let ((holder, prefix), piece_bytes) = (source, self.store.limits.piece_bytes);
         for offset in (0..run.bytes).step_by(piece_bytes) {
-            let request = ReadRun { holder, prefix, run: run.id, offset, length: piece_bytes as u32, urgency };
-            let piece = self.rpc.download(holder.node, &request, 10 * PEER_TIMEOUT).await?;
+            let read = async |urgency| {
+                let request = ReadRun { holder, prefix, run: run.id, offset, length: piece_bytes as u32, urgency };
+                self.rpc.download(holder.node, &request, 10 * PEER_TIMEOUT).await
+            };
+            let piece = match urgency {
+                Some(urgency) => hurried_once(|| self.is_overdue(replica), urgency, |it| read(Some(it))).await?,
+                None => read(None).await?,
+            };
             if piece.len() as u64 != (run.bytes - offset).min(piece_bytes as u64) {
                 return Err(Fault::NotNow(Corrupt.to_string()));
             }
             if let Some(urgency) = urgency {
-                self.budget.spend(piece.len(), urgency).await;
+                self.spend(replica, piece.len(), urgency).await;
             }
             self.write_piece(into, offset, piece).await?;
         }
         self.sync_and_verify(into, run).await.map_err(|fault| Fault::NotNow(fault.to_string()))
+    }
+
+    /// Charges for work that the next checkpoint must wait for, unless backups are about to wait for that (R19).
+    pub(super) async fn spend(&self, replica: &Replica, bytes: usize, urgency: Urgency) {
+        hurried_once(|| self.is_overdue(replica), urgency, |it| self.budget.spend(bytes, it)).await;
+    }
+
+    fn is_overdue(&self, replica: &Replica) -> bool {
+        let (log, least_bytes) = (replica.log(), self.map.current().map_or(0, |it| it.settings.checkpoint_after_bytes));
+        let base = log.base.as_ref().map(Checkpoint::weight).unwrap_or_default();
+        is_overdue((log.bytes(), base.max_log_bytes(least_bytes, &self.store.limits)))
     }
 
     async fn write_piece(&self, file: FileName, offset: u64, piece: bytes::Bytes) -> Result<(), Fault> {

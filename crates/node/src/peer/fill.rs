@@ -262,7 +262,7 @@ pub struct Filler {
     /// Missing fragments are fetched about this many bytes at a time. Decoding them reads nine times as much.
     step_bytes: usize,
     /// One queue for each urgency.
-    turns: [Semaphore; 4],
+    turns: [Semaphore; Urgency::Awaited as usize + 1],
     /// Fills of the same file run one after another, so that none can undo what another has mended.
     file_locks: Locks<FileName>,
     /// The requests that are being served. A leader that repeats one must not double the work.
@@ -282,7 +282,7 @@ impl Filler {
             host: node.host.clone(),
             map: node.map.clone(),
             rpc: node.rpc.clone(),
-            budget: node.budget.clone(),
+            budget: node.budget.for_a_disk(),
             block_reader: node.block_reader.clone(),
             store: store.clone(),
             claims: claims.clone(),
@@ -347,9 +347,9 @@ impl Filler {
         while !image.missing.is_empty() {
             self.progress.note_step();
             let step = image.step(self.step_bytes);
-            let step =
-                self.copy_from_previous_owners(&mut image, step, &mut previous_owners, &mut consulted, urgency).await;
-            match self.decode(&mut image, &step, &shard, urgency).await? {
+            let copy = self.copy_from_previous_owners(&mut image, step, &mut previous_owners, &mut consulted, urgency);
+            let step = self.within_term(&shard, copy).await?;
+            match self.within_term(&shard, self.decode(&mut image, &step, &shard, urgency)).await?? {
                 Some(lacking) => unreadable.extend(lacking),
                 None => unreadable.extend(step.into_iter().chain(std::mem::take(&mut image.missing))),
             }
@@ -379,6 +379,10 @@ impl Filler {
                 return Err(Fault::NotNow("a file that cannot be read may have last copies".into()));
             }
             if image.changed || gap != image.old_gap || (is_whole && image.with_bad_sectors.is_some()) {
+                // A survey that sees the new file before this fill has ended must not take it for an unverified one.
+                if is_whole && container_file(&self.store.volume, shard.prefix, container, shard.slot).is_none() {
+                    self.checks.note(&shard, container, pass);
+                }
                 let unread = image.unread || !keep.is_empty();
                 self.install(&shard, container, NewFile { bytes: image.bytes, gap, unread, keep }, share).await?;
             }
@@ -420,11 +424,16 @@ impl Filler {
             self.progress.spend(&self.budget, bytes, urgency).await;
             Ok(turn)
         };
+        self.within_term(shard, turn).await?
+    }
+
+    /// Gives up a wait for the budget when the term ends. The next term's fill of the same file may be more urgent.
+    async fn within_term<T>(&self, shard: &Shard, work: impl Future<Output = T>) -> Result<T, Fault> {
         let has_ended = self.map.wait_until(|map| has_reached(map, shard) && supernode_of(map, shard).is_err());
         tokio::select! {
             biased;
             _ = has_ended => Err(Fault::Fenced),
-            turn = turn => turn,
+            done = work => Ok(done),
         }
     }
 

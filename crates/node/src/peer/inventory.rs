@@ -73,8 +73,8 @@ impl InventoryReader {
         self.claims.claim(&shard).await?;
         let (mount, spare_bytes) = (self.store.mount, self.store.spare_bytes());
         let disk = self.disk_state().await;
-        let room = self.store.room();
-        let mut inventory = Inventory { disk, spare_bytes, room, ..Inventory::empty(mount) };
+        let (free_percent, room) = (self.store.free_percent(), self.store.room());
+        let mut inventory = Inventory { disk, spare_bytes, free_percent, room, ..Inventory::empty(mount) };
         for chain in shard.prefix.lineage() {
             let files = self.store.volume.files_of(chain);
             for &(file, length) in &files {

@@ -18,7 +18,6 @@ use super::{
 };
 use crate::{
     Node,
-    budget::Budget,
     local_map::LocalMap,
     store::{Store, Volume},
 };
@@ -26,7 +25,6 @@ use crate::{
 pub struct LogScrubber {
     host: Arc<dyn Host>,
     map: Arc<LocalMap>,
-    budget: Arc<Budget>,
     store: Arc<Store>,
     replicas: Arc<Replicas>,
     checkpoints: Arc<Checkpoints>,
@@ -43,7 +41,6 @@ impl LogScrubber {
         Self {
             host: node.host.clone(),
             map: node.map.clone(),
-            budget: node.budget.clone(),
             store: store.clone(),
             replicas: replicas.clone(),
             checkpoints: checkpoints.clone(),
@@ -63,7 +60,7 @@ impl LogScrubber {
             for run in log.runs() {
                 let (mut checking, mut cached) = (run.check(), Some(run_file(shard.prefix, run.id)));
                 while !checking.is_done() {
-                    self.budget.spend(checking.next_bytes(), Urgency::Normal).await;
+                    self.checkpoints.spend(&replica, checking.next_bytes(), Urgency::Normal).await;
                     let cached = cached.take();
                     let check = move |_: &Log, volume: &Volume| {
                         cached.inspect(|file| volume.evict(*file));
@@ -72,7 +69,7 @@ impl LogScrubber {
                     checking = self.read_or_drop(&replica, shard, &log, check).await?;
                 }
             }
-            self.budget.spend(log.bytes() as usize, Urgency::Normal).await;
+            self.checkpoints.spend(&replica, log.bytes() as usize, Urgency::Normal).await;
             self.read_or_drop(&replica, shard, &log, move |log, volume| log.verify(volume, shard.prefix)).await?;
             replica.check_joined(shard.term)?;
             replica.status.lock().checked = Some(pass);

@@ -104,6 +104,14 @@ impl Store {
         self.bytes_until_full().is_none()
     }
 
+    /// See [`gridvault_protocol::survey::Inventory::free_percent`].
+    pub fn free_percent(&self) -> u8 {
+        // Compaction's copies and the journal come and go, and must not fill the disk meanwhile.
+        let passing = (self.capacity_bytes / 16).min(4 << 30);
+        let free = u128::from(self.bytes_until_full().unwrap_or(0).saturating_sub(passing));
+        (100 * free / (free + u128::from(self.volume.used_bytes())).max(1)) as u8
+    }
+
     /// What the disk's files may grow to, so that it is not full even with two segments of the journal. Moves are
     /// planned by this.
     pub(super) fn limit_bytes(&self) -> u64 {

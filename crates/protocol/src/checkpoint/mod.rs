@@ -77,6 +77,11 @@ impl Checkpoint {
     }
 }
 
+/// Whether a log is half way to its limit. Its next checkpoint then waits for no budget and no other work (R19).
+pub fn is_overdue((log_bytes, max_log_bytes): (u64, u64)) -> bool {
+    log_bytes > max_log_bytes / 2
+}
+
 impl Weight {
     /// Whether a new checkpoint is due. None is written to save less than `least_bytes`. `thorough` means that an
     /// operator is waiting for space.

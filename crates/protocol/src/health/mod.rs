@@ -373,6 +373,11 @@ impl SupernodeHealth {
         }
     }
 
+    /// Whether this term has had its first full look at the damaged blocks.
+    pub fn has_been_reexamined(&self) -> bool {
+        self.damaged.has_been_reexamined()
+    }
+
     /// See [`Event::Repaired`].
     pub fn begin_check(&self) -> Check {
         self.quarantines.begin_check()

@@ -23,6 +23,9 @@ use crate::{
 /// As a fraction of 2^64. Its multiples spread evenly, however many are taken.
 const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
 
+/// So many of a survey's rewrites go ahead of ordinary repairs while backups are about to fill a disk.
+const REWRITES_AHEAD: usize = 2;
+
 /// How much of a node's budget some background work may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Urgency {
@@ -33,6 +36,8 @@ pub enum Urgency {
     High,
     /// The container has no fragment to spare.
     Critical,
+    /// Backups are waiting for the work, or soon will be. So it is no background work, and has no budget.
+    Awaited,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,6 +77,21 @@ pub enum MaintenanceTask {
     Checkpoint {
         thorough: bool,
     },
+}
+
+impl MaintenanceTask {
+    /// The containers whose blocks the task reads.
+    pub fn containers(&self) -> &[ContainerId] {
+        match self {
+            Self::Fill { container, .. }
+            | Self::OverdueScrub { container, .. }
+            | Self::Reexamine(container)
+            | Self::Evacuate { container, .. }
+            | Self::FillDamaged { container, .. } => std::slice::from_ref(container),
+            Self::Rewrite(sources) | Self::Convert(sources, _) => sources,
+            Self::Close | Self::CheckLog(_) | Self::Checkpoint { .. } => &[],
+        }
+    }
 }
 
 pub struct TaskPlanner<'a> {
@@ -128,7 +148,7 @@ impl TaskPlanner<'_> {
     pub fn tasks(&self) -> MaintenanceTasks {
         let writable = self.open && self.owners().count() == SLOTS;
         let rewrites = if writable { self.rewrites() } else { Vec::new() };
-        let (rewrites, too_large): (Vec<_>, Vec<_>) = rewrites.into_iter().partition(|task| self.fits(task));
+        let (mut rewrites, too_large): (Vec<_>, Vec<_>) = rewrites.into_iter().partition(|task| self.fits(task));
         let is_compact = writable && rewrites.is_empty() && too_large.is_empty();
         let lacks_room = rewrites.is_empty() && (!too_large.is_empty() || self.repair_lacks_room());
         // An owner that has joined without the checkpoint goes on trying to fetch it.
@@ -136,22 +156,26 @@ impl TaskPlanner<'_> {
         let checkpoint_waits = self.checkpoint_lacks_room && self.wants_checkpoint();
         let awaits_room = checkpoint_waits || self.owners().any(lacks_checkpoint);
         let lacks_room = lacks_room || (rewrites.is_empty() && awaits_room);
-        let (scrubbing, scrubbed) = self.scrubbing();
+        let (mut scrubbing, scrubbed) = self.scrubbing();
         let checkpoint =
             (writable && self.wants_checkpoint()).then_some(MaintenanceTask::Checkpoint { thorough: self.thorough });
         let compacted = is_compact && checkpoint.is_none();
 
-        // An overdue checkpoint throttles backups, and repairs can take hours. So only critical repairs go before it.
-        let least_urgent = if self.checkpoint_overdue { Urgency::Critical } else { Urgency::High };
         let (mut urgent, mut repairs): (Vec<_>, Vec<_>) = self
             .repairs(&rewrites)
-            .partition(|task| matches!(task, MaintenanceTask::Fill { urgency, .. } if *urgency >= least_urgent));
+            .partition(|task| matches!(task, MaintenanceTask::Fill { urgency, .. } if *urgency >= Urgency::High));
         urgent.splice(..0, self.evacuations().filter(|_| writable));
         let may_convert = writable && rewrites.is_empty() && (scrubbing.is_empty() || !self.scrub.requested);
         let conversions = if may_convert && !self.unconverted.is_empty() { self.conversions() } else { Vec::new() };
         // A node that keeps restarting always has files to verify. That must not keep the others from finding their rot.
         if !repairs.is_empty() || !conversions.is_empty() {
             repairs.splice(..0, self.most_overdue_scrub());
+        }
+        // On a well-filled grid compaction may never pause, and a scheduled scrub takes none of its budget.
+        let scrub = Vec::from_iter(self.scrub_beside(&rewrites, &scrubbing).map(|index| scrubbing.remove(index)));
+        rewrites.truncate(self.most_rewrites());
+        if self.busy && self.any_nearly_full() {
+            repairs.splice(..0, rewrites.drain(..rewrites.len().min(REWRITES_AHEAD)));
         }
         let reexaminations = self.reexaminations(writable).filter(|_| self.reexamine).collect();
         // Commits wait for unconfirmed blocks, and repairs can take hours.
@@ -162,8 +186,12 @@ impl TaskPlanner<'_> {
         let logs = self.owners_where(|_, owner| owner.joined && owner.log_checked.is_none());
         // An owner that is still fetching the last checkpoint could not seal the next.
         let checkpoint = checkpoint.filter(|_| logs.is_empty());
-        let logs = logs.into_iter().map(MaintenanceTask::CheckLog).collect();
-        let lists = [first, second, logs, checkpoint.into_iter().collect(), repairs, rewrites, conversions, scrubbing];
+        let logs = logs.into_iter().map(MaintenanceTask::CheckLog).chain(checkpoint).collect();
+        let mut lists = [first, second, logs, repairs, scrub, rewrites, conversions, scrubbing];
+        // Backups wait for an overdue checkpoint, so it goes before every repair.
+        if self.checkpoint_overdue {
+            lists[usize::from(!self.unconfirmed.is_empty())..3].rotate_right(1);
+        }
         MaintenanceTasks {
             awaits_close: self.open && !writable && lists.iter().flatten().any(|task| *task == MaintenanceTask::Close),
             list: lists.into_iter().flatten().filter(|task| writable || *task != MaintenanceTask::Close).collect(),
@@ -345,6 +373,13 @@ impl TaskPlanner<'_> {
         tasks.splice(..0, logs);
         tasks.sort_by_key(|(rank, _)| *rank);
         (tasks.into_iter().map(|(_, task)| task).collect(), scrubbed)
+    }
+
+    /// Which task of a scheduled scrub is to run beside the rewrites: the first whose container they do not replace.
+    fn scrub_beside(&self, rewrites: &[MaintenanceTask], scrubbing: &[MaintenanceTask]) -> Option<usize> {
+        let replaced: BTreeSet<_> = rewrites.iter().flat_map(MaintenanceTask::containers).collect();
+        let stays = |task: &MaintenanceTask| !task.containers().iter().any(|id| replaced.contains(id));
+        scrubbing.iter().position(stays).filter(|_| !self.scrub.requested && !rewrites.is_empty())
     }
 
     /// The check of the files that have waited longest, if a whole pass has gone by without them.

@@ -3,16 +3,21 @@
 
 use std::collections::BTreeSet;
 
-use super::{MaintenanceTask, TaskPlanner};
+use super::{MaintenanceTask, REWRITES_AHEAD, TaskPlanner};
 use crate::{
     manifest::{ContainerId, MAX_CONTAINER_BLOCKS},
     state::Container,
-    survey::{Finding, Possession},
+    survey::{Finding, NEARLY_FULL_PERCENT, Possession},
 };
 
 /// A container from before a split is deleted only when all the children have rewritten their share. To let a nearly
 /// full grid split, no child gets more than this many containers ahead of the others.
 const MAX_CONTAINERS_AHEAD: usize = 16;
+
+/// With a quarter of garbage, each byte that is freed costs three that are copied. That is worth it on any disk.
+const AMPLE_GARBAGE_PERCENT: u8 = 25;
+/// Here it costs nineteen. Below this, only `gridvault gc` compacts.
+const LEAST_GARBAGE_PERCENT: u8 = 5;
 
 /// The thresholds at which compaction is worth its cost.
 struct CompactionThresholds {
@@ -38,8 +43,8 @@ impl TaskPlanner<'_> {
         let own = self.in_reach().rev().filter(|finding| !self.state.inherits(finding.id));
         let (mut wasteful, tidy): (Vec<_>, Vec<_>) =
             own.partition(|finding| is_wasteful(&finding.container) || (self.erasing && self.has_void_tail(finding)));
-        if self.any_full() {
-            // A full disk needs the most free space for the least copying. Otherwise containers stay in the order in
+        if self.worthwhile_percent() < AMPLE_GARBAGE_PERCENT {
+            // Scarce room needs the most free space for the least copying. Otherwise containers stay in the order in
             // which they were made, so that neighbours are merged.
             wasteful.sort_by_key(|finding| std::cmp::Reverse(garbage_percent(&finding.container)));
         }
@@ -74,14 +79,33 @@ impl TaskPlanner<'_> {
         let is_behind = || self.findings.iter().any(|finding| finding.owners.contains(&Possession::Lacks));
         if self.thorough {
             CompactionThresholds { garbage_percent: 1, small_containers: 2 }
-        } else if self.any_full() {
-            CompactionThresholds { garbage_percent: 5, ..CompactionThresholds::NOTHING }
+        } else if self.any_nearly_full() {
+            CompactionThresholds { garbage_percent: LEAST_GARBAGE_PERCENT.into(), ..CompactionThresholds::NOTHING }
         } else if is_behind() {
             CompactionThresholds::NOTHING
         } else {
-            // At 50% garbage, each byte freed costs one byte copied. At 25% it costs three, so that waits for a quiet
-            // time.
-            CompactionThresholds { garbage_percent: if self.busy { 50 } else { 25 }, small_containers: 8 }
+            // The dearer half of the work waits for a quiet time.
+            let garbage_percent = u64::from(self.worthwhile_percent()) * if self.busy { 2 } else { 1 };
+            CompactionThresholds { garbage_percent, small_containers: 8 }
+        }
+    }
+
+    /// How much garbage makes a container worth compacting at a quiet time. It falls with the fullest owner's free space,
+    /// so the garbage that is left alone is always less than the room that backups have before a disk is nearly full.
+    fn worthwhile_percent(&self) -> u8 {
+        self.free_percent().saturating_sub(NEARLY_FULL_PERCENT).clamp(LEAST_GARBAGE_PERCENT, AMPLE_GARBAGE_PERCENT)
+    }
+
+    fn free_percent(&self) -> u8 {
+        self.owners().map(|owner| owner.free_percent).min().unwrap_or(100)
+    }
+
+    /// How many rewrites may follow one survey. Their sources are deleted only after the next, and until then the copies
+    /// must not take the room that backups need.
+    pub(super) fn most_rewrites(&self) -> usize {
+        match self.free_percent() {
+            50.. => usize::MAX,
+            free => (self.findings.len() * usize::from(free.max(NEARLY_FULL_PERCENT)) / 400).max(REWRITES_AHEAD),
         }
     }
 
@@ -141,7 +165,7 @@ impl TaskPlanner<'_> {
         groups.into_iter().map(MaintenanceTask::Rewrite)
     }
 
-    fn any_full(&self) -> bool {
-        self.owners().any(|owner| owner.is_full())
+    pub(super) fn any_nearly_full(&self) -> bool {
+        self.owners().any(|owner| owner.is_nearly_full())
     }
 }

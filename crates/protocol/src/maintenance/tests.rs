@@ -75,13 +75,13 @@ fn r13_containers_with_the_fewest_fragments_are_filled_first() {
 }
 
 #[test]
-fn r19_an_overdue_checkpoint_waits_only_for_containers_with_no_fragment_to_spare() {
+fn r19_an_overdue_checkpoint_waits_for_no_repair() {
     let place = |overdue| {
         let change = |planner: &mut TaskPlanner| planner.checkpoint_overdue = overdue;
         let list = tasks_with_log(&[10, 9, 10, 11], 1 << 30, change).list;
         list.iter().position(|task| matches!(task, MaintenanceTask::Checkpoint { .. }))
     };
-    assert_eq!([false, true].map(place), [Some(3), Some(1)]);
+    assert_eq!([false, true].map(place), [Some(3), Some(0)]);
 }
 
 #[test]

@@ -1,7 +1,11 @@
 //! The first step of a survey: asking a supernode's disks what they have, and learning from the answers which blocks
 //! are out of reach (R6).
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use gridvault_protocol::{
@@ -41,6 +45,8 @@ impl Reconciler {
         if heard < QUORUM {
             return None;
         }
+        self.is_nearly_full
+            .store(holdings.iter().filter_map(Holdings::answering).any(Inventory::is_nearly_full), Relaxed);
 
         let mut findings = compare(state, supernode, holdings);
         // If the owners alone have enough fragments, writers need not wait for previous owners, which may well be dead.
@@ -132,7 +138,11 @@ impl Reconciler {
             let snapshot = self.chain.snapshot_where(|snapshot| snapshot.open).await;
             if self.reach.read().is_known() {
                 let suspected = self.map.wait_until(|newer| newer.loss_suspected && !map.loss_suspected);
-                drop(tokio::time::timeout(healthy_pause(&snapshot.state), suspected).await);
+                tokio::select! {
+                    biased;
+                    _ = tokio::time::timeout(healthy_pause(&snapshot.state), suspected) => {}
+                    () = self.until_room_has_shrunk(holdings, snapshot.state.index.compressed_bytes()) => {}
+                }
             }
             let (Some(now), Ok(supernode)) = (self.chain.snapshot(), self.chain.in_map()) else { break };
             self.take_inventory(holdings, &now.state, &supernode).await;

@@ -22,7 +22,7 @@ use gridvault_protocol::{
     maintenance::{Conversion, MaintenanceTask, Urgency},
     manifest::{ContainerId, Location, Record},
     map::Position,
-    state::State,
+    state::{Damage, State},
     survey::can_be_evacuated,
 };
 use gridvault_wire::{
@@ -32,6 +32,7 @@ use gridvault_wire::{
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::{RETRY_PAUSE, Reconciler};
+use crate::budget::hurried_once;
 
 /// How long an owner may give no sign that it is at work on a request. The work itself may take any time.
 const TIMEOUT: Duration = Duration::from_secs(90);
@@ -159,6 +160,10 @@ impl Reconciler {
             let wanted = blocks.iter().take_while(|(_, location)| location.end() <= end).map(wanted).collect();
             Share { length: length.min(end), wanted, recoded: Recoded::default() }
         };
+        // Commits wait for the first look at a term's last batch (R10), and that waits for any other fill of its files.
+        let is_unconfirmed = |(address, _): &(Address, _)| state.index.damage(address) == Some(Damage::Unconfirmed);
+        let is_awaited = !self.reach.read().has_been_reexamined() && blocks.iter().any(is_unconfirmed);
+        let urgency = if is_awaited { Urgency::Awaited } else { urgency };
         let check = self.reach.read().begin_check();
         let result = self.fill(container, share, slots, urgency).await?;
         self.reach.handle(Event::Repaired(Repair { state, container, blocks, filled: &result.filled }, up_to, check));
@@ -278,7 +283,6 @@ impl Reconciler {
     /// Writes a checkpoint of the state to all the peers, and then has them trim their logs. No peer trims its log
     /// before all 12 have sealed the checkpoint (R3).
     async fn checkpoint(&self, thorough: bool) -> Result<(), Fault> {
-        self.is_sealing.store(false, Relaxed);
         let state = self.chain.snapshot_where(|snapshot| snapshot.open).await.state;
         let position = state.position;
         self.check_room_for_checkpoint(position).await?;
@@ -297,7 +301,10 @@ impl Reconciler {
             let next = self.chain.disk.state_reader.next_piece(self.chain.own_shard(), &mut new_run).await;
             let (piece, finished) = next.map_err(|fault| self.chain.failed_to_read(fault))?;
             let bytes = Bytes::from(piece);
-            self.budget.spend(bytes.len() * SLOTS, Urgency::High).await;
+            let spend = |urgency| self.budget.spend(bytes.len() * SLOTS, urgency);
+            // Trimming the log frees space too.
+            let is_awaited = || self.sequencer.is_checkpoint_overdue() || self.is_space_awaited();
+            hurried_once(is_awaited, Urgency::High, spend).await;
             let (run, end) = (new_run.run, offset + bytes.len() as u64);
             // The run would otherwise keep its room on the other disks, where compaction and other checkpoints need it.
             if let Err(fault) = self.tell_each(CheckpointStep::Write { run, offset, bytes }).await {
@@ -309,7 +316,6 @@ impl Reconciler {
                 break checkpoint;
             }
         };
-        self.is_sealing.store(true, Relaxed);
         tell_all(CheckpointStep::Seal(checkpoint.clone())).await?;
         tell_all(CheckpointStep::Trim(checkpoint)).await?;
         self.has_checkpointed.store(true, Relaxed);

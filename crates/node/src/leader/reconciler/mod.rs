@@ -34,7 +34,7 @@ use gridvault_protocol::{
     map::{Map, Position, Supernode},
     report::Survey,
     state::State,
-    survey::{Finding, Holdings},
+    survey::{Finding, Holdings, NEARLY_FULL_PERCENT},
 };
 use gridvault_wire::Fault;
 use parking_lot::Mutex;
@@ -83,8 +83,8 @@ pub struct Reconciler {
     /// Whether the last survey saw all 12 owners with this term's log, and with all of the checkpoint before the log.
     logs_whole: AtomicBool,
     has_checkpointed: AtomicBool,
-    /// Whether all of the latest checkpoint has been written.
-    is_sealing: AtomicBool,
+    /// Whether some owner was nearly full at the last inventory.
+    is_nearly_full: AtomicBool,
     unwritten_run: Mutex<Option<UnwrittenRun>>,
     /// The domains' settings by which the last survey went.
     surveyed_domains: Mutex<Domains>,
@@ -106,7 +106,7 @@ impl Reconciler {
             backlog: Mutex::default(),
             logs_whole: AtomicBool::new(false),
             has_checkpointed: AtomicBool::new(false),
-            is_sealing: AtomicBool::new(false),
+            is_nearly_full: AtomicBool::new(false),
             unwritten_run: Mutex::default(),
             surveyed_domains: Mutex::default(),
         }
@@ -129,10 +129,10 @@ impl Reconciler {
             history.lingering = self.backlog.lock().lingering.clone();
             let snapshot = self.chain.snapshot_where(|_| true).await;
             let (Ok(map), Ok(supernode)) = (self.map.current(), self.chain.in_map()) else { return };
-            let position = snapshot.state.position;
+            let (position, stored_bytes) = (snapshot.state.position, snapshot.state.index.compressed_bytes());
             let pause = match self.survey(&mut history, snapshot, &map, &supernode).await {
                 Next::Pause(pause) => pause,
-                Next::Work(state, tasks) => match self.work(&mut history, state, tasks, lingerer).await {
+                Next::Work(surveyed, tasks) => match self.work(&mut history, surveyed, tasks, lingerer).await {
                     Ok(()) => continue,
                     Err(_) => RETRY_PAUSE,
                 },
@@ -147,6 +147,7 @@ impl Reconciler {
                 biased;
                 () = self.reach.until_a_survey_is_due() => {}
                 _ = self.map.wait_until(concerns_us) => {}
+                () = self.until_room_has_shrunk(&history.holdings, stored_bytes) => {}
                 () = self.pause(pause, position, map.loss_suspected) => {}
             }
         }
@@ -156,7 +157,7 @@ impl Reconciler {
     async fn work<'a>(
         &'a self,
         history: &mut History,
-        state: Arc<State>,
+        surveyed: Snapshot,
         tasks: Vec<MaintenanceTask>,
         lingerer: &Lingerer<'a>,
     ) -> Result<(), Fault> {
@@ -164,7 +165,7 @@ impl Reconciler {
         let began = Instant::now();
         let done = tokio::select! {
             biased;
-            done = self.run_time_slice(state, tasks, lingerer) => done,
+            done = self.run_time_slice(surveyed, tasks, lingerer) => done,
             never = self.keep_taking_inventory(&mut history.holdings) => match never {},
         };
         if reexaminations > 0 && done.reexamined == reexaminations {
@@ -186,11 +187,21 @@ impl Reconciler {
         }
     }
 
+    /// Waits until backups may have taken a quarter of the free space that `holdings` show, which they can do in less than
+    /// a pause if the disks are small. Supernodes grow alike, so this one's growth from `stored_bytes` stands for all.
+    async fn until_room_has_shrunk(&self, holdings: &[Holdings; SLOTS], stored_bytes: u64) {
+        let free = holdings.iter().filter_map(Holdings::answering).map(|owner| owner.free_percent).min();
+        let Some(free) = free.filter(|percent| *percent < 50) else { return std::future::pending().await };
+        let limit = stored_bytes + stored_bytes / 400 * u64::from(free.max(NEARLY_FULL_PERCENT));
+        tokio::time::sleep(INVENTORY_PAUSE).await;
+        self.chain.snapshot_where(|now| now.state.index.compressed_bytes() > limit).await;
+    }
+
     /// Takes an inventory, publishes what it shows, and decides what to do next.
     async fn survey(
         &self,
         history: &mut History,
-        Snapshot { state, open }: Snapshot,
+        Snapshot { state, open: has_opened }: Snapshot,
         map: &Map,
         supernode: &Supernode,
     ) -> Next {
@@ -210,7 +221,7 @@ impl Reconciler {
         // Garbage collection that an admin has asked for is followed by one thorough compaction.
         let requested = map.collection.requested;
         let thorough = state.epoch() >= requested && before.compacted.max(map.collection.compacted) < requested;
-        let (settings, scrub, open) = (&map.settings, &map.scrub, open && !self.chain.peers.is_broken());
+        let (settings, scrub, open) = (&map.settings, &map.scrub, has_opened && !self.chain.peers.is_broken());
         let failed_rewrites = self.backlog.lock().failed_rewrites();
         let conversion = Conversion::with_room_on(map, supernode, holdings);
         let convertible_bytes = conversion.bytes(&state, &map.domains);
@@ -270,10 +281,9 @@ impl Reconciler {
         let blocks_read = if reads_index { state.index.len() } else { 0 };
         let counting = Duration::from_micros(blocks_read as u64);
         self.backlog.lock().take_turns(&mut tasks.list);
-        let checkpoint_needs_budget = self.sequencer.is_checkpoint_overdue() && !self.is_sealing.load(Relaxed);
-        let is_held_up = hold_back(&mut tasks.list, &history.lingering, checkpoint_needs_budget);
+        let is_held_up = hold_back(&mut tasks.list, &history.lingering);
         match tasks.list[..] {
-            [_, ..] => Next::Work(state, tasks.list),
+            [_, ..] => Next::Work(Snapshot { state, open: has_opened }, tasks.list),
             [] if is_held_up => Next::Pause(healthy_pause(&state).max(counting)),
             [] if needs_retry => Next::Pause(RETRY_PAUSE.max(counting)),
             [] if waiting => Next::Pause(WAITING_PAUSE.max(counting)),
@@ -317,6 +327,6 @@ struct History {
 
 /// What to do after a survey.
 enum Next {
-    Work(Arc<State>, Vec<MaintenanceTask>),
+    Work(Snapshot, Vec<MaintenanceTask>),
     Pause(Duration),
 }

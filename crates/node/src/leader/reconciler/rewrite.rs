@@ -4,6 +4,8 @@
 //! them, erasure codes them as it would a write, and sends each owner its row. Either way the index entries move only
 //! once all 12 owners have the new container durably (R11).
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 use gridvault_api::Parity;
 use gridvault_block::{Address, Compressed};
@@ -25,7 +27,10 @@ use super::{
     Reconciler,
     maintenance::{ALL_SLOTS, Share},
 };
-use crate::gather::{Purpose, Shortfall};
+use crate::{
+    budget::hurried_once,
+    gather::{Purpose, Shortfall},
+};
 
 /// On disks with room for so many containers, rewrites do not get in each other's way.
 const AMPLE_CONTAINERS: u64 = 64;
@@ -96,7 +101,8 @@ impl Reconciler {
         let copied_length = moves.last().map_or(0, |(_, _, to)| to.end());
         let mut new = NewContainer { id: into, copied_length, rows: Default::default(), moves };
         for step in steps(recodings, self.limits.batch_bytes) {
-            let (blocks, step) = (self.read(state, step, urgency).await?, step.to_vec());
+            let read = hurried_once(|| self.is_space_awaited(), urgency, |urgency| self.read(state, step, urgency));
+            let (blocks, step) = (read.await?, step.to_vec());
             let add = move || {
                 new.add(&step, &blocks);
                 new
@@ -111,7 +117,8 @@ impl Reconciler {
             Share { length, wanted: wanted.clone(), recoded: Recoded { sources, row: rows[usize::from(slot)].clone() } }
         };
         for slots in self.turns_of_owners()? {
-            let filled = self.fill(into, share, &slots, urgency).await?.filled;
+            let fill = |urgency| self.fill(into, share, &slots, urgency);
+            let filled = hurried_once(|| self.is_space_awaited(), urgency, fill).await?.filled;
             self.record_losses(filled.unreadable_among(&copies), &filled).await?;
         }
         Ok(if recodings.is_empty() { Record::Rewrite { into, copies } } else { Record::Moved(new.moves) })
@@ -131,6 +138,11 @@ impl Reconciler {
             read.map_err(|_| Fault::NotNow(format!("block {address} could not be read")))
         };
         read.into_iter().zip(blocks).map(check).collect()
+    }
+
+    /// Whether backups are about to fill a disk. Work that frees space then has no budget (R13).
+    pub(super) fn is_space_awaited(&self) -> bool {
+        self.is_nearly_full.load(Relaxed) && self.budget.is_busy()
     }
 
     /// The groups of slots in which a rewrite's owners get their copies, one group after another.

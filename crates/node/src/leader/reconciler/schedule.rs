@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -17,9 +18,10 @@ use gridvault_protocol::{
     state::State,
 };
 use gridvault_wire::Fault;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::Reconciler;
+use super::{RETRY_PAUSE, Reconciler};
+use crate::leader::chain::Snapshot;
 
 /// Listing a container's blocks takes a pass over the whole index, so one pass lists the blocks for many tasks. It
 /// lists one in this many of all blocks, which costs 3 bytes of memory per stored block, or [`MIN_LISTED`] if that is
@@ -51,6 +53,8 @@ pub enum Kind {
     CheckLog,
     Checkpoint,
 }
+
+const SCHEDULED_SCRUB: Kind = Kind::Fill(Urgency::Low);
 
 impl Kind {
     fn of(task: &MaintenanceTask) -> Self {
@@ -101,15 +105,12 @@ impl Backlog {
 }
 
 /// Leaves out the tasks of a kind that lingers, and those that are less urgent. Returns whether there were any.
-pub fn hold_back(tasks: &mut Vec<MaintenanceTask>, lingering: &[Kind], checkpoint_needs_budget: bool) -> bool {
+pub fn hold_back(tasks: &mut Vec<MaintenanceTask>, lingering: &[Kind]) -> bool {
     let (due, lingers) = (tasks.len(), |task: &MaintenanceTask| lingering.contains(&Kind::of(task)));
     // After a restart, a disk can take an hour to check all its logs, and one that hangs never seals its checkpoint.
-    // That is no reason for other work to wait, and nor is a scrub. But an overdue checkpoint gets the budget while it
-    // is written (R19).
-    let makes_way = |kind| match kind {
-        Kind::Checkpoint => !checkpoint_needs_budget,
-        kind => matches!(kind, Kind::CheckLog | Kind::OverdueScrub),
-    };
+    // That is no reason for other work to wait. Nor is a scrub, or a rewrite that has gone ahead of repairs.
+    let makes_way =
+        |kind| matches!(kind, Kind::Checkpoint | Kind::CheckLog | Kind::OverdueScrub | Kind::Rewrite | SCHEDULED_SCRUB);
     tasks.retain(|task| !lingers(task) || !makes_way(Kind::of(task)));
     tasks.truncate(tasks.iter().position(lingers).unwrap_or(due));
     tasks.len() < due
@@ -117,7 +118,7 @@ pub fn hold_back(tasks: &mut Vec<MaintenanceTask>, lingering: &[Kind], checkpoin
 
 fn subjects_of(task: &MaintenanceTask) -> impl Iterator<Item = (Kind, ContainerId)> {
     let kind = Kind::of(task);
-    containers_of(task).iter().filter(move |_| kind != Kind::Reexamination).map(move |id| (kind, *id))
+    task.containers().iter().filter(move |_| kind != Kind::Reexamination).map(move |id| (kind, *id))
 }
 
 #[derive(Default)]
@@ -137,24 +138,34 @@ impl Reconciler {
     /// Runs the first of `tasks`, which are sorted by urgency, for one time slice.
     pub(super) async fn run_time_slice<'a>(
         &'a self,
-        state: Arc<State>,
+        Snapshot { state, open }: Snapshot,
         mut tasks: Vec<MaintenanceTask>,
         lingerer: &Lingerer<'a>,
     ) -> SliceResult {
-        // A scheduled scrub comes last, is in no hurry, and is nearly always under way. It runs one task at a time, to
-        // hold less memory.
-        let unhurried = matches!(tasks.first(), Some(MaintenanceTask::Fill { urgency: Urgency::Low, .. }));
+        // A scheduled scrub is in no hurry, and is nearly always under way. It runs one task at a time, to hold less
+        // memory. Beside other work it runs only one, and the next survey does not wait for that.
+        let is_scrub = |task: &MaintenanceTask| Kind::of(task) == SCHEDULED_SCRUB;
+        let unhurried = tasks.first().is_some_and(is_scrub) && !tasks.iter().any(|it| Kind::of(it) == Kind::Rewrite);
+        let mut has_scrub = false;
+        tasks.retain(|task| unhurried || !is_scrub(task) || !std::mem::replace(&mut has_scrub, true));
         let at_once = if unhurried { 1 } else { TASKS_AT_ONCE };
         let compulsory = count_compulsory(&tasks);
         let is_damaged = |task: &MaintenanceTask| matches!(task, MaintenanceTask::FillDamaged { .. });
         let mut damaged_left = tasks.iter().filter(|task| is_damaged(task)).count();
+        let reexaminations = tasks.iter().filter(|task| matches!(task, MaintenanceTask::Reexamine(_))).count();
+        let is_verdict_awaited = reexaminations > 0 && !self.reach.read().has_been_reexamined();
         tasks.truncate(count_worth_listing(&state, &tasks, at_once).max(compulsory));
 
         let listing_began = Instant::now();
-        let (snapshot, containers) = (state.clone(), tasks.iter().flat_map(containers_of).copied().collect());
+        let (snapshot, containers) =
+            (state.clone(), tasks.iter().flat_map(MaintenanceTask::containers).copied().collect());
         let listed = self.host.compute(move || list_blocks(&snapshot, containers)).await;
         let time_slice = TIME_SLICE.max(SLICE_PER_LISTING * listing_began.elapsed());
 
+        // Commits wait for a reexamination, which only the survey of an open term plans. Tasks that are not held up by
+        // their budget may finish first, so that this survey shows what they have done.
+        let awaits_opening = !open && (state.index.has_tail() || state.index.damaged().next().is_some());
+        let mut has_opened = pin!(self.chain.snapshot_where(|now| now.open).then(|_| sleep(RETRY_PAUSE)));
         let (began, mut done) = (Instant::now(), SliceResult::default());
         let (mut waiting, mut running, mut kinds) =
             (tasks.into_iter().enumerate(), FuturesUnordered::new(), Vec::new());
@@ -163,14 +174,19 @@ impl Reconciler {
                 && let Some((_, task)) =
                     waiting.next().filter(|(index, _)| *index < compulsory || began.elapsed() < time_slice)
             {
-                let blocks = containers_of(&task).iter().filter_map(|id| listed.get(id)).flatten().copied().collect();
+                let blocks = task.containers().iter().filter_map(|id| listed.get(id)).flatten().copied().collect();
                 kinds.push(Kind::of(&task));
                 running.push(self.attempt(state.clone(), task, blocks).boxed());
             }
+            if !unhurried && kinds == [SCHEDULED_SCRUB] {
+                break;
+            }
+            let may_linger = !kinds.contains(&Kind::Reexamination);
             let finished = tokio::select! {
                 biased;
                 finished = running.next() => finished,
-                () = sleep_until(began + SLICES_TO_LINGER * time_slice), if !kinds.contains(&Kind::Reexamination) => break,
+                () = sleep_until(began + SLICES_TO_LINGER * time_slice), if may_linger => break,
+                () = &mut has_opened, if may_linger && awaits_opening => break,
             };
             let Some((task, outcome)) = finished else { return done };
             remove_one(&mut kinds, &task);
@@ -181,6 +197,10 @@ impl Reconciler {
             match outcome {
                 Ok(()) => done.reexamined += usize::from(matches!(task, MaintenanceTask::Reexamine(_))),
                 Err(fault) => done.failure = Some(fault),
+            }
+            // Commits learn the outcome from the next survey.
+            if is_verdict_awaited && done.reexamined == reexaminations {
+                break;
             }
         }
         gridvault_protocol::mark("a maintenance task that lingers");
@@ -238,24 +258,12 @@ fn count_compulsory(tasks: &[MaintenanceTask]) -> usize {
 fn count_worth_listing(state: &State, tasks: &[MaintenanceTask], at_once: usize) -> usize {
     let mut allowance = (state.index.len() / BLOCKS_PER_LISTED * at_once / TASKS_AT_ONCE).max(MIN_LISTED);
     let fits = |task: &&MaintenanceTask| {
-        let containers = containers_of(task).iter().filter_map(|id| state.index.containers().get(id));
+        let containers = task.containers().iter().filter_map(|id| state.index.containers().get(id));
         let left = allowance.saturating_sub(containers.map(|container| container.blocks as usize).sum());
         std::mem::replace(&mut allowance, left) > 0
     };
     let most = TASKS_PER_SLICE.max(state.index.containers().len() / CONTAINERS_PER_TASK);
     tasks.iter().take(most).take_while(fits).count()
-}
-
-fn containers_of(task: &MaintenanceTask) -> &[ContainerId] {
-    match task {
-        MaintenanceTask::Fill { container, .. }
-        | MaintenanceTask::OverdueScrub { container, .. }
-        | MaintenanceTask::Reexamine(container)
-        | MaintenanceTask::Evacuate { container, .. }
-        | MaintenanceTask::FillDamaged { container, .. } => std::slice::from_ref(container),
-        MaintenanceTask::Rewrite(sources) | MaintenanceTask::Convert(sources, _) => sources,
-        MaintenanceTask::Close | MaintenanceTask::CheckLog(_) | MaintenanceTask::Checkpoint { .. } => &[],
-    }
 }
 
 fn list_blocks(state: &State, containers: BTreeSet<ContainerId>) -> BlocksByContainer {
