@@ -29,7 +29,7 @@ from packed import Secret, content_of, varint
 FORMAT_MD = pathlib.Path(__file__).parents[2] / "docs" / "format.md"
 SLOTS = 12
 # Parts of a payload's form.
-ZSTD, PARITY_FOUR = 1, 4
+ZSTD, PARITY_FOUR, STRIPED = 1, 4, 8
 # How the metadata begins of untyped roots that are not simply a file.
 DELETE_MARKER, INCOMPLETE, DIRECTORY = b"gvo\x01\x01", b"incomplete ", b"gridvault directory "
 
@@ -79,6 +79,15 @@ def learn_layouts():
     while words:
         name = words.popleft()
         LAYOUTS[name] = layout()
+    without_stripe = LAYOUTS["Payload"]
+    LAYOUTS["Payload"] = lambda source: (it := without_stripe(source)) | {"stripe": stripe_in(source, it["form"])}
+
+
+def stripe_in(source: io.BytesIO, form: int) -> dict | None:
+    if not form & STRIPED:
+        return None
+    word = LAYOUTS["le64"](source)
+    return {"length": word % 2**19, "before": (word >> 19) % 2**19, "digest": word >> 38 << 38}
 
 
 def decode(name, body):
@@ -198,12 +207,13 @@ def rows(run, pages):
 def location_in(entry):
     word, digest = struct.unpack_from("<QQ", entry)
     flags, source = (entry[17], io.BytesIO(entry[18:])) if entry[16] == 0 else (0, io.BytesIO(entry[16:]))
+    stripe = stripe_in(source, flags)
     container = {"term": varint(source), "number": varint(source)}
     narrow = word >> 6 & 2**18 - 1, word >> 24 & 2**17 - 1, word >> 41
     data_bytes, compressed_bytes, offset = [varint(source) for _ in range(3)] if word & 8 else narrow
     form = flags | (ZSTD if word & 2 else 0)
     payload = {"form": form, "data_bytes": data_bytes, "compressed_bytes": compressed_bytes, "digest": digest}
-    return {"container": container, "offset": offset, "payload": payload}
+    return {"container": container, "offset": offset, "payload": payload | {"stripe": stripe}}
 
 
 def decompress(compressed, data_bytes):
@@ -241,6 +251,13 @@ def solve(columns):
         matrix = [less(row) if row[j] else row for row in matrix]
         matrix.insert(j, pivot)
     return b"".join(row[needed:] for row in matrix)
+
+
+def contents(good: dict[int, bytes], unverified: dict[int, bytes], needed: int, width: int) -> Iterator[bytes]:
+    """Yields guesses at what the columns were cut from. A stripe's block needs only its own part to be right."""
+    yield b"".join((unverified | good).get(slot, bytes(width)) for slot in range(needed))
+    for others in itertools.combinations(unverified.keys() - good.keys(), needed - len(good)):
+        yield solve(good | {slot: unverified[slot] for slot in others})
 
 
 Root = collections.namedtuple("Root", "key time_ms address bytes salt kind is_complete")
@@ -324,8 +341,10 @@ class Grid:
 
     def data_of(self, address, payload):
         """Takes fragments from every place where a payload has lain, since an old disk may have missed a rewrite."""
-        columns, width, needed = {}, column_bytes(payload), data_columns(payload)
-        seed = payload["digest"] + (SLOTS if payload["form"] & PARITY_FOUR else 0)
+        stripe = payload["stripe"] or {"length": column_bytes(payload) + 4, "before": 0, "digest": payload["digest"]}
+        columns, width, needed = {}, stripe["length"] - 4, data_columns(payload)
+        unverified = {}
+        seed = stripe["digest"] + (SLOTS if payload["form"] & PARITY_FOUR else 0)
         places = [location for location in self.locations[address] if location["payload"] == payload]
         for location, slot in itertools.product(places, range(SLOTS)):
             # Other supernodes have containers of the same name, but their fragments will fail the checksum.
@@ -334,8 +353,11 @@ class Grid:
                 checksum = xxhash.xxh3_64_intdigest(fragment[:width], (seed + slot) % 2**64) % 2**32
                 if fragment[width:] == struct.pack("<I", checksum) and len(columns) < needed:
                     columns[slot] = fragment[:width]
-        if len(columns) == needed:
-            compressed = solve(columns)[: payload["compressed_bytes"]]
+                elif payload["stripe"] and len(fragment) > width and any(fragment):
+                    unverified[slot] = fragment[:width]
+        start = stripe["before"] * needed
+        for content in contents(columns, unverified, needed, width):
+            compressed = content[start : start + payload["compressed_bytes"]]
             if xxhash.xxh3_64_intdigest(compressed) == payload["digest"]:
                 return decompress(compressed, payload["data_bytes"]) if payload["form"] & ZSTD else compressed
 

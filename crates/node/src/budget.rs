@@ -25,7 +25,7 @@ const SHARE_WHILE_BUSY: f64 = 1.0 / 3.0;
 const BUSY_FOR: Duration = Duration::from_secs(3);
 /// A change of the budget is noticed this soon, even by work that is already waiting.
 const LONGEST_SLEEP: Duration = Duration::from_millis(250);
-/// Each recoding holds all 12 files of a container in memory.
+/// Each recoding holds all 12 files of a container in memory. The limit is for each urgency.
 const RECODINGS_AT_ONCE: usize = 2;
 
 pub struct Budget {
@@ -33,7 +33,7 @@ pub struct Budget {
     busy_until: Arc<Mutex<Instant>>,
     account: Arc<Mutex<Account>>,
     scrub_account: Mutex<Account>,
-    recodings: Arc<Semaphore>,
+    recodings: Arc<[Semaphore; Urgency::Awaited as usize + 1]>,
 }
 
 struct Account {
@@ -50,13 +50,13 @@ impl Account {
 impl Budget {
     pub fn new(map: watch::Receiver<Option<Arc<Map>>>) -> Self {
         let busy_until = Arc::new(Mutex::new(Instant::now()));
-        let recodings = Arc::new(Semaphore::new(RECODINGS_AT_ONCE));
+        let recodings = Arc::new(std::array::from_fn(|_| Semaphore::new(RECODINGS_AT_ONCE)));
         Self { map, busy_until, account: Arc::new(Account::new()), scrub_account: Account::new(), recodings }
     }
 
     /// Waits until one of the node's leaders may recode a container. The turn ends when the result is dropped.
-    pub async fn turn_to_recode(&self) -> impl Send {
-        self.recodings.acquire().await
+    pub async fn turn_to_recode(&self, urgency: Urgency) -> impl Send {
+        self.recodings[urgency as usize].acquire().await
     }
 
     /// The same budget, with a bucket of its own for scheduled scrubs.

@@ -66,6 +66,7 @@ fn block(number: u64) -> (Shape, Location) {
         data_bytes,
         compressed_bytes: data_bytes / (1 + (digest >> 62) as u32),
         digest,
+        stripe: None,
     };
     let container = ContainerId { term: Term(1 + number / 200_000), number: (number % 200_000 / 2000) as u32 };
     let offset = (number % 2000) as u32 * 3700;

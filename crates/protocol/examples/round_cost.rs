@@ -74,6 +74,7 @@ impl Grid {
                 data_bytes: 36,
                 compressed_bytes: 36,
                 digest: 0,
+                stripe: None,
             };
             let (number, offset) = (self.stored[at] / 2048, self.stored[at] % 2048 * payload.fragment_bytes());
             self.stored[at] += 1;

@@ -1,7 +1,10 @@
-//! Reed-Solomon erasure coding, 9+3 or 8+4, one block at a time.
+//! Reed-Solomon erasure coding, 9+3 or 8+4, of one block or of a stripe of blocks.
 //!
 //! The code is systematic, over GF(2^8), with ISA-L's Cauchy matrix. The compressed bytes are padded with zeros and cut
 //! into nine or eight equal columns, from which the parity columns are computed. A fragment is a column and its checksum.
+
+mod stored;
+mod stripe;
 
 use std::{
     ops::Range,
@@ -10,11 +13,12 @@ use std::{
 
 use bytes::{Bytes, BytesMut};
 use gridvault_api::Parity;
-use gridvault_block::{Codec, Compressed, MAX_DATA_BYTES};
+use gridvault_block::{Codec, Compressed};
 use rusty_erasure::{Coder, DecodePlan, Matrix};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+pub use self::stripe::{MAX_STRIPE_LENGTH, Piece, Remains, Stripe, encode_stripe, likeliest_copy};
 use crate::SLOTS;
 
 pub(crate) const CHECKSUM_BYTES: usize = 4;
@@ -38,70 +42,36 @@ fn decode_plan(parity: Parity, present: [bool; SLOTS]) -> Option<&'static Decode
 
 /// Identifies one compressed form of a block. Two clients may compress a block differently, so a fragment verifies only
 /// against the payload that it was cut from, and fragments of different forms cannot be mixed (R9).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "StoredPayload", into = "StoredPayload")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Payload {
     pub codec: Codec,
     pub parity: Parity,
     pub data_bytes: u32,
     pub compressed_bytes: u32,
     pub digest: u64,
-}
-
-/// A [`Payload`] in records and messages.
-#[derive(Serialize, Deserialize)]
-struct StoredPayload {
-    /// The codec in the low two bits, and [`Payload::flags`] above them.
-    form: u8,
-    data_bytes: u32,
-    #[serde(deserialize_with = "read_compressed_bytes")]
-    compressed_bytes: u32,
-    #[serde(with = "postcard::fixint::le")]
-    digest: u64,
-}
-
-const CODEC_BITS: u8 = 3;
-const PARITY_FOUR: u8 = 4;
-
-impl From<Payload> for StoredPayload {
-    fn from(payload @ Payload { codec, data_bytes, compressed_bytes, digest, .. }: Payload) -> Self {
-        Self { form: codec as u8 | payload.flags(), data_bytes, compressed_bytes, digest }
-    }
-}
-
-impl TryFrom<StoredPayload> for Payload {
-    type Error = &'static str;
-
-    fn try_from(
-        StoredPayload { form, data_bytes, compressed_bytes, digest }: StoredPayload,
-    ) -> Result<Self, Self::Error> {
-        let codec = [Codec::Raw, Codec::Zstd, Codec::Packed].get(usize::from(form & CODEC_BITS));
-        let plain = codec.map(|&codec| Self { codec, parity: Parity::Three, data_bytes, compressed_bytes, digest });
-        plain.and_then(|plain| plain.with_flags(form & !CODEC_BITS)).ok_or("the payload's form is unknown")
-    }
-}
-
-/// Bounds the length, since buffers are allocated from it before any checksum can be verified.
-fn read_compressed_bytes<'de, D: Deserializer<'de>>(from: D) -> Result<u32, D::Error> {
-    let bytes = u32::deserialize(from)?;
-    if bytes as usize <= MAX_DATA_BYTES { Ok(bytes) } else { Err(de::Error::custom("no block is that large")) }
+    /// Set if the block has been erasure coded together with its neighbours.
+    pub stripe: Option<Stripe>,
 }
 
 impl Payload {
-    /// How the block is erasure coded, as records and index entries store it. No flag is set for plain 9+3.
-    pub(crate) fn flags(&self) -> u8 {
-        if self.parity == Parity::Four { PARITY_FOUR } else { 0 }
+    fn of(compressed: &Compressed, parity: Parity) -> Self {
+        let Compressed { codec, data_bytes, ref bytes } = *compressed;
+        Self { codec, parity, data_bytes, compressed_bytes: bytes.len() as u32, digest: xxh3_64(bytes), stripe: None }
     }
 
-    /// `None` if some flag is unknown.
-    pub(crate) fn with_flags(self, flags: u8) -> Option<Self> {
-        let parity = if flags & PARITY_FOUR == 0 { Parity::Three } else { Parity::Four };
-        (flags & !PARITY_FOUR == 0).then_some(Self { parity, ..self })
-    }
-
-    /// The length of each of its fragments.
+    /// The length of each of its fragments, which a striped block shares with its neighbours.
     pub fn fragment_bytes(&self) -> u32 {
-        (self.column_bytes() + CHECKSUM_BYTES) as u32
+        self.stripe.map_or(self.share_bytes(), Stripe::length)
+    }
+
+    /// How much of each of a container's files is due to this block.
+    pub fn share_bytes(&self) -> u32 {
+        self.compressed_bytes.div_ceil(self.parity.data_fragments() as u32) + CHECKSUM_BYTES as u32
+    }
+
+    /// The length of what its fragments were cut from: its compressed bytes, or its whole stripe.
+    pub fn content_bytes(&self) -> usize {
+        self.stripe.map_or(self.compressed_bytes as usize, |_| self.column_bytes() * self.parity.data_fragments())
     }
 
     /// How many fragments [`Self::decode`] needs. An empty payload, such as that of a stream's pointer block, needs
@@ -122,9 +92,20 @@ impl Payload {
         good.map(|copy| copies.slice_ref(copy))
     }
 
-    /// Puts the payload together from verified fragments, if there are enough.
+    /// Puts the block together from verified fragments, if there are enough.
     pub fn decode(&self, fragments: &[Option<Bytes>; SLOTS]) -> Option<Compressed> {
-        crate::note_coding(self.compressed_bytes as usize);
+        self.block_in(self.decode_content(fragments)?)
+    }
+
+    /// Like [`Self::decode`], for all that the fragments were cut from.
+    pub fn decode_content(&self, fragments: &[Option<Bytes>; SLOTS]) -> Option<Bytes> {
+        let content = self.unverified_content(fragments)?;
+        let digest = xxh3_64(&content);
+        (self.stripe.map_or(digest, |_| Stripe::shorten(digest)) == self.content_digest()).then_some(content)
+    }
+
+    fn unverified_content(&self, fragments: &[Option<Bytes>; SLOTS]) -> Option<Bytes> {
+        crate::note_coding(self.content_bytes());
         let (width, data) = (self.column_bytes(), self.parity.data_fragments());
         let columns = fragments.each_ref().map(|fragment| fragment.as_ref()?.get(..width));
         let mut bytes = Vec::with_capacity(width * data);
@@ -135,28 +116,49 @@ impl Payload {
             }
         }
         if self.fragments_needed() > 0 && columns[..data].contains(&None) {
-            let plan = decode_plan(self.parity, columns.map(|column| column.is_some()))?;
-            for part in vector_parts(width) {
-                let sources = columns.map(|column| Some(&column?[part.clone()]));
-                let gaps = bytes.chunks_mut(width).zip(columns).filter(|(_, column)| column.is_none());
-                let mut gaps: Vec<_> = gaps.map(|(gap, _)| &mut gap[part.clone()]).collect();
-                coder(self.parity).recover_with(plan, &sources, &mut gaps).ok()?;
-            }
+            let gaps = bytes.chunks_mut(width).zip(columns).filter(|(_, column)| column.is_none());
+            recover(self.parity, columns, gaps.map(|(gap, _)| gap).collect())?;
         }
-        bytes.truncate(self.compressed_bytes as usize);
-        let whole = xxh3_64(&bytes) == self.digest;
-        whole.then(|| Compressed { codec: self.codec, data_bytes: self.data_bytes, bytes: bytes.into() })
+        bytes.truncate(self.content_bytes());
+        Some(bytes.into())
+    }
+
+    /// Takes the block out of what [`Self::decode_content`] gave.
+    pub fn block_in(&self, content: Bytes) -> Option<Compressed> {
+        match self.place_in_stripe() {
+            Some(place) => self.join(&[content.slice_ref(content.get(place)?)]),
+            None => Some(self.block_of(content)),
+        }
+    }
+
+    fn block_of(&self, bytes: Bytes) -> Compressed {
+        Compressed { codec: self.codec, data_bytes: self.data_bytes, bytes }
+    }
+
+    fn content_digest(&self) -> u64 {
+        self.stripe.map_or(self.digest, Stripe::digest)
     }
 
     fn column_bytes(&self) -> usize {
-        (self.compressed_bytes as usize).div_ceil(self.parity.data_fragments())
+        self.fragment_bytes() as usize - CHECKSUM_BYTES
     }
 
     fn checksum(&self, slot: usize, column: &[u8]) -> [u8; CHECKSUM_BYTES] {
         // A tiny block's columns are as wide with either parity, so that goes into the seed too.
-        let seed = self.digest.wrapping_add((slot + SLOTS * self.parity as usize) as u64);
+        let seed = self.content_digest().wrapping_add((slot + SLOTS * self.parity as usize) as u64);
         (xxh3_64_with_seed(column, seed) as u32).to_le_bytes()
     }
+}
+
+/// Computes the missing data columns, in the order of their slots, if enough of the `columns` are there.
+fn recover(parity: Parity, columns: [Option<&[u8]>; SLOTS], mut gaps: Vec<&mut [u8]>) -> Option<()> {
+    let plan = decode_plan(parity, columns.map(|column| column.is_some()))?;
+    for part in vector_parts(gaps.first()?.len()) {
+        let sources = columns.map(|column| Some(&column?[part.clone()]));
+        let mut gaps = Vec::from_iter(gaps.iter_mut().map(|gap| &mut gap[part.clone()]));
+        coder(parity).recover_with(plan, &sources, &mut gaps).ok()?;
+    }
+    Some(())
 }
 
 /// The twelve fragments of a payload.
@@ -191,8 +193,13 @@ impl<'de> Deserialize<'de> for Encoded {
 
 impl Encoded {
     pub fn new(compressed: &Compressed, parity: Parity) -> Self {
-        let mut rows = Rows::for_blocks([(compressed, parity)]);
-        rows.add(compressed, parity);
+        Self::of_content(Payload::of(compressed, parity), &compressed.bytes)
+    }
+
+    /// Makes a payload's fragments again, from what [`Payload::decode_content`] gave.
+    pub fn of_content(payload: Payload, content: &[u8]) -> Self {
+        let mut rows = Rows::of_length(payload.fragment_bytes() as usize);
+        rows.add_content(payload, content);
         rows.finish().next().expect("one block has been added")
     }
 
@@ -225,7 +232,10 @@ pub struct Rows {
 impl Rows {
     /// With room for exactly these blocks.
     pub fn for_blocks<'a>(blocks: impl IntoIterator<Item = (&'a Compressed, Parity)>) -> Self {
-        let length = row_bytes(blocks);
+        Self::of_length(row_bytes(blocks))
+    }
+
+    fn of_length(length: usize) -> Self {
         let mut buffer = BytesMut::with_capacity(SLOTS * length);
         Self { rows: std::array::from_fn(|_| take_room(&mut buffer, length)), payloads: Vec::new() }
     }
@@ -243,16 +253,13 @@ impl Rows {
     }
 
     pub fn add(&mut self, compressed: &Compressed, parity: Parity) {
-        crate::note_coding(compressed.bytes.len());
-        let payload = Payload {
-            codec: compressed.codec,
-            parity,
-            data_bytes: compressed.data_bytes,
-            compressed_bytes: compressed.bytes.len() as u32,
-            digest: xxh3_64(&compressed.bytes),
-        };
-        let width = payload.column_bytes();
-        let mut columns = compressed.bytes.chunks(width.max(1));
+        self.add_content(Payload::of(compressed, parity), &compressed.bytes);
+    }
+
+    fn add_content(&mut self, payload: Payload, content: &[u8]) {
+        crate::note_coding(content.len());
+        let (width, parity) = (payload.column_bytes(), payload.parity);
+        let mut columns = content.chunks(width.max(1));
         let mut fragments = self.rows.each_mut().map(|row| {
             let start = row.len();
             row.extend_from_slice(columns.next().unwrap_or_default());

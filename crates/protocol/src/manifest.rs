@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     SLOTS,
-    erasure::Payload,
+    erasure::{Payload, Stripe},
     map::{DiskId, Holder, Position, Term},
     prefix::Prefix,
     state::{Hint, JobChange, Tokens},
@@ -43,6 +43,17 @@ pub struct Location {
 impl Location {
     pub fn end(&self) -> u32 {
         self.offset.saturating_add(self.payload.fragment_bytes())
+    }
+
+    /// Rises from each block of a container to the next, within a stripe too.
+    pub fn order(&self) -> u32 {
+        self.offset.saturating_add(self.payload.stripe.map_or(0, Stripe::shares_before))
+    }
+
+    /// Whether two blocks of one supernode have the same fragments, as those of a stripe do.
+    pub fn shares_fragments_with(&self, other: &Self) -> bool {
+        self.payload.stripe.and(other.payload.stripe).is_some()
+            && (self.container, self.offset) == (other.container, other.offset)
     }
 }
 

@@ -434,7 +434,7 @@ pub fn compare_blocks(state: &State, supernode: &Supernode, holdings: &[Holdings
         if let Some(evacuation) = evacuations.get_mut(&location.container)
             && can_be_evacuated(state, &address, &location, evacuation.up_to)
         {
-            evacuation.length += u64::from(location.payload.fragment_bytes());
+            evacuation.length += u64::from(location.payload.share_bytes());
         }
     }
     for finding in findings {

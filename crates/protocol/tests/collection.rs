@@ -24,8 +24,14 @@ use gridvault_protocol::{
     state::{Offer, Outcome, State},
 };
 
-const PAYLOAD: Payload =
-    Payload { codec: Codec::Raw, parity: gridvault_api::Parity::Three, data_bytes: 9, compressed_bytes: 9, digest: 0 };
+const PAYLOAD: Payload = Payload {
+    codec: Codec::Raw,
+    parity: gridvault_api::Parity::Three,
+    data_bytes: 9,
+    compressed_bytes: 9,
+    digest: 0,
+    stripe: None,
+};
 const SUBTREE: Subtree = Subtree::leaf(9);
 /// What an operator's `gc` waits for.
 const EPOCHS_TO_KILL: usize = 5;

@@ -386,6 +386,16 @@ pub struct Fill {
 }
 
 impl Fill {
+    /// The same without the recoded fragments, if it has any. That only asks whether the owner is still at work.
+    pub fn reminder(&self) -> Option<Self> {
+        let recoded = || Recoded { row: Bytes::new(), ..self.recoded.clone() };
+        (!self.recoded.row.is_empty()).then(|| Self { recoded: recoded(), wanted: Vec::new(), ..self.clone() })
+    }
+
+    pub fn is_reminder(&self) -> bool {
+        self.recoded.row.is_empty() && !self.recoded.sources.is_empty()
+    }
+
     /// The containers that its blocks are in now, with repeats.
     pub fn sources(&self) -> impl Iterator<Item = ContainerId> {
         self.wanted.iter().map(|wanted| wanted.from.container).chain(self.recoded.sources.iter().copied())

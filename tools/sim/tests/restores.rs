@@ -27,15 +27,14 @@ fn half_deleted() -> (SimGrid, Vec<(String, Bytes)>) {
     (grid, streams)
 }
 
-/// The blocks of each container, in the order in which they lie.
+/// The blocks of each container, in the order in which they lie. Those without data are never read, and are left out.
 fn layout(grid: &SimGrid) -> Vec<(ContainerId, Vec<Address>)> {
     let copy = grid.durable_copy(&grid.peers()[0]);
     let mut places = Vec::new();
     for prefix in grid.map().supernodes.keys() {
         let state = copy.state(*prefix).unwrap().unwrap();
-        places.extend(
-            state.index.range(..).map(|(address, it)| (it.location.container, *prefix, it.location.offset, address)),
-        );
+        let blocks = state.index.range(..).filter(|(_, it)| it.location.payload.compressed_bytes > 0);
+        places.extend(blocks.map(|(address, it)| (it.location.container, *prefix, it.location.order(), address)));
     }
     places.sort();
     let containers = places.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));

@@ -4,9 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use gridvault_block::Compressed;
 use gridvault_protocol::{
     SLOTS,
+    erasure::{Piece, Remains, likeliest_copy},
     manifest::{ContainerId, Location},
     map::{NodeId, Supernode},
 };
@@ -14,25 +14,66 @@ use gridvault_wire::peer::{FragmentSpan, Shard};
 
 use super::Shortfall;
 
+/// What is wanted of a location: all that its fragments were cut from, or one piece of a striped block.
+#[derive(Clone, Copy)]
+pub struct Part {
+    pub location: Location,
+    pub piece: Option<Piece>,
+}
+
 pub struct Gathering<'a> {
     pub supernode: &'a Supernode,
     /// The supernode's holders, in the order in which they are asked.
     pub sources: Vec<Shard>,
+    /// How many of the first sources are likely to answer promptly.
+    prompt: usize,
     blocks: Vec<Block>,
     /// Set at the start, and whenever a requested fragment turns out to be missing, corrupt or overdue.
     needs_requests: bool,
 }
 
+/// The progress of one [`Part`].
 struct Block {
     location: Location,
+    piece: Option<Piece>,
+    /// For a piece, only its stretch of each, which is not verified.
     fragments: [Option<Bytes>; SLOTS],
     found: usize,
+    /// Set once a whole fragment of a stripe has been corrupt.
+    remains: Option<Box<Remains>>,
     /// The slots whose owners have sent a bad fragment.
     corrupt: Vec<u8>,
     /// The slots in which any holder has sent a bad fragment, or could not read its own.
     flawed: [bool; SLOTS],
     /// An entry for each source.
     asked: Vec<Asked>,
+}
+
+impl Block {
+    fn is_complete(&self) -> bool {
+        self.found >= self.location.payload.fragments_needed()
+            || self.piece.is_some_and(|piece| self.fragments[usize::from(piece.slot)].is_some())
+    }
+
+    /// Whether this holder's answer would be enough by itself.
+    fn lies_at(&self, shard: &Shard) -> bool {
+        self.piece.is_some_and(|piece| piece.slot == shard.slot)
+    }
+
+    fn usable_copy(&mut self, slot: u8, copies: &Bytes) -> Option<Bytes> {
+        if let Some(piece) = self.piece {
+            return likeliest_copy(copies, piece.length);
+        }
+        let payload = self.location.payload;
+        let good = payload.good_copy(slot.into(), copies);
+        if good.is_none()
+            && payload.stripe.is_some()
+            && let Some(corrupt) = likeliest_copy(copies, payload.fragment_bytes())
+        {
+            self.remains.get_or_insert_default().add_corrupt(slot.into(), corrupt);
+        }
+        good
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,43 +86,58 @@ enum Asked {
 }
 
 impl<'a> Gathering<'a> {
-    pub fn new(supernode: &'a Supernode, locations: &[Location], is_avoided: impl Fn(NodeId) -> bool) -> Self {
+    pub fn new(supernode: &'a Supernode, parts: Vec<Part>, is_avoided: impl Fn(NodeId) -> bool) -> Self {
         let mut sources: Vec<_> = Shard::all_of(supernode).collect();
         // The sort is stable, so the nine data slots, which need no Reed-Solomon decoding, come first. A slot that has
         // changed owner goes later, since it is not known which of its holders has the fragment.
-        sources.sort_by_cached_key(|shard| {
-            let slot = &supernode.slots[usize::from(shard.slot)];
-            (is_avoided(shard.holder.node) || slot.mount.is_none(), !slot.previous_owners.is_empty())
-        });
+        let slot = |shard: &Shard| &supernode.slots[usize::from(shard.slot)];
+        let is_late = |shard: &Shard| is_avoided(shard.holder.node) || slot(shard).mount.is_none();
+        sources.sort_by_cached_key(|shard| (is_late(shard), !slot(shard).previous_owners.is_empty()));
+        let prompt = sources.partition_point(|shard| !is_late(shard));
         let asked = vec![Asked::No; sources.len()];
-        let block = |&location| Block {
+        let block = |Part { location, piece }| Block {
             location,
+            piece,
             fragments: Default::default(),
             found: 0,
+            remains: None,
             corrupt: Vec::new(),
             flawed: [false; SLOTS],
             asked: asked.clone(),
         };
-        let blocks = locations.iter().map(block).collect();
-        Self { supernode, sources, blocks, needs_requests: true }
+        let blocks = parts.into_iter().map(block).collect();
+        Self { supernode, sources, prompt, blocks, needs_requests: true }
     }
 
     pub fn is_complete(&self) -> bool {
-        self.blocks.iter().all(|block| block.found >= block.location.payload.fragments_needed())
+        self.blocks.iter().all(Block::is_complete)
     }
 
-    /// Which blocks to ask of each source, so that each block has nine slots either found or awaited.
+    /// Which blocks to ask of each source, so that each block has enough slots either found or awaited.
     pub fn next_requests(&mut self) -> BTreeMap<usize, Vec<usize>> {
         let mut requests = BTreeMap::<_, Vec<_>>::new();
         if !std::mem::take(&mut self.needs_requests) {
             return requests;
         }
-        for (index, block) in self.blocks.iter_mut().enumerate() {
+        for (index, block) in self.blocks.iter_mut().enumerate().filter(|(_, block)| !block.is_complete()) {
+            let needed = block.location.payload.fragments_needed();
+            // Decoding reads nine times as much. It is worth that only if it can do without the holders that are late.
+            let worth_asking = if self.prompt < needed { &self.sources } else { &self.sources[..self.prompt] };
+            let is_due =
+                |(shard, asked): (_, &Asked)| block.lies_at(shard) && matches!(asked, Asked::No | Asked::Waiting);
+            if let Some(source) = worth_asking.iter().zip(&block.asked).position(is_due) {
+                if std::mem::replace(&mut block.asked[source], Asked::Waiting) == Asked::No {
+                    requests.entry(source).or_default().push(index);
+                }
+                continue;
+            }
+            if block.piece.is_some() {
+                gridvault_protocol::mark("a piece that is decoded from other slots");
+            }
             let mut covered = block.fragments.each_ref().map(Option::is_some);
             for (shard, _) in self.sources.iter().zip(&block.asked).filter(|(_, asked)| **asked == Asked::Waiting) {
                 covered[usize::from(shard.slot)] = true;
             }
-            let needed = block.location.payload.fragments_needed();
             let mut short = needed.saturating_sub(covered.iter().filter(|covered| **covered).count());
             for (source, shard) in self.sources.iter().enumerate() {
                 if short > 0 && block.asked[source] == Asked::No && !covered[usize::from(shard.slot)] {
@@ -98,14 +154,20 @@ impl<'a> Gathering<'a> {
     }
 
     pub fn span(&self, source: usize, block: usize) -> FragmentSpan {
-        FragmentSpan::of(self.supernode.prefix, self.sources[source].slot, &self.blocks[block].location)
+        let Block { location, piece, .. } = &self.blocks[block];
+        let whole = FragmentSpan::of(self.supernode.prefix, self.sources[source].slot, location);
+        piece.map_or(whole, |it| FragmentSpan {
+            offset: whole.offset.saturating_add(it.offset),
+            length: it.length,
+            ..whole
+        })
     }
 
     pub fn take(&mut self, source: usize, block: usize, fragment: Option<Bytes>) {
         let (shard, block) = (self.sources[source], &mut self.blocks[block]);
         block.asked[source] = Asked::Answered;
         let was_sent = fragment.is_some();
-        match fragment.map(|copies| block.location.payload.good_copy(shard.slot.into(), &copies)) {
+        match fragment.map(|copies| block.usable_copy(shard.slot, &copies)) {
             Some(Some(good)) => {
                 block.found += usize::from(block.fragments[usize::from(shard.slot)].replace(good).is_none());
                 return;
@@ -137,16 +199,18 @@ impl<'a> Gathering<'a> {
 
     /// The owners' files in which a bad fragment was found, of any block or only of those that can be decoded.
     pub fn corrupt_files(&self, only_if_decodable: bool) -> BTreeSet<(ContainerId, u8)> {
-        let counts = |block: &&Block| !only_if_decodable || block.found >= block.location.payload.fragments_needed();
+        let counts = |block: &&Block| !only_if_decodable || block.is_complete();
         let blocks = self.blocks.iter().filter(counts);
         blocks.flat_map(|block| block.corrupt.iter().map(|slot| (block.location.container, *slot))).collect()
     }
 
     /// Has the silent sources asked again for what is still lacking. Returns whether that could complete some block.
     pub fn ask_again(&mut self) -> bool {
-        for block in &mut self.blocks {
-            let silent = block.asked.iter().filter(|asked| **asked == Asked::Silent).count();
-            if (block.found + 1..=block.found + silent).contains(&block.location.payload.fragments_needed()) {
+        for block in self.blocks.iter_mut().filter(|block| !block.is_complete()) {
+            let mut silent = self.sources.iter().zip(&block.asked).filter(|(_, asked)| **asked == Asked::Silent);
+            if block.found + silent.clone().count() >= block.location.payload.fragments_needed()
+                || silent.any(|(shard, _)| block.lies_at(shard))
+            {
                 block.asked.iter_mut().filter(|asked| **asked == Asked::Silent).for_each(|asked| *asked = Asked::No);
                 self.needs_requests = true;
             }
@@ -155,10 +219,14 @@ impl<'a> Gathering<'a> {
     }
 
     /// Returns an iterator that decodes the blocks lazily, so that the caller can run it on any thread.
-    pub fn finish(self) -> impl Iterator<Item = Result<Compressed, Shortfall>> + Send + use<> {
+    pub fn finish(self) -> impl Iterator<Item = Result<Bytes, Shortfall>> + Send + use<> {
         let Self { sources, blocks, .. } = self;
         blocks.into_iter().map(move |block| {
-            block.location.payload.decode(&block.fragments).ok_or_else(|| {
+            let decoded = match block.piece {
+                Some(piece) => piece.decode(block.location.payload.parity, &block.fragments),
+                None => block.location.payload.decode_content(&block.fragments),
+            };
+            decoded.ok_or_else(|| {
                 let silent = sources.iter().zip(&block.asked).filter(|(_, asked)| **asked != Asked::Answered);
                 let silent =
                     silent.map(|(shard, _)| *shard).filter(|shard| block.fragments[usize::from(shard.slot)].is_none());
@@ -167,7 +235,9 @@ impl<'a> Gathering<'a> {
                 let is_bad = |slot: usize| block.fragments[slot].is_none() && (block.flawed[slot] || !is_silent(slot));
                 let met_rot = (0..SLOTS).any(|slot| is_bad(slot) && block.flawed[slot]);
                 let needed = block.location.payload.fragments_needed();
-                Shortfall { found: block.found, needed, has_bad_slot: (0..SLOTS).any(is_bad), met_rot, silent }
+                let mut remains = block.remains.clone();
+                remains.iter_mut().for_each(|remains| remains.good = block.fragments.clone());
+                Shortfall { found: block.found, needed, has_bad_slot: (0..SLOTS).any(is_bad), met_rot, silent, remains }
             })
         })
     }

@@ -5,6 +5,7 @@
 //!
 //! A busy holder is not a missing one. A client's read waits for it as long as its queue moves or its bytes arrive.
 
+mod blocks;
 mod gathering;
 
 use std::{
@@ -16,9 +17,10 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_api::Serial;
-use gridvault_block::Compressed;
 use gridvault_platform::Host;
 use gridvault_protocol::{
+    QUORUM, SLOTS,
+    erasure::Remains,
     manifest::Location,
     map::{Holder, Supernode},
 };
@@ -30,7 +32,7 @@ use gridvault_wire::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use self::gathering::Gathering;
+use self::gathering::{Gathering, Part};
 use crate::{rpc::Rpc, shunned::Shunned};
 
 /// How long to wait before hedging while most holders have not answered, so that there is no usual time to go by.
@@ -121,6 +123,7 @@ pub struct Shortfall {
     pub has_bad_slot: bool,
     /// Whether one of those was there, and was corrupt or unreadable.
     pub met_rot: bool,
+    remains: Option<Box<Remains>>,
 }
 
 impl Shortfall {
@@ -217,25 +220,16 @@ impl BlockReader {
         }
     }
 
-    pub async fn gather(
+    /// Reads parts of several supernodes. The iterator decodes them lazily, in the order given, on any thread.
+    async fn gather_parts(
         &self,
-        supernode: &Supernode,
-        locations: &[Location],
-        purpose: Purpose,
-    ) -> Vec<Result<Compressed, Shortfall>> {
-        self.gather_many(&[(supernode, locations.to_vec())], purpose, &Progress::default()).await
-    }
-
-    /// Reads the blocks of several supernodes, and returns them in the order given.
-    pub async fn gather_many(
-        &self,
-        shares: &[(&Supernode, Vec<Location>)],
+        shares: Vec<(&Supernode, Vec<Part>)>,
         purpose: Purpose,
         progress: &Progress,
-    ) -> Vec<Result<Compressed, Shortfall>> {
+    ) -> impl Iterator<Item = Result<Bytes, Shortfall>> + Send + use<> {
         let is_avoided = |node| self.rpc.shunned.contains(node) || self.slow_holders.contains(node);
-        let begin = |&(supernode, ref locations): &(_, Vec<_>)| Gathering::new(supernode, locations, is_avoided);
-        let mut gatherings: Vec<_> = shares.iter().map(begin).collect();
+        let begin = |(supernode, parts)| Gathering::new(supernode, parts, is_avoided);
+        let mut gatherings: Vec<_> = shares.into_iter().map(begin).collect();
         let (mut calls, mut timer) = (FuturesUnordered::new(), HedgeTimer::new());
         let (began, mut insists_until) = (timer.began, None);
         while !gatherings.iter().all(Gathering::is_complete) {
@@ -261,6 +255,7 @@ impl BlockReader {
                 });
                 timer.asked(holder);
             }
+            timer.note_if_few_are_awaited();
             match timeout_at(timer.since + purpose.hedge_after(timer.usual), calls.next()).await {
                 Ok(Some((holder, asked, Ok(mut spans)))) if spans.places.len() == asked.len() => {
                     timer.heard(holder);
@@ -308,13 +303,7 @@ impl BlockReader {
         drop(calls);
         timer.overdue.keys().for_each(|holder| self.slow_holders.add(holder.node));
         join_all(gatherings.iter().map(|it| self.report_corruption(it, purpose))).await;
-        let blocks = gatherings.into_iter().map(Gathering::finish).collect::<Vec<_>>().into_iter().flatten();
-        match purpose {
-            // A restore decodes megabytes at a time, and is limited by the gateway's thread, so decode on another.
-            Purpose::Client(Reach::Around, _) => self.host.compute(|| blocks.collect()).await,
-            Purpose::Background(_) => self.host.compute_bulk(|| blocks.collect()).await,
-            Purpose::Client(..) => blocks.collect(),
-        }
+        gatherings.into_iter().map(Gathering::finish).collect::<Vec<_>>().into_iter().flatten()
     }
 
     /// Tells the leader of corrupt fragments. If the message is lost, the next read or scrub finds them again.
@@ -389,6 +378,13 @@ impl HedgeTimer {
     fn heard(&mut self, holder: Holder) {
         self.answers += usize::from(self.forget(holder));
         if self.answers >= 2 * self.awaited.len() {
+            self.usual.get_or_insert(self.began.elapsed());
+        }
+    }
+
+    /// A read of striped blocks may ask so few holders that all of them are frozen.
+    fn note_if_few_are_awaited(&mut self) {
+        if self.overdue.is_empty() && self.awaited.len() <= SLOTS - QUORUM {
             self.usual.get_or_insert(self.began.elapsed());
         }
     }

@@ -306,6 +306,9 @@ impl Filler {
         let Ok(_serving) = serving.try_lock() else {
             return self.progress.check().and(Err(Fault::Queued { has_moved: false }));
         };
+        if request.is_reminder() {
+            return Err(Fault::Misdirected);
+        }
         // A rewrite counts twice, since it reads every byte and writes it again.
         let rewrite = request.sources().any(|source| source != container);
         // The budget is spent before the lock is taken: a scrub may wait for its budget as long as any repair runs, and
@@ -523,14 +526,15 @@ impl Filler {
             return Ok(Some(Vec::new()));
         }
         let locations: Vec<_> = missing.iter().map(|&index| image.wanted[index].from).collect();
-        let bytes = locations.iter().map(|location| location.payload.compressed_bytes as usize).sum();
+        let bytes = locations.iter().map(|location| location.payload.content_bytes()).sum();
         self.progress.spend(&self.budget, bytes, urgency).await;
         let mut supernode: Supernode = self.claims.claim(shard).await?;
         for (slot, is_absent) in supernode.slots.iter_mut().zip(image.absent) {
             slot.previous_owners.retain(|previous_owner| !image.silent.contains(previous_owner));
             slot.mount.take_if(|_| is_absent);
         }
-        let blocks = self.block_reader.gather(&supernode, &locations, Purpose::Background(urgency)).await;
+        let purpose = Purpose::Background(urgency);
+        let blocks = self.block_reader.gather_contents(&supernode, &locations, purpose, &Default::default()).await;
 
         let mut silent_owners = 0;
         for (block, &index) in blocks.iter().zip(missing) {
@@ -547,8 +551,8 @@ impl Filler {
             return Ok(None);
         }
         let slot = image.slot;
-        let recode = move |(block, at): (Result<_, _>, Location)| {
-            Some(Bytes::copy_from_slice(Encoded::new(&block.ok()?, at.payload.parity).fragment(slot)))
+        let recode = move |(block, at): (Result<Bytes, _>, Location)| {
+            Some(Bytes::copy_from_slice(Encoded::of_content(at.payload, &block.ok()?).fragment(slot)))
         };
         let recode_all = move || blocks.into_iter().zip(locations).map(recode).collect::<Vec<_>>();
         Ok(Some(image.take(missing, self.host.compute_bulk(recode_all).await)))

@@ -263,8 +263,18 @@ fn term_without_ownership(map: &Map, ReadFragments { holder, spans, .. }: &ReadF
 }
 
 /// For each of `locations`, whether the disk has a fragment that verifies.
-pub fn has_fragments(volume: &Volume, supernode: Prefix, slot: u8, locations: &[Location]) -> Vec<bool> {
-    let fragments =
-        locations.chunks(1024).flat_map(|some| read_fragments(volume, supernode, slot, some)).zip(locations);
-    fragments.map(|(bytes, at)| bytes.and_then(|it| at.payload.good_copy(slot.into(), &it)).is_some()).collect()
+pub fn has_fragments(volume: &Volume, prefix: Prefix, slot: u8, locations: &[Location]) -> Vec<bool> {
+    let mut order = Vec::from_iter(0..locations.len());
+    order.sort_by_key(|index| (locations[*index].container, locations[*index].offset));
+    let sharers = Vec::from_iter(order.chunk_by(|a, b| locations[*a].shares_fragments_with(&locations[*b])));
+    let mut has = vec![false; locations.len()];
+    for some in sharers.chunks(256) {
+        let firsts = Vec::from_iter(some.iter().map(|indexes| locations[indexes[0]]));
+        let fragments = read_fragments(volume, prefix, slot, &firsts);
+        for ((bytes, at), indexes) in fragments.into_iter().zip(firsts).zip(some) {
+            let is_good = bytes.and_then(|it| at.payload.good_copy(slot.into(), &it)).is_some();
+            indexes.iter().for_each(|index| has[*index] = is_good);
+        }
+    }
+    has
 }

@@ -120,7 +120,7 @@ impl Entry {
         bytes.first_chunk().is_some_and(|word| u64::from_le_bytes(*word) >> REF_COUNT_SHIFT & 3 == 3)
     }
 
-    /// Appends the encoded entry, at most 140 bytes, as written in `epoch`.
+    /// Appends the encoded entry, at most 148 bytes, as written in `epoch`.
     pub(crate) fn write(&self, epoch: Epoch, to: &mut Vec<u8>) {
         let Location { container, offset, payload } = self.location;
         let sizes = [payload.data_bytes, payload.compressed_bytes, offset].map(u64::from);
@@ -140,6 +140,7 @@ impl Entry {
         to.extend(payload.digest.to_le_bytes());
         if payload.flags() != 0 || container.term.0 == 0 {
             to.extend([FLAGS_FOLLOW, payload.flags()]);
+            to.extend(payload.stored_stripe().iter().flatten());
         }
         varint::put_all(to, [container.term.0, container.number.into()]);
         if wide {
@@ -185,9 +186,12 @@ impl Entry {
     pub(crate) fn as_written(bytes: &[u8]) -> Option<(Self, Option<Epoch>)> {
         let (word, bytes) = bytes.split_first_chunk()?;
         let (digest, bytes) = bytes.split_first_chunk()?;
-        let (flags, mut bytes) = match bytes {
-            [FLAGS_FOLLOW, flags, rest @ ..] => (*flags, rest),
-            _ => (0, bytes),
+        let (flags, stripe, mut bytes) = match bytes {
+            [FLAGS_FOLLOW, flags, rest @ ..] if Payload::has_stripe(*flags) => {
+                rest.split_first_chunk().map(|(stripe, rest)| (*flags, Some(*stripe), rest))?
+            }
+            [FLAGS_FOLLOW, flags, rest @ ..] => (*flags, None, rest),
+            _ => (0, None, bytes),
         };
         let (word, digest, bytes) = (u64::from_le_bytes(*word), u64::from_le_bytes(*digest), &mut bytes);
         let container = ContainerId { term: Term(varint::take(bytes)?), number: varint::take(bytes)? as u32 };
@@ -210,8 +214,8 @@ impl Entry {
             0 => Codec::Raw,
             _ => Codec::Zstd,
         };
-        let plain = Payload { codec, parity: Default::default(), data_bytes, compressed_bytes, digest };
-        let location = Location { container, offset, payload: plain.with_flags(flags)? };
+        let plain = Payload { codec, parity: Default::default(), data_bytes, compressed_bytes, digest, stripe: None };
+        let location = Location { container, offset, payload: plain.with_flags(flags, stripe)? };
         let ref_count = read_ref_count((word >> REF_COUNT_SHIFT) as u8, bytes)?;
         let mut entry = Self { shape, location, ref_count, round_result: None, touched: Touches::default() };
         if word & MARKED == 0 {

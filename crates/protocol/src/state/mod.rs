@@ -261,7 +261,7 @@ impl State {
         // Damaged blocks stay where they are until they are healed or collected, and no split waits for them.
         let damaged = self.index.damaged().map(|(_, _, entry)| entry.location);
         let left_behind = damaged.filter(|location| self.inherits(location.container));
-        let left_behind: u64 = left_behind.map(|location| before_encoding(location.payload.fragment_bytes())).sum();
+        let left_behind: u64 = left_behind.map(|location| before_encoding(location.payload.share_bytes())).sum();
         Contents {
             epoch: self.epoch(),
             has_round_result: self.collection.has_round_result(),

@@ -30,12 +30,12 @@ impl Container {
 
     pub(super) fn add_block(&mut self, location: Location) {
         self.blocks = self.blocks.saturating_add(1);
-        self.live_bytes = self.live_bytes.saturating_add(location.payload.fragment_bytes());
+        self.live_bytes = self.live_bytes.saturating_add(location.payload.share_bytes());
     }
 
     pub(super) fn remove_block(&mut self, location: Location) {
         self.blocks = self.blocks.saturating_sub(1);
-        self.live_bytes = self.live_bytes.saturating_sub(location.payload.fragment_bytes());
+        self.live_bytes = self.live_bytes.saturating_sub(location.payload.share_bytes());
     }
 
     fn absorb(&mut self, more: Self) {

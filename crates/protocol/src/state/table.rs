@@ -347,6 +347,8 @@ mod tests {
             if subtree.height.is_packed() {
                 location.payload.codec = gridvault_block::Codec::Packed;
             }
+            let striped = location.payload.with_flags(8, Some(self.number().to_le_bytes()));
+            location.payload = striped.unwrap_or(location.payload);
             let children = self.number().is_multiple_of(2).then(|| [].into());
             let shape = (&Shape { domain: Domain(self.number() as u32), subtree, children }).into();
             let round_result = self.number().is_multiple_of(3).then(|| self.ref_count());

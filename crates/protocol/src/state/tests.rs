@@ -125,6 +125,7 @@ pub fn at(container: ContainerId, index: u32) -> Location {
         data_bytes: 90,
         compressed_bytes: 90,
         digest: 0,
+        stripe: None,
     };
     Location { container, offset: index * FRAGMENT, payload }
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use gridvault_block::{Compressed, MAX_DATA_BYTES};
 use gridvault_protocol::{
     SLOTS,
-    erasure::{Encoded, Payload},
+    erasure::{Encoded, Payload, encode_stripe},
 };
 
 use crate::input::{decode, encode, join, split};
@@ -26,6 +26,11 @@ pub fn run(input: &[u8]) {
     }
     claimed.verifies(0, bytes);
     claimed.decode(&fragments);
+    for piece in claimed.pieces() {
+        assert!(usize::from(piece.slot) < claimed.parity.data_fragments());
+        assert!(piece.length > 0 && piece.offset + piece.length < claimed.fragment_bytes());
+        piece.decode(claimed.parity, &fragments);
+    }
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
@@ -34,5 +39,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         let compressed = Compressed::new(&data.into());
         join([encode(&(0b101u16, Encoded::new(&compressed, Default::default()).payload)), compressed.bytes.into()])
     };
-    [Vec::new(), text[..20].into(), text.into(), vec![0; MAX_DATA_BYTES]].map(seed).into()
+    let (_, striped) = encode_stripe(&[&text[..20], text].map(|it| Compressed::raw(it.into())), Default::default());
+    let striped = striped.iter().map(|payload| join([encode(&(0b101u16, payload)), text.into()]));
+    [Vec::new(), text[..20].into(), text.into(), vec![0; MAX_DATA_BYTES]].map(seed).into_iter().chain(striped).collect()
 }

@@ -33,6 +33,7 @@ mod returning;
 mod second_grid;
 mod slow_links;
 mod sparing;
+mod stripes;
 mod tickets;
 mod unread_journals;
 mod unreadable_logs;

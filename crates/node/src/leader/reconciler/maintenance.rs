@@ -5,6 +5,7 @@
 //! order is always copy, verify, and only then commit a record (R11).
 
 use std::{
+    ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -31,7 +32,7 @@ use gridvault_wire::{
 };
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
-use super::{RETRY_PAUSE, Reconciler};
+use super::{RETRY_PAUSE, Reconciler, rewrite::with_same_parity};
 use crate::budget::hurried_once;
 
 /// How long an owner may give no sign that it is at work on a request. The work itself may take any time.
@@ -71,6 +72,16 @@ pub(super) struct UnwrittenRun {
     pub lacks_room: bool,
 }
 
+/// Merges neighbours that share their fragments. With each that is left goes the range of those that it stands for.
+fn distinct_fragments(wanted: &[Wanted]) -> (Vec<Wanted>, Vec<Range<u32>>) {
+    let mut end = 0;
+    let merge = |sharers: &[Wanted]| {
+        end += sharers.len() as u32;
+        (Wanted { damaged: sharers.iter().all(|it| it.damaged), ..sharers[0] }, end - sharers.len() as u32..end)
+    };
+    wanted.chunk_by(|a, b| a.from.shares_fragments_with(&b.from)).map(merge).unzip()
+}
+
 impl Reconciler {
     /// Runs one task. `blocks` are the blocks in the task's containers. Returns the slots in which bit rot was found.
     pub(super) async fn run_task(
@@ -108,14 +119,27 @@ impl Reconciler {
     /// Asks an owner for work that may take long, such as waiting for its budget. The request is repeated, so that a
     /// lost message does not cost the whole timeout. An owner that is still at work says so, and is waited for.
     async fn ask_owner<R: Request>(&self, shard: Shard, request: &R) -> Result<R::Reply, Fault> {
-        let ask = async |is_first: bool| (is_first, self.rpc.ask(shard.holder.node, request, Duration::MAX).await);
-        let (mut asked, mut last_sign) = (FuturesUnordered::from_iter([ask(true)]), Instant::now());
+        self.ask_and_remind(shard, request, None).await
+    }
+
+    /// For a long request: the `reminder` is repeated in its place, unless the owner answers that it is not at work.
+    async fn ask_and_remind<R: Request>(
+        &self,
+        shard: Shard,
+        request: &R,
+        reminder: Option<&R>,
+    ) -> Result<R::Reply, Fault> {
+        let ask = async |is_first: bool, is_reminder: bool| {
+            let message = reminder.filter(|_| is_reminder).unwrap_or(request);
+            (is_first, is_reminder, self.rpc.ask(shard.holder.node, message, Duration::MAX).await)
+        };
+        let (mut asked, mut last_sign) = (FuturesUnordered::from_iter([ask(true, false)]), Instant::now());
         let mut resend = interval_at(last_sign + RESEND_EVERY, RESEND_EVERY);
         resend.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 biased;
-                Some((is_first, reply)) = asked.next() => match reply {
+                Some((is_first, is_reminder, reply)) = asked.next() => match reply {
                     Err(Fault::Queued { .. }) => {
                         last_sign = Instant::now();
                         // What keeps the owner busy is not this request, so no answer will say when that is over.
@@ -123,6 +147,7 @@ impl Reconciler {
                             resend.reset_after(RETRY_PAUSE);
                         }
                     }
+                    Err(Fault::Misdirected) if is_reminder => asked.push(ask(false, false)),
                     // This copy may have been refused only because another is at work.
                     Err(Fault::NotNow(_)) if !is_first && !asked.is_empty() => {}
                     reply => return reply,
@@ -131,7 +156,7 @@ impl Reconciler {
                     if last_sign.elapsed() >= TIMEOUT || asked.len() >= MOST_UNANSWERED {
                         return Err(Fault::Unreachable("an owner has not answered".into()));
                     }
-                    asked.push(ask(false));
+                    asked.push(ask(false, reminder.is_some()));
                 }
             }
         }
@@ -188,6 +213,8 @@ impl Reconciler {
             self.sequencer.record(record).await?;
         }
         self.reach.handle(Event::Reexamined(repair));
+        // If this fails, the next look tries again.
+        drop(self.rescue(state, result.filled.unreadable_among(blocks)).await);
         Ok(result.rotten_slots)
     }
 
@@ -201,7 +228,11 @@ impl Reconciler {
     ) -> Result<(), Fault> {
         let (map, mut copies, mut recodings) = (self.map.current()?, Vec::new(), Vec::new());
         for (address, location) in blocks.into_iter().filter(|(address, _)| state.index.damage(address).is_none()) {
-            match conversion.and_then(|it| it.of(&state.index.get(&address)?, &map.domains)) {
+            // A split moves all of a supernode's bytes, so it leaves to the owners whatever they can copy.
+            let Location { container, payload, .. } = location;
+            let is_striped = payload.stripe.is_some() || (payload.compressed_bytes > 0 && !state.inherits(container));
+            let converted = conversion.and_then(|it| it.of(&state.index.get(&address)?, &map.domains));
+            match converted.or(is_striped.then_some(payload.parity)) {
                 Some(parity) => recodings.push((address, location, parity)),
                 None => copies.push((address, location)),
             }
@@ -215,7 +246,9 @@ impl Reconciler {
         blocks.retain(|(address, location)| can_be_evacuated(state, address, location, up_to));
         let (sound, unconfirmed): (Vec<_>, _) =
             blocks.into_iter().partition(|(it, _)| state.index.damage(it).is_none());
-        self.rewrite(state, if sound.is_empty() { unconfirmed } else { sound }, Vec::new(), Urgency::Critical).await
+        let blocks = if sound.is_empty() { unconfirmed } else { sound };
+        let (striped, copies): (Vec<_>, _) = blocks.into_iter().partition(|(_, at)| at.payload.stripe.is_some());
+        self.rewrite(state, copies, striped.iter().map(with_same_parity).collect(), Urgency::Critical).await
     }
 
     pub(super) async fn fill(
@@ -232,8 +265,13 @@ impl Reconciler {
             let is_awaited = wanted.iter().any(|it| it.damaged);
             let unheard = self.reach.read().unheard().to_vec().into_iter();
             let last_resorts = unheard.filter(|it| is_awaited && it.0 == slot).map(|(_, holder)| holder).collect();
+            // A stripe is asked for once, and its fate is that of all its blocks.
+            let (wanted, blocks_of) = distinct_fragments(&wanted);
             let request = Fill { shard, container, length, wanted, recoded, urgency, absent, last_resorts };
-            self.ask_owner(shard, &request).await
+            let mut reply = self.ask_and_remind(shard, &request, request.reminder().as_ref()).await?;
+            reply.unreadable =
+                reply.unreadable.iter().filter_map(|it| blocks_of.get(*it as usize).cloned()).flatten().collect();
+            Ok::<_, Fault>(reply)
         };
         let mut result = FillResult { filled: Filled { absent, ..Filled::default() }, ..FillResult::default() };
         for (slot, reply) in slots.iter().zip(join_all(slots.iter().copied().map(fill)).await) {

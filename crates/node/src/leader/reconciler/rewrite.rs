@@ -1,8 +1,8 @@
 //! Rewriting: moving live blocks into a new container, for compaction, a split or a change of parity.
 //!
-//! Most blocks keep their fragments, which each owner copies on its own disk. The others are *recoded*: the leader reads
-//! them, erasure codes them as it would a write, and sends each owner its row. Either way the index entries move only
-//! once all 12 owners have the new container durably (R11).
+//! Most blocks are *recoded*: the leader reads them, erasure codes them in stripes, and sends each owner its row. The
+//! others keep their fragments, which each owner copies on its own disk. Either way the index entries move only once all
+//! 12 owners have the new container durably (R11).
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -11,7 +11,7 @@ use gridvault_api::Parity;
 use gridvault_block::{Address, Compressed};
 use gridvault_protocol::{
     SLOTS,
-    erasure::{Encoded, Rows},
+    erasure::{MAX_STRIPE_LENGTH, Payload, encode_stripe},
     health::{Event, FailedRead},
     invariant,
     maintenance::Urgency,
@@ -34,9 +34,16 @@ use crate::{
 
 /// On disks with room for so many containers, rewrites do not get in each other's way.
 const AMPLE_CONTAINERS: u64 = 64;
+/// A rewrite with longer rows makes several containers, so that each row fits in a message. That is over a quarter of the
+/// longest container, or they would be merged again.
+const MAX_ROW_BYTES: usize = 24 << 20;
 
 /// A block that is to be recoded, where it lies, and the parity that it is to have.
 pub type Recoding = (Address, Location, Parity);
+
+pub fn with_same_parity(&(address, location): &(Address, Location)) -> Recoding {
+    (address, location, location.payload.parity)
+}
 
 /// A container that is being made. The copied fragments come first in each file, and then the recoded ones.
 struct NewContainer {
@@ -52,21 +59,19 @@ impl NewContainer {
         self.copied_length + self.rows[0].len() as u32
     }
 
-    /// Erasure codes blocks that are to have one parity, and appends their fragments.
-    fn add(&mut self, recodings: &[Recoding], blocks: &[Compressed]) {
-        let blocks = blocks.iter().zip(recodings.iter().map(|(.., parity)| *parity));
-        let mut rows = Rows::for_blocks(blocks.clone());
-        blocks.for_each(|(block, parity)| rows.add(block, parity));
-        for (&(address, from, _), encoded @ Encoded { payload, .. }) in recodings.iter().zip(rows.finish()) {
+    /// Erasure codes one of the [`stripes`], and appends its fragments.
+    fn add(&mut self, stripe: &[Recoding], blocks: &[Compressed]) {
+        let ((encoded, payloads), offset) = (encode_stripe(blocks, stripe[0].2), self.length());
+        for (&(address, from, _), payload) in stripe.iter().zip(payloads) {
             invariant!("R11", payload.digest == from.payload.digest, "block {address} would get another's fragments");
-            self.moves.push((address, from, Location { container: self.id, offset: self.length(), payload }));
-            (0..SLOTS).for_each(|slot| self.rows[slot].extend_from_slice(encoded.fragment(slot)));
+            self.moves.push((address, from, Location { container: self.id, offset, payload }));
         }
+        (0..SLOTS).for_each(|slot| self.rows[slot].extend_from_slice(encoded.fragment(slot)));
     }
 }
 
 impl Reconciler {
-    /// Makes one new container of `copies` and `recodings`, and commits the move. Blocks keep their order, so that those
+    /// Makes a new container of `copies` and `recodings`, and commits the move. Blocks keep their order, so that those
     /// which were written together can still be read together. Nothing moves if any of them cannot be read.
     pub(super) async fn rewrite(
         &self,
@@ -75,14 +80,48 @@ impl Reconciler {
         recodings: Vec<Recoding>,
         urgency: Urgency,
     ) -> Result<(), Fault> {
-        let _turn = if recodings.is_empty() { None } else { Some(self.budget.turn_to_recode().await) };
+        let mut parts = runs(&recodings, MAX_ROW_BYTES, |_, _| true).into_iter();
+        self.rewrite_part(state, copies, parts.next().unwrap_or_default(), urgency).await?;
+        for part in parts {
+            self.rewrite_part(state, Vec::new(), part, urgency).await?;
+        }
+        Ok(())
+    }
+
+    async fn rewrite_part(
+        &self,
+        state: &State,
+        copies: Vec<(Address, Location)>,
+        recodings: &[Recoding],
+        urgency: Urgency,
+    ) -> Result<(), Fault> {
+        let turn = hurried_once(|| self.is_space_awaited(), urgency, |urgency| self.budget.turn_to_recode(urgency));
+        let _turn = if recodings.is_empty() { None } else { Some(turn.await) };
         let into = self.chain.pins.new_container(self.chain.supernode.term);
-        let written = self.write_container(state, into, copies, &recodings, urgency).await;
+        let written = self.write_container(state, into, copies, recodings, urgency).await;
         let record = written.inspect_err(|_| self.chain.pins.unpin(into))?;
         // Even if this fails, the record may end up in the chain, so the container must stay pinned for now.
         self.sequencer.record(record).await.inspect_err(|_| self.chain.pins.abandon(into))?;
         self.chain.pins.unpin(into);
         gridvault_protocol::mark("a rewritten container");
+        Ok(())
+    }
+
+    /// Moves out what can still be read of the stripes that repair could not rebuild. One bad sector spoils a whole
+    /// fragment, but few of the stripe's blocks depend on that sector.
+    pub(super) async fn rescue(&self, state: &State, mut lost: Vec<(Address, Location)>) -> Result<(), Fault> {
+        lost.retain(|(_, location)| location.payload.stripe.is_some());
+        let mut readable = Vec::new();
+        for stripe in lost.chunk_by(|(_, a), (_, b)| a.shares_fragments_with(b)) {
+            let locations = Vec::from_iter(stripe.iter().map(|(_, location)| *location));
+            let read = self.gather(&locations, Urgency::High).await?;
+            readable
+                .extend(stripe.iter().zip(read).filter_map(|(block, read)| read.ok().map(|_| with_same_parity(block))));
+        }
+        if !readable.is_empty() {
+            self.rewrite(state, Vec::new(), readable, Urgency::High).await?;
+            gridvault_protocol::mark("blocks that are rescued from a broken stripe");
+        }
         Ok(())
     }
 
@@ -95,14 +134,17 @@ impl Reconciler {
         recodings: &[Recoding],
         urgency: Urgency,
     ) -> Result<Record, Fault> {
+        let is_copyable = copies.iter().all(|(_, from)| from.payload.stripe.is_none());
+        invariant!("R11", is_copyable, "a stripe would be copied once for each of its blocks");
         let moves = Vec::from_iter(rewritten(into, &copies));
         let wanted =
             Vec::from_iter(moves.iter().map(|&(_, from, to)| Wanted { from, offset: to.offset, damaged: false }));
         let copied_length = moves.last().map_or(0, |(_, _, to)| to.end());
-        let mut new = NewContainer { id: into, copied_length, rows: Default::default(), moves };
-        for step in steps(recodings, self.limits.batch_bytes) {
-            let read = hurried_once(|| self.is_space_awaited(), urgency, |urgency| self.read(state, step, urgency));
-            let (blocks, step) = (read.await?, step.to_vec());
+        let row_bytes = recodings.iter().map(new_share).sum();
+        let rows = std::array::from_fn(|_| Vec::with_capacity(row_bytes));
+        let mut new = NewContainer { id: into, copied_length, rows, moves };
+        for step in stripes(recodings, self.limits.piece_bytes.min(MAX_STRIPE_LENGTH as usize)) {
+            let (blocks, step) = (self.read(state, step, urgency).await?, step.to_vec());
             let add = move || {
                 new.add(&step, &blocks);
                 new
@@ -124,13 +166,22 @@ impl Reconciler {
         Ok(if recodings.is_empty() { Record::Rewrite { into, copies } } else { Record::Moved(new.moves) })
     }
 
-    /// Reads blocks as a client's gateway would. One that cannot be read has repair check its container (R10).
+    /// Reads blocks as a client's gateway would.
+    async fn gather(
+        &self,
+        locations: &[Location],
+        urgency: Urgency,
+    ) -> Result<Vec<Result<Compressed, Shortfall>>, Fault> {
+        let bytes = locations.iter().map(|it| it.payload.compressed_bytes as usize).sum();
+        hurried_once(|| self.is_space_awaited(), urgency, |urgency| self.budget.spend(bytes, urgency)).await;
+        // The owners pay for these reads when they fill. One that waited for its budget now would be decoded around.
+        let purpose = Purpose::Background(Urgency::Awaited);
+        Ok(self.block_reader.gather(&self.chain.in_map()?, locations, purpose).await)
+    }
+
+    /// A block that cannot be read has repair check its container (R10).
     async fn read(&self, state: &State, blocks: &[Recoding], urgency: Urgency) -> Result<Vec<Compressed>, Fault> {
-        let locations = Vec::from_iter(blocks.iter().map(|(_, location, _)| *location));
-        // The leader receives each byte, and sends it on with its parity.
-        let cost = |it: &Location| it.payload.compressed_bytes as usize * 5 / 2;
-        self.budget.spend(locations.iter().map(cost).sum(), urgency).await;
-        let read = self.block_reader.gather(&self.chain.in_map()?, &locations, Purpose::Background(urgency)).await;
+        let read = self.gather(&Vec::from_iter(blocks.iter().map(|(_, location, _)| *location)), urgency).await?;
         let check = |(read, &(address, location, _)): (Result<_, _>, _)| {
             if let Err(Shortfall { has_bad_slot: true, met_rot, .. }) = read {
                 self.reach.handle(Event::ReadFailed(state, &[FailedRead { address, location, met_rot }]));
@@ -160,12 +211,23 @@ impl Reconciler {
     }
 }
 
-/// Cuts `recodings` into runs of about `bytes` that are to have one parity.
-fn steps(recodings: &[Recoding], bytes: usize) -> Vec<&[Recoding]> {
+fn new_share(&(_, from, parity): &Recoding) -> usize {
+    Payload { parity, ..from.payload }.share_bytes() as usize
+}
+
+/// Cuts `recodings` into runs that are to have one parity, and fragments of at most `length`. A block without data stays
+/// by itself, since it must never depend on fragments.
+fn stripes(recodings: &[Recoding], length: usize) -> Vec<&[Recoding]> {
+    let has_data = |(_, from, _): &Recoding| from.payload.compressed_bytes > 0;
+    runs(recodings, length, |last, next| last.2 == next.2 && has_data(last) && has_data(next))
+}
+
+/// Cuts `recodings` where neighbours do not belong together, or where their shares would add up to over `length`.
+fn runs(recodings: &[Recoding], length: usize, belong: impl Fn(&Recoding, &Recoding) -> bool) -> Vec<&[Recoding]> {
     let mut so_far = 0;
-    let goes_on = |(_, last, parity): &Recoding, (_, _, next): &Recoding| {
-        so_far += last.payload.compressed_bytes as usize;
-        let goes_on = so_far < bytes && parity == next;
+    let goes_on = |last: &Recoding, next: &Recoding| {
+        so_far += new_share(last);
+        let goes_on = so_far + new_share(next) <= length && belong(last, next);
         so_far *= usize::from(goes_on);
         goes_on
     };

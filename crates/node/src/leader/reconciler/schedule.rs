@@ -274,7 +274,7 @@ fn list_blocks(state: &State, containers: BTreeSet<ContainerId>) -> BlocksByCont
         }
     }
     for blocks in listed.values_mut() {
-        blocks.sort_unstable_by_key(|(_, location)| location.offset);
+        blocks.sort_unstable_by_key(|(_, location)| location.order());
         blocks.shrink_to_fit();
     }
     listed

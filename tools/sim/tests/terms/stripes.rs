@@ -1,0 +1,143 @@
+//! Compaction erasure codes blocks in stripes. They must be read, repaired and erased as surely as any other.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use gridvault_api::AdminCommand;
+use gridvault_block::Address;
+use gridvault_protocol::manifest::Location;
+use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
+use gridvault_wire::peer::ReadFragments;
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// A grid whose one stripe has the backups `kept` and `other`, and the content of the first.
+fn striped(mut shape: Shape) -> (SimGrid, Bytes) {
+    shape.settings.container_bytes = 1 << 20;
+    let grid = SimGrid::new(7, shape);
+    let content = grid.data(40_000);
+    grid.back_up("old", &grid.data(5_000));
+    grid.back_up("kept", &content);
+    grid.back_up("other", &grid.data(5_000));
+    grid.delete("old");
+    grid.collect();
+    let leaves = leaves(&grid);
+    assert!(leaves.iter().all(|(_, at)| at.shares_fragments_with(&leaves[0].1)));
+    (grid, content)
+}
+
+/// The blocks with data, in the order in which they lie.
+fn leaves(grid: &SimGrid) -> Vec<(Address, Location)> {
+    let state = grid.durable_copy(&grid.peers()[11]).state(grid.supernode().prefix).unwrap().unwrap();
+    let mut all = Vec::from_iter(state.index.range(..).map(|(address, entry)| (address, entry.location)));
+    all.retain(|(_, at)| at.payload.compressed_bytes > 0);
+    all.sort_by_key(|(_, at)| (at.container, at.order()));
+    all
+}
+
+fn is_read_within(grid: &SimGrid, leaf: Address, time: Duration) -> bool {
+    let read =
+        async |gateway: &dyn gridvault_api::Gateway| Ok(tokio::time::timeout(time, gateway.read(vec![leaf])).await);
+    matches!(grid.call(&grid.peers()[11], read), Ok(Ok(Ok(_))))
+}
+
+#[test]
+fn a_striped_leaf_is_read_from_one_disk() {
+    let (grid, _) = striped(Shape::default());
+    grid.hold(Leg::Request, |_, read: ReadFragments| {
+        read.spans.iter().any(|span| span.slot != 0 || span.length > 2048)
+    });
+    assert!(is_read_within(&grid, leaves(&grid)[0].0, Duration::from_secs(1)));
+    assert!(!grid.has_reached("a held request"));
+}
+
+#[test]
+fn a_striped_leaf_does_not_wait_for_its_disk_nor_for_two_more() {
+    let (grid, _) = striped(Shape::default());
+    grid.hold(Leg::Request, |_, read: ReadFragments| read.spans[0].slot < 3);
+    assert!(is_read_within(&grid, leaves(&grid)[0].0, Duration::from_secs(1)));
+    grid.assert_reached("a piece that is decoded from other slots");
+}
+
+#[test]
+fn a_restore_finds_the_rot_in_three_of_a_stripes_fragments_and_has_it_mended() {
+    let (grid, content) = striped(Shape::default());
+    grid.spoil(&grid.peers()[2..5], "container", 1024);
+    assert_eq!(grid.holders_of(leaves(&grid)[0].0).len(), 9);
+    assert_eq!(grid.restore("kept"), Ok(content));
+    grid.assert_reached("a whole stripe that is read for a corrupt piece");
+    grid.wait(MINUTE);
+    assert_eq!(grid.holders_of(leaves(&grid)[0].0).len(), 12);
+}
+
+#[test]
+fn bad_sectors_in_five_of_a_stripes_fragments_cost_nothing_if_they_lie_apart() {
+    let (grid, content) = striped(Shape::default());
+    // Until the blocks have been moved, no count of good fragments shows that they are safe.
+    grid.expect_losses(true);
+    (1..).zip(grid.peers()[..5].chunks(1)).for_each(|(at, node)| grid.spoil(node, "container", at * 1024));
+    assert_eq!(grid.restore("kept").as_ref(), Ok(&content));
+    grid.execute(AdminCommand::Scrub);
+    grid.wait(2 * MINUTE);
+    grid.expect_losses(false);
+    grid.settle();
+    assert_eq!(grid.holders_of(leaves(&grid)[0].0).len(), 12);
+    assert_eq!(grid.restore("kept"), Ok(content));
+}
+
+#[test]
+fn a_stripes_dead_blocks_are_repaired_with_it_until_compaction_drops_them() {
+    let mut shape = Shape { nodes: 18, ..Shape::default() };
+    (shape.settings.epoch_every, shape.settings.rebuild_after) = (MINUTE / 4, Duration::from_secs(2));
+    let (grid, content) = striped(shape);
+    let before = leaves(&grid);
+    grid.delete("other");
+    let killed = grid.epoch().0 + 5;
+    grid.wait_for_map(|map| map.collection.epoch.0 > killed);
+    assert!(leaves(&grid).len() < before.len() && leaves(&grid)[0] == before[0]);
+    for slots in [6..9, 0..3] {
+        let victims = &grid.peers()[slots];
+        grid.destroy(victims);
+        assert_eq!(grid.restore("kept").as_ref(), Ok(&content));
+        grid.forget(victims);
+        grid.settle();
+    }
+    grid.collect();
+    assert!(leaves(&grid)[0].1.end() < before[0].1.end());
+    assert_eq!(grid.restore("kept"), Ok(content));
+}
+
+#[test]
+fn a_split_gives_each_child_its_own_part_of_a_stripe() {
+    let mut shape = Shape { nodes: 12, ..Shape::default() };
+    shape.settings.split_at_bytes = 300_000;
+    let (grid, content) = striped(shape);
+    let before = leaves(&grid)[0].1;
+    grid.back_up("more", &grid.data(200_000));
+    grid.wait_for_map(|map| map.supernodes.len() > 1);
+    grid.settle();
+    let mut striped = leaves(&grid).into_iter().filter(|(_, at)| at.payload.stripe.is_some()).peekable();
+    assert!(striped.peek().is_some() && striped.all(|(_, at)| at.payload.fragment_bytes() < before.end()));
+    grid.strike(&grid.peers()[..3], ProcessFault::Kill);
+    assert_eq!(grid.restore("kept"), Ok(content));
+}
+
+#[test]
+fn a_bad_sector_beside_three_lost_disks_costs_only_the_blocks_that_depend_on_it() {
+    let (grid, _) = striped(Shape { nodes: 18, ..Shape::default() });
+    let (before, peers) = (leaves(&grid), grid.peers());
+    grid.expect_losses(true);
+    grid.spoil(&peers[3..4], "container", 0);
+    grid.destroy(&peers[..3]);
+    grid.forget_accepting_loss(&peers[..3]);
+    grid.wait(2 * MINUTE);
+    grid.assert_reached("blocks that are rescued from a broken stripe");
+
+    let depends_on_it =
+        |at: &Location| at.payload.pieces().any(|piece| piece.slot <= 3 && at.offset + piece.offset < 512);
+    let (lost, saved): (Vec<_>, Vec<_>) = before.iter().copied().partition(|(_, at)| depends_on_it(at));
+    assert!(5 * lost.len() < saved.len());
+    assert_eq!(Vec::from_iter(leaves(&grid).into_iter().filter(|it| before.contains(it))), lost);
+    assert_eq!(grid.holders_of(saved[0].0).len(), 12);
+    assert!(grid.restore("other").is_ok());
+}
