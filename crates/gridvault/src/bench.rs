@@ -87,6 +87,10 @@ pub struct RunArgs {
     // (docs/performance.md).
     #[arg(long)]
     dated_keys: bool,
+    /// Write no deltas, as with `put --whole`
+    // Off by default, as it is for `put`. Turn it on to compare restores with a release without deltas (journal 1500).
+    #[arg(long)]
+    whole: bool,
     /// The seed from which all data is generated [default: random]
     #[arg(long)]
     seed: Option<u64>,
@@ -210,6 +214,7 @@ impl RunArgs {
             nights: self.nights.unwrap_or(nights),
             keep: self.keep.unwrap_or(keep),
             dated_keys: self.dated_keys,
+            whole: self.whole,
             duration: self.duration,
             rate: self.rate,
             offered_bytes_per_second: self.offer,

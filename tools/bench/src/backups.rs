@@ -4,7 +4,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use gridvault_api::{Key, Root};
-use gridvault_client::{Client, MemoryCache, PutOptions, Stored};
+use gridvault_client::{Client, PutOptions, Stored};
 use gridvault_platform::Host;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -20,14 +20,14 @@ pub(crate) async fn back_up(
     client: &Client,
     key: &Key,
     recipe: Recipe,
-    cache: Option<&MemoryCache>,
+    options: PutOptions,
     due: Instant,
     totals: &mut Totals,
 ) -> Option<Root> {
     let data_cpu = Arc::new(Mutex::new(Duration::ZERO));
     let source = Source { stream: recipe.stream(), cpu: data_cpu.clone() };
     let pieces = gridvault_os::pieces(source, client.options().piece_bytes());
-    let options = PutOptions { cache: cache.map(|cache| Arc::new(cache.clone()) as _), ..options_for(recipe) };
+    let options = PutOptions { metadata: options_for(recipe).metadata, ..options };
     let outcome = client.put_blocking(key, pieces, options).await;
     totals.data_cpu += *data_cpu.lock();
     count(outcome, key, recipe, due, totals)

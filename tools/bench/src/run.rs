@@ -54,6 +54,8 @@ pub struct Settings {
     pub keep: usize,
     /// Each night's backup has a key of its own, rather than being a version of one key.
     pub dated_keys: bool,
+    /// Nightly backups write no deltas.
+    pub whole: bool,
     /// Nights go on for this long, rather than for their number. For small backups, the length of each phase.
     #[serde(rename = "duration_seconds", serialize_with = "as_seconds")]
     pub duration: Option<Duration>,

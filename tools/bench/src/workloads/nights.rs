@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::Result;
 use gridvault_api::{Deletion, Key, Root, rfc3339};
-use gridvault_client::{Client, MemoryCache};
+use gridvault_client::{Client, MemoryCache, PutOptions};
 use tokio::time::Instant;
 
 use super::{Workload, prefix};
@@ -25,11 +25,12 @@ struct Machine {
 }
 
 impl Machine {
-    async fn back_up(mut self, night: u32, keep: usize, dated_keys: bool) -> (Self, Totals) {
+    async fn back_up(mut self, night: u32, keep: usize, dated_keys: bool, whole: bool) -> (Self, Totals) {
         let (recipe, mut totals) = (Recipe { night, ..self.recipe }, Totals::default());
         let key = if dated_keys { dated(&self.key, night) } else { self.key.clone() };
-        self.kept
-            .extend(backups::back_up(&self.client, &key, recipe, Some(&self.cache), Instant::now(), &mut totals).await);
+        let options =
+            PutOptions { cache: Some(std::sync::Arc::new(self.cache.clone())), whole, ..PutOptions::default() };
+        self.kept.extend(backups::back_up(&self.client, &key, recipe, options, Instant::now(), &mut totals).await);
         let expired = self.kept.drain(..self.kept.len().saturating_sub(keep));
         let last_expired: BTreeMap<_, _> = expired.map(|root| (root.key, root.version)).collect();
         for (key, version) in last_expired {
@@ -59,7 +60,10 @@ impl Run {
         let (started, keep, dated_keys) = (Instant::now(), self.settings.keep, self.settings.dated_keys);
         let mut later_nights: Option<Measured> = None;
         for (night, done) in (self.settings.from_night..u32::MAX).zip(1..) {
-            let jobs = machines.into_iter().map(|machine| machine.back_up(night, keep, dated_keys)).collect();
+            let jobs = machines
+                .into_iter()
+                .map(|machine| machine.back_up(night, keep, dated_keys, self.settings.whole))
+                .collect();
             let measured;
             (machines, measured) = self.phase(&format!("night-{night}"), jobs).await?;
             match &mut later_nights {

@@ -33,7 +33,7 @@ pub(super) fn recipes(seed: u64, count: u64, total_bytes: u64) -> Vec<Recipe> {
 async fn back_up_a_little(client: &Client, seed: u64, number: u64, totals: &mut Totals) -> Key {
     let recipe = Recipe { seed, client: FIRST_PROBE + number, night: 0, bytes: SMALL_BYTES, image: false };
     let (key, mut own) = (Workload::Overload.key(seed, recipe.client), Totals::default());
-    backups::back_up(client, &key, recipe, None, Instant::now(), &mut own).await;
+    backups::back_up(client, &key, recipe, Default::default(), Instant::now(), &mut own).await;
     totals.failed += own.failed;
     totals.small_backups.extend(own.completed.iter().map(|one| one.took));
     key

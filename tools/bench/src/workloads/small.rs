@@ -57,7 +57,9 @@ impl Schedule {
         let (mut largest, mut last): (Option<Root>, Option<Root>) = (None, None);
         while let Some((number, due)) = self.next().await {
             let (key, recipe) = backup(self.seed, number);
-            let Some(root) = backups::back_up(&client, &key, recipe, None, due, &mut totals).await else { continue };
+            let Some(root) = backups::back_up(&client, &key, recipe, Default::default(), due, &mut totals).await else {
+                continue;
+            };
             let is_largest = largest.as_ref().is_none_or(|largest| root.bytes > largest.bytes);
             *(if is_largest { &mut largest } else { &mut last }) = Some(root);
         }
