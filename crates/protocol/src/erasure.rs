@@ -365,7 +365,7 @@ mod tests {
         for (codec, parity) in
             [Codec::Raw, Codec::Zstd, Codec::Packed].into_iter().flat_map(|it| PARITIES.map(|p| (it, p)))
         {
-            let payload = Payload { codec, parity, data_bytes: 300, compressed_bytes: 200, digest: 7 };
+            let payload = Payload { codec, parity, data_bytes: 300, compressed_bytes: 200, digest: 7, stripe: None };
             let mut stored = postcard::to_stdvec(&payload).unwrap();
             assert_eq!(postcard::from_bytes(&stored), Ok(payload));
             let older = postcard::to_stdvec(&(codec, 300u32, 200u32, 7u64.to_le_bytes())).unwrap();
