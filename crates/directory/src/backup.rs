@@ -9,21 +9,24 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::join, stream};
+use futures::future::join;
 use gridvault_api::{Key, Root, Serial};
 use gridvault_client::{Client, Mended, PutOptions, Stored};
-use tokio::sync::mpsc;
+use gridvault_os::stalls::watched;
 
 use crate::{
-    Encoded, Error, Exclusions, OwnStore, Problem, Result, Severity, blocking,
+    Error, Exclusions, OwnStore, Problem, Result, Severity, blocking,
     cursor::open_top,
     inventory::Inventory,
     is_directory,
     mend::mend,
     mount_points::expected_after,
-    reuse::{Reused, reuse},
+    pieces,
+    reuse::{Previous, Reused, reuse},
     scan::scan,
+    so_far::SoFar,
     source::{Source, Totals},
+    spooled::Spooled,
     trust::Trust,
 };
 
@@ -95,7 +98,9 @@ pub struct BackedUp {
 
 /// Stores the directory at `path` as a new version of `key`.
 pub async fn back_up(client: &Client, key: &Key, path: &Path, options: BackupOptions) -> Result<BackedUp> {
-    let backup = Backup { client, key, top: Arc::new(open_top(path)?), options: &options };
+    let path = path.to_owned();
+    let top = blocking(move || Ok(watched("", || open_top(&path))?)).await?;
+    let backup = Backup { client, key, top: Arc::new(top), options: &options };
     if let Some(root) = &options.put.heal {
         return backup.heal(root).await;
     }
@@ -124,9 +129,6 @@ fn is_of_a_useless_backup(error: &Error) -> bool {
         _ => false,
     }
 }
-
-/// The backup whose catalog is believed when it says that a file is unchanged.
-type Previous = (Root, Trust, Encoded);
 
 struct Backup<'a> {
     client: &'a Client,
@@ -163,7 +165,7 @@ impl Backup<'_> {
             Ok(_) | Err(Error::Grid(gridvault_client::Error::Broken(_))) => return Ok(None),
             Err(error) => return Err(error),
         };
-        if bytes == 0 && !self.scan().await?.catalog.looks_like(&catalog) {
+        if bytes == 0 && !catalog.looks_like(&self.scan().await?.items)? {
             return Ok(None);
         }
         let (root, files, longest_wait) = (root.clone(), catalog.entries.len() - 1, Duration::ZERO);
@@ -171,43 +173,43 @@ impl Backup<'_> {
         Ok(Some(BackedUp { stored, files, read_files: 0, read_bytes: bytes, problems: Vec::new() }))
     }
 
-    /// The backup to build on, and the mount points at which files are expected. Another host's backup is not built on,
+    /// The backup to build on, which may be unfinished, and the mount points at which files are expected. Another host's backup is not built on,
     /// even with the same token: clones have the same inodes, and may change a file in the same tick.
     async fn last_night(&self) -> Result<(Option<Previous>, Vec<PathBuf>)> {
         let BackupOptions { token, read_all, put, .. } = self.options;
         let mut series = self.client.bases(self.key).await?;
-        series.retain(|root| self.follows(root) && !root.is_unfinished());
+        series.retain(|root| self.follows(root) && (put.is_resumable || !root.is_unfinished()));
         let mut own = series.iter().filter(|root| !read_all && token.is_none_or(|token| root.is_written_by(token)));
         let previous = match own.find_map(|root| Some((root, Trust::of(self.client, root)?))) {
             Some((root, _)) if put.whole && root.facts.has_deltas => None,
-            Some((root, trust)) => Some((root.clone(), trust, self.catalog_of(root).await?)),
+            Some((root, trust)) => Some(Previous { root: root.clone(), trust, catalog: self.catalog_of(root).await? }),
             None => None,
         };
-        let newest = match series.into_iter().next() {
+        let newest = match series.into_iter().find(|root| !root.is_unfinished()) {
             _ if !put.refuse_empty => None,
             None => self.newest_by_listing().await?,
             newest => newest,
         };
         let mount_points = match (newest, &previous) {
             (None, _) => Vec::new(),
-            (Some(newest), Some((root, _, old))) if newest.address == root.address => expected_after(old)?,
+            (Some(newest), Some(old)) if newest.address == old.root.address => expected_after(&old.catalog)?,
             (Some(newest), _) => expected_after(&self.catalog_of(&newest).await?)?,
         };
         Ok((previous, mount_points))
     }
 
     /// A catalog that lies in a supernode that is down counts as lost, so that the backup can go round that supernode.
-    async fn catalog_of(&self, root: &Root) -> Result<Encoded> {
+    async fn catalog_of(&self, root: &Root) -> Result<Spooled> {
         use gridvault_client::{
             Error::{Broken, TimedOut},
             Options,
         };
         if !self.client.has_a_supernode_down().await? {
-            return Encoded::fetch(self.client, root).await;
+            return Spooled::fetch(self.client, root).await;
         }
         let options = self.client.options();
         let hasty = self.client.with_options(Options { timeout: options.timeout.min(OUTAGE_TIMEOUT), ..options });
-        match Encoded::fetch(&hasty, root).await {
+        match Spooled::fetch(&hasty, root).await {
             Err(Error::Grid(TimedOut(cause))) => Err(Error::Grid(Broken(cause.to_string()))),
             outcome => outcome,
         }
@@ -230,15 +232,18 @@ impl Backup<'_> {
     async fn store_after(
         &self,
         mut scanned: Inventory,
-        (previous, trust, old): Previous,
+        previous: Previous,
         mount_points: &[PathBuf],
     ) -> Result<BackedUp> {
-        let reused = reuse(self.client, (&previous, &trust, &old), &mut scanned, &self.top, self.options).await?;
-        drop(old);
+        let (client, top, options) = (self.client.clone(), self.top.clone(), self.options.clone());
+        let reusing = move || {
+            Ok((reuse(&client, &previous, &mut scanned, &top, &options)?, scanned, previous.root, previous.trust))
+        };
+        let (reused, scanned, previous, trust) = blocking(reusing).await?;
         let outcome = self.store(scanned, Some((&previous, &trust, reused)), mount_points).await;
         // A lost leaf gets no receipt. The full read that follows packs other leaves than an incremental version has,
         // and so would not heal it.
-        if outcome.as_ref().is_err_and(is_of_a_useless_backup) {
+        if outcome.as_ref().is_err_and(is_of_a_useless_backup) && !previous.is_unfinished() {
             let version = previous.version;
             match mend(self.client, &previous, self.top.clone()).await {
                 Ok((Mended { is_broken: false, .. }, _)) => {}
@@ -259,27 +264,31 @@ impl Backup<'_> {
     ) -> Result<BackedUp> {
         let (previous, reused) =
             base.map_or_else(Default::default, |(root, trust, reused)| (Some((root, trust)), reused));
-        let metadata = Trust::new(&scanned, previous.map(|it| it.1), &reused.unchanged).into_metadata().into();
-        let (sender, receiver) = mpsc::channel(2);
-        let (top, options) = (self.top.clone(), self.options.clone());
-        let source = Source { top, options, sender, totals: Totals::default(), sent_bytes: 0 };
-        // Only an explicit `None` from the source ends the stream, so that a failure is never taken for the end.
-        let pieces = stream::unfold(receiver, |mut receiver| async move {
-            let pieces = match receiver.recv().await {
-                Some(pieces) => pieces?.into_iter().map(Ok).collect(),
-                None => vec![Err(io::ErrorKind::UnexpectedEof.into())],
-            };
-            Some((stream::iter(pieces), receiver))
+        let earlier_trust = previous.map(|(_, trust)| trust.clone());
+        let (trust, scanned) = blocking(move || Ok((Trust::new(&scanned, earlier_trust.as_ref())?, scanned))).await?;
+        let so_far = Arc::new(SoFar {
+            metadata: trust.while_unfinished(previous.map(|(_, trust)| trust)).into_metadata().into(),
+            items: scanned.items.clone(),
+            reused_bytes: reused.bytes,
+            readings: Default::default(),
         });
-        let salt = previous.map(|(root, _)| root.salt);
-        let options = PutOptions { kind: gridvault_api::Kind::Directory, metadata, salt, ..self.options.put.clone() };
-        let putting = self.client.put_pieces(self.key, pieces.flatten(), options);
+        let ((sender, pieces), top, options) = (pieces::channel(), self.top.clone(), self.options.clone());
+        let source = Source { top, options, sender, totals: Totals::default(), sent_bytes: reused.bytes };
+        let options = PutOptions {
+            kind: gridvault_api::Kind::Directory,
+            metadata: trust.into_metadata().into(),
+            salt: previous.map(|(root, _)| root.salt),
+            trailer: Some(so_far.clone()),
+            ..self.options.put.clone()
+        };
+        let putting = self.client.put_pieces(self.key, pieces, options);
         let mount_points = mount_points.to_vec();
         let producing = async {
             if let Some((previous, _)) = previous {
                 reused.send(self.client, previous, &source.sender).await?;
             }
-            blocking(move || source.run(scanned, reused, &mount_points)).await
+            drop(reused);
+            blocking(move || source.run(scanned, &so_far.readings, &mount_points)).await
         };
         match join(putting, producing).await {
             (Err(gridvault_client::Error::Input(_)), Err(cause)) => Err(cause),

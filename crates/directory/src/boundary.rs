@@ -41,6 +41,10 @@ impl Boundary {
         Ok(Self { device: top.device(), mount: top.mount() })
     }
 
+    pub fn is_another_mount(self, glimpse: &Glimpse) -> bool {
+        self.mount.is_none() || glimpse.mount() != self.mount
+    }
+
     /// If `name` is a directory beyond the boundary, what is known of it. A subvolume of btrfs has a device of its own,
     /// but is part of the file system. A snapshot is beyond, since each would be a further copy of the whole tree.
     pub fn beyond(self, directory: &OwnedFd, name: &OsStr) -> Option<Glimpse> {
@@ -49,7 +53,6 @@ impl Boundary {
             let name = if name.is_empty() { ".".as_ref() } else { name };
             open(directory, name, OFlags::RDONLY | OFlags::DIRECTORY).is_ok_and(|it| is_btrfs_snapshot(&it))
         };
-        let is_same_mount = self.mount.is_some() && glimpse.mount() == self.mount;
-        (glimpse.device() != self.device && (!is_same_mount || is_snapshot())).then_some(glimpse)
+        (glimpse.device() != self.device && (self.is_another_mount(&glimpse) || is_snapshot())).then_some(glimpse)
     }
 }

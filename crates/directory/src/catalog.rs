@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, HashMap},
     ffi::OsStr,
+    io,
     ops::Range,
     os::unix::ffi::OsStrExt,
     path::{Component, Path, PathBuf},
@@ -14,7 +15,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attribute, Entry, Error, File, Holes, Problem, Result, entry::LinkIdentity};
+use crate::{Attribute, Entry, Error, File, Holes, Problem, Result, entry::LinkIdentity, items::Items};
 
 /// Bounds the work of finding an entry's directory.
 pub(crate) const MAX_DEPTH: u16 = 2048;
@@ -22,6 +23,8 @@ pub(crate) const MAX_DEPTH: u16 = 2048;
 /// Set in the stored mode of a hard link whose holes and attributes are left out, since they are those of an earlier
 /// link. Otherwise any user could make a catalog as large as the product of a file's links and its holes.
 const AS_EARLIER_LINK: u16 = 1 << 12;
+
+pub(crate) const UNDECODABLE: &str = "an entry cannot be decoded";
 
 const MOUNT_POINT: u16 = 1 << 13;
 const TORN: u16 = 1 << 14;
@@ -75,11 +78,13 @@ impl Catalog {
     }
 
     /// Whether both have the same paths, with the same sizes and times of modification.
-    pub(crate) fn looks_like(&self, other: &Self) -> bool {
+    pub(crate) fn looks_like(&self, other: &Items) -> io::Result<bool> {
         fn looks(entry: &Entry) -> impl PartialEq {
             (entry.depth, &entry.name, entry.modified, entry.file().map(|file| file.bytes))
         }
-        self.entries.iter().map(looks).eq(other.entries.iter().map(looks))
+        let (mut own, mut is_alike) = (self.entries.iter(), true);
+        other.for_each(|_, item| is_alike &= own.next().is_some_and(|own| looks(own) == looks(&item.entry)))?;
+        Ok(is_alike && own.next().is_none())
     }
 
     pub(crate) fn parent(&self, index: usize) -> usize {
@@ -116,32 +121,43 @@ pub(crate) fn steps(path: &Path) -> impl Iterator<Item = Component<'_>> {
     path.components().filter(|step| !matches!(step, Component::RootDir | Component::CurDir))
 }
 
-impl Encoded {
-    pub fn new<'a>(entries: impl IntoIterator<Item = &'a Entry>, contents_bytes: u64) -> Self {
-        let (mut encoded, mut end) = (Self { contents_bytes, ..Self::default() }, 0);
-        let mut earlier = EarlierLinks::new();
-        for entry in entries {
-            let marks = (u16::from(entry.is_mount_point) * MOUNT_POINT) | (u16::from(entry.is_torn) * TORN);
-            let marked = (marks != 0).then(|| Entry { mode: entry.mode | marks, ..entry.clone() });
-            let entry = marked.as_ref().unwrap_or(entry);
-            match shareable(entry) {
-                Some((identity, own)) if is_bulky(&own) && earlier.get(&identity) == Some(&own) => {
-                    let mut short =
-                        Entry { mode: entry.mode | AS_EARLIER_LINK, attributes: [].into(), ..entry.clone() };
-                    short.file_mut().into_iter().for_each(|file| file.holes = Holes::default());
-                    append(&mut encoded.entries, &short);
-                }
-                shareable => {
-                    shareable.into_iter().for_each(|(identity, own)| _ = earlier.entry(identity).or_insert(own));
-                    append(&mut encoded.entries, entry);
-                }
+#[derive(Default)]
+pub(crate) struct Encoder {
+    pub encoded: Encoded,
+    /// The offset at which the last file's data ends.
+    end: u64,
+    earlier: EarlierLinks,
+}
+
+impl Encoder {
+    pub fn push(&mut self, entry: &Entry) {
+        let Self { encoded, end, earlier } = self;
+        let marks = (u16::from(entry.is_mount_point) * MOUNT_POINT) | (u16::from(entry.is_torn) * TORN);
+        let marked = (marks != 0).then(|| Entry { mode: entry.mode | marks, ..entry.clone() });
+        let entry = marked.as_ref().unwrap_or(entry);
+        match shareable(entry) {
+            Some((identity, own)) if is_bulky(&own) && earlier.get(&identity) == Some(&own) => {
+                let mut short = Entry { mode: entry.mode | AS_EARLIER_LINK, attributes: [].into(), ..entry.clone() };
+                short.file_mut().into_iter().for_each(|file| file.holes = Holes::default());
+                append(&mut encoded.entries, &short);
             }
-            if let Some(range) = entry.file().map(File::range).filter(|range| !range.is_empty()) {
-                append(&mut encoded.places, &(range.start.wrapping_sub(end) as i64));
-                end = range.end;
+            shareable => {
+                shareable.into_iter().for_each(|(identity, own)| _ = earlier.entry(identity).or_insert(own));
+                append(&mut encoded.entries, entry);
             }
         }
-        encoded
+        if let Some(range) = entry.file().map(File::range).filter(|range| !range.is_empty()) {
+            append(&mut encoded.places, &(range.start.wrapping_sub(*end) as i64));
+            *end = range.end;
+        }
+    }
+}
+
+impl Encoded {
+    pub fn new<'a>(entries: impl IntoIterator<Item = &'a Entry>, contents_bytes: u64) -> Self {
+        let mut encoder = Encoder::default();
+        entries.into_iter().for_each(|entry| encoder.push(entry));
+        Self { contents_bytes, ..encoder.encoded }
     }
 
     /// Records that the backup could not read something.
@@ -203,14 +219,15 @@ impl<'a> Decoder<'a> {
         Self { entries, places, contents_bytes, ..Self::default() }
     }
 
-    /// What the backup could not read. Call this after the last entry.
-    pub fn missing(self) -> Result<Vec<Problem>> {
-        decode_missing(self.places)
+    /// A decoder in the same state, for the bytes that follow.
+    pub fn going_on_with<'b>(self, entries: &'b [u8], places: &'b [u8]) -> Decoder<'b> {
+        let Self { contents_bytes, end, order, earlier, .. } = self;
+        Decoder { entries, places, contents_bytes, end, order, earlier, in_earlier_pages: None }
     }
 
     fn entry(&mut self) -> Result<Entry, &'static str> {
         let mut entry: Entry;
-        (entry, self.entries) = postcard::take_from_bytes(self.entries).or(Err("an entry cannot be decoded"))?;
+        (entry, self.entries) = postcard::take_from_bytes(self.entries).or(Err(UNDECODABLE))?;
         self.order.step_to(&entry)?;
         let is_sound =
             |file: &File| !file.holes.iter().any(Range::is_empty) && file.extents().all(|it| it.start <= it.end);

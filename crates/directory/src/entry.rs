@@ -161,6 +161,12 @@ impl Time {
         Self { seconds: since.as_secs() as i64, nanoseconds: since.subsec_nanos() }
     }
 
+    /// A faulty file system may give a billion nanoseconds or more, which no reader accepts. Returns whether it has.
+    pub(crate) fn make_possible(&mut self) -> bool {
+        let possible = self.nanoseconds.min(999_999_999);
+        std::mem::replace(&mut self.nanoseconds, possible) != possible
+    }
+
     pub(crate) fn as_nanoseconds(self) -> i128 {
         i128::from(self.seconds) * 1_000_000_000 + i128::from(self.nanoseconds)
     }

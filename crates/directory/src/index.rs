@@ -10,9 +10,10 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Encoded, Error, Result,
+    Error, Result,
     catalog::{MAX_DEPTH, Order, Shared, is_a_name, is_bulky, shareable},
     entry::LinkIdentity,
+    spooled::Spooled,
 };
 
 /// About a leaf, which is the least that can be read.
@@ -45,26 +46,28 @@ impl Bound {
 }
 
 impl Index {
-    pub fn of(encoded: &Encoded, page_bytes: u64) -> Result<Self> {
+    /// Also returns whether the catalog has anything but directories.
+    pub fn of(catalog: &Spooled, page_bytes: u64) -> Result<(Self, bool)> {
         let mut index = Self { bounds: vec![Bound::default()], ..Self::default() };
-        let (mut decoder, mut first_pages, mut start) = (encoded.entries(), HashMap::new(), 0);
-        while let Some(entry) = decoder.next().transpose()? {
+        let (mut has_files, mut first_pages, mut start) = (false, HashMap::new(), 0);
+        catalog.for_each(|entry, decoder, [entries, places]| {
+            has_files |= !entry.is_directory();
             if let Some((identity, own)) = shareable(&entry).filter(|(_, own)| is_bulky(own)) {
                 let (page, first) = first_pages.entry(identity).or_insert((index.bounds.len(), own));
                 if *page != index.bounds.len() {
                     index.links.insert(identity, first.clone());
                 }
             }
-            let entries = (encoded.entries.len() - decoder.entries.len()) as u64;
             // A long path makes its page longer, or the index could outgrow the catalog.
             let path_bytes = || decoder.order.0.iter().map(|name| 1 + name.len() as u64).sum::<u64>();
-            if decoder.entries.is_empty() || entries - start >= page_bytes && entries - start >= 8 * path_bytes() {
-                let places = (encoded.places.len() - decoder.places.len()) as u64;
+            if entries == catalog.entries.bytes || entries - start >= page_bytes && entries - start >= 8 * path_bytes()
+            {
                 index.bounds.push(Bound { entries, places, end: decoder.end, order: decoder.order.clone() });
                 start = entries;
             }
-        }
-        Ok(index)
+            Ok(())
+        })?;
+        Ok((index, has_files))
     }
 
     /// Accepts only pages that cover the catalog, in the order of their paths.

@@ -16,23 +16,29 @@ use std::{
     time::SystemTime,
 };
 
-use gridvault_os::{FileSystem, is_from_a_lower_layer};
+use gridvault_os::{FileSystem, is_from_a_lower_layer, stalls::watched};
 use rayon::prelude::*;
 use rustix::fs::{AtFlags, Stat, StatxFlags, statat, statx};
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    Catalog, Entry, Problem, Stamp, Time,
+    Entry, Problem, Stamp, Time,
     boundary::Glimpse,
     cursor::Cursor,
+    items::{Item, Items},
     metadata::{describe, describe_stamp},
     stamps::{is_in_tick, is_settled_by},
     trust::Volumes,
 };
 
+const DIRECTORIES_AT_ONCE: usize = 4096;
+
 pub(crate) struct Inventory {
-    pub catalog: Catalog,
-    /// One for each entry of the catalog.
-    pub seen: Vec<Seen>,
+    pub items: Items,
+    /// For each device, the ctime of the last file to change before the scan ended.
+    pub last_changes: HashMap<u64, Time>,
+    /// Whether a file had changed in the tick in which the scan ended.
+    pub has_a_fresh_stamp: bool,
     /// When the backup's first scan began.
     pub began: SystemTime,
     /// Those whose stamps count.
@@ -43,7 +49,7 @@ pub(crate) struct Inventory {
 }
 
 /// What a scan saw of an entry, beyond what is stored.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Seen {
     pub identity: Identity,
     pub changed: Time,
@@ -66,10 +72,12 @@ pub(crate) struct Seen {
     pub volume_group: Option<u8>,
     /// See [`FileSystem::stays_itself`].
     pub volume_stays_itself: bool,
+    /// The previous backup has the same stamp, whether or not that is believed, or has none and the same size and time.
+    pub was_read_before: bool,
 }
 
 /// What stays the same when a file is renamed. It has a file's time of modification, since inodes are reused.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Identity {
     pub device: u64,
     pub inode: u64,
@@ -82,7 +90,7 @@ impl Identity {
     }
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum State {
     /// A regular file whose data is not in the stream yet.
     Unread,
@@ -107,6 +115,11 @@ impl Seen {
     /// The device and inode of the thing that this entry is sure to store.
     pub fn kept_as(&self) -> Option<(u64, u64)> {
         (self.state == State::Kept && !self.has_lost_its_number).then(|| self.identity.device_and_inode())
+    }
+
+    /// Its device and inode, if it is [untraceable](is_untraceable) and has not been given up.
+    pub fn untraceable_as(&self) -> Option<(u64, u64)> {
+        (self.is_untraceable && self.state != State::Failed).then(|| self.identity.device_and_inode())
     }
 
     pub fn beyond(glimpse: &Glimpse) -> Self {
@@ -179,154 +192,137 @@ fn may_be_a_copy(directory: &OwnedFd, entry: &Entry) -> bool {
 }
 
 impl Inventory {
-    /// The indexes of the entries that are in this state.
-    pub fn those(&self, state: State) -> impl Iterator<Item = usize> {
-        (0..self.seen.len()).filter(move |&index| self.seen[index].state == state)
-    }
-
-    /// The device and inode of each entry that is to be stored, if they are still its own.
-    pub fn kept(&self) -> impl Iterator<Item = (u64, u64)> {
-        self.seen.iter().filter_map(Seen::kept_as)
-    }
-
     /// Notes that these inode numbers [may have been reused](Age::may_reuse_a_number) since the entries were made.
-    pub fn doubt(&mut self, numbers: &HashSet<(u64, u64)>) {
-        for seen in &mut self.seen {
-            seen.has_lost_its_number |= numbers.contains(&seen.identity.device_and_inode());
+    pub fn doubt(&mut self, numbers: &HashSet<(u64, u64)>) -> io::Result<()> {
+        if numbers.is_empty() {
+            return Ok(());
         }
-    }
-
-    /// The device, inode and path of each [untraceable](is_untraceable) file that has not been given up.
-    pub fn untraceable(&self) -> impl Iterator<Item = ((u64, u64), PathBuf)> {
-        let seen = self.seen.iter().enumerate().filter(|(_, seen)| seen.is_untraceable && seen.state != State::Failed);
-        seen.map(|(index, seen)| (seen.identity.device_and_inode(), self.catalog.path(index)))
-    }
-
-    pub fn fail(&mut self, index: usize, why: &str) {
-        self.seen[index].state = State::Failed;
-        self.problems.push(Problem::loss(&self.catalog.path(index), why));
-    }
-
-    /// Gives a hard link all that has been read under the name `first`.
-    pub fn share(&mut self, first: usize, link: usize) {
-        let Entry { depth, name, .. } = take(&mut self.catalog.entries[link]);
-        self.catalog.entries[link] = Entry { depth, name, ..self.catalog.entries[first].clone() };
-        self.seen[link].state = State::Kept;
+        self.items.edit(|_, Item { seen, .. }| {
+            seen.has_lost_its_number |= numbers.contains(&seen.identity.device_and_inode())
+        })
     }
 
     /// Records as lost what is gone because another file system has taken the place of its own.
-    pub fn fail_unmounted(&mut self, top: &OwnedFd) {
-        let (mut cursor, mut mounts) = (Cursor::new(top), HashMap::new());
-        for index in Vec::from_iter(self.those(State::Gone)) {
-            let mut directories = self.catalog.ancestors(index).filter(|&it| self.catalog.entries[it].is_directory());
-            let nearest = directories.find_map(|directory| {
-                let ask = || mount_of(cursor.enter(&self.catalog.path(directory)).ok()?, "".as_ref()).ok();
-                *mounts.entry(directory).or_insert_with(ask)
-            });
-            drop(directories);
-            if nearest != Some(self.seen[index].mount) {
-                self.fail(index, "its file system was unmounted, or hidden by another, during the backup");
-            }
+    pub fn fail_unmounted(&mut self, top: &OwnedFd) -> io::Result<()> {
+        if !self.items.has.gone {
+            return Ok(());
         }
+        let (mut cursor, mut mounts) = (Cursor::new(top), HashMap::<PathBuf, _>::new());
+        self.items.edit(|path, Item { entry, seen }| {
+            if seen.state != State::Gone {
+                return;
+            }
+            let nearest = path.ancestors().skip(usize::from(!entry.is_directory())).find_map(|directory| {
+                let ask = || mount_of(cursor.enter(directory).ok()?, "".as_ref()).ok();
+                *mounts.entry(directory.into()).or_insert_with(|| watched(directory, ask))
+            });
+            if nearest != Some(seen.mount) {
+                seen.state = State::Failed;
+                let why = "its file system was unmounted, or hidden by another, during the backup";
+                self.problems.push(Problem::loss(path, why));
+            }
+        })
     }
 
     /// Whether any name may have come or gone since the scan, which began at `scanned`.
     pub fn is_stale(&self, top: &OwnedFd, scanned: SystemTime) -> io::Result<bool> {
-        Ok(crate::threads()?.install(|| self.changed(top, scanned).any(|_| true)))
+        Ok(!self.stale_directories(top, scanned, 1)?.is_empty())
     }
 
-    /// The directories in which a name may have come or gone since the scan, which began at `scanned`.
-    pub fn stale_directories(&self, top: &OwnedFd, scanned: SystemTime) -> io::Result<Vec<PathBuf>> {
-        Ok(crate::threads()?.install(|| self.changed(top, scanned).collect()))
-    }
-
-    fn changed(&self, top: &OwnedFd, scanned: SystemTime) -> impl ParallelIterator<Item = PathBuf> {
-        let if_changed = move |cursor: &mut Cursor, index: usize| {
-            let (Seen { identity, changed, .. }, path) = (self.seen[index], self.catalog.path(index));
-            let now = cursor.stat(&path).map(|stat| describe_stamp(&stat));
+    /// The directories in which a name may have come or gone since the scan, which began at `scanned`. It looks no
+    /// further once it has `enough`.
+    pub fn stale_directories(&self, top: &OwnedFd, scanned: SystemTime, enough: usize) -> io::Result<Vec<PathBuf>> {
+        let if_changed = |cursor: &mut Cursor, (path, Seen { identity, changed, .. }): (PathBuf, Seen)| {
+            let now = watched(&path, || cursor.stat(&path)).map(|stat| describe_stamp(&stat));
             let is_same = |now: Stamp| (now.inode, now.changed) == (identity.inode, changed);
             (!now.is_ok_and(|now| is_same(now) && is_settled_by(now, scanned))).then_some(path)
         };
-        let is_listed = |&index: &usize| {
-            self.catalog.entries[index].is_directory() && !self.seen[index].is_former && !self.seen[index].is_beyond
-        };
-        let directories = (0..self.seen.len()).into_par_iter().filter(is_listed);
-        directories.map_init(|| Cursor::new(top), if_changed).flatten_iter()
+        let (threads, mut walk, mut stale) = (crate::threads()?, self.items.walk(), Vec::new());
+        loop {
+            let mut listed = Vec::new();
+            while listed.len() < DIRECTORIES_AT_ONCE
+                && stale.len() < enough
+                && let Some(Item { entry, seen }) = walk.next()?
+            {
+                let is_listed = entry.is_directory() && !seen.is_former && !seen.is_beyond;
+                listed.extend(is_listed.then(|| (walk.path().to_owned(), seen)));
+            }
+            if listed.is_empty() {
+                return Ok(stale);
+            }
+            threads.install(|| {
+                stale.par_extend(listed.into_par_iter().map_init(|| Cursor::new(top), if_changed).flatten_iter())
+            });
+        }
     }
 
     /// Adds a later scan. A file that has been read under its path is not read again, however it has changed.
-    pub fn merge(mut self, mut later: Self) -> Self {
+    pub fn merge(mut self, mut later: Self) -> io::Result<Self> {
         // `replaced_depth` is that of an entry which is no directory, where the other scan may have found one.
         // `arrival_depth` is that of a directory on which something has been mounted since the earlier scan.
-        let (mut merged, mut replaced_depth, mut arrival_depth) = (Vec::new(), None, None);
-        for pair in align(&self.catalog.entries, &later.catalog.entries) {
-            let old = pair.0.map(|index| (take(&mut self.catalog.entries[index]), self.seen[index]));
-            let new = pair.1.map(|index| (take(&mut later.catalog.entries[index]), later.seen[index]));
-            let depth = old.as_ref().or(new.as_ref()).map(|(entry, _)| entry.depth);
+        let (mut replaced_depth, mut arrival_depth) = (None, None);
+        let mut walks = [take(&mut self.items), later.items].map(Items::into_walk);
+        let mut heads = [walks[0].next()?, walks[1].next()?];
+        loop {
+            let order = match heads {
+                [None, None] => break,
+                [Some(_), None] => Ordering::Less,
+                [None, Some(_)] => Ordering::Greater,
+                [Some(_), Some(_)] => walks[0].path().cmp(walks[1].path()),
+            };
+            let mut advance = |side: usize| io::Result::Ok(std::mem::replace(&mut heads[side], walks[side].next()?));
+            let old = if order.is_le() { advance(0)? } else { None };
+            let new = if order.is_ge() { advance(1)? } else { None };
+            let depth = old.as_ref().or(new.as_ref()).map(|item| item.entry.depth);
             replaced_depth = replaced_depth.filter(|&replaced| depth > Some(replaced));
-            let [was_mounted, is_mounted] = [&old, &new].map(|it| it.as_ref().is_some_and(|it| it.1.is_mount_point));
+            let [was_mounted, is_mounted] = [&old, &new].map(|it| it.as_ref().is_some_and(|it| it.seen.is_mount_point));
             let has_arrived = old.is_some() && is_mounted && !was_mounted;
             arrival_depth = arrival_depth.filter(|&arrival| depth > Some(arrival)).or(depth.filter(|_| has_arrived));
-            let ((entry, seen), is_former) = match (old, new) {
+            let (Item { entry, seen }, is_former) = match (old, new) {
                 _ if replaced_depth.is_some() => continue,
                 (Some(old), Some(new)) if arrival_depth.is_none() && stands_for(&old, &new) => (old, false),
                 (_, Some(new)) => (new, false),
-                (Some(old), None) if old.0.is_directory() || old.1.state == State::Kept => (old, true),
+                (Some(old), None) if old.entry.is_directory() || old.seen.state == State::Kept => (old, true),
                 _ => continue,
             };
             replaced_depth = depth.filter(|_| !entry.is_directory());
             let is_mount_point = entry.is_directory() && (was_mounted || is_mounted);
-            merged.push((entry, Seen { is_former, is_mount_point, ..seen }));
+            self.items.push(&Item { entry, seen: Seen { is_former, is_mount_point, ..seen } });
         }
-        let (entries, seen) = merged.into_iter().unzip();
         self.problems.append(&mut later.problems);
         self.emptied.extend(later.emptied);
-        Self { catalog: Catalog::new(entries), seen, ..self }
+        Ok(self)
     }
 
     /// Drops the former names of files that have been read under new ones, and former directories that hold nothing.
-    pub fn without_former_names(self) -> Self {
-        let present = self.seen.iter().filter(|seen| seen.state == State::Kept && !seen.is_former);
-        let present: HashSet<_> = present.map(|seen| seen.identity).collect();
-        let (mut kept, mut next_depth) = (Vec::with_capacity(self.seen.len()), 0);
-        for (entry, seen) in self.catalog.entries.into_iter().zip(self.seen).rev() {
-            let is_needed =
-                if entry.is_directory() { next_depth > entry.depth } else { !present.contains(&seen.identity) };
-            if !seen.is_former || is_needed {
-                next_depth = entry.depth;
-                kept.push((entry, seen));
-            }
+    pub fn drop_former_names(&mut self) -> io::Result<()> {
+        if !self.items.has.former {
+            return Ok(());
         }
-        let (entries, seen) = kept.into_iter().rev().unzip();
-        Self { catalog: Catalog::new(entries), seen, ..self }
+        let (all, mut only_former) = (take(&mut self.items), HashSet::new());
+        all.for_each(|_, Item { seen, .. }| only_former.extend(seen.is_former.then_some(seen.identity)))?;
+        all.for_each(|_, Item { seen, .. }| {
+            if seen.state == State::Kept && !seen.is_former {
+                only_former.remove(&seen.identity);
+            }
+        })?;
+        let mut empty_so_far = Vec::<Item>::new();
+        all.for_each(|_, item| {
+            empty_so_far.retain(|above| above.entry.depth < item.entry.depth);
+            if item.seen.is_former && item.entry.is_directory() {
+                empty_so_far.push(item);
+            } else if !item.seen.is_former || only_former.contains(&item.seen.identity) {
+                empty_so_far.drain(..).chain([item]).for_each(|item| self.items.push(&item));
+            }
+        })
     }
 }
 
 /// Whether the earlier of two entries of one path is the one to keep. What an unmounting has uncovered never is.
-fn stands_for((old, was): &(Entry, Seen), (new, is): &(Entry, Seen)) -> bool {
+fn stands_for(Item { entry: old, seen: was }: &Item, Item { entry: new, seen: is }: &Item) -> bool {
     let is_same_file = old.file().is_some()
         && new.file().is_some()
         && !was.has_lost_its_number
         && was.identity.device_and_inode() == is.identity.device_and_inode();
     was.state != State::Gone && (is_same_file || was.mount != is.mount)
-}
-
-/// For each path that either list has, in the catalog's order, its index in each.
-fn align(old: &[Entry], new: &[Entry]) -> Vec<(Option<usize>, Option<usize>)> {
-    let (mut pairs, mut next, mut paths) = (Vec::new(), [0, 0], [Vec::new(), Vec::new()]);
-    loop {
-        let heads = [old.get(next[0]), new.get(next[1])];
-        for (path, head) in paths.iter_mut().zip(heads) {
-            path.truncate(head.map_or(0, |entry| entry.depth.into()));
-            path.extend(head.map(|entry| &entry.name));
-        }
-        let order = match heads {
-            [None, None] => return pairs,
-            [Some(_), None] => Ordering::Less,
-            [None, Some(_)] => Ordering::Greater,
-            [Some(_), Some(_)] => paths[0].cmp(&paths[1]),
-        };
-        pairs.push((order.is_le().then_some(next[0]), order.is_ge().then_some(next[1])));
-        next = [next[0] + usize::from(order.is_le()), next[1] + usize::from(order.is_ge())];
-    }
 }

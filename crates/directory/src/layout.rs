@@ -1,6 +1,6 @@
 //! The layout of a directory backup's stream: file data, an index, entries, places, missing files, and a footer.
 
-use std::ops::Range;
+use std::{io, ops::Range};
 
 use bytes::Bytes;
 use futures::try_join;
@@ -11,6 +11,7 @@ use crate::{
     Encoded, Error, Result,
     browse::{ReadRange, ranges_of},
     index::{Bound, Index, PAGE_BYTES},
+    spooled::{Spool, Spooled},
 };
 
 /// The start of the root metadata of a directory's backup. The number is the format's version.
@@ -23,6 +24,7 @@ const INDEXED: [u8; 2] = [0x80, 0];
 const UNINDEXED_PAGES: u64 = 4;
 /// How much of the end of the stream is read first. It holds the whole catalog for about a thousand files.
 const TAIL_BYTES: u64 = 64 << 10;
+const FETCH_BYTES: usize = 8 << 20;
 /// Bounds memory, since a catalog may be read whole and a few blocks can describe a stream of any length. It allows for
 /// some 100 million files.
 const MAX_CATALOG_BYTES: u64 = 8 << 30;
@@ -52,50 +54,77 @@ fn has_mark(metadata: &[u8]) -> bool {
 }
 
 impl Encoded {
-    /// Makes the checks that a reader will. A catalog that failed them would cost all files of the backup.
-    pub(crate) fn check(&self) -> Result<()> {
-        if (self.entries.len() + self.places.len()) as u64 > MAX_CATALOG_BYTES {
-            return Err(Error::Unrestorable("it is over 8 GiB; back the directory up in parts"));
-        }
-        match self.entries().find_map(Result::err) {
-            Some(Error::Malformed(why)) => Err(Error::Unrestorable(why)),
-            other => other.map_or(Ok(()), Err),
-        }
-    }
-
     fn has_files(&self) -> bool {
         self.entries().map_while(Result::ok).any(|entry| !entry.is_directory())
     }
 
     /// The part of the stream that follows the files' data.
-    pub fn into_pieces(self) -> Vec<Piece> {
+    pub fn into_pieces(self) -> io::Result<Vec<Piece>> {
         self.into_pieces_with(PAGE_BYTES)
     }
 
-    pub fn into_pieces_with(self, page_bytes: u64) -> Vec<Piece> {
-        let mut pieces = Vec::from_iter((!self.has_files()).then_some(Piece::NoFiles));
-        let is_large = self.entries.len() as u64 > UNINDEXED_PAGES * page_bytes;
-        let index = is_large.then(|| Index::of(&self, page_bytes).ok()).flatten();
-        let Self { entries, mut places, mut contents_bytes } = self;
-        let mut entries = vec![Bytes::from(entries)];
-        if let Some(mut index) = index {
-            entries = vec![Bytes::from_static(&INDEXED), entries[0].slice(1..)];
-            index.bounds[1..].iter_mut().for_each(|bound| bound.entries += 1);
-            let mut index = postcard::to_stdvec(&index).expect("a vector takes all that it is given");
-            index.extend((index.len() as u64).to_le_bytes());
-            contents_bytes += index.len() as u64;
-            pieces.extend([Piece::Cut, Piece::Data(index.into())]);
-        }
-        let places_start = contents_bytes + entries.iter().map(|part| part.len() as u64).sum::<u64>();
-        places.extend([contents_bytes, places_start].map(u64::to_le_bytes).as_flattened());
-        pieces.push(Piece::Cut);
-        pieces.extend(entries.into_iter().map(Piece::Data).chain([Piece::Cut, Piece::Data(places.into())]));
-        pieces
+    pub fn into_pieces_with(self, page_bytes: u64) -> io::Result<Vec<Piece>> {
+        let (has_files, mut catalog) = (self.has_files(), Spooled::default());
+        catalog.append(self);
+        let index = Index::of(&catalog, page_bytes).ok().map(|(index, _)| index);
+        catalog.into_pieces(index, page_bytes, has_files).collect()
     }
 
     pub async fn fetch(client: &Client, root: &Root) -> Result<Self> {
         let layout = Layout::read(ranges_of(client, root)?, root.bytes).await?;
         let (entries, places) = try_join!(layout.get(layout.entries.clone()), layout.get(layout.places.clone()))?;
+        Ok(Self { entries, places, contents_bytes: layout.entries.start })
+    }
+}
+
+impl Spooled {
+    /// The part of the stream that follows the files' data. This makes the checks that a reader will, since a catalog that
+    /// failed them would cost all files of the backup.
+    pub fn into_checked_pieces(self) -> Result<impl Iterator<Item = io::Result<Piece>>> {
+        if self.entries.bytes + self.places.bytes > MAX_CATALOG_BYTES {
+            return Err(Error::Unrestorable("it is over 8 GiB; back the directory up in parts"));
+        }
+        match Index::of(&self, PAGE_BYTES) {
+            Ok((index, has_files)) => Ok(self.into_pieces(Some(index), PAGE_BYTES, has_files)),
+            Err(Error::Malformed(why)) => Err(Error::Unrestorable(why)),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn into_pieces(
+        self,
+        index: Option<Index>,
+        page_bytes: u64,
+        has_files: bool,
+    ) -> impl Iterator<Item = io::Result<Piece>> {
+        let Self { entries, mut places, mut contents_bytes } = self;
+        let (mut start, mut entries_bytes, mut skipped_bytes) =
+            (Vec::from_iter((!has_files).then_some(Piece::NoFiles)), entries.bytes, 0);
+        start.push(Piece::Cut);
+        if let Some(mut index) = index.filter(|_| entries.bytes > UNINDEXED_PAGES * page_bytes) {
+            index.bounds[1..].iter_mut().for_each(|bound| bound.entries += 1);
+            let mut index = postcard::to_stdvec(&index).expect("a vector takes all that it is given");
+            index.extend((index.len() as u64).to_le_bytes());
+            (contents_bytes, entries_bytes, skipped_bytes) =
+                (contents_bytes + index.len() as u64, entries_bytes + 1, 1);
+            start.extend([Piece::Data(index.into()), Piece::Cut, Piece::Data(Bytes::from_static(&INDEXED))]);
+        }
+        places.push([contents_bytes, contents_bytes + entries_bytes].map(u64::to_le_bytes).concat());
+        let data = move |chunk: io::Result<Bytes>| Ok(Piece::Data(chunk?.slice(std::mem::take(&mut skipped_bytes)..)));
+        let entries = start.into_iter().map(Ok).chain(entries.chunks.into_reader().map(data));
+        entries.chain([Ok(Piece::Cut)]).chain(places.chunks.into_reader().map(|chunk| chunk.map(Piece::Data)))
+    }
+
+    pub async fn fetch(client: &Client, root: &Root) -> Result<Self> {
+        let layout = Layout::read(ranges_of(client, root)?, root.bytes).await?;
+        let fetch = async |Range { start, end }: Range<u64>| {
+            let mut spool = Spool::default();
+            for start in (start..end).step_by(FETCH_BYTES) {
+                spool.push(layout.get(start..end.min(start + FETCH_BYTES as u64)).await?);
+            }
+            Ok::<_, Error>(spool)
+        };
+        let (entries, places) = try_join!(fetch(layout.entries.clone()), fetch(layout.places.clone()))?;
         Ok(Self { entries, places, contents_bytes: layout.entries.start })
     }
 }
@@ -149,12 +178,17 @@ impl Layout {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Entry;
+    use crate::{Entry, spooled::Spooler};
 
     #[test]
     fn a_writer_refuses_the_catalogs_that_a_reader_would() {
-        assert!(Encoded::new([&Entry::default()], 0).check().is_ok());
+        let check = |top: &Entry| {
+            let mut catalog = Spooler::default();
+            catalog.push(top);
+            catalog.finish(0, []).into_checked_pieces().map(drop)
+        };
+        assert!(check(&Entry::default()).is_ok());
         let impossible = Entry { mode: 1 << 15, ..Entry::default() };
-        assert!(matches!(Encoded::new([&impossible], 0).check(), Err(Error::Unrestorable(_))));
+        assert!(matches!(check(&impossible), Err(Error::Unrestorable(_))));
     }
 }

@@ -16,6 +16,7 @@ mod entry;
 mod exclusions;
 mod index;
 mod inventory;
+mod items;
 mod layout;
 mod links;
 mod mend;
@@ -23,15 +24,20 @@ mod metadata;
 mod mount_points;
 mod moves;
 mod names;
+mod pieces;
 mod privacy;
 mod privileges;
 mod read;
+mod readings;
 mod recheck;
 mod restore;
 mod reuse;
 mod scan;
+mod so_far;
 mod source;
+mod spooled;
 mod stamps;
+mod tape;
 mod target;
 mod trust;
 mod write;
@@ -152,10 +158,12 @@ impl Problem {
 }
 
 /// The number of threads for file I/O. They mostly wait for the file system, so it does not depend on the cores.
-const THREADS: usize = 8;
+fn thread_count() -> usize {
+    gridvault_os::most_threads().min(8)
+}
 
 fn threads() -> io::Result<rayon::ThreadPool> {
-    rayon::ThreadPoolBuilder::new().num_threads(THREADS).build().map_err(io::Error::other)
+    rayon::ThreadPoolBuilder::new().num_threads(thread_count()).build().map_err(io::Error::other)
 }
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {

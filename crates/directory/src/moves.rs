@@ -30,7 +30,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use gridvault_os::{FileSystem, Renames, is_from_a_lower_layer};
+use gridvault_os::{FileSystem, Renames, is_from_a_lower_layer, stalls};
 use parking_lot::Mutex;
 use rustix::fs::{
     OFlags, RawDir, Stat, fstat,
@@ -43,8 +43,9 @@ use crate::{
     cursor::{Cursor, open},
     inventory::{Age, is_untraceable},
     metadata::{describe, describe_stamp, has_proc, in_proc},
-    scan::names_in,
+    scan::{excludes_at_a_glimpse, names_in},
     stamps::{is_from_a_clock, is_in_tick},
+    tape::Tape,
 };
 
 /// How many times in a row a thing may move on between the report of its arrival and the look at it.
@@ -88,13 +89,25 @@ struct Log {
     directories: HashMap<i32, Watched>,
     /// The directories for which there was no watch, each with its device and the stamp that it had then, unless a
     /// change might have left that as it was.
-    unwatched: Vec<(PathBuf, u64, Option<Stamp>)>,
+    unwatched: Tape<(OsString, u64, Option<Stamp>)>,
     /// For each device, unless fanotify has refused it.
     file_systems: HashMap<u64, Option<Renames>>,
     /// Where something has arrived or been made. A link is made too, and may become a file's only one.
     unsearched: HashSet<Place>,
     has_overflowed: bool,
     untraceable: HashMap<Inode, PathBuf>,
+}
+
+impl Log {
+    /// The unwatched directories that may have changed, other than those on the devices that have been `heard`.
+    fn restless(&self, top: &OwnedFd, heard: &HashSet<u64>) -> impl Iterator<Item = io::Result<PathBuf>> {
+        let mut cursor = Cursor::new(top);
+        let mut if_restless = move |(path, device, stamp): (OsString, u64, _)| {
+            let is_unchanged = || cursor.stat(path.as_ref()).is_ok_and(|stat| Some(describe_stamp(&stat)) == stamp);
+            (!heard.contains(&device) && !stalls::watched(&path, is_unchanged)).then(|| path.into())
+        };
+        self.unwatched.read().filter_map(move |unwatched| unwatched.map(&mut if_restless).transpose())
+    }
 }
 
 struct Watched {
@@ -165,7 +178,7 @@ impl Moves {
             Some(watch) => drop(log.directories.insert(watch, watched)),
             None => {
                 let stamp = Some(stamp).filter(|&stamp| !is_in_tick(stamp, SystemTime::now()));
-                log.unwatched.push((watched.path, watched.inode.0, stamp));
+                log.unwatched.push(&(watched.path.into(), watched.inode.0, stamp));
             }
         }
     }
@@ -184,20 +197,14 @@ impl Moves {
             }
         }
         let has_caught_up = search.is_all && search.log.unsearched.is_empty() && !search.log.has_overflowed;
-        let mut cursor = Cursor::new(top);
-        let mut is_unchanged =
-            |path: &Path, stamp| cursor.stat(path).is_ok_and(|stat| Some(describe_stamp(&stat)) == stamp);
         // fanotify tells of the whole file system, and what it cannot place must be taken to be in the tree.
-        if has_caught_up && search.log.unwatched.iter().all(|(path, _, stamp)| is_unchanged(path, *stamp)) {
+        if has_caught_up && search.log.restless(top, &HashSet::new()).next().is_none() {
             return Ok(Moved { things: search.things, is_all: true, restless: Vec::new() });
         }
 
         let heard = search.ask_fanotify(top);
-        let Log { unwatched, file_systems, .. } = &*search.log;
-        let unheard =
-            unwatched.iter().filter(|(path, device, stamp)| !heard.contains(device) && !is_unchanged(path, *stamp));
-        let restless = Vec::from_iter(unheard.map(|(path, ..)| path.clone()));
-        let has_heard_all = heard.len() == file_systems.len() && heard.len() < MAX_FILE_SYSTEMS;
+        let restless: Vec<_> = search.log.restless(top, &heard).collect::<io::Result<_>>()?;
+        let has_heard_all = heard.len() == search.log.file_systems.len() && heard.len() < MAX_FILE_SYSTEMS;
         Ok(Moved { things: search.things, is_all: (has_caught_up || has_heard_all) && restless.is_empty(), restless })
     }
 
@@ -243,7 +250,7 @@ fn wait_for_reports(directory: &OwnedFd) {
 /// Waits for the reports of these directories, and then of those above them, since any on the way may have been moved.
 pub(crate) fn wait_for_reports_along(top: &OwnedFd, paths: &[PathBuf]) {
     for path in BTreeSet::from_iter(paths.iter().flat_map(|path| path.ancestors())).into_iter().rev() {
-        Cursor::new(top).open_directory(path).iter().for_each(wait_for_reports);
+        stalls::watched(path, || Cursor::new(top).open_directory(path).iter().for_each(wait_for_reports));
     }
 }
 
@@ -311,15 +318,25 @@ impl Search<'_> {
 
     fn look_in<'n>(&mut self, directory: &OwnedFd, path: &Path, names: impl Iterator<Item = &'n OsStr>, levels: usize) {
         for name in names {
-            if let Some(thing) = self.unless_gone(open(directory, name, OFlags::PATH)) {
-                self.look_at(&thing, &path.join(name), levels);
+            let excludes = |is_directory| self.options.exclusions.excludes(path, name.as_ref(), is_directory);
+            if excludes_at_a_glimpse(excludes, directory, name) {
+                continue;
             }
+            stalls::watched(path.join(name), || {
+                let thing = self.unless_gone(open(directory, name, OFlags::PATH))?;
+                self.look_at(&thing, &path.join(name), levels)
+            });
         }
         wait_for_reports(directory);
     }
 
     /// A directory is searched through its descriptor, so it does not matter if it moves on.
     fn look_at(&mut self, thing: &OwnedFd, path: &Path, levels: usize) -> Option<()> {
+        // It may be a mount that hangs. That cannot have moved by itself, and holds nothing of the backup.
+        let beyond = self.boundary.and_then(|boundary| Some((boundary, boundary.beyond(thing, "".as_ref())?)));
+        if beyond.as_ref().is_some_and(|(boundary, glimpse)| boundary.is_another_mount(glimpse)) {
+            return None;
+        }
         let stat = self.unless_gone(fstat(thing)).filter(|stat| stat.st_nlink > 0)?;
         let (entry, inode) = (describe(&stat), inode_of(&stat));
         if self.options.exclusions.excludes("".as_ref(), path, entry.is_directory()) {
@@ -332,7 +349,7 @@ impl Search<'_> {
         if is_old && self.things.insert(inode, path.into()).is_some() {
             self.repeats += 1;
         }
-        if !entry.is_directory() || self.boundary.is_some_and(|it| it.beyond(thing, "".as_ref()).is_some()) {
+        if !entry.is_directory() || beyond.is_some() {
             return None;
         }
         self.is_all &= levels > 0;

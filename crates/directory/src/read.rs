@@ -4,27 +4,31 @@ mod file;
 mod second_reading;
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, VecDeque},
     io::{self, ErrorKind},
+    iter,
     ops::Range,
     os::fd::OwnedFd,
-    path::Path,
-    sync::mpsc::{SyncSender, sync_channel},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        mpsc::{SyncSender, sync_channel},
+    },
     thread,
 };
 
 use bytes::Bytes;
 pub(crate) use file::open_to_read;
 use gridvault_client::Piece;
-use gridvault_os::{FileSystem, UncachedFile};
+use gridvault_os::{
+    FileSystem, UncachedFile,
+    stalls::{step, unwatched, watched},
+};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
-    BackupOptions, Entry, Problem, THREADS,
-    cursor::Cursor,
-    inventory::{Seen, State},
-    links::Links,
-    stamps::Stamps,
+    BackupOptions, Problem, cursor::Cursor, inventory::State, items::Item, links::Links, pieces, stamps::Stamps,
+    thread_count,
 };
 
 /// Files below this size are packed together into shared leaves. A larger file gets its own leaves, so that it is
@@ -34,36 +38,33 @@ pub(crate) const SMALL_FILE_BYTES: u64 = 64 << 10;
 const BATCH_BYTES: u64 = 2 << 20;
 const MAX_FILES_IN_BATCH: usize = 1024;
 
-/// A file that is to be read. Reading updates its entry, and what has been seen of it.
-pub(crate) struct Unread<'a> {
-    /// The entry's index in the catalog.
+/// A file that is to be read. Reading updates its item.
+pub(crate) struct Unread {
+    /// Its index among the tree's items.
     pub index: usize,
-    /// Set if the file is left unread, because the entry with this index is another name of it.
+    /// Set if the file is left unread, because the item with this index is another name of it.
     pub link_to: Option<usize>,
-    pub entry: &'a mut Entry,
-    pub directory: &'a Path,
-    pub seen: Seen,
+    pub item: Item,
+    pub directory: Arc<Path>,
 }
 
-/// Passes the files' data to `yield_up`. The data begins at offset `place` in the stream; returns the offset of its
-/// end. Without `stamps`, no file keeps its stamp.
+/// Sends the files' data, which begins at offset `place` in the stream, and returns the offset of its end. `on_read` is
+/// given the files whose data has been sent, with their problems. Without `stamps`, no file keeps its stamp.
 pub(crate) fn read_all(
     top: &OwnedFd,
     options: &BackupOptions,
-    files: &mut [Unread],
+    files: impl Iterator<Item = io::Result<Unread>>,
     stamps: Option<&Stamps>,
     mut place: u64,
-    problems: &mut Vec<Problem>,
-    mut yield_up: impl FnMut(Vec<Piece>) -> io::Result<()>,
+    stream: &pieces::Sender,
+    mut on_read: impl FnMut(Vec<Unread>, Vec<Problem>),
 ) -> io::Result<u64> {
-    let mut shares: [Vec<_>; THREADS] = Default::default();
-    let batches = batches(files);
-    let (count, links) = (batches.len(), &Links::default());
-    batches.into_iter().enumerate().for_each(|(number, batch)| shares[number % THREADS].push(batch));
+    let (mut batches, links) = (batches(files), &Links::default());
     thread::scope(|scope| {
-        let mut readers = Vec::new();
-        for share in shares.into_iter().filter(|share| !share.is_empty()) {
-            let (sender, receiver) = sync_channel(0);
+        // The readers that have a batch, in the order of those batches.
+        let mut busy = VecDeque::new();
+        for batch in batches.by_ref().take(thread_count()) {
+            let ((sender, receiver), (work, to_do)) = (sync_channel(0), sync_channel(1));
             let mut reader = Reader {
                 cursor: Cursor::new(top),
                 options,
@@ -74,65 +75,72 @@ pub(crate) fn read_all(
                 output: Output::default(),
             };
             thread::Builder::new()
-                .spawn_scoped(scope, move || share.into_iter().try_for_each(|batch| reader.read_batch(batch)))?;
-            readers.push(receiver);
+                .spawn_scoped(scope, move || to_do.into_iter().try_for_each(|batch| reader.read_batch(batch)))?;
+            drop(work.send(batch?));
+            busy.push_back((work, receiver));
         }
-        for reader in readers.iter().cycle().take(count) {
-            let mut done = None;
-            while done.is_none() {
-                let message = reader.recv().map_err(io::Error::other)?;
-                yield_up(message.pieces)?;
-                done = message.done;
+        while let Some((_, reader)) = busy.front() {
+            let Message { pieces, done } = reader.recv().map_err(io::Error::other)?;
+            if done.is_some()
+                && let Some(idle) = busy.pop_front()
+                && let Some(batch) = batches.next()
+            {
+                drop(idle.0.send(batch?));
+                busy.push_back(idle);
             }
-            if let Some(done) = done {
-                done.files.iter_mut().filter_map(|file| file.entry.file_mut()).for_each(|file| file.place += place);
-                place += done.bytes;
-                problems.extend(done.problems);
+            stream.blocking_send(pieces)?;
+            if let Some(Done { mut files, bytes, problems }) = done {
+                files.iter_mut().filter_map(|file| file.item.entry.file_mut()).for_each(|file| file.place += place);
+                place += bytes;
+                on_read(files, problems);
             }
         }
         Ok(place)
     })
 }
 
-fn batches<'a, 'b>(mut files: &'a mut [Unread<'b>]) -> Vec<&'a mut [Unread<'b>]> {
-    let mut batches = Vec::new();
-    while !files.is_empty() {
-        let mut bytes = 0u64;
-        let fitting = files.iter().take(MAX_FILES_IN_BATCH).take_while(|file| {
-            bytes = bytes.saturating_add(file.bytes());
+fn batches(files: impl Iterator<Item = io::Result<Unread>>) -> impl Iterator<Item = io::Result<Vec<Unread>>> {
+    let mut files = files.peekable();
+    iter::from_fn(move || {
+        let first = files.next()?;
+        let mut bytes = first.as_ref().map_or(0, Unread::bytes);
+        let mut fits = |file: &io::Result<Unread>| {
+            bytes = bytes.saturating_add(file.as_ref().map_or(0, Unread::bytes));
             bytes <= BATCH_BYTES
-        });
-        let count = fitting.count().max(1);
-        batches.extend(files.split_off_mut(..count));
-    }
-    batches
+        };
+        Some(iter::once(first).chain(iter::from_fn(|| files.next_if(&mut fits))).take(MAX_FILES_IN_BATCH).collect())
+    })
 }
 
-impl Unread<'_> {
+impl Unread {
     fn bytes(&self) -> u64 {
-        self.entry.file().map_or(0, |file| file.bytes)
+        self.item.entry.file().map_or(0, |file| file.bytes)
+    }
+
+    fn path(&self) -> PathBuf {
+        self.directory.join(self.item.entry.os_name())
     }
 }
 
-struct Message<'a, 'b> {
+struct Message {
     pieces: Vec<Piece>,
     /// Set in the last message of a batch.
-    done: Option<Done<'a, 'b>>,
+    done: Option<Done>,
 }
 
-struct Done<'a, 'b> {
+struct Done {
     /// The batch's files. Their places are relative to the start of the batch.
-    files: &'a mut [Unread<'b>],
+    files: Vec<Unread>,
     bytes: u64,
     problems: Vec<Problem>,
 }
 
-struct Reader<'a, 'b> {
+struct Reader<'a> {
     cursor: Cursor<'a>,
     options: &'a BackupOptions,
     stamps: Option<&'a Stamps>,
     links: &'a Links,
-    sender: SyncSender<Message<'a, 'b>>,
+    sender: SyncSender<Message>,
     /// By device. Asking costs a request on a network file system.
     kinds: HashMap<u64, FileSystem>,
     output: Output,
@@ -152,17 +160,17 @@ struct Output {
     problems: Vec<Problem>,
 }
 
-impl<'a, 'b> Reader<'a, 'b> {
+impl Reader<'_> {
     /// Fails only if the receiver has gone. Errors on single files are reported as problems.
-    fn read_batch(&mut self, files: &'a mut [Unread<'b>]) -> io::Result<()> {
+    fn read_batch(&mut self, mut files: Vec<Unread>) -> io::Result<()> {
         self.output = Output { expected_bytes: files.iter().map(Unread::bytes).sum(), ..Output::default() };
-        for file in files.iter_mut() {
-            file.seen.state = match self.read_file(file) {
+        for file in &mut files {
+            file.item.seen.state = match watched(file.path(), || self.read_file(file)) {
                 Ok(()) if file.link_to.is_some() => State::Unread,
                 Ok(()) => State::Kept,
                 Err(error) if error.kind() == ErrorKind::NotFound => State::Gone,
                 Err(error) => {
-                    self.output.problems.push(Problem::loss(&file.directory.join(file.entry.os_name()), error));
+                    self.output.problems.push(Problem::loss(&file.path(), error));
                     State::Failed
                 }
             };
@@ -188,6 +196,7 @@ impl<'a, 'b> Reader<'a, 'b> {
             match source.read_at(&mut room[..most], start) {
                 Ok(0) => break,
                 Ok(bytes) => {
+                    step();
                     self.output.hasher.update(&room[..bytes]);
                     self.output.filled += bytes;
                     self.output.bytes += bytes as u64;
@@ -200,7 +209,7 @@ impl<'a, 'b> Reader<'a, 'b> {
         Ok(start)
     }
 
-    fn send(&mut self, done: Option<Done<'a, 'b>>) -> io::Result<()> {
+    fn send(&mut self, done: Option<Done>) -> io::Result<()> {
         let Output { buffer, filled, cuts, .. } = &mut self.output;
         buffer.truncate(std::mem::take(filled));
         buffer.shrink_to_fit();
@@ -210,6 +219,6 @@ impl<'a, 'b> Reader<'a, 'b> {
             start = cut;
         }
         pieces.push(Piece::Data(buffer.slice(start..)));
-        self.sender.send(Message { pieces, done }).map_err(|_| ErrorKind::BrokenPipe.into())
+        unwatched(|| self.sender.send(Message { pieces, done })).map_err(|_| ErrorKind::BrokenPipe.into())
     }
 }

@@ -3,17 +3,22 @@
 //! A large file has leaves of its own, which are the same each time. A small one would be packed with other neighbours.
 //! So it is compared with the previous version, and stays in its place if it is the same.
 
-use std::{collections::BTreeMap, os::fd::OwnedFd, path::PathBuf, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    os::fd::OwnedFd,
+    path::{Path, PathBuf},
+};
 
 use bytes::Bytes;
 use gridvault_api::Root;
 use gridvault_client::Client;
-use gridvault_os::{FileSystem, UncachedFile, piece_at};
+use gridvault_os::{FileSystem, UncachedFile, piece_at, stalls::watched};
 use rayon::prelude::*;
 use rustix::fs::{Advice, fadvise, fstat};
+use tokio::runtime::Handle;
 
 use crate::{
-    Catalog, Result, blocking,
+    File, Result,
     cursor::Cursor,
     read::{SMALL_FILE_BYTES, open_to_read},
 };
@@ -21,43 +26,43 @@ use crate::{
 /// The files of this much of the previous version are compared at a time.
 const STEP_BYTES: u64 = 16 << 20;
 
-/// Returns those of the `doubted` files that are small, and hold what `previous` has at their places.
-pub(crate) async fn same_small_files(
+/// The range of the previous version that holds a file, if that is small enough to be compared.
+pub(crate) fn if_small(file: &File) -> Option<(u64, u64)> {
+    (file.holes.is_empty() && (1..SMALL_FILE_BYTES).contains(&file.bytes)).then_some((file.place, file.bytes))
+}
+
+/// By the place and size of a file in the previous version: its path, and the indexes of all its hard links.
+pub(crate) type Doubted = BTreeMap<(u64, u64), (PathBuf, Vec<usize>)>;
+
+/// Returns the indexes of the `doubted` files that hold what `previous` has at their places. This blocks.
+pub(crate) fn same_small_files(
     client: &Client,
     previous: &Root,
-    top: &Arc<OwnedFd>,
-    catalog: &Catalog,
-    doubted: Vec<usize>,
+    top: &OwnedFd,
+    doubted: Doubted,
 ) -> Result<Vec<usize>> {
-    // The hard links to one file have one place.
-    let mut by_place = BTreeMap::<_, Vec<usize>>::new();
-    for index in doubted {
-        let file = catalog.entries[index].file().filter(|file| file.holes.is_empty());
-        if let Some(file) = file.filter(|file| (1..SMALL_FILE_BYTES).contains(&file.bytes)) {
-            by_place.entry((file.place, file.bytes)).or_default().push(index);
-        }
-    }
     let mut same = Vec::new();
-    for step in Vec::from_iter(by_place).chunk_by(|a, b| a.0.0 / STEP_BYTES == b.0.0 / STEP_BYTES) {
-        let files = Vec::from_iter(step.iter().map(|((_, bytes), indexes)| (catalog.path(indexes[0]), *bytes)));
-        let top = top.clone();
-        let read_all = move || files.par_iter().map_init(|| Cursor::new(&top), read).collect::<Vec<_>>();
-        let contents = blocking(move || Ok(crate::threads()?.install(read_all))).await?;
+    for step in Vec::from_iter(doubted).chunk_by(|a, b| a.0.0 / STEP_BYTES == b.0.0 / STEP_BYTES) {
+        let contents = step.par_iter().map_init(
+            || Cursor::new(top),
+            |cursor, ((_, bytes), (path, _))| watched(path, || read(cursor, path, bytes)),
+        );
+        let contents: Vec<_> = crate::threads()?.install(|| contents.collect());
         let (mut pieces, mut owners) = (Vec::new(), Vec::new());
-        for (((place, _), indexes), content) in step.iter().zip(contents) {
+        for (((place, _), (_, indexes)), content) in step.iter().zip(contents) {
             if let Some(content) = content {
                 pieces.push((*place, content));
                 owners.push(indexes);
             }
         }
-        let held = client.holds(previous, &pieces).await?;
+        let held = Handle::current().block_on(client.holds(previous, &pieces))?;
         same.extend(owners.into_iter().zip(held).filter(|(_, is_held)| *is_held).flat_map(|(indexes, _)| indexes));
     }
     Ok(same)
 }
 
 /// `None` leaves the file to the ordinary reading, which also reports any error.
-fn read(cursor: &mut Cursor, (path, bytes): &(PathBuf, u64)) -> Option<Bytes> {
+fn read(cursor: &mut Cursor, path: &Path, bytes: &u64) -> Option<Bytes> {
     let file = open_to_read(cursor.enter(path.parent()?).ok()?, path.file_name()?).ok()?;
     if !FileSystem::of(&file).is_local() {
         // The reading must come from the server.

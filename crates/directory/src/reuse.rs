@@ -3,19 +3,22 @@
 //! Small files share leaves. A leaf is reused whole if any of its files is unchanged, so it may carry dead bytes. A
 //! version that replaces the others must hold nothing of a deleted file. It gets a copy of only the live bytes instead.
 
-use std::{ops::Range, os::fd::OwnedFd, sync::Arc};
+use std::{collections::BTreeMap, mem::take, ops::Range, os::fd::OwnedFd, path::Path};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use gridvault_api::Root;
 use gridvault_client::{Client, Part, Piece};
-use tokio::sync::mpsc;
+use tokio::runtime::Handle;
 
 use crate::{
-    BackupOptions, Encoded, Entry, File, Result,
-    inventory::Inventory,
+    BackupOptions, Entry, File, Result,
+    inventory::{Inventory, State},
+    items::{Item, Items},
+    pieces::Sender,
     read::SMALL_FILE_BYTES,
-    recheck::same_small_files,
+    recheck::{Doubted, if_small, same_small_files},
+    spooled::Spooled,
     trust::{Belief, Trust},
 };
 
@@ -25,6 +28,8 @@ const DEAD_ONE_IN: u64 = 5;
 /// Fewer dead bytes than this are never worth repacking.
 const MIN_DEAD_BYTES: u64 = 4 << 20;
 const PARTS_AT_ONCE: usize = 64;
+/// So many items wait in memory for the second reading of those among them that need one.
+const MAX_WAITING: usize = 1 << 15;
 
 /// The reused data, with which the new stream begins.
 #[derive(Default)]
@@ -32,21 +37,11 @@ pub(crate) struct Reused {
     /// Each part of the previous version, and the ranges of it that are taken over.
     parts: Vec<(Part, Vec<Range<u64>>)>,
     pub bytes: u64,
-    /// The sorted indexes of the files whose data lies in `parts`.
-    pub indexes: Vec<usize>,
-    /// The sorted indexes of all files that have the same stamp as before, whether or not that is believed, and of those
-    /// that kept no stamp and have the same size and time.
-    pub unchanged: Vec<usize>,
 }
 
 impl Reused {
     /// Stops if the receiver has gone, whose owner then knows why.
-    pub async fn send(
-        &self,
-        client: &Client,
-        previous: &Root,
-        sender: &mpsc::Sender<Option<Vec<Piece>>>,
-    ) -> Result<()> {
+    pub async fn send(&self, client: &Client, previous: &Root, sender: &Sender) -> Result<()> {
         let pieces = async |(part, taken): &(Part, Vec<Range<u64>>)| -> Result<_> {
             if taken.first() == Some(&part.range()) {
                 return Ok(vec![Piece::Stored(part.child)]);
@@ -57,7 +52,7 @@ impl Reused {
         };
         for parts in self.parts.chunks(PARTS_AT_ONCE) {
             let pieces = try_join_all(parts.iter().map(&pieces)).await?;
-            if sender.send(Some(pieces.into_iter().flatten().collect())).await.is_err() {
+            if sender.send(pieces.into_iter().flatten().collect()).await.is_err() {
                 break;
             }
         }
@@ -65,28 +60,24 @@ impl Reused {
     }
 }
 
-/// Completes the entries of the files that have not changed since `previous`.
-pub(crate) async fn reuse(
+/// The backup whose catalog is believed when it says that a file is unchanged.
+pub(crate) struct Previous {
+    pub root: Root,
+    pub trust: Trust,
+    pub catalog: Spooled,
+}
+
+/// Completes the items of the files that have not changed since `previous`. This blocks.
+pub(crate) fn reuse(
     client: &Client,
-    (previous, trust, old): (&Root, &Trust, &Encoded),
+    previous: &Previous,
     scanned: &mut Inventory,
-    top: &Arc<OwnedFd>,
+    top: &OwnedFd,
     options: &BackupOptions,
 ) -> Result<Reused> {
-    let (stamped_alike, unchanged) = unchanged(old, &mut scanned.catalog.entries)?;
-    let (belief, mut indexes, mut doubted) = (trust.believer(options.frozen_snapshot), Vec::new(), Vec::new());
-    for index in stamped_alike {
-        match belief(scanned, index) {
-            Belief::Unchanged => indexes.push(index),
-            Belief::NeedsASecondReading => doubted.push(index),
-            Belief::Unknown => {}
-        }
-    }
-    indexes.extend(same_small_files(client, previous, top, &scanned.catalog, doubted).await?);
-    indexes.sort();
-    let entries = &mut scanned.catalog.entries;
-    let mut live = merged(entries, &indexes);
-    let mut parts = client.subtrees_for_ranges(previous, &live).await?;
+    let subtrees = |live: &[Range<u64>]| Handle::current().block_on(client.subtrees_for_ranges(&previous.root, live));
+    let mut live = keep_unchanged(client, previous, scanned, top, options)?.into_ranges();
+    let mut parts = subtrees(&live)?;
 
     let live_bytes: u64 = live.iter().map(length).sum();
     let dead_bytes = parts.iter().map(|part| length(&part.range())).sum::<u64>() - live_bytes;
@@ -98,9 +89,15 @@ pub(crate) async fn reuse(
         let wasteful: Vec<_> = parts.iter().map(Part::range).filter(is_wasteful).collect();
         let stays =
             |data: Range<u64>| length(&data) >= SMALL_FILE_BYTES || overlaps(&wasteful, &data).all(|it| it.is_empty());
-        indexes.retain(|&index| entries[index].file().map(File::range).is_some_and(stays));
-        live = merged(entries, &indexes);
-        parts = client.subtrees_for_ranges(previous, &live).await?;
+        let mut left = Live::default();
+        scanned.items.edit(|_, item| {
+            if reused_file(item).is_some_and(|file| !stays(file.range())) {
+                item.seen.state = State::Unread;
+            }
+            left.add(item);
+        })?;
+        live = left.into_ranges();
+        parts = subtrees(&live)?;
     }
 
     let taken =
@@ -112,58 +109,118 @@ pub(crate) async fn reuse(
         bytes += length(range);
         shifts.push((range.end, range.end - bytes));
     }
-    for &index in &indexes {
-        if let Some(file) = entries[index].file_mut().filter(|file| file.data_bytes() > 0) {
-            file.place -= shifts[shifts.partition_point(|&(end, _)| end <= file.place)].1;
-        }
+    if shifts.last().is_some_and(|&(_, dropped)| dropped > 0) {
+        scanned.items.edit(|_, item| {
+            if let Some(file) = reused_file(item) {
+                file.place -= shifts[shifts.partition_point(|&(end, _)| end <= file.place)].1;
+            }
+        })?;
     }
-    Ok(Reused { parts, bytes, indexes, unchanged })
+    Ok(Reused { parts, bytes })
 }
 
-/// Returns the indexes of the files whose stamps are the same, and [`Reused::unchanged`]. Walks both catalogs together,
-/// as they have the same order.
-fn unchanged(old: &Encoded, entries: &mut [Entry]) -> Result<(Vec<usize>, Vec<usize>)> {
-    // The old entry's path also exists in the new catalog down to `shared_depth`.
-    let (mut shared_depth, mut next, mut indexes, mut read_before) = (0, 0, Vec::new(), Vec::new());
-    for old in old.entries() {
-        let old = old?;
+/// The item's file, if it has data that is taken over.
+fn reused_file(Item { entry, seen }: &mut Item) -> Option<&mut File> {
+    entry.file_mut().filter(|file| seen.state == State::Kept && file.data_bytes() > 0)
+}
+
+/// Gives the files that are unchanged their places in `previous`, and returns those.
+fn keep_unchanged(
+    client: &Client,
+    previous: &Previous,
+    Inventory { items, volumes, .. }: &mut Inventory,
+    top: &OwnedFd,
+    options: &BackupOptions,
+) -> Result<Live> {
+    let (belief, scanned) = (previous.trust.believer(volumes, options.frozen_snapshot), take(items));
+    let (mut live, mut waiting, mut doubted) = (Live::default(), Vec::new(), Doubted::new());
+    let mut settle = |waiting: &mut Vec<Item>, doubted| -> Result<()> {
+        for index in same_small_files(client, &previous.root, top, doubted)? {
+            waiting[index].seen.state = State::Kept;
+        }
+        for mut item in waiting.drain(..) {
+            live.add(&mut item);
+            items.push(&item);
+        }
+        Ok(())
+    };
+    pair_up(&previous.catalog, scanned, |path, mut item, old| {
+        if old.is_some_and(|old| take_over_if_stamped_alike(old, &mut item)) {
+            match (belief(&item), item.entry.file().and_then(if_small)) {
+                (Belief::Unchanged, _) => item.seen.state = State::Kept,
+                (Belief::NeedsASecondReading, Some(data)) => {
+                    doubted.entry(data).or_insert_with(|| (path.into(), Vec::new())).1.push(waiting.len());
+                }
+                (Belief::NeedsASecondReading | Belief::Unknown, _) => {}
+            }
+        }
+        waiting.push(item);
+        let is_due = doubted.is_empty() || waiting.len() >= MAX_WAITING;
+        if is_due { settle(&mut waiting, take(&mut doubted)) } else { Ok(()) }
+    })?;
+    settle(&mut waiting, doubted)?;
+    Ok(live)
+}
+
+/// Returns whether the stamps are the same. The item then gets the data and the attributes of the `old` entry.
+fn take_over_if_stamped_alike(old: Entry, Item { entry: new, seen }: &mut Item) -> bool {
+    let marks = |entry: &Entry| entry.file().and_then(|file| Some((file.stamp?, file.bytes, entry.modified)));
+    let size_and_time = |entry: &Entry| entry.file().map(|file| (file.bytes, entry.modified));
+    let is_alike = marks(&old).is_some() && marks(&old) == marks(new);
+    seen.was_read_before = is_alike || marks(&old).is_none() && size_and_time(&old) == size_and_time(new);
+    if is_alike {
+        (new.kind, new.attributes) = (old.kind, old.attributes);
+    }
+    is_alike
+}
+
+/// Visits each of the `items`, with the `old` entry of the same path. Walks both together, as they have the same order.
+fn pair_up(old: &Spooled, items: Items, mut visit: impl FnMut(&Path, Item, Option<Entry>) -> Result<()>) -> Result<()> {
+    let mut walk = items.into_walk();
+    // The old entry's path also exists among the items down to `shared_depth`.
+    let (mut shared_depth, mut next) = (0, walk.next()?);
+    let mut pass = |item, old| visit(walk.path(), item, old).and_then(|()| Ok(walk.next()?));
+    old.for_each(|old, _, _| {
         if old.depth > shared_depth + 1 {
-            continue;
+            return Ok(());
         }
         let is_earlier = |new: &Entry| new.depth > old.depth || (new.depth == old.depth && new.name < old.name);
-        next += entries[next..].iter().take_while(|new| is_earlier(new)).count();
-        let Some(new) = entries.get_mut(next).filter(|new| new.depth == old.depth && new.name == old.name) else {
-            shared_depth = old.depth.saturating_sub(1);
-            continue;
-        };
-        shared_depth = old.depth;
-        let marks = |entry: &Entry| entry.file().and_then(|file| Some((file.stamp?, file.bytes, entry.modified)));
-        let size_and_time = |entry: &Entry| entry.file().map(|file| (file.bytes, entry.modified));
-        if marks(&old).is_some() && marks(&old) == marks(new) {
-            (new.kind, new.attributes) = (old.kind, old.attributes);
-            indexes.push(next);
-            read_before.push(next);
-        } else if marks(&old).is_none() && size_and_time(&old) == size_and_time(new) {
-            read_before.push(next);
+        while let Some(earlier) = next.take_if(|new| is_earlier(&new.entry)) {
+            next = pass(earlier, None)?;
         }
-        next += 1;
+        match next.take_if(|new| new.entry.depth == old.depth && new.entry.name == old.name) {
+            Some(same) => (shared_depth, next) = (old.depth, pass(same, Some(old))?),
+            None => shared_depth = old.depth.saturating_sub(1),
+        }
+        Ok(())
+    })?;
+    while let Some(later) = next {
+        next = pass(later, None)?;
     }
-    Ok((indexes, read_before))
+    Ok(())
 }
 
-/// The stream ranges of these files, sorted and merged.
-fn merged(entries: &[Entry], indexes: &[usize]) -> Vec<Range<u64>> {
-    let ranges = indexes.iter().filter_map(|&index| entries[index].file()).map(File::range);
-    let mut ranges: Vec<_> = ranges.filter(|range| !range.is_empty()).collect();
-    ranges.sort_by_key(|range| range.start);
-    ranges.dedup_by(|next, last| {
-        let touches = next.start <= last.end;
-        if touches {
-            last.end = last.end.max(next.end);
+/// The ranges of the previous version that are taken over. It has the end of each by its start, and no two touch.
+#[derive(Default)]
+struct Live(BTreeMap<u64, u64>);
+
+impl Live {
+    fn add(&mut self, item: &mut Item) {
+        let Some(Range { start, mut end }) = reused_file(item).map(|file| file.range()) else { return };
+        while let Some((&other_start, other_end)) = self.0.range_mut(..=end).next_back().filter(|it| *it.1 >= start) {
+            end = end.max(*other_end);
+            if other_start <= start {
+                *other_end = end;
+                return;
+            }
+            self.0.remove(&other_start);
         }
-        touches
-    });
-    ranges
+        self.0.insert(start, end);
+    }
+
+    fn into_ranges(self) -> Vec<Range<u64>> {
+        self.0.into_iter().map(|(start, end)| start..end).collect()
+    }
 }
 
 /// The overlap of `range` with each range of `sorted` that it meets.

@@ -1,5 +1,7 @@
 //! Scans a directory tree breadth first, on several threads. No regular file is opened, except in a snapshot of btrfs.
 
+mod levels;
+
 use std::{
     collections::{HashMap, HashSet},
     ffi::OsStr,
@@ -9,93 +11,92 @@ use std::{
     time::SystemTime,
 };
 
-use gridvault_os::{FileSystem, Mounts, is_btrfs_snapshot, is_btrfs_stub};
+use gridvault_os::{
+    FileSystem, Mounts, is_btrfs_snapshot, is_btrfs_stub,
+    stalls::{step, watched},
+};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::fs::{self, AtFlags, Dir, OFlags};
 
+use self::levels::{Level, Listing, Unlisted, depth_first};
 use crate::{
-    BackupOptions, Catalog, Entry, Kind, Problem, Time,
+    BackupOptions, Entry, Kind, Problem, Time,
     boundary::{Boundary, Glimpse},
     caches,
     catalog::MAX_DEPTH,
     cursor::{Cursor, open, refresh},
-    inventory::{Inventory, Seen, State, is_untraceable, mount_of},
+    inventory::{Inventory, Seen, is_untraceable, mount_of},
+    items::{Item, Items},
     metadata::{Handle, describe, describe_stamp, has_proc},
     moves::Moves,
-    stamps::{is_from_a_clock, with_extents},
+    stamps::{is_from_a_clock, is_in_tick, with_extents},
+    tape::Tape,
     trust::{FROZEN, Volumes},
 };
 
 /// A directory with more names than this is shared among threads.
 const NAMES_IN_JOB: usize = 512;
+/// These two bound memory.
+const NAMES_AT_ONCE: usize = 16 * NAMES_IN_JOB;
+const DIRECTORIES_AT_ONCE: usize = 256;
 /// A name that is listed this many times, and is absent right after each, does not just come and go.
 const MAX_LISTINGS: usize = 8;
 
 /// Any scan but a backup's first is given what is to watch the directories.
 pub(crate) fn scan(top: &OwnedFd, options: &BackupOptions, moves: Option<&Moves>) -> io::Result<Inventory> {
     let began = moves.map_or_else(SystemTime::now, |moves| moves.age.began);
-    let directory = Cursor::new(top).open_directory("".as_ref())?;
-    let stat = fs::fstat(&directory)?;
-    let (attributes, failure) = Handle::Open(&directory).attributes();
+    let (first, failure, boundary) = watched("", || {
+        let directory = Cursor::new(top).open_directory("".as_ref())?;
+        let stat = fs::fstat(&directory)?;
+        let (attributes, failure) = Handle::Open(&directory).attributes();
+        let entry = Entry { attributes, ..describe(&stat) };
+        let seen = Seen::new(&entry, &stat, mount_of(&directory, "".as_ref())?);
+        io::Result::Ok((Item { entry, seen }, failure, options.one_file_system.then(|| Boundary::of(top)).transpose()?))
+    })?;
     let problems = Mutex::new(Vec::from_iter(failure.map(|why| options.missing_attributes("".as_ref(), why))));
-    let entry = Entry { attributes, ..describe(&stat) };
-    let seen = Seen::new(&entry, &stat, mount_of(&directory, "".as_ref())?);
-    let boundary = options.one_file_system.then(|| Boundary::of(top)).transpose()?;
     let (mounts, (file_systems, volumes, emptied)) = (Mounts::read(), Default::default());
     let scan = Scan { options, moves, boundary, mounts, file_systems, volumes, emptied, problems };
 
-    // For each depth, a listing of each directory of the depth above. That of a directory which has gone is `None`.
-    let mut levels = Vec::new();
-    let (threads, mut unlisted) = (crate::threads()?, vec![Unlisted { is_entered: true, ..Unlisted::default() }]);
+    let (threads, mut levels, mut unlisted) = (crate::threads()?, Vec::new(), Tape::default());
+    unlisted.push(&Unlisted { is_entered: true, ..Unlisted::default() });
     while !unlisted.is_empty() {
-        let depth = levels.len() as u16 + 1;
-        let list = |cursor: &mut Cursor, directory: &Unlisted| match scan.list(cursor, directory, depth) {
-            Err(error) if error.kind() == ErrorKind::NotFound => None,
-            listed => Some(scan.unless_gone(&directory.path, listed).unwrap_or_default()),
+        let (depth, mut level) = (levels.len() as u16 + 1, Level::default());
+        let list = |cursor: &mut Cursor, directory: &Unlisted| {
+            let path = Path::new(&directory.path);
+            Level::of(
+                path,
+                match scan.list(cursor, directory, depth) {
+                    Err(error) if error.kind() == ErrorKind::NotFound => None,
+                    listed => Some(scan.unless_gone(path, listed).unwrap_or_default()),
+                },
+            )
         };
-        let listings: Vec<_> = threads.install(|| unlisted.par_iter().map_init(|| Cursor::new(top), list).collect());
-        let mut deeper = Vec::new();
-        for (above, listing) in unlisted.iter().zip(&listings) {
-            deeper.extend(listing.iter().flatten().filter(|found| found.entry.is_directory()).map(|found| Unlisted {
-                path: above.path.join(found.entry.os_name()),
-                is_entered: !found.seen.is_beyond,
-                covered_mount: found.covered_mount,
-            }));
+        let mut directories = unlisted.into_reader();
+        while let some @ [_, ..] = &directories.by_ref().take(DIRECTORIES_AT_ONCE).collect::<io::Result<Vec<_>>>()?[..]
+        {
+            let parts: io::Result<Vec<_>> =
+                threads.install(|| some.par_iter().map_init(|| Cursor::new(top), list).collect());
+            parts?.into_iter().for_each(|part| level.append(part));
         }
-        levels.push(listings);
-        unlisted = deeper;
+        unlisted = std::mem::take(&mut level.unlisted);
+        levels.push(level);
     }
-    let (entries, seen) = depth_first(Found { entry, seen, covered_mount: None }, levels);
-    let (volumes, emptied, problems) =
-        (scan.volumes.into_inner(), scan.emptied.into_inner(), scan.problems.into_inner());
-    Ok(Inventory { catalog: Catalog::new(entries), seen, began, volumes, emptied, problems })
-}
-
-fn depth_first(first: Found, levels: Vec<Vec<Option<Vec<Found>>>>) -> (Vec<Entry>, Vec<Seen>) {
-    let count = 1 + levels.iter().flatten().flatten().map(Vec::len).sum::<usize>();
-    let mut all = (Vec::with_capacity(count), Vec::with_capacity(count));
-    let mut levels: Vec<_> = levels.into_iter().map(Vec::into_iter).collect();
-    let mut open = vec![vec![first].into_iter()];
-    while let Some(listing) = open.last_mut() {
-        let Some(Found { entry, mut seen, .. }) = listing.next() else {
-            open.pop();
-            continue;
-        };
-        if entry.is_directory() {
-            match levels[usize::from(entry.depth)].next().flatten() {
-                Some(listing) => {
-                    // It may have been mounted since it was found, as opening it makes an automounter do.
-                    let listed_on = |found: &Found| found.covered_mount.unwrap_or(found.seen.mount);
-                    seen.is_mount_point |= listing.iter().any(|it| !it.seen.is_beyond && listed_on(it) != seen.mount);
-                    open.push(listing.into_iter());
-                }
-                None => seen.state = State::Gone,
+    let (mut items, mut last_changes, mut has_a_fresh_stamp) = (Items::default(), HashMap::new(), false);
+    let now = SystemTime::now();
+    depth_first(first, levels, |item| {
+        if let Some(stamp) = item.entry.file().and_then(|file| file.stamp) {
+            has_a_fresh_stamp |= is_in_tick(stamp, now);
+            if stamp.changed.seconds <= Time::of(now).seconds {
+                let last = last_changes.entry(item.seen.identity.device).or_insert(stamp.changed);
+                *last = stamp.changed.max(*last);
             }
         }
-        all.extend([(entry, seen)]);
-    }
-    all
+        items.push(&item);
+    })?;
+    let (volumes, emptied, problems) =
+        (scan.volumes.into_inner(), scan.emptied.into_inner(), scan.problems.into_inner());
+    Ok(Inventory { items, last_changes, has_a_fresh_stamp, began, volumes, emptied, problems })
 }
 
 struct Scan<'a> {
@@ -137,17 +138,47 @@ impl Found {
     }
 }
 
-/// A directory that has been [`Found`], and is to be listed.
-#[derive(Default)]
-struct Unlisted {
-    path: PathBuf,
-    is_entered: bool,
-    covered_mount: Option<u64>,
-}
-
 impl Scan<'_> {
-    fn list(&self, cursor: &mut Cursor, unlisted: &Unlisted, depth: u16) -> io::Result<Vec<Found>> {
-        let Unlisted { path, is_entered: true, covered_mount } = unlisted else { return Ok(Vec::new()) };
+    fn list(&self, cursor: &mut Cursor, unlisted: &Unlisted, depth: u16) -> io::Result<Listing> {
+        let (path, mut listing, mut absent) = (Path::new(&unlisted.path), Listing::default(), Vec::new());
+        let Some((directory, ground, names)) = watched(path, || self.open(cursor, unlisted, depth))? else {
+            return Ok(listing);
+        };
+        let look = |name: &[u8]| {
+            let (own_name, name) = (name.into(), OsStr::from_bytes(name));
+            let found = watched(path.join(name), || self.look_at(&directory, ground, path, name))?;
+            Ok(found.map(|found| Found { entry: Entry { depth, name: own_name, ..found.entry }, ..found }))
+        };
+        let settle = |name: &[u8], outcome: io::Result<Option<Found>>| match outcome {
+            Ok(found) => found,
+            failure => self.unless_gone(&path.join(OsStr::from_bytes(name)), failure)?,
+        };
+        for names in names.chunks(NAMES_AT_ONCE) {
+            let outcomes: Vec<_> = names.par_iter().with_min_len(NAMES_IN_JOB).map(|name| look(name)).collect();
+            for (name, outcome) in names.iter().zip(outcomes) {
+                match is_absent(&outcome) {
+                    true => absent.push((&**name, outcome)),
+                    false => settle(name, outcome).into_iter().for_each(|found| listing.push(found)),
+                }
+            }
+        }
+        watched(path, || look_again(&directory, &mut absent, look))?;
+        listing.insert(absent.into_iter().filter_map(|(name, outcome)| settle(name, outcome)).collect())?;
+        if !names.is_empty() && listing.is_empty() {
+            self.emptied.lock().insert(path.into());
+        }
+        Ok(listing)
+    }
+
+    /// The directory, what it lies on, and its names. `None` if it is stored empty.
+    fn open(
+        &self,
+        cursor: &mut Cursor,
+        unlisted: &Unlisted,
+        depth: u16,
+    ) -> io::Result<Option<(OwnedFd, Ground, Names)>> {
+        let Unlisted { path, is_entered: true, covered_mount } = unlisted else { return Ok(None) };
+        let path = Path::new(path);
         let directory = cursor.open_directory(path)?;
         let mount = mount_of(&directory, "".as_ref())?;
         if Some(mount) == *covered_mount {
@@ -163,31 +194,13 @@ impl Scan<'_> {
         }
         if self.options.own_store.as_ref().is_some_and(|store| store.is_at(path, &names)) {
             self.leave_empty(path, "it is the grid that this backup goes to");
-            self.emptied.lock().insert(path.clone());
-            return Ok(Vec::new());
+            self.emptied.lock().insert(path.into());
+            return Ok(None);
         }
         if is_btrfs_stub(&directory, describe_stamp(&stat).inode) {
             self.leave_empty(path, "it is a nested subvolume, which a snapshot does not include");
         }
-        let look = |name: &[u8]| self.look_at(&directory, ground, path, OsStr::from_bytes(name));
-        let mut outcomes: Vec<_> = names.par_iter().with_min_len(NAMES_IN_JOB).map(|name| look(name)).collect();
-        look_again(&directory, &names, &mut outcomes, look)?;
-        let has_names = !names.is_empty();
-        let found = names.into_iter().zip(outcomes).filter_map(|(name, outcome)| match outcome {
-            Ok(found) => found.map(|found| Found { entry: Entry { depth, name, ..found.entry }, ..found }),
-            failure => self.unless_gone(&path.join(OsStr::from_bytes(&name)), failure)?,
-        });
-        let mut found: Vec<_> = found.collect();
-        if has_names && found.is_empty() {
-            self.emptied.lock().insert(path.clone());
-        }
-        if self.moves.is_none() && ground.is_btrfs_snapshot {
-            found.par_iter_mut().with_min_len(NAMES_IN_JOB).for_each(|Found { entry, .. }| {
-                let stamp = entry.file().and_then(|file| with_extents(file.stamp?, &directory, entry.os_name()));
-                entry.file_mut().into_iter().for_each(|file| file.stamp = stamp);
-            });
-        }
-        Ok(found)
+        Ok(Some((directory, ground, names)))
     }
 
     /// The scan goes breadth first, so the first directory that it lists on a file system is the topmost.
@@ -202,9 +215,8 @@ impl Scan<'_> {
     }
 
     fn look_at(&self, directory: &OwnedFd, ground: Ground, path: &Path, name: &OsStr) -> io::Result<Option<Found>> {
-        // What is left out may be a mount that hangs, so it is not asked anything.
         let excludes = |is_directory| self.options.exclusions.excludes(path, name.as_ref(), is_directory);
-        if excludes(true) && (excludes(false) || Glimpse::of(directory, name).is_ok_and(|it| it.is_some())) {
+        if excludes_at_a_glimpse(excludes, directory, name) {
             return Ok(None);
         }
         if let Some(glimpse) = self.boundary.and_then(|boundary| boundary.beyond(directory, name)) {
@@ -229,6 +241,9 @@ impl Scan<'_> {
             let is_on_the_volume = stat.st_dev == device || kind == FileSystem::Overlay;
             file.stamp =
                 file.stamp.filter(|&stamp| kind.keeps_true_times() && is_on_the_volume && is_from_a_clock(stamp));
+            if self.moves.is_none() && ground.is_btrfs_snapshot {
+                file.stamp = file.stamp.and_then(|stamp| with_extents(stamp, directory, name));
+            }
         } else {
             // A regular file's attributes are read later, with its data.
             let failure;
@@ -274,11 +289,19 @@ impl Scan<'_> {
     }
 }
 
+/// What is left out may be a mount that hangs, so this asks it nothing. `excludes` is told whether it is a directory.
+pub(crate) fn excludes_at_a_glimpse(excludes: impl Fn(bool) -> bool, directory: &OwnedFd, name: &OsStr) -> bool {
+    excludes(true) && (excludes(false) || Glimpse::of(directory, name).is_ok_and(|it| it.is_some()))
+}
+
+type Names = Vec<Box<[u8]>>;
+
 /// The names in a directory, sorted.
-pub(crate) fn names_in(directory: &OwnedFd) -> io::Result<Vec<Box<[u8]>>> {
-    let (mut listing, mut names) = (Dir::new(directory.try_clone()?)?, Vec::<Box<[u8]>>::new());
+pub(crate) fn names_in(directory: &OwnedFd) -> io::Result<Names> {
+    let (mut listing, mut names) = (Dir::new(directory.try_clone()?)?, Names::new());
     listing.rewind();
     for listed in listing {
+        step();
         match listed?.file_name().to_bytes() {
             b"." | b".." => {}
             name => names.push(name.into()),
@@ -290,29 +313,31 @@ pub(crate) fn names_in(directory: &OwnedFd) -> io::Result<Vec<Box<[u8]>>> {
     Ok(names)
 }
 
+fn is_absent<T>(outcome: &io::Result<T>) -> bool {
+    outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound)
+}
+
 /// Tells the names that have gone since the listing from those that the file system lists and cannot look up, as SMB and
 /// FUSE do where they convert characters. Those get another error.
 fn look_again<T>(
     directory: &OwnedFd,
-    names: &[Box<[u8]>],
-    outcomes: &mut [io::Result<T>],
+    outcomes: &mut [(&[u8], io::Result<T>)],
     look: impl Fn(&[u8]) -> io::Result<T>,
 ) -> io::Result<()> {
-    let is_absent = |outcome: &io::Result<T>| outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound);
     let stamp = || Cursor::new(directory).stat("".as_ref()).map(|stat| describe_stamp(&stat));
-    let (mut absent, mut was_still) = (Vec::from_iter((0..names.len()).filter(|&at| is_absent(&outcomes[at]))), false);
+    let (mut absent, mut was_still) = (Vec::from_iter(outcomes), false);
     for _ in 1..MAX_LISTINGS {
         if absent.is_empty() {
             break;
         }
         let (before, listed) = (stamp()?, names_in(directory)?);
-        absent.retain(|&at| listed.binary_search(&names[at]).is_ok());
-        absent.iter().for_each(|&at| outcomes[at] = look(&names[at]));
-        absent.retain(|&at| is_absent(&outcomes[at]));
+        absent.retain(|(name, _)| listed.binary_search_by(|other| (**other).cmp(name)).is_ok());
+        absent.iter_mut().for_each(|(name, outcome)| *outcome = look(name));
+        absent.retain(|(_, outcome)| is_absent(outcome));
         was_still |= stamp()? == before;
     }
-    for at in absent.into_iter().filter(|_| was_still) {
-        outcomes[at] = Err(io::Error::other("its directory lists it, but finds nothing under that name"));
+    for (_, outcome) in absent.into_iter().filter(|_| was_still) {
+        *outcome = Err(io::Error::other("its directory lists it, but finds nothing under that name"));
     }
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! Produces a backup's stream: reads the files, follows those that are renamed meanwhile, and appends the catalog.
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet, hash_map},
+    collections::{BTreeSet, HashMap, HashSet},
     io,
     os::fd::OwnedFd,
     path::{Path, PathBuf},
@@ -10,32 +10,34 @@ use std::{
 };
 
 use gridvault_client::Piece;
-use tokio::sync::mpsc;
+use parking_lot::Mutex;
 
 use crate::{
-    BackupOptions, Encoded, Entry, Error, Problem, Result, Severity,
+    BackupOptions, Entry, Error, Problem, Result, Severity,
     cursor::Cursor,
     inventory::{Age, Inventory, State},
+    items::Item,
     metadata::describe_stamp,
     mount_points,
     moves::{Inode, Moved, Moves, wait_for_reports_along},
-    read::{Unread, read_all},
-    reuse::Reused,
+    pieces::Sender,
+    read::read_all,
+    readings::Readings,
     scan::scan,
+    spooled::Spooler,
     stamps::{Stamps, wait_out_ticks},
+    tape::Tape,
 };
 
 /// A file that is still escaping after this many scans is recorded as a loss.
 const MAX_SCANS: usize = 6;
 const MAX_RESTLESS_NAMED: usize = 10;
-const MAX_NANOSECONDS: u32 = 999_999_999;
 
 /// Runs on a thread of its own.
 pub(crate) struct Source {
     pub top: Arc<OwnedFd>,
     pub options: BackupOptions,
-    /// Sending `None` ends the stream.
-    pub sender: mpsc::Sender<Option<Vec<Piece>>>,
+    pub sender: Sender,
     pub totals: Totals,
     /// How much of the stream has been sent.
     pub sent_bytes: u64,
@@ -62,20 +64,19 @@ struct Fugitive {
 type Fugitives = HashMap<Inode, Fugitive>;
 
 impl Source {
-    /// The `reused` data has been sent. `mount_points` are those that are expected to have files.
-    pub fn run(mut self, mut inventory: Inventory, reused: Reused, mount_points: &[PathBuf]) -> Result<Totals> {
-        self.sent_bytes = reused.bytes;
-        reused.indexes.into_iter().for_each(|index| inventory.seen[index].state = State::Kept);
-        let unread = inventory.those(State::Unread).filter_map(|index| inventory.catalog.entries[index].file()?.stamp);
-        let stamps = Stamps::after_scan(unread);
-        self.read(&mut inventory, Some(&stamps))?;
+    /// The data of the unchanged files has been sent. The first round of reading is noted in `first_round` as it goes.
+    /// `mount_points` are those that are expected to have files.
+    pub fn run(
+        mut self,
+        mut inventory: Inventory,
+        first_round: &Mutex<Readings>,
+        mount_points: &[PathBuf],
+    ) -> Result<Totals> {
+        let stamps = Stamps::after_scan(inventory.has_a_fresh_stamp);
+        self.read(&mut inventory, Some(&stamps), first_round)?;
         let mut inventory = self.follow_changes(inventory)?;
-        mount_points::check(&mut inventory, mount_points);
-        self.finish(inventory)
-    }
-
-    fn send(&self, pieces: Option<Vec<Piece>>) -> io::Result<()> {
-        self.sender.blocking_send(pieces).map_err(|_| io::ErrorKind::BrokenPipe.into())
+        let with_files = mount_points::check(&mut inventory, mount_points)?;
+        self.finish(inventory, &with_files)
     }
 
     /// Scans again if the tree has changed, and reads what has turned up.
@@ -94,38 +95,35 @@ impl Source {
     /// the backup is safe only if it has stayed in its place, since it may have the number of one that was kept and deleted.
     fn follow_changes(&mut self, mut inventory: Inventory) -> Result<Inventory> {
         let mut fugitives = Fugitives::new();
-        note_escapes(&inventory, HashMap::new(), &mut fugitives, 2);
+        note_escapes(&inventory, HashMap::new(), &mut fugitives, 2)?;
         if fugitives.is_empty() && !inventory.is_stale(&self.top, inventory.began)? {
             return Ok(inventory);
         }
         let (mut is_certain, mut has_seen_all_before) = (false, false);
-        let (mut once_kept, mut kept_and_moved) = (HashSet::new(), HashSet::new());
+        let (mut once_kept, mut kept_and_moved) = (Tape::default(), HashSet::new());
         let mut restless = BTreeSet::new();
         let mut age = Age { began: inventory.began, all_traced: None };
         for scans in 2..=MAX_SCANS {
-            once_kept.extend(inventory.kept());
-            let (moves, mut untraceable) = (Moves::new(age), HashMap::<_, _>::from_iter(inventory.untraceable()));
+            let (moves, mut untraceable) = (Moves::new(age), HashMap::new());
+            inventory.items.for_each(|path, Item { seen, .. }| {
+                seen.kept_as().iter().for_each(|inode| once_kept.push(inode));
+                untraceable.extend(seen.untraceable_as().map(|inode| (inode, path.to_owned())));
+            })?;
             let is_exact;
             (inventory, is_exact) = moves.listen_during(|| self.scan_again(inventory, &moves))??;
             for fugitive in fugitives.values_mut() {
                 fugitive.scans_to_go = if is_exact { 0 } else { fugitive.scans_to_go.saturating_sub(1) };
             }
             let Moved { things: moved, is_all, restless: unwatched } = moves.moved(&self.top, &self.options)?;
-            inventory.doubt(&moves.take_reused_numbers());
+            inventory.doubt(&moves.take_reused_numbers())?;
             is_certain = is_all || is_exact;
             has_seen_all_before |= is_all && scans < MAX_SCANS;
-            kept_and_moved = moved.keys().copied().filter(|inode| once_kept.contains(inode)).collect();
-            let still = HashSet::<_>::from_iter(still_directories(&inventory, &moved));
-            note_escapes(&inventory, moved, &mut fugitives, 3);
-            // A file is safe under a former name too. But a former directory may lack some of what it held.
-            for (entry, seen) in inventory.catalog.entries.iter().zip(&inventory.seen) {
-                let inode = seen.identity.device_and_inode();
-                if still.contains(&inode) || (seen.kept_as().is_some() && !entry.is_directory()) {
-                    fugitives.entry(inode).and_modify(|found| found.scans_to_go = 0);
-                }
-            }
-            untraceable.extend(inventory.untraceable().chain(moves.into_untraceable()));
-            inventory.kept().for_each(|inode| _ = untraceable.remove(&inode));
+            let moved_inodes = HashSet::from_iter(moved.keys().copied());
+            let is_moved = |kept: &io::Result<Inode>| !kept.as_ref().is_ok_and(|inode| !moved_inodes.contains(inode));
+            kept_and_moved = once_kept.read().filter(is_moved).collect::<io::Result<_>>()?;
+            note_escapes(&inventory, moved, &mut fugitives, 3)?;
+            note_found(&inventory, &moved_inodes, &mut fugitives)?;
+            untraceable = still_untraceable(&inventory, untraceable, moves)?;
             age.all_traced = age.all_traced.or(is_all.then(SystemTime::now));
             for (inode, path) in untraceable.into_iter().filter(|_| !is_exact) {
                 // Nothing links its copy to it, so only a scan during which nothing changes shows that none is hiding.
@@ -133,7 +131,7 @@ impl Source {
                 age.all_traced = None;
                 has_seen_all_before &= scans + 1 >= MAX_SCANS;
             }
-            inventory = inventory.without_former_names();
+            inventory.drop_former_names()?;
             if is_certain && fugitives.values().all(|fugitive| fugitive.scans_to_go == 0) {
                 return Ok(inventory);
             }
@@ -143,7 +141,8 @@ impl Source {
             restless.extend(unwatched);
         }
         // What has moved is dropped if something else has taken its path, or if it is an empty directory.
-        let dropped = &kept_and_moved - &inventory.kept().collect();
+        let mut dropped = kept_and_moved;
+        inventory.items.for_each(|_, item| _ = item.seen.kept_as().map(|inode| dropped.remove(&inode)))?;
         let lost =
             fugitives.iter().filter(|(inode, it)| it.escapes > 1 && it.scans_to_go > 0 || dropped.contains(inode));
         let lost = HashSet::<&Path>::from_iter(lost.map(|(_, fugitive)| &*fugitive.path));
@@ -162,94 +161,93 @@ impl Source {
     fn scan_again(&mut self, mut inventory: Inventory, moves: &Moves) -> Result<(Inventory, bool)> {
         let scanned = SystemTime::now();
         let later = scan(&self.top, &self.options, Some(moves))?;
-        if later.seen.len() == 1 && rustix::fs::fstat(&self.top).map_err(io::Error::from)?.st_nlink == 0 {
+        if rustix::fs::fstat(&self.top).map_err(io::Error::from)?.st_nlink == 0 && is_only_a_top(&later)? {
             return Err(io::Error::other("the directory itself was deleted during the backup").into());
         }
-        inventory.doubt(&moves.take_reused_numbers());
-        let mut inventory = inventory.merge(later);
+        inventory.doubt(&moves.take_reused_numbers())?;
+        let mut inventory = inventory.merge(later)?;
         // These files may have been written since their file system was synced, so they get no stamps.
-        self.read(&mut inventory, None)?;
-        let stale = inventory.stale_directories(&self.top, scanned)?;
+        self.read(&mut inventory, None, &Mutex::default())?;
+        let stale = inventory.stale_directories(&self.top, scanned, usize::MAX)?;
         wait_for_reports_along(&self.top, &stale);
         Ok((inventory, stale.is_empty()))
     }
 
-    /// Reads all unread files. The hard links to one file share its data, unless the name that is tried lets them down.
-    fn read(&mut self, inventory: &mut Inventory, stamps: Option<&Stamps>) -> Result<()> {
-        for share_links in [true, true, false] {
-            let (to_read, links) = divide(inventory, share_links);
-            self.read_these(inventory, &to_read, stamps)?;
-            for (link, first) in links {
-                let inode = |index: usize| inventory.catalog.entries[index].link.as_ref().map(|link| link.1);
-                if inventory.seen[first].state == State::Kept && inode(first) == inode(link) {
-                    inventory.share(first, link);
-                }
+    /// Reads all unread files. Later rounds are for the hard links whose first names have let them down.
+    fn read(
+        &mut self,
+        inventory: &mut Inventory,
+        stamps: Option<&Stamps>,
+        first_round: &Mutex<Readings>,
+    ) -> Result<()> {
+        let later_round = &Mutex::default();
+        for (shares_links, readings) in [(true, first_round), (true, later_round), (false, later_round)] {
+            if inventory.items.has.unread {
+                *readings.lock() = Readings::new(shares_links);
+                self.read_a_round(inventory, stamps, readings)?;
             }
         }
-        inventory.fail_unmounted(&self.top);
-        Ok(())
+        Ok(inventory.fail_unmounted(&self.top)?)
     }
 
-    fn read_these(&mut self, inventory: &mut Inventory, indexes: &[usize], stamps: Option<&Stamps>) -> Result<()> {
-        let Inventory { catalog, seen, problems, .. } = inventory;
-        let parents: Vec<_> = indexes.iter().map(|&index| catalog.parent(index)).collect();
-        let mut directories = HashMap::new();
-        for &parent in &parents {
-            directories.entry(parent).or_insert_with(|| catalog.path(parent));
-        }
-        let entries = catalog.entries.iter_mut().enumerate().filter(|(index, _)| indexes.binary_search(index).is_ok());
-        let unread = |((index, entry), parent): ((usize, _), _)| Unread {
-            index,
-            link_to: None,
-            entry,
-            directory: &directories[parent],
-            seen: seen[index],
-        };
-        let mut files: Vec<_> = entries.zip(&parents).map(unread).collect();
-        let end = read_all(&self.top, &self.options, &mut files, stamps, self.sent_bytes, problems, |pieces| {
-            self.send(Some(pieces))
+    fn read_a_round(
+        &mut self,
+        inventory: &mut Inventory,
+        stamps: Option<&Stamps>,
+        readings: &Mutex<Readings>,
+    ) -> Result<()> {
+        let (Self { top, options, sender, totals, sent_bytes }, Inventory { items, problems, .. }) = (self, inventory);
+        let due = readings.lock().due(items);
+        let end = read_all(top, options, due, stamps, *sent_bytes, sender, |files, mut new_problems| {
+            totals.read_files += files.iter().filter(|file| file.item.seen.state == State::Kept).count();
+            problems.append(&mut new_problems);
+            let mut readings = readings.lock();
+            files.into_iter().for_each(|file| readings.push(file));
         })?;
-        files.iter().zip(indexes).for_each(|(file, &index)| seen[index] = file.seen);
-        self.totals.read_files += files.iter().filter(|file| file.seen.state == State::Kept).count();
-        self.totals.read_bytes += end - std::mem::replace(&mut self.sent_bytes, end);
-        for (link, first) in Vec::from_iter(files.iter().filter_map(|file| Some((file.index, file.link_to?)))) {
-            match inventory.seen[first].state {
-                State::Kept => inventory.share(first, link),
-                _ => inventory.fail(link, "it is a link to a file that could not be read"),
-            }
-        }
+        totals.read_bytes += end - std::mem::replace(sent_bytes, end);
+        let readings = readings.lock().clone();
+        problems.extend(readings.apply(std::mem::take(items), |item| items.push(&item))?);
         Ok(())
     }
 
     /// Decides whether the backup may be stored, and if so ends its stream with the catalog.
-    fn finish(self, Inventory { mut catalog, seen, mut problems, .. }: Inventory) -> Result<Totals> {
-        for index in 0..seen.len() {
-            if catalog.entries[index].is_torn {
+    fn finish(
+        self,
+        Inventory { items, mut problems, .. }: Inventory,
+        mount_points: &HashSet<PathBuf>,
+    ) -> Result<Totals> {
+        let (mut catalog, mut kept, mut has_files) = (Spooler::default(), 0, false);
+        // An entry that has gone or failed is kept only if the next lies in it.
+        let mut doubtful = None::<Entry>;
+        items.for_each(|path, Item { mut entry, seen }| {
+            if entry.is_torn {
                 let severity = if self.options.allow_changing { Severity::Warning } else { Severity::Doubt };
                 let why = "it kept changing while it was read, so what is stored may be a mixture; \
                            back up a snapshot, or accept that with --allow-changing";
-                problems.push(Problem::new(severity, &catalog.path(index), why));
+                problems.push(Problem::new(severity, path, why));
             }
-            if catalog.entries[index].modified.nanoseconds > MAX_NANOSECONDS {
-                catalog.entries[index].modified.nanoseconds = MAX_NANOSECONDS;
+            if entry.modified.make_possible() {
                 let why = "its time of modification has a billion nanoseconds or more, and is stored with fewer";
-                problems.push(Problem::warning(&catalog.path(index), why));
+                problems.push(Problem::warning(path, why));
             }
-        }
+            entry.is_mount_point = seen.is_mount_point && mount_points.contains(path);
+            let (above, is_kept) =
+                (doubtful.take().filter(|it| it.depth < entry.depth), entry.depth == 0 || seen.state == State::Kept);
+            for entry in above.iter().chain(is_kept.then_some(&entry)) {
+                catalog.push(entry);
+                (kept, has_files) = (kept + 1, has_files || !entry.is_directory());
+            }
+            doubtful = (!is_kept).then_some(entry);
+        })?;
+        drop(items);
         problems.sort_by(|a, b| (&a.path, &a.what).cmp(&(&b.path, &b.what)));
         problems.dedup();
-        let is_kept = |index: usize| {
-            let holds_any =
-                catalog.entries.get(index + 1).is_some_and(|next| next.depth > catalog.entries[index].depth);
-            index == 0 || seen[index].state == State::Kept || holds_any
-        };
-        let kept = (0..seen.len()).filter(|&index| is_kept(index)).map(|index| &catalog.entries[index]);
         let missing = problems.iter().filter(|problem| problem.is_missing());
         let loss = problems.iter().find(|problem| problem.severity == Severity::Loss);
         match loss {
             Some(loss) if self.options.put.replace => return Err(Error::Incomplete(loss.clone())),
             // A tree of mount points whose mounts have failed has nothing but directories.
-            None if self.options.put.refuse_empty && kept.clone().all(Entry::is_directory) => {
+            None if self.options.put.refuse_empty && !has_files => {
                 return Err(problems.first().cloned().map_or(Error::Empty, Error::AllLeftOut));
             }
             _ => {}
@@ -257,15 +255,15 @@ impl Source {
         if problems.iter().any(|problem| problem.severity >= Severity::Doubt) {
             self.options.put.progress.spare_older_versions();
         }
-        self.send(Some(Vec::from_iter(missing.clone().next().map(|_| Piece::Omission))))?;
-
-        let mut encoded = Encoded::new(kept.clone(), self.sent_bytes);
-        missing.for_each(|problem| encoded.add_missing(problem));
-        encoded.check()?;
-        self.send(Some(encoded.into_pieces()))?;
-        self.send(None)?;
-        Ok(Totals { files: kept.count() - 1, problems, ..self.totals })
+        self.sender.blocking_send(Vec::from_iter(missing.clone().next().map(|_| Piece::Omission)))?;
+        self.sender.end_with(catalog.finish(self.sent_bytes, missing))?;
+        Ok(Totals { files: kept - 1, problems, ..self.totals })
     }
+}
+
+fn is_only_a_top(inventory: &Inventory) -> io::Result<bool> {
+    let mut walk = inventory.items.walk();
+    Ok(walk.next()?.and(walk.next()?).is_none())
 }
 
 fn why_uncertain(restless: &BTreeSet<PathBuf>) -> String {
@@ -287,41 +285,57 @@ fn note_escapes(
     mut moved: HashMap<Inode, PathBuf>,
     fugitives: &mut Fugitives,
     scans_to_go: usize,
-) {
-    let gone = inventory.those(State::Gone).map(|index| (inventory.seen[index], index));
-    let gone = gone.filter(|(seen, _)| !seen.is_new && !seen.is_former);
-    // The hard links to one file escape together.
-    moved.extend(gone.map(|(seen, index)| (seen.identity.device_and_inode(), inventory.catalog.path(index))));
+) -> io::Result<()> {
+    if inventory.items.has.gone {
+        // The hard links to one file escape together.
+        inventory.items.for_each(|path, Item { seen, .. }| {
+            if seen.state == State::Gone && !seen.is_new && !seen.is_former {
+                moved.insert(seen.identity.device_and_inode(), path.into());
+            }
+        })?;
+    }
     for (inode, path) in moved {
         let fugitive = fugitives.entry(inode).or_default();
         *fugitive = Fugitive { path, escapes: fugitive.escapes + 1, scans_to_go };
     }
+    Ok(())
 }
 
-/// The directories that the latest scan has listed, if neither they nor any above them have `moved`.
-fn still_directories(inventory: &Inventory, moved: &HashMap<Inode, PathBuf>) -> impl Iterator<Item = Inode> {
+/// Notes the fugitives that are safe. A file is that under a former name too. A directory is only if the latest scan has
+/// listed it, and neither it nor any above it has `moved`.
+fn note_found(inventory: &Inventory, moved: &HashSet<Inode>, fugitives: &mut Fugitives) -> io::Result<()> {
+    if fugitives.is_empty() {
+        return Ok(());
+    }
     let mut moved_depth = None;
-    inventory.catalog.entries.iter().zip(&inventory.seen).filter_map(move |(entry, seen)| {
+    inventory.items.for_each(|_, Item { entry, seen }| {
         let inode = seen.identity.device_and_inode();
         moved_depth = moved_depth.filter(|&depth| entry.depth > depth);
-        moved_depth = moved_depth.or(moved.contains_key(&inode).then_some(entry.depth));
-        let is_listed = entry.is_directory() && seen.state == State::Kept && !seen.is_former;
-        (is_listed && moved_depth.is_none()).then_some(inode)
+        moved_depth = moved_depth.or(moved.contains(&inode).then_some(entry.depth));
+        let is_safe = match entry.is_directory() {
+            true => seen.state == State::Kept && !seen.is_former && moved_depth.is_none(),
+            false => seen.kept_as().is_some(),
+        };
+        if is_safe {
+            fugitives.entry(inode).and_modify(|found| found.scans_to_go = 0);
+        }
     })
 }
 
-/// Returns the indexes of the files that are to be read, and each further hard link paired with its first link.
-fn divide(inventory: &Inventory, share_links: bool) -> (Vec<usize>, Vec<(usize, usize)>) {
-    let (mut to_read, mut links, mut firsts) = (Vec::new(), Vec::new(), HashMap::new());
-    for index in inventory.those(State::Unread) {
-        let identity = inventory.catalog.entries[index].link_identity().filter(|_| share_links);
-        match identity.map(|identity| firsts.entry(identity)) {
-            Some(hash_map::Entry::Occupied(first)) => links.push((index, *first.get())),
-            Some(hash_map::Entry::Vacant(first)) => to_read.push(*first.insert(index)),
-            None => to_read.push(index),
-        }
+/// The untraceable files that are not kept, of those from `before` the latest scan and those that it or `moves` has met.
+fn still_untraceable(
+    inventory: &Inventory,
+    mut before: HashMap<Inode, PathBuf>,
+    moves: Moves,
+) -> io::Result<HashMap<Inode, PathBuf>> {
+    if inventory.items.has.untraceable {
+        inventory.items.for_each(|path, item| before.extend(item.seen.untraceable_as().map(|it| (it, path.into()))))?;
     }
-    (to_read, links)
+    before.extend(moves.into_untraceable());
+    if !before.is_empty() {
+        inventory.items.for_each(|_, item| _ = item.seen.kept_as().map(|inode| before.remove(&inode)))?;
+    }
+    Ok(before)
 }
 
 #[cfg(test)]

@@ -35,10 +35,10 @@ pub(crate) struct Stamps {
 }
 
 impl Stamps {
-    /// Takes the stamps of the files that are to be read, and waits a tick if any of them has only just changed.
-    pub fn after_scan(mut scanned: impl Iterator<Item = Stamp>) -> Self {
+    /// Waits a tick if any file has only just changed.
+    pub fn after_scan(has_a_fresh_stamp: bool) -> Self {
         let now = SystemTime::now();
-        if scanned.any(|stamp| is_in_tick(stamp, now)) {
+        if has_a_fresh_stamp {
             thread::sleep(TICK);
         }
         Self { cleaned: Mutex::default(), booted: Time::of(now - uptime().1) }

@@ -10,9 +10,10 @@
 //! of the last to change on its file system. So there a recent file's stamp is believed only once two backups have seen it.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::BTreeMap,
     fs,
     hash::{DefaultHasher, Hash, Hasher},
+    io,
     path::Path,
     time::UNIX_EPOCH,
 };
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     MARK, Time,
     inventory::{Inventory, Seen},
+    items::Item,
 };
 
 /// A file that changed this long before the last change that a backup saw is still recent.
@@ -79,19 +81,19 @@ impl Trust {
         (trust.machine == this_machine()).then_some(trust)
     }
 
-    /// Judges the file at an index of `scanned`, given that it has the stamp that this backup saw.
-    pub fn believer(&self, is_frozen_snapshot: bool) -> impl Fn(&Inventory, usize) -> Belief {
+    /// Judges a file of a scan that has found these `volumes`, given that it has the stamp that this backup saw.
+    pub fn believer(&self, volumes: &Volumes, is_frozen_snapshot: bool) -> impl Fn(&Item) -> Belief {
         let is_same_boot = self.boot == uptime().0;
-        move |scanned, index| {
-            let is_same_volume = |group| match (self.volumes.0.get(&group), scanned.volumes.0.get(&group)) {
+        move |item| {
+            let is_same_volume = |group| match (self.volumes.0.get(&group), volumes.0.get(&group)) {
                 (Some(then), Some(now)) if is_same_boot => then.0 == now.0,
                 (Some(then), Some(now)) => then.1 == now.1,
                 _ => false,
             };
-            let Seen { volume_group, volume_stays_itself, .. } = scanned.seen[index];
+            let Seen { volume_group, volume_stays_itself, .. } = item.seen;
             let needs_one_reading =
                 volume_stays_itself && (is_same_boot || is_frozen_snapshot || volume_group.is_none());
-            let stamp = scanned.catalog.entries[index].file().and_then(|file| file.stamp);
+            let stamp = item.entry.file().and_then(|file| file.stamp);
             match stamp.filter(|_| volume_group.is_none_or(is_same_volume)) {
                 Some(stamp) if needs_one_reading || stamp.changed < self.read_once_from => Belief::Unchanged,
                 Some(_) => Belief::NeedsASecondReading,
@@ -100,30 +102,35 @@ impl Trust {
         }
     }
 
-    /// For a backup of `scanned`, in which the files at the sorted indexes `unchanged` were read by the `previous` one.
-    pub fn new(scanned: &Inventory, previous: Option<&Self>, unchanged: &[usize]) -> Self {
-        let files = scanned.catalog.entries.iter().zip(&scanned.seen).enumerate();
-        let stamped = files
-            .filter_map(|(index, (entry, seen))| Some((index, seen.identity.device, entry.file()?.stamp?.changed)));
-        let (now, mut latest) = (UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64, HashMap::new());
-        for (_, device, changed) in stamped.clone().filter(|(.., changed)| changed.seconds <= now) {
-            let seconds = latest.entry(device).or_insert(changed.seconds);
-            *seconds = changed.seconds.max(*seconds);
-        }
-        let seen_before = previous.map_or(i64::MIN, |it| it.last_change);
-        let recent = stamped.filter(|(index, device, changed)| {
-            changed.seconds >= seen_before.min(*latest.get(device).unwrap_or(&now)).saturating_sub(MARGIN_SECONDS)
-                && unchanged.binary_search(index).is_err()
-        });
-        let read_once_from = recent.map(|(.., changed)| changed).min().unwrap_or(NEVER);
-        let last_change = latest.into_values().max().unwrap_or(now);
-        Self {
+    /// For a backup of `scanned` that follows the `previous` one.
+    pub fn new(scanned: &Inventory, previous: Option<&Self>) -> io::Result<Self> {
+        let (now, mut read_once_from) = (UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64, NEVER);
+        let seen_before = Self::last_change_of(previous);
+        scanned.items.for_each(|_, Item { entry, seen }| {
+            if let Some(stamp) = entry.file().and_then(|file| file.stamp).filter(|_| !seen.was_read_before) {
+                let latest = scanned.last_changes.get(&seen.identity.device).map_or(now, |time| time.seconds);
+                if stamp.changed.seconds >= seen_before.min(latest).saturating_sub(MARGIN_SECONDS) {
+                    read_once_from = read_once_from.min(stamp.changed);
+                }
+            }
+        })?;
+        let last_change = scanned.last_changes.values().max().map_or(now, |time| time.seconds);
+        Ok(Self {
             machine: this_machine(),
             boot: uptime().0,
             volumes: scanned.volumes.clone(),
             read_once_from,
             last_change,
-        }
+        })
+    }
+
+    /// For that backup while it is unfinished. What it has not come to read must still count as recent in the next.
+    pub fn while_unfinished(&self, previous: Option<&Self>) -> Self {
+        Self { last_change: Self::last_change_of(previous), ..self.clone() }
+    }
+
+    fn last_change_of(previous: Option<&Self>) -> i64 {
+        previous.map_or(i64::MIN, |it| it.last_change)
     }
 
     pub fn into_metadata(self) -> Vec<u8> {

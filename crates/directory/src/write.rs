@@ -18,10 +18,11 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle as Runtime;
 
 use crate::{
-    File, Result, THREADS,
+    File, Result,
     cursor::Cursor,
     metadata::Handle,
     target::{Target, replace_file},
+    thread_count,
 };
 
 /// How much a writer thread is given at a time.
@@ -43,11 +44,11 @@ pub(crate) fn write_files(target: &Target, client: &Client, root: &Root, indexes
     let files = indexes.into_iter().filter_map(|index| Some((index, target.catalog.entries()[index].file()?)));
     let mut files: Vec<Wanted> = files.collect();
     files.sort_by_key(|(_, file)| (file.place, file.data_bytes()));
-    let (sender, batches) = sync_channel::<Batch>(THREADS);
+    let (sender, batches) = sync_channel::<Batch>(thread_count());
     let batches = &Mutex::new(batches);
     thread::scope(|scope| {
         let sender = sender;
-        for _ in 0..THREADS {
+        for _ in 0..thread_count() {
             thread::Builder::new().spawn_scoped(scope, || {
                 let mut cursor = Cursor::new(&target.top);
                 for Batch { files, mut data } in std::iter::from_fn(|| batches.lock().recv().ok()) {

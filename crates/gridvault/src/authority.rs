@@ -81,6 +81,7 @@ pub fn config(authority: &Authority, token: Option<Token>, gateways: Vec<String>
         token,
         authority: Some(authority.certificate().to_owned()),
         limit: None,
+        threads: None,
         secret: None,
     }
 }

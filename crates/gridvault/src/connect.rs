@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeSet,
     net::{SocketAddr, ToSocketAddrs},
+    num::NonZero,
     path::PathBuf,
     sync::Arc,
     time::Duration,
@@ -34,6 +35,12 @@ pub struct GridArgs {
     // Off by default. See `ClientConfig::limit` for when to set it (journal 1262).
     #[arg(long, global = true, value_name = "RATE")]
     pub limit: Option<Limit>,
+
+    /// Compute on at most this many threads, and read or write files on at most as many; 0 for no limit [default:
+    /// `threads` in the client's configuration]
+    // Off by default. See `ClientConfig::threads` for when to set it (journal 1582).
+    #[arg(long, global = true, value_name = "N")]
+    pub threads: Option<usize>,
 
     #[command(flatten)]
     pub secret: crate::secret::SecretArgs,
@@ -87,6 +94,7 @@ impl GridArgs {
             discover: config.discover,
             ..Options::default()
         };
+        self.threads.map_or(config.threads, NonZero::new).into_iter().for_each(gridvault_os::limit_threads);
         let config = ClientConfig { limit: self.limit.clone().or(config.limit.clone()), ..config.clone() };
         let pass = adjust(config.credentials().context("cannot use the client's configuration")?);
         Ok(client(OsHost::current(), config.gateways.clone(), pass, options, traffic))

@@ -29,6 +29,9 @@ pub struct ClientConfig {
     pub authority: Option<String>,
     /// Off by default, since a backup should be as short as it can be. Set it for a link that others need too (journal 1262).
     pub limit: Option<Limit>,
+    /// The most threads that compute, and the most that read or write files. Off by default, like `limit`. Set it on a server
+    /// that has other work meanwhile (journal 1582).
+    pub threads: Option<std::num::NonZero<usize>>,
     /// The file with the secret that seals this client's backups. A relative path begins at the configuration's folder.
     pub secret: Option<PathBuf>,
 }

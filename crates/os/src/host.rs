@@ -2,7 +2,11 @@
 
 use std::{
     io,
-    sync::{Arc, OnceLock},
+    num::NonZero,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::SystemTime,
 };
 
@@ -29,7 +33,7 @@ impl OsHost {
     pub fn current() -> Arc<Self> {
         Arc::new(Self {
             runtime: Handle::current(),
-            compute: Pool::new("compute", cores()),
+            compute: Pool::new("compute", cores().min(most_threads())),
             first_peak_bytes: OnceLock::new(),
         })
     }
@@ -38,6 +42,17 @@ impl OsHost {
 /// How many cores this process may use.
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+static MOST_THREADS: AtomicUsize = AtomicUsize::new(usize::MAX);
+
+/// Limits each pool of threads that this process starts from now on.
+pub fn limit_threads(most: NonZero<usize>) {
+    MOST_THREADS.store(most.get(), Relaxed);
+}
+
+pub fn most_threads() -> usize {
+    MOST_THREADS.load(Relaxed)
 }
 
 impl Host for OsHost {

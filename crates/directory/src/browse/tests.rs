@@ -33,7 +33,7 @@ fn random_tree(rng: &mut StdRng, count: usize) -> Encoded {
 
 fn stream_of(encoded: Encoded, page_bytes: u64) -> Vec<u8> {
     let mut stream = vec![0; encoded.contents_bytes as usize];
-    for piece in encoded.into_pieces_with(page_bytes) {
+    for piece in encoded.into_pieces_with(page_bytes).unwrap() {
         if let Piece::Data(data) = piece {
             stream.extend(data);
         }

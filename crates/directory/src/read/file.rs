@@ -8,7 +8,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gridvault_os::{FileSystem, UncachedFile, holes};
+use gridvault_os::{
+    FileSystem, UncachedFile, holes,
+    stalls::{step, unwatched},
+};
 use rustix::{
     fs::{Advice, OFlags, Stat, fadvise, fstat},
     io::Errno,
@@ -19,6 +22,7 @@ use crate::{
     Entry, File, Kind,
     cursor::{open, refresh},
     inventory::{Seen, mount_of},
+    items::Item,
     metadata::{Handle, describe, describe_stamp},
     stamps::{may_change_unseen, wait_for_writes},
 };
@@ -39,7 +43,10 @@ pub(crate) fn open_to_read(directory: BorrowedFd, name: &OsStr) -> io::Result<Ow
         match open(directory, name, flags) {
             Err(Errno::PERM) if flags.contains(OFlags::NOATIME) => flags.remove(OFlags::NOATIME),
             // Another process has a lease on the file, and has now been asked to give it up.
-            Err(Errno::WOULDBLOCK) if began.elapsed() < LEASE_TIMEOUT => thread::sleep(Duration::from_millis(10)),
+            Err(Errno::WOULDBLOCK) if began.elapsed() < LEASE_TIMEOUT => {
+                step();
+                thread::sleep(Duration::from_millis(10));
+            }
             opened => return Ok(opened?),
         }
     }
@@ -62,10 +69,10 @@ fn was_cut_short(before: &Stat, after: &Stat, read: &Entry) -> bool {
     !is_same(before, after) && read.file().is_some_and(|file| file.bytes < before.st_size as u64)
 }
 
-impl Reader<'_, '_> {
+impl Reader<'_> {
     pub(super) fn read_file(
         &mut self,
-        Unread { index, link_to, entry, directory, seen }: &mut Unread,
+        Unread { index, link_to, item: Item { entry, seen }, directory }: &mut Unread,
     ) -> io::Result<()> {
         let source = open_to_read(self.cursor.enter(directory)?, entry.os_name())?;
         let mut stat = fstat(&source)?;
@@ -90,7 +97,9 @@ impl Reader<'_, '_> {
         // A file that has changed since the scan may have pages that were dirtied after the sync.
         let (scanned, now) = (entry.file().and_then(|file| file.stamp), describe_stamp(&stat));
         let telling = scanned.zip(self.stamps).filter(|&(stamp, stamps)| {
-            !is_another && stamp.changed == now.changed && stamps.shows_new_writes(stamp, &source, stat.st_dev, kind)
+            let shows = || stamps.shows_new_writes(stamp, &source, stat.st_dev, kind);
+            // A busy disk may take any time to sync, and shows no progress meanwhile.
+            !is_another && stamp.changed == now.changed && if kind.is_local() { unwatched(shows) } else { shows() }
         });
         // No sync or lease reaches a program that has mapped the file on a server.
         let may_hide = !kind.is_local() || telling.is_none() && may_change_unseen(now, &source, kind);
@@ -108,7 +117,7 @@ impl Reader<'_, '_> {
         fresh.file_mut().into_iter().for_each(|file| file.stamp = stamp);
         let failure = failure.map(|why| self.options.missing_attributes(&directory.join(entry.os_name()), why));
         self.output.problems.extend(failure);
-        **entry = Entry { name: std::mem::take(&mut entry.name), ..fresh };
+        *entry = Entry { name: std::mem::take(&mut entry.name), ..fresh };
         Ok(())
     }
 

@@ -5,7 +5,7 @@
 
 use std::{io, ops::Range};
 
-use gridvault_os::{UncachedFile, holes, piece_at};
+use gridvault_os::{UncachedFile, holes, piece_at, stalls::step};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::File;
@@ -38,5 +38,6 @@ fn pieces(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
 }
 
 fn read(source: &UncachedFile, piece: Range<u64>) -> io::Result<bytes::Bytes> {
+    step();
     piece_at(source, piece.start, (piece.end - piece.start) as usize)
 }

@@ -4,6 +4,7 @@ mod overlay;
 
 use std::{fmt, fs};
 
+use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
@@ -40,11 +41,14 @@ impl Tree {
         let exclusions = Exclusions::new("/".as_ref(), [Pattern::typed("/outside")]).unwrap();
         let options = BackupOptions { own_store: Some(Arc::new(meddler)), exclusions, ..BackupOptions::default() };
         let mut inventory = scan(&top, &options, None).unwrap();
-        let (sender, _receiver) = mpsc::channel(1000);
+        let (sender, pieces) = crate::pieces::channel();
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        std::thread::spawn(move || runtime.block_on(pieces.try_collect::<Vec<_>>()));
         let mut source = Source { top, options, sender, totals: Totals::default(), sent_bytes: 0 };
-        source.read(&mut inventory, None).unwrap();
+        source.read(&mut inventory, None, &Mutex::default()).unwrap();
         let inventory = source.follow_changes(inventory).unwrap();
-        let kept = inventory.those(State::Kept).map(|index| inventory.catalog.path(index)).collect();
+        let mut kept = Vec::new();
+        inventory.items.for_each(|path, it| kept.extend((it.seen.state == State::Kept).then(|| path.into()))).unwrap();
         (kept, inventory.problems.into_iter().filter(Problem::is_missing).map(|it| it.path).collect())
     }
 }

@@ -16,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridvault_client::{Fingerprinter, LastCheck};
-use gridvault_os::UncachedFile;
+use gridvault_os::{UncachedFile, stalls::watched};
 use rustix::fs::{Advice, fadvise};
 
 /// The files in /sys claim this size, and may read differently each time. They are read in one call.
@@ -100,7 +100,7 @@ impl Steady {
         if !self.before.is_file() {
             return Ok(());
         }
-        let (before, now) = (&self.before, file.metadata()?);
+        let (before, now) = (&self.before, watched("", || file.metadata())?);
         let written = |about: &Metadata| (about.len(), about.mtime(), about.mtime_nsec());
         let changed = |about: &Metadata| (about.ctime(), about.ctime_nsec());
         // To delete a file, or to rename its successor over it, changes its ctime and leaves its content alone.
@@ -113,7 +113,7 @@ impl Steady {
 
     /// Reads a piece, which is short only at the end. Every piece is checked, since any may be the last to be read.
     pub fn read(&self, input: &UncachedFile, offset: u64, wanted: usize) -> io::Result<Bytes> {
-        let piece = gridvault_os::piece_at(input, offset, wanted)?;
+        let piece = piece_at(input, offset, wanted)?;
         self.check(input.file())?;
         self.first_reading.iter().for_each(|reading| reading.note(offset, &piece));
         let expected = self.bytes.saturating_sub(offset).min(wanted as u64) as usize;
@@ -142,7 +142,7 @@ impl SecondReading {
         for row in rows {
             let mut sum = 0;
             for Range { start, end } in pieces_of(row) {
-                sum ^= first.term(start, &gridvault_os::piece_at(input, start, (end - start) as usize)?);
+                sum ^= first.term(start, &piece_at(input, start, (end - start) as usize)?);
                 let joined = covered.pop_if(|last| last.end == start).map_or(start, |last| last.start);
                 covered.push(joined..end);
             }
@@ -165,7 +165,7 @@ impl SecondReading {
         let starts = [skipped.start].into_iter().chain(holes.iter().map(|hole| hole.end));
         for (start, end) in starts.zip(holes.iter().map(|hole| hole.start).chain([skipped.end])) {
             for offset in (start..end).step_by(PIECE_BYTES as usize) {
-                let piece = gridvault_os::piece_at(&self.input, offset, PIECE_BYTES.min(end - offset) as usize)?;
+                let piece = piece_at(&self.input, offset, PIECE_BYTES.min(end - offset) as usize)?;
                 if piece.iter().any(|&byte| byte != 0) {
                     return Err(unsteady(false));
                 }
@@ -185,6 +185,10 @@ impl std::fmt::Debug for SecondReading {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         formatter.write_str("SecondReading")
     }
+}
+
+fn piece_at(input: &UncachedFile, offset: u64, wanted: usize) -> io::Result<Bytes> {
+    watched("", || gridvault_os::piece_at(input, offset, wanted))
 }
 
 /// A device's page cache does not see what is written through a file system on it, a partition or a backing file.

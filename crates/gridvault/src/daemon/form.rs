@@ -45,6 +45,7 @@ pub async fn run(options: &Options, out: &Path, timeout: Duration) -> anyhow::Re
         token: None,
         authority,
         limit: None,
+        threads: None,
         secret: None,
     };
     write_secret(out, ClientConfig { token, ..before.unwrap_or_else(fresh) }.text()?)

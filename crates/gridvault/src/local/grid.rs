@@ -211,7 +211,15 @@ impl Grid {
     pub fn own_config(&self, gateways: Vec<String>) -> anyhow::Result<ClientConfig> {
         Ok(match self.authority()? {
             Some(authority) => authority::own_config(&authority, gateways),
-            None => ClientConfig { gateways, discover: true, token: None, authority: None, limit: None, secret: None },
+            None => ClientConfig {
+                gateways,
+                discover: true,
+                token: None,
+                authority: None,
+                limit: None,
+                threads: None,
+                secret: None,
+            },
         })
     }
 

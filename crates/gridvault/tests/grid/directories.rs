@@ -410,7 +410,8 @@ fn a_restore_writes_nothing_outside_its_directory() {
         (0, vec![linked(entry(1, "a", link("../outside/victim"))), linked(entry(1, "b", file()))]),
         (0, vec![entry(1, "a", Kind::Fifo), entry(1, "b", file())]),
     ] {
-        let pieces = Encoded::new([&entry(0, "", Kind::Directory)].into_iter().chain(&entries), 0).into_pieces();
+        let pieces =
+            Encoded::new([&entry(0, "", Kind::Directory)].into_iter().chain(&entries), 0).into_pieces().unwrap();
         let options =
             PutOptions { kind: gridvault_api::Kind::Directory, metadata: MARK.into(), ..PutOptions::default() };
         let pieces = futures::stream::iter(pieces.into_iter().map(Ok));

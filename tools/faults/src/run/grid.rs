@@ -125,7 +125,15 @@ impl Grid {
 
     pub fn client_config(&self) -> ClientConfig {
         let (token, authority) = (self.token.clone(), Some(self.authority.certificate().into()));
-        ClientConfig { gateways: self.gateways(), discover: true, token, authority, limit: None, secret: None }
+        ClientConfig {
+            gateways: self.gateways(),
+            discover: true,
+            token,
+            authority,
+            limit: None,
+            threads: None,
+            secret: None,
+        }
     }
 
     /// Runs `gridvault coordinator form`, and returns the configuration that it has written.

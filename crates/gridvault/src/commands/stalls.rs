@@ -1,0 +1,38 @@
+//! Names a source that does not answer, and gives up on it after `--timeout`.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use super::console::note;
+
+/// How long a read takes before it is named. It is named again each time that its wait has doubled.
+const NAMED_AFTER: Duration = Duration::from_secs(10);
+
+/// Does `work`, which reads the file or the directory at `top`.
+pub async fn unless_stalled<T, E: Into<anyhow::Error>>(
+    top: &Path,
+    timeout: Duration,
+    work: impl Future<Output = Result<T, E>>,
+) -> anyhow::Result<T> {
+    let whole = |path: PathBuf| PathBuf::from_iter(top.components().chain(path.components()));
+    let mut named_at = Duration::ZERO;
+    let on_wait = |path, waited: Duration| {
+        if waited < NAMED_AFTER {
+            named_at = Duration::ZERO;
+        } else if waited >= 2 * named_at {
+            note(format_args!("Waiting for {:?} ({} s so far)", whole(path), waited.as_secs()));
+            named_at = waited;
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = work => outcome.map_err(Into::into),
+        path = gridvault_os::stalls::first_stall(timeout, on_wait) => anyhow::bail!(
+            "{:?} has not answered for {} s; mend its mount, leave it out, or raise --timeout",
+            whole(path),
+            timeout.as_secs()
+        ),
+    }
+}
