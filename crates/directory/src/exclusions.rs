@@ -16,6 +16,10 @@ use std::{
 };
 
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
+use rustix::{
+    fs::{AtFlags, CWD, StatxFlags, makedev, statx},
+    io::Errno,
+};
 
 use crate::{Error, Result};
 
@@ -161,7 +165,12 @@ fn split_at_top<'a>(path: &'a str, top: &Path) -> Option<(&'a str, &'a str)> {
     if start.starts_with(fs::canonicalize(top).ok()?) && !path.starts_with("../") {
         return None;
     }
-    let identity = |path: &Path| fs::metadata(path).ok().map(|about| (about.dev(), about.ino()));
+    // Nor is anything outside it asked for more than the kernel knows.
+    let glimpse = |path: &Path| statx(CWD, path, AtFlags::STATX_DONT_SYNC | AtFlags::NO_AUTOMOUNT, StatxFlags::INO);
+    let identity = |path: &Path| match glimpse(path) {
+        Err(Errno::NOSYS) => fs::metadata(path).ok().map(|about| (about.dev(), about.ino())),
+        about => about.ok().map(|about| (makedev(about.stx_dev_major, about.stx_dev_minor), about.stx_ino)),
+    };
     let splits =
         path.trim_end_matches('/').match_indices('/').filter(|&(at, _)| at > 0).map(|(at, _)| path.split_at(at));
     let mut found = splits.map_while(|split| Some((identity(split.0.as_ref())?, split)));

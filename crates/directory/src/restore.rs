@@ -6,7 +6,10 @@ use std::{
     ffi::OsStr,
     fs, io,
     ops::Range,
-    os::unix::fs::{DirBuilderExt, MetadataExt},
+    os::{
+        fd::{BorrowedFd, OwnedFd},
+        unix::fs::{DirBuilderExt, MetadataExt},
+    },
     path::{Path, PathBuf},
     sync::{Arc, atomic::AtomicU64},
 };
@@ -17,8 +20,8 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::{
     fs::{
-        AtFlags, FileType, Mode, OFlags, Timespec, Timestamps, fchmod, fstat, futimens, linkat, makedev, mkdirat,
-        mknodat, statat, symlinkat, unlinkat,
+        AtFlags, FileType, Mode, OFlags, Timespec, Timestamps, chmod, fchmod, fstat, futimens, linkat, makedev,
+        mkdirat, mknodat, statat, symlinkat, unlinkat,
     },
     io::Errno,
 };
@@ -26,11 +29,13 @@ use rustix::{
 use crate::{
     Browser, Catalog, Choice, Error, Kind, Privileges, Problem, Result, Time, blocking,
     cursor::{Cursor, open, open_top},
-    metadata::Handle,
+    metadata::{Handle, in_proc},
     scan::names_in,
     target::{Target, replace},
     write::write_files,
 };
+
+const NO_LINKS: [Errno; 5] = [Errno::XDEV, Errno::PERM, Errno::NOTSUP, Errno::NOSYS, Errno::MLINK];
 
 #[derive(Debug)]
 pub struct Restored {
@@ -103,6 +108,19 @@ fn check_the_way(catalog: &Catalog, target: &Path, chosen: usize) -> Result<()> 
     Ok(())
 }
 
+/// Opens a directory, also one whose mode keeps its owner out, as an earlier restore may have left it.
+fn open_even_if_closed(above: BorrowedFd, name: &OsStr) -> rustix::io::Result<OwnedFd> {
+    match open(above, name, OFlags::RDONLY | OFlags::DIRECTORY) {
+        Err(Errno::ACCESS) => {
+            let closed = open(above, name, OFlags::PATH | OFlags::DIRECTORY)?;
+            chmod(in_proc(&closed), Mode::from_raw_mode(fstat(&closed)?.st_mode) | Mode::RWXU)
+                .or(Err(Errno::ACCESS))?;
+            open(&closed, ".".as_ref(), OFlags::RDONLY | OFlags::DIRECTORY)
+        }
+        opened => opened,
+    }
+}
+
 impl Target {
     fn restore(&self, client: &Client, root: &Root, chosen: &[Range<usize>]) -> Result<()> {
         let (entries, mut cursor) = (self.catalog.entries(), Cursor::new(&self.top));
@@ -147,10 +165,15 @@ impl Target {
             self.sync()?;
         }
         others.into_iter().for_each(|index| self.note(index, self.make_other(&mut cursor, index)));
-        let mut source = Cursor::new(&self.top);
+        let (mut source, mut copies) = (Cursor::new(&self.top), Vec::new());
         for (index, first) in links {
-            self.note(index, self.make_link(&mut cursor, index, &mut source, first));
+            match self.make_link(&mut cursor, index, &mut source, first) {
+                Ok(false) if entries[index].file().is_some() => copies.push(index),
+                Ok(false) => self.note(index, self.make_other(&mut cursor, index)),
+                outcome => self.note(index, outcome.map(drop)),
+            }
         }
+        write_files(self, client, root, copies)?;
         for names in by_directory.chunk_by(|&a, &b| self.catalog.parent(a) == self.catalog.parent(b)) {
             self.note_merged_names(&mut cursor, names);
         }
@@ -194,7 +217,7 @@ impl Target {
             Err(Errno::EXIST) => {}
             made => return Ok(made?),
         }
-        match open(above, name, OFlags::RDONLY | OFlags::DIRECTORY) {
+        match open_even_if_closed(above, name) {
             Ok(there) => {
                 self.will_write_in(there.try_clone());
                 // Ignore a failure: another user's directory may be writable all the same.
@@ -255,16 +278,22 @@ impl Target {
         })
     }
 
-    fn make_link(&self, cursor: &mut Cursor, index: usize, source: &mut Cursor, first: usize) -> io::Result<()> {
+    /// Returns false if the entry has to be made like any other, since it cannot be a link.
+    fn make_link(&self, cursor: &mut Cursor, index: usize, source: &mut Cursor, first: usize) -> io::Result<bool> {
         if self.failed.lock().contains(&first) {
             return Err(io::Error::other(format!("it is a link to {:?}, which failed", self.catalog.path(first))));
         }
-        let ((directory, entry), (source, first)) = (self.locate(cursor, index)?, self.locate(source, first)?);
-        replace(
-            directory,
-            entry.os_name(),
-            |name| linkat(source, first.os_name(), directory, name, AtFlags::empty()),
-            Ok,
-        )
+        let ((directory, entry), (source, original)) = (self.locate(cursor, index)?, self.locate(source, first)?);
+        let link = |name: &OsStr| linkat(source, original.os_name(), directory, name, AtFlags::empty());
+        match replace(directory, entry.os_name(), link, Ok) {
+            // The names now lie on two file systems, or on one that has no hard links, or not so many.
+            Err(refusal) if Errno::from_io_error(&refusal).is_some_and(|it| NO_LINKS.contains(&it)) => {
+                let why =
+                    format!("it is a copy of {:?}, since it cannot be a link: {refusal}", self.catalog.path(first));
+                self.problems.lock().push(Problem::warning(&self.catalog.path(index), why));
+                Ok(false)
+            }
+            outcome => outcome.map(|()| true),
+        }
     }
 }

@@ -9,6 +9,7 @@ use gridvault_directory::{BackedUp, BackupOptions, Exclusions, MAX_LIST_BYTES, P
 use super::{
     console::{self, count, named, note, size},
     put::{VersionArgs, done, lock, print_summary, show, summary},
+    stalls::unless_stalled,
     target::{DomainArg, Scope},
 };
 use crate::{connect::GridArgs, local::OwnFolder};
@@ -84,6 +85,7 @@ async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, ar
 
     let started = Instant::now();
     let backing_up = gridvault_directory::back_up(&client, &args.key, &args.dir, options);
+    let backing_up = unless_stalled(&args.dir, client.options().timeout, backing_up);
     let BackedUp { stored, files, read_files, read_bytes, problems } =
         console::showing(console::bar(None), |bar| show(bar, &progress), backing_up)
             .await

@@ -24,6 +24,7 @@ mod remove;
 mod restore;
 mod roll;
 mod sparse;
+mod stalls;
 mod status;
 mod steady;
 mod supernode;

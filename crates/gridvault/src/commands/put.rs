@@ -24,6 +24,7 @@ use super::{
     export::{ExportArgs, StoredDisk},
     producer::Producer,
     sparse::SparseFile,
+    stalls::unless_stalled,
     steady::{SecondReading, Steady},
     target::{DomainArg, Scope},
 };
@@ -225,6 +226,7 @@ async fn put_input(
             None => put_stream(client, &args.key, file, producer, options).await,
         }
     };
+    let putting = unless_stalled(args.file.as_deref().unwrap_or("stdin".as_ref()), client.options().timeout, putting);
     let stored = console::showing(bar, |bar| show(bar, &progress), putting).await;
     Ok((stored.with_context(|| format!("cannot store {}", shown(&args.key)))?, trouble))
 }

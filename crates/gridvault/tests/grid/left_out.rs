@@ -38,6 +38,33 @@ fn a_mount_that_hangs_does_not_hold_up_a_backup_that_leaves_it_out() {
 }
 
 #[test]
+fn a_mount_that_hangs_is_named_unless_only_a_pattern_leads_to_it() {
+    let script = r#"
+        mkdir -p in/nas remote other; echo data >other/file
+        bindfs -f -o attr_timeout=0 remote in/nas & server=$!; trap "kill -9 $server" EXIT
+        until mountpoint -q in/nas; do kill -0 $server; sleep 0.1; done; kill -STOP $server
+        timeout -s KILL 120 gridvault backup other other --exclude "$PWD/in/nas/*"
+        timeout -s KILL 120 gridvault --timeout 3s backup home in 2>said || echo $?; grep -oP '\S+(?= has not answered)' said
+        gridvault ls --json | wc -l"#;
+    assert_prints(script, r#"1 "in/nas" 1"#);
+}
+
+/// The kernel keeps a process until its FUSE server has answered, so the server does once the failure is told.
+#[test]
+fn a_read_that_hangs_is_named() {
+    let quirks = r#"
+    def read(self, path, size, offset, fh):
+        while "answered" not in open("said").read(): __import__("time").sleep(0.1)
+        return os.pread(fh, size, offset)"#;
+    let script = r#"
+        echo data >real/file
+        for command in 'backup key view' 'put key view/file'; do
+            gridvault --timeout 3s $command 2>said || echo $?; grep -oP '\S+(?= has not answered)' said
+        done"#;
+    assert_prints(&(through_fuse(quirks) + script), r#"1 "view/file" 1 "view/file""#);
+}
+
+#[test]
 fn one_file_system_takes_in_subvolumes_and_names_what_it_stores_empty() {
     let script = r#"
         truncate -s 200M image; mkfs.btrfs -q image >&2; mkdir disk; mount -o loop image disk

@@ -33,6 +33,7 @@ mod packaging;
 mod power_cuts;
 mod restless_trees;
 mod restoring;
+mod resuming;
 mod returning;
 mod roots;
 mod s3;

@@ -82,3 +82,26 @@ fn another_tokens_backup_gains_no_privilege_unless_its_writer_is_trusted() {
         gridvault --config web.toml restore web own; look own"#;
     assert_prints(script, "1 1 1 1 1 755 0 4755 device 1 4755 device 1");
 }
+
+#[test]
+fn hard_links_that_now_lie_on_two_file_systems_become_copies_with_their_holes() {
+    let script = r#"
+        mkdir -p in/{a,b} out/b; mount -t tmpfs -o size=1M none out/b
+        truncate -s 1T in/a/image; echo end >>in/a/image; mkfifo in/a/pipe; ln in/a/* in/b
+        gridvault backup tree in; gridvault restore tree out 2>said; grep -c 'warning.*is a copy' said
+        tail -c 4 out/b/image; stat -c %F out/b/pipe"#;
+    crate::odd_files::assert_prints(script, "2 end fifo");
+}
+
+#[test]
+fn an_ordinary_user_restores_all_but_devices_even_over_a_folder_that_keeps_them_out() {
+    let script = r#"
+        mkdir -p in/closed mine; echo kept >in/closed/file; ln in/closed/file in/link; mknod in/null c 1 3
+        chmod 0 in/closed{/file,}; gridvault backup tree in
+        install -m 644 $GRIDVAULT_CONFIG user.toml; cp $(which gridvault) .; chown 1234 mine
+        for _ in 1 2; do
+            as_user ./gridvault --config user.toml restore tree mine/out 2>said || echo $?; grep -oP '^error: "\K[^"]*' said
+        done
+        cat mine/out/closed/file; stat -c '%a %u' mine/out/closed; stat -c %h mine/out/link"#;
+    crate::odd_files::assert_prints(script, "1 ./null 1 ./null kept 0 1234 2");
+}

@@ -1,0 +1,66 @@
+//! Backups that are killed go on from what they had sent.
+
+use std::fs;
+
+use crate::harness::{Grid, MIB, data, recipe, wait_until};
+
+/// Kills the command once its unfinished root has `bytes`, and collects garbage.
+fn kill_at(grid: &Grid, line: &str, bytes: u64) {
+    let mut backup = grid.command(line).spawn();
+    wait_until("enough is kept", || {
+        assert_eq!(backup.try_wait().unwrap(), None, "it has ended too soon");
+        grid.run("ls --unfinished --json").json_lines().iter().any(|root| root["bytes"].as_u64() >= Some(bytes))
+    });
+    backup.kill().unwrap();
+    backup.wait().unwrap();
+    grid.run("gc").succeeds();
+}
+
+#[test]
+fn a_sealed_backup_that_is_killed_goes_on_the_next_night_without_reading_its_finished_files() {
+    let grid = Grid::up("--nodes 12");
+    grid.run("secret create secret").succeeds();
+    grid.run("token create web --role append --prefix web/ --domain default --out web.toml").succeeds();
+    for (number, part) in data(recipe(1, 100 * MIB)).chunks(4 * MIB as usize).enumerate() {
+        let folder = grid.path(&format!("tree/{number:02}"));
+        fs::create_dir_all(&folder).unwrap();
+        let (small, large) = part.split_at(300_000);
+        small
+            .chunks(10_000)
+            .zip(0u8..)
+            .for_each(|(file, name)| fs::write(folder.join(name.to_string()), file).unwrap());
+        fs::write(folder.join("large"), large).unwrap();
+    }
+    grid.shell("ln tree/00/large tree/24/link").succeeds();
+    // The first night cannot get through this.
+    grid.shell("mkdir tree/rest; head -c 200M /dev/urandom >tree/rest/huge").succeeds();
+    let backup = |day| format!("--config web.toml --secret secret --threads 2 backup web/2027-01-0{day} tree --json");
+
+    kill_at(&grid, &(backup(1) + " --limit 25MiB"), 80 * MIB);
+    grid.run("--secret secret files web/2027-01-01").exits(3);
+    grid.shell("rm -r tree/rest tree/01/3; echo changed | tee tree/02/5 >>tree/03/large").succeeds();
+    let summary = grid.run(&backup(2)).json();
+    let [read_bytes, sent_bytes] = ["read_bytes", "sent_bytes"].map(|field| summary[field].as_u64().unwrap());
+    assert!(read_bytes < 50 * MIB && sent_bytes < 30 * MIB, "{summary}");
+    assert!(grid.run("ls --unfinished --json").json_lines().is_empty());
+    grid.run("gc").succeeds();
+    grid.shell(
+        "gridvault --secret secret restore web/2027-01-02 out && diff -r tree out && test out/00/large -ef out/24/link",
+    )
+    .succeeds();
+}
+
+#[test]
+fn what_a_failed_command_has_written_is_kept_until_its_token_frees_it() {
+    let grid = Grid::up("--nodes 12");
+    grid.run("token create db --role append --prefix db/ --domain default --out db.toml").succeeds();
+    grid.shell("head -c 130M /dev/urandom >dump").succeeds();
+    grid.shell("gridvault --config db.toml put db/shop -- sh -c 'cat dump; exit 1'").exits(1);
+    grid.run("gc").succeeds();
+    assert!(grid.run("ls --unfinished --json").json()["bytes"].as_u64() >= Some(64 * MIB));
+    grid.run("get db/shop").exits(3);
+    assert!(grid.status().blocks > 1000);
+    grid.run("--config db.toml rm db/shop --unfinished").succeeds();
+    grid.run("gc").succeeds();
+    assert_eq!(grid.status().blocks, 0);
+}
