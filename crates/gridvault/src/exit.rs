@@ -13,6 +13,14 @@ Exit codes:
   75  The grid could not serve it in time; try again
   77  Not allowed";
 
+/// The failure of another process of this program, whose exit code is passed on.
+#[derive(Debug, thiserror::Error)]
+#[error("{why}")]
+pub struct Passed {
+    pub code: u8,
+    pub why: String,
+}
+
 /// Prints the error, and returns the exit code of the first grid error among its causes.
 pub fn report(error: &anyhow::Error, as_event: bool) -> ExitCode {
     if as_event {
@@ -26,6 +34,9 @@ pub fn report(error: &anyhow::Error, as_event: bool) -> ExitCode {
 
 fn code(cause: &(dyn std::error::Error + 'static)) -> Option<u8> {
     use gridvault_client::Error::{Broken, InDoubt, Input, NotAStream, Refused, TimedOut};
+    if let Some(Passed { code, .. }) = cause.downcast_ref() {
+        return Some(*code);
+    }
     match cause.downcast_ref() {
         Some(gridvault_directory::Error::Grid(cause)) => return code(cause),
         Some(gridvault_directory::Error::NoSuchPath(..)) => return Some(3),

@@ -95,11 +95,11 @@ impl Command {
             Self::Client(command) => {
                 allocator::tune_for_streaming();
                 // A stream's heavy work runs on its own threads. More runtime threads would only wake one another.
-                use commands::Command::{Backup, Get, Put, Restore};
+                use commands::Command::{Backup, Get, Job, Put, Restore};
                 if matches!(command, Get(_)) {
                     allocator::use_huge_pages();
                 }
-                let is_stream = matches!(command, Put(_) | Backup(_) | Get(_) | Restore(_));
+                let is_stream = matches!(command, Put(_) | Backup(_) | Get(_) | Restore(_) | Job(_));
                 block_on_with(
                     if is_stream { Builder::new_current_thread() } else { Builder::new_multi_thread() },
                     command.run(grid),

@@ -20,7 +20,7 @@ const MAX_PROBLEMS_SHOWN: usize = 1000;
 #[derive(clap::Args)]
 pub struct Args {
     /// The backup's name, such as web1/home
-    key: Key,
+    pub key: Key,
     /// The directory to store
     dir: PathBuf,
     /// Leave out what matches, as in .gitignore: `*.o`, `/build`, `cache/`, `!keep.o`. It may begin with DIR's absolute path
@@ -58,7 +58,7 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    domain: DomainArg,
+    pub domain: DomainArg,
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {

@@ -11,6 +11,7 @@ mod export;
 mod files;
 mod get;
 mod hook;
+mod job;
 mod list;
 mod lock;
 mod log;
@@ -44,6 +45,8 @@ pub enum Command {
     Get(get::Args),
     /// Store a directory as a new version of a key, reading only the files that have changed
     Backup(backup::Args),
+    /// Run the backup that a file describes, with scripts before and after it
+    Job(job::Args),
     /// Restore a directory, or some paths in it
     Restore(restore::Args),
     /// List the files in a backup of a directory
@@ -95,6 +98,7 @@ impl Command {
             Self::Put(args) => put::run(grid, args).await,
             Self::Get(args) => get::run(grid, args).await,
             Self::Backup(args) => backup::run(grid, args).await,
+            Self::Job(args) => job::run(args).await,
             Self::Restore(args) => restore::run(grid, args).await,
             Self::Files(args) => files::run(grid, args).await,
             Self::Diff(args) => diff::run(grid, args).await,

@@ -44,7 +44,7 @@ impl Producer {
 /// keep its locks until its next write.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-fn end_with_this_thread(command: &mut Command) {
+pub fn end_with_this_thread(command: &mut Command) {
     use std::os::unix::process::CommandExt;
 
     use nix::sys::{prctl::set_pdeathsig, signal::Signal};
@@ -53,4 +53,4 @@ fn end_with_this_thread(command: &mut Command) {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn end_with_this_thread(_: &mut Command) {}
+pub fn end_with_this_thread(_: &mut Command) {}

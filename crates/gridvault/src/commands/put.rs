@@ -36,7 +36,7 @@ const MIN_SKIPPED_BYTES: u64 = 1 << 20;
 #[derive(clap::Args)]
 pub struct Args {
     /// The backup's name, such as db1/nightly
-    key: Key,
+    pub key: Key,
     /// What to store [default: stdin]
     file: Option<PathBuf>,
     /// Run this command, and store its output only if it exits 0. Safer than a pipe, which hides its writer's failure
@@ -58,7 +58,7 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    domain: DomainArg,
+    pub domain: DomainArg,
 }
 
 /// What the new version builds on, and whether and how it is retained.

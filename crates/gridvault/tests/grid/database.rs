@@ -124,3 +124,30 @@ fn a_dump_of_postgresql_deduplicates_and_restores_to_an_equal_database() {
         assert_eq!(server.digest(&database), digest);
     }
 }
+
+#[test]
+fn the_recipe_for_postgresql_brings_databases_and_roles_to_a_new_server() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: the recipe needs root");
+    }
+    let (grid, old, new) = (Grid::up("--nodes 12"), Server::start(), Server::start());
+    old.sql("postgres", "create role clerk");
+    old.sql("postgres", "create database shop owner clerk");
+    old.sql(
+        "shop",
+        "create table customers as select n id, md5(n::text) as name from generate_series(1, 500) n;
+         create table orders (id int primary key); insert into orders values (7)",
+    );
+    let at = |server: &Server, line: &str| {
+        grid.shell(&format!(
+            "export PGHOST={} PGUSER=test PATH=$PATH:/usr/sbin; chmod 755 $PGHOST; {line}",
+            server.folder.path().display()
+        ))
+    };
+    let job = format!("gridvault job {}/postgresql.toml", crate::jobs::RECIPES);
+    at(&old, &job).succeeds();
+    at(&old, &format!("PGUSER=stranger {job}")).exits(1);
+    at(&new, "gridvault get $(hostname)/postgresql | runuser -u postgres -- psql -X postgres").succeeds();
+    assert_eq!(new.digest("shop"), old.digest("shop"));
+    assert_eq!(new.sql("shop", "select datdba::regrole from pg_database where datname = 'shop'"), "clerk\n");
+}

@@ -22,6 +22,7 @@ mod harness;
 mod help_desk;
 mod inspecting;
 mod interface;
+mod jobs;
 mod last_night;
 mod left_out;
 mod monitoring;

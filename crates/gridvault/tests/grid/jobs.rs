@@ -1,0 +1,78 @@
+//! Jobs: a backup with scripts before and after it, as the package's timer runs it.
+
+use std::fs;
+
+use crate::{
+    harness::{Grid, Signal, send, wait_until},
+    odd_files::assert_prints,
+};
+
+pub const RECIPES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/jobs");
+
+#[test]
+fn the_last_script_runs_however_a_job_ends_and_the_grid_hears_of_each_failure() {
+    let grid = Grid::up("--nodes 12");
+    grid.run("token create web --role append --prefix web/ --domain default --expect-every 1d --out web.toml")
+        .succeeds();
+    let write = |text: &str| {
+        fs::write(grid.path("job.toml"), format!("after = 'touch cleaned; test ! -e dirt'\n{text}")).unwrap()
+    };
+    let line = "--config web.toml job job.toml";
+    let has_ended_with = |words: &str| {
+        fs::remove_file(grid.path("cleaned")).unwrap();
+        let record = grid.run("overdue --all --json").text();
+        assert!(record.contains(words), "{record}");
+    };
+    for (text, code, words) in [
+        (r#"run = ["put", "web/a", "--", "echo", "1"]"#, 0, "web/a"),
+        ("before = 'false; true'\nrun = ['put', 'web/b', '--', 'echo', '1']", 1, "`before` has failed"),
+        (r#"run = ["backup", "web/c", "nowhere"]"#, 1, "cannot store nowhere"),
+        (r#"run = ["put", "web/d", "--", "sh", "-c", "kill -9 $PPID"]"#, 1, "SIGKILL"),
+        ("stop_after = '1s'\nrun = ['put', 'web/e', '--', 'sleep', '600']", 1, "stop_after"),
+        ("before = 'touch dirt'\nrun = ['put', 'web/f', '--', 'echo', '1']", 1, "is stored, but `after` has failed"),
+        ("before = 'rm dirt'\nrun = ['put', 'other', '--', 'echo', '1']", 77, ""),
+    ] {
+        write(text);
+        grid.run(line).exits(code);
+        has_ended_with(words);
+    }
+    assert_eq!(grid.run("ls --json").json_lines().len(), 2);
+
+    write("before = 'touch begun; sleep 600'\nrun = ['put', 'web/g', '--', 'echo', '1']");
+    let mut job = grid.command(line).spawn();
+    wait_until("it has begun", || grid.path("begun").exists());
+    assert!(grid.run(line).exits(1).text().contains("still running") && !grid.path("cleaned").exists());
+    send(job.id(), Signal::SIGTERM);
+    assert_eq!(job.wait().unwrap().code(), Some(1));
+    has_ended_with("told to stop");
+
+    for (text, words) in [
+        ("run = ['rm', 'web/a']", "must begin with"),
+        ("run = ['backup', 'web/a', '.', '--exlude', 'x']", "--exclude"),
+        ("run = 'backup web/a .'", "sequence"),
+        ("run = ['backup', 'web/a', '.']\nbefor = 'true'", "befor"),
+        ("run = ['backup', 'web/a', '.']\nstop_after = 'soon'", "stop_after"),
+    ] {
+        write(text);
+        let said = grid.run(line).exits(1).text();
+        assert!(said.contains(words) && !grid.path("cleaned").exists(), "{said}");
+    }
+    assert!(grid.run("job /dev/zero").exits(1).text().contains("1 MiB"));
+}
+
+/// A test cannot count on a kernel with the device mapper. So these scripts stand in for LVM, and the file system, its
+/// freezing and its mounting are real.
+#[test]
+fn the_recipe_for_lvm_stores_one_moment_and_leaves_no_snapshot() {
+    let script = r#"
+        mkdir bin vg0; new_ext4 data; echo monday | tee data/{ledger,old} >&2
+        tool() { printf '#!/bin/sh -e\n%s\n' "$2" >bin/$1; chmod +x bin/$1; }
+        tool lvs 'test -e $1'; tool lvremove 'rm $2'
+        tool lvcreate 'test ! -e vg0/$5; fsfreeze -f data; cp data.img vg0/$5; fsfreeze -u data; echo later >>data/ledger'
+        sed "s|/dev/vg0|$PWD/vg0|; s|/run/|$PWD/|g" $recipe >job.toml; touch vg0/data-backup
+        for _ in 1 2; do
+            PATH=$PWD/bin:$PATH gridvault job job.toml 2>&1 | grep -oP 'read \K\d+'; restored $(hostname)/data ledger
+        done
+        ls vg0 gridvault-snapshots/data | grep -v : || :"#;
+    assert_prints(&format!("recipe={RECIPES}/lvm.toml{script}"), "2 monday 1 monday later");
+}
