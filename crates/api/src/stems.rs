@@ -115,18 +115,15 @@ impl Key {
         self == other || stem(self).is_some_and(|own| stem(other) == Some(own))
     }
 
-    /// The name of the job that this key belongs to: the key with a `*` for each of its times.
+    /// The name of the job that this key belongs to: the key with a `*` for each whole date. Were `home/jan` and `home/may`
+    /// one job, either could stop unnoticed.
     pub fn job_name(&self) -> String {
-        let (key, mut name, mut from) = (self.as_str(), String::new(), 0);
-        for (kind, span) in variable_parts(key.as_bytes()) {
-            let follows_a_time = from > 0 && matches!(&key[from..span.start], "" | "-" | "_" | "." | " ");
-            let is_a_clock = matches!(span.len(), 4 | 6) && &key[span.start..] < "24";
-            if kind != Kind::Number && !follows_a_time {
-                name.extend([&key[from..span.start], "*"]);
-            }
-            from = if kind != Kind::Number || follows_a_time && is_a_clock { span.end } else { from };
+        let mut name = self.as_str().to_owned();
+        // Every commit comes here, and most keys have no year.
+        if name.contains("20") {
+            self.whole_dates().into_iter().rev().for_each(|date| name.replace_range(date, "*"));
         }
-        name + &key[from..]
+        name
     }
 
     /// Like [`Self::differs_only_in_time`], but only whole dates count. Use it where a wrong guess would do harm.

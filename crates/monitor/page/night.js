@@ -34,7 +34,7 @@ export function showVerdict({ value: night, reason }) {
 }
 
 export function badges({ overdue, state, flag }) {
-  const latest = { failed: 'Failed', running: 'Running', done: !overdue && 'Done', idle: !overdue && 'Idle' }[state];
+  const latest = { failed: 'Failed', running: 'Running', done: !overdue && !flag && 'Done', idle: !overdue && 'Idle' }[state];
   return [overdue && pill('bad', 'Overdue'), latest && pill(GROUPS[state] ?? 'idle', latest), flag && pill('warn', FLAGS[flag][0])];
 }
 
@@ -122,5 +122,5 @@ export function showRoom(status, { value: growth }) {
   show('fitness', html('h2', {}, 'Grid'),
     html('p', { class: 'figure' }, html('b', { class: tone }, word), ` ${number(up.length)} of ${count(status.nodes.length, 'node')} up`),
     !status.writable && html('p', { class: 'bad' }, 'Some writes must wait.'),
-    html('p', { class: 'faint' }, withCode(advice(status)[0] ?? meaning), ' ', html('a', { href: '?grid', tabindex: '-1' }, 'More')));
+    html('p', { class: 'faint' }, withCode(advice(status)[0] ?? meaning), ' ', html('a', { href: '?grid' }, 'See the grid')));
 }

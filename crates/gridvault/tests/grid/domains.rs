@@ -63,7 +63,9 @@ fn a_key_that_several_domains_have_is_listed_for_each_and_never_guessed() {
     grid.run("token revoke red").succeeds();
     grid.token("red", "--role read");
     grid.run("rm ledger --domain red").succeeds();
-    assert_eq!(grid.run("log --domain red --json").json_lines().len(), 1);
+    let log = grid.run("log --domain red --json").json_lines();
+    let (reads, changes): (Vec<_>, Vec<_>) = log.iter().partition(|line| line["act"]["read"].is_object());
+    assert!(changes.len() == 1 && reads[0]["act"]["read"]["version"] == 4, "{log:?}");
     grid.run("rm ledger --domain default").succeeds();
     assert_eq!(grid.run("get ledger").succeeds().stdout, b"for blue");
 }

@@ -28,15 +28,15 @@ fn judged(now_ms: u64, parts: &[JobPart]) -> Vec<Job> {
 }
 
 #[test]
-fn keys_that_differ_only_in_their_times_are_one_job() {
+fn keys_that_differ_only_in_whole_dates_are_one_job() {
     for (key, job) in [
         ("db1/etc", "db1/etc"),
         ("db-17/2027-01-03.sql", "db-17/*.sql"),
         ("vm/101/2027-01-04T03:17:00Z", "vm/101/*Z"),
-        ("dump_2027-01-04_0317.gz", "dump_*.gz"),
+        ("dump_2027-01-04_0317.gz", "dump_*_0317.gz"),
         ("2027-01-04-17/etc", "*-17/etc"),
-        ("wöchentlich/monday", "wöchentlich/*"),
-        ("web/2027-01-04 03:17", "web/*"),
+        ("täglich/20270104/may", "täglich/*/may"),
+        ("acct/2000000001", "acct/2000000001"),
     ] {
         assert_eq!(key.parse::<Key>().unwrap().job_name(), job);
     }

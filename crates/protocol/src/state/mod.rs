@@ -26,7 +26,7 @@ mod tokens;
 
 use std::collections::BTreeMap;
 
-use gridvault_api::{Error, Grant, Kind, Root, RootRequest};
+use gridvault_api::{Error, Grant, Kind, Role, Root, RootRequest, Serial};
 use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -172,7 +172,9 @@ impl State {
     /// Applies a root request, and notes what it has done in the record of jobs.
     fn apply_root(&mut self, request: &RootRequest, stamp: &Stamp, arrived_ms: u64) -> Outcome {
         let is_a_new_backup = request.retain.is_some() && self.roots.requests.answer(request, &stamp.by).is_none();
-        let doomed = self.roots.versions_to_delete(&stamp.by, request).next();
+        // A stolen token must not be able to silence the alarm by deleting what it is about.
+        let may_end_a_job = stamp.by.role >= Role::DomainAdmin || stamp.by.serial == Serial::RETENTION;
+        let doomed = self.roots.versions_to_delete(&stamp.by, request).next().filter(|_| may_end_a_job);
         let losing = doomed.filter(|it| matches!(it.facts.kind, Kind::Stream | Kind::Directory)).map(|it| it.domain);
         let finish = |root: Root| Root { arrived_ms: root.arrived_ms.max(arrived_ms), ..root };
         let outcome = self.roots.apply_with(request, stamp, self.epoch(), finish);

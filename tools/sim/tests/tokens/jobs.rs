@@ -69,11 +69,14 @@ fn a_stopped_job_is_overdue_although_its_leader_and_the_coordinator_are_dead() {
 }
 
 #[test]
-fn a_job_ends_with_its_key_its_token_or_a_dismissal_and_a_late_command_undoes_nothing() {
+fn only_an_administrator_ends_a_job_and_a_late_command_undoes_nothing() {
     let grid = SimGrid::new(7, Shape::default());
     let (admin, acme) = (Grant::founder(), tenant(&grid, "acme", Role::Write));
     let [old, _] = ["old", "removed"].map(|key| put(&grid, &acme, key));
-    change(&grid, &acme, "removed", |it| it.delete = Some(Deletion::Only(Version(1)))).unwrap();
+    for (by, key) in [(&acme, "old"), (&admin, "removed")] {
+        change(&grid, by, key, |it| it.delete = Some(Deletion::Only(Version(1)))).unwrap();
+    }
+    assert_eq!(jobs(&grid, &admin), "acme old Done");
     let dismissal =
         AdminCommand::DismissJob { serial: acme.serial, domain: acme.domain, key: old.key, through_ms: old.time_ms };
     assert!(matches!(order(&grid, &acme, dismissal.clone()), Err(Error::Denied(_))));
