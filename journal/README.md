@@ -49,6 +49,8 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1401 [An overdue test read counts before it ends](1401-overdue-test-reads.md)
 - 1403 [Slots of unknown size kept a full grid from resting](1403-slots-of-unknown-size.md)
 - 1404 [Writes waited for a checkpoint that could not begin](1404-writes-wait-for-a-checkpoint-that-cannot-begin.md)
+- 1520 [A domain can choose 8+4](1520-eight-and-four.md)
+- 1521 [Forgetting four peers without a leader](1521-forgetting-four.md)
 
 ## Garbage collection, repair and expansion
 
@@ -130,6 +132,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 132 [A slightly smaller detector](132-a-smaller-detector.md)
 - 133 [Failures under load, on separate machines](133-failures-on-separate-machines.md)
 - 1155 [Scale, as measured up to 0.1.0](1155-scale-up-to-0.1.0.md)
+- 1660 [Listing a prefix without asking every node](1660-listing-a-prefix-without-every-node.md)
 
 ## Access, operation and clients
 
@@ -173,6 +176,8 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1263 [Filling a long link](1263-filling-a-long-link.md)
 - 1661 [A shorter manual](1661-a-shorter-manual.md)
 - 1662 [The corner cases of the rules, as they stood at 6abab656](1662-corner-cases-of-the-rules.md)
+- 1663 [S3: request ids, the checksums of parts, and bodies without a length](1663-s3-ids-part-checksums-and-chunked-bodies.md)
+- 1664 [240 machines](1664-240-machines.md)
 
 ## Testing
 
