@@ -53,7 +53,8 @@ pub struct Args {
     export: ExportArgs,
     #[command(flatten)]
     version: VersionArgs,
-    /// Print JSON: key, version, address, bytes, new_bytes, sent_bytes, calls (to supernodes); for a disk, read_bytes
+    /// Print JSON: key, version, address, bytes, new_bytes, sent_bytes, received_bytes, calls (to supernodes); for a disk,
+    /// read_bytes
     // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
     #[arg(long)]
     json: bool,
@@ -331,6 +332,7 @@ pub fn summary(stored: &Stored, traffic: &Traffic) -> serde_json::Value {
         "bytes": stored.bytes,
         "new_bytes": stored.new_bytes,
         "sent_bytes": traffic.sent_bytes(),
+        "received_bytes": traffic.received_bytes(),
         "calls": traffic.leader_calls(),
         "locked_until": (root.locked_until_ms > 0).then(|| root.lock_ends()),
     })

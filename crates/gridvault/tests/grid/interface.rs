@@ -21,7 +21,7 @@ fn json_has_the_documented_fields() {
     let grid = Grid::up("");
     let backup = grid.back_up("a/b", recipe(0, MIB));
     grid.back_up("other", recipe(1, 10));
-    assert_fields(&backup.summary, "key version address bytes new_bytes sent_bytes calls");
+    assert_fields(&backup.summary, "key version address bytes new_bytes sent_bytes received_bytes calls");
 
     let listed = grid.run("ls a/ --json").json_lines();
     assert_eq!(listed.len(), 1);
