@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zstd::{
     bulk::{Compressor, Decompressor},
-    zstd_safe::{CCtx, CParameter, DCtx, InBuffer, OutBuffer, ResetDirective},
+    zstd_safe::{DCtx, InBuffer, OutBuffer, ResetDirective},
 };
 
 use crate::{BadBlock, MAX_DATA_BYTES};
@@ -17,6 +17,9 @@ const MAX_WINDOW_LOG: u8 = 23;
 /// A new block's frame may have four zstd blocks, and one more for so many bytes of its data. Each can make the decoder
 /// build its tables anew, which takes as long as decoding a few KiB.
 const BYTES_PER_ZSTD_BLOCK: usize = 1024;
+/// Zstd takes a prefix that begins like this for a dictionary. A frame counts back from the prefix's end, so its writer may
+/// leave the first byte out, and its reader may put one before it.
+const DICTIONARY_MAGIC: [u8; 4] = zstd::zstd_safe::MAGIC_DICTIONARY.to_le_bytes();
 
 thread_local! {
     // Each thread reuses its zstd contexts, because creating one costs about as much as compressing a block.
@@ -87,16 +90,20 @@ impl Compressed {
 
     /// One zstd frame of `data`, which may refer to `prefix` as if that came before it.
     pub fn frame_after(prefix: &[u8], data: &[u8]) -> Option<Vec<u8>> {
-        let (mut zstd, mut frame) = (CCtx::create(), Vec::with_capacity(zstd::zstd_safe::compress_bound(data.len())));
-        zstd.set_parameter(CParameter::CompressionLevel(ZSTD_LEVEL)).ok()?;
-        zstd.ref_prefix(prefix).and_then(|_| zstd.compress2(&mut frame, data)).ok().map(|_| frame)
+        let mut frame = Vec::with_capacity(zstd::zstd_safe::compress_bound(data.len()));
+        let prefix = &prefix[usize::from(prefix.starts_with(&DICTIONARY_MAGIC))..];
+        COMPRESSOR.with_borrow_mut(|zstd| {
+            zstd.as_mut()?.context_mut().compress_using_dict(&mut frame, data, prefix, ZSTD_LEVEL).ok()
+        })?;
+        Some(frame)
     }
 
     /// The data of such a frame, which must be an ordinary one of just so many bytes.
     pub fn unframe_after(prefix: &[u8], frame: &[u8], data_bytes: usize) -> Option<Vec<u8>> {
         check_frame(frame, data_bytes).ok().filter(|()| data_bytes <= MAX_DATA_BYTES)?;
-        let (mut zstd, mut data) = (DCtx::create(), Vec::with_capacity(data_bytes));
-        zstd.ref_prefix(prefix).and_then(|_| zstd.decompress(&mut data, frame)).ok()?;
+        let disguised = prefix.starts_with(&DICTIONARY_MAGIC).then(|| [&[0], prefix].concat());
+        let (mut data, prefix) = (Vec::with_capacity(data_bytes), disguised.as_deref().unwrap_or(prefix));
+        STREAM_DECODER.with_borrow_mut(|zstd| zstd.decompress_using_dict(&mut data, frame, prefix)).ok()?;
         Some(data).filter(|data| data.len() == data_bytes)
     }
 
@@ -153,6 +160,18 @@ fn decode_as_stream(zstd: &mut DCtx, frame: &[u8], data: &mut Vec<u8>) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_prefix_is_only_text_even_if_it_looks_like_a_dictionary() {
+        let data = [&DICTIONARY_MAGIC[..], blake3::hash(b"row").as_bytes()].concat();
+        for prefix in [data.clone(), [&DICTIONARY_MAGIC, &data[..]].concat(), [b"other", &data[..]].concat()] {
+            let frame = Compressed::frame_after(&prefix, &data).unwrap();
+            assert_eq!(Compressed::unframe_after(&prefix, &frame, data.len()).as_ref(), Some(&data));
+            let (mut other_reader, mut read) = (DCtx::create(), Vec::with_capacity(data.len()));
+            other_reader.ref_prefix(&prefix).and_then(|_| other_reader.decompress(&mut read, &frame)).unwrap();
+            assert_eq!(read, data);
+        }
+    }
 
     #[test]
     fn data_comes_back_whether_or_not_it_compresses() {

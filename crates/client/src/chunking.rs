@@ -3,12 +3,11 @@
 //! These rules are a format. A client that cuts elsewhere still writes streams that every client can read, but they do
 //! not deduplicate against other clients' streams.
 
-use std::sync::Arc;
+use std::{iter, sync::Arc};
 
 use bytes::{Buf, Bytes};
 use gridvault_block::{Address, MAX_CHILDREN, MAX_DATA_BYTES};
 use gridvault_seal::Secret;
-use memchr::memmem;
 use mincdc::{Cdc, MinCdcHash4};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -91,8 +90,11 @@ impl Chunking {
         let first = shortest - GRAM_BYTES + HASH.best_splitpoint(&data[shortest - GRAM_BYTES..]);
         // In data with few distinct grams, such as a table of numbers, the best gram occurs all over. Taking its first
         // occurrence would cut at nearly fixed offsets, which never resynchronize after an insertion.
-        let ties = memmem::find_iter(&data[first - GRAM_BYTES..], &data[first - GRAM_BYTES..first]);
-        ties.map(|offset| first + offset).min_by_key(|&end| xxh3_64(&data[end.saturating_sub(CONTEXT_BYTES)..end]))
+        let gram = *data[..first].last_chunk()?;
+        let next_tie = |&end: &usize| Some(end + find_gram(&data[end..], gram)? + GRAM_BYTES);
+        let Some(second) = next_tie(&first) else { return Some(first) };
+        let ties = iter::once(first).chain(iter::successors(Some(second), next_tie));
+        ties.min_by_key(|&end| xxh3_64(&data[end.saturating_sub(CONTEXT_BYTES)..end]))
     }
 
     /// Whether a pointer block that has this many children, ending with `last`, is complete. It always has at least
@@ -107,6 +109,26 @@ impl Chunking {
         let chosen = usize::from(u16::from_le_bytes([low, high])).is_multiple_of(mean - fewest + 1);
         children >= fewest && (chosen || children >= 3 * self.mean_children)
     }
+}
+
+/// Where `gram` first begins. A library's search takes longer to set up than this takes for a sliver of a leaf.
+fn find_gram(data: &[u8], gram: [u8; GRAM_BYTES]) -> Option<usize> {
+    const STRIDE: usize = 32;
+    // Without a branch for each place, the compiler compares many at once.
+    let occurs_in = |part: &[u8; STRIDE + GRAM_BYTES - 1]| {
+        let difference = |at: usize| (0..GRAM_BYTES).fold(0, |bits, index| bits | (part[at + index] ^ gram[index]));
+        (0..STRIDE).fold(false, |occurs, at| occurs | (difference(at) == 0))
+    };
+    let mut passed = 0;
+    while let Some(part) = data[passed..].first_chunk().or(data.last_chunk())
+        && !occurs_in(part)
+    {
+        passed += STRIDE;
+        if passed + GRAM_BYTES > data.len() {
+            return None;
+        }
+    }
+    Some(passed + data[passed..].array_windows().position(|window| *window == gram)?)
 }
 
 pub(crate) fn is_run_of_one_byte(data: &[u8]) -> bool {
@@ -226,6 +248,15 @@ mod tests {
         let whole = cut(chunking, &data, usize::MAX);
         for piece_bytes in [1, 7, 128, 255, 384, 385, 1024, 5000] {
             assert!(cut(chunking, &data, piece_bytes) == whole, "in pieces of {piece_bytes}");
+        }
+    }
+
+    #[test]
+    fn a_gram_is_found_wherever_it_first_is() {
+        let data = genome(30_000);
+        for (start, length) in (0..29_000).zip((0..300).cycle()) {
+            let part = &data[start..][..length];
+            assert_eq!(find_gram(part, *b"GAGA"), memchr::memmem::find(part, b"GAGA"));
         }
     }
 

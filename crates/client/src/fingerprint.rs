@@ -3,7 +3,7 @@
 //! A fingerprint is an AEGIS-MAC, which runs on the processor's AES units. Whoever does not know the key cannot find two
 //! texts with one fingerprint. Whoever knows it can, so it cannot stand in for a hash.
 
-use aegis::aegis128x2::Aegis128X2Mac;
+use aegis::{aegis128l::Aegis128LMac, aegis128x2::Aegis128X2Mac};
 use gridvault_platform::Host;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,15 @@ impl Fingerprinter {
         let mut mac = Aegis128X2Mac::<16>::new(&self.key);
         mac.update(data);
         Fingerprint(mac.finalize())
+    }
+
+    /// Gives other fingerprints than [`Self::of`], in half the time for texts of some hundred bytes.
+    pub(crate) fn for_short_texts(&self) -> impl FnMut(&[u8]) -> Fingerprint + use<> {
+        let mut mac = Aegis128LMac::<16>::new(&self.key);
+        move |text| {
+            mac.update(text);
+            Fingerprint(mac.finalize_and_reset())
+        }
     }
 }
 

@@ -6,7 +6,7 @@
 use std::{
     ffi::CString,
     fs::{self, DirBuilder, File},
-    io::{self, Seek, Write},
+    io::{self, Seek, SeekFrom, Write},
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
     path::Path,
     sync::{Arc, Mutex},
@@ -93,7 +93,7 @@ impl Folder {
         for entry in Dir::read_from(&self.0)? {
             let name = entry?.file_name().to_owned();
             if caches::is_file(name.to_bytes())
-                && !(draft.is_large && name.to_bytes() == draft.published.as_bytes())
+                && !(draft.is_large && draft.is_new() && name.to_bytes() == draft.published.as_bytes())
                 && let Ok(stat) = statat(&self.0, &name, AtFlags::SYMLINK_NOFOLLOW)
             {
                 files.push((now.abs_diff(stat.st_mtime as u64), stat.st_size as u64, name));
@@ -146,6 +146,14 @@ impl Cache for Folder {
         self.begin(name, true)
     }
 
+    fn extend(&self, old: &str, name: &str) -> io::Result<Box<dyn CacheDraft>> {
+        let (published, name) = (format!("{name}{PUBLISHED}"), format!("{old}{PUBLISHED}"));
+        let file = self.open_file(&name, OFlags::APPEND | OFlags::WRONLY)?;
+        // It counts as used even if nothing is added.
+        file.set_modified(SystemTime::now())?;
+        Ok(Box::new(Draft { folder: self.clone(), name, published, file, is_large: true, room: 0 }))
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         Ok(unlinkat(&self.0, format!("{name}{PUBLISHED}"), AtFlags::empty())?)
     }
@@ -177,19 +185,29 @@ struct Draft {
     room: u64,
 }
 
+impl Draft {
+    /// Otherwise it extends a published file.
+    fn is_new(&self) -> bool {
+        self.name.ends_with(DRAFT)
+    }
+}
+
 impl CacheDraft for Draft {
     fn identity(&self) -> io::Result<Vec<u8>> {
         identity(&self.file)
     }
 
-    fn append(&mut self, data: &[u8]) -> io::Result<()> {
+    fn append(&mut self, data: &[u8]) -> io::Result<u64> {
         let bytes = data.len() as u64;
         if bytes > self.room {
             self.folder.make_room(bytes.max(STEP_BYTES), self)?;
             self.room = bytes.max(STEP_BYTES);
         }
         self.room -= bytes;
-        append(&self.file, data)
+        // Another backup may be extending the same file.
+        self.file.seek(SeekFrom::End(0))?;
+        append(&self.file, data)?;
+        Ok(self.file.stream_position()?.saturating_sub(bytes))
     }
 
     fn publish(self: Box<Self>) -> io::Result<()> {
@@ -199,6 +217,8 @@ impl CacheDraft for Draft {
 
 impl Drop for Draft {
     fn drop(&mut self) {
-        self.folder.discard(&self.name, &self.file);
+        if self.is_new() {
+            self.folder.discard(&self.name, &self.file);
+        }
     }
 }

@@ -33,7 +33,8 @@ pub(crate) fn encode(mut content: &[u8], copies: &[Copied]) -> Option<Vec<u8>> {
     Some([postcard::to_stdvec(copies).ok()?, Compressed::frame_after(&copied, &literals)?].concat())
 }
 
-pub(crate) fn decode(encoded: &[u8], bytes: usize, bases: &[Bytes]) -> Result<Vec<u8>, BadLeaf> {
+/// The copies of a delta with so many `bytes` of content, and the frame of its literals.
+pub(crate) fn split(encoded: &[u8], bytes: usize) -> Result<(Vec<Copied>, &[u8]), BadLeaf> {
     let (copies, frame) = postcard::take_from_bytes::<Vec<Copied>>(encoded).or(Err(BadLeaf("is cut short")))?;
     if copies.len() > bytes / BYTES_PER_COPY {
         return Err(BadLeaf("has too many copies"));
@@ -41,6 +42,11 @@ pub(crate) fn decode(encoded: &[u8], bytes: usize, bases: &[Bytes]) -> Result<Ve
     if copies.iter().map(|copy| u64::from(copy.literals) + u64::from(copy.bytes)).sum::<u64>() > bytes as u64 {
         return Err(BadLeaf("copies more than it holds"));
     }
+    Ok((copies, frame))
+}
+
+pub(crate) fn decode(encoded: &[u8], bytes: usize, bases: &[Bytes]) -> Result<Vec<u8>, BadLeaf> {
+    let (copies, frame) = split(encoded, bytes)?;
     let range = |copy: &Copied| bases.get(copy.base as usize)?.get(copy.offset as usize..)?.get(..copy.bytes as usize);
     let ranges: Vec<_> = copies.iter().map(range).collect::<Option<_>>().ok_or(BadLeaf("copies what no base has"))?;
     let copied = ranges.concat();

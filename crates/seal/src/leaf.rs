@@ -43,6 +43,14 @@ enum Kind {
     Delta,
 }
 
+/// A [`Body`] that fits its header, with the bytes that follow it.
+struct Unpacked {
+    id: [u8; 16],
+    kind: Kind,
+    content_bytes: u32,
+    rest: Bytes,
+}
+
 /// Packs and opens the leaves of one version, which are all sealed if it has a secret, and otherwise none.
 #[derive(Clone, Debug)]
 pub struct Packer {
@@ -77,13 +85,39 @@ impl Packer {
     }
 
     pub fn open_list(&self, data: &Bytes) -> Result<Vec<Option<ContentHash>>, BadLeaf> {
-        let content = self.unpack(true, data, &[], &[])?;
+        let content = self.checked(&self.unpack(true, data, &[])?, &[])?;
         Ok(content.as_chunks().0.iter().map(|id| (*id != [0; 30]).then_some(ContentHash(*id))).collect())
     }
 
     /// The content of a piece of a stream, given its data, its children, and the content of each child.
     pub fn open(&self, data: &Bytes, bases: &[Child], contents: &[Bytes]) -> Result<Bytes, BadLeaf> {
-        self.unpack(false, data, bases, contents)
+        self.checked(&self.unpack(false, data, bases)?, contents)
+    }
+
+    /// Like [`Self::open`], but the content is not checked against its id. Use it only as a base: what a delta copies from
+    /// it is checked with that delta's content.
+    pub fn open_base(&self, data: &Bytes, bases: &[Child], contents: &[Bytes]) -> Result<Bytes, BadLeaf> {
+        self.unpack(false, data, bases)?.decode(contents)
+    }
+
+    /// What a delta copies from its `bases`. Each copy lies within its base, and within the delta.
+    pub fn copies(&self, data: &Bytes, bases: &[Child]) -> Result<Vec<Copied>, BadLeaf> {
+        let Unpacked { rest, content_bytes, .. } = self.unpack(false, data, bases)?;
+        let (copies, _) = delta::split(&rest, content_bytes as usize)?;
+        let fits = |copy: &Copied| {
+            let end = u64::from(copy.offset) + u64::from(copy.bytes);
+            bases.get(copy.base as usize).is_some_and(|base| end <= base.subtree.bytes.min(MAX_DATA_BYTES as u64))
+        };
+        if copies.iter().all(fits) { Ok(copies) } else { Err(BadLeaf("copies what no base has")) }
+    }
+
+    fn checked(&self, leaf: &Unpacked, bases: &[Bytes]) -> Result<Bytes, BadLeaf> {
+        let content = leaf.decode(bases)?;
+        if leaf.id == first(&self.name(&content).hash().0) {
+            Ok(content)
+        } else {
+            Err(BadLeaf("has other content than its id"))
+        }
     }
 
     fn pack(&self, size: usize, bases: &[Child], id: ContentHash, kind: Kind, bytes: usize, rest: &[u8]) -> Bytes {
@@ -97,7 +131,7 @@ impl Packer {
         secret.encrypt(&header, &[&header[..], &Child::describe(bases)].concat(), &body).into()
     }
 
-    fn unpack(&self, is_list: bool, data: &Bytes, bases: &[Child], contents: &[Bytes]) -> Result<Bytes, BadLeaf> {
+    fn unpack(&self, is_list: bool, data: &Bytes, bases: &[Child]) -> Result<Unpacked, BadLeaf> {
         let header = Header::read(data).or(Err(BadLeaf("has a header of an unknown format")))?;
         let body = match (&self.secret, header.is_sealed) {
             (None, false) => data.slice(Header::BYTES..),
@@ -118,19 +152,20 @@ impl Packer {
         {
             return Err(BadLeaf("is not what its header says"));
         }
-        let content = match kind {
-            Kind::Delta => delta::decode(rest, content_bytes as usize, contents)?.into(),
-            Kind::Raw | Kind::Zstd => {
-                let codec = if kind == Kind::Zstd { Codec::Zstd } else { Codec::Raw };
-                let rest = Compressed { codec, data_bytes: content_bytes, bytes: body.slice_ref(rest) };
-                rest.decompress_new().or(Err(BadLeaf("does not decompress")))?
-            }
+        Ok(Unpacked { id, kind, content_bytes, rest: body.slice_ref(rest) })
+    }
+}
+
+impl Unpacked {
+    /// Its content, given that of its bases. Nothing has checked it against the id.
+    fn decode(&self, bases: &[Bytes]) -> Result<Bytes, BadLeaf> {
+        let codec = match self.kind {
+            Kind::Delta => return Ok(delta::decode(&self.rest, self.content_bytes as usize, bases)?.into()),
+            Kind::Raw => Codec::Raw,
+            Kind::Zstd => Codec::Zstd,
         };
-        if id == first(&self.name(&content).hash().0) {
-            Ok(content)
-        } else {
-            Err(BadLeaf("has other content than its id"))
-        }
+        let rest = Compressed { codec, data_bytes: self.content_bytes, bytes: self.rest.clone() };
+        rest.decompress_new().or(Err(BadLeaf("does not decompress")))
     }
 }
 

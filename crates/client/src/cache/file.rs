@@ -5,7 +5,7 @@
 //! | Header | A random secret (32 bytes), and a MAC of the file's identity (32) |
 //! | Pages | Each a frame with some hundred records, in about the order of the stream |
 //! | Index | A frame with a sample of the fingerprints, the *hooks*, each with the offset of its page |
-//! | Top | A frame with the address of the tree that the file describes, if its writer names one |
+//! | Summary | A frame with what the writer has to say of the whole file |
 //! | Footer | The offset of the index (8) |
 //!
 //! A frame is a length (4), a MAC (32), and a list in postcard. A reader keeps the pages that it has last found something
@@ -15,10 +15,10 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     io,
+    num::NonZeroU16,
 };
 
 use gridvault_block::Address;
-use memchr::memchr_iter;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{CacheDraft, CacheFile};
@@ -28,6 +28,7 @@ const HEADER_BYTES: u64 = 64;
 const FRAME_HEAD_BYTES: u64 = 36;
 /// 16 MiB of a stream.
 const RECORDS_IN_PAGE: usize = 256;
+const PAGES_IN_MEMORY: usize = 16;
 /// Loading a page costs about as much as hashing a leaf. So even a shuffled stream loses little to its hooks.
 const RECORDS_PER_HOOK: u64 = 16;
 /// All the hooks of 64 GiB. Of a longer stream the least are kept, which is an even sample.
@@ -46,14 +47,14 @@ pub struct Record {
 
 /// What a file can hold.
 pub trait Filed: Clone + Serialize + DeserializeOwned {
-    const PAGES_IN_MEMORY: usize;
+    type Summary: Serialize + DeserializeOwned;
 
-    /// The fingerprints by which it is found. All records of a type have as many.
+    /// The fingerprints by which it is found.
     fn keys(&self) -> &[Fingerprint];
 }
 
 impl Filed for Record {
-    const PAGES_IN_MEMORY: usize = 16;
+    type Summary = ();
 
     fn keys(&self) -> &[Fingerprint] {
         std::slice::from_ref(&self.fingerprint)
@@ -86,10 +87,11 @@ fn hook(fingerprint: Fingerprint) -> Option<u64> {
     Some(fingerprint.short()).filter(|&hook| hook < u64::MAX / RECORDS_PER_HOOK)
 }
 
-pub struct Reader<T = Record> {
+pub struct Reader<T: Filed = Record> {
     file: Box<dyn CacheFile>,
     pub keys: Keys,
-    pub top: Option<Address>,
+    /// `None` if the file was cut short.
+    pub summary: Option<T::Summary>,
     /// Sorted.
     hooks: Vec<(u64, u64)>,
     /// The most recently used is first.
@@ -101,8 +103,38 @@ struct Page<T> {
     next: u64,
     /// A page that is damaged has none.
     records: Vec<T>,
-    /// The first byte of each key of each record, so that a search touches little memory.
-    tags: Vec<u8>,
+    /// A hash table with linear probing. Each slot has some bits of a key, and the index of its record.
+    slots: Vec<Option<(NonZeroU16, u16)>>,
+}
+
+impl<T: Filed> Page<T> {
+    fn new(offset: u64, next: u64, records: Vec<T>) -> Self {
+        let keys: usize = records.iter().map(|record| record.keys().len()).sum();
+        let mut page = Self { offset, next, records, slots: vec![None; (2 * keys).next_power_of_two()] };
+        for index in 0..page.records.len() {
+            for &key in page.records[index].keys() {
+                let (slot, tag) = page.slot_for(key);
+                page.slots[slot].get_or_insert((tag, index as u16));
+            }
+        }
+        page
+    }
+
+    fn index_of(&self, key: Fingerprint) -> Option<usize> {
+        self.slots[self.slot_for(key).0].map(|(_, index)| index.into())
+    }
+
+    /// The slot that has the key, or else the empty one where it belongs. Also returns the key's bits for a slot.
+    fn slot_for(&self, key: Fingerprint) -> (usize, NonZeroU16) {
+        let (mask, tag) = (self.slots.len() - 1, NonZeroU16::MIN | (key.short() >> 32) as u16);
+        let mut slot = key.short() as usize & mask;
+        while let Some((other, index)) = self.slots[slot]
+            && !(other == tag && self.records[usize::from(index)].keys().contains(&key))
+        {
+            slot = (slot + 1) & mask;
+        }
+        (slot, tag)
+    }
 }
 
 /// What a frame holds. It is the first byte under the MAC, so that an index is never read as a page.
@@ -110,7 +142,7 @@ struct Page<T> {
 enum Frame {
     Page,
     Index,
-    Top,
+    Summary,
 }
 
 impl<T: Filed> Reader<T> {
@@ -120,11 +152,11 @@ impl<T: Filed> Reader<T> {
         if keys.mac(&file.identity()?) != read_array::<32>(&*file, 32)? {
             return Err(io::Error::other("it is a copy, or damaged"));
         }
-        let mut reader = Self { file, keys, top: None, hooks: Vec::new(), pages: VecDeque::new() };
+        let mut reader = Self { file, keys, summary: None, hooks: Vec::new(), pages: VecDeque::new() };
         let index = u64::from_le_bytes(read_array(&*reader.file, reader.file.bytes()?.saturating_sub(8))?);
         if let Some((hooks, end)) = reader.read_frame(Frame::Index, index) {
             reader.hooks = hooks;
-            reader.top = reader.read_frame(Frame::Top, end).and_then(|(mut top, _)| top.pop());
+            reader.summary = reader.read_frame(Frame::Summary, end).and_then(|(mut summary, _)| summary.pop());
         }
         reader.use_page(HEADER_BYTES);
         Ok(reader)
@@ -148,29 +180,26 @@ impl<T: Filed> Reader<T> {
             self.use_page(self.hooks[index].1);
             self.find_in_memory(fingerprint)
         })?;
-        self.use_page(next);
-        self.use_page(offset);
+        if !self.pages.iter().take(2).map(|page| page.offset).eq([offset, next]) {
+            self.use_page(next);
+            self.use_page(offset);
+        }
         Some((&self.pages[0].records, index))
     }
 
     /// Returns the record's index in its page, and the offsets of that page and of the next.
     fn find_in_memory(&self, fingerprint: Fingerprint) -> Option<(usize, u64, u64)> {
-        self.pages.iter().find_map(|Page { offset, next, records, tags }| {
-            let keys = records.first()?.keys().len();
-            let tag = memchr_iter(fingerprint.0[0], tags)
-                .find(|tag| records[tag / keys].keys()[tag % keys] == fingerprint)?;
-            Some((tag / keys, *offset, *next))
-        })
+        self.pages.iter().find_map(|page| Some((page.index_of(fingerprint)?, page.offset, page.next)))
     }
 
     fn use_page(&mut self, offset: u64) {
         let held = self.pages.iter().position(|page| page.offset == offset).and_then(|at| self.pages.remove(at));
         let page = held.unwrap_or_else(|| {
             let (records, next) = self.read_frame::<T>(Frame::Page, offset).unwrap_or_default();
-            Page { offset, next, tags: records.iter().flat_map(T::keys).map(|key| key.0[0]).collect(), records }
+            Page::new(offset, next, records)
         });
         self.pages.push_front(page);
-        self.pages.truncate(T::PAGES_IN_MEMORY);
+        self.pages.truncate(PAGES_IN_MEMORY);
     }
 
     /// Also returns the offset of the frame's end.
@@ -220,16 +249,12 @@ impl<T: Filed> Writer<T> {
         self.end.is_none()
     }
 
-    pub fn publish(self) -> io::Result<()> {
-        self.publish_for(None)
-    }
-
-    pub fn publish_for(mut self, top: Option<Address>) -> io::Result<()> {
+    pub fn publish(mut self, summary: T::Summary) -> io::Result<()> {
         self.end_page();
         let hooks = Vec::from_iter(std::mem::take(&mut self.hooks));
         let index = self.end.unwrap_or_default();
         self.write_frame(Frame::Index, &hooks);
-        self.write_frame(Frame::Top, top.as_slice());
+        self.write_frame(Frame::Summary, &[summary]);
         self.write(&index.to_le_bytes());
         self.draft.publish()
     }
@@ -271,7 +296,7 @@ mod tests {
         let records = Vec::from_iter((0..count).map(record));
         let mut writer = Writer::new(cache.create("file").unwrap(), keys).unwrap();
         records.iter().for_each(|record| writer.push(*record));
-        writer.publish().unwrap();
+        writer.publish(()).unwrap();
         (cache, records)
     }
 

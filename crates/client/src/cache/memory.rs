@@ -26,6 +26,11 @@ impl Cache for MemoryCache {
         Ok(Box::new(Draft { cache: self.clone(), name: name.into(), content: Vec::new() }))
     }
 
+    fn extend(&self, old: &str, name: &str) -> io::Result<Box<dyn CacheDraft>> {
+        let content = self.0.lock().get(old).ok_or(io::ErrorKind::NotFound)?.clone();
+        Ok(Box::new(Draft { cache: self.clone(), name: name.into(), content }))
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         self.0.lock().remove(name);
         Ok(())
@@ -59,9 +64,9 @@ impl CacheDraft for Draft {
         Ok(Vec::new())
     }
 
-    fn append(&mut self, data: &[u8]) -> io::Result<()> {
+    fn append(&mut self, data: &[u8]) -> io::Result<u64> {
         self.content.extend_from_slice(data);
-        Ok(())
+        Ok((self.content.len() - data.len()) as u64)
     }
 
     fn publish(self: Box<Self>) -> io::Result<()> {

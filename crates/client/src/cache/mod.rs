@@ -3,9 +3,10 @@
 //! It holds only facts about content, and never that a block is stored. Such a fact cannot go stale, and each is
 //! authenticated. So a cache that is old, damaged, copied or lost costs only time.
 //!
-//! This file has what the client asks of the place where the files are kept. `file` is their format.
+//! This file has what the client asks of the place where the files are kept. `file` and `heap` are their formats.
 
 pub mod file;
+pub(crate) mod heap;
 mod memory;
 
 use std::{fmt::Debug, io};
@@ -24,10 +25,13 @@ pub trait Cache: Debug + Send + Sync {
         self.create(name)
     }
 
+    /// Like [`Self::create_large`], but the draft is the file `old` itself, and stays that unless it is published.
+    fn extend(&self, old: &str, name: &str) -> io::Result<Box<dyn CacheDraft>>;
+
     fn remove(&self, name: &str) -> io::Result<()>;
 }
 
-pub trait CacheFile: Send {
+pub trait CacheFile: Send + Sync {
     /// Tells the file from its copies, on this machine or another.
     fn identity(&self) -> io::Result<Vec<u8>>;
 
@@ -40,8 +44,8 @@ pub trait CacheDraft: Send {
     /// The [`CacheFile::identity`] that the file will have.
     fn identity(&self) -> io::Result<Vec<u8>>;
 
-    /// Fails if the cache may take no more room.
-    fn append(&mut self, data: &[u8]) -> io::Result<()>;
+    /// Returns the offset of the data. Fails if the cache may take no more room.
+    fn append(&mut self, data: &[u8]) -> io::Result<u64>;
 
     /// Replaces the file of its name.
     fn publish(self: Box<Self>) -> io::Result<()>;

@@ -53,11 +53,11 @@ impl Opener<'_> {
         {
             self.contents.clear();
         }
-        self.content(leaf)
+        self.content(leaf, false)
     }
 
     /// The recursion ends, since a block that hashes to its address cannot be its own descendant.
-    fn content(&mut self, address: Address) -> Result<Bytes> {
+    fn content(&mut self, address: Address, is_base: bool) -> Result<Bytes> {
         let stored = self.blocks.get(&address).ok_or_else(|| not_as_described(address))?;
         let block = stored.clone().verify(self.packer.salt, address).map_err(|bad| Error::Broken(bad.to_string()))?;
         if stored.compressed.codec != Codec::Packed {
@@ -67,7 +67,8 @@ impl Opener<'_> {
             };
         }
         let contents: Vec<_> = block.children.iter().map(|base| self.base(*base)).collect::<Result<_>>()?;
-        let content = self.packer.open(&block.data, &block.children, &contents);
+        let open = if is_base { Packer::open_base } else { Packer::open };
+        let content = open(self.packer, &block.data, &block.children, &contents);
         content.map_err(|bad| Error::Broken(format!("block {address} {bad}")))
     }
 
@@ -78,7 +79,7 @@ impl Opener<'_> {
         if let Some(content) = self.contents.get(&address) {
             return Ok(content.clone());
         }
-        let content = self.content(address)?;
+        let content = self.content(address, true)?;
         self.contents.insert(address, content.clone());
         Ok(content)
     }

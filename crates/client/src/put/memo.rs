@@ -93,7 +93,7 @@ impl Memo {
     /// Call this once the grid has taken all leaves. It checks their names, so a name that bad memory has spoilt fails one
     /// backup, and is not remembered.
     pub fn publish(&self) {
-        let published = self.writer.lock().take().and_then(|writer| or_without(writer.publish()));
+        let published = self.writer.lock().take().and_then(|writer| or_without(writer.publish(())));
         if let Some(name) = published.and(self.superseded.as_ref()) {
             or_without(self.cache.remove(name));
         }

@@ -474,6 +474,7 @@ impl Put<'_> {
             memo: memo.clone(),
             deltas: deltas.clone(),
             is_whole: self.options.whole,
+            in_base: upload.in_base.clone(),
             progress: self.options.progress.clone(),
         };
         let top = store_tree(upload, hint, ground, leaves(client, scanner, first, input)).await?;
@@ -641,15 +642,12 @@ async fn store_tree<'u>(
         let mut batcher = Batcher::new(session.client.options, leaves);
         let mut base = Base::new(upload, &candidates, hint);
         let mut healer = Healer::new(upload, hint);
-        let may_free = healer.is_none();
         if upload.reread.is_some() || upload.sealer.seals() || candidates.iter().any(|it| it.facts.has_deltas) {
             base.read_start().await?;
         }
         loop {
-            let mut has = base.has();
-            let Some(mut batch) = batcher.next(move |leaf| may_free && upload.frees_early() && has(leaf)).await? else {
-                break;
-            };
+            upload.in_base.may_free.store(healer.is_none() && upload.frees_early(), Relaxed);
+            let Some(mut batch) = batcher.next().await? else { break };
             let proofs = base.look_up(&mut batch.segments).await?;
             if let Some(healer) = &mut healer {
                 healer.heal(&mut batch).await?;

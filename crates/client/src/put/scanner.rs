@@ -9,6 +9,7 @@ use bytes::Bytes;
 use gridvault_block::{Address, Height};
 
 use super::{
+    base::Places,
     deltas::{Deltas, Note},
     leaves::Leaf,
     memo::{Memo, Recall},
@@ -27,6 +28,7 @@ pub(super) struct Scanner {
     pub deltas: Option<Arc<Deltas>>,
     /// See [`super::PutOptions::whole`].
     pub is_whole: bool,
+    pub in_base: Arc<Places>,
     pub progress: Arc<Progress>,
 }
 
@@ -57,7 +59,7 @@ impl Guesses {
 
 impl Scanner {
     pub fn without_cache(sealer: Sealer) -> Self {
-        Self { sealer, memo: None, deltas: None, is_whole: true, progress: Arc::default() }
+        Self { sealer, memo: None, deltas: None, is_whole: true, in_base: Arc::default(), progress: Arc::default() }
     }
 
     fn decide(&self, data: &[u8], at_end: bool) -> Option<Decision> {
@@ -131,6 +133,7 @@ impl Scanner {
             });
         }
         self.memo.iter().for_each(|memo| memo.remember(std::mem::take(&mut records)));
+        self.in_base.free(&mut leaves);
         leaves
     }
 
@@ -140,14 +143,20 @@ impl Scanner {
         Leaf { id: leaf.id.or(note.as_deref().map(Note::id)), note, ..leaf }
     }
 
-    /// Seals `content`, unless its block is `recalled` from the cache, or a list of the base names one.
+    /// Seals `content`, unless its block is `recalled` from the cache, a list of the base names one, or it will be a delta.
     fn leaf(&self, name: Address, recalled: Option<Child>, content: Bytes) -> Leaf {
         let id = LeafId(name.hash());
         let note = self.deltas.as_ref().and_then(|deltas| deltas.note(name, &content));
-        let delta = self.deltas.as_ref().and_then(|deltas| deltas.delta_of(note.as_ref()?));
+        let noted = self.deltas.as_ref().zip(note.as_ref());
+        let delta = noted.and_then(|(deltas, note)| deltas.delta_of(note));
+        let unsealed =
+            || noted.filter(|_| self.sealer.seals()).and_then(|(it, note)| it.without_sealing(note, &content));
         let listed = self.sealer.listed.lock().get(&id).copied().filter(|it| it.subtree.height.is_packed());
-        if let Some(child) =
-            listed.filter(|it| !(self.is_whole && it.subtree.height.has_deltas())).or(delta).or(recalled)
+        if let Some(child) = listed
+            .filter(|it| !(self.is_whole && it.subtree.height.has_deltas()))
+            .or(delta)
+            .or(recalled)
+            .or_else(unsealed)
         {
             return Leaf { is_borrowed: true, note, ..Leaf::known(id, child, content) };
         }

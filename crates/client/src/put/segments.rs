@@ -8,13 +8,13 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream::BoxStream};
-use gridvault_block::{Address, Child};
+use gridvault_block::{Child, Home};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, timeout_at},
 };
 
-use super::leaves::Leaf;
+use super::leaves::{Leaf, kept_and_all_bytes};
 use crate::{Chunking, Options, Result};
 
 /// The window is a semaphore, in which each permit stands for this many bytes of data, or for one block that is waiting
@@ -43,6 +43,8 @@ pub(super) struct Segment {
     pub children: Vec<Leaf>,
     /// The base's pointer block over exactly these leaves, if it has one.
     pub in_base: Option<Child>,
+    /// The home of that block's list, if it has one.
+    pub list_home: Option<Home>,
 }
 
 impl Segment {
@@ -73,8 +75,6 @@ pub(super) struct Batcher<'a> {
     hashed: std::vec::IntoIter<Leaf>,
     /// The leaves of the unfinished segment. They are outside the window.
     open: Vec<Leaf>,
-    /// How many of those no longer share their memory with the source's buffers.
-    copied: usize,
     /// The bytes of the stream in earlier batches.
     offset: u64,
     chunking: Chunking,
@@ -88,7 +88,6 @@ impl<'a> Batcher<'a> {
             leaves: leaves.fuse().boxed(),
             hashed: Vec::new().into_iter(),
             open: Vec::new(),
-            copied: 0,
             offset: 0,
             chunking: options.chunking,
             window: Arc::new(Semaphore::new(3 * options.wave_permits())),
@@ -96,15 +95,15 @@ impl<'a> Batcher<'a> {
         }
     }
 
-    /// Returns the next batch, or `None` at the end of the stream. Frees the data of each leaf that `may_free`.
-    pub async fn next(&mut self, mut may_free: impl FnMut(Address) -> bool + Send) -> Result<Option<Batch>> {
-        let Some(first) = self.next_segment(&mut may_free).await? else { return Ok(None) };
+    /// Returns the next batch, or `None` at the end of the stream.
+    pub async fn next(&mut self) -> Result<Option<Batch>> {
+        let Some(first) = self.next_segment().await? else { return Ok(None) };
         let mut batch = Batch { offset: self.offset, share: self.take_share(&first).await, segments: vec![first] };
         let due = Instant::now() + LINGER;
         let (mut bytes, mut filled) = (batch.segments[0].bytes(), batch.segments[0].permits(FREED_IN_BATCH));
         while filled < self.wave_permits
             && bytes < MAX_SEGMENTS_IN_BATCH * self.chunking.mean_segment_bytes()
-            && let Ok(next) = timeout_at(due, self.next_segment(&mut may_free)).await
+            && let Ok(next) = timeout_at(due, self.next_segment()).await
             && let Some(segment) = next?
         {
             batch.share.merge(self.take_share(&segment).await);
@@ -123,7 +122,7 @@ impl<'a> Batcher<'a> {
     }
 
     /// Cancelling this loses no leaf.
-    async fn next_segment(&mut self, may_free: &mut (impl FnMut(Address) -> bool + Send)) -> Result<Option<Segment>> {
+    async fn next_segment(&mut self) -> Result<Option<Segment>> {
         loop {
             while let Some(next) = self.hashed.as_slice().first() {
                 let Child { address, subtree } = next.child;
@@ -132,18 +131,16 @@ impl<'a> Batcher<'a> {
                 }
                 // Of a segment's identical leaves, only the first keeps its data.
                 let is_first = |leaf: &Leaf| {
-                    (leaf.id, leaf.child.address) == (next.id, address) && (leaf.data.is_some() || leaf.is_freed)
+                    leaf.child.address == address && leaf.id == next.id && (leaf.data.is_some() || leaf.is_freed)
                 };
                 let is_repeat = self.open.iter().any(is_first);
-                // Reading a delta's content again would not give its block.
-                let is_freed = !is_repeat && !subtree.height.has_deltas() && next.data.is_some() && may_free(address);
-                let trim = |leaf: Leaf| Leaf { data: leaf.data.filter(|_| !is_repeat && !is_freed), is_freed, ..leaf };
+                let trim = |leaf: Leaf| if is_repeat { Leaf { data: None, is_freed: false, ..leaf } } else { leaf };
                 self.open.extend(self.hashed.next().map(trim));
-                self.copy_if_sparse();
                 if !subtree.height.is_leaf() || self.chunking.ends_pointer(self.open.len(), address) {
                     return Ok(self.close());
                 }
             }
+            self.copy_if_sparse();
             match self.leaves.next().await {
                 Some(hashed) => self.hashed = hashed?.into_iter(),
                 None => return Ok(self.close()),
@@ -151,22 +148,17 @@ impl<'a> Batcher<'a> {
         }
     }
 
-    /// A leaf's data is a slice that keeps its whole buffer alive, while the window counts only the slice. So if much
-    /// of the segment has been freed, or dropped as repeats as in a disk image that is mostly zeros, the rest is copied.
+    /// If much of the segment has been freed, or dropped as repeats as in a disk image that is mostly zeros, the rest is copied.
     fn copy_if_sparse(&mut self) {
-        let kept: usize = self.open.iter().flat_map(|leaf| &leaf.data).map(Bytes::len).sum();
-        let all: u64 = self.open.iter().map(|leaf| leaf.child.subtree.bytes).sum();
-        if (kept as u64) < all - all / 4 {
-            for data in self.open[self.copied..].iter_mut().flat_map(|leaf| &mut leaf.data) {
-                *data = Bytes::copy_from_slice(data);
-            }
-            self.copied = self.open.len();
+        let (kept, all) = kept_and_all_bytes(&self.open);
+        if kept < all - all / 4 {
+            self.open.iter_mut().for_each(Leaf::copy_data);
         }
     }
 
     fn close(&mut self) -> Option<Segment> {
-        self.copied = 0;
+        self.copy_if_sparse();
         let children = std::mem::take(&mut self.open);
-        (!children.is_empty()).then_some(Segment { children, in_base: None })
+        (!children.is_empty()).then_some(Segment { children, in_base: None, list_home: None })
     }
 }

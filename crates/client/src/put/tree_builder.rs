@@ -125,19 +125,25 @@ impl<'a> TreeBuilder<'a> {
         }
     }
 
-    /// The list of the ids of sealed leaves. It goes where the last of them goes. A small stream is nobody's base.
+    /// The list of the ids of packed leaves. A small stream has none, since it is nobody's base.
+    ///
+    /// A list over this client's own leaves goes where those are being written, and so takes no write of its own. Any other
+    /// goes where the base has it, or else with its last leaf, where every client looks.
     fn list_for(&self, leaves: &[Pending]) -> Option<Pending> {
         let is_of_use = leaves.iter().any(|leaf| leaf.child.subtree.height.is_packed());
         // A list with gaps could not be made again if it were lost.
         let is_whole = leaves.iter().all(|leaf| leaf.id.is_some());
         let last = leaves.last().filter(|_| is_of_use && is_whole && !self.upload.is_small)?;
         let (mut list, data) = self.upload.sealer.list(leaves.iter().map(|leaf| leaf.id));
-        list.address = list.address.at(last.child.address.home());
-        Some(self.upload.pending(
-            list,
-            Some(data),
-            if last.lookup == Lookup::Bundled { last.lookup } else { Lookup::Due },
-        ))
+        let bundle = leaves.iter().rfind(|leaf| leaf.lookup == Lookup::Bundled).map(|leaf| leaf.child.address.home());
+        let has_deltas = leaves.iter().any(|leaf| leaf.child.subtree.height.has_deltas());
+        let deltas = self.upload.home_of_deltas.lock().filter(|_| has_deltas).map(|(_, home)| home);
+        let (home, lookup) = match (last.list_home, bundle.or(deltas)) {
+            (None, Some(own)) => (own, Lookup::Bundled),
+            (in_base, _) => (in_base.unwrap_or(last.child.address.home()), Lookup::Due),
+        };
+        list.address = self.upload.detour.around(list.address.at(home));
+        Some(self.upload.pending(list, Some(data), lookup))
     }
 
     /// Adds a completed pointer block to the wave, and then any ancestors that it completes in turn.

@@ -23,6 +23,7 @@ use tokio::{
 };
 
 use super::{
+    base::Places,
     carry::Held,
     deltas::Deltas,
     descent::DESCENTS_AT_ONCE,
@@ -34,7 +35,7 @@ use super::{
     writer::NewLeaf,
 };
 use crate::{
-    Error, Progress, Result,
+    Error, Options, Progress, Result,
     pacing::CALLS_AT_ONCE,
     progress::Counter,
     sealer::{LeafId, Sealer},
@@ -47,6 +48,8 @@ const MAX_COMPRESSED_BYTES: usize = 18 << 20;
 /// The pauses between queries for blocks that another client has announced. If that client has died, they are all that
 /// it costs.
 const PAUSES_FOR_OTHERS_MS: [u64; 5] = [25, 50, 100, 200, 400];
+/// Unlike a pointer block, a leaf takes nine fragments to read, and those may be out of reach for days.
+const HASTY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A block whose parent is not stored yet.
 pub(super) struct Pending {
@@ -59,6 +62,8 @@ pub(super) struct Pending {
     pub lookup: Lookup,
     /// On the last leaf of a segment that the base has: the home of the base's pointer block.
     pub parent_home: Option<Home>,
+    /// And the home of that block's list.
+    pub list_home: Option<Home>,
 }
 
 /// What is known about whether the grid has a block.
@@ -161,6 +166,7 @@ pub(super) struct Upload<'a> {
     pub reread: Option<Reread<'a>>,
     /// The gateway did not derive the receipts that it was last asked for.
     pub is_derive_refused: AtomicBool,
+    pub in_base: Arc<Places>,
     pub detour: Detour,
     /// Set if the backup may write deltas.
     pub deltas: OnceLock<Arc<Deltas>>,
@@ -198,6 +204,7 @@ impl<'a> Upload<'a> {
             is_all_new: AtomicBool::new(false),
             reread,
             is_derive_refused: AtomicBool::new(false),
+            in_base: Arc::default(),
             detour,
             deltas: OnceLock::new(),
             home_of_deltas: Mutex::default(),
@@ -205,6 +212,13 @@ impl<'a> Upload<'a> {
             frontier: Mutex::default(),
             written_bytes: Counter::default(),
         })
+    }
+
+    /// A session for reading packed leaves that the backup can do without.
+    pub fn hasty_session(&self) -> Session {
+        let client = &self.session.client;
+        let timeout = client.options.timeout.min(HASTY_TIMEOUT);
+        Session::leaving_packed(&client.with_options(Options { timeout, ..client.options }))
     }
 
     /// Whether the data of a leaf is freed as soon as the base is seen to have it. See [`super::reread`].
@@ -220,6 +234,7 @@ impl<'a> Upload<'a> {
             data,
             lookup,
             parent_home: None,
+            list_home: None,
         }
     }
 

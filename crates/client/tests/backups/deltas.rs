@@ -118,7 +118,7 @@ async fn small_changes_cost_little_also_where_a_chain_must_begin_again() {
             deepest =
                 deepest.max(machine.grid.state().blocks.values().map(|(_, subtree)| subtree.height.depth()).max());
         }
-        assert_eq!(deepest, Some(MAX_DEPTH));
+        assert_eq!(deepest, Some(MAX_DEPTH / 2));
         assert_eq!(machine.back_up().await, 0);
     }
 }
@@ -160,6 +160,69 @@ async fn a_cache_that_is_lost_or_old_costs_only_the_changed_leaves() {
             assert!(machine.back_up().await < 5);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_loss_of_any_files_of_the_cache_costs_one_night() {
+    for lost in [0..1, 1..2, 2..3, 0..3] {
+        for mut machine in Machine::of_each_kind().await.into_iter().take(2) {
+            for night in 1..=9 {
+                if night == 3 {
+                    let mut numbers = 0..;
+                    machine.cache.with_files(|files| files.retain(|_, _| !lost.contains(&numbers.next().unwrap())));
+                    machine.back_up().await;
+                }
+                let percent = machine.night(night).await;
+                assert!(percent < 35, "without the files {lost:?}, night {night} stored {percent}%");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_sums_are_written_again_only_once_a_third_of_them_are_dead() {
+    let mut machine = Machine::of_each_kind().await.remove(0);
+    let heap =
+        |cache: &MemoryCache| cache.with_files(|files| files.values().max_by_key(|it| it.len()).unwrap().clone());
+    let first = heap(&machine.cache);
+    machine.data[200_000] ^= 1;
+    machine.back_up().await;
+    assert!(heap(&machine.cache).strip_prefix(&first[..]).is_some_and(|added| added.len() < first.len() / 20));
+    for night in 1..=6 {
+        assert!(machine.night(night).await < 35);
+        assert!(heap(&machine.cache).len() < 3 * first.len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_series_that_has_deltas_neither_seals_nor_asks_for_their_whole_forms() {
+    for mut machine in Machine::of_each_kind().await {
+        machine.night(1).await;
+        machine.update(2);
+        machine.grid.state().asked.clear();
+        let options = PutOptions::default();
+        machine.put(options.clone()).await.unwrap();
+        assert!(options.progress.sealed_bytes() < options.progress.new_bytes() / 10);
+        assert!(machine.grid.state().asked.len() < 10);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_lists_over_new_leaves_go_with_their_bundles() {
+    let grid = Grid::default();
+    grid.state().is_grouped = true;
+    let mut machine =
+        Machine { data: noise("large", 1000 * LEAF_BYTES), ..Machine::new(&grid, "db", Some(sealing(1))) };
+    for night in 0..2 {
+        grid.state().written.clear();
+        machine.data.iter_mut().step_by(5 * LEAF_BYTES).for_each(|byte| *byte ^= night);
+        machine.put(PutOptions { whole: true, ..PutOptions::default() }).await.unwrap();
+    }
+    let state = grid.state();
+    let leaves = state.written.iter().filter(|block| state.blocks[block].1.height.is_leaf());
+    let (lists, leaves): (Vec<&Address>, Vec<_>) = leaves.partition(|leaf| state.blocks[leaf].1.bytes == 0);
+    let alone = lists.iter().filter(|list| leaves.iter().all(|leaf| leaf.home() != list.home())).count();
+    assert!(alone < lists.len() / 5, "{alone} of {}", lists.len());
 }
 
 #[tokio::test(start_paused = true)]

@@ -36,7 +36,7 @@ fn the_cache_stays_small() {
         large=$cache/$(printf %064d 0).gridvault-cache
         head -c 3M /dev/zero >$large; touch -d yesterday $large; night mail; count
         head -c 19M /dev/zero >home/filler; night mail; count"#;
-    assert_prints(&format!("{NIGHTS}{script}"), "0 2 4 2 2 4 0");
+    assert_prints(&format!("{NIGHTS}{script}"), "0 3 6 3 3 6 0");
 }
 
 #[test]
@@ -48,7 +48,7 @@ fn backups_work_at_the_same_time_and_without_a_home_and_leave_the_cache_out() {
         touch home/letter; gridvault backup home home; gridvault restore home out; find out -mindepth 1 | sort
         HOME=$PWD/nowhere night db; test -e nowhere || echo none
         mount --bind -o ro home home; night db"#;
-    assert_prints(&format!("{NIGHTS}{script}"), "2 out/.cache out/letter none");
+    assert_prints(&format!("{NIGHTS}{script}"), "3 out/.cache out/letter none");
 }
 
 #[test]

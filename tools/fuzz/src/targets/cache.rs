@@ -25,7 +25,7 @@ static WRITTEN: LazyLock<(Vec<u8>, Vec<Record>)> = LazyLock::new(|| {
     }));
     let mut writer = Writer::new(cache.create(NAME).unwrap(), keys).unwrap();
     records.iter().for_each(|record| writer.push(*record));
-    writer.publish().unwrap();
+    writer.publish(()).unwrap();
     (cache.with_files(|files| files[NAME].clone()), records)
 });
 

@@ -23,6 +23,7 @@ pub fn run(input: &[u8]) {
         for count in [0, 2] {
             let (bases, contents) = (vec![base(); count], vec![Bytes::from_static(BASE); count]);
             _ = Subtree::of_block(&Compressed::packed(data.clone()), &bases);
+            _ = packer.copies(&data, &bases);
             if let Ok(content) = packer.open(&data, &bases, &contents) {
                 let header = Header { is_sealed: packer.secret.is_some(), bytes: content.len() as u32 };
                 assert_eq!(Header::read(input), Ok(header));

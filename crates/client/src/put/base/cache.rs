@@ -4,16 +4,20 @@ use std::{
     collections::{BTreeMap, VecDeque},
     iter,
     ops::Range,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use gridvault_block::{Address, Block, Child, Salt};
+use parking_lot::RwLock;
 
 use super::Position;
 use crate::{
     Result,
     get::fetch::{read, wanted},
-    put::{segments::Segment, upload::Upload},
+    put::{leaves::Leaf, segments::Segment, upload::Upload},
     sealer::{LeafId, Listed},
     tree::{Part, split_list},
 };
@@ -88,28 +92,47 @@ impl<'a> Place<'a> {
 /// A node's candidate, offset and depth.
 type NodeKey = (u8, u64, u8);
 
+/// The index of the cache, which the scanner's jobs read too.
+#[derive(Default)]
+pub(crate) struct Places {
+    /// For the short hash of each child of each cached node: the child's index in that node.
+    indexes: RwLock<BTreeMap<(u64, NodeKey), u16>>,
+    /// See [`Upload::frees_early`].
+    pub may_free: AtomicBool,
+}
+
+impl Places {
+    /// Frees the data of the leaves that the base has, if the source can give it again.
+    pub fn free(&self, leaves: &mut [Leaf]) {
+        if !self.may_free.load(Relaxed) {
+            return;
+        }
+        let indexes = self.indexes.read();
+        let has = |hash| indexes.range((hash, (0, 0, 0))..).next().is_some_and(|((other, _), _)| *other == hash);
+        for leaf in leaves {
+            let Child { address, subtree } = leaf.child;
+            // Reading a delta's content again would not give its block.
+            if has(address.hash().short()) && !subtree.height.has_deltas() {
+                leaf.is_freed = leaf.data.take().is_some();
+            }
+        }
+    }
+}
+
 pub(super) struct Cache {
     nodes: BTreeMap<NodeKey, Arc<Node>>,
     /// The nodes in the order in which they were read, and will be evicted.
     queue: VecDeque<Arc<Node>>,
-    /// For the short hash of each child of each cached node: the child's index in that node.
-    places: BTreeMap<(u64, NodeKey), u16>,
+    places: Arc<Places>,
     listed: Listed,
     children: usize,
     pub max_children: usize,
 }
 
 impl Cache {
-    pub fn new(window_bytes: usize, listed: Listed) -> Self {
+    pub fn new(window_bytes: usize, listed: Listed, places: Arc<Places>) -> Self {
         let max_children = MIN_CHILDREN.max(window_bytes / WINDOW_BYTES_PER_CHILD);
-        Self {
-            nodes: BTreeMap::new(),
-            queue: VecDeque::new(),
-            places: BTreeMap::new(),
-            listed,
-            children: 0,
-            max_children,
-        }
+        Self { nodes: BTreeMap::new(), queue: VecDeque::new(), places, listed, children: 0, max_children }
     }
 
     /// Finds the block that has the hash of `address`, at whichever home. Returns it with its parent.
@@ -121,8 +144,9 @@ impl Cache {
 
     pub fn place_of(&self, address: Address, near: Position) -> Option<Place<'_>> {
         let (hash, here) = (address.hash().short(), (near.candidate as u8, near.offset, u8::MAX));
-        let before = self.places.range(..=(hash, here)).next_back();
-        let neighbours = before.into_iter().chain(self.places.range((hash, here)..).next());
+        let indexes = self.places.indexes.read();
+        let before = indexes.range(..=(hash, here)).next_back();
+        let neighbours = before.into_iter().chain(indexes.range((hash, here)..).next());
         let places = neighbours.filter(|((other, _), _)| *other == hash);
         let places = places.filter_map(|((_, key), index)| Some((self.nodes.get(key)?, *index)));
         let (node, index) = places.min_by_key(|(node, _)| node.distance(near))?;
@@ -151,11 +175,12 @@ impl Cache {
             let mut lists = Vec::from_iter(parents.iter().map(|parent| split_list(&parent.block.children).1));
             lists.dedup();
             let children = |list| Vec::from_iter(segment.children.iter().map(|leaf| leaf.child).chain(list));
-            if let Some((pointer, parent)) =
-                lists.into_iter().find_map(|list| self.find(Address::of(salt, &children(list), &[]), near))
+            if let Some(((pointer, parent), list)) = lists
+                .into_iter()
+                .find_map(|list| Some((self.find(Address::of(salt, &children(list), &[]), near)?, list)))
                 && pointer.subtree.height.level() == 1
             {
-                segment.in_base = Some(pointer);
+                (segment.in_base, segment.list_home) = (Some(pointer), list.map(|list| list.address.home()));
                 return vec![parent.clone()];
             }
         }
@@ -238,8 +263,9 @@ impl Cache {
     }
 
     fn insert(&mut self, node: Arc<Node>) {
+        let mut indexes = self.places.indexes.write();
         for (index, child) in node.block.children.iter().enumerate() {
-            self.places.insert((child.address.hash().short(), node.key()), index as u16);
+            indexes.insert((child.address.hash().short(), node.key()), index as u16);
         }
         self.children += 1 + node.block.children.len();
         self.nodes.insert(node.key(), node.clone());
@@ -251,7 +277,7 @@ impl Cache {
             self.nodes.remove(&oldest.key());
             oldest.leaves().for_each(|(id, _)| _ = self.listed.lock().remove(&id));
             for child in &oldest.block.children {
-                self.places.remove(&(child.address.hash().short(), oldest.key()));
+                indexes.remove(&(child.address.hash().short(), oldest.key()));
             }
         }
     }

@@ -3,13 +3,10 @@
 //! With them, a backup that has no cache knows the address of an unchanged leaf without compressing and sealing it. They
 //! are only a shortcut, since sealing gives that address too. So a backup never waits long for one.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use super::{Base, cache::Node};
-use crate::{Options, put::segments::Segment, session::Session, subtrees::read_lists, tree::split_list};
-
-/// Unlike a pointer block, a list takes nine fragments to read, and those may be out of reach for days.
-const LIST_TIMEOUT: Duration = Duration::from_secs(10);
+use crate::{put::segments::Segment, subtrees::read_lists, tree::split_list};
 
 impl Base<'_> {
     /// Gives the nodes their ids, as far as they have lists that are believed.
@@ -20,10 +17,7 @@ impl Base<'_> {
         if lists.is_empty() {
             return;
         }
-        let client = &self.upload.session.client;
-        let hasty =
-            client.with_options(Options { timeout: client.options.timeout.min(LIST_TIMEOUT), ..client.options });
-        match read_lists(&Session::leaving_packed(&hasty), self.upload.salt, &lists).await {
+        match read_lists(&self.upload.hasty_session(), self.upload.salt, &lists).await {
             Ok(lists) => nodes.iter().zip(lists).for_each(|(node, ids)| self.cache.set_ids(node, ids)),
             Err(error) => {
                 tracing::debug!(%error, "going on without the base's lists");

@@ -23,10 +23,10 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use bytes::Bytes;
 use gridvault_api::{Key, MAX_ADDRESSES, MAX_BASES, MAX_DERIVED, Root, Version};
 use gridvault_block::{Address, Block, MAX_DATA_BYTES, Receipt, Salt};
 
+pub(super) use self::cache::Places;
 use self::{
     anchors::Anchors,
     cache::{Cache, Node, Place},
@@ -214,7 +214,11 @@ impl<'a> Base<'a> {
         Self {
             upload,
             candidates: roots.iter().map(candidate).collect(),
-            cache: Cache::new(upload.session.client.options.window_bytes, upload.sealer.listed.clone()),
+            cache: Cache::new(
+                upload.session.client.options.window_bytes,
+                upload.sealer.listed.clone(),
+                upload.in_base.clone(),
+            ),
             anchors: Anchors::default(),
             position: Position { candidate: 0, offset },
             stream_bytes: 0,
@@ -225,14 +229,14 @@ impl<'a> Base<'a> {
         }
     }
 
-    /// Reads the part of the base in which the first batch is expected, so that [`Self::has`] knows its leaves.
+    /// Reads the part of the base in which the first batch is expected, so that the scanner knows its leaves.
     pub async fn read_start(&mut self) -> Result<()> {
         let bytes = self.upload.session.client.options.window_bytes as u64;
         if self.candidates.is_empty() { Ok(()) } else { self.read_around_position(bytes, bytes).await }
     }
 
     /// Tells whether a leaf is in the part of the base that is in memory. It is quick for leaves in the base's order.
-    pub fn has(&self) -> impl FnMut(Address) -> bool + Send {
+    fn has(&self) -> impl FnMut(Address) -> bool + Send {
         let mut place = None::<Place>;
         move |leaf| {
             place = place.and_then(|it| it.next_if_of(leaf)).or_else(|| self.cache.place_of(leaf, self.position));
@@ -391,9 +395,7 @@ pub(super) async fn take_over(
     upload.seal_borrowed(&mut batch.segments, |block| derived.contains_key(block)).await;
     let leaves = batch.segments.iter_mut().flat_map(|segment| &mut segment.children);
     let settled = Vec::from_iter(leaves.filter_map(|leaf| upload.deltas.get()?.settle(leaf)));
-    let data_bytes = |segment: &Segment| segment.children.iter().flat_map(|leaf| &leaf.data).map(Bytes::len).sum();
-    let held_bytes: usize = batch.segments.iter().map::<usize, _>(data_bytes).sum();
-    let (mut blocks, mut receipts, mut freed, mut offset) = (Vec::new(), Vec::new(), Vec::new(), batch.offset);
+    let (mut blocks, mut freed, mut offset) = (Vec::new(), Vec::new(), batch.offset);
     for mut segment in batch.segments {
         if let Some(pointer) = segment.in_base.filter(|pointer| derived.contains_key(&pointer.address)) {
             offset = offset.saturating_add(segment.bytes());
@@ -404,6 +406,9 @@ pub(super) async fn take_over(
         // A leaf that a splice has taken from a part has no data, so it must stay where it is stored.
         let is_new = |leaf: &&Leaf| !leaf.is_placed && leaf.data.is_some();
         let movable = BTreeSet::from_iter(segment.children.iter().filter(is_new).map(|leaf| leaf.child.address));
+        // A few new leaves must not keep the source's large buffers alive while they wait for more.
+        let is_kept = |leaf: &&mut Leaf| leaf.data.is_some() && !derived.contains_key(&leaf.child.address);
+        segment.children.iter_mut().filter(|_| !derived.is_empty()).filter(is_kept).for_each(Leaf::copy_data);
         for leaf in segment.children {
             let pending = match (derived.contains_key(&leaf.child.address), movable.contains(&leaf.child.address)) {
                 (true, _) => upload.pending(leaf.child, None, Lookup::InBase),
@@ -418,16 +423,10 @@ pub(super) async fn take_over(
         }
         if let Some(last) = blocks.last_mut() {
             last.parent_home = segment.in_base.map(|pointer| pointer.address.home());
+            last.list_home = segment.list_home;
         }
     }
-    let has_freed_data = blocks.iter().map(Pending::data_bytes).sum::<usize>() < held_bytes;
-    for block in &mut blocks {
-        receipts.extend(derived.get(&block.child.address));
-        // A few new leaves must not keep the source's large buffers alive while they wait for more.
-        if let Some(data) = block.data.as_mut().filter(|_| has_freed_data) {
-            *data = Bytes::copy_from_slice(data);
-        }
-    }
+    let receipts = Vec::from_iter(blocks.iter().filter_map(|block| derived.get(&block.child.address)).copied());
     upload.progress.done.add(receipts.iter().map(|receipt: &Receipt| receipt.subtree.bytes).sum());
     upload.receipt_table.record(receipts);
     upload.store_freed(&Vec::from_iter(freed.into_iter().map(|(index, offset)| (&blocks[index], offset)))).await?;

@@ -8,14 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Chunking, Fingerprint, Fingerprinter};
 
-/// About 400 bytes each, so the sums are 3.5% of a stream.
-const SLIVERS_IN_LEAF: usize = 160;
+/// About 256 bytes each, so the sums are 5.5% of a stream.
+const SLIVERS_IN_LEAF: usize = 256;
 const SUM_BYTES: usize = 14;
 
 type Sum = [u8; SUM_BYTES];
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Sums(Bytes);
+#[derive(Clone)]
+pub(super) struct Sums(pub Bytes);
 
 /// So many `bytes` of a leaf, from `at` on, are those at `offset` in another leaf. `base` is an index among such others.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -34,8 +34,9 @@ impl Sums {
     pub fn of(mut content: &[u8], chunking: Chunking, fingerprinter: &Fingerprinter) -> Self {
         let slivers = Chunking::new(chunking.mean_leaf_bytes() / SLIVERS_IN_LEAF, 2);
         let mut sums = Vec::with_capacity(2 * SLIVERS_IN_LEAF * SUM_BYTES);
+        let mut fingerprint = fingerprinter.for_short_texts();
         while let Some(bytes @ 1..) = slivers.first_leaf(content, true) {
-            sums.extend_from_slice(&fingerprinter.of(&content[..bytes]).0[..12]);
+            sums.extend_from_slice(&fingerprint(&content[..bytes]).0[..12]);
             sums.extend_from_slice(&u16::try_from(bytes).expect("a sliver is a small part of a leaf").to_le_bytes());
             content = &content[bytes..];
         }
@@ -51,10 +52,14 @@ impl Sums {
     pub fn features(&self, count: usize) -> impl Iterator<Item = (usize, Fingerprint)> {
         let rank =
             |(sum, index): (&Sum, u64)| u64::from(u32::from_le_bytes([sum[8], sum[9], sum[10], sum[11]])) << 32 | index;
-        let mut ranks = Vec::from_iter(self.all().iter().zip(0..).map(rank));
-        ranks.sort_unstable();
-        ranks.dedup_by_key(|rank| *rank >> 32);
-        ranks.into_iter().take(count).map(|rank| {
+        let mut least = Vec::<u64>::with_capacity(count + 1);
+        for rank in self.all().iter().zip(0..).map(rank) {
+            if least.get(count - 1).is_none_or(|worst| rank < *worst) && least.iter().all(|it| it >> 32 != rank >> 32) {
+                least.insert(least.partition_point(|it| *it < rank), rank);
+                least.truncate(count);
+            }
+        }
+        least.into_iter().map(|rank| {
             let (index, mut key) = (rank as u32 as usize, [0; 16]);
             key[..SUM_BYTES].copy_from_slice(&self.all()[index]);
             (index, Fingerprint(key))
@@ -82,9 +87,6 @@ impl<'a> Cover<'a> {
 
     /// Takes from the leaf `base` what has been found nowhere else, if that is over `min_bytes`. Returns whether it is.
     pub fn add(&mut self, base: usize, old: &Sums, min_bytes: u32) -> bool {
-        if self.uncovered_bytes <= min_bytes {
-            return false;
-        }
         let old = old.all();
         let offsets = Vec::from_iter(old.iter().scan(0, |end, sum| Some(std::mem::replace(end, *end + length(sum)))));
         let tags = Vec::from_iter(old.iter().map(|sum| sum[0]));

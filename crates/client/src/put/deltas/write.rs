@@ -21,8 +21,8 @@ const SEGMENTS_AT_HOME: u64 = 32;
 
 struct Planned {
     id: LeafId,
-    /// Where others would store it, who have not got its bases.
-    whole: Address,
+    /// Where others would store it, who have not got its bases. `None` if it has not been sealed.
+    whole: Option<Address>,
     content: Bytes,
     recipe: Recipe,
 }
@@ -36,7 +36,8 @@ impl Planned {
             return None;
         }
         let recipe = Recipe::choose(likeness, leaf.child.subtree.bytes)?;
-        Some(Self { id: note.id(), whole: leaf.child.address, content: leaf.data.clone()?, recipe })
+        let whole = Some(leaf.child.address).filter(|_| leaf.child != note.placeholder(leaf.child.subtree.bytes));
+        Some(Self { id: note.id(), whole, content: leaf.data.clone()?, recipe })
     }
 
     fn encode(self, packer: &Packer) -> Option<(Self, Child, Bytes)> {
@@ -57,6 +58,8 @@ impl Upload<'_> {
         batch: &mut Batch,
         derived: &mut BTreeMap<Address, Receipt>,
     ) -> Result<Vec<BlockRef>> {
+        let Some(series) = self.deltas.get() else { return Ok(Vec::new()) };
+        series.trace(self, batch, derived).await;
         let leaves = batch.segments.iter().flat_map(|segment| &segment.children);
         let mut seen = BTreeSet::new();
         let mut planned =
@@ -68,7 +71,7 @@ impl Upload<'_> {
             .filter(|leaf| !leaf.is_placed && leaf.note.is_some());
         let new_bytes = new.map(|leaf| leaf.child.subtree.bytes).sum();
         let saved_bytes = planned.iter().flat_map(|it| &it.recipe.copies).map(|copy| u64::from(copy.bytes)).sum();
-        if !self.deltas.get().is_some_and(|deltas| deltas.are_worth_it(new_bytes, saved_bytes)) || planned.is_empty() {
+        if !series.are_worth_it(new_bytes, saved_bytes) || planned.is_empty() {
             return Ok(Vec::new());
         }
         let table = &self.receipt_table;
@@ -76,9 +79,11 @@ impl Upload<'_> {
         let ancestors = BTreeSet::from_iter(bases.filter(|base| !derived.contains_key(base)));
         let mut held = Vec::from_iter(derived.keys().chain(&ancestors).map(|block| table.optional_ref(*block)));
         table.record(derived.values().copied());
-        let answers = self.probe(&Vec::from_iter(planned.iter().map(|it| it.whole).chain(ancestors))).await?;
+        let wholes = Vec::from_iter(planned.iter().filter_map(|it| it.whole).filter(|_| !series.is_unshared()));
+        let answers = self.probe(&Vec::from_iter(wholes.iter().copied().chain(ancestors))).await?;
         table.record(answers.values().filter_map(Answer::receipt).copied());
-        planned.retain(|it| answers.get(&it.whole) == Some(&Answer::Missing));
+        series.note_probes(wholes.iter().map(|whole| answers[whole] == Answer::Missing));
+        planned.retain(|it| it.whole.and_then(|whole| answers.get(&whole)).is_none_or(|it| *it == Answer::Missing));
         let Some(first) = planned.first() else { return Ok(held) };
 
         let client = &self.session.client;
@@ -86,7 +91,7 @@ impl Upload<'_> {
         let home = {
             let mut last = self.home_of_deltas.lock();
             last.take_if(|(last, _)| *last < stretch);
-            last.get_or_insert((stretch, first.whole.home())).1
+            last.get_or_insert((stretch, first.recipe.bases[0].address.home())).1
         };
         let mut jobs = Vec::new();
         while !planned.is_empty() {
