@@ -31,7 +31,7 @@ pub struct Releaser<'a> {
     pub caught_up: [bool; SLOTS],
     /// The containers that have damaged blocks, of which `caught_up` says nothing.
     pub damaged: &'a BTreeSet<ContainerId>,
-    /// Some block has under 9 fragments on the working disks in the leader's reach.
+    /// Some block has too few fragments on the working disks in the leader's reach.
     pub has_lost_blocks: bool,
     /// This leader has a survey without losses, and has just heard that enough of the disks in it still work. Not
     /// knowing of a loss is not enough for any disk but an owner to delete a file.

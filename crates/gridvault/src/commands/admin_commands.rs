@@ -194,7 +194,7 @@ async fn forget(client: &Client, name: String, accept_data_loss: bool) -> anyhow
     match cost {
         ForgetCost { supernodes: 0, .. } => note(format_args!("Gave up {what}. No data is lost.")),
         ForgetCost { unreadable_supernodes: 0, fewest_fragments, .. } => note(format_args!(
-            "Gave up {what}. Every block still has {fewest_fragments} or more of its 12 fragments, and needs 9. \
+            "Gave up {what}. Every block still has {fewest_fragments} or more of its 12 fragments, which is enough. \
              `gridvault status --wait 1h` returns once the rest are rebuilt, in {}.",
             supernodes(cost.supernodes)
         )),
