@@ -11,6 +11,7 @@ use crate::{Client, Error, Result};
 const RUNNING_AFTER: Duration = Duration::from_secs(3);
 /// Long enough for a failover. The failure may well be that the grid is out of reach, so it is no longer.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
+const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Runs `work`, which is a backup of `key` or a step towards one, and keeps the grid's record of its job. The outcome
@@ -31,7 +32,7 @@ impl Client {
     /// For a caller that knows that its token may not delete `key`, and has been told to. It sends a deletion that names
     /// no version, so that the grid's refusal is in the audit log.
     pub async fn report_refused_deletion(&self, key: &Key) {
-        let _ = timeout(FAILURE_TIMEOUT, self.delete(key, api::Deletion::Only(api::Version(0)))).await;
+        let _ = timeout(FAILURE_TIMEOUT, self.quiet().delete(key, api::Deletion::Only(api::Version(0)))).await;
     }
 
     /// The jobs that this client's token may see.
@@ -40,6 +41,15 @@ impl Client {
             AdminReply::Jobs(last_night) => Ok(last_night),
             _ => Err(Error::Refused(api::Error::Invalid("the grid did not answer with its jobs".into()))),
         }
+    }
+
+    /// A command's own error must not be held up or crowded out by a report of it.
+    fn quiet(&self) -> Self {
+        self.with_options(crate::Options {
+            on_wait: |_, _| {},
+            unreachable_timeout: UNREACHABLE_TIMEOUT,
+            ..self.options
+        })
     }
 
     fn words_for(&self, error: &impl Display) -> String {
@@ -61,7 +71,7 @@ impl Client {
     }
 
     async fn report(&self, key: &Key, began: Instant, failure: Option<String>) -> Result<()> {
-        let quiet = self.with_options(crate::Options { on_wait: |_, _| {}, ..self.options });
+        let quiet = self.quiet();
         let (time, elapsed_ms) = (quiet.time(key).await?, began.elapsed().as_millis() as u64);
         quiet
             .execute(AdminCommand::ReportJob(JobReport { key: key.clone(), time, elapsed_ms, failure }))

@@ -29,7 +29,7 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["versions", "last_known"])]
     unfinished: bool,
     /// Print one JSON object a line, with key, version, bytes, time (RFC 3339), address, locked_until, token, domain,
-    /// delete_marker, incomplete, id, began and origin
+    /// delete_marker, incomplete, id, began, origin and new_percent
     // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
     #[arg(long)]
     json: bool,
@@ -66,6 +66,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                 "locked_until": locked_until, "token": root.token, "domain": domains.of(root.domain).await?,
                 "delete_marker": is_marker, "incomplete": root.is_incomplete(), "id": root.id.to_string(),
                 "began": rfc3339(root.began_ms), "sealed": root.facts.seal.is_some(), "origin": origin,
+                "new_percent": root.facts.new_percent,
             })
             .to_string()
         } else {

@@ -137,8 +137,9 @@ fn a_domain_that_requires_a_secret_takes_no_plain_byte() {
     grid.settle();
     for line in ["put key folder/large", &format!("put key folder/{MARKER}"), "backup key folder"] {
         assert!(grid.run(&format!("--config tapped.toml {line}")).exits(77).text().contains("only sealed"));
+        let sent = std::mem::take(&mut *wire.lock().unwrap());
+        assert!(sent.len() < 5000 && !String::from_utf8_lossy(&sent).contains(MARKER));
     }
-    assert!(wire.lock().unwrap().len() < 5000);
     grid.run("put key folder/large --secret own").succeeds();
     grid.run("put empty /dev/null --secret own").succeeds();
     grid.run("domain set default --require-secret=false").succeeds();
