@@ -6,7 +6,7 @@
 use std::{iter, sync::Arc};
 
 use bytes::{Buf, Bytes};
-use gridvault_block::{Address, MAX_CHILDREN, MAX_DATA_BYTES};
+use gridvault_block::{ContentHash, MAX_CHILDREN, MAX_DATA_BYTES};
 use gridvault_seal::Secret;
 use mincdc::{Cdc, MinCdcHash4};
 use xxhash_rust::xxh3::xxh3_64;
@@ -97,15 +97,14 @@ impl Chunking {
         ties.min_by_key(|&end| xxh3_64(&data[end.saturating_sub(CONTEXT_BYTES)..end]))
     }
 
-    /// Whether a pointer block that has this many children, ending with `last`, is complete. It always has at least
+    /// Whether a pointer block that has this many children, ending with the hash `last`, is complete. It always has at least
     /// two, so each level of a tree is smaller than the level below, even if all its blocks are the same.
     ///
     /// The rule keeps pointer blocks close in size. A large one is both likelier to change and costlier to store again,
     /// since each of the 12 peers stores it whole. A fan-out of 64 gives 40 children at least, and 56 on average.
-    pub(crate) fn ends_pointer(self, children: usize, last: Address) -> bool {
+    pub(crate) fn ends_pointer(self, children: usize, last: ContentHash) -> bool {
         let (fewest, mean) = ((self.mean_children * 5 / 8).max(2), (self.mean_children * 7).div_ceil(8));
-        // Only the hash counts, so the same leaves give the same tree wherever their homes are.
-        let [.., low, high] = last.hash().0;
+        let [.., low, high] = last.0;
         let chosen = usize::from(u16::from_le_bytes([low, high])).is_multiple_of(mean - fewest + 1);
         children >= fewest && (chosen || children >= 3 * self.mean_children)
     }

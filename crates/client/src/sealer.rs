@@ -61,6 +61,14 @@ impl Sealer {
         self.chunking.window(data)
     }
 
+    /// What decides whether a pointer block ends with this `block`. Its home does not count, nor whether a plain leaf is a
+    /// delta. So segments are known before either is chosen, and are the same on the next night.
+    ///
+    /// A sealed leaf goes by its address, since a source that takes it over unread does not know its id.
+    pub fn hash_for_grouping(&self, block: Child, id: Option<LeafId>) -> ContentHash {
+        id.filter(|_| !self.seals()).map_or(block.address.hash(), |id| id.0)
+    }
+
     /// Two sealers have the same rules only if they cut and name all content alike.
     pub fn rules(&self) -> Vec<u8> {
         format!("{} {:?} {}", self.name(b""), self.packer.salt, self.chunking.mean_leaf_bytes()).into_bytes()

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use gridvault_api::Root;
 pub use gridvault_block::Child;
-use gridvault_block::{Address, Block, Height, MAX_DATA_BYTES, MAX_HEIGHT, Salt, Subtree};
+use gridvault_block::{Address, Block, ContentHash, Height, MAX_DATA_BYTES, MAX_HEIGHT, Salt, Subtree};
 
 use crate::{Chunking, Error, Result};
 
@@ -124,12 +124,12 @@ impl<T> Builder<T> {
         Self { chunking, salt, edge: Vec::new() }
     }
 
-    /// Adds a block. If that completes a pointer block, the caller must push the returned block next.
-    pub fn push(&mut self, child: Child, companion: T) -> Option<Pointer<T>> {
+    /// Adds a block, which is grouped by `hash`. If that completes a pointer block, the caller must push that one next.
+    pub fn push(&mut self, child: Child, hash: ContentHash, companion: T) -> Option<Pointer<T>> {
         let height = usize::from(child.subtree.height.level());
         self.edge.resize_with(self.edge.len().max(height + 1), Vec::new);
         self.edge[height].push((child, companion));
-        self.chunking.ends_pointer(self.edge[height].len(), child.address).then(|| self.complete(height))
+        self.chunking.ends_pointer(self.edge[height].len(), hash).then(|| self.complete(height))
     }
 
     /// Completes the lowest unfinished pointer block under `height`. Call this until it returns `None` before pushing a
@@ -176,7 +176,7 @@ mod tests {
         let mut leaves = leaves.into_iter();
         loop {
             let mut completed = match leaves.next() {
-                Some(number) => builder.push(leaf(number), ()),
+                Some(number) => builder.push(leaf(number), leaf(number).address.hash(), ()),
                 None => match builder.close() {
                     Closing::Pointer(pointer) => Some(pointer),
                     Closing::Top(()) | Closing::Empty => return pointers,
@@ -184,7 +184,7 @@ mod tests {
             };
             while let Some(pointer) = completed {
                 pointers.push((pointer.itself, pointer.children.len()));
-                completed = builder.push(pointer.itself, ());
+                completed = builder.push(pointer.itself, pointer.itself.address.hash(), ());
             }
         }
     }

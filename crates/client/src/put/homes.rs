@@ -57,6 +57,7 @@ pub(super) struct Homes<'a> {
     unshared_leaves: usize,
     /// The home for new pointer blocks over bundles, and how many more it takes.
     for_pointers: Option<(Home, usize)>,
+    last_bundle: Option<Home>,
 }
 
 /// A leaf that needs a home.
@@ -73,7 +74,14 @@ type Choices = BTreeMap<ContentHash, (Home, Lookup)>;
 
 impl<'a> Homes<'a> {
     pub fn new(upload: &'a Upload<'a>) -> Self {
-        Self { upload, recent: Default::default(), followed: BTreeSet::new(), unshared_leaves: 0, for_pointers: None }
+        Self {
+            upload,
+            recent: Default::default(),
+            followed: BTreeSet::new(),
+            unshared_leaves: 0,
+            for_pointers: None,
+            last_bundle: None,
+        }
     }
 
     /// Chooses a home for each of a wave's leaves that has none.
@@ -115,11 +123,18 @@ impl<'a> Homes<'a> {
     /// The home of a new pointer block, if it is not to go by its own hash. One over a bundle is this client's own,
     /// and joins its neighbours, so that the next backup reads them in one call.
     pub fn for_pointer(&mut self, children: &[Pending]) -> Option<Home> {
-        let bundled = children.iter().find(|child| child.lookup == Lookup::Bundled)?;
-        let fresh = (bundled.child.address.home(), self.chunking().mean_children());
+        let bundled = children.iter().find(|child| child.lookup == Lookup::Bundled).map(|it| it.child.address.home());
+        let fresh = (bundled.or_else(|| self.for_regrouped(children))?, self.chunking().mean_children());
         let (home, room) = self.for_pointers.filter(|(_, room)| *room > 0).unwrap_or(fresh);
         self.for_pointers = Some((home, room - 1));
         Some(home)
+    }
+
+    /// A change can move the end of a segment, so that the next one has only leaves of the base and yet is new. What is written
+    /// for it in a private stream is this client's own too, and goes with the last bundle.
+    pub fn for_regrouped(&self, children: &[Pending]) -> Option<Home> {
+        let is_of_base = |it: &Pending| it.lookup == Lookup::InBase && it.child.subtree.height.is_leaf();
+        self.last_bundle.filter(|_| self.is_private() && children.iter().all(is_of_base))
     }
 
     fn recent_home(&self, address: Address) -> Option<Home> {
@@ -162,6 +177,7 @@ impl<'a> Homes<'a> {
         chosen.extend(missing.iter().map(|leaf| (leaf.hash(), (leaf.home(), Lookup::Missing))));
         let is_far = far_from(self.chunking(), leaves.iter().filter(|leaf| shared.contains(&leaf.own.hash())));
         if leaves.iter().filter(&is_far).count() >= fewest {
+            self.last_bundle = heads.last().map(Address::home);
             for (bundle, head) in bundles.iter().zip(heads) {
                 let far = bundle.iter().filter(&is_far);
                 chosen.extend(far.map(|leaf| (leaf.own.hash(), (head.home(), Lookup::Bundled))));
@@ -182,7 +198,7 @@ impl<'a> Homes<'a> {
             bytes += leaf.bytes;
             let is_full = match self.is_private() {
                 true => bytes >= enough,
-                false => self.chunking().ends_pointer(end - start, leaf.own),
+                false => self.chunking().ends_pointer(end - start, leaf.own.hash()),
             };
             if is_full || end == leaves.len() {
                 bundles.push(&leaves[start..end]);

@@ -639,7 +639,7 @@ async fn store_tree<'u>(
     let (waves, to_store) = mpsc::unbounded_channel();
 
     let reading = async move {
-        let mut batcher = Batcher::new(session.client.options, leaves);
+        let mut batcher = Batcher::new(session.client.options, &upload.sealer, leaves);
         let mut base = Base::new(upload, &candidates, hint);
         let mut healer = Healer::new(upload, hint);
         if upload.reread.is_some() || upload.sealer.seals() || candidates.iter().any(|it| it.facts.has_deltas) {

@@ -126,7 +126,8 @@ impl Scanner {
                     let record = recall.map(|recall| recall.record(content, hash));
                     let name = record.map_or_else(|| hash(content), |it| it.name);
                     let leaf = self.leaf(name, record.and_then(|it| it.packed), content.clone());
-                    let packed = Some(leaf.child).filter(|child| child.subtree.height == Height::packed(0));
+                    let packed = Some(leaf.child)
+                        .filter(|child| child.subtree.height == Height::packed(0) && !leaf.has_a_placeholder());
                     records.extend(record.map(|record| Record { packed, ..record }));
                     leaf
                 }

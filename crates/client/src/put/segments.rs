@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use super::leaves::{Leaf, kept_and_all_bytes};
-use crate::{Chunking, Options, Result};
+use crate::{Chunking, Options, Result, sealer::Sealer};
 
 /// The window is a semaphore, in which each permit stands for this many bytes of data, or for one block that is waiting
 /// for its parent.
@@ -78,18 +78,24 @@ pub(super) struct Batcher<'a> {
     /// The bytes of the stream in earlier batches.
     offset: u64,
     chunking: Chunking,
+    sealer: &'a Sealer,
     window: Arc<Semaphore>,
     wave_permits: usize,
 }
 
 impl<'a> Batcher<'a> {
-    pub fn new(options: Options, leaves: impl Stream<Item = Result<Vec<Leaf>>> + Send + 'a) -> Self {
+    pub fn new(
+        options: Options,
+        sealer: &'a Sealer,
+        leaves: impl Stream<Item = Result<Vec<Leaf>>> + Send + 'a,
+    ) -> Self {
         Self {
             leaves: leaves.fuse().boxed(),
             hashed: Vec::new().into_iter(),
             open: Vec::new(),
             offset: 0,
             chunking: options.chunking,
+            sealer,
             window: Arc::new(Semaphore::new(3 * options.wave_permits())),
             wave_permits: options.wave_permits(),
         }
@@ -126,6 +132,7 @@ impl<'a> Batcher<'a> {
         loop {
             while let Some(next) = self.hashed.as_slice().first() {
                 let Child { address, subtree } = next.child;
+                let hash = self.sealer.hash_for_grouping(next.child, next.id);
                 if !subtree.height.is_leaf() && !self.open.is_empty() {
                     return Ok(self.close());
                 }
@@ -136,7 +143,7 @@ impl<'a> Batcher<'a> {
                 let is_repeat = self.open.iter().any(is_first);
                 let trim = |leaf: Leaf| if is_repeat { Leaf { data: None, is_freed: false, ..leaf } } else { leaf };
                 self.open.extend(self.hashed.next().map(trim));
-                if !subtree.height.is_leaf() || self.chunking.ends_pointer(self.open.len(), address) {
+                if !subtree.height.is_leaf() || self.chunking.ends_pointer(self.open.len(), hash) {
                     return Ok(self.close());
                 }
             }

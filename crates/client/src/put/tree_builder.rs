@@ -106,7 +106,8 @@ impl<'a> TreeBuilder<'a> {
         if let Some(frontier) = &mut *self.upload.frontier.lock() {
             frontier.advance(&block, self.upload.receipt_table.optional_ref(block.child.address));
         }
-        let completed = self.builder.push(block.child, block);
+        let hash = self.upload.sealer.hash_for_grouping(block.child, block.id);
+        let completed = self.builder.push(block.child, hash, block);
         self.add_parents(completed);
     }
 
@@ -138,10 +139,11 @@ impl<'a> TreeBuilder<'a> {
         let bundle = leaves.iter().rfind(|leaf| leaf.lookup == Lookup::Bundled).map(|leaf| leaf.child.address.home());
         let has_deltas = leaves.iter().any(|leaf| leaf.child.subtree.height.has_deltas());
         let deltas = self.upload.home_of_deltas.lock().filter(|_| has_deltas).map(|(_, home)| home);
-        let (home, lookup) = match (last.list_home, bundle.or(deltas)) {
-            (None, Some(own)) => (own, Lookup::Bundled),
-            (in_base, _) => (in_base.unwrap_or(last.child.address.home()), Lookup::Due),
-        };
+        let (home, lookup) =
+            match (last.list_home, bundle.or(deltas).or_else(|| self.homes.as_ref()?.for_regrouped(leaves))) {
+                (None, Some(own)) => (own, Lookup::Bundled),
+                (in_base, _) => (in_base.unwrap_or(last.child.address.home()), Lookup::Due),
+            };
         list.address = self.upload.detour.around(list.address.at(home));
         Some(self.upload.pending(list, Some(data), lookup))
     }
@@ -169,7 +171,7 @@ impl<'a> TreeBuilder<'a> {
             if let Some(frontier) = &mut *self.upload.frontier.lock() {
                 frontier.add_parent(itself, self.upload.receipt_table.optional_ref(itself.address));
             }
-            completed = self.builder.push(itself, pending);
+            completed = self.builder.push(itself, itself.address.hash(), pending);
         }
     }
 }

@@ -136,6 +136,30 @@ async fn a_stream_that_mostly_gains_new_data_stays_without_deltas() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_unchanged_night_sends_no_content_whatever_the_last_one_did() {
+    for sealing in [None, Some(sealing(1))] {
+        let grid = Grid::default();
+        grid.state().is_grouped = true;
+        let mut machine = Machine::new(&grid, "db", sealing);
+        for night in 0..7 {
+            match night {
+                // The leaves at the edges could be deltas, and stay whole.
+                1 | 4 | 5 => drop(machine.data.splice(150_000..150_000, noise(&night.to_string(), 40 * LEAF_BYTES))),
+                _ => machine.data.iter_mut().skip(night * 9000).step_by(30_001).for_each(|byte| *byte ^= 1),
+            }
+            machine.back_up().await;
+            grid.state().written.clear();
+            let options = PutOptions::default();
+            let is_sealed = machine.put(options.clone()).await.unwrap().facts.seal.is_some();
+            assert_eq!(options.progress.new_bytes(), 0, "night {night}");
+            // Sealed deltas may be grouped anew.
+            assert!(is_sealed || grid.state().written.is_empty(), "night {night}");
+        }
+        assert!(machine.newest().facts.has_deltas);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn dead_bases_are_bounded() {
     for mut machine in Machine::of_each_kind().await {
         for night in 1..=12 {

@@ -132,6 +132,12 @@ impl Note {
     }
 }
 
+impl Leaf {
+    pub(super) fn has_a_placeholder(&self) -> bool {
+        self.note.as_ref().is_some_and(|note| self.child == note.placeholder(self.child.subtree.bytes))
+    }
+}
+
 /// An entry for tonight's file.
 pub(super) struct Settled {
     entry: Arc<Entry>,
@@ -252,7 +258,8 @@ impl Deltas {
     /// placeholder if it is likely to become a delta and nobody will ask for its whole form.
     pub fn without_sealing(&self, note: &Note, content: &[u8]) -> Option<Child> {
         let whole = note.entry.as_ref().map(|entry| entry.child).filter(|it| it.subtree.height == Height::packed(0));
-        whole.or((note.may_become_a_delta() && self.is_unshared()).then(|| note.placeholder(content.len() as u64)))
+        let is_likely = note.may_become_a_delta() && self.is_unshared() && self.are_worth_it(0, 0);
+        whole.or(is_likely.then(|| note.placeholder(content.len() as u64)))
     }
 
     /// Whether the stream's changes seem to be its own, so that it is no use asking the grid for their whole forms.

@@ -36,7 +36,7 @@ impl Planned {
             return None;
         }
         let recipe = Recipe::choose(likeness, leaf.child.subtree.bytes)?;
-        let whole = Some(leaf.child.address).filter(|_| leaf.child != note.placeholder(leaf.child.subtree.bytes));
+        let whole = Some(leaf.child.address).filter(|_| !leaf.has_a_placeholder());
         Some(Self { id: note.id(), whole, content: leaf.data.clone()?, recipe })
     }
 
