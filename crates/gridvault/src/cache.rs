@@ -23,7 +23,7 @@ use rustix::{
 const MAX_UNUSED_SECONDS: u64 = 31 * 24 * 3600;
 /// The cache takes at most this part of the space that would be free without it.
 const ONE_IN: u64 = 10;
-/// A draft asks for room in steps of this size, which last for 300 MiB of a stream.
+/// A draft asks for room in steps of this size, or of an eighth of what it has written. Each step lists the folder.
 const STEP_BYTES: u64 = 256 << 10;
 /// Tells other backup programs to leave the folder out.
 const SIGNATURE: &[u8] = b"Signature: 8a477f597d28d172789f06886806bc55\n";
@@ -81,7 +81,7 @@ impl Folder {
         let _ = unlinkat(&self.0, &name, AtFlags::empty());
         let file = self.open_file(&name, OFlags::CREATE | OFlags::EXCL | OFlags::WRONLY)?;
         BEGUN.lock().expect("no holder panics").push((self.clone(), name.clone(), file.try_clone()?));
-        Ok(Box::new(Draft { folder: self.clone(), name, published, file, is_large, room: 0 }))
+        Ok(Box::new(Draft { folder: self.clone(), name, published, file, is_large, room: 0, appended: 0 }))
     }
 
     /// Deletes the files that are too old, and then the least recently used until there is room for `wanted` more bytes.
@@ -151,7 +151,7 @@ impl Cache for Folder {
         let file = self.open_file(&name, OFlags::APPEND | OFlags::WRONLY)?;
         // It counts as used even if nothing is added.
         file.set_modified(SystemTime::now())?;
-        Ok(Box::new(Draft { folder: self.clone(), name, published, file, is_large: true, room: 0 }))
+        Ok(Box::new(Draft { folder: self.clone(), name, published, file, is_large: true, room: 0, appended: 0 }))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -183,6 +183,7 @@ struct Draft {
     is_large: bool,
     /// How much may be appended before the folder is asked again.
     room: u64,
+    appended: u64,
 }
 
 impl Draft {
@@ -200,10 +201,11 @@ impl CacheDraft for Draft {
     fn append(&mut self, data: &[u8]) -> io::Result<u64> {
         let bytes = data.len() as u64;
         if bytes > self.room {
-            self.folder.make_room(bytes.max(STEP_BYTES), self)?;
-            self.room = bytes.max(STEP_BYTES);
+            let step = bytes.max(STEP_BYTES).max(self.appended / 8);
+            self.folder.make_room(step, self)?;
+            self.room = step;
         }
-        self.room -= bytes;
+        (self.room, self.appended) = (self.room - bytes, self.appended + bytes);
         // Another backup may be extending the same file.
         self.file.seek(SeekFrom::End(0))?;
         append(&self.file, data)?;

@@ -216,8 +216,8 @@ class Gridvault(Store):
 class GridvaultFromFiles(Gridvault):
     """`put` reads each night's streams from files that have just been written. Other streams still come by pipe."""
 
-    def __init__(self, folder, clients):
-        super().__init__(folder, clients)
+    def __init__(self, folder, clients, binary=None):
+        super().__init__(folder, clients, binary)
         self.files = {}
 
     def prepare(self, backups, night):
@@ -230,6 +230,18 @@ class GridvaultFromFiles(Gridvault):
 
     def put(self, client, key, night):
         return super().put(client, key, night) + ([self.files[key]] if key in self.files else [])
+
+
+class GridvaultWhole(GridvaultFromFiles):
+    def put(self, client: int, key: str, night: int) -> list[str]:
+        return [*super().put(client, key, night), "--whole"]
+
+
+class GridvaultWithSecret(GridvaultFromFiles):
+    def start(self) -> None:
+        super().start()
+        self.grid.run("secret", "create", self.folder / "secret")
+        self.env["GRIDVAULT_SECRET_FILE"] = str(self.folder / "secret")
 
 
 class GridvaultFromOpenFiles(GridvaultFromFiles):
