@@ -53,6 +53,8 @@ const LEAST_SAVED_LEAVES: u64 = 4;
 /// A backup writes deltas only while they save this part of all that is new in it. Each batch's deltas take a write of their
 /// own, and a restore must read their bases.
 const LEAST_SAVED_SHARE: u64 = 4;
+/// A batch whose deltas save this many leaves has them anyway, as when many logs have grown.
+const AMPLY_SAVED_LEAVES: u64 = 16;
 /// The entries that may wait to learn who wrote their leaves. They stand for 256 MiB, and take 1.
 const MAX_WAITING: usize = 4096;
 
@@ -321,6 +323,7 @@ impl Deltas {
         (*new, *saved) = (*new + new_bytes, *saved + saved_bytes);
         let enough = if self.base_has_deltas { 0 } else { LEAST_SAVED_LEAVES * self.chunking.mean_leaf_bytes() as u64 };
         *saved >= enough.max(*new / LEAST_SAVED_SHARE)
+            || saved_bytes >= AMPLY_SAVED_LEAVES * self.chunking.mean_leaf_bytes() as u64
     }
 
     /// Takes the note of a leaf whose block will not change any more.
