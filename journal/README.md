@@ -109,6 +109,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1221 [The client remembers its cuts and names, by keyed fingerprint](1221-the-clients-cache.md)
 - 1380 [Deltas from the sums of slivers](1380-deltas-from-sums-of-slivers.md)
 - 1242 [Fewer and larger batches, and one buffer for a write](1242-fewer-and-larger-batches.md)
+- 1500 [Compaction makes stripes, and writes do not](1500-compaction-makes-stripes.md)
 
 ## Scale
 

@@ -177,7 +177,7 @@ impl Client {
     ) -> Result<Mended> {
         let (session, progress, mut mended) = (Session::new(self), Progress::default(), Mended::default());
         if !session.has_salt(root.salt).await? {
-            return Err(invalid("that version is of another domain"));
+            return Err(invalid("that version is of another domain; name that with --domain"));
         }
         self.may_heal(root)?;
         let upload = Upload::new(&session, root.salt, &progress, false, None).await?;

@@ -295,7 +295,7 @@ impl Client {
         let session = Session::new(self);
         let salt = match options.salt.or(options.heal.as_ref().map(|root| root.salt)) {
             Some(salt) if session.has_salt(salt).await? => salt,
-            Some(_) => return Err(invalid("that version is of another domain")),
+            Some(_) => return Err(invalid("that version is of another domain; name that with --domain")),
             None => choose_salt(&session, options.hint(key)).await?,
         };
         let progress = &options.progress;

@@ -236,8 +236,8 @@ async fn walk(scope: &Scope) -> anyhow::Result<()> {
         return doubt.map_or(Ok(()), |doubt| Err(doubt.context(advice)));
     }
     bail!(
-        "not whole: {} of {backups}{}. Bring back the nodes that are down, or back the same data up again, which heals \
-         its blocks; with --base-version, that adds no version",
+        "not whole: {} of {backups}{}. Bring back any node that is down, or sync from a second grid. A backup of the same \
+         data heals all but deltas; with --base-version, it adds no version",
         broken.len(),
         doubt.map_or(String::new(), |doubt| format!(", and {doubt}")),
     )
