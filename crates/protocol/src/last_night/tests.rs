@@ -90,10 +90,3 @@ fn neither_reports_nor_a_backup_from_the_future_put_off_being_overdue() {
     assert!(judged(now_ms, &[backup("db", 9000, MIB, 0)])[0].overdue);
     assert!(!judged(now_ms, &[backup("db", 9000, MIB, 0), backup("db", 39, MIB, 0)])[0].overdue);
 }
-
-#[test]
-fn a_backup_s_reason_outlasts_that_of_the_script_around_it() {
-    let parts = [report(2000, 5000, Some("over quota")), report(1000, 6000, Some("exit status 77"))];
-    let run = Run { heard_ms: 6000, failure: Some("over quota".into()), began_ms: 2000 };
-    assert_eq!(judged(7000, &parts)[0].run, Some(run));
-}

@@ -96,15 +96,7 @@ impl JobPart {
         self.backups.sort_unstable_by(|a, b| b.cmp(a));
         self.backups.dedup();
         self.backups.truncate(BACKUPS_KEPT);
-        self.run = self.run.take().into_iter().chain(other.run.clone()).reduce(|one, other| {
-            // A script that fails because its backup has failed reports last, but the backup has told the reason.
-            let have_failed = one.failure.is_some() && other.failure.is_some();
-            let heard_ms = one.heard_ms.max(other.heard_ms);
-            Run {
-                heard_ms,
-                ..std::cmp::max_by_key(one, other, |run| (have_failed.then_some(run.began_ms), run.clone()))
-            }
-        });
+        self.run = self.run.take().max(other.run.clone());
         self.first_ms = self.first_ms.min(other.first_ms);
         self.dismissed_ms = self.dismissed_ms.max(other.dismissed_ms);
     }
