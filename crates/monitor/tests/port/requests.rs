@@ -70,7 +70,10 @@ async fn a_process_that_is_not_ready_is_alive_and_says_why() {
 #[tokio::test]
 async fn metrics_grow_with_the_nodes_and_not_with_the_supernodes() {
     let (_, metrics) = ask(serve().await, "GET /metrics", Some(TOKEN)).await;
-    assert!(metrics.lines().filter(|line| !line.starts_with('#')).count() < 2 * 1000 + 50);
+    let series = metrics.lines().filter(|line| !line.starts_with('#'));
+    let (of_jobs, others): (Vec<_>, Vec<_>) = series.partition(|line| line.contains("_jobs"));
+    assert!(others.len() < 2 * 1000 + 50);
+    assert_eq!(of_jobs.len(), 6 + 8, "six for the grid, and one for each kind of trouble that a tenant has");
     assert!(metrics.contains(r#"gridvault_grid_node_up{node="<img src=x>\"\n"} 0.0"#), "{metrics}");
 }
 
