@@ -7,7 +7,7 @@ use gridvault_api::{Error, Health};
 use super::{Report, Rule, epochs::Epochs, roots::Life, service::READ_TIMEOUT};
 use crate::{
     faults::{Fault, GIVEN_UP},
-    record::{Entry, Event, FIRST_CLIENT, Held, Id, Time},
+    record::{Entry, Event, FIRST_CLIENT, Held, Id, SentRoot, Time},
 };
 
 /// The graph of all blocks that were ever sent, and the claims on each.
@@ -29,10 +29,17 @@ pub fn receipts_in(event: &Event) -> Vec<Held> {
     }
 }
 
-pub fn check(entries: &[Entry], lives: &[Life], epochs: &Epochs, faults: &[Fault], report: &mut Report) {
+/// Returns the reads and the commits that were rightly told of a loss.
+pub fn check<'a>(
+    entries: &'a [Entry],
+    lives: &[Life],
+    epochs: &Epochs,
+    faults: &[Fault],
+    report: &mut Report,
+) -> Vec<&'a Entry> {
     let graph = Graph::new(entries, lives);
     let losses = losses(entries, faults);
-    let true_losses: Vec<_> = entries.iter().filter(|entry| is_true_loss(entry, epochs, &losses)).collect();
+    let true_losses: Vec<_> = entries.iter().filter(|entry| is_true_loss(entry, &graph, epochs, &losses)).collect();
     for (index, entry) in entries.iter().enumerate() {
         for receipt in receipts_in(&entry.event) {
             if epochs.first_sent(receipt.id).is_none_or(|sent| sent > entry.end) {
@@ -45,7 +52,7 @@ pub fn check(entries: &[Entry], lives: &[Life], epochs: &Epochs, faults: &[Fault
                     report.add(Rule::Bytes, index, format!("block {asked:?} came back as {got:?}"));
                 }
             }
-            Event::Read { .. } if is_true_loss(entry, epochs, &losses) => {
+            Event::Read { .. } if is_true_loss(entry, &graph, epochs, &losses) => {
                 report.count("reads of blocks that were given up", 1)
             }
             Event::Read { ids, answer: Err(error @ (Error::NotFound(_) | Error::Lost(_))), .. } => {
@@ -64,6 +71,7 @@ pub fn check(entries: &[Entry], lives: &[Life], epochs: &Epochs, faults: &[Fault
         }
     }
     check_final_read(entries, &graph, report);
+    true_losses
 }
 
 /// The faults that gave holders up, each extended to when the holders count as back. That is when a gateway first says
@@ -84,18 +92,24 @@ fn meant_by<'a>(error: &Error, ids: &'a [Id]) -> &'a [Id] {
     ids.iter().find(|id| text.contains(&format!("{id:?}"))).map_or(ids, std::slice::from_ref)
 }
 
-/// A read that said "lost" of a block whose holders were given up: one of a supernode that the fault names, and that was
-/// sent before the fault began. Later blocks cannot be on nodes that were down by then.
-fn is_true_loss(entry: &Entry, epochs: &Epochs, losses: &[Fault]) -> bool {
-    let Event::Read { ids, answer: Err(error @ Error::Lost(_)), .. } = &entry.event else { return false };
+/// A read or a commit (R10) that said "lost" of one of its blocks whose holders were given up: one of a supernode that the
+/// fault names, and that was sent before the fault began. Later blocks cannot be on nodes that were down by then.
+fn is_true_loss(entry: &Entry, graph: &Graph, epochs: &Epochs, losses: &[Fault]) -> bool {
+    let (ids, error) = match &entry.event {
+        Event::Read { ids, answer: Err(error @ Error::Lost(_)), .. } => (ids.clone(), error),
+        Event::WriteRoot { request: SentRoot { retain: Some((top, _)), .. }, answer: Err(error @ Error::Lost(_)) } => {
+            (reach(top.id, &graph.children, &mut HashSet::new()), error)
+        }
+        _ => return false,
+    };
     let is_given_up =
         |loss: &Fault, id| loss.gives_up(id) && epochs.first_sent(id).is_some_and(|sent| sent < loss.start);
-    let meant = meant_by(error, ids);
+    let meant = meant_by(error, &ids);
     losses.iter().any(|loss| loss.overlaps(entry) && meant.iter().all(|&id| is_given_up(loss, id)))
 }
 
-fn is_part_of(read: &Entry, restore: &Entry) -> bool {
-    read.client == restore.client && restore.start <= read.start && read.end <= restore.end
+pub fn is_part_of(call: &Entry, whole: &Entry) -> bool {
+    call.client == whole.client && whole.start <= call.start && call.end <= whole.end
 }
 
 fn check_final_read(entries: &[Entry], graph: &Graph, report: &mut Report) {

@@ -99,8 +99,8 @@ pub fn judge(entries: &[Entry], faults: &[Fault]) -> Report {
     let mut report = Report::default();
     let epochs = Epochs::new(entries);
     let lives = roots::check(entries, &mut report);
-    blocks::check(entries, &lives, &epochs, faults, &mut report);
-    service::check(entries, faults, &epochs, &mut report);
+    let true_losses = blocks::check(entries, &lives, &epochs, faults, &mut report);
+    service::check(entries, faults, &epochs, &true_losses, &mut report);
     bases::check(entries, &mut report);
     objects::check(entries, &mut report);
     mixed::check(entries, &mut report);

@@ -4,7 +4,12 @@ use std::collections::HashMap;
 
 use gridvault_api::{AdmitOutcome, Error, Health};
 
-use super::{Report, Rule, blocks::receipts_in, epochs::Epochs, roots};
+use super::{
+    Report, Rule,
+    blocks::{is_part_of, receipts_in},
+    epochs::Epochs,
+    roots,
+};
 use crate::{
     faults::{BUSY, Fault, OUTAGE, UNDER_TWELVE, seconds},
     record::{Entry, Event, FIRST_CLIENT, Id, Need, SECOND, SeenStatus, Time},
@@ -24,7 +29,7 @@ const DOUBT_ENDS_AFTER: Time = SECOND;
 /// A request for a turn that comes later than this after the last is another try at the same blocks.
 const ASKS_AGAIN_WITHIN: Time = 5 * SECOND;
 
-pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, report: &mut Report) {
+pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, true_losses: &[&Entry], report: &mut Report) {
     let mut first_sent: HashMap<Id, Time> = HashMap::new();
     for entry in entries {
         if let Event::WriteRoot { request, .. } = &entry.event {
@@ -35,6 +40,7 @@ pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, report: &mut 
     for (index, entry) in entries.iter().enumerate() {
         let mut add = |rule, detail| report.add(rule, index, detail);
         let event = &entry.event;
+        let met_a_loss = || true_losses.iter().any(|call| is_part_of(call, entry));
         if !answers_match(event) {
             add(Rule::Answers, "the answers do not match the questions".into());
         }
@@ -45,6 +51,7 @@ pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, report: &mut 
             | (Some(Error::NotFound(_)), Event::LookUp { .. }, _)
             | (None, ..) => {}
             (Some(error), Event::WriteRoot { request, .. }, _) if roots::refusal(request, error).is_some() => {}
+            (Some(Error::Lost(_)), ..) if true_losses.iter().any(|call| std::ptr::eq(*call, entry)) => {}
             (Some(Error::Expired | Error::NeverApplied), _, Some(oldest)) => {
                 if epochs.is_honoured_everywhere(oldest, entry.end) {
                     add(Rule::Receipts, format!("epoch {oldest} was refused as expired while it was honoured"));
@@ -78,6 +85,7 @@ pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, report: &mut 
         match event {
             Event::Forgery { what, answer: Ok(()) } => add(Rule::Forgeries, format!("the grid accepted {what}")),
             Event::Trespass { what, answer: Ok(()) } => add(Rule::Access, format!("the grid allowed {what}")),
+            Event::Backup { failure: Some(failure), .. } if failure.contains("is lost") && met_a_loss() => {}
             Event::Backup { failure: Some(failure), is_expected: false, .. } => add(Rule::Errors, failure.clone()),
             Event::Backup { failure: Some(failure), .. } if has_expired_unfairly(failure, entry, entries, faults) => {
                 add(Rule::Renewed, format!("its client ran and could reach the grid, but a backup failed: {failure}"));

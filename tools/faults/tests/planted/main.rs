@@ -160,6 +160,21 @@ fn a_block_may_be_called_lost_only_while_its_holders_are_given_up() {
 }
 
 #[test]
+fn a_commit_may_be_refused_only_for_a_block_of_its_own_that_is_given_up() {
+    let broken = |named: Id, faults: &str| {
+        let (mut record, why) = (Record::new(), format!("block {named:?}c0ffee is lost"));
+        record.retain(2, Err(Error::Lost(why.clone())));
+        record.add(Event::Backup { key: "ledger".into(), failure: Some(why), is_expected: false }).begun_earlier(2);
+        record.final_read(&[1], &[TOP, LEAF]).broken_under(faults)
+    };
+    assert_eq!(broken(LEAF, "5 20 four [given up] 0*"), []);
+    assert_eq!(broken(LEAF, "5 20 four [outage]"), [Rule::Errors]);
+    assert_eq!(broken(LEAF, "9 20 four [given up] 0*"), [Rule::Errors]);
+    assert_eq!(broken(LEAF, "5 20 four [given up] 1*"), [Rule::Errors]);
+    assert_eq!(broken(Id(1 << 63), "5 20 four [given up] 1*"), [Rule::Errors]);
+}
+
+#[test]
 fn one_block_of_a_read_excuses_no_other() {
     // The stranger alone was given up, and has neither a root nor a receipt.
     const STRANGER: Id = Id(1 << 63);
