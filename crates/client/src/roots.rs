@@ -1,6 +1,14 @@
 //! Looking up, listing, writing and deleting roots.
 
-use std::{convert::Infallible, future::ready, pin::pin, sync::Arc};
+use std::{
+    convert::Infallible,
+    future::ready,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use futures::{Stream, TryFutureExt, TryStreamExt, stream};
 use gridvault_api::{
@@ -328,7 +336,7 @@ async fn write_named(
     mut change: impl FnMut() -> Change,
 ) -> Result<Option<Root>> {
     let client = &session.client;
-    let mut attempts = 0u64;
+    let (mut attempts, is_refused_as_full) = (0u64, &AtomicBool::new(false));
     let is_large = change().retain.is_some_and(|it| it.receipt.subtree.height.level() > 1);
     let leaves = WriteIntent::of(change().blocks.iter().filter(|block| block.children.is_empty()));
     let attempt = |gateway: Arc<dyn Gateway>| {
@@ -337,11 +345,13 @@ async fn write_named(
         let request =
             RootRequest { id, epoch, key: key.clone(), retain, delete, only_if, lock, held_until_ms, amend, ticket };
         async move {
-            if blocks.is_empty() {
+            let outcome = if blocks.is_empty() {
                 gateway.write_root(request).await
             } else {
                 gateway.commit(blocks, request, &|| true).await
-            }
+            };
+            is_refused_as_full.store(matches!(outcome, Err(api::Error::Full)), Relaxed);
+            outcome
         }
     };
     let writing = async {
@@ -351,13 +361,17 @@ async fn write_named(
             None => session.call(attempt).await,
         }
     };
-    // Unlike a receipt, the request's epoch cannot be renewed. So its expiry is postponed while it is in flight.
+    // Unlike a receipt, the request's epoch cannot be renewed. So its expiry is postponed while it is in flight, but
+    // not for long: a request that a full grid refuses is itself waiting for garbage collection.
+    const POSTPONEMENTS: usize = 30;
     let postponing = async {
-        let session = Session::new(client);
-        loop {
+        let (session, mut left) = (Session::new(client), POSTPONEMENTS);
+        while left > 0 {
             sleep(POSTPONE_EVERY).await;
-            let _ = session.postpone(epoch).await;
+            let is_heard = matches!(session.postpone(epoch).await, Ok(true));
+            left -= usize::from(is_heard && is_refused_as_full.load(Relaxed));
         }
+        std::future::pending().await
     };
     let outcome = tokio::select! {
         biased;

@@ -269,7 +269,7 @@ impl Caller {
             self.has_owner.notify_one();
         }
         let grant = domain.into_iter().try_fold(grant, Grant::within).map_err(to_status)?;
-        let services = Arc::new(Services(self.gate.gateway(grant.clone()), Default::default()));
+        let services = Arc::new(Services(self.gate.gateway(grant.clone()), Default::default(), self.intake.clone()));
         Ok(latest
             .insert(Arc::new(Bearer { authorization: authorization.cloned(), domain, grant, services, allowance }))
             .clone())

@@ -18,7 +18,7 @@ use crate::{
     proto::{blocks_server::Blocks, operator_server::Operator, *},
 };
 
-pub struct Services(pub Arc<dyn Gateway>, pub Postponing);
+pub struct Services(pub Arc<dyn Gateway>, pub Postponing, pub Intake);
 
 type Reply<T> = Result<Response<T>, Status>;
 
@@ -116,7 +116,8 @@ impl Blocks for Services {
             };
             // Only two epochs qualify at a time, which bounds a caller's tasks.
             if span == postpone_request::Span::UntilWithdrawn && oldest <= epoch && epoch.honours(oldest) {
-                self.1.repeat(oldest, self.0.clone());
+                let intake = self.2.clone();
+                self.1.repeat(oldest, self.0.clone(), move || intake.bytes());
             }
             Ok(PostponeReply { epoch: epoch.0 })
         })

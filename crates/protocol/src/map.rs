@@ -584,7 +584,7 @@ impl Default for Settings {
             slots_per_node: 12,
             rebuild_after: Duration::from_secs(600),
             epoch_every: Duration::from_secs(4 * 3600),
-            postpone_at_most: Duration::from_secs(30),
+            postpone_at_most: Duration::from_secs(600),
             scrub_every: Duration::from_secs(30 * 24 * 3600),
             budget_bytes_per_second: 200 << 20,
             container_bytes: 64 << 20,

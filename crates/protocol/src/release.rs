@@ -5,9 +5,11 @@ use std::collections::BTreeSet;
 
 use crate::{
     SLOTS,
+    health::Surveyed,
     manifest::ContainerId,
     map::{Holder, Supernode},
     state::State,
+    survey::{Held, Inventory},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +38,8 @@ pub struct Releaser<'a> {
     /// This leader has a survey without losses, and has just heard that enough of the disks in it still work. Not
     /// knowing of a loss is not enough for any disk but an owner to delete a file.
     pub has_ruled_out_losses: bool,
+    /// The previous owners, by slot, that are [`redundant`], and whose slot's owner has just been heard to work.
+    pub redundant: &'a [(u8, Holder)],
 }
 
 impl Releaser<'_> {
@@ -43,6 +47,9 @@ impl Releaser<'_> {
         let Some(holders) = self.supernode.slots.get(usize::from(slot)) else { return ReleaseDecision::Keep };
         if container.term > self.supernode.term || self.pinned.contains(&container) {
             return ReleaseDecision::Keep;
+        }
+        if self.redundant.contains(&(slot, holder)) && holders.previous_owners.contains(&holder) {
+            return ReleaseDecision::Delete;
         }
         // A container that is no longer in use has been rewritten, and so may still have fragments of a lost block.
         // Only the owner is sure to have taken part in the rewrite.
@@ -67,6 +74,31 @@ impl Releaser<'_> {
     }
 }
 
+/// Those of the `superseded` owners whose files can do nothing for a lost block: the slot's owner has a verified fragment
+/// of every block, the lost ones included. Strays are left out, since their files may be from before a rewrite (R20).
+pub fn redundant(
+    Surveyed { state, supernode, holdings, .. }: Surveyed,
+    superseded: &[(u8, Holder)],
+) -> Vec<(u8, Holder)> {
+    let lacks_nothing = |owner: &Inventory| {
+        let has_up_to = |id: &ContainerId, end: u32| {
+            let is_whole = |it: &Held| it.checked.is_some() && !it.has_holes && !it.has_gap && !it.has_side_files;
+            owner.containers.get(id).is_some_and(|held| is_whole(held) && held.length >= end)
+        };
+        state.index.containers().iter().all(|(id, container)| has_up_to(id, container.length))
+            && state.index.damaged().all(|(_, _, entry)| has_up_to(&entry.location.container, entry.location.end()))
+    };
+    let is_redundant = |&(slot, holder): &(u8, Holder)| {
+        let (holders, holdings) = (&supernode.slots[usize::from(slot)], &holdings[usize::from(slot)]);
+        // A second copy of a lost block's fragment is worth its room, unless that is scarce.
+        holdings.previous_owners.iter().any(|(it, disk)| *it == holder && disk.free_percent < 50)
+            && !holders.strays.contains(&holder.disk)
+            && !holdings.distrusted
+            && holdings.answering().is_some_and(lacks_nothing)
+    };
+    superseded.iter().copied().filter(is_redundant).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::{ReleaseDecision::*, *};
@@ -87,8 +119,16 @@ mod tests {
         let supernode = &Supernode { predecessor: None, prefix, term: Term(2), start, leader: 0, slots };
         let (caught_up, damaged) = (std::array::from_fn(|slot| slot == 1), &BTreeSet::new());
         let (pins, has_lost_blocks, has_ruled_out_losses) = (&[pinned].into(), false, true);
-        let releaser =
-            Releaser { supernode, pinned: pins, state, caught_up, damaged, has_lost_blocks, has_ruled_out_losses };
+        let releaser = Releaser {
+            supernode,
+            pinned: pins,
+            state,
+            caught_up,
+            damaged,
+            has_lost_blocks,
+            has_ruled_out_losses,
+            redundant: &[],
+        };
 
         assert_eq!([live, emptied, pinned, later].map(|id| releaser.decide(owner, id, 1)), [Keep, Delete, Keep, Keep]);
         assert_eq!(
@@ -104,6 +144,9 @@ mod tests {
         let holders = [owner, previous_owner, dropped];
         assert_eq!(holders.map(|holder| releaser.decide(holder, emptied, 0)), [Delete, Delete, AskAgain]);
         assert_eq!(holders.map(|holder| after_a_loss.decide(holder, emptied, 1)), [Delete, Keep, LastCopy]);
+        let handed_over = Releaser { redundant: &[(1, previous_owner)], ..after_a_loss };
+        assert_eq!(holders.map(|holder| handed_over.decide(holder, live, 1)), [Keep, Delete, LastCopy]);
+        assert_eq!(handed_over.decide(previous_owner, live, 0), Keep);
         let unsure = Releaser { has_ruled_out_losses: false, ..releaser };
         assert_eq!(holders.map(|holder| unsure.decide(holder, emptied, 1)), [Delete, AskAgain, AskAgain]);
     }

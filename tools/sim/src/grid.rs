@@ -70,6 +70,7 @@ impl Default for Shape {
             slots_per_node: 0,
             container_bytes: 4 << 10,
             checkpoint_after_bytes: 8 << 10,
+            postpone_at_most: Duration::from_secs(30),
             ..Settings::default()
         };
         Self {

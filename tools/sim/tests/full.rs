@@ -443,3 +443,27 @@ fn r13_compaction_keeps_up_with_a_night_on_a_grid_that_is_85_percent_full_whatev
         assert!(grid.status().writable, "after {number} backups");
     }
 }
+
+#[test]
+fn r20_new_nodes_make_a_full_grid_writable_though_it_has_lost_blocks_and_no_last_copy_goes() {
+    let grid = SimGrid::new(7, small_disks(12));
+    grid.expect_losses(true);
+    let backups = fill(&grid, |_| false);
+    grid.wait(A_WHILE);
+    let spoilt = &grid.nodes()[1..5];
+    grid.spoil(spoilt, "container", 0);
+    grid.execute(AdminCommand::Scrub);
+    grid.wait(A_WHILE);
+    assert!(grid.status().lost_blocks > 0);
+
+    (0..12).for_each(|_| grid.add_node());
+    grid.wait(3 * A_WHILE);
+    let backup = grid.try_back_up("afterwards", &grid.data(200_000));
+    let used = Vec::from_iter(grid.status().nodes.into_iter().map(|node| (node.name, node.used_bytes)));
+    assert!(backup.is_ok(), "the grid is still full: {used:?}");
+
+    grid.unspoil(spoilt);
+    grid.execute(AdminCommand::Scrub);
+    grid.wait(A_WHILE);
+    assert!(backups.into_iter().all(|(name, content)| grid.restore(&name) == Ok(content)));
+}

@@ -168,11 +168,15 @@ impl State {
 
     fn write_root(&mut self, request: RootRequest) -> Result<Option<Root>> {
         let RootRequest { id, epoch, key, retain, delete, .. } = request;
-        if !self.epoch.honours(epoch) {
+        // As in a real grid, answers outlast their requests by one epoch.
+        if !self.epoch.honours(epoch.next()) {
             return Err(Error::Expired);
         }
         if let Some(answer) = self.answered.get(&id) {
             return Ok(answer.clone());
+        }
+        if !self.epoch.honours(epoch) {
+            return Err(Error::NeverApplied);
         }
         retain.iter().try_for_each(|retention| self.honour(&retention.receipt))?;
         self.roots.retain(|root| root.key != key || !delete.is_some_and(|delete| delete.names(root.version)));

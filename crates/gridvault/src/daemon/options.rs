@@ -52,7 +52,7 @@ pub struct SettingsOptions {
     /// How often garbage collection runs [default: 4h]
     #[arg(long, value_name = "DURATION")]
     epoch_every: Option<Span>,
-    /// How long garbage collection may wait for running backups to renew their receipts; at least 3s [default: 30s]
+    /// How long garbage collection may wait for running backups to renew their receipts; at least 3s [default: 10m]
     #[arg(long, value_name = "DURATION")]
     postpone_at_most: Option<Span>,
     /// How often every fragment is read and checked for corruption [default: 30d]

@@ -22,6 +22,10 @@ impl Node {
         if !disk.store.can_do_without(file).await {
             return false;
         }
+        // A container's old file is kept beside its copy, so nothing is given up.
+        if file.is_container() {
+            return true;
+        }
         let is_nameless = file == FileName::Identity;
         // The saved map may be old, since its news lie in the journal. And only a node that has mounted a disk is sent one.
         let borrowed = self.borrow_map().await;

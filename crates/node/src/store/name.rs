@@ -64,7 +64,7 @@ impl FileName {
         matches!(self, Self::Identity | Self::Journal(_) | Self::Overflow(_) | Self::Chain(_, ChainFile::Promise))
     }
 
-    pub(super) fn is_container(self) -> bool {
+    pub fn is_container(self) -> bool {
         matches!(self, Self::Chain(_, ChainFile::Container(..)))
     }
 

@@ -84,10 +84,18 @@ impl Damaged {
     /// Whether an unconfirmed block can be reexamined, and has not been. A reexamination leaves out the containers that
     /// are cut short, and those may have been healed since.
     fn has_passed_a_batch_over(&self, surveyed: Surveyed) -> bool {
-        let is_cut_short = |container| surveyed.finding(container).is_some_and(|it| it.repairable().is_some());
-        let unconfirmed = surveyed.state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Unconfirmed);
-        let mut containers = unconfirmed.map(|(_, _, entry)| entry.location.container);
-        containers.any(|container| !self.missed.contains_key(&container) && !is_cut_short(container))
+        self.unexamined(surveyed).any(|damage| damage == Damage::Unconfirmed)
+    }
+
+    /// The damage of each block that can be reexamined, and has not been since the last loss in its container.
+    pub fn unexamined(&self, surveyed: Surveyed) -> impl Iterator<Item = Damage> {
+        let is_cut_short = move |container| surveyed.finding(container).is_some_and(|it| it.repairable().is_some());
+        let is_due = move |container| !self.missed.contains_key(&container) && !is_cut_short(container);
+        surveyed
+            .state
+            .index
+            .damaged()
+            .filter_map(move |(_, damage, it)| is_due(it.location.container).then_some(damage))
     }
 
     pub fn has_been_reexamined(&self) -> bool {

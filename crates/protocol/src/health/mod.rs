@@ -373,6 +373,11 @@ impl SupernodeHealth {
         }
     }
 
+    /// Whether every owner has verified its files since each loss in them was recorded, and so knows what it lacks.
+    pub fn has_examined_all_losses(&self, surveyed: Surveyed) -> bool {
+        self.quarantines.is_empty() && self.damaged.unexamined(surveyed).next().is_none()
+    }
+
     /// Whether this term has had its first full look at the damaged blocks.
     pub fn has_been_reexamined(&self) -> bool {
         self.damaged.has_been_reexamined()

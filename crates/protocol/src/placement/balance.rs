@@ -330,7 +330,7 @@ impl Planner<'_> {
                 let (prefix, load_after) = (supernode.prefix, disk.load_with(self.layout.weight(supernode.prefix)));
                 let (arriving, leads) =
                     (!supernode.slots[*index].previous_owners.is_empty(), usize::from(supernode.leader) == *index);
-                // A supernode with lost blocks frees no space on the disk that it leaves (R20).
+                // A supernode with lost blocks may free no space on the disk that it leaves (R20).
                 let frees_nothing = has_lost_blocks(supernode, self.health_view);
                 let rank = (
                     arriving,
@@ -388,7 +388,15 @@ impl Planner<'_> {
         let depth = wanted.next_power_of_two().ilog2() as u8;
         let spread: BTreeSet<_> = widest.iter().map(|prefix| prefix.shortened(depth.min(prefix.length()))).collect();
         let lacking = wanted.saturating_sub(spread.len());
-        self.plan.splits.extend(widest.into_iter().take(lacking).filter(|prefix| Some(prefix.length()) == shortest));
+        widest.truncate(lacking);
+        widest.retain(|prefix| Some(prefix.length()) == shortest && !self.would_waste_scarce_room(*prefix));
+        self.plan.splits.extend(widest);
+    }
+
+    /// A container with a lost block outlasts a split, and both children then take all of it along when they move (R20).
+    fn would_waste_scarce_room(&self, prefix: Prefix) -> bool {
+        has_lost_blocks(&self.supernodes[&prefix], self.health_view)
+            && self.layout.counted().any(|(_, disk)| disk.fullness_with(0) >= super::succession::NEARLY_FULL)
     }
 
     /// A last resort: splits supernodes whose slots are too wide for any move to relieve an overloaded disk.
@@ -403,7 +411,8 @@ impl Planner<'_> {
                 // If the disk is over by more than a whole slot, the cause is something else, and a split would not
                 // help.
                 let helps = widest.filter(|prefix| disk.load_with(-self.layout.weight(*prefix)) < HEAVY * mean);
-                let fits = helps.filter(|prefix| self.has_room_to_rewrite(*prefix));
+                let fits =
+                    helps.filter(|prefix| self.has_room_to_rewrite(*prefix) && !self.would_waste_scarce_room(*prefix));
                 self.plan.splits.extend(fits);
             }
         }

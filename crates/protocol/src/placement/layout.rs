@@ -200,14 +200,15 @@ impl Layout {
             let kept = supernode.slots.iter().filter(|slot| !has_failed(slot)).map(|slot| slot.owner.node);
             self.waiting.insert(supernode.prefix, kept.collect());
         }
-        for slot in &supernode.slots {
+        for (index, slot) in supernode.slots.iter().enumerate() {
             if needs_a_stand_in && let Some(disk) = self.disks.get_mut(&slot.owner) {
                 disk.barred += share;
             }
             if let Some(disk) = self.disks.get_mut(&slot.absent_owner.unwrap_or(slot.owner)) {
                 disk.share += share;
             }
-            if !slot.previous_owners.is_empty()
+            // What superseded owners had has arrived, and counts in the disk's report.
+            if !slot.previous_owners.iter().all(|holder| health_view.is_superseded(supernode, index, *holder))
                 && let Some(disk) = self.disks.get_mut(&slot.owner)
             {
                 disk.borrowed += if slot.absent_owner.is_some() { share } else { 0.0 };

@@ -1,4 +1,3 @@
 //! Scenarios that show the bugs of docs/known-issues.md, and so are expected to fail. `scripts/check/known-issues` runs them.
 
-mod lost_blocks_keep_disks_full;
 mod overload_with_another_seed;

@@ -194,11 +194,13 @@ fn r5_a_batch_that_its_dead_leader_got_to_only_some_peers_leaves_no_block_in_dou
 #[test]
 fn r5_a_batch_that_only_a_dead_peer_lacks_leaves_no_block_in_doubt() {
     let grid = grid();
+    // The first round's result may come before or after the grid has settled.
+    grid.wait(Duration::from_secs(2));
     let (peers, data, term) = (grid.peers(), grid.data(500), grid.supernode().term);
     grid.strike(&peers[11..], ProcessFault::Freeze);
     let write = grid.begin_write_at(&peers[0], vec![leaf(&data, Compressed::raw(data.clone()))]);
     grid.wait_for_map(|_| grid.supernode().term > term);
-    assert_eq!(grid.supernode().start.number, 1, "the term ends at its first batch, which only opened it");
+    assert_eq!(grid.supernode().start.number, 2, "the term ends with its opening and that result, before the write");
     assert!(grid.finish(write).is_ok());
 }
 

@@ -193,7 +193,11 @@ fn r7_peers_that_know_of_a_later_term_do_not_answer_for_the_old_one() {
 
 #[test]
 fn r7_the_children_of_an_unfinished_split_each_list_their_own_share() {
-    let grid = grid_about_to_split();
+    let mut shape = Shape::default();
+    // Only the large backup may bring the split about.
+    shape.settings.split_at_bytes = 40 << 10;
+    let grid = SimGrid::new(7, shape);
+    grid.back_up("filler", &grid.data(20_000));
     let mut roots: Vec<_> = (0..8).map(|day| grid.back_up(&format!("day{day}"), &grid.data(100))).collect();
     roots.push(look_up(&grid, &grid.peers()[0], "filler").unwrap());
     // The old leader is not told, so no closing batch is written.

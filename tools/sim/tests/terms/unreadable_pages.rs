@@ -152,3 +152,18 @@ fn r11_a_container_that_is_replaced_to_be_appended_to_gives_its_fragments_back()
     grid.unspoil(&peers[1..4]);
     assert_eq!(grid.restore("monday"), Ok(ledger));
 }
+
+#[test]
+fn r11_backups_go_on_though_many_disks_cannot_append_to_a_container_and_no_fragment_is_given_up() {
+    let (grid, peers, ledger) = grid_with_a_backup();
+    grid.expect_losses(true);
+    (0..64).for_each(|sector| grid.spoil(&peers[1..7], "container", 512 * sector));
+    drop(grid.try_back_up("tuesday", &grid.data(100)));
+    grid.wait(A_WHILE);
+    assert!(grid.times_reached(REPLACED) > 3);
+    grid.back_up("meanwhile", &grid.data(100));
+    grid.unspoil(&peers);
+    grid.execute(gridvault_api::AdminCommand::Scrub);
+    grid.wait(A_WHILE);
+    assert_works(&grid, ledger, "after the errors have passed");
+}

@@ -31,7 +31,8 @@ use gridvault_protocol::{
     limits::Limits,
     maintenance::{Conversion, MaintenanceTask, TaskPlanner},
     manifest::ContainerId,
-    map::{Map, Position, Supernode},
+    map::{Holder, Map, Position, Supernode},
+    release::redundant,
     report::Survey,
     state::State,
     survey::{Finding, Holdings, NEARLY_FULL_PERCENT},
@@ -82,6 +83,8 @@ pub struct Reconciler {
     backlog: Mutex<Backlog>,
     /// Whether the last survey saw all 12 owners with this term's log, and with all of the checkpoint before the log.
     logs_whole: AtomicBool,
+    /// See [`redundant`]. As of the last survey, which counted so many damaged blocks.
+    redundant: Mutex<(Vec<(u8, Holder)>, usize)>,
     has_checkpointed: AtomicBool,
     /// Whether some owner was nearly full at the last inventory.
     is_nearly_full: AtomicBool,
@@ -105,6 +108,7 @@ impl Reconciler {
             reach,
             backlog: Mutex::default(),
             logs_whole: AtomicBool::new(false),
+            redundant: Mutex::default(),
             has_checkpointed: AtomicBool::new(false),
             is_nearly_full: AtomicBool::new(false),
             unwritten_run: Mutex::default(),
@@ -130,6 +134,7 @@ impl Reconciler {
             let snapshot = self.chain.snapshot_where(|_| true).await;
             let (Ok(map), Ok(supernode)) = (self.map.current(), self.chain.in_map()) else { return };
             let (position, stored_bytes) = (snapshot.state.position, snapshot.state.index.compressed_bytes());
+            let was_open = snapshot.open;
             let pause = match self.survey(&mut history, snapshot, &map, &supernode).await {
                 Next::Pause(pause) => pause,
                 Next::Work(surveyed, tasks) => match self.work(&mut history, surveyed, tasks, lingerer).await {
@@ -147,6 +152,7 @@ impl Reconciler {
                 biased;
                 () = self.reach.until_a_survey_is_due() => {}
                 _ = self.map.wait_until(concerns_us) => {}
+                _ = self.chain.snapshot_where(|now| now.open), if !was_open => {}
                 () = self.until_room_has_shrunk(&history.holdings, stored_bytes) => {}
                 () = self.pause(pause, position, map.loss_suspected) => {}
             }
@@ -256,6 +262,12 @@ impl Reconciler {
 
         let unswept = self.prompt_sweeps(&state, supernode, holdings).await;
         let mut survey = self.reach.read().summarize(surveyed, unconfirmed);
+        let is_sure =
+            !survey.superseded.is_empty() && suspects.is_empty() && self.reach.read().has_examined_all_losses(surveyed);
+        *self.redundant.lock() = match is_sure {
+            true => (redundant(surveyed, &survey.superseded), state.index.damaged().count()),
+            false => Default::default(),
+        };
         survey.awaits_checkpoint = wants_checkpoint && !self.has_checkpointed.load(Relaxed);
         survey.awaits_close = tasks.awaits_close;
         survey.rewriting = tasks.rewriting || unswept;

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use gridvault_protocol::{
     QUORUM, SLOTS, invariant,
     manifest::ContainerId,
-    map::{Holder, Mount, Supernode},
+    map::{Holder, Mount, Slot, Supernode},
     release::{ReleaseDecision, Releaser},
     report::{Spread, Survey},
     state::{Damage, State},
@@ -55,7 +55,9 @@ impl Reconciler {
                 Some(it) => it.owner.disk != holder.disk && !snapshot.state.index.containers().contains_key(&id),
                 None => false,
             };
-            !has_lost_blocks(survey, &snapshot.state) && files.iter().any(is_spare)
+            let redundant = self.redundant_owners(survey, &snapshot.state);
+            (!has_lost_blocks(survey, &snapshot.state) && files.iter().any(is_spare))
+                || files.iter().any(|(_, slot)| redundant.contains(&(*slot, holder)))
         };
         let working = match self.last_survey().filter(hangs_on_it) {
             Some(survey) => self.check_disks(&supernode, &survey).await,
@@ -69,7 +71,10 @@ impl Reconciler {
             within(OPENING_TIMEOUT, "the leader", self.chain.snapshot_where(|_| true)).await?;
         let survey = self.last_survey().unwrap_or_default();
         let is_in_reach = |spread: &Spread| spread.iter().flatten().filter(|it| working.contains(it)).count() >= QUORUM;
+        let mut redundant = self.redundant_owners(&survey, &state);
+        redundant.retain(|(slot, _)| owner_works[usize::from(*slot)]);
         let releaser = Releaser {
+            redundant: &redundant,
             supernode: &supernode,
             pinned: &pinned,
             state: &state,
@@ -83,7 +88,10 @@ impl Reconciler {
         };
         let decisions: Vec<_> = files.iter().map(|&(id, slot)| releaser.decide(holder, id, slot)).collect();
         for (&(id, slot), _) in files.iter().zip(&decisions).filter(|(_, it)| **it == ReleaseDecision::Delete) {
-            let is_holder = supernode.slots.get(usize::from(slot)).is_some_and(|slot| slot.names(holder.disk));
+            let is_needed = |it: &Slot| {
+                it.owner.disk == holder.disk || (it.names(holder.disk) && !redundant.contains(&(slot, holder)))
+            };
+            let is_holder = supernode.slots.get(usize::from(slot)).is_some_and(is_needed);
             let is_in_use = pinned.contains(&id) || (is_holder && state.index.containers().contains_key(&id));
             invariant!("R11", !is_in_use, "{holder:?} would be told to delete slot {slot} of {id:?}, which is in use");
         }
@@ -108,6 +116,16 @@ impl Reconciler {
             ask_again: must_wait || is_provisional || is_wanted || (spare_log && !safe),
             keeps_last_copies,
         })
+    }
+
+    /// The previous owners that the last survey found redundant, unless some doubt has come up since.
+    fn redundant_owners(&self, survey: &Survey, state: &State) -> Vec<(u8, Holder)> {
+        let (owners, damaged) = &*self.redundant.lock();
+        let is_stale = survey.check_pending
+            || survey.has_quarantine
+            || owners.is_empty()
+            || state.index.damaged().count() != *damaged;
+        if is_stale { Vec::new() } else { owners.clone() }
     }
 
     /// Returns which of the disks that `survey` counts on, and of the owners, work right now.
@@ -142,7 +160,8 @@ impl Reconciler {
             let needed = |id: &ContainerId| pinned.contains(id) || state.index.containers().contains_key(id);
             let spare: Vec<_> = inventory.containers.iter().filter(|(id, _)| !needed(id)).collect();
             unswept |= shard.is_owners(supernode) && spare.iter().any(|(_, held)| !held.shared);
-            if !spare.is_empty() {
+            let is_redundant = self.redundant.lock().0.contains(&(shard.slot, shard.holder));
+            if !spare.is_empty() || (is_redundant && !inventory.containers.is_empty()) {
                 sweeps.push(async move { self.rpc.ask(shard.holder.node, &Sweep(shard), RETRY_PAUSE).await });
             }
         }
