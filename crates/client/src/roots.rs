@@ -326,6 +326,10 @@ async fn refresh(session: &Session, change: &mut Change) -> Result<()> {
 /// Sends one root request until it is answered. `change` is called for each attempt, so that it can pick up a renewed
 /// receipt. It must never go back to an older one.
 pub(crate) async fn write(session: &Session, key: &Key, change: impl FnMut() -> Change) -> Result<Option<Root>> {
+    // The grid keeps no answers for an epoch that is long past, so a request that bore one could not be retried.
+    if session.client.gateways.faults(POSTPONE_EVERY).is_none() {
+        session.hello().await?;
+    }
     write_named(session, key, RequestName::fresh(&session.client), change).await
 }
 
