@@ -154,6 +154,9 @@ async fn all(scope: &Scope) -> anyhow::Result<()> {
             walked = true;
         }
         if is_done {
+            if is_in_trouble(&status) {
+                name_damaged_unfinished(scope).await?;
+            }
             let (scrubbed, incomplete) = (console::size(status.stored_bytes), name_incomplete(scope).await?);
             ensure!(
                 incomplete == 0,
@@ -184,6 +187,22 @@ async fn is_loss_ruled_out(client: &Client, mut status: Status) -> anyhow::Resul
         status = client.status().await?;
     }
     Ok(status.loss_ruled_out && !is_in_trouble(&status))
+}
+
+/// An interrupted backup is no version, and yet its lost blocks keep the grid from being healthy.
+async fn name_damaged_unfinished(scope: &Scope) -> anyhow::Result<()> {
+    let roots: Vec<_> =
+        scope.client.list_unfinished("").try_collect().await.context("cannot list the unfinished backups")?;
+    let mut domains = scope.domain_names();
+    for (root, wholeness) in roots.iter().zip(scope.client.check_trees(&Vec::from_iter(&roots)).await) {
+        if wholeness != gridvault_client::Wholeness::Whole {
+            let (key, domain) = (console::shown(&root.key), domains.suffix(root.domain).await?);
+            print(format_args!(
+                "{key}{domain}: its unfinished backup has lost blocks; run it again, or `rm --unfinished` and `gc`"
+            ))?;
+        }
+    }
+    Ok(())
 }
 
 /// Prints the live versions that are marked as incomplete, and returns their number.

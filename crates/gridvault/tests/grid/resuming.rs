@@ -51,8 +51,8 @@ fn a_sealed_backup_that_is_killed_goes_on_the_next_night_without_reading_its_fin
 }
 
 #[test]
-fn what_a_failed_command_has_written_is_kept_until_its_token_frees_it() {
-    let grid = Grid::up("--nodes 12");
+fn what_a_failed_command_has_written_is_kept_until_its_token_frees_it_and_is_named_if_it_is_lost() {
+    let grid = Grid::up("--nodes 16 --slots-per-node 2");
     grid.run("token create db --role append --prefix db/ --domain default --out db.toml").succeeds();
     grid.shell("head -c 130M /dev/urandom >dump").succeeds();
     grid.shell("gridvault --config db.toml put db/shop -- sh -c 'cat dump; exit 1'").exits(1);
@@ -60,6 +60,14 @@ fn what_a_failed_command_has_written_is_kept_until_its_token_frees_it() {
     assert!(grid.run("ls --unfinished --json").json()["bytes"].as_u64() >= Some(64 * MIB));
     grid.run("get db/shop").exits(3);
     assert!(grid.status().blocks > 1000);
+
+    let four = &grid.peers_of_the_fullest_supernode()[..4];
+    grid.kill(four);
+    wait_until("they are missed", || grid.status().nodes.iter().filter(|node| !node.up).count() == 4);
+    four.iter().for_each(|node| _ = grid.run(&format!("node forget {node} --accept-data-loss")).succeeds());
+    wait_until("the loss is known", || grid.status().lost_blocks > 0);
+    let said = grid.run("verify").succeeds().text();
+    assert!(said.contains("db/shop") && said.contains("unfinished backup has lost blocks"), "{said}");
     grid.run("--config db.toml rm db/shop --unfinished").succeeds();
     grid.run("gc").succeeds();
     assert_eq!(grid.status().blocks, 0);
