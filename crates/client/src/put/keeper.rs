@@ -32,17 +32,17 @@ use super::{
 };
 use crate::{
     Change, Error, Options, Progress, Result,
-    session::Session,
+    session::{POSTPONE_EVERY, Session},
     unfinished::{Adopter, pays_for},
 };
 
-const LOOK_EVERY: Duration = Duration::from_millis(250);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// The first root is due once this many segments' worth has been sent, which is 64 MiB.
 const FIRST_AFTER_SEGMENTS: u64 = 16;
 /// Each later one is due once this part of all that was sent is not kept yet, or else after [`LONGEST_GAP`].
 const UNKEPT_ONE_IN: u64 = 16;
 const LONGEST_GAP: Duration = Duration::from_secs(240);
-/// After a root the keeper rests this many times as long as that took, as it may with a long trailer or a busy grid.
+/// After a root the keeper rests this many times as long as the source took to make its trailer.
 const REST_FACTOR: u32 = 4;
 /// How long a backup that has ended waits for a last root, or for the deletion of its predecessor.
 const PARTING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -62,6 +62,7 @@ pub(super) struct Keeper<'a> {
     session: Session,
     pub predecessor: Mutex<Option<Root>>,
     freed: OnceCell<()>,
+    trailer_time: Mutex<Duration>,
     /// Held during a root request. An unfinished root that arrived after the version would stay for a week.
     pub writing: tokio::sync::Mutex<()>,
 }
@@ -79,6 +80,7 @@ impl<'a> Keeper<'a> {
             session,
             predecessor: Mutex::default(),
             freed: OnceCell::new(),
+            trailer_time: Mutex::default(),
             writing: Default::default(),
         }
     }
@@ -96,10 +98,11 @@ impl<'a> Keeper<'a> {
                 || pays_for(self.ask(Frontier::orphans).len(), unkept_bytes, self.session.client.options.chunking)
             {
                 match self.keep().await {
-                    Err(Error::Refused(api::Error::Expired)) => {}
+                    Err(Error::Refused(api::Error::Expired)) => sleep(POSTPONE_EVERY).await,
                     _ => (kept_bytes, kept_at) = (written_bytes, began),
                 }
-                sleep((began.elapsed() * REST_FACTOR).min(LONGEST_GAP.saturating_sub(began.elapsed()))).await;
+                let rest = *self.trailer_time.lock() * REST_FACTOR;
+                sleep(rest.min(LONGEST_GAP.saturating_sub(began.elapsed()))).await;
             }
         }
         std::future::pending().await
@@ -199,7 +202,9 @@ impl<'a> Keeper<'a> {
     ) -> Result<BlockRef> {
         let client = &self.session.client;
         let mut input = Source::Stream(Input::new(pieces, client.options.job_bytes(), Arc::default()));
+        let began = Instant::now();
         let first = input.first(client).await?;
+        *self.trailer_time.lock() = began.elapsed();
         let leaves = leaves(client, Scanner::without_cache(aside.sealer.clone()), first, &mut input);
         let top = store_tree(aside, BaseHint::of(self.put.key), (Placement::Exact, Vec::new()), leaves).await?;
         aside.top_receipt(&top).await.map(|_| top.block_ref)
