@@ -106,7 +106,8 @@ impl Job {
 
 async fn script(text: Option<&str>, stop: &mut Stop) -> anyhow::Result<()> {
     let Some(text) = text else { return Ok(()) };
-    let status = stop.wait_for(start(Command::new("/bin/sh").args(["-ec", text]))?).await?;
+    // Without `pipefail`, a dump that fails into `gzip` would count as a success.
+    let status = stop.wait_for(start(Command::new("bash").args(["-eo", "pipefail", "-c", text]))?).await?;
     ensure!(status.success(), status);
     Ok(())
 }

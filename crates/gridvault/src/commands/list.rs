@@ -1,9 +1,10 @@
 //! `gridvault ls`: lists keys and their versions.
 
-use std::{pin::pin, time::Duration};
+use std::{collections::BTreeMap, pin::pin, time::Duration};
 
 use futures::{StreamExt, TryStreamExt};
-use gridvault_api::{Completeness, RESERVED_KEYS, rfc3339};
+use gridvault_api::{Completeness, RESERVED_KEYS, Serial, rfc3339};
+use gridvault_client::Client;
 use serde_json::json;
 use tokio::{sync::OnceCell, time::timeout};
 
@@ -15,6 +16,7 @@ use crate::connect::GridArgs;
 
 /// A listing goes on without the grid's time after this long, and then calls no lock ended.
 const WAIT_FOR_THE_TIME: Duration = Duration::from_secs(3);
+const WAIT_FOR_NAMES: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,7 +31,7 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["versions", "last_known"])]
     unfinished: bool,
     /// Print one JSON object a line, with key, version, bytes, time (RFC 3339), address, locked_until, token, domain,
-    /// delete_marker, incomplete, id, began, origin and new_percent
+    /// delete_marker, incomplete, id, began, origin, new_percent and token_name
     // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
     #[arg(long)]
     json: bool,
@@ -49,6 +51,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         false => scope.client.list_patiently(&prefix, args.versions).boxed(),
     });
     let (now_ms, mut is_empty) = (OnceCell::new(), true);
+    let (own, writers) = (scope.config.grant(), OnceCell::new());
     while let Some(root) = roots.try_next().await.map_err(|error| args.last_known.advise(error))? {
         let is_marker = gridvault_s3::is_delete_marker(&root);
         if root.key.is_reserved() && !prefix.starts_with(RESERVED_KEYS) || is_marker && !args.versions {
@@ -61,12 +64,16 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                 let (grid, copied) = (format!("{:016x}", origin.grid), rfc3339(root.arrived_ms));
                 json!({"grid": grid, "version": origin.version, "copied": copied})
             });
+            let token_name = match own.as_ref().filter(|own| own.serial == root.token) {
+                Some(own) => Some(&own.name),
+                None => writers.get_or_init(|| names_of_writers(&scope.client)).await.get(&root.token),
+            };
             json!({
                 "key": root.key, "version": root.version, "bytes": root.bytes, "time": time, "address": address,
                 "locked_until": locked_until, "token": root.token, "domain": domains.of(root.domain).await?,
                 "delete_marker": is_marker, "incomplete": root.is_incomplete(), "id": root.id.to_string(),
                 "began": rfc3339(root.began_ms), "sealed": root.facts.seal.is_some(), "origin": origin,
-                "new_percent": root.facts.new_percent,
+                "new_percent": root.facts.new_percent, "token_name": token_name,
             })
             .to_string()
         } else {
@@ -109,4 +116,10 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         ));
     }
     Ok(())
+}
+
+/// Only an administrator may list tokens, but any reader sees the jobs. Without a coordinator the names are left out.
+async fn names_of_writers(client: &Client) -> BTreeMap<Serial, String> {
+    let jobs = timeout(WAIT_FOR_NAMES, client.last_night()).await.into_iter().flatten().flat_map(|it| it.jobs);
+    jobs.map(|job| (job.serial, job.token)).collect()
 }

@@ -25,7 +25,7 @@ fn the_last_script_runs_however_a_job_ends_and_the_grid_hears_of_each_failure() 
     };
     for (text, code, words) in [
         (r#"run = ["put", "web/a", "--", "echo", "1"]"#, 0, "web/a"),
-        ("before = 'false; true'\nrun = ['put', 'web/b', '--', 'echo', '1']", 1, "`before` has failed"),
+        ("before = 'false | cat; true'\nrun = ['put', 'web/b', '--', 'echo', '1']", 1, "`before` has failed"),
         (r#"run = ["backup", "web/c", "nowhere"]"#, 1, "cannot store nowhere"),
         (r#"run = ["put", "web/d", "--", "sh", "-c", "kill -9 $PPID"]"#, 1, "SIGKILL"),
         ("stop_after = '1s'\nrun = ['put', 'web/e', '--', 'sleep', '600']", 1, "stop_after"),
@@ -36,7 +36,11 @@ fn the_last_script_runs_however_a_job_ends_and_the_grid_hears_of_each_failure() 
         grid.run(line).exits(code);
         has_ended_with(words);
     }
-    assert_eq!(grid.run("ls --json").json_lines().len(), 2);
+    grid.run("token create desk --role read --domain default --out desk.toml").succeeds();
+    for config in ["web.toml", "desk.toml"] {
+        let listed = grid.run(&format!("--config {config} ls web/ --json")).json_lines();
+        assert_eq!(Vec::from_iter(listed.iter().map(|root| &root["token_name"])), ["web", "web"]);
+    }
 
     write("before = 'touch begun; sleep 600'\nrun = ['put', 'web/g', '--', 'echo', '1']");
     let mut job = grid.command(line).spawn();
