@@ -38,9 +38,11 @@ use crate::{
     usage,
 };
 
-/// The interval between steps in a calm grid. A step scans every slot, and could then find only that a timer has
-/// expired or a size has been reached.
-const CALM_TICK: Duration = Duration::from_secs(1);
+/// A step scans every slot. So in a large grid, the steps for which no event has asked are more than a [`TICK`] apart.
+const TICK_PER_SUPERNODE: Duration = Duration::from_micros(20);
+/// In a calm grid they are so many times further apart. They could find only that a timer has expired or a size has been
+/// reached.
+const CALM_TICKS: u32 = 10;
 /// The pause after committing a map, per node. Each map goes to every node, and this keeps that below one core.
 const PAUSE_PER_NODE: Duration = Duration::from_micros(150);
 const REREAD_EVERY: Duration = Duration::from_secs(2);
@@ -134,9 +136,9 @@ impl Active {
 
     async fn next_tick(&self) {
         let is_calm = || self.shared.watch.lock().is_calm() && self.shared.coordinator.registrations.is_empty();
-        let began = Instant::now();
-        sleep(TICK).await;
-        while self.commands.is_empty() && began.elapsed() < CALM_TICK && is_calm() {
+        let (began, tick) = (Instant::now(), TICK.max(TICK_PER_SUPERNODE * self.stored.map.supernodes.len() as u32));
+        sleep(tick).await;
+        while self.commands.is_empty() && began.elapsed() < CALM_TICKS * tick && is_calm() {
             sleep(TICK).await;
         }
     }

@@ -15,9 +15,11 @@ use tokio::{
 
 use crate::shared::Shared;
 
-/// The wait after a node joins. Nodes probe_and_deliver to arrive together, and slots should move only once.
+/// The wait after a node joins. Nodes tend to arrive together, and slots should move only once.
 const AFTER_JOIN: Duration = Duration::from_secs(2);
 const EVERY: Duration = Duration::from_millis(300);
+/// A plan looks at every slot, so in a large grid they are further apart.
+const PAUSE_PER_SUPERNODE: Duration = Duration::from_micros(250);
 
 pub struct Balancer {
     next_at: Instant,
@@ -66,7 +68,8 @@ impl Balancer {
             return;
         }
         let (done, plan) = oneshot::channel();
-        (self.next_at, self.plan) = (Instant::now() + EVERY, Some((map.clone(), plan)));
+        let pause = EVERY.max(PAUSE_PER_SUPERNODE * map.supernodes.len() as u32);
+        (self.next_at, self.plan) = (Instant::now() + pause, Some((map.clone(), plan)));
         let (woken, map, health_view) = (shared.clone(), map.clone(), health_view.clone());
         shared.coordinator.platform.host.compute_boxed(Box::new(move || {
             let plan = placement::plan(&map, &health_view);

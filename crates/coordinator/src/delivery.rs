@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use gridvault_protocol::map::{Map, NodeId};
-use gridvault_wire::{Fault, ask, control::Probe};
+use gridvault_wire::{
+    Fault, Request, ask_encoded,
+    control::{Deltas, Probe},
+};
 use tokio::sync::Notify;
 
 use crate::{
@@ -41,8 +44,9 @@ pub async fn keep_current(shared: &Shared, node: NodeId, outdated: &Notify) {
 async fn deliver(shared: &Shared, node: NodeId, has: u64, map: &Arc<Map>) -> Result<u64, Fault> {
     let latency = shared.watch.lock().detector.latency();
     // Send even an empty list of deltas: the reply gives the node's version, which may be newer than its heartbeat's.
-    let (deltas, endpoint) = (shared.history.lock().since(has), map.endpoint(node).ok_or(Fault::Misdirected)?);
-    let now = ask(shared.network(), endpoint, &deltas, latency.stretch(DELTA_TIMEOUT)).await?;
+    let (deltas, endpoint) = (shared.history.lock().since(has)?, map.endpoint(node).ok_or(Fault::Misdirected)?);
+    let now =
+        ask_encoded::<Deltas>(shared.network(), endpoint, Deltas::LANE, deltas, latency.stretch(DELTA_TIMEOUT)).await?;
     if now >= map.version {
         return Ok(now);
     }

@@ -76,7 +76,7 @@ async fn heartbeat(shared: &Shared, node: NodeId, outdated: &Notify) -> Duration
         let coordinator =
             (governs && watch.reports.contains_key(&node)).then(|| shared.coordinator.config.name.clone());
         let (sent, detector) = (watch.now(), &mut watch.detector);
-        let slow_disks = detector.slow_disks().filter(|it| it.node == node).map(|it| it.disk).collect();
+        let slow_disks = detector.slow_disks(node);
         let (latency, mut suspects) = (detector.latency(), detector.send_heartbeat(node, sent));
         suspects.extend(detector.test_calls(node, sent));
         (sent, Probe { coordinator, map: None, latency, suspects, slow_disks, bulletin, roll })

@@ -154,7 +154,8 @@ impl Watch {
 
     /// Whether some slot's owner has been down for longer than a failover takes.
     fn lacks_an_owner(&self, map: &Map) -> bool {
-        map.slots().any(|slot| self.down_for(slot.owner.node) >= SEEK_AFTER)
+        let away = BTreeSet::from_iter(map.nodes.keys().copied().filter(|node| self.down_for(*node) >= SEEK_AFTER));
+        !away.is_empty() && map.slots().any(|slot| away.contains(&slot.owner.node))
     }
 
     /// Whether the other nodes hear one that this coordinator misses, and that owns a slot or could stand in for one.

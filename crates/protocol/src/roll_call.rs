@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     QUORUM,
+    id_map::IdMap,
     lineage::MapId,
     map::{DiskId, Holder, Map, Mount, NodeId, Supernode, Term},
     prefix::Prefix,
@@ -56,13 +57,13 @@ pub fn terms_of(map: &Map, asked_by: MapId, mounts: &[Mount]) -> Option<BTreeSet
 /// The answers to one roll call.
 #[derive(Default)]
 pub struct Tally {
-    working: BTreeMap<Holder, Mount>,
-    answers: BTreeMap<NodeId, Presence>,
+    working: IdMap<NodeId, BTreeMap<DiskId, Mount>>,
+    answers: IdMap<NodeId, Presence>,
 }
 
 impl Tally {
     pub fn note(&mut self, node: NodeId, presence: Presence) {
-        self.working.extend(presence.disks.iter().map(|&(disk, mount)| (Holder { node, disk }, mount)));
+        self.working.entry(node).or_default().extend(presence.disks.iter().copied());
         self.answers.insert(node, presence);
     }
 
@@ -73,8 +74,11 @@ impl Tally {
 
     /// The mounts of `node` that need not be asked again.
     pub fn heard(&self, node: NodeId) -> Vec<Mount> {
-        let disks = Holder { node, disk: DiskId(0) }..=Holder { node, disk: DiskId(u64::MAX) };
-        self.working.range(disks).map(|(_, mount)| *mount).collect()
+        self.working.get(&node).into_iter().flat_map(BTreeMap::values).copied().collect()
+    }
+
+    fn working_mount(&self, holder: Holder) -> Option<Mount> {
+        self.working.get(&holder.node)?.get(&holder.disk).copied()
     }
 
     /// `supernode` must be of the map by which the nodes were last asked.
@@ -82,7 +86,7 @@ impl Tally {
         let term = (supernode.prefix, supernode.term);
         let answer = |holder: Holder| self.answers.get(&holder.node);
         let Some(Some(spreads)) = self.word_on(supernode) else { return false };
-        let works = |(holder, mount): &(Holder, Mount)| self.working.get(holder) == Some(mount);
+        let works = |(holder, mount): &(Holder, Mount)| self.working_mount(*holder) == Some(*mount);
         let confirms = |(holder, _): &(Holder, Mount)| {
             answer(*holder).is_some_and(|it| it.terms.as_ref().is_none_or(|terms| terms.contains(&term)))
         };
@@ -103,7 +107,7 @@ impl Tally {
     /// Whether the supernode may have failed only because a disk was slow.
     pub fn awaits_a_disk(&self, supernode: &Supernode) -> bool {
         let unheard =
-            supernode.slots.iter().flat_map(|slot| slot.holders()).filter(|it| !self.working.contains_key(it));
+            supernode.slots.iter().flat_map(|slot| slot.holders()).filter(|it| self.working_mount(*it).is_none());
         unheard.filter_map(|holder| self.answers.get(&holder.node)).any(|answer| answer.has_late_disk)
     }
 }

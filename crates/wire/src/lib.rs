@@ -16,4 +16,4 @@ pub mod round;
 mod rpc;
 pub mod usage;
 
-pub use rpc::{Fault, Incoming, Request, VERSION, ask, decode_reply, encode_request, reject};
+pub use rpc::{Fault, Incoming, Request, VERSION, ask, ask_encoded, decode_reply, encode_request, reject};

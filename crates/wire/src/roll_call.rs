@@ -2,7 +2,7 @@
 //! that hears none does it for itself. A gateway also calls the roll of a few supernodes alone, for one backup.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -154,11 +154,9 @@ where
     let failed_before = |it: &Supernode| last.as_ref().is_some_and(|last| last.failed.overlaps(it.prefix));
     loop {
         let map = newest();
-        let mut unproven = roll.failed.supernodes(&map);
-        let call = |node, heard, _| ask(node, RollCall { map: map.id(), only: None, heard, patience });
+        let call = |node, heard| ask(node, RollCall { map: map.id(), only: None, heard, patience });
         tally.forget_terms();
-        ask_once(&unproven, &mut tally, call).await;
-        unproven.retain(|supernode| !tally.passes(supernode));
+        let unproven = ask_once(&roll.failed.supernodes(&map), &mut tally, call).await;
         roll.failed = Region::around(unproven.iter().map(|supernode| supernode.prefix));
         roll.knows_of_a_loss = unproven.iter().any(|supernode| tally.is_ruled_out(supernode));
         let may_pass =
@@ -179,25 +177,28 @@ pub async fn all_pass<F>(map: &Map, supernodes: &[&Supernode], ask: impl Fn(Node
 where
     F: Future<Output = Result<Presence, Fault>>,
 {
-    let (mut tally, patience) = (Tally::default(), FIRST_PATIENCE);
-    let call = |node, heard, disks| ask(node, RollCall { map: map.id(), only: Some(disks), heard, patience });
-    ask_once(supernodes, &mut tally, call).await;
-    supernodes.iter().all(|supernode| tally.passes(supernode))
+    let call = |node, heard| {
+        let holders = supernodes.iter().flat_map(|supernode| supernode.holders()).map(|(_, holder)| holder);
+        let disks = holders.filter(|holder| holder.node == node).map(|holder| holder.disk).collect();
+        ask(node, RollCall { map: map.id(), only: Some(disks), heard, patience: FIRST_PATIENCE })
+    };
+    ask_once(supernodes, &mut Tally::default(), call).await.is_empty()
 }
 
-/// Asks each node of the supernodes. `ask` is given its mounts that have been heard, and its disks that hold a slot.
-async fn ask_once<F>(
-    supernodes: &[&Supernode],
+/// Asks each node of the supernodes, and returns those that have not passed. `ask` is given the node's mounts that have
+/// been heard.
+async fn ask_once<'m, F>(
+    supernodes: &[&'m Supernode],
     tally: &mut Tally,
-    ask: impl Fn(NodeId, Vec<Mount>, BTreeSet<DiskId>) -> F,
-) where
+    ask: impl Fn(NodeId, Vec<Mount>) -> F,
+) -> Vec<&'m Supernode>
+where
     F: Future<Output = Result<Presence, Fault>>,
 {
-    let mut nodes = BTreeMap::<NodeId, BTreeSet<DiskId>>::new();
-    for (_, holder) in supernodes.iter().flat_map(|supernode| supernode.holders()) {
-        nodes.entry(holder.node).or_default().insert(holder.disk);
-    }
-    let ask = |(node, disks)| ask(node, tally.heard(node), disks).map(move |answer| (node, answer));
+    // To collect them would first sort every slot of the grid.
+    let mut nodes = BTreeSet::new();
+    nodes.extend(supernodes.iter().flat_map(|supernode| supernode.holders()).map(|(_, holder)| holder.node));
+    let ask = |node| ask(node, tally.heard(node)).map(move |answer| (node, answer));
     let mut answers: FuturesUnordered<_> = nodes.into_iter().map(ask).collect();
     // No node is waited for once every supernode has passed.
     let mut passed = 0;
@@ -207,4 +208,5 @@ async fn ask_once<F>(
         answer.into_iter().for_each(|presence| tally.note(node, presence));
         passed += supernodes[passed..].iter().take_while(|supernode| tally.passes(supernode)).count();
     }
+    supernodes[passed..].iter().copied().filter(|supernode| !tally.passes(supernode)).collect()
 }

@@ -81,8 +81,18 @@ pub async fn ask<R: Request>(
     request: &R,
     timeout: Duration,
 ) -> Result<R::Reply, Fault> {
-    let call = network.call(to, request.lane(), encode_request(request)?);
-    match tokio::time::timeout(timeout, call).await {
+    ask_encoded::<R>(network, to, request.lane(), encode_request(request)?, timeout).await
+}
+
+/// Like [`ask`], for a request that goes to many, and has been [encoded](encode_request) once.
+pub async fn ask_encoded<R: Request>(
+    network: &dyn Network,
+    to: &str,
+    lane: Lane,
+    request: Bytes,
+    timeout: Duration,
+) -> Result<R::Reply, Fault> {
+    match tokio::time::timeout(timeout, network.call(to, lane, request)).await {
         Ok(Ok(reply)) => decode_reply::<R>(&reply),
         Ok(Err(unreachable)) => Err(Fault::Unreachable(unreachable.to_string())),
         Err(_) => Err(Fault::Unreachable(format!("{to} did not answer within {timeout:?}"))),

@@ -3,7 +3,7 @@
 //! The failure detector's verdicts are acted on at once. A *complaint* is a reason to end a term that names no failed
 //! peer: the term is broken, or its leader does not get on. Repeated complaints are acted on with exponential backoff.
 
-use std::time::Duration;
+use std::{cell::OnceCell, time::Duration};
 
 use gridvault_protocol::{
     QUORUM, SLOTS,
@@ -71,7 +71,8 @@ pub enum Stage {
 pub struct GridSnapshot<'a> {
     pub map: &'a Map,
     pub health_view: &'a HealthView,
-    pub layout: Layout,
+    /// Made when the first supernode needs it.
+    pub layout: OnceCell<Layout>,
     pub watch: &'a Watch,
 }
 
@@ -119,7 +120,8 @@ impl Failover {
         planned_change: Option<PlannedChange>,
     ) -> Option<Due> {
         self.follow(supernode);
-        if !self.may_end(grid, supernode) {
+        if (planned_change.is_none() && self.is_at_ease(grid.health_view, supernode)) || !self.may_end(grid, supernode)
+        {
             return None;
         }
         let GridSnapshot { map, health_view, layout, .. } = grid;
@@ -131,6 +133,7 @@ impl Failover {
             cause.slow.iter().copied().filter(|at| health_view.blocked_for(supernode, *at) >= hung_after).collect();
         let predecessor = supernode.predecessor.as_ref().map(|before| before.supernode());
         let broken = broken || predecessor.is_some_and(|before| !placement::may_close(health_view, &before));
+        let layout = layout.get_or_init(|| Layout::new(map, health_view));
         let next = placement::successor(map, health_view, layout, supernode, &cause);
         // Nodes that are missed together are not found down at the same instant.
         let is_silent = |slot: &Slot| grid.watch.detector.is_silent(slot.owner.node, grid.watch.now());
@@ -205,6 +208,15 @@ impl Failover {
         if let (Stage::Rescued(..), None) | (Stage::Ended(_), Some(_)) = (self.stage, &supernode.predecessor) {
             self.stage = Stage::Running;
         }
+    }
+
+    /// Whether the term works, and no trouble of the past remains to be forgotten.
+    fn is_at_ease(&self, health_view: &HealthView, supernode: &Supernode) -> bool {
+        (self.stage, self.streak, self.troubled_since) == (Stage::Running, 0, None)
+            && supernode.predecessor.is_none()
+            && health_view.is_open(supernode)
+            && !health_view.stuck.contains(&supernode.prefix)
+            && placement::has_sound_peers(health_view, supernode)
     }
 
     fn awaits_rejoin(&self) -> bool {

@@ -47,12 +47,12 @@ impl Terms {
     /// Puts the successors of ended terms into the draft map, and drops the previous owners that are no longer needed.
     pub fn draft(&mut self, map: &mut Map, health_view: &HealthView, watch: &Watch) {
         placement::finish_handovers(map, health_view);
-        let mut layout = Layout::new(map, health_view);
-        self.drop_previous_owners(map, health_view, &layout, watch);
+        self.drop_previous_owners(map, health_view, watch);
         placement::reinstate_previous_owners(map, health_view);
-        if self.failovers.values().any(|failover| matches!(failover.stage, Stage::Ended(_) | Stage::HandOver)) {
-            layout = Layout::new(map, health_view);
+        if !self.has_unrecorded_change() {
+            return;
         }
+        let mut layout = Layout::new(map, health_view);
         let has_old_copies = self.has_old_copies();
         let may_show_old_copies = self
             .failovers
@@ -100,7 +100,7 @@ impl Terms {
         self.failovers.values().any(|failover| failover.failure == Some(NotEnded::OldCopies))
     }
 
-    fn drop_previous_owners(&mut self, map: &mut Map, health_view: &HealthView, layout: &Layout, watch: &Watch) {
+    fn drop_previous_owners(&mut self, map: &mut Map, health_view: &HealthView, watch: &Watch) {
         let absent_owners = map.supernodes.values().flat_map(|supernode| {
             supernode.slots.iter().filter_map(|slot| Some((supernode.prefix, slot.absent_owner?)))
         });
@@ -108,7 +108,7 @@ impl Terms {
         self.away_since = absent_owners.map(|absent_owner| (absent_owner, since(absent_owner))).collect();
 
         let timeout = map.settings.rebuild_after;
-        placement::drop_previous_owners(map, health_view, layout, |prefix, absent_owner| {
+        placement::drop_previous_owners(map, health_view, |prefix, absent_owner| {
             self.away_for(prefix, absent_owner, watch) >= timeout
         });
     }
@@ -135,7 +135,7 @@ impl Terms {
         planned_changes: BTreeMap<Prefix, PlannedChange>,
     ) -> Vec<Due> {
         self.failovers.retain(|prefix, _| map.supernodes.contains_key(prefix));
-        let grid = GridSnapshot { map, health_view, layout: Layout::new(map, health_view), watch };
+        let grid = GridSnapshot { map, health_view, layout: Default::default(), watch };
         let changing = self.changing(map, health_view);
         let mut planned_changes = self.rate_limit((map.nodes.len() / 2).saturating_sub(changing), planned_changes);
         let due = map.supernodes.values().filter_map(|supernode| {

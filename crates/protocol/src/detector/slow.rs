@@ -202,15 +202,18 @@ impl Detector {
         self.disks.entry(holder).and_modify(|disk| disk.fail(0, now));
     }
 
-    /// The disks that have been found slow. They get no writes to be measured by, so their nodes should test them.
-    pub fn slow_disks(&self) -> impl Iterator<Item = Holder> {
-        self.disks_where(|disk| disk.is_tested)
+    /// The node's disks that have been found slow. They get no writes to be measured by, so it should test them.
+    pub fn slow_disks(&self, node: NodeId) -> Vec<DiskId> {
+        self.disks_of(node).filter(|(_, disk)| disk.is_tested).map(|(holder, _)| holder.disk).collect()
     }
 
     /// The node's disks that are on probation for having been stuck.
     pub fn stuck_disks(&self, node: NodeId) -> Vec<Holder> {
-        let disks = self.disks.range(Holder { node, disk: DiskId(0) }..).take_while(|(holder, _)| holder.node == node);
-        disks.filter(|(_, disk)| disk.was_stuck).map(|(holder, _)| *holder).collect()
+        self.disks_of(node).filter(|(_, disk)| disk.was_stuck).map(|(holder, _)| *holder).collect()
+    }
+
+    fn disks_of(&self, node: NodeId) -> impl Iterator<Item = (&Holder, &Disk)> {
+        self.disks.range(Holder { node, disk: DiskId(0) }..).take_while(move |(holder, _)| holder.node == node)
     }
 
     /// Adds the verdicts to a view of the nodes that are up.

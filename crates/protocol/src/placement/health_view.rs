@@ -1,9 +1,6 @@
 //! The coordinator's view of the grid's health: the nodes' latest reports, without whatever the map shows to be stale.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use gridvault_api::Parity;
 
@@ -31,7 +28,7 @@ pub struct HealthView {
     disks: IdMap<Holder, DiskReport>,
     /// Working disks that the map does not list under the node that has them.
     spares: BTreeSet<DiskId>,
-    chains: BTreeMap<Prefix, ChainReport>,
+    chains: IdMap<Prefix, ChainReport>,
     /// The footprint that a slot of all addresses would have, going by the leaders that have reported.
     footprint_of_all: f64,
     /// Whether some supernode has 8+4 blocks, or some domain has chosen that.
@@ -62,6 +59,8 @@ impl HealthView {
     /// `reports` are those of the nodes that are up.
     pub fn new<'a>(map: &Map, reports: impl IntoIterator<Item = (&'a NodeId, &'a NodeReport)>) -> Self {
         let mut health_view = Self::default();
+        let reports = reports.into_iter();
+        health_view.chains.reserve(map.supernodes.len() * reports.size_hint().0 / map.nodes.len().max(1));
         for (&node, report) in reports {
             health_view.up.insert(node, ());
             for disk in &report.disks {

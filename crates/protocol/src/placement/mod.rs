@@ -36,4 +36,6 @@ pub use membership::{Refusal, admit, drain, drain_if_there_is_room, forget, refr
 pub use merge::merge;
 pub use preview::preview;
 pub(crate) use succession::NEARLY_FULL;
-pub use succession::{Cause, PlannedChange, drop_previous_owners, end_term, reinstate_previous_owners, successor};
+pub use succession::{
+    Cause, PlannedChange, drop_previous_owners, end_term, has_sound_peers, reinstate_previous_owners, successor,
+};

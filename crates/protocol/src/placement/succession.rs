@@ -1,7 +1,7 @@
 //! Chooses the disks and the leader of a supernode's next term: stand-ins for failed or slow disks, slots handed back
 //! to disks that have returned, and planned moves.
 
-use std::time::Duration;
+use std::{cell::LazyCell, time::Duration};
 
 use super::{
     HealthView, Layout,
@@ -91,6 +91,19 @@ pub fn successor(
     draft.next
 }
 
+/// Whether nothing is wrong with any of the supernode's peers, so that its [`successor`] would change nothing without a
+/// [`Cause`]. That is true of nearly all supernodes at any time, and this finds it out far more cheaply.
+pub fn has_sound_peers(health_view: &HealthView, Supernode { slots, .. }: &Supernode) -> bool {
+    let is_sound = |(index, slot): (usize, &Slot)| {
+        health_view.disk(slot.owner).is_some_and(|disk| Some(disk.mount) == slot.mount && !disk.full)
+            && slot.absent_owner.is_none()
+            && !health_view.holds_up_writes(slot.owner)
+            && !health_view.heard_by_others.contains(&slot.owner.node)
+            && slots[..index].iter().all(|other| other.owner.node != slot.owner.node)
+    };
+    health_view.broken_links.is_empty() && slots.iter().enumerate().all(is_sound)
+}
+
 /// The last step of a failover (R5): replaces the term that ended at `end` by its successor, or by the two children of
 /// a split. Does nothing if the map no longer has that term.
 pub fn end_term(
@@ -152,15 +165,9 @@ pub(super) fn split(map: &mut Map, parent: Prefix) {
 /// owners that are no longer needed.
 ///
 /// None of that needs a new term, or deletes any file: only a leader's release does that (R11).
-pub fn drop_previous_owners(
-    map: &mut Map,
-    health_view: &HealthView,
-    layout: &Layout,
-    overdue: impl Fn(Prefix, Holder) -> bool,
-) {
-    let mut changed = Vec::new();
+pub fn drop_previous_owners(map: &mut Map, health_view: &HealthView, overdue: impl Fn(Prefix, Holder) -> bool) {
+    let (mut changed, layout) = (Vec::new(), LazyCell::new(|| Layout::new(map, health_view)));
     for supernode in map.supernodes.values() {
-        let survey = health_view.survey(supernode);
         let may_change = |(_, slot): &(usize, &Slot)| slot.unproven || !slot.previous_owners.is_empty();
         for (index, slot) in supernode.slots.iter().enumerate().filter(may_change) {
             let mut next = slot.clone();
@@ -168,10 +175,10 @@ pub fn drop_previous_owners(
                 let is_shunned =
                     || health_view.missing.contains(&absent_owner) && layout.shuns_lacking_nodes(supernode, index);
                 let hopeless = health_view.is_gone(map, absent_owner)
-                    && (new_disk_for(absent_owner, health_view, layout).is_none() || is_shunned());
+                    && (new_disk_for(absent_owner, health_view, &layout).is_none() || is_shunned());
                 !hopeless && !overdue(supernode.prefix, absent_owner)
             });
-            if let Some(survey) = survey {
+            if let Some(survey) = health_view.survey(supernode) {
                 let caught_up = survey.caught_up[index] && health_view.serves(slot);
                 next.unproven &= !caught_up;
                 // R12: while the owner's node has yet to pass on another slot, its copy is no fragment on a further node.

@@ -33,7 +33,7 @@ impl Bulletin {
     pub fn down(map: &Map, health_view: &HealthView) -> Region {
         let is_down = |supernode: &&Supernode| {
             let up = peers_up(supernode, health_view);
-            up < MAJORITY || up + Ending::of(map, supernode).forgotten < QUORUM
+            up < MAJORITY || (up < QUORUM && up + Ending::of(map, supernode).forgotten < QUORUM)
         };
         Region::around(map.supernodes.values().filter(is_down).map(|supernode| supernode.prefix))
     }

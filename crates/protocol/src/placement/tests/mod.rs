@@ -145,6 +145,7 @@ impl Grid {
         let layout = Layout::new(&self.map, &health_view);
         let all = self.map.supernodes.values();
         let due = all.filter(|supernode| successor(&self.map, &health_view, &layout, supernode, &cause) != **supernode);
+        let due = due.inspect(|it| assert!(!has_sound_peers(&health_view, it), "the coordinator would skip {it:?}"));
         self.end_terms(due.map(|supernode| (supernode.prefix, cause.clone())).collect::<Vec<_>>());
     }
 
@@ -183,8 +184,7 @@ impl Grid {
 
     fn release(&mut self, overdue: bool) {
         let health_view = self.health_view();
-        let layout = Layout::new(&self.map, &health_view);
-        drop_previous_owners(&mut self.map, &health_view, &layout, |_, _| overdue);
+        drop_previous_owners(&mut self.map, &health_view, |_, _| overdue);
     }
 
     fn settle(&mut self) {
