@@ -27,7 +27,9 @@ pub(super) fn check_place(shard: &Shard, offset: u32) -> Result<(), Fault> {
 ///
 /// Deliberately not durable: after a restart, nothing on the disk has been checked (R8).
 #[derive(Default)]
-pub(super) struct Checks(Mutex<BTreeMap<(ContainerId, u8, Prefix), Check>>);
+pub(super) struct Checks(Mutex<BTreeMap<(Prefix, u8), SlotChecks>>);
+
+type SlotChecks = BTreeMap<ContainerId, Check>;
 
 struct Check {
     pass: u64,
@@ -36,32 +38,52 @@ struct Check {
     only_in: Option<Term>,
 }
 
+/// What is known of one file.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Known {
+    /// The scrub pass in which it was last found good.
+    pub checked: Option<u64>,
+    /// It was last left without fragments of damaged blocks, in whichever term.
+    pub has_holes: bool,
+}
+
 impl Checks {
     pub fn note(&self, shard: &Shard, container: ContainerId, pass: u64) {
-        self.0.lock().insert((container, shard.slot, shard.prefix), Check { pass, only_in: None });
+        self.insert(shard, container, Check { pass, only_in: None });
     }
 
     pub fn note_with_holes(&self, shard: &Shard, container: ContainerId, pass: u64) {
-        self.0.lock().insert((container, shard.slot, shard.prefix), Check { pass, only_in: Some(shard.term) });
+        self.insert(shard, container, Check { pass, only_in: Some(shard.term) });
     }
 
-    pub fn get(&self, shard: &Shard, container: ContainerId) -> Option<u64> {
-        let checks = self.0.lock();
-        let checks = shard.prefix.lineage().filter_map(|prefix| checks.get(&(container, shard.slot, prefix)));
-        checks.filter(|check| check.only_in.is_none_or(|term| term == shard.term)).map(|check| check.pass).max()
+    fn insert(&self, shard: &Shard, container: ContainerId, check: Check) {
+        self.0.lock().entry((shard.prefix, shard.slot)).or_default().insert(container, check);
     }
 
-    /// Whether the file was last left without fragments of damaged blocks, in whichever term.
-    pub fn has_holes(&self, shard: &Shard, container: ContainerId) -> bool {
+    /// What is known of the shard's files, inherited ones included.
+    pub fn of(&self, shard: &Shard) -> BTreeMap<ContainerId, Known> {
+        let know = |(id, check): (&ContainerId, &Check)| {
+            let checked = check.only_in.is_none_or(|term| term == shard.term).then_some(check.pass);
+            (*id, Known { checked, has_holes: check.only_in.is_some() })
+        };
         let checks = self.0.lock();
-        let check = shard.prefix.lineage().find_map(|prefix| checks.get(&(container, shard.slot, prefix)));
-        check.is_some_and(|check| check.only_in.is_some())
+        let mut lineage = shard.prefix.lineage().filter_map(|prefix| checks.get(&(prefix, shard.slot)));
+        let mut all = BTreeMap::from_iter(lineage.next().into_iter().flatten().map(know));
+        for (id, older) in lineage.flatten().map(know) {
+            let known = all.entry(id).or_insert(older);
+            known.checked = known.checked.max(older.checked);
+        }
+        all
     }
 
     /// Forgets all that was known of a file that is kept under `chain`.
     pub fn forget(&self, chain: Prefix, container: ContainerId, slot: u8) {
-        let range = (container, slot, Prefix::ALL)..(container, slot.saturating_add(1), Prefix::ALL);
-        self.0.lock().extract_if(range, |(_, _, prefix), _| chain.overlaps(*prefix)).for_each(drop);
+        self.0.lock().retain(|&(prefix, of), checks| {
+            if of == slot && chain.overlaps(prefix) {
+                checks.remove(&container);
+            }
+            !checks.is_empty()
+        });
     }
 }
 
@@ -105,7 +127,7 @@ mod tests {
         let checks = Checks::default();
         checks.note(&shard, whole, 7);
         checks.note_with_holes(&shard, holed, 7);
-        assert_eq!([whole, holed].map(|id| checks.get(&shard, id)), [Some(7), Some(7)]);
-        assert_eq!([whole, holed].map(|id| checks.get(&later, id)), [Some(7), None]);
+        assert_eq!([whole, holed].map(|id| checks.of(&shard)[&id].checked), [Some(7), Some(7)]);
+        assert_eq!([whole, holed].map(|id| checks.of(&later)[&id].checked), [Some(7), None]);
     }
 }

@@ -15,7 +15,13 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{claims::Claims, containers::Checks, read_queue::ReadQueue, replicas::Replicas, sweep::Sweeper};
+use super::{
+    claims::Claims,
+    containers::{Checks, Known},
+    read_queue::ReadQueue,
+    replicas::Replicas,
+    sweep::Sweeper,
+};
 use crate::{
     store::{ChainFile, FileName, Store, Volume},
     wait::SharedCheck,
@@ -75,19 +81,24 @@ impl InventoryReader {
         let disk = self.disk_state().await;
         let (free_percent, room) = (self.store.free_percent(), self.store.room());
         let mut inventory = Inventory { disk, spare_bytes, free_percent, room, ..Inventory::empty(mount) };
+        let known = self.checks.of(&shard);
         for chain in shard.prefix.lineage() {
             let files = self.store.volume.files_of(chain);
+            // These follow the containers, and there are seldom any.
+            let marks =
+                &files[files.partition_point(|(file, _)| *file < ChainFile::Gap(ContainerId::default(), 0, 0))..];
             for &(file, length) in &files {
                 if let ChainFile::Container(id, slot) = file
                     && slot == shard.slot
                 {
-                    let (length, checked) = (length.try_into().unwrap_or(u32::MAX), self.checks.get(&shard, id));
-                    let (shared, has_holes) = (chain != shard.prefix, self.checks.has_holes(&shard, id));
+                    let (length, shared) = (length.try_into().unwrap_or(u32::MAX), chain != shard.prefix);
+                    let Known { checked, has_holes } = known.get(&id).copied().unwrap_or_default();
                     let is_kept_for_others = self.sweeper.keeps_for_others(FileName::Chain(chain, file), shard.prefix);
-                    let has_side_files = !self.store.volume.side_files(FileName::Chain(chain, file)).is_empty();
+                    let has_side_files =
+                        !marks.is_empty() && !self.store.volume.side_files(FileName::Chain(chain, file)).is_empty();
                     let held =
                         Held { length, checked, shared, is_kept_for_others, has_holes, has_gap: false, has_side_files };
-                    inventory.containers.entry(id).or_insert_with(|| up_to_gap(held, &files, id, slot));
+                    inventory.containers.entry(id).or_insert_with(|| up_to_gap(held, marks, id, slot));
                 }
             }
         }
@@ -155,7 +166,7 @@ impl InventoryReader {
     }
 }
 
-/// A file counts only as far as its first gap. `files` are those of its chain, in order.
+/// A file counts only as far as its first gap. `files` has its chain's marks of gaps, in order.
 fn up_to_gap(held: Held, files: &[(ChainFile, u64)], container: ContainerId, slot: u8) -> Held {
     match files.get(files.partition_point(|(file, _)| *file < ChainFile::Gap(container, slot, 0))) {
         Some(&(ChainFile::Gap(id, of, offset), _)) if (id, of) == (container, slot) && offset < held.length => {

@@ -34,6 +34,7 @@ mod second_grid;
 mod slow_links;
 mod sparing;
 mod stripes;
+mod surveys;
 mod tickets;
 mod unread_journals;
 mod unreadable_logs;

@@ -20,7 +20,7 @@ use gridvault_wire::{
     peer::{Shard, TakeInventory},
 };
 
-use super::{INVENTORY_PAUSE, Reconciler, healthy_pause};
+use super::{INVENTORY_PAUSE, Reconciler, healthy_pause, least_pause};
 
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Before any block is called lost, holders that are late but alive are asked again, and given this long.
@@ -137,10 +137,12 @@ impl Reconciler {
         while let Ok(map) = self.map.current() {
             let snapshot = self.chain.snapshot_where(|snapshot| snapshot.open).await;
             if self.reach.read().is_known() {
+                // It outlasts a time slice, which ends with a survey anyway.
+                let pause = healthy_pause(&snapshot.state) + least_pause(&snapshot.state);
                 let suspected = self.map.wait_until(|newer| newer.loss_suspected && !map.loss_suspected);
                 tokio::select! {
                     biased;
-                    _ = tokio::time::timeout(healthy_pause(&snapshot.state), suspected) => {}
+                    _ = tokio::time::timeout(pause, suspected) => {}
                     () = self.until_room_has_shrunk(holdings, snapshot.state.index.compressed_bytes()) => {}
                 }
             }

@@ -61,12 +61,20 @@ const RETRY_PAUSE: Duration = Duration::from_millis(300);
 /// The pause between surveys while nothing is wrong, but the leader is waiting for others to finish something.
 const WAITING_PAUSE: Duration = Duration::from_millis(900);
 const HEALTHY_PAUSE: Duration = Duration::from_secs(5);
+/// While nothing is urgent, surveys are so many times further apart than the [least](least_pause).
+const UNHURRIED: u32 = 10;
 /// The most that is added to [`HEALTHY_PAUSE`] while nothing is written.
 const IDLE_PAUSE: Duration = Duration::from_secs(25);
 
-/// A survey costs in proportion to the number of containers, and when all is well it is only a precaution.
+/// A survey costs in proportion to the number of containers. With pauses in the same proportion, surveys that no event
+/// has asked for cost a full supernode no more a second than a small one.
+fn least_pause(state: &State) -> Duration {
+    Duration::from_millis(state.index.containers().len() as u64)
+}
+
+/// When all is well, a survey is only a precaution.
 fn healthy_pause(state: &State) -> Duration {
-    HEALTHY_PAUSE + Duration::from_millis(state.index.containers().len() as u64)
+    HEALTHY_PAUSE.max(UNHURRIED * least_pause(state))
 }
 
 pub struct Reconciler {
@@ -135,27 +143,36 @@ impl Reconciler {
             let (Ok(map), Ok(supernode)) = (self.map.current(), self.chain.in_map()) else { return };
             let (position, stored_bytes) = (snapshot.state.position, snapshot.state.index.compressed_bytes());
             let was_open = snapshot.open;
+            let news = || self.until_news(&map, &supernode);
             let pause = match self.survey(&mut history, snapshot, &map, &supernode).await {
                 Next::Pause(pause) => pause,
-                Next::Work(surveyed, tasks) => match self.work(&mut history, surveyed, tasks, lingerer).await {
+                Next::Work(surveyed, tasks) => match self.work(&mut history, surveyed, tasks, news(), lingerer).await {
                     Ok(()) => continue,
                     Err(_) => RETRY_PAUSE,
                 },
             };
-            let concerns_us = |newer: &Map| {
-                newer.supernodes.get(&supernode.prefix) != Some(&supernode)
-                    || newer.domains.differ_in_parity(&map.domains)
-                    || (newer.loss_suspected && !map.loss_suspected)
-                    || (&newer.scrub, newer.collection.requested) != (&map.scrub, map.collection.requested)
-            };
             tokio::select! {
                 biased;
-                () = self.reach.until_a_survey_is_due() => {}
-                _ = self.map.wait_until(concerns_us) => {}
+                () = news() => {}
                 _ = self.chain.snapshot_where(|now| now.open), if !was_open => {}
                 () = self.until_room_has_shrunk(&history.holdings, stored_bytes) => {}
                 () = self.pause(pause, position, map.loss_suspected) => {}
             }
+        }
+    }
+
+    /// Waits for an event that outdates the survey which went by `map`.
+    async fn until_news(&self, map: &Map, supernode: &Supernode) {
+        let concerns_us = |newer: &Map| {
+            newer.supernodes.get(&supernode.prefix) != Some(supernode)
+                || newer.domains.differ_in_parity(&map.domains)
+                || (newer.loss_suspected && !map.loss_suspected)
+                || (&newer.scrub, newer.collection.requested) != (&map.scrub, map.collection.requested)
+        };
+        tokio::select! {
+            biased;
+            () = self.reach.until_a_survey_is_due() => {}
+            _ = self.map.wait_until(concerns_us) => {}
         }
     }
 
@@ -165,13 +182,14 @@ impl Reconciler {
         history: &mut History,
         surveyed: Snapshot,
         tasks: Vec<MaintenanceTask>,
+        news: impl Future<Output = ()>,
         lingerer: &Lingerer<'a>,
     ) -> Result<(), Fault> {
         let reexaminations = tasks.iter().filter(|task| matches!(task, MaintenanceTask::Reexamine(_))).count();
         let began = Instant::now();
         let done = tokio::select! {
             biased;
-            done = self.run_time_slice(surveyed, tasks, lingerer) => done,
+            done = self.run_time_slice(surveyed, tasks, news, lingerer) => done,
             never = self.keep_taking_inventory(&mut history.holdings) => match never {},
         };
         if reexaminations > 0 && done.reexamined == reexaminations {
@@ -291,7 +309,9 @@ impl Reconciler {
         // While blocks are out of reach or unconverted, each survey reads the whole index.
         let reads_index = findings.iter().any(Finding::is_out_of_reach) || !unconverted.is_empty();
         let blocks_read = if reads_index { state.index.len() } else { 0 };
-        let counting = Duration::from_micros(blocks_read as u64);
+        // Writers wait until a term's health is known.
+        let listing = if self.reach.read().is_known() { least_pause(&state) } else { Duration::ZERO };
+        let counting = listing.max(Duration::from_micros(blocks_read as u64));
         self.backlog.lock().take_turns(&mut tasks.list);
         let is_held_up = hold_back(&mut tasks.list, &history.lingering);
         match tasks.list[..] {

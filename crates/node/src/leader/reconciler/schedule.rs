@@ -20,7 +20,7 @@ use gridvault_protocol::{
 use gridvault_wire::Fault;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{RETRY_PAUSE, Reconciler};
+use super::{RETRY_PAUSE, Reconciler, UNHURRIED, least_pause};
 use crate::leader::chain::Snapshot;
 
 /// Listing a container's blocks takes a pass over the whole index, so one pass lists the blocks for many tasks. It
@@ -36,8 +36,8 @@ const TASKS_AT_ONCE: usize = 3;
 /// is [`SLICE_PER_LISTING`] times as long as the listing took, or most of the time would go into listing.
 const TIME_SLICE: Duration = Duration::from_secs(2);
 const SLICE_PER_LISTING: u32 = 8;
-/// Tasks that are still running after this many time slices are left to linger.
-const SLICES_TO_LINGER: u32 = 5;
+/// Tasks that are still running this many time slices after the end of theirs are left to linger.
+const SLICES_TO_LINGER: u32 = 4;
 
 /// Takes the tasks that linger, and runs them beside the reconciler's loop.
 pub type Lingerer<'a> = UnboundedSender<BoxFuture<'a, ()>>;
@@ -140,6 +140,7 @@ impl Reconciler {
         &'a self,
         Snapshot { state, open }: Snapshot,
         mut tasks: Vec<MaintenanceTask>,
+        news: impl Future<Output = ()>,
         lingerer: &Lingerer<'a>,
     ) -> SliceResult {
         // A scheduled scrub is in no hurry, and is nearly always under way. It runs one task at a time, to hold less
@@ -167,12 +168,16 @@ impl Reconciler {
         let awaits_opening = !open && (state.index.has_tail() || state.index.damaged().next().is_some());
         let mut has_opened = pin!(self.chain.snapshot_where(|now| now.open).then(|_| sleep(RETRY_PAUSE)));
         let (began, mut done) = (Instant::now(), SliceResult::default());
+        // A survey of many containers costs more than a slice of work. So the slice goes on, unless there is news.
+        let mut ends_at = began + time_slice.max(least_pause(&state) * if unhurried { UNHURRIED } else { 1 });
+        let (is_prolonged, mut news) = (ends_at > began + time_slice, pin!(news.fuse()));
+        let cut_short = |ends_at: Instant| Instant::now().clamp(began + time_slice, ends_at);
         let (mut waiting, mut running, mut kinds) =
             (tasks.into_iter().enumerate(), FuturesUnordered::new(), Vec::new());
         loop {
             while running.len() < at_once
                 && let Some((_, task)) =
-                    waiting.next().filter(|(index, _)| *index < compulsory || began.elapsed() < time_slice)
+                    waiting.next().filter(|(index, _)| *index < compulsory || Instant::now() < ends_at)
             {
                 let blocks = task.containers().iter().filter_map(|id| listed.get(id)).flatten().copied().collect();
                 kinds.push(Kind::of(&task));
@@ -185,7 +190,11 @@ impl Reconciler {
             let finished = tokio::select! {
                 biased;
                 finished = running.next() => finished,
-                () = sleep_until(began + SLICES_TO_LINGER * time_slice), if may_linger => break,
+                () = &mut news, if is_prolonged => {
+                    ends_at = cut_short(ends_at);
+                    continue;
+                }
+                () = sleep_until(ends_at + SLICES_TO_LINGER * time_slice), if may_linger => break,
                 () = &mut has_opened, if may_linger && awaits_opening => break,
             };
             let Some((task, outcome)) = finished else { return done };
@@ -196,7 +205,7 @@ impl Reconciler {
             }
             match outcome {
                 Ok(()) => done.reexamined += usize::from(matches!(task, MaintenanceTask::Reexamine(_))),
-                Err(fault) => done.failure = Some(fault),
+                Err(fault) => (done.failure, ends_at) = (Some(fault), cut_short(ends_at)),
             }
             // Commits learn the outcome from the next survey.
             if is_verdict_awaited && done.reexamined == reexaminations {
