@@ -3,20 +3,24 @@
 //! A rebuild of the registry works like the first phase of Paxos: it asks each node to promise it a generation. From
 //! then on the node rejects maps of lower generations.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use gridvault_api::TokenKey;
 use gridvault_block::ReceiptKey;
 use gridvault_protocol::{delta::MapDelta, lineage::Acceptor, map::Map};
 use gridvault_wire::Fault;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
 
 use crate::wait::first_where;
 
 /// No real rebuild is this many generations ahead of a node's map. Without a limit, one bad request could use up all
 /// the generations.
 const MAX_GENERATIONS_AHEAD: u64 = 1 << 24;
+const NEWS_ARRIVES_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct LocalMap {
@@ -25,6 +29,8 @@ pub struct LocalMap {
     /// The highest generation promised to a rebuild of the registry. Stays locked while a map is being accepted.
     promised: Mutex<u64>,
     secret: Option<TokenKey>,
+    /// The version that was last taken from a disk, and when.
+    recovered: Mutex<Option<(u64, Instant)>>,
 }
 
 impl LocalMap {
@@ -52,6 +58,12 @@ impl LocalMap {
 
     pub async fn newer_than(&self, version: u64) -> Arc<Map> {
         self.wait_until(|map| map.version > version).await
+    }
+
+    /// A saved map may be days old. So just after a start, this gives the grid a moment to send a newer one.
+    pub async fn await_news(&self) {
+        let Some((version, at)) = *self.recovered.lock() else { return };
+        drop(timeout_at(at + NEWS_ARRIVES_WITHIN, self.newer_than(version)).await);
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Option<Arc<Map>>> {
@@ -82,6 +94,7 @@ impl LocalMap {
         let mut promised = self.promised.lock();
         *promised = saved_promise.max(*promised);
         if let Some(saved) = saved.filter(|saved| saved.version > self.acceptor_with(*promised).map.version) {
+            *self.recovered.lock() = Some((saved.version, Instant::now()));
             self.map.send_replace(Some(saved));
         }
     }

@@ -251,6 +251,8 @@ impl Gateway {
 #[async_trait]
 impl BlockApi for Gateway {
     async fn hello(&self) -> Result<GridInfo> {
+        // A root request that bears an old epoch cannot be retried.
+        self.router.map.await_news().await;
         let map = self.begin(0)?;
         let gateways = map.some_gateways(self.host.random() as usize);
         let domain = self.grant.domain;
