@@ -38,3 +38,6 @@ and all persistent maps together, the roots' included, 1.8%. A killed client was
 The drill first followed the guide before the page on recovery, and hung. That page loses four nodes for good, and then deletes what is
 broken. The guide's versions were locked, so the grid would have stayed `unavailable` for a week. That is what a lock promises, and the page
 on recovery says so. The drill follows the guide last.
+
+An operator who lost four nodes then found `overdue --problems` saying "13 done, 0 failed", while `verify` called every version broken. The
+record says what was stored, and not what can be read. So the morning check also fails while the grid suspects a loss.

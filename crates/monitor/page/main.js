@@ -45,7 +45,7 @@ function draw() {
 }
 
 function drawNight(status, night, tenants, growth) {
-  const [trouble, [tone, health]] = [showVerdict(night), headline(status)];
+  const [trouble, [tone, health]] = [showVerdict(night, status), headline(status)];
   // A grid whose backups are in trouble is not called healthy.
   document.title = [(tone !== 'good' || !trouble) && health, trouble, 'Gridvault'].filter(Boolean).join(' · ');
   showJobs(night, choice, job => openVersions(job, latest.answers[0].value.time_ms));

@@ -14,13 +14,14 @@ const FLAGS = {
 const USABLE = 7 / 8;
 
 // Returns what the tab's title is to say, if anything is wrong.
-export function showVerdict({ value: night, reason }) {
+export function showVerdict({ value: night, reason }, { health }) {
   const counts = night?.counts ?? {};
   const wrong = ['overdue', 'failed', 'flagged'].filter(group => counts[group]);
   const trouble = wrong.map(group => `${number(counts[group])} ${group}`).join(', ');
-  const [tone, words] = reason ? ['warn', 'Last night is not known']
-    : trouble ? [GROUPS[wrong[0]], trouble]
-      : night.expected ? ['good', 'No backup is overdue'] : ['idle', 'No backups are expected yet'];
+  const [tone, words] = health === 'unavailable' ? ['bad', 'Some backups cannot be read']
+    : reason ? ['warn', 'Last night is not known']
+      : trouble ? [GROUPS[wrong[0]], trouble]
+        : night.expected ? ['good', 'No backup is overdue'] : ['idle', 'No backups are expected yet'];
   const more = reason ? `The jobs cannot be listed: ${reason.message}.`
     : night.expected ? `${count(night.expected, 'job')} on a schedule. Others are counted for 24 hours.`
       : 'Nobody can be overdue until a token has `--expect-every`. Jobs are counted for 24 hours.';

@@ -15,7 +15,7 @@ use crate::connect::GridArgs;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Also list the jobs that have failed or are flagged, and exit 1 for those too
+    /// Also list the jobs that have failed or are flagged, and exit 1 for those too, or if blocks may be lost
     // Off by default, since a job that fails once may well succeed in time. Turn it on for the morning check (journal 1560).
     #[arg(long)]
     problems: bool,
@@ -54,6 +54,12 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     note(Vec::from_iter(last_night.counts().map(|(group, jobs)| format!("{jobs} {}", group.name()))).join(", "));
     if last_night.jobs.iter().all(|job| job.every_seconds.is_none()) {
         note("No token is expected to back up, so none can be overdue; see `gridvault token set --expect-every`");
+    }
+    if scope.unconfined.grid_info().await?.loss_suspected {
+        let warning =
+            "some blocks may be lost, so backups that are done may not be whole; `gridvault verify` tells which";
+        ensure!(!args.problems, warning);
+        note(format_args!("warning: {warning}"));
     }
     let problems = listed.iter().filter(|job| is_a_problem(job)).count();
     ensure!(problems == 0, "{} to look into", count(problems, "job"));

@@ -59,3 +59,18 @@ fn missed_failed_running_and_odd_backups_are_listed_while_a_node_is_dead() {
     let expected = ["delete db1/dump", "delete db1/shrunk", "delete db1/*", "read db1/dump version 1", "dismissed"];
     assert!(expected.iter().all(|entry| log.contains(entry)) && log.lines().count() == expected.len(), "{log}");
 }
+
+#[test]
+fn the_morning_check_fails_while_backups_that_are_done_cannot_be_read() {
+    let grid = Grid::up("");
+    grid.token("db1", "--role append --domain acme --expect-every 26h");
+    grid.run_as("db1", "put db --lock-for 1d -- head -c 16M /dev/urandom").succeeds();
+    assert!(grid.run("domain rm acme --dry-run").succeeds().stderr.contains("delete 0 versions and leave 1 locked"));
+    let victims = &grid.peers_of_the_fullest_supernode()[..4];
+    grid.kill(victims);
+    victims.iter().for_each(|node| drop(grid.run(&format!("node forget {node} --accept-data-loss")).succeeds()));
+    wait_until("the check fails", || {
+        let outcome = grid.run("overdue --problems");
+        outcome.code == Some(1) && outcome.stderr.contains("1 done") && outcome.stderr.contains("gridvault verify")
+    });
+}

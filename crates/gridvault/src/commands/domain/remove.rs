@@ -29,8 +29,14 @@ pub async fn run(grid: &GridArgs, admin: &Client, name: &str, number: Domain, dr
     let within = grid.client_within(&grid.config()?, number, Arc::default())?;
     let revoked = count(tokens.len(), "token");
     if dry_run {
-        let versions = count(within.list("", true).try_fold(0, async |sum, _| Ok(sum + 1)).await?, "version");
-        note(format_args!("Would revoke {revoked} and delete {versions}, as far as locks allow; nothing was changed"));
+        // Any key's peers will do.
+        let now_ms = within.grid_time(&name.parse()?).await?.earliest_ms;
+        let add = async |(all, locked), root: Root| Ok((all + 1, locked + usize::from(root.is_locked(now_ms))));
+        let (all, locked) = within.list("", true).try_fold((0, 0), add).await?;
+        let versions = count(all - locked, "version");
+        note(format_args!(
+            "Would revoke {revoked}, delete {versions} and leave {locked} locked or held; nothing was changed"
+        ));
         return Ok(());
     }
     let revocations = tokens.into_iter().map(|token| {
