@@ -4,14 +4,11 @@
 //! portion, passes the chunker to the next job, and then hashes the data while it is still in its core's cache. No
 //! thread ever blocks on another. If the source is seekable, a job reads before its turn. If it is still early then, it
 //! [guesses](Guesses) its cuts, which leaves next to nothing for its turn. So one file is scanned on many cores.
-//!
-//! A job that has freed most of its data makes room for the next at once. The scan of a file then goes on while the put's own
-//! task is busy with the grid.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::BTreeMap,
     sync::{
-        Arc, Weak,
+        Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
@@ -30,9 +27,6 @@ use crate::{Client, Options, Result, chunking::Chunker, sealer::LeafId, tree::Ch
 
 /// Enough concurrent jobs to scan a cached file as fast as the put's own task can follow.
 const MAX_JOBS: usize = 4;
-/// So many times as many jobs may have ended ahead of that task, if each keeps less than one part in [`LITTLE`] of its data.
-const AHEAD: usize = 8;
-const LITTLE: u64 = 4;
 
 /// A leaf with its data, or a subtree that is already stored, which has no data here.
 #[derive(Clone)]
@@ -96,39 +90,24 @@ pub(super) fn leaves<'a>(
     first: Portion,
     source: &'a mut Source<'_>,
 ) -> impl Stream<Item = Result<Vec<Leaf>>> + Send + 'a {
-    let at_once = (client.options.window_bytes / 3 / client.options.job_bytes()).clamp(1, MAX_JOBS);
-    let ahead = if matches!(source, Source::Seekable { .. }) { AHEAD * at_once } else { at_once };
-    let queue = JobQueue {
-        idle: Some(scanner.sealer.chunker()),
-        next: 0,
-        waiting: BTreeMap::new(),
-        unread: VecDeque::new(),
-        free_slots: at_once,
-    };
+    let queue = JobQueue { idle: Some(scanner.sealer.chunker()), next: 0, waiting: BTreeMap::new() };
     let pipeline =
         Arc::new(Pipeline { host: client.host.clone(), scanner, queue: Mutex::new(queue), has_ended: false.into() });
-    let jobs = stream::unfold(
-        (pipeline.clone(), 0, Some(first), source),
-        move |(pipeline, number, first, source)| async move {
+    let jobs =
+        stream::unfold((pipeline, 0, Some(first), source), move |(pipeline, number, first, source)| async move {
             let reads_ahead = first.is_none() && matches!(source, Source::Seekable { .. });
             let fetch: Fetch = match first {
                 Some(first) => Box::new(|| Ok(first)),
                 None => source.next().await?,
             };
             let (finish, finished) = completion();
-            let job = Job { fetch, guesses: Guesses::default(), slot: None, finish };
             match reads_ahead {
-                true => pipeline.read_next(|queue| queue.unread.push_back((number, job))),
-                false => pipeline.join(number, job),
+                true => pipeline.read_and_join(number, fetch, finish),
+                false => pipeline.join(number, Job { fetch, guesses: Guesses::default(), finish }),
             }
             Some((finished, (pipeline, number + 1, None, source)))
-        },
-    );
-    jobs.buffered(ahead).map(move |(leaves, _slot)| {
-        // The source may end while jobs still wait for their slots.
-        let _alive = &pipeline;
-        leaves
-    })
+        });
+    jobs.buffered((client.options.window_bytes / 3 / client.options.job_bytes()).clamp(1, MAX_JOBS))
 }
 
 impl Options {
@@ -166,20 +145,6 @@ struct JobQueue {
     /// The number of the job whose turn is next.
     next: u64,
     waiting: BTreeMap<u64, Job>,
-    /// The jobs of a seekable source that have no [`Slot`] yet, in order.
-    unread: VecDeque<(u64, Job)>,
-    free_slots: usize,
-}
-
-/// Leave to hold a portion of a seekable source in memory.
-struct Slot(Weak<Pipeline>);
-
-impl Drop for Slot {
-    fn drop(&mut self) {
-        if let Some(pipeline) = self.0.upgrade() {
-            pipeline.read_next(|queue| queue.free_slots += 1);
-        }
-    }
 }
 
 impl JobQueue {
@@ -198,8 +163,7 @@ impl JobQueue {
 struct Job {
     fetch: Fetch,
     guesses: Guesses,
-    slot: Option<Slot>,
-    finish: Completion<(Result<Vec<Leaf>>, Option<Slot>)>,
+    finish: Completion<Result<Vec<Leaf>>>,
 }
 
 impl Pipeline {
@@ -208,29 +172,15 @@ impl Pipeline {
         self.start(self.change(|queue| drop(queue.waiting.insert(number, job))));
     }
 
-    /// Applies `change` to the queue, and has the next unread job begin if there is a slot for it.
-    fn read_next(self: &Arc<Self>, change: impl FnOnce(&mut JobQueue)) {
-        let mut queue = self.queue.lock();
-        change(&mut queue);
-        if queue.free_slots > 0
-            && let Some((number, job)) = queue.unread.pop_front_if(|(_, job)| job.finish.is_awaited())
-        {
-            queue.free_slots -= 1;
-            drop(queue);
-            self.read_and_join(number, Job { slot: Some(Slot(Arc::downgrade(self))), ..job });
-        }
-    }
-
     /// Reads a job's portion, and then queues the job. Its turn has usually come by then, so it continues on the same
     /// core.
-    fn read_and_join(self: &Arc<Self>, number: u64, Job { fetch, slot, finish, .. }: Job) {
+    fn read_and_join(self: &Arc<Self>, number: u64, fetch: Fetch, finish: Completion<Result<Vec<Leaf>>>) {
         let pipeline = self.clone();
         self.host.compute_boxed(Box::new(move || {
-            let has_ended = pipeline.has_ended.load(Relaxed);
-            let portion = if has_ended { Ok(Portion { pieces: Vec::new(), is_last: true }) } else { fetch() };
+            let portion = fetch();
             let is_early = !pipeline.queue.lock().is_turn_of(number);
             let guesses = portion.as_ref().ok().filter(|_| is_early).map(|portion| pipeline.scanner.guess(portion));
-            let job = Job { fetch: Box::new(|| portion), guesses: guesses.unwrap_or_default(), slot, finish };
+            let job = Job { fetch: Box::new(|| portion), guesses: guesses.unwrap_or_default(), finish };
             if let Some((job, chunker)) = pipeline.change(|queue| drop(queue.waiting.insert(number, job))) {
                 pipeline.take(job, chunker);
             }
@@ -252,7 +202,7 @@ impl Pipeline {
     }
 
     /// Runs a job whose turn has come: chunks its portion, passes the chunker on, and then hashes the leaves.
-    fn take(self: &Arc<Self>, Job { fetch, guesses, mut slot, finish }: Job, mut chunker: Chunker) {
+    fn take(self: &Arc<Self>, Job { fetch, guesses, finish }: Job, mut chunker: Chunker) {
         if !finish.is_awaited() {
             return;
         }
@@ -261,19 +211,6 @@ impl Pipeline {
             false => self.scanner.cut(&mut chunker, portion, &guesses),
         });
         self.start(self.change(|queue| queue.idle = Some(chunker)));
-        let mut leaves = cut.map(|cut| self.scanner.name(cut));
-        if let Ok(leaves) = &mut leaves
-            && let (kept, all) = kept_and_all_bytes(leaves)
-            && let Some(_slot) = slot.take_if(|_| kept <= all / LITTLE)
-        {
-            leaves.iter_mut().for_each(Leaf::copy_data);
-        }
-        finish.send((leaves, slot));
+        finish.send(cut.map(|cut| self.scanner.name(cut)));
     }
-}
-
-/// How much data the leaves hold, and how much of the stream they stand for.
-pub(super) fn kept_and_all_bytes(leaves: &[Leaf]) -> (u64, u64) {
-    let kept = leaves.iter().flat_map(|leaf| &leaf.data).map(|data| data.len() as u64).sum();
-    (kept, leaves.iter().map(|leaf| leaf.child.subtree.bytes).sum())
 }

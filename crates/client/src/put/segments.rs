@@ -14,7 +14,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::leaves::{Leaf, kept_and_all_bytes};
+use super::leaves::Leaf;
 use crate::{Chunking, Options, Result, sealer::Sealer};
 
 /// The window is a semaphore, in which each permit stands for this many bytes of data, or for one block that is waiting
@@ -157,8 +157,9 @@ impl<'a> Batcher<'a> {
 
     /// If much of the segment has been freed, or dropped as repeats as in a disk image that is mostly zeros, the rest is copied.
     fn copy_if_sparse(&mut self) {
-        let (kept, all) = kept_and_all_bytes(&self.open);
-        if kept < all - all / 4 {
+        let kept: usize = self.open.iter().flat_map(|leaf| &leaf.data).map(Bytes::len).sum();
+        let all: u64 = self.open.iter().map(|leaf| leaf.child.subtree.bytes).sum();
+        if (kept as u64) < all - all / 4 {
             self.open.iter_mut().for_each(Leaf::copy_data);
         }
     }

@@ -53,6 +53,8 @@ const LEAST_SAVED_LEAVES: u64 = 4;
 /// A backup writes deltas only while they save this part of all that is new in it. Each batch's deltas take a write of their
 /// own, and a restore must read their bases.
 const LEAST_SAVED_SHARE: u64 = 4;
+/// Where much is new, it takes nearly this part. The mere edges of long runs of new data can save a quarter.
+const SAVED_SHARE_OF_MUCH: u64 = 3;
 /// A batch whose deltas save this many leaves has them anyway, as when many logs have grown.
 const AMPLY_SAVED_LEAVES: u64 = 16;
 /// The entries that may wait to learn who wrote their leaves. They stand for 256 MiB, and take 1.
@@ -321,9 +323,10 @@ impl Deltas {
     fn are_worth_it(&self, new_bytes: u64, saved_bytes: u64) -> bool {
         let (new, saved) = &mut *self.tally.lock();
         (*new, *saved) = (*new + new_bytes, *saved + saved_bytes);
-        let enough = if self.base_has_deltas { 0 } else { LEAST_SAVED_LEAVES * self.chunking.mean_leaf_bytes() as u64 };
-        *saved >= enough.max(*new / LEAST_SAVED_SHARE)
-            || saved_bytes >= AMPLY_SAVED_LEAVES * self.chunking.mean_leaf_bytes() as u64
+        let [least, ample] =
+            [LEAST_SAVED_LEAVES, AMPLY_SAVED_LEAVES].map(|it| it * self.chunking.mean_leaf_bytes() as u64);
+        let share = (*new / LEAST_SAVED_SHARE).max((*new / SAVED_SHARE_OF_MUCH).saturating_sub(ample));
+        saved_bytes >= ample || (*saved >= share && (self.base_has_deltas || *saved >= least))
     }
 
     /// Takes the note of a leaf whose block will not change any more.
