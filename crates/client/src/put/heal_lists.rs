@@ -9,7 +9,7 @@ use gridvault_block::Child;
 
 use super::{upload::Upload, writer::NewLeaf};
 use crate::{
-    Part, Result,
+    Error, Part, Result,
     get::fetch::{read, wanted},
     tree::split_list,
 };
@@ -42,14 +42,20 @@ impl Upload<'_> {
     }
 
     async fn heal_list(&self, leaves: &[Child], list: Child) -> Result<()> {
-        let addresses = BTreeSet::from_iter(leaves.iter().map(|leaf| leaf.address));
-        if addresses.iter().any(|leaf| self.detour.avoids(leaf)) || !self.missing(addresses).await?.is_empty() {
+        // A delta is no hit while a loss is suspected (R10), so only reading it tells whether it is whole.
+        let is_delta = |leaf: &Child| leaf.subtree.height.has_deltas();
+        let may_be_down = |leaf: &Child| self.detour.avoids(&leaf.address) || self.detour.is_needed() && is_delta(leaf);
+        let whole = BTreeSet::from_iter(leaves.iter().filter(|leaf| !is_delta(leaf)).map(|leaf| leaf.address));
+        if leaves.iter().any(may_be_down) || !self.missing(whole).await?.is_empty() {
             return Ok(());
         }
         let mut ids = Vec::new();
         for leaves in leaves.chunks(self.session.client.options.chunking.mean_children()) {
             let wanted = Vec::from_iter(leaves.iter().map(|leaf| (leaf.address, Some(leaf.subtree.bytes))));
-            ids.extend(read(self.session, self.salt, &wanted).await?.iter().map(|it| Some(self.sealer.id(&it.data))));
+            match read(self.session, self.salt, &wanted).await {
+                Err(Error::Broken(_)) => return Ok(()),
+                blocks => ids.extend(blocks?.iter().map(|it| Some(self.sealer.id(&it.data)))),
+            }
         }
         match self.sealer.list(ids.into_iter()) {
             (made, _) if made.address.hash() != list.address.hash() => Ok(()),

@@ -391,3 +391,22 @@ async fn every_version_restores_whatever_befalls_the_data_the_cache_and_the_base
     }
     assert!(with_deltas > seeds * 10, "only {with_deltas} versions had deltas");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_later_backup_heals_the_lists_over_deltas() {
+    for mut machine in Machine::of_each_kind().await {
+        machine.night(1).await;
+        let (grid, root) = (machine.grid.clone(), machine.newest());
+        let is_whole = || {
+            let state = grid.state();
+            state.under([root.address]).iter().all(|block| state.blocks.contains_key(block))
+        };
+        grid.state().blocks.retain(|_, (_, subtree)| *subtree != gridvault_block::Subtree::LIST);
+        grid.state().tells_of_a_loss = true;
+        grid.state().suspects_a_loss = true;
+        assert!(root.facts.has_deltas && !is_whole());
+        machine.client.discover_gateways().await.unwrap();
+        machine.back_up().await;
+        assert!(is_whole());
+    }
+}
