@@ -54,6 +54,14 @@ pub(super) struct Damaged {
     previous_owners: BTreeSet<Holder>,
 }
 
+/// The previous owners that a container's reexamination has `missed`, or all of them if there has been none.
+fn unheard(missed: Option<&BTreeSet<Holder>>, supernode: &Supernode) -> Vec<(u8, Holder)> {
+    let is_unheard = |&(slot, holder): &(u8, Holder)| {
+        holder != supernode.slots[usize::from(slot)].owner && missed.is_none_or(|it| it.contains(&holder))
+    };
+    supernode.holders().filter(is_unheard).collect()
+}
+
 impl Damaged {
     /// Returns whether a previous owner has come back. That disk may hold what a damaged block lacks, and must not be
     /// dropped from the map before this is known, so a look is then due.
@@ -154,13 +162,13 @@ impl Damaged {
         for entry in state.index.losses() {
             *blocks.entry(self.missed.get(&entry.location.container)).or_default() += 1;
         }
-        let possible_loss = |(missed, blocks): (Option<&BTreeSet<Holder>>, u64)| {
-            let is_unheard = |&(slot, holder): &(u8, Holder)| {
-                holder != supernode.slots[usize::from(slot)].owner && missed.is_none_or(|it| it.contains(&holder))
-            };
-            PossibleLoss { blocks, slots_needed: 1, unheard: supernode.holders().filter(is_unheard).collect() }
-        };
+        let possible_loss =
+            |(missed, blocks)| PossibleLoss { blocks, slots_needed: 1, unheard: unheard(missed, supernode) };
         blocks.into_iter().map(possible_loss).collect()
+    }
+
+    pub fn unheard_about(&self, container: ContainerId, supernode: &Supernode) -> Vec<(u8, Holder)> {
+        unheard(self.missed.get(&container), supernode)
     }
 
     /// A damaged block is whole again once all 12 owners have been seen to hold it. An unconfirmed block that cannot

@@ -331,6 +331,13 @@ impl SupernodeHealth {
         state.index.get(address).is_some_and(is_readable) && state.index.damage(address).is_none()
     }
 
+    /// Whether a loss that is recorded in `container` may yet be undone by a previous owner that repair has not heard
+    /// from, and that has not been given up.
+    pub fn may_undo_losses(&self, container: ContainerId, map: &Map) -> bool {
+        let supernode = map.supernodes.get(&self.supernode.prefix).unwrap_or(&self.supernode);
+        self.damaged.unheard_about(container, supernode).iter().any(|(_, holder)| !map.is_forgotten(*holder))
+    }
+
     /// The sets of disks that must still work for the blocks that count as readable to be so.
     pub fn relied_on(&self) -> &BTreeSet<Spread> {
         &self.relied_on

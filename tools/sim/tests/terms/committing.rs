@@ -91,6 +91,45 @@ fn r10_a_commit_is_refused_for_good_once_the_four_are_given_up() {
     assert!(matches!(outcome, Err(Error::Lost(_))), "{outcome:?}");
 }
 
+/// Two fragments have rotted and two are on nodes that are down, so repair records a loss that their return undoes.
+#[test]
+fn r10_a_recorded_loss_refuses_no_commit_for_good_while_a_silent_disk_could_undo_it() {
+    for do_return in [true, false] {
+        let grid = grid();
+        grid.expect_losses(true);
+        let (peers, data) = (grid.peers(), grid.data(900));
+        let (gateway, rotten, silent) = (&peers[0], &peers[1..3], &peers[3..5]);
+        let [block, empty] = [data, Bytes::new()].map(|data| leaf(&data, Compressed::raw(data.clone())));
+        // The second write confirms the first.
+        [&block, &empty].into_iter().for_each(|block| write(&grid, gateway, block).unwrap());
+        grid.settle();
+        grid.wait(Duration::from_secs(5));
+        let top = receipt(&grid, gateway, block.address);
+        let write_root = || grid.call(gateway, async |it| it.write_root(root_over(top, "monday", 1)).await);
+
+        grid.strike(silent, ProcessFault::Kill);
+        grid.spoil(rotten, "container", 0);
+        grid.wait(Duration::from_secs(5));
+        grid.execute(AdminCommand::Scrub);
+        grid.wait(Duration::from_secs(30));
+        let outcome = write_root();
+        assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+
+        match do_return {
+            true => grid.revive(silent),
+            false => grid.forget_accepting_loss(silent),
+        }
+        let outcome = (0..20).map(|_| write_root()).find(|it| !matches!(it, Err(Error::Unavailable(_))));
+        match do_return {
+            true => assert!(
+                matches!(outcome, Some(Ok(_))) && crate::read(&grid, gateway, top.address).is_ok(),
+                "{outcome:?}"
+            ),
+            false => assert!(matches!(outcome, Some(Err(Error::Lost(_)))), "{outcome:?}"),
+        }
+    }
+}
+
 #[test]
 fn r10_a_commit_that_carries_blocks_still_checks_its_hits() {
     let halves @ Halves { grid, first, victims, gateway } = &Halves::new();
