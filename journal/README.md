@@ -179,6 +179,9 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1662 [The corner cases of the rules, as they stood at 6abab656](1662-corner-cases-of-the-rules.md)
 - 1663 [S3: request ids, the checksums of parts, and bodies without a length](1663-s3-ids-part-checksums-and-chunked-bodies.md)
 - 1664 [240 machines](1664-240-machines.md)
+- 1560 [The record of jobs](1560-the-record-of-jobs.md)
+- 1561 [Audit events that only a gateway sees](1561-what-only-a-gateway-sees.md)
+- 1562 [The page, the guide, and 12,000 clients](1562-the-page-and-12000-clients.md)
 
 ## Testing
 
