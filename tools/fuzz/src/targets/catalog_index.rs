@@ -24,6 +24,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let entries = entries.map(|(depth, name)| Entry { depth, name: name.as_bytes().into(), ..Entry::default() });
     let data = |piece| if let Piece::Data(data) = piece { data.to_vec() } else { Vec::new() };
     [1, 1000]
-        .map(|page_bytes| Encoded::new(&entries, 0).into_pieces_with(page_bytes).unwrap().into_iter().flat_map(data).collect())
+        .map(|page_bytes| {
+            Encoded::new(&entries, 0).into_pieces_with(page_bytes).unwrap().into_iter().flat_map(data).collect()
+        })
         .into()
 }
