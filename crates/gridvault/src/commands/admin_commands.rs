@@ -2,7 +2,8 @@
 //! admin command, it carries it out even if this process is interrupted.
 
 use anyhow::{Context, ensure};
-use gridvault_api::{AdminCommand, AdminReply, ForgetCost, Health, NodeStatus, Planned, Status};
+use futures::TryStreamExt;
+use gridvault_api::{AdminCommand, AdminReply, Deletion, ForgetCost, Health, NodeStatus, Planned, Status};
 use gridvault_client::Client;
 
 use super::console::{self, count, note, print, size};
@@ -17,7 +18,7 @@ pub struct GcArgs {
     #[arg(long)]
     audit: bool,
     /// Leave no byte of a deleted backup's blocks on any disk that works, however little space that frees. It implies
-    /// --free-orphans
+    /// --free-orphans, and frees all unfinished backups, which then start again
     // Off by default, since it copies a whole container to be rid of one block. Turn it on when data must be gone, as
     // when a tenant has left (journal 1285).
     #[arg(long)]
@@ -35,6 +36,9 @@ pub async fn gc(client: &Client, args: GcArgs) -> anyhow::Result<()> {
         client.execute(AdminCommand::FreeOrphans).await.context("cannot free the orphans")?;
     }
     let GcArgs { audit, erase, .. } = args;
+    if erase {
+        free_unfinished(client).await.context("cannot free the unfinished backups")?;
+    }
     let command = if erase { AdminCommand::Erase { audit } } else { AdminCommand::Collect { audit } };
     let admin_reply = client.execute(command).await.context("cannot start garbage collection")?;
     let spinner = console::spinner();
@@ -55,6 +59,17 @@ pub async fn gc(client: &Client, args: GcArgs) -> anyhow::Result<()> {
     let audited = if args.audit { ", and the audit agrees" } else { "" };
     note(format_args!("Collected garbage{audited}: freed {freed}; {} blocks take {left}", after.blocks));
     if erase { finish_erasing(client, &admin_reply).await } else { Ok(()) }
+}
+
+/// An unfinished backup keeps the blocks that it shares with a deleted version.
+async fn free_unfinished(client: &Client) -> anyhow::Result<()> {
+    const AT_ONCE: usize = 32;
+    let deletions = client.list_unfinished("").map_ok(async |root| client.delete(&root.key, Deletion::of(&root)).await);
+    let freed = deletions.try_buffer_unordered(AT_ONCE).try_fold(0, async |sum, _| Ok(sum + 1)).await?;
+    if freed > 0 {
+        note(format_args!("Freed {}", count(freed, "unfinished backup")));
+    }
+    Ok(())
 }
 
 /// Waits until the files that splits and moves have left behind are gone too, and says what may not have been erased.

@@ -72,3 +72,21 @@ fn what_a_failed_command_has_written_is_kept_until_its_token_frees_it_and_is_nam
     grid.run("gc").succeeds();
     assert_eq!(grid.status().blocks, 0);
 }
+
+#[test]
+fn an_unfinished_backup_does_not_keep_a_deleted_version_from_being_erased() {
+    let grid = Grid::up("--nodes 12 --slots-per-node 1");
+    grid.token("acme", "--role write --domain acme");
+    let neighbour = [grid.back_up("cards", recipe(1, MIB))];
+    grid.shell("for _ in $(seq 20); do head -c 100k /dev/urandom; echo CARD-4111; done >cards").succeeds();
+    grid.run_as("acme", "put cards cards").succeeds();
+    grid.run_as("acme", "put cards -- head -qc 100M cards /dev/urandom missing").exits(1);
+    grid.run_as("acme", "rm cards").succeeds();
+    let holders = || grid.shell("grep -rl CARD-4111 grid/data").text();
+    assert!(!holders().is_empty() && grid.run("ls --unfinished --json").json_lines().len() == 1);
+
+    let erased = grid.run("gc --erase").succeeds();
+    assert_eq!(holders(), "");
+    assert!(erased.stderr.contains("Freed 1 unfinished backup"), "{}", erased.stderr);
+    grid.assert_restores(&neighbour);
+}
