@@ -31,7 +31,8 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["versions", "last_known"])]
     unfinished: bool,
     /// Print one JSON object a line, with key, version, bytes, time (RFC 3339), address, locked_until, token, domain,
-    /// delete_marker, incomplete, id, began, origin, new_percent and token_name
+    /// delete_marker, incomplete, id, began, origin, new_percent and token_serial.
+    /// The token is its name, or null if that is not known
     // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
     #[arg(long)]
     json: bool,
@@ -70,10 +71,10 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
             };
             json!({
                 "key": root.key, "version": root.version, "bytes": root.bytes, "time": time, "address": address,
-                "locked_until": locked_until, "token": root.token, "domain": domains.of(root.domain).await?,
+                "locked_until": locked_until, "token": token_name, "domain": domains.of(root.domain).await?,
                 "delete_marker": is_marker, "incomplete": root.is_incomplete(), "id": root.id.to_string(),
                 "began": rfc3339(root.began_ms), "sealed": root.facts.seal.is_some(), "origin": origin,
-                "new_percent": root.facts.new_percent, "token_name": token_name,
+                "new_percent": root.facts.new_percent, "token_serial": root.token,
             })
             .to_string()
         } else {

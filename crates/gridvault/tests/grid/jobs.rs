@@ -39,7 +39,7 @@ fn the_last_script_runs_however_a_job_ends_and_the_grid_hears_of_each_failure() 
     grid.run("token create desk --role read --domain default --out desk.toml").succeeds();
     for config in ["web.toml", "desk.toml"] {
         let listed = grid.run(&format!("--config {config} ls web/ --json")).json_lines();
-        assert_eq!(Vec::from_iter(listed.iter().map(|root| &root["token_name"])), ["web", "web"]);
+        assert_eq!(Vec::from_iter(listed.iter().map(|root| &root["token"])), ["web", "web"]);
     }
 
     write("before = 'touch begun; sleep 600'\nrun = ['put', 'web/g', '--', 'echo', '1']");
