@@ -24,3 +24,9 @@ fn a_grid_of_d86f5c5_opens_whole() {
 fn a_grid_of_128ae735_opens_whole() {
     assert_opens_whole("128ae735");
 }
+
+/// Disk format 10, with stripes, 8+4, secrets, deltas and the record of jobs.
+#[test]
+fn a_grid_of_c8cf75b0_opens_whole() {
+    assert_opens_whole("c8cf75b0");
+}
