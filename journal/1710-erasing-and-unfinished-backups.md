@@ -13,7 +13,9 @@ root, which shared those blocks, and which `rm` does not free. We found this by 
 **Cost.** Every interrupted backup of the grid starts again, in all domains. A backup that is running may write a new unfinished root meanwhile, and so keep
 what it is still using. A program that sends `Erase` through the API must free these roots itself, as it must the orphans.
 
-## Suspected in the same review, and not reproduced
+## Suspected in the same review
+
+Both were real, and [1711](1711-two-gaps-between-the-parities.md) has their cures.
 
 - A container may have 9+3 blocks before 8+4 ones, eight whole files, and a ninth that ends between the two kinds. Its survey then names only the eight. If the
   ninth disk dies too, attestations and `node forget` go by those eight until the next survey. That takes five faults, the last during a critical repair.

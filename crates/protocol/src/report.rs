@@ -293,7 +293,7 @@ pub struct Survey {
 
 impl Survey {
     /// How many disks of one of its spreads are needed, in a supernode whose blocks need `at_most` so many. A spread of
-    /// eight that has left no block short has only 8+4 blocks.
+    /// eight that has left no block short stands only for 8+4 blocks.
     pub(crate) fn needed_of(&self, spread: &Spread, at_most: usize) -> usize {
         let eight = Parity::Four.data_fragments();
         if spread.iter().flatten().count() == eight && !self.is_short_of_fragments() { eight } else { at_most }

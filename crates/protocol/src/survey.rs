@@ -258,6 +258,8 @@ pub struct Finding {
     pub owners: [Possession; SLOTS],
     /// The working disks that have all of those blocks.
     pub spread: Spread,
+    /// The working disks that have the 9+3 blocks in reach, if only eight of them have the 8+4 blocks beyond.
+    wider_spread: Option<Box<Spread>>,
     /// The most fragments that any of those blocks may need.
     fragments_needed: usize,
     /// Set if some of those blocks have too few fragments on working disks.
@@ -367,6 +369,12 @@ impl Finding {
             // A ninth file may have all the 9+3 blocks, and end before the 8+4 ones.
             self.fragments_needed = self.fragments_needed.min(self.fragments());
         }
+        if self.relied_on().is_some_and(|spread| fragments_in(&spread) < QUORUM) {
+            let reach = self.shortage.as_ref().map_or(length, |shortage| shortage.reach);
+            let ends = blocks.iter().filter(|it| it.fragments_needed == QUORUM && it.end <= reach).map(|it| it.end);
+            self.wider_spread =
+                ends.max().map(|end| Box::new(files.spread(DiskState::Working, |held| held.length >= end)));
+        }
 
         let (id, sampled) = (self.id, self.sampled);
         self.owners = std::array::from_fn(|slot| {
@@ -400,8 +408,17 @@ pub fn compare(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS
         let sampled = newer_bytes < SAMPLE_BYTES;
         newer_bytes += sample_cost(&container);
         let (owners, spread) = ([Possession::Lacks; SLOTS], [None; SLOTS]);
-        let mut finding =
-            Finding { id, container, sound_blocks, owners, spread, fragments_needed, shortage: None, sampled };
+        let mut finding = Finding {
+            id,
+            container,
+            sound_blocks,
+            owners,
+            spread,
+            wider_spread: None,
+            fragments_needed,
+            shortage: None,
+            sampled,
+        };
         let blocks = Blocks { end: container.length, fragments_needed, count: sound_blocks };
         finding.judge(&Files { id, supernode, holdings }, &[blocks]);
         findings.push(finding);
@@ -512,10 +529,14 @@ pub(crate) fn possible_holders_to_recall(state: &State, supernode: &Supernode, m
     back.flatten().filter(is_dropped).collect()
 }
 
+pub(crate) fn wider_spreads(findings: &[Finding]) -> impl Iterator<Item = Spread> {
+    findings.iter().filter_map(|finding| finding.wider_spread.as_deref().copied())
+}
+
 /// The part of a leader's report that follows from its findings alone.
 pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS], findings: &[Finding]) -> Survey {
     let joined = |slot: usize| holdings[slot].answering().filter(|owner| owner.joined);
-    let spreads: BTreeSet<_> = findings.iter().map(|finding| finding.spread).collect();
+    let spreads: BTreeSet<_> = findings.iter().map(|finding| finding.spread).chain(wider_spreads(findings)).collect();
 
     let holds = |finding: &Finding, slot: usize| {
         matches!(finding.owners[slot], Possession::Holds(_))

@@ -3,7 +3,13 @@
 //!
 //! The sequencer is the only writer. Everyone else reads immutable snapshots, and so never waits for a write.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use futures::future::join_all;
 use gridvault_api::Pace;
@@ -49,6 +55,7 @@ pub struct Chain {
     pub disk: Arc<Peer>,
     pub peers: Peers,
     pub pins: Pins,
+    weakening_bytes: AtomicU64,
     snapshot: watch::Sender<Option<Snapshot>>,
 }
 
@@ -63,6 +70,12 @@ pub struct Snapshot {
     pub open: bool,
 }
 
+fn weakened_bytes(record: &Record) -> u64 {
+    let Record::Moved(moves) = record else { return 0 };
+    let weakened = moves.iter().filter(|(_, from, to)| to.payload.fragments_needed() > from.payload.fragments_needed());
+    weakened.map(|(_, _, to)| u64::from(to.payload.compressed_bytes)).sum()
+}
+
 impl Chain {
     pub fn new(node: &Node, disk: Arc<Peer>, supernode: Supernode) -> Self {
         Self {
@@ -72,6 +85,7 @@ impl Chain {
             supernode,
             disk,
             pins: Pins::default(),
+            weakening_bytes: AtomicU64::new(0),
             snapshot: watch::Sender::new(None),
         }
     }
@@ -95,6 +109,7 @@ impl Chain {
         fragments: Option<[Fragments; SLOTS]>,
         pace: Pace,
     ) -> Result<(), Fault> {
+        self.weakening_bytes.fetch_add(manifest.records.iter().map(weakened_bytes).sum(), SeqCst);
         self.peers.append_to_all(manifest, fragments, pace).await?;
         self.disk.terms.acknowledge(self.supernode.prefix, manifest.link.position)
     }
@@ -102,6 +117,12 @@ impl Chain {
     /// Makes `state` visible to readers. Every batch in it must be acknowledged (R2).
     pub fn publish(&self, state: Arc<State>) {
         self.snapshot.send_replace(Some(Snapshot { state, open: true }));
+        self.weakening_bytes.store(0, SeqCst);
+    }
+
+    /// The size of the blocks that the batch in flight converts to 9+3. The next term may keep it even if it fails (R5).
+    pub fn weakening_bytes(&self) -> u64 {
+        self.weakening_bytes.load(SeqCst)
     }
 
     /// Loads and publishes the state with which the term begins, and returns it with the term's first batch.

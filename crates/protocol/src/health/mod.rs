@@ -43,7 +43,10 @@ use crate::{
     map::{Holder, Map, Mount, Supernode},
     report::{Spread, Survey},
     state::{Damage, Entry, Offer, State},
-    survey::{Finding, Holdings, Possession, possible_holders_to_recall, summarize, superseded, unconfirmed_spreads},
+    survey::{
+        Finding, Holdings, Possession, possible_holders_to_recall, summarize, superseded, unconfirmed_spreads,
+        wider_spreads,
+    },
 };
 
 const MAX_SUSPECTS: usize = 1024;
@@ -211,7 +214,8 @@ impl SupernodeHealth {
             Event::Inventory(findings) => {
                 let reach = |finding: &Finding| Some((finding.id, finding.shortage.as_ref()?.reach));
                 self.short = Some(findings.iter().filter_map(reach).collect());
-                self.relied_on = findings.iter().filter_map(Finding::relied_on).collect();
+                self.relied_on =
+                    findings.iter().filter_map(Finding::relied_on).chain(wider_spreads(findings)).collect();
             }
             Event::Surveyed { surveyed, latest, map } => self.review(surveyed, latest, map),
             Event::Summarized(Surveyed { state, supernode, .. }, survey) => {

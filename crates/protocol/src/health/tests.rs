@@ -52,6 +52,32 @@ fn r6_a_block_is_sound_while_nine_files_reach_its_end() {
 }
 
 #[test]
+fn r6_a_ninth_file_that_has_only_the_blocks_with_three_parities_is_relied_on() {
+    let (id, supernode) = (container(1, 0), &MAP.supernodes[&Prefix::ALL]);
+    let mut blocks = [0, 2, 4].map(|index| at(id, index));
+    blocks[1..].iter_mut().for_each(|it| it.payload.parity = gridvault_api::Parity::Four);
+    let holdings = &std::array::from_fn(|slot| {
+        let held = Held { length: blocks[usize::from(slot < 8)].end(), ..Held::default() };
+        let owner = Inventory { containers: [(id, held)].into(), ..Inventory::empty(Mount(0)) };
+        Holdings { owner: (slot < 9).then_some(owner), ..Holdings::default() }
+    });
+    let disks = |spread: &Spread| spread.iter().flatten().count();
+    // No file has the third block.
+    for (count, expected) in [(2, [(8, 8), (9, 9)]), (3, [(0, 9), (9, 9)])] {
+        let mut chain = Chain::new();
+        chain.append((0..count).zip(blocks).map(|(number, location)| leaf(number, location)));
+        let (state, mut health) = (&chain.state, SupernodeHealth::new(supernode.clone()));
+        let findings = &mut compare(state, supernode, holdings);
+        compare_blocks(state, supernode, holdings, findings);
+        health.handle(Event::Inventory(findings), Duration::ZERO);
+        assert_eq!(sound_blocks(&health, state), [true; 2]);
+        assert_eq!(Vec::from_iter(health.relied_on().iter().map(disks)), [8, 9]);
+        let survey = summarize(state, supernode, holdings, findings);
+        assert_eq!(Vec::from_iter(survey.spreads.iter().map(|it| (disks(it), survey.needed_of(it, 9)))), expected);
+    }
+}
+
+#[test]
 fn r10_a_failed_read_needs_a_note_unless_every_survey_would_find_its_cause() {
     for (short, met_rot, needs_a_note) in [(0, false, true), (0, true, true), (4, true, true), (4, false, false)] {
         let ((state, mut health), read) = (two_blocks(short), failed_read(1, met_rot));

@@ -160,6 +160,34 @@ fn r20_without_a_leader_the_flag_is_needed_for_one_unconverted_block_or_one_bad_
 }
 
 #[test]
+fn r20_the_flag_is_needed_while_the_next_term_may_keep_a_conversion_that_was_called_off() {
+    let grid = grid_of(12, 0);
+    choose(&grid, Parity::Four);
+    back_up(&grid, &["monday"]);
+    grid.settle();
+    let lost = &grid.peers()[1..5];
+    grid.hold(Leg::Reply, |_, _: Fill| true);
+    choose(&grid, Parity::Three);
+    grid.wait(Duration::from_millis(700));
+    choose(&grid, Parity::Four);
+    grid.let_go();
+    grid.hold(Leg::Reply, |_, it: Append| has_record(&it, |it| matches!(it, Record::Moved(_))));
+    grid.wait(Duration::from_millis(300));
+    grid.expect_losses(true);
+    grid.destroy(lost);
+    grid.wait(Duration::from_secs(40));
+    grid.let_go();
+    let refusal = grid.try_execute(AdminCommand::Forget { node: lost[0].clone(), accept_data_loss: false });
+    grid.forget_accepting_loss(&lost[usize::from(refusal.is_ok())..]);
+    // Only the leader's running mount knows that the batch was never acknowledged.
+    grid.blackout();
+    (0..4).for_each(|_| grid.add_node());
+    grid.wait(Duration::from_secs(60));
+    assert!(grid.status().lost_blocks > 0, "the next term has not kept the batch: {refusal:?}");
+    assert!(refusal.as_ref().is_err_and(|why| why.contains("--accept-data-loss")), "{refusal:?}");
+}
+
+#[test]
 fn r6_blocks_with_four_parities_are_repaired_beside_lost_ones_with_three() {
     let grid = grid_of(16, 0);
     choose(&grid, Parity::Four);

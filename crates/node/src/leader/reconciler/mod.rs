@@ -345,6 +345,10 @@ impl Reconciler {
                 Conversion::BothWays.bytes(&snapshot.state, &map.domains).max(survey.unconverted_bytes);
             survey.conversion_lacks_room = false;
         }
+        // R20: a conversion that has been called off may still take effect.
+        if survey.unconverted_bytes == 0 {
+            survey.unconverted_bytes = self.chain.weakening_bytes();
+        }
         Some(survey)
     }
 }
