@@ -11,8 +11,8 @@ use std::{
 
 use bytes::Bytes;
 use futures::{future::try_join_all, stream};
-use gridvault_api::{AdminCommand, Deletion, Root};
-use gridvault_client::PutOptions;
+use gridvault_api::{AdminCommand, Deletion, Root, Status};
+use gridvault_client::{PutOptions, Wholeness};
 use gridvault_protocol::{QUORUM, SLOTS};
 use tokio::{
     task::JoinSet,
@@ -349,14 +349,47 @@ async fn disaster(grid: &Arc<Grid>, during_a_night: bool) -> Check {
         }
         healed.map_err(|error| format!("R6: a new backup of the same data has not healed {root:?}: {error}"))?;
     }
-    access::end_locks(&user, &unknown).await?;
-    for root in unknown {
+    if give_up(&user, unknown).await?.lost_blocks > 0 {
+        let named = readable_with_lost_deltas(&user).await?;
+        give_up(&user, named).await?;
+    }
+    grid.transcript.set_beyond_the_promise(false);
+    Ok(())
+}
+
+async fn give_up(user: &User, roots: Vec<Root>) -> Check<Status> {
+    access::end_locks(user, &roots).await?;
+    for root in roots {
         let deleted = user.client.delete(&root.key, Deletion::Only(root.version)).await;
         deleted.map_err(|error| format!("after a disaster, {root:?} cannot be deleted: {error}"))?;
     }
-    user.carry_out(AdminCommand::Collect { audit: true }).await?;
-    grid.transcript.set_beyond_the_promise(false);
-    Ok(())
+    user.carry_out(AdminCommand::Collect { audit: true }).await
+}
+
+/// The versions that restore, and that `verify` names all the same: a striped block can be read after its stripe is lost.
+/// Only deltas excuse that, so every other leaf must have been healed.
+async fn readable_with_lost_deltas(user: &User) -> Check<Vec<Root>> {
+    let (roots, mut named) = (user.roots().await?, Vec::new());
+    let roots = Vec::from_iter(roots.iter().filter(|root| root.facts.has_deltas));
+    for (&root, wholeness) in roots.iter().zip(user.client.check_trees(&roots).await) {
+        let Wholeness::Broken(why) = wholeness else { continue };
+        tracing::info!("{root:?} can be read, though {why}");
+        let (client, mut offset, mut leaves) = (user.sealing(root.facts.seal.is_some()).client, 0, Vec::new());
+        while offset < root.bytes {
+            let found = client.subtrees_for_ranges(root, std::slice::from_ref(&(offset..offset + 1))).await;
+            let leaf = found.map_err(|error| format!("R6: {root:?} was restored, and is broken: {error}"))?[0];
+            if !leaf.child.subtree.height.has_deltas() {
+                leaves.push(Root { address: leaf.child.address, ..root.clone() });
+            }
+            offset = leaf.range().end;
+        }
+        let checked = client.check_trees(&Vec::from_iter(&leaves)).await;
+        if let Some(unhealed) = checked.iter().find(|it| **it != Wholeness::Whole) {
+            return Err(format!("R6: a new backup of the same data has not healed a leaf of {root:?}: {unhealed:?}"));
+        }
+        named.push(root.clone());
+    }
+    Ok(named)
 }
 
 /// Only a copy can heal a delta, since its content gives neither it nor its bases. This reads all the other leaves.

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_api::{self as api, AdminCommand, Health, Key, NodeStatus, Root, Status};
-use gridvault_client::{Client, Error, Options, Progress};
+use gridvault_client::{Client, Error, Options, Progress, Wholeness};
 use gridvault_directory::{Browser, Problem};
 use gridvault_protocol::QUORUM;
 
@@ -29,6 +29,10 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const CHECKS_TIMEOUT: Duration = Duration::from_secs(20);
 const WALKED_AT_ONCE: usize = 32;
 const LACKS_FILES: &str = "it lacks files that could not be read when it was made";
+/// A striped block is read from its own disk, so reading it does not show that its stripe has too few fragments.
+const STILL_READABLE: &str = "it can still be read, but needs blocks that count as lost and cannot be repaired; \
+                              save it with `gridvault get` now, then heal or remove it";
+const UNVOUCHED: &str = "it can be read, but the grid cannot tell whether enough disks hold it";
 
 type Broken<'a> = Vec<(&'a Root, String)>;
 /// The backups of which it could not be told whether they are whole.
@@ -60,7 +64,19 @@ async fn one(client: &Client, root: &Root) -> anyhow::Result<()> {
     let bar = console::bar(Some(root.bytes));
     let verified =
         console::showing(bar, |bar| bar.set_position(progress.done_bytes()), verify(client, root, &progress));
-    match verified.await {
+    let verified = verified.await;
+    if verified.is_ok() {
+        let timeout = client.options().timeout.min(RETRY_TIMEOUT);
+        match client.with_options(Options { timeout, ..client.options() }).check_trees(&[root]).await[0] {
+            Wholeness::Whole => {}
+            Wholeness::Broken(_) => {
+                print(format_args!("{}: {STILL_READABLE}", named(root)))?;
+                bail!("{} is not whole", named(root));
+            }
+            Wholeness::Unknown => note(format_args!("warning: {UNVOUCHED}")),
+        }
+    }
+    match verified {
         Ok(missing) if root.is_incomplete() || !missing.is_empty() => {
             report_missing(&missing);
             print(format_args!("{}: {LACKS_FILES}", named(root)))?;
@@ -195,7 +211,7 @@ async fn name_damaged_unfinished(scope: &Scope) -> anyhow::Result<()> {
         scope.client.list_unfinished("").try_collect().await.context("cannot list the unfinished backups")?;
     let mut domains = scope.domain_names();
     for (root, wholeness) in roots.iter().zip(scope.client.check_trees(&Vec::from_iter(&roots)).await) {
-        if wholeness != gridvault_client::Wholeness::Whole {
+        if wholeness != Wholeness::Whole {
             let (key, domain) = (console::shown(&root.key), domains.suffix(root.domain).await?);
             print(format_args!(
                 "{key}{domain}: its unfinished backup has lost blocks; run it again, or `rm --unfinished` and `gc`"
@@ -281,12 +297,28 @@ fn subject(root: &Root) -> String {
     }
 }
 
-/// Reads `roots`. Returns those that are broken, and those of which it could not tell, each with the reason.
+/// Reads `roots`, and has the grid check them.
+/// Returns those that are broken, and those of which it could not tell, each with the reason.
 async fn check_all<'a>(client: &Client, roots: Vec<&'a Root>) -> (Broken<'a>, Unknown<'a>) {
     let bytes = roots.iter().map(|root| root.bytes).fold(0, u64::saturating_add);
     let (bar, progress) = (console::bar(Some(bytes)), &Progress::default());
-    let check = async |root: &'a Root| {
-        let error = client.verify_as_far_as_possible(root, progress).await.err()?;
+    let read = async |root: &'a Root| (root, client.verify_as_far_as_possible(root, progress).await);
+    let reading = stream::iter(roots).map(read).buffer_unordered(WALKED_AT_ONCE).collect::<Vec<_>>();
+    let (mut readable, mut failed) = (Vec::new(), Vec::new());
+    for (root, outcome) in console::showing(bar, |bar| bar.set_position(progress.done_bytes()), reading).await {
+        match outcome {
+            Ok(()) => readable.push(root),
+            Err(error) => failed.push((root, error)),
+        }
+    }
+    for (&root, wholeness) in readable.iter().zip(client.check_trees(&readable).await) {
+        match wholeness {
+            Wholeness::Whole => {}
+            Wholeness::Broken(_) => failed.push((root, Error::Broken(STILL_READABLE.into()))),
+            Wholeness::Unknown => failed.push((root, Error::TimedOut(api::Error::Unavailable(UNVOUCHED.into())))),
+        }
+    }
+    let if_live = async |(root, error): (&'a Root, Error)| {
         match client.look_up(&root.key, Some(root.version)).await {
             Ok(_) => Some((root, error)),
             // A version that was deleted meanwhile may rightly have been garbage collected.
@@ -294,10 +326,9 @@ async fn check_all<'a>(client: &Client, roots: Vec<&'a Root>) -> (Broken<'a>, Un
             Err(unsure) => Some((root, unsure)),
         }
     };
-    let checking = stream::iter(roots).map(check).buffer_unordered(WALKED_AT_ONCE);
-    let checking = checking.filter_map(std::future::ready).collect::<Vec<_>>();
+    let live = stream::iter(failed).map(if_live).buffer_unordered(WALKED_AT_ONCE);
     let (mut broken, mut unknown) = (Vec::new(), Vec::new());
-    for (root, error) in console::showing(bar, |bar| bar.set_position(progress.done_bytes()), checking).await {
+    for (root, error) in live.filter_map(std::future::ready).collect::<Vec<_>>().await {
         match error {
             Error::Broken(why) => broken.push((root, why)),
             error => unknown.push((root, error)),

@@ -168,6 +168,34 @@ fn verify_of_a_key_waits_for_drives_that_have_come_back() {
     });
 }
 
+#[test]
+fn a_backup_that_can_still_be_read_from_a_lost_stripe_is_named() {
+    let grid = Grid::up("--nodes 16 --slots-per-node 1");
+    grid.back_up("garbage", recipe(0, 2 * MIB));
+    let backups = Vec::from_iter((10..34).map(|n| grid.back_up(&format!("small/{n}"), recipe(n, 12_000))));
+    grid.run("rm garbage").succeeds();
+    grid.run("gc").succeeds();
+    let four = &grid.peers_of_the_fullest_supernode()[8..];
+    grid.kill(four);
+    for node in four {
+        let forget = format!("node forget {node} --accept-data-loss");
+        wait_until("the node is given up", || grid.run(&forget).code == Some(0));
+    }
+    wait_until("the loss is known", || grid.status().lost_blocks > 0 && grid.status().writable);
+
+    let named = String::from_utf8(grid.run("verify").exits(1).stdout).unwrap();
+    let line = named.lines().find(|line| line.contains("can still be read")).expect(&named);
+    let readable = backups.iter().find(|it| line.starts_with(&it.key)).unwrap();
+    grid.assert_restores(std::slice::from_ref(readable));
+    assert!(grid.run(&format!("verify {}", readable.key)).exits(1).text().contains(line));
+
+    for backup in backups.iter().filter(|it| named.contains(&it.key)) {
+        grid.back_up(&backup.key, backup.recipe);
+    }
+    wait_until("healing what was named ends the loss", || grid.status().lost_blocks == 0);
+    grid.run(&format!("verify {}", readable.key)).succeeds();
+}
+
 /// Formats 8 and 9 kept a failed read as an empty file beside the container.
 #[test]
 fn a_container_that_an_old_disk_has_marked_is_checked_and_the_mark_goes() {

@@ -8,7 +8,7 @@ use gridvault_api::{
     self as api, AdminCommand, Completeness, Deletion, DomainChange, Facts, Origin, Retention, Role, Root, Until,
     Version, VersionId,
 };
-use gridvault_client::{Change, Error, PutOptions, SyncOptions, Synced};
+use gridvault_client::{Change, Error, PutOptions, SyncOptions, Synced, Wholeness};
 use gridvault_sim::{ProcessFault, Shape, Site, Sites};
 use tokio::time::sleep;
 
@@ -201,6 +201,43 @@ fn a_version_with_lost_blocks_is_named_and_a_sync_back_mends_what_was_copied() {
 
         assert!(matches!(&sync(second, first).await[..], [Synced::Mended(root)] if root.key == key("copied")));
         assert_eq!(first.restore("copied").await.unwrap(), content);
+    });
+}
+
+#[test]
+fn a_sync_back_mends_a_version_that_can_still_be_read_from_a_lost_stripe() {
+    sites().run(async |first, second| {
+        let (old, mut roots) = (first.back_up("old", &first.data(20_000)).await, Vec::new());
+        for n in 0..30 {
+            roots.push(first.back_up(&format!("small/{n}"), &first.data(2_000)).await);
+        }
+        first.client.delete(&old.key, Deletion::of(&old)).await.unwrap();
+        first.collect().await;
+        sync(first, second).await;
+        let lost = &first.peers().await[8..];
+        first.strike(lost, ProcessFault::PowerOff);
+        for node in lost {
+            sleep(Duration::from_secs(5)).await;
+            first.client.execute(AdminCommand::Forget { node: node.clone(), accept_data_loss: true }).await.unwrap();
+        }
+        sleep(Duration::from_secs(60)).await;
+        let mut readable = Vec::new();
+        for root in &roots {
+            if let [Wholeness::Broken(_)] = first.client.check_trees(&[root]).await[..] {
+                readable.extend(first.restore(root.key.as_str()).await.map(|content| (root, content)));
+            }
+        }
+        assert!(!readable.is_empty());
+
+        let reports = sync(second, first).await;
+        for (root, _) in &readable {
+            assert!(reports.iter().any(|it| matches!(it, Synced::Mended(mended) if mended.key == root.key)));
+            assert_eq!(first.client.check_trees(&[root]).await, [Wholeness::Whole]);
+        }
+        first.strike(&first.peers().await[..3], ProcessFault::PowerOff);
+        for (root, content) in readable {
+            assert_eq!(first.restore(root.key.as_str()).await.unwrap(), content);
+        }
     });
 }
 
