@@ -85,3 +85,9 @@ at one node's budget, where twelve shared the work. A split still copies the blo
 
 The grid's cost for new data is as [1242](1242-fewer-and-larger-batches.md) left it, and so is a fresh restore's. In new profiles of both, `memmove` has 8% and 13%, decompression
 5% of the first, and only the kernel's switching of tasks as much as 7%. No cheap cut showed, and one sync for a batch was not tried.
+
+## A cost that we had not foreseen
+
+Compaction used to copy fragments. So with four disks gone, the recovery tool could complete a block from a drive that had left before the compaction. A stripe's fragments are
+other bytes, and that drive's ninth of each block cannot replace a missing column. `scripts/check/python-example` showed it. Its case now takes a split, which still copies
+fragments that are not striped. The loss matters only beyond the promises, with a drive that was retired and kept.
