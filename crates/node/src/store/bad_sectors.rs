@@ -178,7 +178,9 @@ impl Volume {
     /// Returns some other files to read as a control, to tell whether the disk as a whole works. Space that has
     /// never been written will not do, since the file system reads it as zeros without asking the device.
     fn control_files(&self, except: Option<FileName>) -> Vec<FileName> {
-        self.first_names(MAX_CONTROL_FILES, |file, length| Some(file) != except && length > 0 && !file.is_set_aside())
+        self.first_names(MAX_CONTROL_FILES, |file, length| {
+            Some(file) != except && length > 0 && !file.is_preallocated()
+        })
     }
 }
 

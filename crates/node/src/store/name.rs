@@ -46,8 +46,8 @@ pub enum ChainFile {
 }
 
 impl FileName {
-    /// Whether the file only sets space aside, and so does not count as used.
-    pub(super) fn is_set_aside(self) -> bool {
+    /// Whether the file only holds preallocated space, and so does not count as used.
+    pub(super) fn is_preallocated(self) -> bool {
         matches!(self, Self::Overflow(_) | Self::Ballast)
     }
 

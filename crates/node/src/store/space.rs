@@ -60,8 +60,8 @@ impl Volume {
         self.free_bytes_beyond(LEFT_BY_LOGS) > needed && self.can_allocate(draft, needed)
     }
 
-    /// What is set aside never comes back. So once a disk has an overflow, that grows no further than a repair may.
-    pub(super) fn has_room_to_set_aside(&self, bytes: u64) -> bool {
+    /// What is preallocated never comes back. So once a disk has an overflow, that grows no further than a repair may.
+    pub(super) fn has_room_to_preallocate(&self, bytes: u64) -> bool {
         let room = match overflow::capacity(self) {
             0 => self.free_bytes_beyond(LEFT_BY_CHECKPOINTS),
             _ => self.room_for_repair(),
@@ -75,7 +75,7 @@ impl Volume {
     }
 
     /// Allocates what the disk will need if other programs fill its file system. Only one job may do so at a time.
-    pub(super) fn set_space_aside(&self) {
+    pub(super) fn preallocate(&self) {
         overflow::allocate(self, false);
         self.adjust_ballast();
     }

@@ -71,7 +71,7 @@ pub struct Volume {
     failure: OnceLock<io::Error>,
 }
 
-/// Space set aside for a write. Keep it until the write is done and the free space has been measured again.
+/// Space reserved for a write. Keep it until the write is done and the free space has been measured again.
 pub struct Reservation {
     volume: Arc<Volume>,
     bytes: u64,
@@ -107,7 +107,7 @@ impl Volume {
         let lengths: BTreeMap<_, _> = others.into_iter().filter_map(ours).collect();
         let state_bytes = lengths.iter().filter(|(name, _)| is_state(**name)).map(|(_, length)| length).sum();
         let sizes = Sizes {
-            used_bytes: lengths.iter().filter(|(name, _)| !name.is_set_aside()).map(|(_, length)| length).sum(),
+            used_bytes: lengths.iter().filter(|(name, _)| !name.is_preallocated()).map(|(_, length)| length).sum(),
             state_bytes,
             lengths,
             space: files.space()?,
@@ -491,7 +491,7 @@ impl Volume {
         bytes: &[u8],
         if_blocked: impl FnOnce(io::Error) -> io::Result<()>,
     ) -> io::Result<()> {
-        if !name.is_set_aside() {
+        if !name.is_preallocated() {
             self.make_room(bytes.len() as u64);
         }
         // A mount with no space for a replay writes the end of the journal again.
@@ -550,7 +550,7 @@ impl Volume {
         error
     }
 
-    /// Durably sets space aside for a file, if the file system gives it. A refusal harms no data, and fails no disk.
+    /// Durably preallocates space for a file, if the file system gives it. A refusal harms no data, and fails no disk.
     pub(super) fn allocate(&self, name: FileName, length: u64) {
         if self.failure().is_none() && self.files.allocate(&name.to_string(), length).is_ok() && self.sync(name).is_ok()
         {
@@ -679,7 +679,7 @@ impl Sizes {
             Some(length) => self.lengths.insert(name, length),
             None => self.lengths.remove(&name),
         };
-        if !name.is_set_aside() {
+        if !name.is_preallocated() {
             self.used_bytes = self.used_bytes + new.unwrap_or(0) - old.unwrap_or(0);
         }
         if is_state(name) {

@@ -354,7 +354,7 @@ impl Journal {
             self.flushed().await;
             let (store, segment) = (self.store.clone(), FileName::Journal(self.segment));
             let touched = self.touched.clone();
-            let flush = move |volume: &Volume| flush(volume, &touched, &[segment]).map(|()| volume.set_space_aside());
+            let flush = move |volume: &Volume| flush(volume, &touched, &[segment]).map(|()| volume.preallocate());
             let flush = async move { store.run(flush).await };
             let flush = self.store.host.detach(flush).boxed().shared();
             self.last_flush = Some((flush, std::mem::take(&mut self.touched)));

@@ -121,7 +121,7 @@ pub(in crate::store) fn allocate(volume: &Volume, anew: bool) {
     let wanted = step + needed.min(most) / step * step;
     for copy in COPIES {
         let length = volume.length(copy).unwrap_or(0);
-        if wanted > length && volume.has_room_to_set_aside(wanted - length) {
+        if wanted > length && volume.has_room_to_preallocate(wanted - length) {
             volume.allocate(copy, wanted);
         } else if anew && length > 0 {
             volume.allocate(copy, length);

@@ -330,7 +330,7 @@ async fn a_new_id_that_is_only_in_the_overflow_counts_from_the_next_mount() {
 }
 
 #[test]
-fn space_that_is_only_set_aside_does_not_show_that_the_device_answers_reads() {
+fn space_that_is_only_preallocated_does_not_show_that_the_device_answers_reads() {
     let folder = tempfile::tempdir().unwrap();
     let volume = volume_in(&folder);
     overflow::allocate(&volume, true);
