@@ -198,12 +198,12 @@ pub struct Stamp {
     pub time_ms: u64,
     /// The time by the clocks of most peers, so that one wrong clock cannot expire a lock. Set only for requests that
     /// involve a lock.
-    pub witnessed_ms: Option<u64>,
+    pub agreed_ms: Option<u64>,
 }
 
 impl Default for Stamp {
     fn default() -> Self {
-        Self { by: Grant::founder().into(), salt: Salt::default(), time_ms: 0, witnessed_ms: None }
+        Self { by: Grant::founder().into(), salt: Salt::default(), time_ms: 0, agreed_ms: None }
     }
 }
 

@@ -280,9 +280,9 @@ impl Leader {
         let times = if sets_a_lock || locked_at(0).is_some() { Some(self.clock.lock_times().await?) } else { None };
         let obstacle = times.and_then(|times| locked_at(times.earliest_ms()));
         let excuse = times.zip(obstacle).and_then(|(times, locked)| excuse_for(locked, times));
-        let witnessed_ms =
+        let agreed_ms =
             times.map(|it| if sets_a_lock && obstacle.is_none() { it.latest_ms() } else { it.earliest_ms() });
-        if let Some((length, now_ms)) = demanded.zip(witnessed_ms)
+        if let Some((length, now_ms)) = demanded.zip(agreed_ms)
             && request.lock.is_none_or(|lock| lock.until.end_ms(now_ms) <= Until::After(length).end_ms(now_ms))
         {
             // An administrator has chosen this lock, so the token's limit does not apply to it.
@@ -291,7 +291,7 @@ impl Leader {
         }
         let salt = request.retain.as_ref().and_then(|retention| retention.salt).unwrap_or(map.salt_of(by.domain));
         let (time_ms, arrived_ms) = self.clock.dates().await?;
-        let stamp = Stamp { salt, time_ms, by, witnessed_ms };
+        let stamp = Stamp { salt, time_ms, by, agreed_ms };
         let bytes = request.retain.as_ref().map_or(deleted_bytes, |retain| retain.receipt.subtree.bytes);
         let pace = if bytes >= LARGE_BYTES { Pace::Bulk } else { Pace::Prompt };
         let outcome = match state.roots.screen_on_arrival(&request, &stamp, state.epoch(), self.chain.peers.any_full())

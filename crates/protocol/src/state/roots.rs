@@ -315,7 +315,7 @@ impl Roots {
         epoch: Epoch,
         is_full: bool,
     ) -> Result<(), Box<Outcome>> {
-        let locked = self.first_locked(&stamp.by, request, stamp.witnessed_ms.unwrap_or(0));
+        let locked = self.first_locked(&stamp.by, request, stamp.agreed_ms.unwrap_or(0));
         let delete = locked.or_else(|| self.versions_to_delete(&stamp.by, request).next()).map(Deletion::of);
         self.screen(&RootRequest { delete, ..request.clone() }, stamp, epoch, is_full).map(drop)
     }
@@ -478,8 +478,8 @@ impl Roots {
         if let Some(Deletion::Unfinished(number)) = request.delete {
             return self.delete_unfinished(&stamp.by, &key, number);
         }
-        // With no witnessed time, every lock stands.
-        if let Some(locked) = self.first_locked(&stamp.by, request, stamp.witnessed_ms.unwrap_or(0)).cloned() {
+        // With no agreed time, every lock stands.
+        if let Some(locked) = self.first_locked(&stamp.by, request, stamp.agreed_ms.unwrap_or(0)).cloned() {
             self.log(request, stamp, Act::Thwarted { key, domain: locked.domain, version: locked.version });
             return Err(locked.refusal());
         }
@@ -510,7 +510,7 @@ impl Roots {
     /// Deletes a version in spite of its hold. If its lock forbids that, the hold stays too.
     fn release_and_delete(&mut self, request: &RootRequest, stamp: &Stamp, release: &Amendment) -> Result<()> {
         let version = self.look_up(&stamp.by, &request.key, Some(release.version));
-        if let Some(root) = version.filter(|root| root.locked_until_ms > stamp.witnessed_ms.unwrap_or(0)) {
+        if let Some(root) = version.filter(|root| root.locked_until_ms > stamp.agreed_ms.unwrap_or(0)) {
             let locked = Root { held_until_ms: 0, ..root.clone() };
             self.log(
                 request,
@@ -649,7 +649,7 @@ impl Roots {
 /// The time at which a lock or a hold ends, or an error if the sender may not set one so long. A duration counts from
 /// the time that most peers agree on, so that one slow clock cannot shorten it.
 fn end_of(until: Until, stamp: &Stamp) -> Result<u64> {
-    let now_ms = stamp.witnessed_ms.ok_or_else(|| Error::Invalid("a lock needs a witnessed time".into()))?;
+    let now_ms = stamp.agreed_ms.ok_or_else(|| Error::Invalid("a lock needs an agreed time".into()))?;
     let end_ms = until.end_ms(now_ms);
     stamp.by.may_lock_for(Duration::from_millis(end_ms.saturating_sub(now_ms))).map(|()| end_ms)
 }

@@ -246,7 +246,7 @@ fn an_amendment_keeps_the_metadata_and_each_of_its_changes_is_logged() {
 
 /// Sends a request as a leader does: only what passes the screening is written.
 fn send(chain: &mut Chain, by: &Grant, request: RootRequest, is_full: bool) -> Outcome {
-    let stamp = Stamp { by: by.clone().into(), salt: Salt::default(), time_ms: 0, witnessed_ms: Some(0) };
+    let stamp = Stamp { by: by.clone().into(), salt: Salt::default(), time_ms: 0, agreed_ms: Some(0) };
     let screened = chain.state.roots.screen(&request, &stamp, chain.state.epoch(), is_full).map(drop);
     assert_eq!(chain.state.roots.screen_on_arrival(&request, &stamp, chain.state.epoch(), is_full), screened);
     match screened {
