@@ -51,6 +51,10 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1404 [Writes waited for a checkpoint that could not begin](1404-writes-wait-for-a-checkpoint-that-cannot-begin.md)
 - 1520 [A domain can choose 8+4](1520-eight-and-four.md)
 - 1521 [Forgetting four peers without a leader](1521-forgetting-four.md)
+- 1700 [A recorded loss that is not final](1700-a-recorded-loss-that-is-not-final.md)
+- 1710 [Erasing frees unfinished backups](1710-erasing-and-unfinished-backups.md)
+- 1711 [Two gaps between the parities](1711-two-gaps-between-the-parities.md)
+- 1720 [A block can be lost and yet readable](1720-lost-and-yet-readable.md)
 
 ## Garbage collection, repair and expansion
 
@@ -182,6 +186,9 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1560 [The record of jobs](1560-the-record-of-jobs.md)
 - 1561 [Audit events that only a gateway sees](1561-what-only-a-gateway-sees.md)
 - 1562 [The page, the guide, and 12,000 clients](1562-the-page-and-12000-clients.md)
+- 1580 [An interrupted backup goes on](1580-an-interrupted-backup-goes-on.md)
+- 1581 [A backup's lists on tapes](1581-a-backups-lists-on-tapes.md)
+- 1582 [Jobs, threads, and sources that hang](1582-jobs-threads-and-sources-that-hang.md)
 
 ## Testing
 
@@ -213,6 +220,8 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1160 [Attack the cures for directories, disks and S3, and review the changed fault tests](1160-attack-directories-disks-and-s3.md)
 - 1340 [Attacking secrets, the cache, sync, tenants and abandonment](1340-attacking-the-features-of-a-service.md)
 - 1350 [Attacks on lifecycle rules, retention and deltas](1350-attacks-on-lifecycle-retention-and-deltas.md)
+- 1640 [Two broken promises, and a review of the last mends](1640-reviewing-the-last-mends.md)
+- 1641 [Attacking stripes, 8+4, resumed backups and `overdue`](1641-attacking-stripes-parity-and-resuming.md)
 
 ## Code review and terminology
 
