@@ -1,6 +1,6 @@
 # 1720. A block can be lost and yet readable
 
-**Problem.** Seed 536 never became healthy after its disaster. Nine bases of deltas were recorded as lost, with 7 fragments, and yet every version restored.
+**Problem.** At 72a89dcd, seed 536 never became healthy after its disaster. Nine bases of deltas were counted as lost, in one stripe with 7 fragments, and yet every version restored.
 A striped block ([1500](1500-compaction-makes-stripes.md)) is read from its own slot, with no decoding, so it outlives its stripe.
 
 `verify` judged a version only by reading it. So it would have said that every backup is whole, while the status stayed `unavailable`, and while
