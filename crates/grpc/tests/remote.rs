@@ -558,6 +558,25 @@ async fn a_postponement_lasts_while_the_next_is_held_up_and_ends_with_its_backup
 }
 
 #[tokio::test]
+async fn a_connection_that_falls_silent_soon_postpones_nothing() {
+    let mirror = Arc::new(Mirror::default());
+    let ((gateway, _server), (listener, endpoint)) = (serve(&mirror).await, listen().await);
+    let far = remote(&endpoint);
+    let postponed = tokio::spawn(async move { far.postpone(Epoch(7)).await.map(|_| far) });
+    let (mut client, mut server) = (listener.accept().await.unwrap().0, TcpStream::connect(gateway).await.unwrap());
+    // From here on both sockets stay open, and carry nothing.
+    let _far = tokio::select! {
+        outcome = tokio::io::copy_bidirectional(&mut client, &mut server) => panic!("{outcome:?}"),
+        far = postponed => far.unwrap().unwrap(),
+    };
+    tokio::time::pause();
+    sleep(Duration::from_secs(30)).await;
+    let so_far = mirror.postponements.load(SeqCst);
+    sleep(Duration::from_secs(60)).await;
+    assert!(so_far > 5 && mirror.postponements.load(SeqCst) == so_far, "{so_far}");
+}
+
+#[tokio::test]
 async fn a_backup_that_ends_withdraws_no_postponement_of_another_on_its_connection() {
     let mirror = Arc::new(Mirror { held_postponement: 1, ..Mirror::default() });
     let (endpoint, _server) = serve(&mirror).await;

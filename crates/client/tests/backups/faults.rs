@@ -144,18 +144,36 @@ async fn a_root_whose_reply_is_lost_is_applied_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_root_that_expires_after_a_lost_reply_is_in_doubt() {
+async fn a_root_that_expires_after_a_lost_reply_is_in_doubt_once_the_grid_has_forgotten_its_answer() {
+    for epoch in [2, 3] {
+        let grid = Grid::default();
+        grid.fail(move |state, _, call| match call {
+            "write_root" if state.roots.is_empty() => Fault::LoseReply,
+            "write_root" => {
+                state.epoch = Epoch(epoch);
+                Fault::None
+            }
+            _ => Fault::None,
+        });
+        let outcome = put(&grid.client(), b"doubt").await;
+        assert!(matches!((epoch, outcome), (2, Ok(_)) | (3, Err(Error::InDoubt(api::Error::Expired)))));
+        assert_eq!(grid.state().roots.len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_has_been_idle_for_epochs_gets_over_a_lost_reply() {
     let grid = Grid::default();
-    grid.fail(|state, _, call| match call {
-        "write_root" if state.roots.is_empty() => Fault::LoseReply,
-        "write_root" => {
-            state.epoch = Epoch(2);
-            Fault::None
-        }
+    let (client, mut is_first) = (grid.client(), true);
+    put(&client, b"monday").await.unwrap();
+    tokio::time::sleep(Duration::from_secs(3600)).await;
+    grid.state().epoch = Epoch(6);
+    grid.fail(move |_, _, call| match call {
+        "write_root" if std::mem::take(&mut is_first) => Fault::LoseReply,
         _ => Fault::None,
     });
-    assert!(matches!(put(&grid.client(), b"doubt").await, Err(Error::InDoubt(api::Error::Expired))));
-    assert_eq!(grid.state().roots.len(), 1);
+    put(&client, b"tuesday").await.unwrap();
+    assert_eq!(grid.state().roots.len(), 2);
 }
 
 #[tokio::test(start_paused = true)]
