@@ -1,14 +1,6 @@
 //! Looking up, listing, writing and deleting roots.
 
-use std::{
-    convert::Infallible,
-    future::ready,
-    pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-};
+use std::{convert::Infallible, future::ready, pin::pin, sync::Arc};
 
 use futures::{Stream, TryFutureExt, TryStreamExt, stream};
 use gridvault_api::{
@@ -340,7 +332,7 @@ async fn write_named(
     mut change: impl FnMut() -> Change,
 ) -> Result<Option<Root>> {
     let client = &session.client;
-    let (mut attempts, is_refused_as_full) = (0u64, &AtomicBool::new(false));
+    let mut attempts = 0u64;
     let is_large = change().retain.is_some_and(|it| it.receipt.subtree.height.level() > 1);
     let leaves = WriteIntent::of(change().blocks.iter().filter(|block| block.children.is_empty()));
     let attempt = |gateway: Arc<dyn Gateway>| {
@@ -349,13 +341,11 @@ async fn write_named(
         let request =
             RootRequest { id, epoch, key: key.clone(), retain, delete, only_if, lock, held_until_ms, amend, ticket };
         async move {
-            let outcome = if blocks.is_empty() {
+            if blocks.is_empty() {
                 gateway.write_root(request).await
             } else {
                 gateway.commit(blocks, request, &|| true).await
-            };
-            is_refused_as_full.store(matches!(outcome, Err(api::Error::Full)), Relaxed);
-            outcome
+            }
         }
     };
     let writing = async {
@@ -366,14 +356,14 @@ async fn write_named(
         }
     };
     // Unlike a receipt, the request's epoch cannot be renewed. So its expiry is postponed while it is in flight, but
-    // not for long: a request that a full grid refuses is itself waiting for garbage collection.
+    // only for so many round trips once it is due. A request may be stuck, or be waiting for garbage collection itself.
     const POSTPONEMENTS: usize = 30;
     let postponing = async {
         let (session, mut left) = (Session::new(client), POSTPONEMENTS);
         while left > 0 {
             sleep(POSTPONE_EVERY).await;
             let is_heard = matches!(session.postpone(epoch).await, Ok(true));
-            left -= usize::from(is_heard && is_refused_as_full.load(Relaxed));
+            left -= usize::from(is_heard && client.gateways.epoch() > epoch);
         }
         std::future::pending().await
     };
