@@ -77,6 +77,8 @@ pub(super) struct Batcher<'a> {
     open: Vec<Leaf>,
     /// The bytes of the stream in earlier batches.
     offset: u64,
+    /// How full the last batch was, if time cut it short. The next ends where that one would have.
+    filled: usize,
     chunking: Chunking,
     sealer: &'a Sealer,
     window: Arc<Semaphore>,
@@ -94,6 +96,7 @@ impl<'a> Batcher<'a> {
             hashed: Vec::new().into_iter(),
             open: Vec::new(),
             offset: 0,
+            filled: 0,
             chunking: options.chunking,
             sealer,
             window: Arc::new(Semaphore::new(3 * options.wave_permits())),
@@ -107,11 +110,13 @@ impl<'a> Batcher<'a> {
         let mut batch = Batch { offset: self.offset, share: self.take_share(&first).await, segments: vec![first] };
         let due = Instant::now() + LINGER;
         let (mut bytes, mut filled) = (batch.segments[0].bytes(), batch.segments[0].permits(FREED_IN_BATCH));
-        while filled < self.wave_permits
-            && bytes < MAX_SEGMENTS_IN_BATCH * self.chunking.mean_segment_bytes()
-            && let Ok(next) = timeout_at(due, self.next_segment()).await
-            && let Some(segment) = next?
-        {
+        filled += std::mem::take(&mut self.filled);
+        while filled < self.wave_permits && bytes < MAX_SEGMENTS_IN_BATCH * self.chunking.mean_segment_bytes() {
+            let Ok(next) = timeout_at(due, self.next_segment()).await else {
+                self.filled = filled;
+                break;
+            };
+            let Some(segment) = next? else { break };
             batch.share.merge(self.take_share(&segment).await);
             bytes = bytes.saturating_add(segment.bytes());
             filled += segment.permits(FREED_IN_BATCH);

@@ -39,6 +39,9 @@ pub(super) struct TreeBuilder<'a> {
     builder: Builder<Pending>,
     /// The pointer blocks of the next wave.
     parents: Vec<Parent>,
+    /// How full the last wave was, if time cut it short. The next ends where that one would have. Otherwise all later
+    /// waves would shift, and another backup of the same data would miss each bundle's part before its head's wave.
+    filled: usize,
 }
 
 impl<'a> TreeBuilder<'a> {
@@ -48,6 +51,7 @@ impl<'a> TreeBuilder<'a> {
             homes: (placement == Placement::Grouped).then(|| Homes::new(upload)),
             builder: Builder::new(upload.session.client.options.chunking, upload.salt),
             parents: Vec::new(),
+            filled: 0,
         }
     }
 
@@ -72,12 +76,13 @@ impl<'a> TreeBuilder<'a> {
     }
 
     /// Returns the blocks of the next wave, and whether the stream ends with them.
-    async fn gather(&self, runs: &mut UnboundedReceiver<Run>, is_first: bool) -> (Option<Run>, bool) {
+    async fn gather(&mut self, runs: &mut UnboundedReceiver<Run>, is_first: bool) -> (Option<Run>, bool) {
         let Some(mut wave) = runs.recv().await else { return (None, true) };
         let options = self.upload.session.client.options;
         let (due, mut new_leaves, mut bytes) = (Instant::now() + LINGER, wave.new_leaves(), wave.bytes());
         let longest = SEGMENTS_IN_WAVE * options.chunking.mean_segment_bytes();
-        while wave.share.num_permits() < options.wave_permits() && bytes < longest {
+        let filled = std::mem::take(&mut self.filled);
+        while filled + wave.share.num_permits() < options.wave_permits() && bytes < longest {
             let next = match self.homes {
                 None => timeout_at(due, runs.recv()).await,
                 // A crowd of slow sources would otherwise leave the grid idle for ten seconds, and then all send at once.
@@ -86,7 +91,10 @@ impl<'a> TreeBuilder<'a> {
                 // However long the source is idle, leaves wait until there are enough for a bundle.
                 Some(_) => Ok(runs.recv().await),
             };
-            let Ok(next) = next else { break };
+            let Ok(next) = next else {
+                self.filled = if self.homes.is_some() { filled + wave.share.num_permits() } else { 0 };
+                break;
+            };
             let Some(run) = next else { return (Some(wave), true) };
             new_leaves += run.new_leaves();
             bytes += run.bytes();
