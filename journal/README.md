@@ -55,6 +55,8 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1710 [Erasing frees unfinished backups](1710-erasing-and-unfinished-backups.md)
 - 1711 [Two gaps between the parities](1711-two-gaps-between-the-parities.md)
 - 1720 [A block can be lost and yet readable](1720-lost-and-yet-readable.md)
+- 1730 [A mount's rate against that of `get`](1730-a-mounts-rate.md)
+- 1740 [A slow start shifts no later wave](1740-a-slow-start-shifts-no-later-wave.md)
 
 ## Garbage collection, repair and expansion
 
@@ -114,6 +116,8 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1380 [Deltas from the sums of slivers](1380-deltas-from-sums-of-slivers.md)
 - 1242 [Fewer and larger batches, and one buffer for a write](1242-fewer-and-larger-batches.md)
 - 1500 [Compaction makes stripes, and writes do not](1500-compaction-makes-stripes.md)
+- 1540 [Deltas against the peers](1540-deltas-against-the-peers.md)
+- 1541 [Deltas at a lower CPU cost](1541-deltas-at-a-lower-cpu-cost.md)
 
 ## Scale
 
@@ -404,6 +408,10 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 928 [A full grid that had lost three nodes did not use those that were added](928-full-grid-ignores-added-nodes.md)
 - 952 [A disk with no room fetches a last batch at each try](952-a-last-batch-is-fetched-without-room.md)
 - 1157 [The checks before a release used up the disks that they checked](1157-the-checks-before-a-release-used-up-the-disks.md)
+- 1620 [Compacting ahead of need](1620-compacting-ahead-of-need.md)
+- 1621 [Work that backups wait for has no budget](1621-work-that-backups-wait-for.md)
+- 1622 [Lost blocks, and disks that stay full](1622-lost-blocks-and-full-disks.md)
+- 1623 [Slow links, and old epochs](1623-slow-links-and-old-epochs.md)
 
 ## Bugs: restores and lookups
 
