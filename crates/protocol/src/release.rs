@@ -48,13 +48,13 @@ impl Releaser<'_> {
         if container.term > self.supernode.term || self.pinned.contains(&container) {
             return ReleaseDecision::Keep;
         }
-        if self.redundant.contains(&(slot, holder)) && holders.previous_owners.contains(&holder) {
+        let is_in_use = self.state.index.containers().contains_key(&container);
+        if is_in_use && self.redundant.contains(&(slot, holder)) && holders.previous_owners.contains(&holder) {
             return ReleaseDecision::Delete;
         }
         // A container that is no longer in use has been rewritten, and so may still have fragments of a lost block.
         // Only the owner is sure to have taken part in the rewrite.
         if holders.names(holder.disk) {
-            let is_in_use = self.state.index.containers().contains_key(&container);
             return match holder.disk == holders.owner.disk {
                 _ if is_in_use => ReleaseDecision::Keep,
                 true => ReleaseDecision::Delete,
@@ -147,6 +147,7 @@ mod tests {
         let handed_over = Releaser { redundant: &[(1, previous_owner)], ..after_a_loss };
         assert_eq!(holders.map(|holder| handed_over.decide(holder, live, 1)), [Keep, Delete, LastCopy]);
         assert_eq!(handed_over.decide(previous_owner, live, 0), Keep);
+        assert_eq!(handed_over.decide(previous_owner, emptied, 1), Keep, "it may have an older coding");
         let unsure = Releaser { has_ruled_out_losses: false, ..releaser };
         assert_eq!(holders.map(|holder| unsure.decide(holder, emptied, 1)), [Delete, AskAgain, AskAgain]);
     }
