@@ -25,8 +25,8 @@ pub struct Gathering<'a> {
     pub supernode: &'a Supernode,
     /// The supernode's holders, in the order in which they are asked.
     pub sources: Vec<Shard>,
-    /// How many of the first sources are likely to answer promptly.
-    prompt: usize,
+    /// For each source, whether it is unlikely to answer at all.
+    is_stuck: Vec<bool>,
     blocks: Vec<Block>,
     /// Set at the start, and whenever a requested fragment turns out to be missing, corrupt or overdue.
     needs_requests: bool,
@@ -86,14 +86,19 @@ enum Asked {
 }
 
 impl<'a> Gathering<'a> {
-    pub fn new(supernode: &'a Supernode, parts: Vec<Part>, is_avoided: impl Fn(NodeId) -> bool) -> Self {
+    pub fn new(
+        supernode: &'a Supernode,
+        parts: Vec<Part>,
+        is_avoided: impl Fn(NodeId) -> bool,
+        is_stuck: impl Fn(NodeId) -> bool,
+    ) -> Self {
         let mut sources: Vec<_> = Shard::all_of(supernode).collect();
         // The sort is stable, so the nine data slots, which need no Reed-Solomon decoding, come first. A slot that has
         // changed owner goes later, since it is not known which of its holders has the fragment.
         let slot = |shard: &Shard| &supernode.slots[usize::from(shard.slot)];
         let is_late = |shard: &Shard| is_avoided(shard.holder.node) || slot(shard).mount.is_none();
         sources.sort_by_cached_key(|shard| (is_late(shard), !slot(shard).previous_owners.is_empty()));
-        let prompt = sources.partition_point(|shard| !is_late(shard));
+        let is_stuck = sources.iter().map(|shard| is_stuck(shard.holder.node) || slot(shard).mount.is_none()).collect();
         let asked = vec![Asked::No; sources.len()];
         let block = |Part { location, piece }| Block {
             location,
@@ -106,7 +111,7 @@ impl<'a> Gathering<'a> {
             asked: asked.clone(),
         };
         let blocks = parts.into_iter().map(block).collect();
-        Self { supernode, sources, prompt, blocks, needs_requests: true }
+        Self { supernode, sources, is_stuck, blocks, needs_requests: true }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -119,13 +124,16 @@ impl<'a> Gathering<'a> {
         if !std::mem::take(&mut self.needs_requests) {
             return requests;
         }
+        let answering = self.is_stuck.iter().filter(|is_stuck| !**is_stuck).count();
         for (index, block) in self.blocks.iter_mut().enumerate().filter(|(_, block)| !block.is_complete()) {
             let needed = block.location.payload.fragments_needed();
-            // Decoding reads nine times as much. It is worth that only if it can do without the holders that are late.
-            let worth_asking = if self.prompt < needed { &self.sources } else { &self.sources[..self.prompt] };
-            let is_due =
-                |(shard, asked): (_, &Asked)| block.lies_at(shard) && matches!(asked, Asked::No | Asked::Waiting);
-            if let Some(source) = worth_asking.iter().zip(&block.asked).position(is_due) {
+            // Decoding reads nine times as much. It is worth that only if it can do without the holders that are stuck.
+            let is_due = |&source: &usize| {
+                block.lies_at(&self.sources[source])
+                    && matches!(block.asked[source], Asked::No | Asked::Waiting)
+                    && (!self.is_stuck[source] || answering < needed)
+            };
+            if let Some(source) = (0..self.sources.len()).find(is_due) {
                 if std::mem::replace(&mut block.asked[source], Asked::Waiting) == Asked::No {
                     requests.entry(source).or_default().push(index);
                 }
@@ -147,6 +155,13 @@ impl<'a> Gathering<'a> {
             }
         }
         requests
+    }
+
+    /// Whether a hedge would have a piece decoded.
+    pub fn awaits_a_piece(&self) -> bool {
+        self.blocks.iter().filter(|block| !block.is_complete()).any(|block| {
+            self.sources.iter().zip(&block.asked).any(|(shard, asked)| *asked == Asked::Waiting && block.lies_at(shard))
+        })
     }
 
     pub fn is_peer(&self, source: usize) -> bool {

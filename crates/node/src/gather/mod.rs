@@ -140,11 +140,21 @@ pub struct BlockReader {
     /// Nodes whose disks were lately busy, or slower than decoding around them. Kept apart from the nodes that have
     /// failed, since the leaders on these nodes may be healthy.
     slow_holders: Shunned,
+    /// Nodes at which a read has lately stood still. Only that is worth decoding a stripe's piece for.
+    stuck_holders: Shunned,
+    /// When a read of pieces was last late, although it had got something.
+    crowded: Mutex<Option<Instant>>,
 }
 
 impl BlockReader {
     pub fn new(host: Arc<dyn Host>, rpc: Arc<Rpc>) -> Self {
-        Self { host, rpc, slow_holders: Shunned::default() }
+        Self {
+            host,
+            rpc,
+            slow_holders: Shunned::default(),
+            stuck_holders: Shunned::default(),
+            crowded: Mutex::default(),
+        }
     }
 
     /// Copies one holder's fragments of `locations`, without verifying them. If the holder fails, or is so slow that
@@ -220,6 +230,13 @@ impl BlockReader {
         }
     }
 
+    /// Whether a read that is late may only be waiting behind others.
+    fn may_be_crowded(&self, progress: &Progress) -> bool {
+        let mut crowded = self.crowded.lock();
+        *crowded = progress.last().max(*crowded);
+        crowded.is_some_and(|at| at.elapsed() < LONGEST_STANDSTILL)
+    }
+
     /// Reads parts of several supernodes. The iterator decodes them lazily, in the order given, on any thread.
     async fn gather_parts(
         &self,
@@ -228,7 +245,8 @@ impl BlockReader {
         progress: &Progress,
     ) -> impl Iterator<Item = Result<Bytes, Shortfall>> + Send + use<> {
         let is_avoided = |node| self.rpc.shunned.contains(node) || self.slow_holders.contains(node);
-        let begin = |(supernode, parts)| Gathering::new(supernode, parts, is_avoided);
+        let is_stuck = |node| self.rpc.shunned.contains(node) || self.stuck_holders.contains(node);
+        let begin = |(supernode, parts)| Gathering::new(supernode, parts, is_avoided, is_stuck);
         let mut gatherings: Vec<_> = shares.into_iter().map(begin).collect();
         let (mut calls, mut timer) = (FuturesUnordered::new(), HedgeTimer::new());
         let (began, mut insists_until) = (timer.began, None);
@@ -291,6 +309,17 @@ impl BlockReader {
                     timer.since = Instant::now();
                 }
                 Err(_) => {
+                    // Decoding a piece moves nine times its bytes. On full links, each such hedge would cause the next.
+                    if !purpose.is_background()
+                        && gatherings.iter().any(Gathering::awaits_a_piece)
+                        && self.may_be_crowded(progress)
+                    {
+                        if progress.last().map_or(began, |last| last.max(began)).elapsed() < LONGEST_WAIT {
+                            timer.since = Instant::now();
+                            continue;
+                        }
+                        timer.awaited.keys().for_each(|holder| self.stuck_holders.add(holder.node));
+                    }
                     gridvault_protocol::mark("a hedged read");
                     if purpose.is_background() {
                         timer.awaited.keys().for_each(|holder| self.rpc.shunned.add(holder.node));
