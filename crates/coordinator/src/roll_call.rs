@@ -2,13 +2,10 @@
 
 use std::sync::Arc;
 
-use gridvault_protocol::{
-    detector::timeouts::{HEARTBEAT_EVERY, SILENT},
-    roll_call::Roll,
-};
+use gridvault_protocol::{detector::timeouts::SILENT, roll_call::Roll};
 use gridvault_wire::{
     Fault, ask,
-    roll_call::{PAUSE_PER_NODE, RECENT, RollCall, RollCaller, TakeRoll},
+    roll_call::{LONGEST_PAUSE, PAUSE_PER_NODE, RECENT, RollCall, RollCaller, TakeRoll},
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -38,7 +35,7 @@ pub async fn take_roll(shared: &Shared, TakeRoll(grid): TakeRoll) -> Result<Arc<
         let endpoint = map.endpoint(node).ok_or(Fault::Misdirected)?;
         shared.unless_down(node, ask(shared.network(), endpoint, &call, call.patience + latency.stretch(SILENT))).await
     };
-    let pause = HEARTBEAT_EVERY.min(PAUSE_PER_NODE * shared.map().nodes.len() as u32);
+    let pause = LONGEST_PAUSE.min(PAUSE_PER_NODE * shared.map().nodes.len() as u32);
     let roll = shared.roll_calls.caller.take(pause, || shared.map(), ask).await;
     let before = shared.roll_calls.last.lock().replace((roll.clone(), Instant::now()));
     if roll.knows_of_a_loss

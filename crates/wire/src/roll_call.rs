@@ -30,10 +30,10 @@ requests! {
 
 /// A disk earns one read for roll calls in this time, whoever takes them.
 pub const READ_EVERY: Duration = Duration::from_millis(500);
-/// The coordinator's roll calls are this far apart for each node that they ask, but no further than its heartbeats.
+/// One caller's roll calls are this far apart for each node that they ask, so their cost does not grow with the grid.
 pub const PAUSE_PER_NODE: Duration = Duration::from_micros(2500);
-/// Gateways that each take their own keep them this far apart.
-pub const GATEWAY_PAUSE: Duration = Duration::from_millis(600);
+/// They are never further apart than this. Gateways that each take their own keep to it on any grid.
+pub const LONGEST_PAUSE: Duration = Duration::from_millis(600);
 /// So many commits that share one roll call are a crowd.
 const CROWD: u64 = 4;
 /// For this long, an outcome is good enough to give hits by.

@@ -12,7 +12,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
-    roll_call::{GATEWAY_PAUSE, RECENT, RollCall, RollCaller, TakeRoll},
+    roll_call::{LONGEST_PAUSE, RECENT, RollCall, RollCaller, TakeRoll},
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -50,7 +50,7 @@ impl RollCalls {
         let ask = |node, call| ask_node(router, node, call);
         let roll = match shared {
             Some(roll) => roll,
-            None => self.caller.take(GATEWAY_PAUSE, || router.map.current().unwrap_or_else(|_| map.clone()), ask).await,
+            None => self.caller.take(LONGEST_PAUSE, || router.map.current().unwrap_or_else(|_| map.clone()), ask).await,
         };
         *self.last.lock() = Some((roll.clone(), Instant::now()));
         Ok(roll)
