@@ -53,3 +53,5 @@ What is left is the work itself. A client of 5 MB changes a few leaves, fewer th
 
 **Open.** Backups that take their own roll calls are outside the bound of two reads a second. Here they made each of 24 disks in memory read 365 to 400
 times a second. Slower disks should make commits overlap, so that they share the grid's, but that was not measured.
+
+The pause of 0.2 s between roll calls (ba7b1ee3) has been taken back, for the reads. That was not measured again.

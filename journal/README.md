@@ -57,6 +57,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1720 [A block can be lost and yet readable](1720-lost-and-yet-readable.md)
 - 1730 [A mount's rate against that of `get`](1730-a-mounts-rate.md)
 - 1740 [A slow start shifts no later wave](1740-a-slow-start-shifts-no-later-wave.md)
+- 1760 [Hedged reads of stripes fed on themselves](1760-hedges-of-stripes-fed-on-themselves.md)
 
 ## Garbage collection, repair and expansion
 
@@ -142,6 +143,9 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 133 [Failures under load, on separate machines](133-failures-on-separate-machines.md)
 - 1155 [Scale, as measured up to 0.1.0](1155-scale-up-to-0.1.0.md)
 - 1660 [Listing a prefix without asking every node](1660-listing-a-prefix-without-every-node.md)
+- 1600 [What a night costs 240 processes](1600-what-a-night-costs-240-processes.md)
+- 1601 [A node with two million files](1601-a-node-with-two-million-files.md)
+- 1602 [A coordinator of 16,384 supernodes](1602-a-coordinator-of-16384-supernodes.md)
 
 ## Access, operation and clients
 
