@@ -3,7 +3,7 @@
 use anyhow::Context;
 use futures::TryStreamExt;
 use gridvault_api::{Deletion, Error, Key, Root};
-use gridvault_client::Client;
+use gridvault_client::{Client, Error::Refused};
 use gridvault_grpc::ClientConfig;
 
 use super::{
@@ -37,7 +37,12 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let remove = async {
         let found = scope.look_up_even_a_marker(&args.key, version).await?.version;
         let delete = if version.is_some() { Deletion::Only(found) } else { Deletion::Through(found) };
-        scope.client.delete(&args.key, delete).await.map(|()| delete)
+        match scope.client.delete(&args.key, delete).await {
+            Err(Refused(denied @ Error::Denied(_))) if version.is_none() => {
+                Err(Refused(last_lock(&scope.client, &args.key, &denied).await.unwrap_or(denied)))
+            }
+            outcome => outcome.map(|()| delete),
+        }
     };
     match remove.await.with_context(|| format!("cannot remove {key}"))? {
         Deletion::Only(version) | Deletion::Unfinished(version) => {
@@ -46,6 +51,14 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         Deletion::Through(version) => note(format_args!("Deleted {key} up to version {version}")),
     }
     Ok(())
+}
+
+/// The grid names the oldest version that is locked. It is the lock that ends last which says when to try again.
+async fn last_lock(client: &Client, key: &Key, denied: &Error) -> Option<Error> {
+    let mut locked = client.versions(key, false).await.ok()?;
+    locked.retain(|root| root.locked_until_ms >= root.held_until_ms);
+    locked.iter().find(|root| root.refusal() == *denied)?;
+    locked.iter().max_by_key(|root| root.locked_until_ms).map(Root::refusal)
 }
 
 /// Fails unless the token may delete the key, whether or not there is such a key.
