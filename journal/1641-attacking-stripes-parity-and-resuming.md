@@ -49,6 +49,9 @@ It has six more promises, and the phases `four-lost` and `resume`. One tenant's 
 | 1641 | The two new phases | 3,910 | A new listing after the abandonment was blamed for lacking the abandoned keys. It has a promise of its own. |
 | 1642 | 14ffbf9c, a debug build | 21,911 | All 71 kept, at a load average of 145 |
 | 1644 | c8cf75b0 | 29,170 | 67 of 71 kept. In `crowd`, 105 of 200 restores had not ended after 300 s. |
+| 1644 | 501cdfa5, 8 phases | 6,632 | None broken. `crowd` again followed `four-lost`; its slowest restore took 210 s. |
+| 1649 | 501cdfa5, 14 other phases | 16,066 | None broken |
+| 1650 | 501cdfa5, the last 6 | 9,253 | `no-false-alarm` broken: one status of 415 said `unavailable`, with no node down, as 12 file systems filled. |
 
 Seed 1644 ran `crowd` after `four-lost` had striped all the data, and 1642 before. It needed no failure. Sixty restores on links of
 30 Mbit/s took 38 s, and 148 s once they were striped, for which the nodes sent 7.7 times the bytes instead of 2.2. Pieces were decoded around
@@ -62,4 +65,4 @@ It failed its 30 minutes at c8cf75b0, with seed 1645, `--busy` and 189 faults. N
   the active coordinator changed about 11 times. Whether the load alone explains that is not known.
 - The final reading ran out of its 180 s with 174 of the roots unread. `inspect` found all 81,463 blocks with 12 fragments.
 
-It has not been run again.
+[1920](1920-attacking-what-was-only-read.md) has what its record shows.

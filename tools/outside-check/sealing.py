@@ -1,5 +1,6 @@
 """Clients that seal streams and directories with a secret, and readers who lack it."""
 
+import os
 import random
 from pathlib import Path
 
@@ -26,16 +27,29 @@ class Sealing(Feature):
         self.calls.run("stranger", *arguments, key=key, version=version, after=lambda _, out: {"size": len(out)})
 
     def at_rest(self) -> None:
-        """Searches the bare disks for sealed bytes, and for plain ones to show that the search can find any."""
+        """Searches for sealed bytes and file names, and for plain ones to show that the search can find any."""
         plain = (TELLTALE[0] + 3, TELLTALE[1])
         self.calls.insist(self.calls.put, "telltale/plain", [plain])
         self.calls.insist(self.calls.put, "telltale/sealed", [])
-        found = {plain: 0, TELLTALE: 0}
-        for path in (path for node in self.grid.nodes for path in Path(self.grid.disk(node)).rglob("*")):
+        pairs = [(piece(*plain), piece(*TELLTALE)), *zip(self.one_file("plain"), self.one_file("sealed"), strict=True)]
+        found = [{"plain": 0, "sealed": 0} for _ in pairs]
+        folders = [*map(self.grid.disk, self.grid.nodes), f"{self.grid.folder}/second"]
+        for path in (path for folder in folders for path in Path(folder).rglob("*") if path.is_file()):
             try:
                 data = path.read_bytes()
-            except (IsADirectoryError, FileNotFoundError):
+            except FileNotFoundError:
                 continue
-            for each in found:
-                found[each] += piece(*each)[100:124] in data
-        self.record.add(op="search", found={"plain": found[plain], "sealed": found[TELLTALE]})
+            for counts, pair in zip(found, pairs, strict=True):
+                for kind, text in zip(counts, pair, strict=True):
+                    counts[kind] += text[100:108] in data or text[108:116] in data  # A fragment may end within one.
+        for counts in found:
+            self.record.add(op="search", found=counts)
+
+    def one_file(self, kind: str) -> tuple[bytes, bytes]:
+        """Backs up a directory with one file, and returns its name and its bytes. Neither can be compressed."""
+        rng, folder = random.Random(kind), Path(self.calls.scratch())
+        name, data = rng.randbytes(250).translate(None, b"/\0"), rng.randbytes(20_000)
+        folder.mkdir()
+        (folder / os.fsdecode(name)).write_bytes(data)
+        self.calls.insist(self.calls.backup, f"dirs/{kind}/telltale", str(folder))
+        return name, data
