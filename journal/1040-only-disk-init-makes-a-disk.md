@@ -30,7 +30,7 @@ of ours is still a disk, and gets a new id at its mount.
 Four scenarios caught that. And since the simulator now draws a disk's id earlier, every seed became another run. That showed that a
 scrub did not cut short the pause of up to 160 s between looks at damaged blocks, so that 94 readable blocks stayed "lost". Now it does.
 
-A tester found that a node without a disk kept its ports open and silent, which cost each client 1.5 s; it now hangs up. A random run found a new
+A test on real processes showed that a node without a disk kept its ports open and silent, which cost each client 1.5 s; it now hangs up. A random run found a new
 disk that could never prove its identity's sector bad, since its only other files were in its overlay and could not be read from the device.
 
 **Cost.** One more command for each drive, and a wiped folder is no longer filled again by itself. A node with no disk at all counts as

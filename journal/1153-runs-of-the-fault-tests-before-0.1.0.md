@@ -57,7 +57,7 @@ run before did not record such waits. That has been [mended since](604-a-restore
 epochs and 4,304 backups. A read waited 6.5 s at most, and a write 17 s. So did 92296441, with seed 602: 231 faults, 179
 splits, 274 epochs and 4,363 backups. A read waited 8.5 s at most, and a write 10 s.
 
-Testers with checkers of their own then found over 60 more bugs on real processes, many of them in the fixes for the others
+Separately written checkers then found over 60 more bugs on real processes, many of them in the fixes for the others
 (journal, 683 to 692 and 780 on). So a run that keeps every promise shows less than it seems to.
 
 Besides the 1,000 seeds of `scripts/test`, the simulator ran 2,000 new ones on 5ace4f59 and 2,500 on 92296441, and none failed. Of 1,500 on

@@ -24,7 +24,7 @@ use tonic::body::Body;
 use crate::{
     CALLS_HEADER, ClientCredentials, DOMAIN_HEADER, GRID_HEADER, Traffic,
     congestion::Congestion,
-    errors::{from_status, unreachable},
+    errors::{describe, from_status, unreachable},
     proto::{PulseRequest, blocks_client::BlocksClient},
     socket::Socket,
 };
@@ -73,7 +73,7 @@ impl Connection {
     ) -> Result<Self> {
         let socket = Socket::connect(address, congestion.clone(), credentials.limit.as_ref());
         let connect = async { credentials.tls.connect(socket.await?).await };
-        let socket = connect.await.map_err(|error| unreachable(endpoint, error))?;
+        let socket = connect.await.map_err(|error| unreachable(endpoint, describe(&error)))?;
         let (sender, driver) = Builder::new(TokioExecutor::new())
             .max_frame_size(FRAME_BYTES)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)

@@ -1,7 +1,7 @@
 //! The mapping between API errors and gRPC statuses. Each kind of error has its own code or trailer, so the mapping
 //! loses nothing in either direction.
 
-use std::error::Error as _;
+use std::{error::Error as _, io};
 
 use gridvault_api::Error;
 use tonic::{Code, Status, metadata::MetadataValue};
@@ -72,5 +72,13 @@ pub fn unreachable(gateway: &str, why: impl std::fmt::Display) -> Error {
 
 fn root_cause(status: &Status) -> String {
     let cause = std::iter::successors(status.source(), |&cause| cause.source()).last();
-    cause.map_or_else(|| status.message().to_owned(), ToString::to_string)
+    cause.map_or_else(|| status.message().to_owned(), describe)
+}
+
+/// TLS reports a gateway's death as a breach of its protocol, which would send the reader to the certificates.
+pub fn describe(cause: &(dyn std::error::Error + 'static)) -> String {
+    match cause.downcast_ref().map(io::Error::kind) {
+        Some(io::ErrorKind::UnexpectedEof) => "it closed the connection".into(),
+        _ => cause.to_string(),
+    }
 }

@@ -13,7 +13,8 @@ use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_api::{Completeness, Facts, IsAwaited, Kind, Pace, SignedTime, WriteOrder, *};
 use gridvault_block::{Address, Block, Child, Compressed, Domain, Epoch, Height, Receipt, Salt, Subtree};
-use gridvault_grpc::{Remote, Traffic, proto};
+use gridvault_grpc::{ClientCredentials, Remote, Traffic, proto};
+use gridvault_tls::{Acceptor, Authority, Connector, Credentials, Subject, client_config};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use prost::Message;
 use tokio::{
@@ -706,4 +707,33 @@ async fn a_root_request_learns_that_its_client_has_hung_up() {
         () = until(&mirror.changes, 2) => {}
     }
     tokio::time::timeout(Duration::from_secs(120), until(&mirror.unawaited, 1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_gateway_that_dies_is_not_blamed_on_tls() {
+    let folder = tempfile::tempdir().unwrap();
+    let authority = Authority::create(&folder.path().join("grid")).unwrap();
+    authority.issue("n1", &[], Subject::Member, &folder.path().join("n1")).unwrap();
+    let acceptor =
+        Acceptor(Some(Credentials::load(&folder.path().join("n1")).unwrap().server_config(&["h2"]).unwrap()));
+    let connector = Connector(Some(client_config(authority.certificate(), &["h2"]).unwrap()));
+    let credentials = ClientCredentials::new(connector, &"id.secret".parse().unwrap());
+
+    for dies_in_handshake in [true, false] {
+        let (listener, endpoint) = listen().await;
+        let gateway = Remote::new(&endpoint, &credentials, Arc::default()).unwrap();
+        let die = async {
+            let mut socket = listener.accept().await.unwrap().0;
+            if !dies_in_handshake {
+                let mut calls = h2::server::handshake(acceptor.accept(&mut socket).await.unwrap()).await.unwrap();
+                calls.accept().await.unwrap().unwrap();
+            }
+            // Closing a socket that has unread bytes would reset it, which is another error.
+            socket.shutdown().await.unwrap();
+            socket
+        };
+        let (outcome, _socket) = tokio::join!(gateway.hello(), die);
+        let said = outcome.unwrap_err().to_string();
+        assert!(said.ends_with(&format!("{endpoint}: it closed the connection")), "{said}");
+    }
 }

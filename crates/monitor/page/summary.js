@@ -46,6 +46,8 @@ export function advice(status) {
   const forDisks = status.health === 'unavailable' || status.lost_blocks
     ? 'It may hold the last copies: mount it again, or copy its folder to a drive that works. Wipe nothing.'
     : 'Replace it.';
+  const isFourDown = status.obstacle === 'fragments' && down.length && !status.lost_blocks &&
+    Math.min(...status.supernodes.map(it => it.fragments)) === 8;
   return [
     status.ungoverned?.advice,
     status.lost_blocks && `${count(status.lost_blocks, 'block')} out of reach. \`gridvault verify\` names the backups.`,
@@ -57,7 +59,9 @@ export function advice(status) {
     !status.coordinator && !status.ungoverned &&
       'No coordinator is active, so failover and garbage collection wait. Start one.',
     down.length && `${count(down.length, 'node')} down (${some(down)}). Start ${down.length > 1 ? 'them' : 'it'} again.`,
-    status.obstacle && `Repair cannot finish: ${OBSTACLES[status.obstacle]}.`,
+    isFourDown
+      ? 'Data that is coded 8+4 is not lost. It is repaired after `gridvault node forget` for each node that is gone.'
+      : status.obstacle && `Repair cannot finish: ${OBSTACLES[status.obstacle]}.`,
     failing.length && `${count(failing.length, 'node')} with a missing or failed disk (${some(failing.map(folders))}). ${forDisks}`,
     full.length && `${count(full.length, 'node')} nearly full. Add nodes, or \`gridvault expire\`.`,
     drained.length && `Drained, and ready to be switched off: ${some(drained)}.`,

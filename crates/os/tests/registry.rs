@@ -101,6 +101,15 @@ async fn a_register_of_another_format_is_not_taken_for_a_damaged_one() {
 }
 
 #[tokio::test]
+async fn a_silent_member_is_named_without_a_scheme_that_it_was_not_given() {
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = silent.local_addr().unwrap().to_string();
+    let registry = EtcdRegistry::new(&[format!("https://{address}")], "/test/", Default::default()).unwrap();
+    let error = registry.get("map").await.unwrap_err().to_string();
+    assert!(error.contains(&address) && !error.contains("http://"), "{error}");
+}
+
+#[tokio::test]
 async fn etcd_keeps_the_contract_with_any_one_member_frozen_or_dead() {
     let etcd = Etcd::start();
     let registry = EtcdRegistry::new(&etcd.endpoints, "/test/", Default::default()).unwrap();

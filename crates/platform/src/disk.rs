@@ -85,7 +85,7 @@ pub trait Files: Send + Sync {
     /// Creates the file if need be.
     fn set_length(&self, name: &str, length: u64) -> io::Result<()>;
 
-    /// Creates the file or makes it longer, if need be, and sets space aside for its first `length` bytes. So writing
+    /// Creates the file or makes it longer, if need be, and allocates space for its first `length` bytes. So writing
     /// them needs no free space later, as far as the file system can promise that. `length` is at least the file's.
     fn allocate(&self, name: &str, length: u64) -> io::Result<()> {
         self.set_length(name, length)

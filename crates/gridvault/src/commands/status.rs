@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gridvault_api::{Error, Health, NodeStatus, Status, SupernodeStatus};
+use gridvault_api::{Error, Health, NodeStatus, Obstacle, Status, SupernodeStatus};
 use gridvault_client::{Client, Options};
 use gridvault_protocol::SLOTS;
 use tokio::time::{Instant, sleep};
@@ -212,10 +212,19 @@ fn summary(status: &Status) -> Vec<Vec<String>> {
 /// Why repair is not running, if it is blocked or waiting.
 fn delay(status: &Status) -> Option<String> {
     match (status.obstacle, status.repair_wait_seconds) {
+        _ if is_four_down(status) => Some("waits until the nodes that are down return or are given up".into()),
         (Some(obstacle), _) => Some(format!("cannot finish: {obstacle}")),
         (None, 0) => None,
         (None, wait) => Some(format!("begins in {}, unless what is down returns (rebuild_after)", time(wait))),
     }
+}
+
+/// Whether the nodes that are down leave eight fragments: too few to go on with, but enough for data that is coded 8+4.
+fn is_four_down(status: &Status) -> bool {
+    status.obstacle == Some(Obstacle::Fragments)
+        && status.lost_blocks == 0
+        && status.supernodes.iter().map(|supernode| supernode.fragments).min() == Some(8)
+        && status.nodes.iter().any(|node| !node.up && !node.drained)
 }
 
 /// What the next epoch is waiting for, if it is well overdue at `now`, the time since 1970.
@@ -314,6 +323,9 @@ fn advice(status: &Status) -> Option<&'static str> {
     } else if !status.nodes.iter().any(is_missed) && status.lost_blocks > 0 {
         "Some blocks are lost; `gridvault verify` names the backups affected. Any old disk that comes back is used to \
          repair them, and so is a new backup of the same data."
+    } else if is_four_down(status) {
+        "Some data cannot be read. Bring back the nodes that are down. Data that is coded 8+4 still has enough fragments: \
+         `--last-known` restores it, and it is repaired after `gridvault node forget NAME` for each node that is gone."
     } else if status.lost_blocks > 0 || status.health == Health::Unavailable {
         "Some data cannot be read. Bring back the nodes that are down; `gridvault verify` names the backups affected."
     } else if status.doubtful_blocks > 0 {
@@ -380,6 +392,20 @@ mod tests {
     fn without_a_coordinator_backups_are_said_to_go_on_only_if_they_do() {
         assert!(advice(&Status { writable: true, ..grid(14) }).unwrap().contains("so do backups"));
         assert!(advice(&Status { writable: false, ..grid(14) }).unwrap().contains("backups fail"));
+    }
+
+    #[test]
+    fn with_eight_fragments_left_the_status_gives_the_way_out() {
+        let shown = |fragments, lost_blocks| {
+            let mut status = Status { health: Health::Unavailable, lost_blocks, ..grid(16) };
+            status.obstacle = Some(Obstacle::Fragments);
+            status.supernodes = vec![SupernodeStatus { fragments, ..Default::default() }];
+            status.nodes[..4].iter_mut().for_each(|node| node.up = false);
+            let shown = render(&status, false);
+            ["cannot finish", "--last-known", "node forget"].map(|part| shown.contains(part))
+        };
+        assert_eq!(shown(8, 0), [false, true, true]);
+        assert_eq!([shown(7, 0), shown(8, 1)], [[true, false, false]; 2]);
     }
 
     #[test]

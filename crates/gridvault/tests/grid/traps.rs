@@ -45,6 +45,19 @@ fn a_prefix_that_is_a_name_does_not_reach_a_longer_name() {
 }
 
 #[test]
+fn a_refused_rm_names_the_lock_that_ends_last() {
+    let grid = Grid::up("--nodes 12");
+    for length in ["1h", "30d", "2h"] {
+        grid.run(&format!("put ledger --lock-for {length}")).succeeds();
+    }
+    for (line, version) in [("rm ledger", 2), ("rm ledger --version 1", 1)] {
+        let said = grid.run(line).exits(77).stderr;
+        assert!(said.contains(&format!("version {version} is locked until")), "{said}");
+    }
+    assert_eq!(grid.versions("ledger").len(), 3);
+}
+
+#[test]
 fn minutes_are_not_mistaken_for_months() {
     let grid = Grid::up("");
     let said = grid.run("put ledger --lock-for 6m").succeeds().stderr;

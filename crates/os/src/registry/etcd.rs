@@ -135,7 +135,7 @@ impl EtcdRegistry {
                 Ok(Err(status)) => status.message().to_owned(),
                 Err(_) => format!("no reply within {TIMEOUT:?}"),
             };
-            failures.push(format!("{}: {why}", self.member(turn).uri()));
+            failures.push(format!("{}: {why}", address(self.member(turn).uri())));
             let mut current = self.current.lock();
             if current.turn == turn {
                 // Always open a new connection, as an old one may be half dead.
@@ -150,12 +150,17 @@ impl EtcdRegistry {
     }
 }
 
+/// A member's `host:port`. Its URI's scheme is `http` even with TLS, which [`channel`] adds beneath it.
+fn address(member: &Uri) -> &str {
+    member.authority().map_or("", |authority| authority.as_str())
+}
+
 fn channel(member: &Endpoint, tls: &Connector) -> Channel {
     let tls = tls.clone();
     member.connect_with_connector_lazy(tower::service_fn(move |to: Uri| {
         let tls = tls.clone();
         async move {
-            let addresses = crate::resolve(to.authority().map_or("", |authority| authority.as_str())).await?;
+            let addresses = crate::resolve(address(&to)).await?;
             let socket = TcpStream::connect(&addresses[..]).await?;
             socket.set_nodelay(true)?;
             tls.connect(socket).await.map(TokioIo::new)
