@@ -278,7 +278,10 @@ class Grid:
         self.roots, self.children, self.locations = {}, {}, collections.defaultdict(list)
         self.containers = collections.defaultdict(list)
         kept = (old for it in folders for kind in ("rejoined", "set-aside") for old in pathlib.Path(it).glob(f"{kind}/*"))
-        for disk in map(Disk, [*folders, *kept]):
+        disks = list(map(Disk, [*folders, *kept]))
+        if not any(disk.paths for disk in disks):
+            sys.exit("none of these folders is a disk with data; name those that hold `identity` and `chains`")
+        for disk in disks:
             if any(identity["format"] not in (5, 6, 7, 8, 9, 10) for identity in disk.decode("identity", "Identity")):
                 sys.exit(f"{disk.folder} is of another format")
             # Recovery needs neither file. They are decoded only to check that their documented layouts are right.
