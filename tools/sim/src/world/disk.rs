@@ -8,7 +8,7 @@ use gridvault_protocol::map::DiskId;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::{Dice, Process, Step, World, file::File, hardware::Pool};
+use super::{Dice, Process, Step, World, file::File, folder::Folder, hardware::Pool};
 
 const EMFILE: i32 = 24;
 
@@ -83,21 +83,17 @@ impl DiskFault {
 }
 
 #[derive(Clone, Default)]
-pub struct Snapshot(BTreeMap<String, File>);
+pub struct Snapshot(Folder);
 
 #[derive(Default)]
 struct State {
-    files: BTreeMap<String, File>,
+    files: Folder,
     fault: Option<DiskFault>,
     /// The space that other programs take on the file system.
     foreign_bytes: u64,
 }
 
 impl State {
-    fn used_bytes(&self) -> u64 {
-        self.files.values().map(File::length).sum()
-    }
-
     /// See [`DiskFault::ReadsBeforeWriting`].
     fn read_page_at(&self, name: &str, edge: u64) -> io::Result<()> {
         let is_bad = || self.files.get(name).is_some_and(|file| file.is_inside_a_bad_sector(edge));
@@ -151,7 +147,7 @@ impl SimDisk {
         shortages.lasting += usize::from(fault.is_some_and(DiskFault::takes_space));
         state.fault = fault;
         state.foreign_bytes = match fault {
-            Some(DiskFault::Crowded(left)) => self.capacity_bytes.saturating_sub(state.used_bytes() + left),
+            Some(DiskFault::Crowded(left)) => self.capacity_bytes.saturating_sub(state.files.used_bytes() + left),
             _ => 0,
         };
     }
@@ -159,7 +155,7 @@ impl SimDisk {
     /// The bytes that each kind of file takes.
     pub fn bytes_by_kind(&self) -> BTreeMap<String, u64> {
         let mut kinds = BTreeMap::new();
-        for (name, file) in &self.state.lock().files {
+        for (name, file) in self.state.lock().files.iter() {
             let kind = name.strip_prefix("chains/").and_then(|rest| rest.split('/').nth(1)).unwrap_or(name);
             *kinds.entry(kind.chars().take_while(char::is_ascii_lowercase).collect()).or_default() += file.length();
         }
@@ -398,7 +394,7 @@ impl Mounted {
         if matches!(state.fault, Some(DiskFault::KeptFull | DiskFault::KeptFullCopyOnWrite)) {
             return 0;
         }
-        self.disk.capacity_bytes.saturating_sub(state.used_bytes() + state.foreign_bytes)
+        self.disk.capacity_bytes.saturating_sub(state.files.used_bytes() + state.foreign_bytes)
     }
 }
 

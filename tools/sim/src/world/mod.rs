@@ -6,6 +6,7 @@
 mod dice;
 mod disk;
 mod file;
+mod folder;
 mod hardware;
 mod network;
 mod process;
