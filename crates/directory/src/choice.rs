@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::TryStreamExt;
-use globset::{GlobBuilder, GlobMatcher};
+use globset::{GlobBuilder, GlobSet};
 
 use crate::{
     Browser, Catalog, Entry, Error, Problem, Result,
@@ -27,7 +27,7 @@ pub struct Choice {
 struct Meaning {
     /// The path itself, or the directory in which all that a pattern matches must lie.
     path: PathBuf,
-    pattern: Option<GlobMatcher>,
+    pattern: Option<GlobSet>,
 }
 
 impl Browser {
@@ -117,7 +117,9 @@ fn as_pattern(typed: &Path) -> Result<Meaning> {
     let pattern = whole.to_str().and_then(|text| GlobBuilder::new(text).literal_separator(true).build().ok());
     let pattern = pattern.ok_or_else(|| Error::NoSuchPath(typed.into(), None))?;
     let path = whole.components().take_while(|step| !has_wildcards(step)).collect();
-    Ok(Meaning { path, pattern: Some(pattern.compile_matcher()) })
+    let too_complex =
+        |_| Error::Pattern(format!("the pattern {:.100}", typed.to_string_lossy()), "it is too complex".into());
+    Ok(Meaning { path, pattern: Some(GlobSet::new([pattern]).map_err(too_complex)?) })
 }
 
 #[derive(Default)]
@@ -125,7 +127,7 @@ struct Chooser<'a> {
     /// Sorted.
     paths: Vec<&'a Path>,
     /// Each with its position among what was typed, and whether it has matched anything.
-    patterns: Vec<(usize, &'a GlobMatcher, bool)>,
+    patterns: Vec<(usize, &'a GlobSet, bool)>,
     entries: Vec<Entry>,
     chosen: Vec<Range<usize>>,
     /// The depth of the chosen entry that the walk is under.
