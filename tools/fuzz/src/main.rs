@@ -27,10 +27,22 @@ mod tcp {
     pub mod lanes;
 }
 #[allow(dead_code)]
+#[path = "../../../crates/gridvault/src/commands/hook.rs"]
+mod hook;
+#[path = "../../../crates/gridvault/src/moment.rs"]
+mod moment;
+#[path = "../../../crates/mount/src/names.rs"]
+mod names;
+#[allow(dead_code)]
 #[path = "../../../crates/gridvault/src/units.rs"]
 mod units;
-/// Where `units` prints its warnings, which a fuzzer has no use for.
+/// What those expect of the program.
 mod commands {
+    /// One whose clocks change at midnight, and that has skipped a day.
+    pub fn local_zone() -> Result<jiff::tz::TimeZone, jiff::Error> {
+        jiff::tz::TimeZone::get("Pacific/Apia")
+    }
+
     pub mod console {
         pub fn note(_: impl std::fmt::Display) {}
     }

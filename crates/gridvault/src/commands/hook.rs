@@ -32,7 +32,7 @@ pub struct Ready {
 }
 
 impl Ready {
-    fn parse(line: &[u8]) -> anyhow::Result<Self> {
+    pub fn parse(line: &[u8]) -> anyhow::Result<Self> {
         let text = str::from_utf8(line).ok().and_then(|text| text.strip_suffix('\n'));
         match text.unwrap_or_default().split_whitespace().collect::<Vec<_>>()[..] {
             [uri, ref rest @ ..] if uri.starts_with("nbd") && rest.len() <= 1 => {

@@ -19,6 +19,7 @@ mod s3;
 mod secret;
 mod tls;
 mod tree;
+mod typed;
 mod wires;
 
 pub struct Target {
@@ -29,7 +30,7 @@ pub struct Target {
 
 impl Target {
     pub fn has_varints(&self) -> bool {
-        !["http2", "clients", "tree", "wires", "tls", "config", "monitor", "exclusions", "secret", "cache"]
+        !["http2", "clients", "tree", "wires", "tls", "config", "monitor", "exclusions", "secret", "cache", "typed"]
             .contains(&self.name)
     }
 }
@@ -62,5 +63,6 @@ pub static TARGETS: &[Target] = &targets![
     map,
     registry,
     config,
+    typed,
     cache
 ];

@@ -202,7 +202,13 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let trailer = "x-amz-content-sha256:STREAMING-UNSIGNED-PAYLOAD-TRAILER\nx-amz-decoded-content-length:4\nx-amz-trailer:x-amz-checksum-crc32";
     let retention =
         "<Retention><Mode>COMPLIANCE</Mode><RetainUntilDate>2999-01-01T00:00:00Z</RetainUntilDate></Retention>";
+    let lifecycle = "<LifecycleConfiguration><Rule><ID>r</ID><Filter><Prefix>a</Prefix></Filter><Status>Enabled</Status>\
+        <Expiration><Days>30</Days></Expiration><NoncurrentVersionExpiration><NoncurrentDays>7</NoncurrentDays>\
+        <NewerNoncurrentVersions>2</NewerNoncurrentVersions></NoncurrentVersionExpiration></Rule></LifecycleConfiguration>";
     let requests = [
+        ("PUT /bkt", "lifecycle=", "", lifecycle),
+        ("GET /bkt", "lifecycle=", "", ""),
+        ("DELETE /bkt", "lifecycle=", "", ""),
         ("GET /", "max-buckets=1", "", ""),
         ("GET /bkt", "delimiter=%2F&encoding-type=url&list-type=2&max-keys=2&prefix=a&start-after=a", "", ""),
         ("GET /bkt", "key-marker=a%2Fb&max-keys=1&version-id-marker=null&versions=", "", ""),
