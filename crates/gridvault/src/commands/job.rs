@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::Parser;
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process_group, test_kill_process_group};
 use serde::Deserialize;
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, BufReader},
@@ -57,6 +57,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let Cli { command, grid, .. } = Cli::try_parse_from(&line).with_context(unusable)?;
     let (key, domain) = match &command {
         crate::Command::Client(super::Command::Backup(backup)) => (&backup.key, &backup.domain),
+        crate::Command::Client(super::Command::Put(put)) if put.reads_stdin() => {
+            bail!("{}: a job has no stdin, so `put` needs a file, or \"--\" and a command", unusable())
+        }
         crate::Command::Client(super::Command::Put(put)) => (&put.key, &put.domain),
         _ => bail!("{}: `run` must begin with \"backup\" or \"put\", and then the key", unusable()),
     };
@@ -83,6 +86,7 @@ impl Job {
         let [verb, key, rest @ ..] = &self.run[..] else { bail!("`run` needs at least a command and a key") };
         ensure!(!verb.starts_with('-') && !key.starts_with('-'), "in `run`, options come after the key");
         let key = key.replace("{host}", &nix::unistd::gethostname()?.to_string_lossy());
+        ensure!(!key.contains(['{', '}', '$', '`']), "no shell reads the key, and only {{host}} is filled in: {key}");
         line.extend([verb, &key].into_iter().chain(rest).map(OsString::from));
         Ok(line)
     }
@@ -166,7 +170,13 @@ impl Stop {
         };
         for signal in [Signal::TERM, Signal::KILL] {
             let _ = kill_process_group(group, signal);
-            if timeout(GRACE, step.wait()).await.is_ok() {
+            let all_have_ended = async {
+                let _ = step.wait().await;
+                while test_kill_process_group(group).is_ok() {
+                    sleep(Duration::from_millis(50)).await;
+                }
+            };
+            if timeout(GRACE, all_have_ended).await.is_ok() {
                 break;
             }
         }

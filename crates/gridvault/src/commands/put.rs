@@ -62,6 +62,13 @@ pub struct Args {
     pub domain: DomainArg,
 }
 
+impl Args {
+    pub fn reads_stdin(&self) -> bool {
+        let names_no_file = self.file.as_ref().is_none_or(|file| file == "-" || file == "/dev/stdin");
+        names_no_file && self.command.is_empty() && !self.export.names_a_disk()
+    }
+}
+
 /// What the new version builds on, and whether and how it is retained.
 #[derive(clap::Args)]
 pub struct VersionArgs {

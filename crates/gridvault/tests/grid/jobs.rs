@@ -50,9 +50,21 @@ fn the_last_script_runs_however_a_job_ends_and_the_grid_hears_of_each_failure() 
     assert_eq!(job.wait().unwrap().code(), Some(1));
     has_ended_with("told to stop");
 
+    let lingering = r#"(trap "sleep 1; touch ended" TERM; touch trapped; for _ in {1..600}; do sleep 1; done); true"#;
+    write(&format!("before = '{lingering}'\nrun = ['put', 'web/h', '--', 'echo', '1']"));
+    let mut job = grid.command(line).spawn();
+    wait_until("it has begun", || grid.path("trapped").exists());
+    send(job.id(), Signal::SIGTERM);
+    wait_until("the last script has run", || grid.path("cleaned").exists());
+    assert!(grid.path("ended").exists() && !job.wait().unwrap().success());
+
     for (text, words) in [
         ("run = ['rm', 'web/a']", "must begin with"),
         ("run = ['backup', 'web/a', '.', '--exlude', 'x']", "--exclude"),
+        ("run = ['put', 'web/a']", "no stdin"),
+        ("run = ['put', 'web/a', '-']", "no stdin"),
+        ("run = ['backup', 'web/{hostname}', '.']", "only {host}"),
+        ("run = ['backup', 'web/$(hostname)', '.']", "only {host}"),
         ("run = 'backup web/a .'", "sequence"),
         ("run = ['backup', 'web/a', '.']\nbefor = 'true'", "befor"),
         ("run = ['backup', 'web/a', '.']\nstop_after = 'soon'", "stop_after"),
