@@ -35,6 +35,13 @@ use crate::watch::Watch;
 /// A split weighs as much as this many other new terms, since all 12 peers copy the log for each child.
 const TERMS_PER_SPLIT: usize = 8;
 
+/// How many planned changes may be under way at once. Each keeps 12 nodes busy and its supernode's writes waiting. A large
+/// backup writes all over the grid, and a roll call asks all of it, so both wait for the slowest change. In a large grid a
+/// node therefore takes part in about one at a time, or in none.
+fn planned_changes_at_once(nodes: usize) -> usize {
+    (nodes / 2).min(12 + nodes / 32)
+}
+
 #[derive(Default)]
 pub struct Terms {
     failovers: BTreeMap<Prefix, Failover>,
@@ -137,7 +144,8 @@ impl Terms {
         self.failovers.retain(|prefix, _| map.supernodes.contains_key(prefix));
         let grid = GridSnapshot { map, health_view, layout: Default::default(), watch };
         let changing = self.changing(map, health_view);
-        let mut planned_changes = self.rate_limit((map.nodes.len() / 2).saturating_sub(changing), planned_changes);
+        let allowance = planned_changes_at_once(map.nodes.len()).saturating_sub(changing);
+        let mut planned_changes = self.rate_limit(allowance, planned_changes);
         let due = map.supernodes.values().filter_map(|supernode| {
             let failover = self.failovers.entry(supernode.prefix).or_insert_with(|| Failover::new(supernode.term, 0));
             failover.due(&grid, supernode, planned_changes.remove(&supernode.prefix))

@@ -53,6 +53,22 @@ async fn a_slow_plan_holds_back_moves_and_no_failover() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_large_grid_that_grows_hands_over_few_terms_at_once_and_a_failover_waits_for_none() {
+    let (stage, most) = (Stage::formed(96, &["a"]).await, std::cell::Cell::new(0));
+    let handovers = |map: &Map| {
+        let now = map.supernodes.values().filter(|supernode| supernode.predecessor.is_some()).count();
+        most.set(now.max(most.get()));
+        now
+    };
+    (0..16).for_each(|_| stage.add_node());
+    stage.until(|map| handovers(map) > 0).await;
+    stage.direct("n3", |node| node.dead = true);
+    assert!(stage.until(|map| owned_by(map, "n3") == 0).await < SECOND / 2);
+    stage.until(|map| handovers(map) == 0 && (96..112).all(|new| owned_by(map, &format!("n{new}")) >= 10)).await;
+    assert!(most.get() <= 15, "{most:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_disk_that_stays_slow_is_tried_ever_more_rarely() {
     let stage = Stage::formed(16, &["a"]).await;
     stage.direct("n3", |node| node.slow = true);

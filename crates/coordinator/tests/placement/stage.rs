@@ -93,6 +93,12 @@ impl Stage {
         stage
     }
 
+    pub fn add_node(&self) {
+        let nodes = &mut self.0.lock().nodes;
+        let number = nodes.len() as u64;
+        nodes.insert(format!("n{number}"), Actor { number, ..Actor::default() });
+    }
+
     async fn register(&self) {
         let (reports, coordinators): (Vec<_>, Vec<_>) = {
             let script = self.0.lock();
