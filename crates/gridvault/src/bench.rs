@@ -100,7 +100,7 @@ pub struct RunArgs {
     /// For `small`: backups a second in the second phase [default: half of the top rate]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
     rate: Option<u64>,
-    /// For `overload`: the bytes a second that all clients offer together [default: as many as they can]
+    /// For `overload` and later nights: the bytes a second that all clients offer [default: as many as they can]
     // Off by default, to find the top rate. Set it to hold the load at a multiple of that, as in journal 106. It has no
     // gain to measure.
     #[arg(long, value_name = "SIZE", value_parser = parse_rate)]

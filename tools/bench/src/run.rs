@@ -61,7 +61,8 @@ pub struct Settings {
     pub duration: Option<Duration>,
     /// Small backups a second.
     pub rate: Option<u64>,
-    /// The rate at which the clients of an overload read their sources. `None` for as fast as they can.
+    /// The rate at which the clients of an overload read their sources, or over which the starts of a later night are
+    /// spread. `None` for as fast as they can.
     pub offered_bytes_per_second: Option<u64>,
     /// How many backups are restored beside the largest.
     pub sample: usize,

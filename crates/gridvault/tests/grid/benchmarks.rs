@@ -45,6 +45,14 @@ fn an_overload_offers_no_more_than_it_is_told_to_and_reports_its_probes() {
 }
 
 #[test]
+fn a_later_night_spreads_its_starts_over_the_time_that_its_offer_takes() {
+    let report =
+        Grid::up("").run("bench night --seed 1 --clients 20 --size 2MiB --nights 2 --offer 2MiB --json").json();
+    assert_eq!(report["phases"][1]["completed"], 20);
+    assert!(report["phases"][1]["seconds"].as_f64() >= Some(0.7), "{report}");
+}
+
+#[test]
 fn shards_run_one_workload_between_them() {
     let grid = Grid::up("");
     let shard = |index| {

@@ -1,14 +1,17 @@
 //! Clients that all back up at once, night after night.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use anyhow::Result;
 use gridvault_api::{Deletion, Key, Root, rfc3339};
 use gridvault_client::{Client, MemoryCache, PutOptions};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{Workload, prefix};
-use crate::{Recipe, Run, backups, run::Measured, totals::Totals};
+use crate::{Recipe, Run, backups, dice::Dice, run::Measured, totals::Totals};
 
 /// The date of the first night with dated keys: 30 December 2026, so that even a short run has a new year in it.
 const FIRST_NIGHT_MS: u64 = 1_798_588_800_000;
@@ -60,10 +63,15 @@ impl Run {
         let (started, keep, dated_keys) = (Instant::now(), self.settings.keep, self.settings.dated_keys);
         let mut later_nights: Option<Measured> = None;
         for (night, done) in (self.settings.from_night..u32::MAX).zip(1..) {
-            let jobs = machines
-                .into_iter()
-                .map(|machine| machine.back_up(night, keep, dated_keys, self.settings.whole))
-                .collect();
+            let (spread_ms, whole) = (self.spread_ms(night), self.settings.whole);
+            let job = |machine: Machine| async move {
+                if spread_ms > 0 {
+                    let mut dice = Dice::new(machine.recipe.seed).fork(machine.recipe.client);
+                    sleep(Duration::from_millis(dice.below(spread_ms))).await;
+                }
+                machine.back_up(night, keep, dated_keys, whole).await
+            };
+            let jobs = machines.into_iter().map(job).collect();
             let measured;
             (machines, measured) = self.phase(&format!("night-{night}"), jobs).await?;
             match &mut later_nights {
@@ -86,6 +94,12 @@ impl Run {
             self.report("later-nights", &sum);
         }
         Ok(newest(&machines))
+    }
+
+    /// The time over which a night's backups begin, each at a random moment.
+    fn spread_ms(&self, night: u32) -> u64 {
+        let rate = self.settings.offered_bytes_per_second.filter(|_| night > 0);
+        rate.and_then(|rate| self.settings.bytes.saturating_mul(1000).checked_div(rate)).unwrap_or(0)
     }
 
     async fn machines(&self, workload: Workload) -> Result<Vec<Machine>> {
