@@ -110,6 +110,6 @@ fn an_altered_index_is_refused_or_stays_within_the_tree() {
 #[test]
 fn a_pattern_that_is_too_complex_is_refused() {
     let (browser, _) = open(stream_of(random_tree(&mut StdRng::seed_from_u64(3), 9), 200)).unwrap();
-    let nested = format!("{}x{}", "{a,b".repeat(400), "}".repeat(400));
+    let nested = format!("{}x{}", "{a,b".repeat(100), "}".repeat(100));
     assert!(matches!(now(browser.choose(&[nested.into()])), Err(Error::Pattern(..))));
 }

@@ -57,6 +57,7 @@ fn the_last_script_runs_however_a_job_ends_and_the_grid_hears_of_each_failure() 
     send(job.id(), Signal::SIGTERM);
     wait_until("the last script has run", || grid.path("cleaned").exists());
     assert!(grid.path("ended").exists() && !job.wait().unwrap().success());
+    has_ended_with("web/h");
 
     for (text, words) in [
         ("run = ['rm', 'web/a']", "must begin with"),
