@@ -146,6 +146,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1600 [What a night costs 240 processes](1600-what-a-night-costs-240-processes.md)
 - 1601 [A node with two million files](1601-a-node-with-two-million-files.md)
 - 1602 [A coordinator of 16,384 supernodes](1602-a-coordinator-of-16384-supernodes.md)
+- 1880 [A first look at 1,008 nodes](1880-a-first-look-at-1008-nodes.md)
 
 ## Access, operation and clients
 
@@ -230,6 +231,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1350 [Attacks on lifecycle rules, retention and deltas](1350-attacks-on-lifecycle-retention-and-deltas.md)
 - 1640 [Two broken promises, and a review of the last mends](1640-reviewing-the-last-mends.md)
 - 1641 [Attacking stripes, 8+4, resumed backups and `overdue`](1641-attacking-stripes-parity-and-resuming.md)
+- 1920 [Attacking what had only been read](1920-attacking-what-was-only-read.md)
 
 ## Code review and terminology
 
@@ -245,6 +247,8 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 111 [Disks by their dirty bitmaps](111-disks-by-their-dirty-bitmaps.md)
 - 112 [libnbd, loaded at run time](112-libnbd-loaded-at-run-time.md)
 - 113 [Leaving the page cache alone](113-leaving-the-page-cache-alone.md)
+- 1940 [The manual, from 44,000 words to under 35,000](1940-the-manual-under-35000-words.md)
+- 1941 [Shipped lines and special states, at 0.1.0 and before 0.2.0](1941-lines-and-special-states.md)
 
 ## Bugs: terms, failover and the registry
 
