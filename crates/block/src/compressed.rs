@@ -43,7 +43,7 @@ pub struct Compressed {
     pub codec: Codec,
     /// The length of the data once decompressed.
     pub data_bytes: u32,
-    #[serde(deserialize_with = "crate::zero_copy::bytes")]
+    #[serde(with = "crate::zero_copy")]
     pub bytes: Bytes,
 }
 

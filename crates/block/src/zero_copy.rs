@@ -1,18 +1,38 @@
-//! Zero-copy deserialization: large byte fields share the memory of the message that they arrived in.
+//! Zero-copy serialization, for `#[serde(with)]`: a large byte field shares its memory with the message that it is sent
+//! or received in. Use it only for short-lived fields, since each keeps its whole message in memory.
 //!
-//! Serde can borrow a slice of its input, but does not know which [`Bytes`] owns that slice. So the owning message is
-//! kept in a thread-local while it is decoded.
+//! Serde passes slices around, and does not know which [`Bytes`] owns one. So the owner is kept in a thread-local.
 
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Deserializer, Serializer};
+
+/// A shorter field is cheaper to copy than to send as a part of its own.
+const LEAST_SHARED_BYTES: usize = 4096;
 
 thread_local! {
     static MESSAGE: RefCell<Bytes> = const { RefCell::new(Bytes::new()) };
+    static FIELD: RefCell<Bytes> = const { RefCell::new(Bytes::new()) };
 }
 
-/// Runs `decode`, during which fields that are marked with [`bytes()`] share the memory of `message`.
+pub fn serialize<S: Serializer>(field: &Bytes, to: S) -> Result<S::Ok, S::Error> {
+    FIELD.set(field.clone());
+    let outcome = to.serialize_bytes(field);
+    FIELD.take();
+    outcome
+}
+
+/// The field that is being serialized, if `slice` is all of it, and is worth sharing.
+#[inline]
+pub fn owner_of(slice: &[u8]) -> Option<Bytes> {
+    if slice.len() < LEAST_SHARED_BYTES {
+        return None;
+    }
+    FIELD.with_borrow(|field| std::ptr::eq(slice, &**field).then(|| field.clone()))
+}
+
+/// Runs `decode`, during which the marked fields share the memory of `message`.
 pub fn from<T>(message: &Bytes, decode: impl FnOnce(&[u8]) -> T) -> T {
     let outer = MESSAGE.replace(message.clone());
     let decoded = decode(message);
@@ -20,8 +40,7 @@ pub fn from<T>(message: &Bytes, decode: impl FnOnce(&[u8]) -> T) -> T {
     decoded
 }
 
-/// A `deserialize_with` function. Use it only for short-lived fields, since each keeps its whole message in memory.
-pub fn bytes<'de, D: Deserializer<'de>>(from: D) -> Result<Bytes, D::Error> {
+pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Bytes, D::Error> {
     let slice = <&[u8]>::deserialize(from)?;
     Ok(MESSAGE.with_borrow(|message| {
         let (outer, inner) = (message.as_ptr_range(), slice.as_ptr_range());

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use bytes::Bytes;
+use gridvault_platform::Message;
 use gridvault_protocol::{delta::MapDelta, map::Map};
 use gridvault_wire::{Fault, control::Deltas, encode_request};
 
@@ -17,7 +17,7 @@ pub struct History {
     /// Oldest first.
     deltas: VecDeque<Arc<MapDelta>>,
     /// The requests that have been encoded since the last change, by their number of deltas. Most nodes get the same.
-    encoded: BTreeMap<usize, Result<Bytes, Fault>>,
+    encoded: BTreeMap<usize, Result<Message, Fault>>,
 }
 
 impl History {
@@ -31,7 +31,7 @@ impl History {
     }
 
     /// The encoded [`Deltas`] that follow `version`. There are none if they are no longer kept.
-    pub fn since(&mut self, version: u64) -> Result<Bytes, Fault> {
+    pub fn since(&mut self, version: u64) -> Result<Message, Fault> {
         let deltas = Deltas(self.deltas.iter().skip_while(|delta| delta.base() != version).cloned().collect());
         self.encoded.entry(deltas.0.len()).or_insert_with(|| encode_request(&deltas)).clone()
     }

@@ -51,7 +51,7 @@ use bytes::Bytes;
 pub use form::form;
 use gridvault_api::{AdminReply, DomainFigures, RegistryFault, Status, Ungoverned};
 use gridvault_block::Salt;
-use gridvault_platform::{Platform, Registry, RegistryError, Service};
+use gridvault_platform::{Message, Platform, Registry, RegistryError, Service};
 use gridvault_protocol::{
     lineage::MapId,
     map::{GridId, Map, Settings},
@@ -287,7 +287,7 @@ impl Coordinator {
 
 #[async_trait::async_trait]
 impl Service for Coordinator {
-    async fn handle(self: Arc<Self>, request: Bytes) -> Bytes {
+    async fn handle(self: Arc<Self>, request: Bytes) -> Message {
         let request = match Incoming::parse(request) {
             Ok(request) => request,
             Err(fault) => return gridvault_wire::reject(fault),

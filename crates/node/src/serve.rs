@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
-use gridvault_platform::Service;
+use gridvault_platform::{Message, Service};
 use gridvault_protocol::{lineage::Acceptor, report::NodeReport};
 use gridvault_wire::{
     Fault, Incoming, Request,
@@ -42,7 +42,7 @@ const REVOCATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[async_trait]
 impl Service for Node {
-    async fn handle(self: Arc<Self>, request: Bytes) -> Bytes {
+    async fn handle(self: Arc<Self>, request: Bytes) -> Message {
         let incoming = match Incoming::parse(request) {
             Ok(incoming) => incoming,
             Err(fault) => return reject(fault),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use gridvault_api::Error;
+use gridvault_platform::Message;
 use gridvault_wire::reject;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -35,12 +36,12 @@ impl Default for Unsent {
 impl Unsent {
     /// The same reply, which counts until it is dropped, or a refusal if there is no room. To wait for room would keep it
     /// in memory too.
-    pub fn admit(&self, reply: Bytes) -> Bytes {
-        if reply.len() <= SHORT_BYTES {
+    pub fn admit(&self, reply: Message) -> Message {
+        if reply.length() <= SHORT_BYTES {
             return reply;
         }
-        match self.0.clone().try_acquire_many_owned(reply.len().min(MAX_BYTES) as u32) {
-            Ok(_permit) => Bytes::from_owner(Counted { reply, _permit }),
+        match self.0.clone().try_acquire_many_owned(reply.length().min(MAX_BYTES) as u32) {
+            Ok(_permit) => Bytes::from_owner(Counted { reply: reply.joined(), _permit }).into(),
             Err(_) => reject(Error::Overloaded.into()),
         }
     }

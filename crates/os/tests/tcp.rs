@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
 use gridvault_os::TcpNetwork;
-use gridvault_platform::{Lane, MAX_MESSAGE_BYTES, Network, Service};
+use gridvault_platform::{Lane, MAX_MESSAGE_BYTES, Message, Network, Service};
 use gridvault_tls::{Acceptor, Authority, Connector};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -33,12 +33,14 @@ struct Echo {
 
 #[async_trait]
 impl Service for Echo {
-    async fn handle(self: Arc<Self>, request: Bytes) -> Bytes {
+    async fn handle(self: Arc<Self>, request: Bytes) -> Message {
         if request.starts_with(b"H") {
             self.held.fetch_add(1, SeqCst);
             self.open.subscribe().wait_for(|open| *open).await.unwrap();
         }
-        request
+        // Many parts, and some of them empty.
+        let parts = request.chunks(request.len() / 1500 + 7).flat_map(|part| [request.slice_ref(part), Bytes::new()]);
+        Message(parts.collect())
     }
 }
 
@@ -85,7 +87,7 @@ async fn each_of_many_calls_gets_its_own_reply() {
     let requests: Vec<Bytes> = lengths.map(|length| (0..length).map(|at| (at % 251) as u8).collect()).collect();
     for network in [TcpNetwork::new(), peer.network.clone()] {
         let replies =
-            join_all(requests.iter().map(|body| network.call(&peer.endpoint, Lane::Write, body.clone()))).await;
+            join_all(requests.iter().map(|body| network.call(&peer.endpoint, Lane::Write, body.clone().into()))).await;
         assert!(replies.into_iter().map(Result::unwrap).eq(requests.clone()));
     }
 }
@@ -94,7 +96,7 @@ async fn each_of_many_calls_gets_its_own_reply() {
 async fn a_full_lane_takes_no_more_and_blocks_no_other() {
     let (peer, network) = (Peer::start().await, TcpNetwork::new());
     let request = Bytes::from(vec![b'H'; 16 << 20]);
-    let writes = join_all((0..24).map(|_| network.call(&peer.endpoint, Lane::Write, request.clone())));
+    let writes = join_all((0..24).map(|_| network.call(&peer.endpoint, Lane::Write, request.clone().into())));
     let meanwhile = async {
         peer.holds(16).await;
         for lane in [Lane::Control, Lane::Read, Lane::Copy, Lane::Append, Lane::Ask, Lane::Background] {
@@ -121,7 +123,7 @@ async fn calls_fail_when_a_peer_dies_and_work_when_it_is_back() {
 async fn a_call_that_is_dropped_before_it_is_sent_leaves_nothing_behind() {
     let (peer, network) = (Peer::start().await, TcpNetwork::new());
     let request = Bytes::from(vec![b'H'; 100]);
-    assert!(network.call(&peer.endpoint, Lane::Ask, request.clone()).now_or_never().is_none());
+    assert!(network.call(&peer.endpoint, Lane::Ask, request.clone().into()).now_or_never().is_none());
     assert!(request.is_unique());
     network.call(&peer.endpoint, Lane::Ask, "ping".into()).await.unwrap();
     assert_eq!(peer.echo.held.load(SeqCst), 0);

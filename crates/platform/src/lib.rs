@@ -8,6 +8,7 @@
 
 mod disk;
 mod host;
+mod message;
 mod network;
 mod registry;
 mod version;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 
 pub use disk::{Disk, Drive, Files, Reach, Space, Stretch};
 pub use host::{Completion, Host, ProcessUsage, completion};
+pub use message::Message;
 pub use network::{Endpoint, Lane, MAX_MESSAGE_BYTES, Network, Service, Unreachable};
 pub use registry::{Registry, RegistryError, Revision};
 pub use version::OtherVersion;

@@ -5,6 +5,8 @@ use std::{sync::Arc, time::Duration};
 use async_trait::async_trait;
 use bytes::Bytes;
 
+use crate::Message;
+
 /// The most bytes in one request or reply.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
@@ -42,7 +44,7 @@ pub enum Lane {
 pub trait Network: Send + Sync + 'static {
     /// Fails when the connection fails, but may wait for ever on a frozen process, so callers must set a timeout. Calls
     /// may be reordered. A call that fails or is dropped may still be handled, even much later.
-    async fn call(&self, to: &str, lane: Lane, request: Bytes) -> Result<Bytes, Unreachable>;
+    async fn call(&self, to: &str, lane: Lane, request: Message) -> Result<Bytes, Unreachable>;
 
     /// If part of some reply from `to` has arrived on this lane, and the rest has not: how long ago its last bytes did.
     /// That tells a slow link from a silent one.
@@ -54,7 +56,7 @@ pub trait Network: Send + Sync + 'static {
 /// The server side of [`Network`]. Each call runs to its end in a task of its own, even if the caller has gone.
 #[async_trait]
 pub trait Service: Send + Sync + 'static {
-    async fn handle(self: Arc<Self>, request: Bytes) -> Bytes;
+    async fn handle(self: Arc<Self>, request: Bytes) -> Message;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -181,7 +181,7 @@ impl Serialize for Encoded {
 impl<'de> Deserialize<'de> for Encoded {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         #[derive(Deserialize)]
-        struct Fragment(#[serde(deserialize_with = "gridvault_block::zero_copy::bytes")] Bytes);
+        struct Fragment(#[serde(with = "gridvault_block::zero_copy")] Bytes);
 
         let (payload, fragments) = <(Payload, [Fragment; SLOTS])>::deserialize(from)?;
         match fragments.iter().all(|fragment| fragment.0.len() == payload.fragment_bytes() as usize) {

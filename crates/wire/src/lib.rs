@@ -7,6 +7,7 @@
 
 pub mod access;
 pub mod control;
+mod encoding;
 pub mod jobs;
 pub mod leader;
 pub mod names;

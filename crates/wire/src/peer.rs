@@ -133,7 +133,7 @@ pub struct Append {
 pub struct Fragments {
     pub container: ContainerId,
     pub offset: u32,
-    #[serde(deserialize_with = "gridvault_block::zero_copy::bytes")]
+    #[serde(with = "gridvault_block::zero_copy")]
     pub bytes: Bytes,
 }
 
@@ -337,7 +337,7 @@ pub struct FragmentsRead {
     pub has_a_queue: bool,
     /// At the gateway of the disk's node, no read has lately waited long.
     pub gateway_is_free: bool,
-    #[serde(deserialize_with = "gridvault_block::zero_copy::bytes")]
+    #[serde(with = "gridvault_block::zero_copy")]
     pub bytes: Bytes,
 }
 
@@ -407,7 +407,7 @@ impl Fill {
 pub struct Recoded {
     /// The containers that those blocks are leaving.
     pub sources: BTreeSet<ContainerId>,
-    #[serde(deserialize_with = "gridvault_block::zero_copy::bytes")]
+    #[serde(with = "gridvault_block::zero_copy")]
     pub row: Bytes,
 }
 

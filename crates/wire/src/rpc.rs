@@ -1,10 +1,12 @@
-//! Sending and serving requests: their encoding, version check, size limit, timeout and errors.
+//! Sending and serving requests: their version check, timeout and errors.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use gridvault_platform::{Lane, MAX_MESSAGE_BYTES, Network};
+use gridvault_platform::{Lane, Message, Network};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::encoding::{decode, encode};
 
 /// The version of the peer protocol. Raise it with every change to a message that an older process would misread.
 pub const VERSION: u8 = 10;
@@ -89,7 +91,7 @@ pub async fn ask_encoded<R: Request>(
     network: &dyn Network,
     to: &str,
     lane: Lane,
-    request: Bytes,
+    request: Message,
     timeout: Duration,
 ) -> Result<R::Reply, Fault> {
     match tokio::time::timeout(timeout, network.call(to, lane, request)).await {
@@ -99,7 +101,7 @@ pub async fn ask_encoded<R: Request>(
     }
 }
 
-pub fn encode_request<R: Request>(request: &R) -> Result<Bytes, Fault> {
+pub fn encode_request<R: Request>(request: &R) -> Result<Message, Fault> {
     encode(&(VERSION, R::KIND, request))
 }
 
@@ -125,7 +127,7 @@ impl Incoming {
     }
 
     /// Decodes the request, has `handler` answer it, and encodes the reply.
-    pub async fn serve<R: Request, F>(self, handler: impl FnOnce(R) -> F) -> Bytes
+    pub async fn serve<R: Request, F>(self, handler: impl FnOnce(R) -> F) -> Message
     where
         F: Future<Output = Result<R::Reply, Fault>>,
     {
@@ -136,38 +138,21 @@ impl Incoming {
     }
 
     /// The reply to a request that this process does not serve.
-    pub fn unknown(self) -> Bytes {
+    pub fn unknown(self) -> Message {
         reject(Fault::Malformed(format!("requests of kind {} are not served here", self.kind)))
     }
 }
 
 /// Encodes an error reply, which is valid for any kind of request.
-pub fn reject(fault: Fault) -> Bytes {
+pub fn reject(fault: Fault) -> Message {
     encode(&Err::<(), _>(fault)).unwrap_or_default()
-}
-
-fn encode(message: &impl Serialize) -> Result<Bytes, Fault> {
-    // The message is measured first, since growing a buffer of some megabytes would copy it several times.
-    let length = postcard::experimental::serialized_size(message).map_err(malformed)?;
-    // R19: the receiver of an oversized message would drop the connection, and every other call in flight on it.
-    if length > MAX_MESSAGE_BYTES {
-        return Err(Fault::Malformed(format!("it has {length} bytes, and the limit is {MAX_MESSAGE_BYTES}")));
-    }
-    postcard::to_io(message, Vec::with_capacity(length)).map(Bytes::from).map_err(malformed)
-}
-
-fn decode<T: DeserializeOwned>(message: &Bytes) -> Result<T, Fault> {
-    gridvault_block::zero_copy::from(message, |bytes| postcard::from_bytes(bytes)).map_err(malformed)
-}
-
-fn malformed(error: postcard::Error) -> Fault {
-    Fault::Malformed(error.to_string())
 }
 
 #[cfg(test)]
 mod tests {
     use std::task::{Context, Poll, Waker};
 
+    use gridvault_platform::MAX_MESSAGE_BYTES;
     use gridvault_protocol::{
         map::{DiskId, Holder, NodeId},
         prefix::Prefix,
@@ -181,9 +166,9 @@ mod tests {
         let holder = Holder { node: NodeId(0), disk: DiskId(0) };
         let request =
             encode_request(&ReadRun { holder, prefix: Prefix::ALL, run: 0, offset: 0, length: 0, urgency: None });
-        let incoming = Incoming::parse(request.unwrap()).unwrap();
+        let incoming = Incoming::parse(request.unwrap().joined()).unwrap();
         let serve = std::pin::pin!(incoming.serve(async |_: ReadRun| Ok(vec![0; MAX_MESSAGE_BYTES].into())));
         let Poll::Ready(reply) = serve.poll(&mut Context::from_waker(Waker::noop())) else { panic!("nothing waits") };
-        assert!(matches!(decode_reply::<ReadRun>(&reply), Err(Fault::Malformed(_))));
+        assert!(matches!(decode_reply::<ReadRun>(&reply.joined()), Err(Fault::Malformed(_))));
     }
 }

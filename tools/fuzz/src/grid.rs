@@ -81,10 +81,11 @@ struct Tapped(Arc<dyn Network>, Tap);
 
 #[async_trait]
 impl Network for Tapped {
-    async fn call(&self, to: &str, lane: Lane, bytes: Bytes) -> Result<Bytes, Unreachable> {
+    async fn call(&self, to: &str, lane: Lane, request: gridvault_platform::Message) -> Result<Bytes, Unreachable> {
+        let bytes = request.joined();
         let mut message = Message { callee: to.into(), kind: bytes[1], is_reply: false, bytes };
         self.1(&mut message);
-        message = Message { is_reply: true, bytes: self.0.call(to, lane, message.bytes).await?, ..message };
+        message = Message { is_reply: true, bytes: self.0.call(to, lane, message.bytes.into()).await?, ..message };
         self.1(&mut message);
         Ok(message.bytes)
     }

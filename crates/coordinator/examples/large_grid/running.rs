@@ -98,7 +98,7 @@ impl World {
         self.is_night.store(true, Relaxed);
         let commit = async || {
             let (began, request) = (Instant::now(), encode_request(&TakeRoll(GridId(1))).expect("it is short"));
-            let roll = decode_reply::<TakeRoll>(&coordinator.clone().handle(request).await);
+            let roll = decode_reply::<TakeRoll>(&coordinator.clone().handle(request.joined()).await.joined());
             assert!(roll.expect("it governs").failed.is_empty(), "a healthy supernode has failed a roll call");
             began.elapsed()
         };
@@ -211,7 +211,7 @@ impl World {
             _ => request.unknown(),
         };
         *stored.lock() = Some(report);
-        Some(reply)
+        Some(reply.joined())
     }
 }
 
@@ -219,7 +219,8 @@ struct Wires(Arc<World>);
 
 #[async_trait]
 impl Network for Wires {
-    async fn call(&self, to: &str, _: Lane, request: Bytes) -> Result<Bytes, Unreachable> {
+    async fn call(&self, to: &str, _: Lane, request: Message) -> Result<Bytes, Unreachable> {
+        let request = request.joined();
         let (world, endpoint, sent_bytes) = (self.0.clone(), to.to_owned(), request.len());
         let reply = self.0.node_thread.spawn(async move { world.answer(&endpoint, request).await }).await;
         let reply = reply.ok().flatten().ok_or_else(|| Unreachable { to: to.into(), why: "refused".into() })?;

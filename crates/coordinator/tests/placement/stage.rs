@@ -258,7 +258,8 @@ struct Process {
 
 #[async_trait]
 impl Network for Process {
-    async fn call(&self, to: &str, _: Lane, request: Bytes) -> Result<Bytes, Unreachable> {
+    async fn call(&self, to: &str, _: Lane, request: Message) -> Result<Bytes, Unreachable> {
+        let request = request.joined();
         let script = &self.stage.0;
         let is = |pattern: &str, name: &str| pattern == "*" || pattern == name;
         if script.lock().cuts.iter().any(|(sender, receiver)| is(sender, &self.name) && is(receiver, to)) {
@@ -266,7 +267,7 @@ impl Network for Process {
         }
         let coordinator = script.lock().coordinators.get(to).map(|(coordinator, _)| coordinator.clone());
         if let Some(coordinator) = coordinator {
-            return Ok(coordinator.handle(request).await);
+            return Ok(coordinator.handle(request).await.joined());
         }
         let delay = script.lock().nodes.get(to).map_or(Duration::ZERO, |node| node.delay);
         sleep(Duration::from_millis(2) + delay).await;
@@ -281,7 +282,7 @@ impl Network for Process {
             let audited = step.levels.iter().any(|level| level.phase == Phase::Audit);
             ready(Ok(Conclusion { audit_agrees: !(audited && script.lock().audit_disagrees), misses_blocks: false }))
         };
-        Ok(match request.kind {
+        let reply = match request.kind {
             Probe::KIND => request.serve(|probe: Probe| ready(Ok(script.lock().probed(to, probe)))).await,
             Deltas::KIND => request.serve(|deltas: Deltas| ready(Ok(script.lock().with_deltas(to, deltas)))).await,
             SavedMap::KIND => request.serve(|_: SavedMap| ready(Ok(script.lock().nodes[to].map.clone()))).await,
@@ -299,7 +300,8 @@ impl Network for Process {
             }
             Conclude::KIND => request.serve(conclusion).await,
             _ => request.unknown(),
-        })
+        };
+        Ok(reply.joined())
     }
 }
 

@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_os::{FileRegistry, TcpNetwork};
-use gridvault_platform::{Registry, Service};
+use gridvault_platform::{Message, Registry, Service};
 use gridvault_protocol::frame;
 use gridvault_wire::{Incoming, reject};
 use serde_json::Value;
@@ -55,7 +55,7 @@ struct OlderCoordinator;
 
 #[async_trait::async_trait]
 impl Service for OlderCoordinator {
-    async fn handle(self: Arc<Self>, request: Bytes) -> Bytes {
+    async fn handle(self: Arc<Self>, request: Bytes) -> Message {
         reject(Incoming::parse([&[99], &request[1..]].concat().into()).err().unwrap())
     }
 }

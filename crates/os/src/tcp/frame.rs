@@ -7,7 +7,7 @@
 use std::io;
 
 use bytes::{Buf, Bytes};
-use gridvault_platform::{Lane, MAX_MESSAGE_BYTES, OtherVersion};
+use gridvault_platform::{Lane, MAX_MESSAGE_BYTES, Message, OtherVersion};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::lanes::{self, LANES};
@@ -18,23 +18,26 @@ const VERSION: u8 = 1;
 const FIRST_BUFFER_BYTES: usize = 1 << 20;
 const GROWTH: usize = 8;
 
-pub struct Frame {
+/// A frame is sent from a [`Message`], and read into [`Bytes`].
+pub struct Frame<Body = Message> {
     pub call: u64,
-    pub body: Bytes,
+    pub body: Body,
 }
 
 impl Frame {
     /// An empty frame that the receiver ignores. It gives the kernel something to deliver, so that it notices a dead
     /// connection.
-    pub const KEEPALIVE: Self = Self { call: u64::MAX, body: Bytes::new() };
+    pub const KEEPALIVE: Self = Self { call: u64::MAX, body: Message(Vec::new()) };
 
     pub fn header(&self) -> [u8; 12] {
         let mut header = [0; 12];
-        header[..4].copy_from_slice(&u32::try_from(self.body.len()).unwrap_or(u32::MAX).to_le_bytes());
+        header[..4].copy_from_slice(&u32::try_from(self.body.length()).unwrap_or(u32::MAX).to_le_bytes());
         header[4..].copy_from_slice(&self.call.to_le_bytes());
         header
     }
+}
 
+impl Frame<Bytes> {
     pub async fn read(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
         Self::read_noting(from, || ()).await
     }

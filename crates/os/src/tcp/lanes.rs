@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use gridvault_platform::{Lane, Service};
+use gridvault_platform::{Lane, Message, Service};
 use tokio::sync::Semaphore;
 
 /// The lanes, in the order of their numbers on the wire.
@@ -60,7 +60,7 @@ impl Lanes {
     }
 
     /// Waits for capacity in the lane (backpressure), and then handles the request in a task of its own.
-    pub async fn dispatch(&self, lane: Lane, request: Bytes, deliver: impl FnOnce(Bytes) + Send + 'static) {
+    pub async fn dispatch(&self, lane: Lane, request: Bytes, deliver: impl FnOnce(Message) + Send + 'static) {
         // Charging every request at least an equal share of the bytes bounds their count as well.
         let (most_requests, most_bytes) = limits(lane);
         let charge = request.len().clamp(most_bytes / most_requests, most_bytes);

@@ -13,7 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_platform::{Endpoint, Lane};
+use gridvault_platform::{Endpoint, Lane, Message};
 use gridvault_tls::Connector;
 use parking_lot::Mutex;
 use tokio::{
@@ -62,7 +62,7 @@ pub struct Call {
 
 impl Link {
     /// Starts to connect, with a first call already waiting.
-    pub fn open(to: Endpoint, tls: Connector, lane: Lane, request: Bytes) -> (Weak<Self>, Call) {
+    pub fn open(to: Endpoint, tls: Connector, lane: Lane, request: Message) -> (Weak<Self>, Call) {
         let link = Arc::new(Self::default());
         let opened = (Arc::downgrade(&link), link.start(&mut link.calls.lock(), request));
         tokio::spawn(async move {
@@ -73,17 +73,17 @@ impl Link {
         opened
     }
 
-    /// `None` if the link has closed.
-    pub fn call(self: &Arc<Self>, request: &Bytes) -> Option<Call> {
+    /// Gives the request back if the link has closed.
+    pub fn call(self: &Arc<Self>, request: Message) -> Result<Call, Message> {
         let mut calls = self.calls.lock();
-        (!calls.closed).then(|| self.start(&mut calls, request.clone()))
+        if calls.closed { Err(request) } else { Ok(self.start(&mut calls, request)) }
     }
 
     pub fn reply_in_transit(&self) -> Option<Duration> {
         self.last_arrival.lock().map(|at| at.elapsed())
     }
 
-    fn start(self: &Arc<Self>, calls: &mut Calls, body: Bytes) -> Call {
+    fn start(self: &Arc<Self>, calls: &mut Calls, body: Message) -> Call {
         let (done, outcome) = oneshot::channel();
         let number = calls.started;
         calls.started += 1;

@@ -19,7 +19,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use gridvault_platform::{Endpoint, Lane, MAX_MESSAGE_BYTES, Network, Service, Unreachable};
+use gridvault_platform::{Endpoint, Lane, MAX_MESSAGE_BYTES, Message, Network, Service, Unreachable};
 use gridvault_tls::{Acceptor, Connector};
 use parking_lot::{Mutex, RwLock};
 use tokio::{net::TcpListener, sync::oneshot};
@@ -59,11 +59,14 @@ impl TcpNetwork {
         self.own.read().as_ref().filter(|(endpoint, _)| endpoint == to)?.1.upgrade()
     }
 
-    fn start_call(&self, to: &str, lane: Lane, request: Bytes) -> Call {
+    fn start_call(&self, to: &str, lane: Lane, mut request: Message) -> Call {
         let mut links = self.links.lock();
         let link = links.get(to).and_then(|lanes| lanes[lanes::number(lane)].upgrade());
-        if let Some(call) = link.and_then(|link| link.call(&request)) {
-            return call;
+        if let Some(link) = link {
+            match link.call(request) {
+                Ok(call) => return call,
+                Err(unsent) => request = unsent,
+            }
         }
         let (link, call) = Link::open(to.into(), self.connector.clone(), lane, request);
         links.entry(to.into()).or_default()[lanes::number(lane)] = link;
@@ -73,13 +76,13 @@ impl TcpNetwork {
 
 #[async_trait]
 impl Network for TcpNetwork {
-    async fn call(&self, to: &str, lane: Lane, request: Bytes) -> Result<Bytes, Unreachable> {
-        let outcome = if request.len() > MAX_MESSAGE_BYTES {
-            Err(format!("a request of {} bytes is too long to send", request.len()))
+    async fn call(&self, to: &str, lane: Lane, request: Message) -> Result<Bytes, Unreachable> {
+        let outcome = if request.length() > MAX_MESSAGE_BYTES {
+            Err(format!("a request of {} bytes is too long to send", request.length()))
         } else if let Some(lanes) = self.served_here(to) {
             let (done, reply) = oneshot::channel();
-            lanes.dispatch(lane, request, |reply| drop(done.send(reply))).await;
-            reply.await.map_err(|_| "the process is ending".into())
+            lanes.dispatch(lane, request.joined(), |reply| drop(done.send(reply))).await;
+            reply.await.map(Message::joined).map_err(|_| "the process is ending".into())
         } else {
             self.start_call(to, lane, request).reply().await
         };

@@ -36,7 +36,7 @@ struct Waiting {
 
 /// A frame's size including its overhead, so that a limit on bytes also limits empty frames.
 fn weight(frame: &Frame) -> usize {
-    frame.body.len() + 2 * size_of::<Frame>()
+    frame.body.length() + 2 * size_of::<Frame>()
 }
 
 impl SendQueue {
@@ -78,8 +78,11 @@ impl SendQueue {
                 continue;
             }
             self.drained.notify_one();
-            let mut slices: Vec<_> =
-                batch.iter().flat_map(|(header, frame)| [IoSlice::new(header), IoSlice::new(&frame.body)]).collect();
+            let mut slices = Vec::new();
+            for (header, frame) in &batch {
+                slices.push(IoSlice::new(header));
+                slices.extend(frame.body.0.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)));
+            }
             let mut unsent = &mut slices[..];
             while !unsent.is_empty() {
                 match to.write_vectored(unsent).await? {

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use gridvault_api::AdminCommand;
 use gridvault_coordinator::MAP_KEY;
-use gridvault_platform::Service;
+use gridvault_platform::{Message, Service};
 use gridvault_protocol::{
     map::{Map, Settings, Supernode},
     report::NodeReport,
@@ -31,7 +31,7 @@ struct Echo(NodeReport);
 
 #[async_trait]
 impl Service for Echo {
-    async fn handle(self: Arc<Self>, request: Bytes) -> Bytes {
+    async fn handle(self: Arc<Self>, request: Bytes) -> Message {
         match request[1] {
             Probe::KIND => encode(&Ok::<_, Fault>(&self.0)).into(),
             Fence::KIND => encode(&Ok::<_, Fault>(LogEnd::default())).into(),

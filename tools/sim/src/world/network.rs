@@ -11,7 +11,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
-use gridvault_platform::{Lane, MAX_MESSAGE_BYTES, Network, Service, Unreachable};
+use gridvault_platform::{Lane, MAX_MESSAGE_BYTES, Message, Network, Service, Unreachable};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, oneshot},
@@ -341,7 +341,8 @@ impl Process {
 
 #[async_trait]
 impl Network for Inside {
-    async fn call(&self, to: &str, lane: Lane, request: Bytes) -> Result<Bytes, Unreachable> {
+    async fn call(&self, to: &str, lane: Lane, request: Message) -> Result<Bytes, Unreachable> {
+        let request = request.joined();
         let (world, endpoint) = (self.0.world.clone(), to.to_owned());
         assert!(request.len() <= MAX_MESSAGE_BYTES, "a request of {} bytes", request.len());
         let kind = request.get(1).copied().unwrap_or_default();
@@ -366,7 +367,7 @@ impl Network for Inside {
                 pass(Leg::Request, request.len()).await;
                 process.transfer_on(&caller.name, lane, Leg::Request, Direction::In, request.len()).await;
                 world.trace((&endpoint, &request));
-                let reply = service.handle(request.clone()).await;
+                let reply = service.handle(request.clone()).await.joined();
                 world.trace(&reply);
                 world.wires.observer.get().inspect(|observer| observer(&request, &reply));
                 world.wires.count(kind, request.len(), reply.len());
