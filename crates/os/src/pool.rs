@@ -24,7 +24,6 @@ struct Shared {
     name: &'static str,
     most_threads: usize,
     state: Mutex<State>,
-    job_ready: Condvar,
 }
 
 #[derive(Default)]
@@ -33,14 +32,12 @@ struct State {
     bulk_jobs: VecDeque<Job>,
     is_bulks_turn: bool,
     threads: usize,
-    idle: usize,
+    /// What each idle thread waits on. The last to fall idle is woken first, since its buffers are still in the cache.
+    /// The threads that a peak has left over can then end.
+    idle: Vec<Arc<Condvar>>,
 }
 
 impl State {
-    fn waiting(&self) -> usize {
-        self.jobs.len() + self.bulk_jobs.len()
-    }
-
     fn next_job(&mut self) -> Option<Job> {
         let is_bulk = self.jobs.is_empty() || (self.is_bulks_turn && !self.bulk_jobs.is_empty());
         self.is_bulks_turn = !is_bulk;
@@ -51,7 +48,7 @@ impl State {
 impl Pool {
     pub fn new(name: &'static str, most_threads: usize) -> Self {
         let most_threads = most_threads.max(1);
-        Self(Arc::new(Shared { name, most_threads, state: Mutex::default(), job_ready: Condvar::new() }))
+        Self(Arc::new(Shared { name, most_threads, state: Mutex::default() }))
     }
 
     pub fn submit(&self, job: Job) {
@@ -66,10 +63,11 @@ impl Pool {
     fn enqueue(&self, push: impl FnOnce(&mut State)) {
         let mut state = self.0.state.lock();
         push(&mut state);
-        let needs_thread = state.waiting() > state.idle && state.threads < self.0.most_threads;
+        let idle = state.idle.pop();
+        let needs_thread = idle.is_none() && state.threads < self.0.most_threads;
         state.threads += usize::from(needs_thread);
         drop(state);
-        self.0.job_ready.notify_one();
+        idle.inspect(|job_ready| _ = job_ready.notify_one());
         if needs_thread {
             self.start_thread();
         }
@@ -87,17 +85,19 @@ impl Pool {
 
 impl Shared {
     fn work(&self) {
-        let mut state = self.state.lock();
+        let (job_ready, mut state) = (Arc::new(Condvar::new()), self.state.lock());
         loop {
             while let Some(job) = state.next_job() {
                 // A panic is caught because the S3 endpoint keeps running after one, and a thread that died here would
                 // still be counted.
                 MutexGuard::unlocked(&mut state, || drop(catch_unwind(AssertUnwindSafe(job))));
             }
-            state.idle += 1;
-            let lingered = self.job_ready.wait_for(&mut state, LINGER).timed_out();
-            state.idle -= 1;
-            if lingered && state.waiting() == 0 {
+            state.idle.push(job_ready.clone());
+            // This condition variable has no spurious wake-ups. A thread that has been taken off the list is counted on.
+            if job_ready.wait_for(&mut state, LINGER).timed_out()
+                && let Some(place) = state.idle.iter().position(|it| Arc::ptr_eq(it, &job_ready))
+            {
+                state.idle.remove(place);
                 state.threads -= 1;
                 return;
             }
