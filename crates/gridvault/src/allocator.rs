@@ -8,8 +8,9 @@ use std::{sync::Arc, time::Duration};
 
 use gridvault_platform::Host;
 
-/// A process is idle if it uses less than a twentieth of a core for this long.
-const IDLE_AFTER: Duration = Duration::from_secs(2);
+/// A process is idle if it uses less than a twentieth of a core for this long. A node of a large grid may do so all
+/// night, and has to fault its buffers in again each time that it has given them back.
+const IDLE_AFTER: Duration = Duration::from_secs(10);
 
 /// For a client, in which one thread fills buffers and another frees them.
 pub fn tune_for_streaming() {
