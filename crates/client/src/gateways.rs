@@ -295,6 +295,7 @@ impl Gateways {
 pub(crate) struct Faults {
     pub loss_suspected: bool,
     pub requires_secret: bool,
+    pub placement: api::Placement,
     pub down: Vec<RangeInclusive<Home>>,
 }
 

@@ -352,6 +352,7 @@ impl Session {
             loss_suspected: grid_info.loss_suspected,
             down: grid_info.down.clone(),
             requires_secret: grid_info.requires_secret,
+            placement: grid_info.placement,
         });
         if self.client.options.discover {
             gateways.learn(grid_info.gateways.clone());

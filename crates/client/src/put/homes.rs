@@ -11,6 +11,9 @@
 //! 4. Data that lies near a leaf that was found is probably shared too. Its leaves *spill*: they go by their own hash.
 //! 5. The rest of each bundle goes to the home of its head.
 //!
+//! A few new leaves are most likely an update that other machines have too, so they go by their own hashes. They make a
+//! bundle only if they [seem to be the client's own](own_changes), or are all of a small stream.
+//!
 //! So a leaf is seldom stored more than twice: once in a bundle, and once at its own home. While wave after wave finds
 //! nothing, as a database's do, the stream counts as *private*, only its heads are asked for, and its bundles end by
 //! their bytes.
@@ -22,9 +25,10 @@ use std::{
 
 use futures::future::try_join;
 use gridvault_api::Answer;
-use gridvault_block::{Address, ContentHash, Home, Receipt};
+use gridvault_block::{Address, ContentHash, Height, Home, Receipt};
 
 use super::{
+    leaves::Leaf,
     upload::{Lookup, Pending, Upload},
     writer::NewLeaf,
 };
@@ -33,6 +37,8 @@ use crate::{Chunking, Result, chunking::is_run_of_one_byte};
 /// A wave probes one leaf in this many, up to [`MAX_PROBES`].
 const LEAVES_PER_PROBE: usize = 4;
 const MAX_PROBES: usize = 16;
+/// A small stream may have no base. It probes at least this many, to find the head of its last version.
+const PROBES_IF_SMALL: usize = 3;
 /// A stream is private once this many bundles' worth of leaves in a row have found nothing, which is 8 MiB.
 const PRIVATE_AFTER: usize = 2;
 /// A private stream's bundle fills one write, with up to this many segments' worth of data, which is 8 MiB.
@@ -41,6 +47,8 @@ const SEGMENTS_IN_BUNDLE: u64 = 2;
 const SPARSE: u64 = 32;
 /// A leaf spills if one that was found is within this many segments of it in the stream, which is 12 MiB.
 const SPILL_DISTANCE: u64 = 3;
+/// But within no more than about `1 / N` of the stream so far, or one shared leaf would scatter all of a short one.
+const SPILL_SHARE: u64 = 8;
 /// A bundle tries this many leaves as its head, if their homes are stalled.
 const MAX_HEADS: usize = 4;
 /// How many of the stream's own leaves are remembered, at least. That is 2 GiB of new data, in 1.5 MiB.
@@ -58,6 +66,8 @@ pub(super) struct Homes<'a> {
     /// The home for new pointer blocks over bundles, and how many more it takes.
     for_pointers: Option<(Home, usize)>,
     last_bundle: Option<Home>,
+    /// The stream's length, up to the end of the present wave.
+    stream_bytes: u64,
 }
 
 /// A leaf that needs a home.
@@ -67,6 +77,7 @@ struct Homeless {
     /// Where it begins in the wave.
     offset: u64,
     bytes: u64,
+    is_own: bool,
 }
 
 type Answers = BTreeMap<Address, Answer>;
@@ -81,13 +92,14 @@ impl<'a> Homes<'a> {
             unshared_leaves: 0,
             for_pointers: None,
             last_bundle: None,
+            stream_bytes: 0,
         }
     }
 
     /// Chooses a home for each of a wave's leaves that has none.
     pub async fn place(&mut self, blocks: &mut [Pending]) -> Result<()> {
         let (mut chosen, mut leaves, mut offset) = (Choices::new(), Vec::new(), 0u64);
-        for Pending { child, data, lookup, .. } in blocks.iter() {
+        for Pending { child, data, lookup, is_own, .. } in blocks.iter() {
             if *lookup == Lookup::Unplaced
                 && data.as_ref().is_some_and(|data| !is_run_of_one_byte(data))
                 && self.recent_home(child.address).is_none()
@@ -97,12 +109,18 @@ impl<'a> Homes<'a> {
                     own: child.address,
                     offset,
                     bytes: data.as_ref().map_or(0, |it| it.len() as u64),
+                    is_own: *is_own,
                 });
             }
             offset = offset.saturating_add(child.subtree.bytes);
         }
         let (fewest, mut hits) = (fewest_to_bundle(self.chunking(), offset), Vec::new());
-        if leaves.len() >= fewest {
+        self.stream_bytes = self.stream_bytes.saturating_add(offset);
+        let is_small_and_new = self.upload.is_small && blocks.iter().all(|leaf| leaf.lookup == Lookup::Unplaced);
+        if leaves.len() < fewest && !is_small_and_new {
+            leaves.retain(|leaf| leaf.is_own);
+        }
+        if leaves.len() > 1 {
             hits = self.bundle(blocks, &leaves, fewest, &mut chosen).await?;
         }
 
@@ -120,11 +138,13 @@ impl<'a> Homes<'a> {
         Ok(())
     }
 
-    /// The home of a new pointer block, if it is not to go by its own hash. One over a bundle is this client's own,
-    /// and joins its neighbours, so that the next backup reads them in one call.
+    /// The home of a new pointer block, if it is not to go by its own hash. One over this client's own leaves
+    /// joins its neighbours, so that the next backup reads them in one call. A small stream could not find it there again.
     pub fn for_pointer(&mut self, children: &[Pending]) -> Option<Home> {
-        let bundled = children.iter().find(|child| child.lookup == Lookup::Bundled).map(|it| it.child.address.home());
-        let fresh = (bundled.or_else(|| self.for_regrouped(children))?, self.chunking().mean_children());
+        let is_delta = |height: Height| height.is_leaf() && height.has_deltas();
+        let is_own = |it: &&Pending| it.is_own || it.lookup == Lookup::Bundled || is_delta(it.child.subtree.height);
+        let own = children.iter().find(is_own).filter(|_| !self.upload.is_small).map(|it| it.child.address.home());
+        let fresh = (own.or_else(|| self.for_regrouped(children))?, self.chunking().mean_children());
         let (home, room) = self.for_pointers.filter(|(_, room)| *room > 0).unwrap_or(fresh);
         self.for_pointers = Some((home, room - 1));
         Some(home)
@@ -160,6 +180,8 @@ impl<'a> Homes<'a> {
         let bundles = self.cut_into_bundles(leaves);
         let ((heads, announced), mut answers) = try_join(self.announce_heads(&bundles), self.probe(&bundles)).await?;
         answers.extend(announced);
+        // A small stream waits for nobody. Another client with the same data chooses the same home.
+        answers.retain(|_, answer| !self.upload.is_small || *answer != Answer::Expected);
         let mut hits = self.follow(leaves, answers.values().filter_map(Answer::receipt).copied().collect()).await?;
         let (expected, missing) =
             (unfound(&answers, Answer::Expected, &hits), unfound(&answers, Answer::Missing, &hits));
@@ -175,8 +197,9 @@ impl<'a> Homes<'a> {
         let shared = BTreeSet::from_iter(hits.iter().map(|hit| &hit.address).chain(&expected).map(Address::hash));
         self.unshared_leaves = if shared.is_empty() { self.unshared_leaves + leaves.len() } else { 0 };
         chosen.extend(missing.iter().map(|leaf| (leaf.hash(), (leaf.home(), Lookup::Missing))));
-        let is_far = far_from(self.chunking(), leaves.iter().filter(|leaf| shared.contains(&leaf.own.hash())));
-        if leaves.iter().filter(&is_far).count() >= fewest {
+        let distance = (SPILL_DISTANCE * self.chunking().mean_segment_bytes()).min(self.stream_bytes / SPILL_SHARE);
+        let is_far = far_from(distance, leaves.iter().filter(|leaf| shared.contains(&leaf.own.hash())));
+        if shared.is_empty() || leaves.iter().filter(&is_far).count() >= fewest {
             self.last_bundle = heads.last().map(Address::home);
             for (bundle, head) in bundles.iter().zip(heads) {
                 let far = bundle.iter().filter(&is_far);
@@ -198,7 +221,7 @@ impl<'a> Homes<'a> {
             bytes += leaf.bytes;
             let is_full = match self.is_private() {
                 true => bytes >= enough,
-                false => self.chunking().ends_pointer(end - start, leaf.own.hash()),
+                false => !self.upload.is_small && self.chunking().ends_pointer(end - start, leaf.own.hash()),
             };
             if is_full || end == leaves.len() {
                 bundles.push(&leaves[start..end]);
@@ -230,7 +253,8 @@ impl<'a> Homes<'a> {
         }
         let mut probes = Vec::from_iter(bundles.iter().flat_map(|bundle| by_hash(bundle).split_off(1)));
         probes.sort_unstable_by_key(Address::hash);
-        probes.truncate(MAX_PROBES.min(probes.len() / LEAVES_PER_PROBE));
+        let fewest = if self.upload.is_small { PROBES_IF_SMALL } else { 0 };
+        probes.truncate((probes.len() / LEAVES_PER_PROBE).clamp(fewest, MAX_PROBES));
         self.upload.probe(&probes).await
     }
 
@@ -254,8 +278,25 @@ impl<'a> Homes<'a> {
     }
 }
 
-/// The fewest new leaves that are bundled in a wave which spans this many bytes: 16 to 64. A few sparse changes are most
-/// likely an update that other machines have too.
+/// The new ones among consecutive `leaves` that no other client is likely to have: this series of backups wrote the leaves on both
+/// sides of them, and most of the others. A clone has found most of its leaves stored, and so has no such changes.
+pub(super) fn own_changes<'l>(leaves: impl Iterator<Item = &'l Leaf>) -> BTreeSet<Address> {
+    let (mut own, mut run, mut follows_own, mut majority) = (BTreeSet::new(), Vec::new(), true, 0i64);
+    for leaf in leaves.filter(|leaf| leaf.child.subtree.height.is_leaf()) {
+        if !leaf.is_placed {
+            run.push(leaf.child.address);
+            continue;
+        }
+        let is_own = leaf.note.as_ref().is_some_and(|note| note.is_private());
+        own.extend(run.drain(..).filter(|_| follows_own && is_own));
+        follows_own = is_own;
+        majority += if is_own { 1 } else { -i64::from(leaf.note.is_some()) };
+    }
+    own.extend(run.into_iter().filter(|_| follows_own));
+    if majority > 0 { own } else { BTreeSet::new() }
+}
+
+/// So many new leaves are bundled, whoever's they seem, in a wave which spans this many bytes: 16 to 64.
 fn fewest_to_bundle(chunking: Chunking, wave_bytes: u64) -> usize {
     let mean = chunking.mean_children() as u64;
     (wave_bytes / chunking.mean_leaf_bytes() as u64 / SPARSE).clamp((mean / 4).max(2), mean) as usize
@@ -268,9 +309,8 @@ fn unfound(answers: &Answers, answer: Answer, hits: &[Receipt]) -> Vec<Address> 
 }
 
 /// Returns a test of whether a leaf lies too far from all the `shared` ones to spill.
-fn far_from<'l>(chunking: Chunking, shared: impl Iterator<Item = &'l Homeless>) -> impl Fn(&&Homeless) -> bool {
+fn far_from<'l>(distance: u64, shared: impl Iterator<Item = &'l Homeless>) -> impl Fn(&&Homeless) -> bool {
     let offsets = BTreeSet::from_iter(shared.map(|leaf| leaf.offset));
-    let distance = SPILL_DISTANCE * chunking.mean_segment_bytes();
     move |leaf| {
         offsets.range(leaf.offset.saturating_sub(distance)..=leaf.offset.saturating_add(distance)).next().is_none()
     }

@@ -360,6 +360,7 @@ impl Client {
         if !first.is_last {
             return store_leaves(&session, hint, false, false, leaves(self, scanner(), first, &mut input)).await;
         }
+        let hint = BaseHint { max_bytes: first.data_bytes(), ..hint };
         for _ in 0..MAX_TRIES {
             match store_leaves(&session, hint, true, may_carry, leaves(self, scanner(), first.clone(), &mut input))
                 .await
@@ -403,7 +404,8 @@ impl Put<'_> {
         let (session, is_small) = (self.session, first.is_small_stream());
         let upload = Upload::new(session, self.salt, &self.options.progress, is_small, self.reread).await?;
         *upload.held.lock() = (is_small && self.options.heal.is_none()).then(Held::default);
-        let hint = self.options.hint(self.key);
+        let max_bytes = if is_small { first.data_bytes() } else { u64::MAX };
+        let hint = BaseHint { max_bytes, ..self.options.hint(self.key) };
         let (mut keeping, keeper) = (pin!(keep_alive(&upload)), Keeper::new(self, &upload));
         let storing = async {
             let top = self.store(&upload, &keeper, hint, first, input).await?;
@@ -618,9 +620,10 @@ async fn keep_alive(upload: &Upload<'_>) -> Error {
 
 /// Asks the grid how it places blocks, and what the stream may build on.
 async fn survey(upload: &Upload<'_>, hint: BaseHint<'_>) -> Result<(Placement, Vec<Root>)> {
-    // A small stream has too few blocks to gain from a base or from bundles, and they would cost it round trips.
-    match upload.is_small {
-        true => Ok((Placement::Exact, Vec::new())),
+    // A stream of a few leaves gains too little from a base, which would cost it round trips.
+    let chunking = upload.session.client.options.chunking;
+    match upload.is_small && hint.max_bytes <= base::least_bytes(chunking) {
+        true => Ok((upload.session.faults().await?.placement, Vec::new())),
         false => try_join(upload.session.placement(), find_candidates(upload.session, upload.salt, hint)).await,
     }
 }

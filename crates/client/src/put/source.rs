@@ -161,6 +161,14 @@ impl Portion {
     pub fn is_small_stream(&self) -> bool {
         self.is_last && !self.pieces.iter().any(|piece| matches!(piece, Piece::Stored(_)))
     }
+
+    pub fn data_bytes(&self) -> u64 {
+        let bytes = |piece: &Piece| match piece {
+            Piece::Data(data) | Piece::Zeros(data) | Piece::Leaf(data) => data.len() as u64,
+            _ => 0,
+        };
+        self.pieces.iter().map(bytes).sum()
+    }
 }
 
 impl<'a> Input<'a> {

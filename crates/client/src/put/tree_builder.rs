@@ -134,7 +134,7 @@ impl<'a> TreeBuilder<'a> {
         }
     }
 
-    /// The list of the ids of packed leaves. A small stream has none, since it is nobody's base.
+    /// The list of the ids of packed leaves. A small stream has none, since sealing it again costs little.
     ///
     /// A list over this client's own leaves goes where those are being written, and so takes no write of its own. Any other
     /// goes where the base has it, or else with its last leaf, where every client looks.

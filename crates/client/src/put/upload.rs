@@ -60,6 +60,8 @@ pub(super) struct Pending {
     /// A leaf's data, until it is known whether the grid has the leaf. `None` for other blocks.
     pub data: Option<Bytes>,
     pub lookup: Lookup,
+    /// It is one of the [`super::homes::own_changes`].
+    pub is_own: bool,
     /// On the last leaf of a segment that the base has: the home of the base's pointer block.
     pub parent_home: Option<Home>,
     /// And the home of that block's list.
@@ -233,6 +235,7 @@ impl<'a> Upload<'a> {
             block_ref: self.receipt_table.block_ref(child.address),
             data,
             lookup,
+            is_own: false,
             parent_home: None,
             list_home: None,
         }

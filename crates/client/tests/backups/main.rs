@@ -7,6 +7,7 @@ mod deltas;
 mod disks;
 mod faults;
 mod grid;
+mod homes;
 mod random;
 mod secrets;
 mod slow_links;

@@ -33,13 +33,14 @@ use self::{
 };
 use super::{
     deltas::Settled,
+    homes::own_changes,
     leaves::Leaf,
     receipt_table::BlockRef,
     segments::{Batch, PERMIT_BYTES, Segment},
     upload::{Lookup, Pending, Run, Upload},
 };
 use crate::{
-    Error, Result,
+    Chunking, Error, Result,
     roots::{look_up, newest_own},
     session::{Session, check_answer_count},
     tree::Part,
@@ -164,12 +165,16 @@ async fn offered(session: &Session, hint: BaseHint<'_>) -> Result<Vec<Root>> {
     Ok(roots)
 }
 
-/// Those of them that a stream with this salt can use.
+/// A base has more bytes than this. The top of a smaller backup may be a leaf. Reading that takes nine fragments, which may be
+/// out of reach for days, while a pointer block takes none.
+pub(super) fn least_bytes(chunking: Chunking) -> u64 {
+    chunking.mean_segment_bytes().min(MAX_DATA_BYTES as u64)
+}
+
+/// Those of the [`offered`] backups that a stream with this salt can use.
 pub(super) async fn find_candidates(session: &Session, salt: Salt, hint: BaseHint<'_>) -> Result<Vec<Root>> {
     let (roots, mut tops) = (offered(session, hint).await?, BTreeSet::new());
-    // The top of a small backup may be a leaf. Reading that takes nine fragments, which may be out of reach for days,
-    // while a pointer block takes none.
-    let min_bytes = session.client.options.chunking.mean_segment_bytes().min(MAX_DATA_BYTES as u64);
+    let min_bytes = least_bytes(session.client.options.chunking);
     let is_usable = |root: &Root| root.salt == salt && root.bytes > min_bytes && session.client.may_share_leaves(root);
     Ok(roots.into_iter().filter(|root| is_usable(root) && tops.insert(root.address)).take(MAX_BASES).collect())
 }
@@ -393,6 +398,7 @@ pub(super) async fn take_over(
     }
     let _renewed = upload.write_deltas(&mut batch, &mut derived).await?;
     upload.seal_borrowed(&mut batch.segments, |block| derived.contains_key(block)).await;
+    let own = own_changes(batch.segments.iter().flat_map(|segment| &segment.children));
     let leaves = batch.segments.iter_mut().flat_map(|segment| &mut segment.children);
     let settled = Vec::from_iter(leaves.filter_map(|leaf| upload.deltas.get()?.settle(leaf)));
     let (mut blocks, mut freed, mut offset) = (Vec::new(), Vec::new(), batch.offset);
@@ -418,7 +424,7 @@ pub(super) async fn take_over(
                 }
                 (false, true) => upload.pending(leaf.child, leaf.data, Lookup::Unplaced),
             };
-            blocks.push(Pending { id: leaf.id, ..pending });
+            blocks.push(Pending { id: leaf.id, is_own: own.contains(&leaf.child.address), ..pending });
             offset = offset.saturating_add(leaf.child.subtree.bytes);
         }
         if let Some(last) = blocks.last_mut() {

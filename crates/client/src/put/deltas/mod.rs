@@ -112,6 +112,11 @@ impl Note {
         LeafId(self.name.hash())
     }
 
+    /// Whether this series of backups wrote the leaf.
+    pub(super) fn is_private(&self) -> bool {
+        self.entry.as_ref().is_some_and(|entry| entry.is_private)
+    }
+
     pub(super) fn may_become_a_delta(&self) -> bool {
         self.likeness.is_some()
     }
