@@ -190,11 +190,12 @@ impl Reader<'_> {
         let mut shards: Vec<_> = Shard::all_of(supernode).collect();
         let first = self.host.random() as usize % shards.len();
         shards.rotate_left(first);
-        shards.sort_by_cached_key(|shard| {
-            (self.router.rpc.shunned.contains(shard.holder.node), !shard.is_owners(supernode))
-        });
+        let is_suspect = |node| self.router.rpc.shunned.contains(node) || self.router.rpc.is_silent(node);
         let mut misses = 0;
-        for shard @ Shard { holder, prefix, .. } in shards {
+        while !shards.is_empty() {
+            // Each wait for a silent peer may have shown that others are silent too.
+            shards.sort_by_cached_key(|shard| (is_suspect(shard.holder.node), !shard.is_owners(supernode)));
+            let shard @ Shard { holder, prefix, .. } = shards.remove(0);
             let find = Find { holder, prefix, domain: self.grant.readable(), addresses: addresses.to_vec() };
             match self.router.rpc.download(holder.node, &find, FIND_TIMEOUT).await {
                 Ok(found) if found.iter().all(Option::is_some) => return found.into_iter().collect(),
