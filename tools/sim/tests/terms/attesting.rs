@@ -155,7 +155,8 @@ fn r10_a_recorded_loss_does_not_spread_while_no_coordinator_runs() {
     grid.back_up("monday", &content);
     grid.wait(Duration::from_secs(5));
     grid.strike(&grid.coordinators(), ProcessFault::Kill);
-    grid.rot_containers(&grid.nodes()[..6]);
+    // Six bits may fall three in each of two leaves, which loses neither.
+    (0..3).for_each(|_| grid.rot_containers(&grid.nodes()[..6]));
     assert!(grid.restore("monday").is_err());
     grid.wait(Duration::from_secs(60));
     assert!(grid.status().lost_blocks > 0);
