@@ -68,8 +68,19 @@ impl Pacing {
         bytes: usize,
         call: impl Future<Output = api::Result<T>>,
     ) -> api::Result<T> {
+        self.measure_by(gateway, |_| bytes, call).await
+    }
+
+    /// Like [`Self::measure`], for a call whose reply tells more about its bytes.
+    pub async fn measure_by<T>(
+        &self,
+        gateway: &dyn Gateway,
+        bytes: impl FnOnce(Option<&T>) -> usize,
+        call: impl Future<Output = api::Result<T>>,
+    ) -> api::Result<T> {
         let (began, before) = (Instant::now(), gateway.link_counts());
         let outcome = call.await;
+        let bytes = bytes(outcome.as_ref().ok());
         if let Some((before, after)) = before.zip(gateway.link_counts()) {
             let meanwhile = LinkCounts {
                 congested_bytes: after.congested_bytes.saturating_sub(before.congested_bytes),

@@ -1,11 +1,14 @@
 //! Fetching blocks from a gateway, and verifying them against their addresses (R2).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridvault_api::{self as api, StoredBlock};
-use gridvault_block::{Address, Block, Codec, Header, MAX_HEIGHT, Salt};
+use gridvault_block::{Address, Block, Child, Codec, Header, MAX_HEIGHT, Salt};
 use gridvault_platform::completion;
 use gridvault_seal::{Packer, max_packed_bytes};
 
@@ -57,26 +60,70 @@ pub(crate) async fn read(session: &Session, salt: Salt, wanted: &[Wanted]) -> Re
     fetch(session, wanted).await?.check(session, salt, wanted).or_read_again(session, salt, wanted).await
 }
 
-/// Fetches the wanted blocks, and then the bases of the deltas among them, one link of all chains at a time.
+/// Fetches the wanted blocks, and the bases of the deltas among them.
 pub(crate) async fn fetch(session: &Session, wanted: &[Wanted]) -> Result<Fetched> {
-    let mut fetched = fetch_each(session, wanted).await?;
+    fetch_given(session, wanted, &[]).await
+}
+
+/// Like [`fetch`], given `groups` of deltas that have been fetched already. Their bases are asked for in their place.
+pub(super) async fn fetch_given(session: &Session, wanted: &[Wanted], groups: &[Arc<Blocks>]) -> Result<Fetched> {
+    let mut bytes = total_bytes(wanted);
+    let most_bytes = if wanted.len() == 1 { u64::MAX } else { bytes.saturating_mul(MAX_GROWTH_BY_BASES) };
+    let (mut given, mut unread) = (Vec::new(), Vec::new());
+    for leaf in wanted {
+        let Some(group) = groups.iter().find(|group| group.contains_key(&leaf.0)) else {
+            unread.push(*leaf);
+            continue;
+        };
+        given.push((leaf.0, group[&leaf.0].clone()));
+        for base in bases_of(leaf.0, group).unwrap_or_default() {
+            if let Some(delta) = group.get(&base.address) {
+                given.push((base.address, delta.clone()));
+            } else {
+                bytes = bytes.saturating_add(base.subtree.bytes);
+                unread.extend((bytes <= most_bytes).then(|| wanted_base(&base)));
+            }
+        }
+    }
+    let mut fetched = fetch_each(session, &unread).await?;
+    fetched.blocks.extend(given);
+    with_bases(session, fetched, most_bytes, |_| true).await
+}
+
+/// Fetches deltas, and the deltas among their bases as far as all fit into twice the size of their content.
+pub(super) async fn fetch_deltas(session: &Session, wanted: &[Wanted]) -> Result<Blocks> {
+    let (fetched, most_bytes) = (fetch_each(session, wanted).await?, total_bytes(wanted).saturating_mul(2));
+    Ok(with_bases(session, fetched, most_bytes, |base| base.subtree.height.has_deltas()).await?.blocks)
+}
+
+fn total_bytes(wanted: &[Wanted]) -> u64 {
+    wanted.iter().filter_map(|(_, bytes)| *bytes).fold(0, u64::saturating_add)
+}
+
+fn wanted_base(base: &Child) -> Wanted {
+    (base.address, Some(base.subtree.bytes))
+}
+
+/// Adds the bases that the fetched deltas lack, one link of all chains at a time, up to `most_bytes` in all.
+async fn with_bases(
+    session: &Session,
+    mut fetched: Fetched,
+    most_bytes: u64,
+    is_wanted: fn(&Child) -> bool,
+) -> Result<Fetched> {
     let deltas =
         Vec::from_iter(fetched.blocks.iter().filter(|it| is_delta(it.1) && !session.leaves_packed).map(|it| *it.0));
-    let most_bytes = match wanted {
-        [_] => u64::MAX,
-        _ => MAX_GROWTH_BY_BASES * wanted.iter().filter_map(|(_, bytes)| *bytes).sum::<u64>(),
-    };
     loop {
         let mut bytes: u64 = fetched.blocks.values().map(|block| block.compressed.bytes.len() as u64).sum();
         let mut seen = BTreeSet::new();
         // A delta that breaks a limit fails when it is checked.
         let bases = deltas.iter().flat_map(|delta| bases_of(*delta, &fetched.blocks).unwrap_or_default());
         let missing = bases.filter(|base| !fetched.blocks.contains_key(&base.address) && seen.insert(base.address));
-        let fitting = missing.take_while(|base| {
+        let fitting = missing.filter(is_wanted).take_while(|base| {
             bytes += base.subtree.bytes;
             bytes <= most_bytes
         });
-        let bases = Vec::from_iter(fitting.map(|base| (base.address, Some(base.subtree.bytes))));
+        let bases = Vec::from_iter(fitting.map(|base| wanted_base(&base)));
         let more = fetch_each(session, &bases).await?.blocks;
         let as_described = bases.iter().all(|(base, bytes)| more.get(base).is_some_and(|it| has_size(it, *bytes)));
         if bases.is_empty() || !as_described {
@@ -185,7 +232,14 @@ pub(crate) async fn read_some(session: &Session, wanted: &[&Wanted]) -> Result<V
         let (count, bytes) = pacing.next_call(&*gateway, wanted.iter().copied().map(likely_bytes));
         let read = async move {
             let addresses = wanted[..count].iter().map(|(address, _)| *address).collect();
-            let blocks = pacing.measure(&*gateway, bytes, gateway.read(addresses)).await?;
+            // A delta may have a hundredth of its content's size, and would make a slow link seem fast.
+            let saved = |(wanted, block): (&&Wanted, &StoredBlock)| {
+                is_delta(block).then(|| likely_bytes(wanted).saturating_sub(block.compressed.bytes.len()))
+            };
+            let bytes = |reply: Option<&Vec<_>>| {
+                wanted.iter().zip(reply.into_iter().flatten()).filter_map(saved).fold(bytes, usize::saturating_sub)
+            };
+            let blocks = pacing.measure_by(&*gateway, bytes, gateway.read(addresses)).await?;
             if blocks.is_empty() {
                 Err(api::Error::Unavailable("the gateway returned no block".into()))
             } else {

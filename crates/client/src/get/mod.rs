@@ -6,6 +6,7 @@
 //! cores.
 
 mod cache;
+mod deltas_ahead;
 pub(crate) mod fetch;
 mod in_memory;
 mod packed;
@@ -24,7 +25,8 @@ use tokio::sync::{mpsc, oneshot};
 pub use self::verify::Wholeness;
 use self::{
     cache::{BlockCache, Hits},
-    fetch::{Fetched, fetch, wanted},
+    deltas_ahead::DeltasAhead,
+    fetch::{Fetched, fetch_given, wanted},
     verify::Visited,
 };
 use crate::{
@@ -217,6 +219,12 @@ impl Restore {
         (self.session.client.options.window_bytes / BATCHES) as u64
     }
 
+    /// On a slow link, large batches would all end together, and keep the reader waiting for minutes.
+    fn paced_batch_bytes(&self) -> u64 {
+        let client = &self.session.client;
+        self.batch_bytes().min(client.reads.limit(client) as u64)
+    }
+
     /// The sessions that fetch the batches in rotation, each from a different gateway.
     fn sessions(&self) -> Vec<Arc<Session>> {
         let is_long =
@@ -228,7 +236,8 @@ impl Restore {
     /// Walks the tree depth first, and starts a fetch for each batch of leaves.
     async fn walk(&self, salt: Salt, top: Unvisited, batches: &mpsc::Sender<PendingResult<Batch>>) -> Result<()> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
-        let (client, mut sessions) = (&self.session.client, self.sessions());
+        let (mut sessions, mut ahead) = (self.sessions(), DeltasAhead::default());
+        let mut may_probe = self.range.end - self.range.start > self.batch_bytes();
         // The blocks still to be visited. The next is on top.
         let mut stack = vec![top];
         while let Some(next) = stack.pop() {
@@ -243,17 +252,24 @@ impl Restore {
                 bytes += next.part.child.subtree.bytes;
                 batch.push(next.part);
             }
-            // On a slow link, large batches would all end together, and keep the reader waiting for minutes.
-            let is_full = || bytes >= self.batch_bytes().min(client.reads.limit(client) as u64);
+            let is_full = || bytes >= self.paced_batch_bytes();
             if !batch.is_empty() && (is_full() || batch.len() == MAX_LEAVES_IN_BATCH || stack.is_empty()) {
+                // In a long restore, one small batch is enough to show how fast the link is. Disks do not read ahead for it.
+                let is_probe = std::mem::take(&mut may_probe) && self.paced_batch_bytes() < self.batch_bytes();
+                let deltas = ahead.for_batch(self, &batch, if is_probe { &[] } else { &stack });
                 let Ok(permit) = batches.reserve().await else { break };
                 let (session, leaves) = (sessions[0].clone(), std::mem::take(&mut batch));
                 sessions.rotate_left(1);
                 let hits = Arc::new(self.cache.hits(&wanted(&leaves)));
-                permit.send(self.start(async move {
-                    let fetched = fetch(&session, &hits.misses(&wanted(&leaves))).await?;
+                let mut fetching = self.start(async move {
+                    let deltas = deltas.await?;
+                    let fetched = fetch_given(&session, &hits.misses(&wanted(&leaves)), &deltas).await?;
                     Ok((leaves, hits, fetched, session))
-                }));
+                });
+                if is_probe {
+                    fetching = std::future::ready(fetching.await).boxed();
+                }
+                permit.send(fetching);
                 bytes = 0;
             }
         }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use gridvault_api::{Root, StoredBlock};
 use gridvault_block::{Address, Child, Compressed, Salt, Subtree};
-use gridvault_client::{Client, Error, Progress};
+use gridvault_client::{Client, Error, Options, Progress};
 use gridvault_seal::{Copied, Packer};
 
 use crate::{Grid, ledger, noise, secrets::sealing};
@@ -104,6 +104,54 @@ async fn a_delta_that_needs_too_much_is_refused_before_that_is_read() {
             let outcome = writer.client.get_bytes(&writer.root(&[hostile])).await;
             assert!(matches!(outcome, Err(Error::Broken(why)) if why.contains("needs more")));
             assert_eq!(std::collections::BTreeSet::from_iter(&writer.grid.state().read).len(), most_reads);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sparse_deltas_are_read_ahead_and_their_bases_in_the_order_of_the_stream() {
+    for writer in Writer::both() {
+        let wholes = Vec::from_iter((0..200).map(|number| writer.whole(&number.to_string(), 1000)));
+        let mut leaves = wholes.clone();
+        for leaf in leaves.iter_mut().step_by(10) {
+            *leaf = (0..3).fold(leaf.clone(), |base, _| writer.delta(&[base], 990));
+        }
+        let (root, data) = (writer.root(&leaves), Vec::from_iter(leaves.iter().flat_map(|leaf| leaf.1.clone())));
+        // A batch has 25 leaves.
+        let client = writer.client.with_options(Options { window_bytes: 75_000, ..writer.client.options() });
+        assert!(client.get_bytes(&root).await.unwrap() == data);
+        let read = std::mem::take(&mut writer.grid.state().read);
+        assert_eq!(read.len(), 1 + 60 + 200);
+        for batch in wholes.chunks(25) {
+            let place = |(whole, _): &Leaf| read[61..].iter().position(|it| *it == whole.address).unwrap();
+            assert!(batch.iter().map(place).is_sorted());
+        }
+
+        // A lost delta costs none of the batches before its own.
+        writer.grid.state().blocks.remove(&leaves[190].0.address);
+        let (mut download, mut delivered) = (client.get(&root, 0..root.bytes), Vec::new());
+        let error = loop {
+            match download.next().await {
+                Ok(bytes) => delivered.extend(bytes.unwrap()),
+                Err(error) => break error,
+            }
+        };
+        assert!(matches!(error, Error::Broken(_)) && delivered == data[..175_000]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_delta_is_read_twice_or_outside_the_range_wherever_batches_end() {
+    for writer in Writer::both() {
+        let chain = |number: usize| {
+            (0..number % 3).fold(writer.whole(&number.to_string(), 1000), |base, _| writer.delta(&[base], 990))
+        };
+        let leaves = Vec::from_iter((0..300).map(chain));
+        let (root, data) = (writer.root(&leaves), Vec::from_iter(leaves.iter().flat_map(|leaf| leaf.1.clone())));
+        for window_bytes in [3000, 21_000, 50_000, 200_000] {
+            let client = writer.client.with_options(Options { window_bytes, ..writer.client.options() });
+            assert!(client.get(&root, 30_500..269_500).read_to_end().await.unwrap() == data[30_500..269_500]);
+            assert_eq!(std::mem::take(&mut writer.grid.state().read).len(), 1 + 2 * 240);
         }
     }
 }
