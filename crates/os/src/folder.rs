@@ -27,7 +27,7 @@ use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 use crate::{
     open_files::{OpenFile, OpenFiles},
     probe::{self, Canary},
-    reading::{fill, prefetch},
+    reading::{fill, fill_all, prefetch},
     settling::Settling,
 };
 
@@ -318,11 +318,7 @@ impl Files for Folder {
             let turn = (reach == Reach::Around).then(|| self.prefetching.lock());
             reads += opened.iter().map(|(open, stretches)| prefetch(&open.file, stretches, reach)).sum::<usize>();
             drop(turn);
-            for (open, stretches) in opened {
-                for Stretch { offset, buffer, outcome } in stretches {
-                    *outcome = Some(fill(&open.file, *offset, buffer));
-                }
-            }
+            opened.into_iter().for_each(|(open, stretches)| fill_all(&open.file, stretches));
         }
         reads
     }

@@ -20,6 +20,10 @@ const MAX_GAP_BYTES: u64 = 256 << 10;
 /// sixth longer than one fragment, and the restore is likely to come back for the rest.
 const EXTENT_BYTES: u64 = 256 << 10;
 
+/// Copying this much costs about as much as a system call.
+const SHORT_BYTES: u64 = 4 << 10;
+const MAX_SHORT_STRETCHES_IN_READ: usize = 256;
+
 /// Reads into `buffer`, and returns the count. It is less than the buffer's length only at the end of the file.
 pub(crate) fn fill(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
     let mut filled = 0;
@@ -32,6 +36,30 @@ pub(crate) fn fill(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<us
         }
     }
     Ok(filled)
+}
+
+/// Fills the sorted stretches. Short ones that lie close together, as the fragments of deltas do, share a system call.
+pub(crate) fn fill_all(file: &File, stretches: &mut [Stretch]) {
+    let are_close = |first: &Stretch, next: &Stretch| {
+        first.range().end <= next.offset && next.range().end - first.offset <= SHORT_BYTES
+    };
+    for group in stretches.chunk_by_mut(are_close).flat_map(|close| close.chunks_mut(MAX_SHORT_STRETCHES_IN_READ)) {
+        // After an error, or at the end of the file, each stretch must have its own outcome.
+        if group.len() == 1 || fill_together(file, group).is_err() {
+            group.iter_mut().for_each(|it| it.outcome = Some(fill(file, it.offset, it.buffer)));
+        }
+    }
+}
+
+fn fill_together(file: &File, group: &mut [Stretch]) -> io::Result<()> {
+    let start = group[0].offset;
+    let mut all = vec![0; (group[group.len() - 1].range().end - start) as usize];
+    file.read_exact_at(&mut all, start)?;
+    for Stretch { offset, buffer, outcome } in group {
+        buffer.copy_from_slice(&all[(*offset - start) as usize..][..buffer.len()]);
+        *outcome = Some(Ok(buffer.len()));
+    }
+    Ok(())
 }
 
 /// Starts to prefetch the stretches into the page cache. Returns how many requests went to the device.
@@ -76,6 +104,23 @@ fn requests(wanted: &[Range<u64>], reach: Reach) -> Vec<Range<u64>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_stretch_gets_its_own_bytes_and_count_however_they_are_grouped() {
+        let (file, data) = (tempfile::tempfile().unwrap(), Vec::from_iter((0..99_000u32).map(|it| (it % 251) as u8)));
+        file.write_all_at(&data, 0).unwrap();
+        for (length, step) in [(40, 41), (40, 900), (700, 300), (3000, 3500)] {
+            let mut buffers = vec![vec![0; length]; 110_000 / step];
+            let starts = (0..).step_by(step).zip(&mut buffers);
+            let mut stretches =
+                Vec::from_iter(starts.map(|(offset, buffer)| Stretch { offset, buffer, outcome: None }));
+            fill_all(&file, &mut stretches);
+            for Stretch { offset, buffer, outcome } in stretches {
+                let rest = data.get(offset as usize..).unwrap_or_default();
+                assert_eq!(buffer[..outcome.unwrap().unwrap()], rest[..length.min(rest.len())]);
+            }
+        }
+    }
 
     #[test]
     fn neighbours_are_read_in_one_request_and_a_restore_reads_whole_extents() {

@@ -39,8 +39,10 @@ use crate::{rpc::Rpc, shunned::Shunned};
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// A client's read gives up a holder that answers pings, but shows no progress for this long.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(30);
-/// The most fragments in one request for a client, so that even a busy hard disk finishes one every few seconds.
-const MAX_SPANS: usize = 64;
+/// The most runs of neighbouring fragments in one request for a client, so that even a busy hard disk finishes one every few
+/// seconds.
+const MAX_RUNS: usize = 64;
+const MAX_GAP_IN_RUN_BYTES: u64 = 4 << 10;
 /// A holder that is busy or has failed is asked again at most this often.
 const ASK_EVERY: Duration = Duration::from_millis(250);
 /// Rather than drop the fragments that it has, a client's read keeps asking the holders that have failed, for as long
@@ -95,8 +97,8 @@ impl Purpose {
         matches!(self, Self::Background(_))
     }
 
-    fn spans_in_a_request(self) -> usize {
-        if self.is_background() { usize::MAX } else { MAX_SPANS }
+    fn runs_in_a_request(self) -> usize {
+        if self.is_background() { usize::MAX } else { MAX_RUNS }
     }
 
     /// How long a holder has before others are asked too, given how long most holders took. No fixed time would do:
@@ -251,8 +253,8 @@ impl BlockReader {
         let (mut calls, mut timer) = (FuturesUnordered::new(), HedgeTimer::new());
         let (began, mut insists_until) = (timer.began, None);
         while !gatherings.iter().all(Gathering::is_complete) {
-            for (holder, asked) in next_requests(&mut gatherings, purpose.spans_in_a_request()) {
-                let spans = asked.iter().map(|it| gatherings[it.share].span(it.source, it.block)).collect();
+            for (holder, asked) in next_requests(&mut gatherings, purpose.runs_in_a_request()) {
+                let spans = asked.iter().map(|it| it.span).collect();
                 let is_peer = asked.iter().any(|it| gatherings[it.share].is_peer(it.source));
                 calls.push(async move {
                     let read = async {
@@ -354,18 +356,30 @@ struct Fragment {
     share: usize,
     source: usize,
     block: usize,
+    span: FragmentSpan,
 }
 
-fn next_requests(gatherings: &mut [Gathering], most_spans: usize) -> Vec<(Holder, Vec<Fragment>)> {
+fn next_requests(gatherings: &mut [Gathering], most_runs: usize) -> Vec<(Holder, Vec<Fragment>)> {
     let mut requests = BTreeMap::<_, Vec<_>>::new();
     for (share, gathering) in gatherings.iter_mut().enumerate() {
         for (source, blocks) in gathering.next_requests() {
-            let asked = blocks.into_iter().map(|block| Fragment { share, source, block });
+            let asked =
+                blocks.into_iter().map(|block| Fragment { share, source, block, span: gathering.span(source, block) });
             requests.entry(gathering.sources[source].holder).or_default().extend(asked);
         }
     }
-    let pieces = requests.iter().flat_map(|(holder, all)| all.chunks(most_spans).map(|some| (*holder, some.to_vec())));
-    pieces.collect()
+    let mut divided = Vec::new();
+    for (holder, mut all) in requests {
+        all.sort_unstable_by_key(|fragment| fragment.span);
+        let runs = Vec::from_iter(all.chunk_by(|first, next| are_neighbours(first.span, next.span)));
+        divided.extend(runs.chunks(most_runs).map(|runs| (holder, runs.concat())));
+    }
+    divided
+}
+
+fn are_neighbours(first: FragmentSpan, next: FragmentSpan) -> bool {
+    (first.prefix, first.container, first.slot) == (next.prefix, next.container, next.slot)
+        && next.range().start <= first.range().end + MAX_GAP_IN_RUN_BYTES
 }
 
 fn ask_again(gatherings: &mut [Gathering]) -> bool {
