@@ -25,7 +25,7 @@ use crate::{Node, peer::Peer, rpc::Rpc};
 impl Node {
     pub(crate) async fn attest(&self, Attest { holder, terms }: Attest) -> Result<Attestation, Fault> {
         let peer = self.peer(holder)?;
-        peer.inventory.check_device().await?;
+        peer.inventory.device.at_once().await?;
         // In a later term the fragments may lie on other disks, and another leader may know of a loss.
         let map = self.map.current()?;
         if !terms.iter().all(|(prefix, term)| map.supernodes.get(prefix).is_some_and(|it| it.term <= *term)) {
@@ -39,14 +39,11 @@ impl Node {
     pub(crate) async fn answer_roll_call(&self, call: RollCall) -> Result<Presence, Fault> {
         let peers = self.peers();
         let mounts = Vec::from_iter(peers.iter().map(|peer| peer.store.mount));
-        let at_once = call.only.is_some();
+        let is_for_one_backup = call.only.is_some();
         let check = |peer: Arc<Peer>| {
             // Detached, since a read cannot be called back, and a disk that hangs must not be given more.
             let check = self.host.detach(async move {
-                let works = match at_once {
-                    true => peer.inventory.check_device().await.is_ok(),
-                    false => peer.inventory.check_device_in_turn().await,
-                };
+                let works = peer.inventory.device.in_turn(is_for_one_backup).await;
                 works.then_some((peer.store.id, peer.store.mount))
             });
             timeout(call.patience.min(LONGEST_PATIENCE), check)

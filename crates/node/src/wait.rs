@@ -34,10 +34,25 @@ pub struct SharedCheck {
     last: tokio::sync::Mutex<Option<(u64, bool)>>,
 }
 
+/// The moment of a question, as the number of checks that had begun.
+pub struct Asked(u64);
+
 impl SharedCheck {
+    pub fn ask(&self) -> Asked {
+        Asked(self.begun.load(SeqCst))
+    }
+
     /// `check` is given the outcome of the one before it.
     pub async fn run<F: Future<Output = bool>>(&self, check: impl FnOnce(Option<bool>) -> F) -> bool {
-        let begun_before = self.begun.load(SeqCst);
+        self.run_for(self.ask(), check).await
+    }
+
+    /// Like [`Self::run`], for a question that came earlier.
+    pub async fn run_for<F: Future<Output = bool>>(
+        &self,
+        Asked(begun_before): Asked,
+        check: impl FnOnce(Option<bool>) -> F,
+    ) -> bool {
         let mut last = self.last.lock().await;
         if let Some((_, outcome)) = last.filter(|(number, _)| *number > begun_before) {
             return outcome;

@@ -39,6 +39,7 @@ pub mod map;
 pub mod names;
 pub mod placement;
 pub mod prefix;
+pub mod read_ration;
 pub mod region;
 pub mod release;
 pub mod report;

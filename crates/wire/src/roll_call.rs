@@ -5,7 +5,7 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -15,6 +15,7 @@ use gridvault_protocol::{
     lineage::MapId,
     map::{DiskId, GridId, Map, Mount, NodeId, Supernode},
     prefix::Prefix,
+    read_ration::{CROWD, READ_EVERY},
     region::Region,
     roll_call::{Presence, Roll, Tally},
 };
@@ -28,14 +29,10 @@ requests! {
     81: RollCall => Presence, on Ask;
 }
 
-/// A disk earns one read for roll calls in this time, whoever takes them.
-pub const READ_EVERY: Duration = Duration::from_millis(500);
 /// One caller's roll calls are this far apart for each node that they ask, so their cost does not grow with the grid.
 pub const PAUSE_PER_NODE: Duration = Duration::from_micros(2500);
 /// They are never further apart than this. Gateways that each take their own keep to it on any grid.
 pub const LONGEST_PAUSE: Duration = Duration::from_millis(600);
-/// So many commits that share one roll call are a crowd.
-const CROWD: u64 = 4;
 /// For this long, an outcome is good enough to give hits by.
 pub const RECENT: Duration = Duration::from_secs(1);
 /// How long a node waits for its disks when it is first asked. A slow disk holds up its node's answer no longer.
@@ -55,7 +52,7 @@ pub struct TakeRoll(pub GridId);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RollCall {
     pub map: MapId,
-    /// A roll call for one backup names its disks, and they read at once. Any other asks all, and they take their time.
+    /// A roll call for one backup names its disks. Any other asks all.
     pub only: Option<BTreeSet<DiskId>>,
     /// The mounts that have already answered this roll call.
     pub heard: Vec<Mount>,
@@ -63,59 +60,21 @@ pub struct RollCall {
     pub patience: Duration,
 }
 
-/// Numbered runs of some work, at a bounded rate. A run serves all who asked before it began.
-pub struct Paced<T> {
-    begun: AtomicU64,
-    last: tokio::sync::Mutex<Last<T>>,
-}
-
-struct Last<T> {
-    /// When the next run will have been earned.
-    due: Option<Instant>,
-    /// The number of the last run that ended, and its outcome.
-    ended: Option<(u64, T)>,
-}
-
-impl<T> Default for Paced<T> {
-    fn default() -> Self {
-        Self { begun: AtomicU64::new(0), last: Last { due: None, ended: None }.into() }
-    }
-}
-
-impl<T: Clone> Paced<T> {
-    /// Returns the outcome of a run that begins after this call. `work` is given the outcome of the run before it.
-    ///
-    /// One run is earned `every` so often, and up to `spare` may be made before they are earned.
-    pub async fn run<F: Future<Output = T>>(
-        &self,
-        every: Duration,
-        spare: u32,
-        work: impl FnOnce(Option<T>) -> F,
-    ) -> T {
-        let begun_before = self.begun.load(SeqCst);
-        let mut last = self.last.lock().await;
-        if let Some((_, outcome)) = last.ended.as_ref().filter(|(number, _)| *number > begun_before) {
-            return outcome.clone();
-        }
-        let (now, credit) = (Instant::now(), every * spare);
-        let due = last.due.map_or(now, |due| due.max(now));
-        if due > now + credit {
-            sleep_until(due - credit).await;
-        }
-        last.due = Some(due + every);
-        let number = self.begun.fetch_add(1, SeqCst) + 1;
-        let outcome = work(last.ended.as_ref().map(|(_, outcome)| outcome.clone())).await;
-        last.ended = Some((number, outcome.clone()));
-        outcome
-    }
-}
-
 /// Takes roll calls, one at a time.
 #[derive(Default)]
 pub struct RollCaller {
-    calls: Paced<Arc<Roll>>,
+    begun: AtomicU64,
+    last: tokio::sync::Mutex<Last>,
     /// How many have asked since the last one began.
-    askers: AtomicU64,
+    askers: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Last {
+    /// When the next roll call may begin.
+    due: Option<Instant>,
+    /// The number of the last that ended, and its outcome.
+    ended: Option<(u64, Arc<Roll>)>,
 }
 
 impl RollCaller {
@@ -130,11 +89,18 @@ impl RollCaller {
         F: Future<Output = Result<Presence, Fault>>,
     {
         self.askers.fetch_add(1, SeqCst);
-        let take = |last| {
-            let is_crowded = self.askers.swap(0, SeqCst) >= CROWD;
-            take_roll(last, newest, ask).map(move |roll| Arc::new(Roll { is_crowded, ..roll }))
-        };
-        self.calls.run(pause, 0, take).await
+        let begun_before = self.begun.load(SeqCst);
+        let mut last = self.last.lock().await;
+        if let Some((_, roll)) = last.ended.as_ref().filter(|(number, _)| *number > begun_before) {
+            return roll.clone();
+        }
+        if let Some(due) = last.due.filter(|due| *due > Instant::now()) {
+            sleep_until(due).await;
+        }
+        last.due = Some(Instant::now() + pause);
+        let (number, is_crowded) = (self.begun.fetch_add(1, SeqCst) + 1, self.askers.swap(0, SeqCst) >= CROWD);
+        let roll = take_roll(last.ended.as_ref().map(|(_, roll)| roll.clone()), newest, ask).await;
+        last.ended.insert((number, Arc::new(Roll { is_crowded, ..roll }))).1.clone()
     }
 }
 
@@ -180,7 +146,7 @@ where
     let call = |node, heard| {
         let holders = supernodes.iter().flat_map(|supernode| supernode.holders()).map(|(_, holder)| holder);
         let disks = holders.filter(|holder| holder.node == node).map(|holder| holder.disk).collect();
-        ask(node, RollCall { map: map.id(), only: Some(disks), heard, patience: FIRST_PATIENCE })
+        ask(node, RollCall { map: map.id(), only: Some(disks), heard, patience: READ_EVERY + FIRST_PATIENCE })
     };
     ask_once(supernodes, &mut Tally::default(), call).await.is_empty()
 }

@@ -7,36 +7,21 @@ use gridvault_protocol::{manifest::ContainerId, map::Mount, survey::DiskState};
 use gridvault_wire::{
     Fault,
     peer::{CheckDisk, Held, Inventory, TakeInventory},
-    roll_call::{Paced, READ_EVERY},
 };
-use parking_lot::Mutex;
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, sleep, timeout},
-};
+use tokio::time::timeout;
 
 use super::{
     claims::Claims,
     containers::{Checks, Known},
+    device_check::DeviceCheck,
     read_queue::ReadQueue,
     replicas::Replicas,
     sweep::Sweeper,
 };
-use crate::{
-    store::{ChainFile, FileName, Store, Volume},
-    wait::SharedCheck,
-};
+use crate::store::{ChainFile, FileName, Store};
 
-/// A stalled disk holds only this many requests for a check of its device, and turns the rest away.
-const DEVICE_CHECKS_AT_ONCE: usize = 256;
 /// How long a failed disk has to show that it still answers reads.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A roll call has a disk read once this long has passed since its last sync. Until then it waits for the next.
-const SYNC_WAIT: Duration = Duration::from_millis(50);
-/// A disk that has rested may read so many times for roll calls before it has earned that.
-const SPARE_READS: u32 = 1;
-/// A sync does not show that a disk answers reads, or that its files are still there.
-const BUSY_DISK_READS_EVERY: Duration = Duration::from_secs(5);
 
 pub struct InventoryReader {
     store: Arc<Store>,
@@ -45,11 +30,7 @@ pub struct InventoryReader {
     claims: Arc<Claims>,
     checks: Arc<Checks>,
     sweeper: Arc<Sweeper>,
-    device_check: SharedCheck,
-    device_check_places: Semaphore,
-    roll_call_check: Paced<bool>,
-    /// When the last of those reads showed the disk to work. `None` if it did not.
-    last_read: Mutex<Option<Instant>>,
+    pub device: DeviceCheck,
 }
 
 impl InventoryReader {
@@ -68,10 +49,7 @@ impl InventoryReader {
             claims: claims.clone(),
             checks: checks.clone(),
             sweeper: sweeper.clone(),
-            device_check: SharedCheck::default(),
-            device_check_places: Semaphore::new(DEVICE_CHECKS_AT_ONCE),
-            roll_call_check: Paced::default(),
-            last_read: Mutex::default(),
+            device: DeviceCheck::new(store),
         }
     }
 
@@ -130,39 +108,7 @@ impl InventoryReader {
             self.replicas.get(shard.prefix)?.check_joined(shard.term)?;
         }
         // Shared, since a drain has all leaders ask at once, and a read for each would outlast their patience for good.
-        self.check_device().await.map(|()| self.store.mount)
-    }
-
-    /// Succeeds if the disk has not failed, and answers a read that begins after the call. Writers wait for this, so it
-    /// does not queue behind restores.
-    pub async fn check_device(&self) -> Result<(), Fault> {
-        let _place = self.device_check_places.try_acquire().map_err(|_| Fault::NotNow("the disk is stalled".into()))?;
-        let works = |volume: &Volume| Ok(volume.works());
-        let works = self.device_check.run(|_| async { self.store.run(works).await == Ok(true) }).await;
-        works.then_some(()).ok_or_else(|| Fault::NotNow("the disk has failed, or answers no read".into()))
-    }
-
-    /// Like [`Self::check_device`], for a roll call. However many there are, the disk reads for them at a bounded rate.
-    /// A busy disk shows by its next sync that it works, and reads only now and then.
-    pub async fn check_device_in_turn(&self) -> bool {
-        let Ok(_place) = self.device_check_places.try_acquire() else { return false };
-        let may_sync = self.last_read.lock().is_some_and(|at| at.elapsed() < BUSY_DISK_READS_EVERY);
-        let check = async |_| {
-            let works = self.check_device().await.is_ok();
-            *self.last_read.lock() = works.then(Instant::now);
-            works
-        };
-        let read = async {
-            if may_sync {
-                sleep(SYNC_WAIT.saturating_sub(self.store.idle_for())).await;
-            }
-            self.roll_call_check.run(READ_EVERY, SPARE_READS, check).await
-        };
-        tokio::select! {
-            biased;
-            () = self.store.next_sync(), if may_sync => self.store.volume.failure().is_none(),
-            works = read => works,
-        }
+        self.device.at_once().await.map(|()| self.store.mount)
     }
 }
 

@@ -14,6 +14,7 @@ mod claims;
 pub mod containers;
 mod cuts;
 mod deputy;
+mod device_check;
 mod failovers;
 mod fill;
 pub mod fragments;

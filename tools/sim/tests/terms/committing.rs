@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use gridvault_api::{AdminCommand, Error, RequestId, Retention, RootRequest};
 use gridvault_block::{Child, Compressed, Receipt, Subtree};
 use gridvault_protocol::prefix::Prefix;
@@ -287,6 +287,43 @@ fn r10_roll_calls_cost_a_disk_at_most_two_reads_a_second() {
         assert!(grid.times_reached("a roll call") > began + SECONDS);
         assert!(reads() - before <= 2 * (SECONDS + 2), "{} reads", reads() - before);
     }
+}
+
+/// Has all gateways check a tree again and again, `at_once` times each, and returns what that made a disk read.
+fn reads_for_own_roll_calls(grid: &SimGrid, at_once: usize, seconds: u64) -> u64 {
+    let (top, nodes) = (grid.back_up("monday", &grid.data(MEDIUM)).address, grid.peers());
+    grid.settle();
+    let reads = || grid.ask(&nodes[1], &Probe::default()).unwrap().usage.disk_reads;
+    let (before, began) = (reads(), grid.times_reached("a roll call for one backup"));
+    let checks = grid.call_everywhere(async |gateway| {
+        let until = tokio::time::Instant::now() + Duration::from_secs(seconds);
+        while tokio::time::Instant::now() < until {
+            try_join_all((0..at_once).map(|_| gateway.check(vec![top], &|| true))).await?;
+        }
+        Ok(())
+    });
+    assert!(checks.iter().all(Result::is_ok), "{checks:?}");
+    assert!(grid.times_reached("a roll call for one backup") > began + 2 * seconds);
+    reads() - before
+}
+
+#[test]
+fn r10_a_crowd_of_backups_with_their_own_roll_calls_costs_a_disk_two_reads_a_second() {
+    const SECONDS: u64 = 10;
+    for at_once in [1, 3, 5] {
+        let reads = reads_for_own_roll_calls(&grid(), at_once, SECONDS);
+        assert!(reads <= 2 * (SECONDS + 2), "{reads} reads, with {at_once} at each gateway");
+    }
+}
+
+#[test]
+fn r10_a_backup_that_waits_for_its_turn_relies_on_no_earlier_read() {
+    let grid = grid();
+    grid.expect_losses(true);
+    let (peers, top) = (grid.peers(), grid.back_up("sunday", &grid.data(MEDIUM)).address);
+    reads_for_own_roll_calls(&grid, 1, 1);
+    grid.inject_disk_fault(&peers[1..5], DiskFault::Dead);
+    assert!(grid.call_everywhere(async |gateway| gateway.check(vec![top], &|| true).await).iter().all(Result::is_err));
 }
 
 #[test]

@@ -1,0 +1,85 @@
+//! Showing that a disk still works, by an operation that began after the question came (R6, R10).
+
+use std::{sync::Arc, time::Duration};
+
+use gridvault_protocol::read_ration::ReadRation;
+use gridvault_wire::Fault;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, Semaphore},
+    time::{Instant, sleep_until},
+};
+
+use crate::{
+    store::{Store, Volume},
+    wait::{Asked, SharedCheck},
+};
+
+/// A stalled disk holds only this many questions, and turns the rest away.
+const PLACES: usize = 256;
+/// A roll call has a disk read once this long has passed since its last sync. Until then it waits for the next.
+const SYNC_WAIT: Duration = Duration::from_millis(50);
+/// A sync does not show that a disk answers reads, or that its files are still there.
+const BUSY_DISK_READS_EVERY: Duration = Duration::from_secs(5);
+
+pub struct DeviceCheck {
+    store: Arc<Store>,
+    places: Semaphore,
+    reads: SharedCheck,
+    read_begins: Notify,
+    /// When the last read showed the disk to work. `None` if it did not.
+    last_read: Mutex<Option<Instant>>,
+    ration: Mutex<ReadRation>,
+    started: Instant,
+}
+
+impl DeviceCheck {
+    pub(super) fn new(store: &Arc<Store>) -> Self {
+        let (reads, read_begins, last_read, ration) = Default::default();
+        let (store, places, started) = (store.clone(), Semaphore::new(PLACES), Instant::now());
+        Self { store, places, reads, read_begins, last_read, ration, started }
+    }
+
+    /// Succeeds if the disk has not failed, and answers a read that begins after the call. Writers wait for this, so it
+    /// does not queue behind restores.
+    pub async fn at_once(&self) -> Result<(), Fault> {
+        let _place = self.places.try_acquire().map_err(|_| Fault::NotNow("the disk is stalled".into()))?;
+        let works = self.read(self.reads.ask()).await;
+        works.then_some(()).ok_or_else(|| Fault::NotNow("the disk has failed, or answers no read".into()))
+    }
+
+    /// Like [`Self::at_once`], for a roll call. Any sync or check that the disk makes anyway answers it. Only if there is
+    /// none does the disk read, as its [ration](ReadRation) allows.
+    pub async fn in_turn(&self, is_for_one_backup: bool) -> bool {
+        let Ok(_place) = self.places.try_acquire() else { return false };
+        let (asked, read_begins) = (self.reads.ask(), self.read_begins.notified());
+        let may_sync = self.last_read.lock().is_some_and(|at| at.elapsed() < BUSY_DISK_READS_EVERY);
+        let hope = if may_sync { SYNC_WAIT.saturating_sub(self.store.idle_for()) } else { Duration::ZERO };
+        tokio::select! {
+            biased;
+            () = self.store.next_sync(), if may_sync => return self.store.volume.failure().is_none(),
+            () = read_begins => {}
+            () = self.until_granted(is_for_one_backup, hope) => {}
+        }
+        self.read(asked).await
+    }
+
+    async fn until_granted(&self, is_for_one_backup: bool, hope: Duration) {
+        let (waiting, came) = (PLACES - self.places.available_permits(), self.started.elapsed());
+        let question = self.ration.lock().ask(is_for_one_backup, waiting, came);
+        let take = || self.ration.lock().take(&question, came + hope, self.started.elapsed());
+        while let Err(due) = take() {
+            sleep_until(self.started + due).await;
+        }
+    }
+
+    async fn read(&self, asked: Asked) -> bool {
+        let read = |_| async {
+            self.read_begins.notify_waiters();
+            let works = self.store.run(|volume: &Volume| Ok(volume.works())).await == Ok(true);
+            *self.last_read.lock() = works.then(Instant::now);
+            works
+        };
+        self.reads.run_for(asked, read).await
+    }
+}
