@@ -1,13 +1,35 @@
 //! Seals the leaves that have been given an address without being sealed, once it turns out that they may have to be sent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
-use gridvault_block::Address;
+use gridvault_api::Answer;
+use gridvault_block::{Address, Receipt};
 
 use super::{leaves::Leaf, segments::Segment, upload::Upload};
+use crate::Result;
+
+impl Leaf {
+    /// Sealing such a leaf gives its whole form, which the grid does not have.
+    pub(super) fn is_an_unchanged_delta(&self) -> bool {
+        self.is_borrowed && self.is_placed && self.child.subtree.height.has_deltas()
+    }
+}
 
 impl Upload<'_> {
+    /// Asks for the unchanged deltas that have no `derived` receipt, as while a supernode fails roll calls. The gateway then
+    /// gives a hit only on a delta whose bases it has checked too (R10).
+    pub async fn query_deltas(&self, segments: &[Segment], derived: &mut BTreeMap<Address, Receipt>) -> Result<()> {
+        let unproven =
+            segments.iter().filter(|it| it.in_base.is_none_or(|parent| !derived.contains_key(&parent.address)));
+        let deltas = unproven.flat_map(|segment| &segment.children).filter(|leaf| leaf.is_an_unchanged_delta());
+        let mut asked = BTreeSet::from_iter(deltas.map(|leaf| leaf.child.address));
+        asked.retain(|delta| !derived.contains_key(delta) && !self.detour.avoids(delta));
+        let answers = self.probe(&Vec::from_iter(asked)).await?;
+        derived.extend(answers.values().filter_map(Answer::receipt).map(|hit| (hit.address, *hit)));
+        Ok(())
+    }
+
     /// Afterwards no leaf holds content in the place of its block's data, unless it or its parent `is_proven` to be stored.
     pub async fn seal_borrowed(&self, segments: &mut [Segment], is_proven: impl Fn(&Address) -> bool + Sync) {
         let unproven = segments.iter_mut().filter(|it| it.in_base.is_none_or(|parent| !is_proven(&parent.address)));
@@ -17,7 +39,7 @@ impl Upload<'_> {
         join_all(sealing).await;
     }
 
-    async fn seal(&self, leaves: Vec<&mut Leaf>) {
+    pub async fn seal(&self, leaves: Vec<&mut Leaf>) {
         let contents = Vec::from_iter(leaves.iter().filter_map(|leaf| leaf.id.zip(leaf.data.clone())));
         if contents.is_empty() {
             return;

@@ -13,7 +13,10 @@ use std::{
 };
 
 use bytes::{Buf, Bytes};
-use futures::{StreamExt, future::join_all};
+use futures::{
+    StreamExt,
+    future::{join, join_all},
+};
 use gridvault_api::{Key, ListRequest, Root};
 use gridvault_block::{Address, ContentHash, MAX_DATA_BYTES, Receipt};
 
@@ -81,8 +84,14 @@ impl<'a> Healer<'a> {
     }
 
     async fn try_to_heal(&mut self, batch: &mut Batch, bytes: u64) -> Result<()> {
-        self.upload.seal_borrowed(&mut batch.segments, |_| false).await;
+        // An earlier version may have the whole form of a delta. A copy gives that, so that the backup can keep the delta.
         let leaves = batch.segments.iter().flat_map(|segment| &segment.children);
+        let mut copies = Vec::from_iter(leaves.filter(|leaf| leaf.is_an_unchanged_delta()).cloned());
+        let deltas = BTreeSet::from_iter(copies.iter().map(|leaf| leaf.child.address));
+        let others = self.upload.seal_borrowed(&mut batch.segments, |block| deltas.contains(block));
+        join(others, self.upload.seal(copies.iter_mut().collect())).await;
+        let leaves = batch.segments.iter().flat_map(|segment| &segment.children).chain(&copies);
+        let leaves = leaves.filter(|leaf| !leaf.is_borrowed);
         let data = BTreeMap::from_iter(leaves.filter_map(|it| Some((it.child.address.hash(), it.data.clone()?))));
         if self.versions.is_none() {
             self.versions = Some(self.list_versions().await?);

@@ -42,7 +42,7 @@ impl Upload<'_> {
     }
 
     async fn heal_list(&self, leaves: &[Child], list: Child) -> Result<()> {
-        // A delta is no hit while a loss is suspected (R10), so only reading it tells whether it is whole.
+        // A delta may be no hit while a loss is suspected (R10), so only reading it tells whether it is whole.
         let is_delta = |leaf: &Child| leaf.subtree.height.has_deltas();
         let may_be_down = |leaf: &Child| self.detour.avoids(&leaf.address) || self.detour.is_needed() && is_delta(leaf);
         let whole = BTreeSet::from_iter(leaves.iter().filter(|leaf| !is_delta(leaf)).map(|leaf| leaf.address));

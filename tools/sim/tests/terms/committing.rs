@@ -30,7 +30,11 @@ pub struct Halves {
 
 impl Halves {
     pub fn new() -> Self {
-        let mut shape = Shape { nodes: 24, ..Shape::default() };
+        Self::like(Shape::default())
+    }
+
+    pub fn like(shape: Shape) -> Self {
+        let mut shape = Shape { nodes: 24, ..shape };
         shape.settings.slots_per_node = 1;
         let grid = SimGrid::new(1, shape);
         let (first, status) = (grid.supernode().prefix, grid.settle());

@@ -1,9 +1,12 @@
 //! What a grid does with packed leaves, of which it can read only the header.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use gridvault_api::{AdminCommand, DomainChange, Error, Health, NewBlock, RequestId, Retention, RootRequest};
+use gridvault_api::{
+    AdminCommand, DomainChange, Error, Grant, Health, NewBlock, Placement, RequestId, Retention, RootRequest,
+};
 use gridvault_block::{Address, Compressed, Header, Height, Home, Receipt, Salt, Subtree};
+use gridvault_client::{MemoryCache, PutOptions};
 use gridvault_sim::{ProcessFault, Shape, SimGrid};
 
 use crate::{committing::Halves, grid, is_offered, key, read, write};
@@ -86,6 +89,38 @@ fn r10_a_tree_needs_the_bases_of_its_deltas_but_not_its_lists() {
         grid.retain(&name, whole).unwrap();
     }
     grid.retain(&name, without_its_list).unwrap();
+}
+
+#[test]
+fn r10_a_fault_in_one_supernode_costs_a_backup_only_the_deltas_that_need_it() {
+    for (seals, is_lost) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut shape = Shape { leaf_bytes: 4096, window_bytes: 96 << 10, ..Shape::default() };
+        shape.settings.placement = Placement::Exact;
+        let halves @ Halves { grid, victims, .. } = &Halves::like(shape);
+        let cache = Arc::new(MemoryCache::default());
+        // Returns whether the new version has deltas.
+        let put = |(name, content): &(String, Vec<u8>)| {
+            let options = PutOptions { cache: Some(cache.clone()), ..PutOptions::default() };
+            grid.put_until(&Grant::founder(), seals, name, content.clone().into(), None, options);
+            let root = grid.call(&halves.gateway, async |gateway| gateway.look_up(key(name), None).await).unwrap();
+            assert_eq!(grid.read(&root), Ok(()));
+            root.facts.has_deltas
+        };
+        // A stream's deltas share a home, and their bases lie in both supernodes.
+        let mut streams = Vec::from_iter(halves.names().take(6).map(|name| (name, grid.data(150_000).to_vec())));
+        for stream in &mut streams {
+            put(stream);
+            stream.1.iter_mut().step_by(3001).for_each(|byte| *byte ^= 1);
+            assert!(put(stream));
+        }
+        grid.strike(&victims[..4], ProcessFault::Kill);
+        grid.wait(Duration::from_secs(30));
+        if is_lost {
+            grid.forget_accepting_loss(&victims[..4]);
+            grid.wait(Duration::from_secs(30));
+        }
+        assert!(streams.iter().filter(|stream| put(stream)).count() > 0, "sealed: {seals}, lost: {is_lost}");
+    }
 }
 
 #[test]
