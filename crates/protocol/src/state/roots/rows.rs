@@ -59,8 +59,10 @@ impl Roots {
                 drop(self.emptied.insert(key, History { last, bytes, ..History::default() }))
             }
             Row::Live(mut root) => {
-                self.history_to_fill(&mut root.key).live.insert(root.clone());
+                self.history_to_fill(&mut root.key);
                 self.count_usage(&root, 1);
+                // Not a clone, which would have the metadata allocate a reference count.
+                self.history_to_fill(&mut root.key).live.insert(root);
             }
             Row::Change(id, change) => drop(self.changes.insert(id, change)),
             Row::FrozenChange(id, change) => drop(self.frozen_changes.insert(id, change)),

@@ -1,45 +1,67 @@
 //! Which domains have versions of one key, so that each can be told how many keys it has.
 
+use std::sync::Arc;
+
 use gridvault_block::Domain;
 use imbl::OrdMap;
 
 /// The number of versions in each domain. Most keys are in one, which then takes no allocation.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Tenants {
-    lowest: Option<(Domain, u64)>,
-    others: OrdMap<Domain, u64>,
+pub enum Tenants {
+    #[default]
+    None,
+    One(Domain, u64),
+    Several(Arc<OrdMap<Domain, u64>>),
 }
 
 impl Tenants {
     pub fn domains(&self) -> impl Iterator<Item = Domain> {
-        self.lowest.iter().map(|(domain, _)| domain).chain(self.others.keys()).copied()
+        let (one, several) = match self {
+            Self::None => (None, None),
+            Self::One(domain, _) => (Some(domain), None),
+            Self::Several(counts) => (None, Some(counts.keys())),
+        };
+        one.into_iter().chain(several.into_iter().flatten()).copied()
     }
 
     /// Returns whether this is the domain's first version.
     pub fn add(&mut self, domain: Domain) -> bool {
-        self.others.extend(self.lowest.take_if(|(lowest, _)| *lowest > domain));
-        let versions = match self.lowest.get_or_insert((domain, 0)) {
-            (lowest, versions) if *lowest == domain => versions,
-            _ => self.others.entry(domain).or_default(),
-        };
-        *versions += 1;
-        *versions == 1
+        if let Some(versions) = self.versions_in(domain) {
+            *versions += 1;
+            return false;
+        }
+        match self {
+            Self::None => *self = Self::One(domain, 1),
+            Self::One(other, versions) => {
+                *self = Self::Several(OrdMap::unit(*other, *versions).update(domain, 1).into())
+            }
+            Self::Several(counts) => drop(Arc::make_mut(counts).insert(domain, 1)),
+        }
+        true
     }
 
     /// Returns whether this was the domain's last version.
     pub fn remove(&mut self, domain: Domain) -> bool {
-        let versions = match &mut self.lowest {
-            Some((lowest, versions)) if *lowest == domain => Some(versions),
-            _ => self.others.get_mut(&domain),
-        };
-        let Some(versions) = versions else { return false };
+        let Some(versions) = self.versions_in(domain) else { return false };
         *versions -= 1;
-        let was_last = *versions == 0;
-        if was_last && self.others.remove(&domain).is_none() {
-            self.lowest = self.others.get_min().copied();
-            self.others = self.others.without_min().1;
+        if *versions > 0 {
+            return false;
         }
-        was_last
+        let left = if let Self::Several(counts) = self { counts.without(&domain) } else { OrdMap::new() };
+        *self = match left.get_min() {
+            None => Self::None,
+            Some(&(domain, versions)) if left.len() == 1 => Self::One(domain, versions),
+            Some(_) => Self::Several(left.into()),
+        };
+        true
+    }
+
+    fn versions_in(&mut self, domain: Domain) -> Option<&mut u64> {
+        match self {
+            Self::One(only, versions) if *only == domain => Some(versions),
+            Self::Several(counts) => Arc::make_mut(counts).get_mut(&domain),
+            _ => None,
+        }
     }
 }
 
@@ -60,6 +82,7 @@ mod tests {
                     assert_eq!(tenants.remove(domain), *count == 1);
                     *count -= (*count).min(1);
                 }
+                assert!(tenants.domains().eq((0..3).filter(|it| counts[*it as usize] > 0).map(Domain)));
             }
         }
     }

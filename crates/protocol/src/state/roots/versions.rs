@@ -3,7 +3,11 @@
 //! A deletion may name a hundred thousand versions, and be refused because one is locked. A client can repeat such a
 //! request endlessly, so refusing it must not require a scan of every version.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::RangeInclusive,
+    sync::{Arc, LazyLock},
+};
 
 use gridvault_api::{Behind, Root, Version};
 use gridvault_block::Domain;
@@ -12,8 +16,14 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Versions {
-    /// The one with the lowest number. Most keys have no other, and then no tree is allocated.
+    /// The one with the lowest number. Most keys have no other, and no lock.
     first: Option<Arc<Root>>,
+    /// `None` while it would be empty.
+    rest: Option<Arc<Rest>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Rest {
     others: OrdMap<Version, Arc<Root>>,
     /// An index of the versions that have a lock or a hold, even an expired one. It is rebuilt on loading.
     locks: Locks,
@@ -22,33 +32,47 @@ pub struct Versions {
 }
 
 impl Versions {
+    fn rest(&self) -> &Rest {
+        static EMPTY: LazyLock<Rest> = LazyLock::new(Rest::default);
+        self.rest.as_deref().unwrap_or(&EMPTY)
+    }
+
+    fn rest_mut(&mut self) -> &mut Rest {
+        Arc::make_mut(self.rest.get_or_insert_default())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.first.is_none()
     }
 
     pub fn get(&self, version: &Version) -> Option<&Root> {
-        self.first.as_ref().filter(|it| it.version == *version).or_else(|| self.others.get(version)).map(Arc::as_ref)
+        self.first
+            .as_ref()
+            .filter(|it| it.version == *version)
+            .or_else(|| self.rest().others.get(version))
+            .map(Arc::as_ref)
     }
 
     pub fn values(&self) -> impl DoubleEndedIterator<Item = &Root> {
-        self.first.iter().chain(self.others.values()).map(Arc::as_ref)
+        self.first.iter().chain(self.rest().others.values()).map(Arc::as_ref)
     }
 
     pub fn into_values(self) -> impl Iterator<Item = Root> {
-        self.first.into_iter().chain(self.others.into_iter().map(|(_, root)| root)).map(Arc::unwrap_or_clone)
+        let others = self.rest().others.clone();
+        self.first.into_iter().chain(others.into_iter().map(|(_, root)| root)).map(Arc::unwrap_or_clone)
     }
 
     pub fn range(&self, versions: RangeInclusive<Version>) -> impl DoubleEndedIterator<Item = &Root> {
         let first = self.first.as_ref().filter(|root| versions.contains(&root.version));
-        first.into_iter().chain(self.others.range(versions).map(|(_, root)| root)).map(Arc::as_ref)
+        first.into_iter().chain(self.rest().others.range(versions).map(|(_, root)| root)).map(Arc::as_ref)
     }
 
     /// The versions that come before this one, which may be gone, the newest first.
     pub fn older_than(&self, version: Version) -> impl Iterator<Item = &Root> {
         let before = self.get(&version).map_or((Behind { version, rank: u64::MAX }, version), Root::order);
-        let mut sorted = Vec::from_iter(self.values().take_while(|_| self.late > 0));
+        let mut sorted = Vec::from_iter(self.values().take_while(|_| self.rest().late > 0));
         sorted.sort_by_key(|root| root.order());
-        let numbered = self.range(Version(0)..=version).rev().take_while(|_| self.late == 0);
+        let numbered = self.range(Version(0)..=version).rev().take_while(|_| self.rest().late == 0);
         numbered.chain(sorted.into_iter().rev()).filter(move |root| root.order() < before)
     }
 
@@ -57,37 +81,46 @@ impl Versions {
         self.remove(root.version);
         let until_ms = root.locked_until_ms.max(root.held_until_ms);
         if until_ms > 0 {
-            self.locks = set(self.locks.take(), place(root.domain, root.version), until_ms);
+            let locks = &mut self.rest_mut().locks;
+            *locks = set(locks.take(), place(root.domain, root.version), until_ms);
         }
-        self.late += usize::from(root.behind.is_some());
-        self.others.extend(self.first.take_if(|first| first.version > root.version).map(|it| (it.version, it)));
-        match self.first {
-            None => self.first = Some(root.into()),
-            Some(_) => drop(self.others.insert(root.version, root.into())),
+        if root.behind.is_some() {
+            self.rest_mut().late += 1;
+        }
+        let other = match &self.first {
+            Some(first) if first.version < root.version => Some(root.into()),
+            _ => self.first.replace(root.into()),
+        };
+        if let Some(other) = other {
+            self.rest_mut().others.insert(other.version, other);
         }
     }
 
     pub fn remove(&mut self, version: Version) {
-        let removed = self.first.take_if(|first| first.version == version).or_else(|| self.others.remove(&version));
-        if let Some(next) = self.others.keys().next().copied().filter(|_| self.first.is_none()) {
-            self.first = self.others.remove(&next);
+        let first = self.first.take_if(|first| first.version == version);
+        let Some(Rest { others, locks, late }) = self.rest.as_mut().map(Arc::make_mut) else { return };
+        if let Some(root) = first.or_else(|| others.remove(&version)) {
+            *locks = set(locks.take(), place(root.domain, version), 0);
+            *late -= usize::from(root.behind.is_some());
         }
-        if let Some(root) = removed {
-            self.locks = set(self.locks.take(), place(root.domain, version), 0);
-            self.late -= usize::from(root.behind.is_some());
+        if let Some(next) = others.keys().next().copied().filter(|_| self.first.is_none()) {
+            self.first = others.remove(&next);
+        }
+        if others.is_empty() && locks.is_none() && *late == 0 {
+            self.rest = None;
         }
     }
 
     /// The copies in the domain of `root` that are older than it, although their numbers are higher.
     pub fn late_behind<'a>(&'a self, root: &'a Root) -> impl Iterator<Item = &'a Root> {
-        let above = self.range(root.version..=Version(u64::MAX)).take_while(|_| self.late > 0);
+        let above = self.range(root.version..=Version(u64::MAX)).take_while(|_| self.rest().late > 0);
         above.filter(|other| other.domain == root.domain && other.order() < root.order())
     }
 
     /// The oldest of these versions that is in this domain, and is locked or held at this time.
     pub fn first_locked(&self, domain: Domain, versions: RangeInclusive<Version>, now_ms: u64) -> Option<&Root> {
         let places = place(domain, *versions.start())..=place(domain, *versions.end());
-        let found = self.locks.as_ref()?.first_locked(&places, now_ms)?;
+        let found = self.rest().locks.as_ref()?.first_locked(&places, now_ms)?;
         self.get(&Version(found as u64))
     }
 }
