@@ -10,8 +10,9 @@ pub fn run(mut input: &[u8]) {
         read_greeting(&mut input).await.ok()?;
         loop {
             let before = input;
-            let Ok(frame) = Frame::read(&mut input).await else { return Some(()) };
-            assert_eq!([&frame.header()[..], &frame.body].concat(), before[..before.len() - input.len()]);
+            let Ok(Frame { call, body }) = Frame::read(&mut input).await else { return Some(()) };
+            let header = Frame { call, body: body.clone().into() }.header();
+            assert_eq!([&header[..], &body].concat(), before[..before.len() - input.len()]);
         }
     };
     read.now_or_never().expect("all the bytes are there");
@@ -19,5 +20,5 @@ pub fn run(mut input: &[u8]) {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let frame = Frame { call: 7, body: "a request".into() };
-    vec![[&greeting(Lane::Ask)[..], &frame.header(), &frame.body, &frame.header()].concat()]
+    vec![[&greeting(Lane::Ask)[..], &frame.header(), &frame.body.clone().joined(), &frame.header()].concat()]
 }
