@@ -30,7 +30,7 @@ pub struct Roll {
     pub failed: Region,
     /// Some leader has said that a block may be lost. Supernodes also fail for a moment whenever their terms change.
     pub knows_of_a_loss: bool,
-    /// Several commits have shared this roll call.
+    /// Several commits have shared this roll call, or one shortly before.
     pub is_crowded: bool,
 }
 

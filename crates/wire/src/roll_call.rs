@@ -33,6 +33,8 @@ requests! {
 pub const PAUSE_PER_NODE: Duration = Duration::from_micros(2500);
 /// They are never further apart than this. Gateways that each take their own keep to it on any grid.
 pub const LONGEST_PAUSE: Duration = Duration::from_millis(600);
+/// A crowd's commits come in waves. Between two, gateways would each read pointer blocks, to try roll calls of their own.
+const CROWD_LASTS: Duration = Duration::from_secs(5);
 /// For this long, an outcome is good enough to give hits by.
 pub const RECENT: Duration = Duration::from_secs(1);
 /// How long a node waits for its disks when it is first asked. A slow disk holds up its node's answer no longer.
@@ -73,6 +75,8 @@ pub struct RollCaller {
 struct Last {
     /// When the next roll call may begin.
     due: Option<Instant>,
+    /// When a crowd last shared one.
+    crowded_at: Option<Instant>,
     /// The number of the last that ended, and its outcome.
     ended: Option<(u64, Arc<Roll>)>,
 }
@@ -98,7 +102,11 @@ impl RollCaller {
             sleep_until(due).await;
         }
         last.due = Some(Instant::now() + pause);
-        let (number, is_crowded) = (self.begun.fetch_add(1, SeqCst) + 1, self.askers.swap(0, SeqCst) >= CROWD);
+        let number = self.begun.fetch_add(1, SeqCst) + 1;
+        if self.askers.swap(0, SeqCst) >= CROWD {
+            last.crowded_at = Some(Instant::now());
+        }
+        let is_crowded = last.crowded_at.is_some_and(|at| at.elapsed() < CROWD_LASTS);
         let roll = take_roll(last.ended.as_ref().map(|(_, roll)| roll.clone()), newest, ask).await;
         last.ended.insert((number, Arc::new(Roll { is_crowded, ..roll }))).1.clone()
     }
