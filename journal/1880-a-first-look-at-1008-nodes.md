@@ -5,3 +5,6 @@ memory, the coordinator, or roll calls?
 
 **The smallest cluster that answers it.** 168 machines of two cores run six nodes each, as 42 grids of 24 and as one of 1,008. So both sizes share machines
 in the same way. `scripts/bench/curve` has learnt `--nodes-per-store` for that.
+
+**The second question,** after the cures: with 50,000 clients whose starts are spread, so that the machines have room, where does the delay of a kill, a freeze
+and growth go?

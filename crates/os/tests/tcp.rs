@@ -218,7 +218,22 @@ async fn a_keepalive_is_not_answered() {
 }
 
 #[tokio::test]
-async fn a_link_is_still_open_the_next_night() {
+async fn a_link_takes_its_new_lanes_limits_and_changes_no_more_while_a_dropped_call_blocks_it() {
+    let (peer, network, other) = (Peer::start().await, TcpNetwork::new(), TcpNetwork::new());
+    network.call(&peer.endpoint, Lane::Ask, "ping".into()).await.unwrap();
+    let filling = join_all((0..128).map(|_| other.call(&peer.endpoint, Lane::Copy, "H".into())));
+    let meanwhile = async {
+        peer.holds(128).await;
+        let blocked = network.call(&peer.endpoint, Lane::Copy, "ping".into());
+        assert!(tokio::time::timeout(Duration::from_millis(200), blocked).await.is_err());
+        assert_eq!(network.call(&peer.endpoint, Lane::Ask, "ping".into()).await.unwrap(), "ping");
+        peer.echo.open.send_replace(true);
+    };
+    assert!(tokio::join!(filling, meanwhile).0.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn one_link_serves_all_lanes_in_turn_and_is_still_open_the_next_night() {
     let (peer, network) = (Peer::start().await, TcpNetwork::new());
     let only_once = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = only_once.local_addr().unwrap().to_string();
@@ -228,8 +243,8 @@ async fn a_link_is_still_open_the_next_night() {
         drop(only_once);
         tokio::io::copy_bidirectional(&mut caller, &mut onward).await
     });
-    for _night in 0..2 {
-        assert_eq!(network.call(&endpoint, Lane::Ask, "ping".into()).await.unwrap(), "ping");
+    for lane in [Lane::Ask, Lane::Ask, Lane::Admit, Lane::Write, Lane::Ask, Lane::Control] {
+        assert_eq!(network.call(&endpoint, lane, "ping".into()).await.unwrap(), "ping");
         tokio::time::pause();
         tokio::time::sleep(Duration::from_secs(86_400)).await;
         tokio::time::resume();

@@ -13,7 +13,8 @@ pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// Where a process listens, as `host:port`.
 pub type Endpoint = String;
 
-/// A traffic class. Each lane has its own connections and limits, so that bulk data cannot delay a heartbeat.
+/// A traffic class. Each lane has its own limits, and no two use a connection at once, so that bulk data cannot delay a
+/// heartbeat.
 ///
 /// To avoid deadlock, a request's handler may wait only on lanes that are listed before its own. A full lane then
 /// cannot block the calls that would drain it.

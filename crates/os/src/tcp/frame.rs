@@ -1,6 +1,6 @@
 //! The framing of the peer protocol. The caller opens a connection with the magic, the version and a lane's number.
 //! From then on both sides send frames: a length in 4 bytes and a call's number in 8, both little-endian, and then the
-//! request or the reply.
+//! request or the reply. The highest numbers stand for no call: they mark a keepalive, or a change of lane.
 //!
 //! A caller of another version is sent [`refusal`] in place of a frame. Every future version must keep to this.
 
@@ -17,6 +17,7 @@ const VERSION: u8 = 1;
 /// A frame's declared length is trusted only up to this size. Beyond it, the buffer grows as the bytes arrive.
 const FIRST_BUFFER_BYTES: usize = 1 << 20;
 const GROWTH: usize = 8;
+const FIRST_LANE_CHANGE: u64 = u64::MAX - 256;
 
 /// A frame is sent from a [`Message`], and read into [`Bytes`].
 pub struct Frame<Body = Message> {
@@ -29,6 +30,11 @@ impl Frame {
     /// connection.
     pub const KEEPALIVE: Self = Self { call: u64::MAX, body: Message(Vec::new()) };
 
+    /// An empty frame which says that the requests after it belong to `lane`.
+    pub fn change_to(lane: Lane) -> Self {
+        Self { call: FIRST_LANE_CHANGE + lanes::number(lane) as u64, ..Self::KEEPALIVE }
+    }
+
     pub fn header(&self) -> [u8; 12] {
         let mut header = [0; 12];
         header[..4].copy_from_slice(&u32::try_from(self.body.length()).unwrap_or(u32::MAX).to_le_bytes());
@@ -38,6 +44,11 @@ impl Frame {
 }
 
 impl Frame<Bytes> {
+    /// The lane, if this is a frame from [`Frame::change_to`].
+    pub fn new_lane(&self) -> Option<Lane> {
+        LANES.get(self.call.checked_sub(FIRST_LANE_CHANGE)? as usize).copied()
+    }
+
     pub async fn read(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
         Self::read_noting(from, || ()).await
     }

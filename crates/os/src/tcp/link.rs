@@ -48,8 +48,18 @@ pub struct Link {
 struct Calls {
     waiting: HashMap<u64, oneshot::Sender<Outcome>>,
     started: u64,
+    /// Includes calls that were dropped after they were sent, since their requests may still wait for room in the lane.
+    unanswered: usize,
     last_sent: Option<Instant>,
     closed: bool,
+}
+
+impl Calls {
+    /// Notes that a request has been answered or withdrawn, and returns its caller if that still waits.
+    fn settle(&mut self, number: u64) -> Option<oneshot::Sender<Outcome>> {
+        self.unanswered = self.unanswered.saturating_sub(1);
+        self.waiting.remove(&number)
+    }
 }
 
 /// A call in flight. Dropping it withdraws the request, unless that has already been sent.
@@ -79,6 +89,16 @@ impl Link {
         if calls.closed { Err(request) } else { Ok(self.start(&mut calls, request)) }
     }
 
+    /// Gives the link to another lane, unless it has closed or some request has had no reply yet.
+    pub fn change_lane_if_idle(&self, lane: Lane) -> bool {
+        let calls = self.calls.lock();
+        let is_idle = calls.unanswered == 0 && !calls.closed;
+        if is_idle {
+            self.queue.push(Frame::change_to(lane));
+        }
+        is_idle
+    }
+
     pub fn reply_in_transit(&self) -> Option<Duration> {
         self.last_arrival.lock().map(|at| at.elapsed())
     }
@@ -87,6 +107,7 @@ impl Link {
         let (done, outcome) = oneshot::channel();
         let number = calls.started;
         calls.started += 1;
+        calls.unanswered += 1;
         calls.last_sent = Some(Instant::now());
         calls.waiting.insert(number, done);
         self.used.notify_one();
@@ -116,7 +137,7 @@ impl Link {
         loop {
             let Frame { call, body } = Frame::read_noting(&mut from, note_arrival).await?;
             *self.last_arrival.lock() = None;
-            let caller = self.calls.lock().waiting.remove(&call);
+            let caller = self.calls.lock().settle(call);
             if let Some(caller) = caller {
                 drop(caller.send(Ok(body)));
             }
@@ -162,7 +183,8 @@ impl Call {
 
 impl Drop for Call {
     fn drop(&mut self) {
-        self.link.queue.withdraw(self.place);
-        self.link.calls.lock().waiting.remove(&self.number);
+        let is_withdrawn = self.link.queue.withdraw(self.place);
+        let mut calls = self.link.calls.lock();
+        drop(if is_withdrawn { calls.settle(self.number) } else { calls.waiting.remove(&self.number) });
     }
 }

@@ -1,8 +1,11 @@
 //! The transport between the processes of a grid: multiplexed remote procedure calls over TCP.
 //!
-//! A process has one connection to each lane of each other process that it calls. Any number of calls share it, and
-//! their replies come in any order. All the frames that are waiting go out in one system call, so the busier a pair
+//! A process has at most one connection to each lane of each other process that it calls. Any number of calls share it,
+//! and their replies come in any order. All the frames that are waiting go out in one system call, so the busier a pair
 //! of nodes is, the less each message costs.
+//!
+//! A lane that has no connection takes over an idle one from another lane. In a large grid most pairs of nodes seldom
+//! talk, so one connection and one TLS handshake serve all their lanes.
 
 mod frame;
 mod lanes;
@@ -29,11 +32,35 @@ use self::{
     link::{Call, Link},
 };
 
+/// The link of each lane to one process.
+#[derive(Default)]
+struct Links([Option<Weak<Link>>; LANES.len()]);
+
+impl Links {
+    fn of(&self, lane: Lane) -> Option<Arc<Link>> {
+        self.0[lanes::number(lane)].as_ref()?.upgrade()
+    }
+
+    /// A lane whose own link has failed takes no other, since that may be dead too without having noticed. The control
+    /// lane keeps its link, so that failure detection does not depend on new connections.
+    fn own_or_idle(&mut self, lane: Lane) -> Option<Arc<Link>> {
+        let gives_way = |other: &Lane| {
+            *other != Lane::Control && self.of(*other).is_some_and(|link| link.change_lane_if_idle(lane))
+        };
+        if self.0[lanes::number(lane)].is_none()
+            && let Some(other) = LANES.into_iter().find(gives_way)
+        {
+            self.0.swap(lanes::number(lane), lanes::number(other));
+        }
+        self.of(lane)
+    }
+}
+
 #[derive(Default)]
 pub struct TcpNetwork {
     connector: Connector,
     acceptor: Acceptor,
-    links: Mutex<HashMap<Endpoint, [Weak<Link>; LANES.len()]>>,
+    links: Mutex<HashMap<Endpoint, Links>>,
     /// This process's own endpoint and service, so that its calls to itself can skip the socket.
     own: RwLock<Option<(Endpoint, Weak<Lanes>)>>,
 }
@@ -61,15 +88,14 @@ impl TcpNetwork {
 
     fn start_call(&self, to: &str, lane: Lane, mut request: Message) -> Call {
         let mut links = self.links.lock();
-        let link = links.get(to).and_then(|lanes| lanes[lanes::number(lane)].upgrade());
-        if let Some(link) = link {
+        if let Some(link) = links.get_mut(to).and_then(|links| links.own_or_idle(lane)) {
             match link.call(request) {
                 Ok(call) => return call,
                 Err(unsent) => request = unsent,
             }
         }
         let (link, call) = Link::open(to.into(), self.connector.clone(), lane, request);
-        links.entry(to.into()).or_default()[lanes::number(lane)] = link;
+        links.entry(to.into()).or_default().0[lanes::number(lane)] = Some(link);
         call
     }
 }
@@ -90,6 +116,6 @@ impl Network for TcpNetwork {
     }
 
     fn reply_in_transit(&self, to: &str, lane: Lane) -> Option<Duration> {
-        self.links.lock().get(to)?[lanes::number(lane)].upgrade()?.reply_in_transit()
+        self.links.lock().get(to)?.of(lane)?.reply_in_transit()
     }
 }

@@ -52,10 +52,12 @@ impl SendQueue {
         place
     }
 
-    /// Removes a frame from the queue. Does nothing if the frame is already being sent.
-    pub fn withdraw(&self, place: u64) {
+    /// Removes a frame from the queue. Returns false if the frame is already being sent.
+    pub fn withdraw(&self, place: u64) -> bool {
         let mut waiting = self.waiting.lock();
-        waiting.bytes -= waiting.frames.remove(&place).as_ref().map_or(0, weight);
+        let frame = waiting.frames.remove(&place);
+        waiting.bytes -= frame.as_ref().map_or(0, weight);
+        frame.is_some()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -78,13 +78,18 @@ async fn handle_connection(
 
 async fn receive(
     mut from: impl AsyncRead + Unpin,
-    lane: Lane,
+    mut lane: Lane,
     lanes: &Lanes,
     replies: &Arc<SendQueue>,
 ) -> io::Result<Infallible> {
     loop {
         replies.drained_to(MAX_UNSENT_BYTES).await;
-        let Frame { call, body } = Frame::read(&mut from).await?;
+        let frame = Frame::read(&mut from).await?;
+        if let Some(new_lane) = frame.new_lane() {
+            lane = new_lane;
+            continue;
+        }
+        let Frame { call, body } = frame;
         if call == Frame::KEEPALIVE.call {
             continue;
         }
