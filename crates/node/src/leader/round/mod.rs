@@ -27,6 +27,7 @@ use gridvault_block::{Address, Epoch};
 use gridvault_platform::Host;
 use gridvault_protocol::{
     manifest::{Record, RefCount},
+    map::Position,
     prefix::Prefix,
     region::Region,
     round::{Failure, Phase, Round, Sending},
@@ -180,6 +181,10 @@ impl Collector {
         // Hold no state while writing: a round result may replace every page of the index, and the old pages would stay
         // in memory beside the new.
         if self.frozen(epoch).await?.collection.has_round_result() {
+            // An abandoned supernode has its result from its first batch, which is applied before it is durable (R22).
+            if self.chain.supernode.start == Position::default() && !self.chain.snapshot().is_some_and(|it| it.open) {
+                return Err(Fault::NotNow("the supernode's first batch is not durable yet".into()));
+            }
             gridvault_protocol::mark("a rerun round");
         } else {
             let most = round.workspace().buffer_items(ROUND_RESULT_FRACTION, size_of::<(Address, RefCount)>());
