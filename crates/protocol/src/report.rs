@@ -120,6 +120,8 @@ pub struct DiskReport {
     pub full: bool,
     /// A write or a sync has failed. The disk may still be read, but acknowledges nothing more under this mount.
     pub failed: bool,
+    /// It has failed only because its node ran short of space or the like. It serves reads, and is about to be mounted again.
+    pub remounting: bool,
     pub timing: Timing,
 }
 
@@ -268,6 +270,8 @@ pub struct Survey {
     pub superseded: Vec<(u8, Holder)>,
     /// Holders that have not told the leader what they have, each with its slot.
     pub unheard: Vec<(u8, Holder)>,
+    /// Holders that had failed, and still answered reads. The spreads leave out what they have.
+    pub read_only: Vec<(u8, Holder)>,
     /// Repair has yet to check the blocks of a term's last batch, or fragments that a reader found corrupt.
     pub check_pending: bool,
     /// Some block of a term's last batch may have been acknowledged, though nobody has yet been able to tell.

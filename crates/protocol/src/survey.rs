@@ -550,7 +550,7 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
         let lacking = finding.owners.iter().filter(|owner| **owner == Possession::Lacks).count();
         lacking as u64 * u64::from(finding.container.live_bytes)
     };
-    let unheard = unheard(supernode, holdings);
+    let unheard = Vec::from_iter(short_of(DiskState::Readable, supernode, holdings));
     let shortages = || findings.iter().filter_map(|finding| finding.shortage.as_ref());
     let mut short = BTreeMap::<([bool; SLOTS], usize), u64>::new();
     for (slots, blocks) in shortages().flat_map(|shortage| &shortage.lost) {
@@ -585,6 +585,7 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
         lost_blocks: recorded + possible_losses.iter().map(|doubt| doubt.blocks).sum::<u64>(),
         possible_losses,
         undecided,
+        read_only: short_of(DiskState::Working, supernode, holdings).filter(|it| !unheard.contains(it)).collect(),
         unheard,
         ..Survey::default()
     }
@@ -624,14 +625,16 @@ pub(crate) fn superseded(
     superseded
 }
 
-/// The holders that did not answer this time, or whose disks are dead.
-fn unheard(supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<(u8, Holder)> {
-    let mut unheard = Vec::new();
-    for ((index, slot), holdings) in (0..).zip(&supernode.slots).zip(holdings) {
-        let is_unheard = |holder: &Holder| holdings.heard(slot, DiskState::Readable).all(|(heard, _)| heard != *holder);
-        unheard.extend(slot.holders().filter(is_unheard).map(|holder| (index, holder)));
-    }
-    unheard
+/// The holders that did not answer this time, or whose disks are in a worse state than `least`.
+fn short_of(
+    least: DiskState,
+    supernode: &Supernode,
+    holdings: &[Holdings; SLOTS],
+) -> impl Iterator<Item = (u8, Holder)> {
+    supernode.holders().filter(move |&(slot, holder)| {
+        let slot = usize::from(slot);
+        holdings[slot].heard(&supernode.slots[slot], least).all(|(heard, _)| heard != holder)
+    })
 }
 
 /// Decides whether unconfirmed blocks that cannot be read count as lost (R6). Normally such a block was never

@@ -319,6 +319,67 @@ fn no_status_says_unavailable_while_up_to_three_nodes_die_and_return_under_write
     }
 }
 
+/// Each sync that finds no space fails its disk until that is mounted again. Surveys and statuses fall before, between and
+/// after those moments.
+#[test]
+fn disks_that_fail_for_lack_of_space_are_not_out_of_reach() {
+    for seed in 0..8 {
+        let grid = grid_with_a_backup(seed, 12 + 2 * (seed as usize % 4));
+        grid.inject_disk_fault(&grid.peers()[seed as usize..], DiskFault::Overcommitted);
+        let (backup, mut most_failed) = (grid.begin_back_up("tuesday", &grid.data(6000), Duration::ZERO), 0);
+        for poll in 0..100 {
+            if poll == 50 {
+                grid.calm();
+            }
+            let status = grid.status();
+            assert!(status.health != Health::Unavailable && status.lost_blocks == 0, "seed {seed}: {status:?}");
+            assert!(!status.supernodes[0].stopped, "seed {seed}: {status:?}");
+            most_failed = status.nodes.iter().map(|node| node.failed_disks).sum::<u32>().max(most_failed);
+            grid.wait(Duration::from_millis(90));
+        }
+        assert!(most_failed > 3, "seed {seed}: only {most_failed} disks failed");
+        grid.finish(backup).unwrap();
+    }
+}
+
+#[test]
+fn backups_are_restored_from_disks_that_keep_failing_for_lack_of_space() {
+    let grid = grid_with_a_backup(1, 12);
+    grid.inject_disk_fault(&grid.peers()[..6], DiskFault::Overcommitted);
+    drop(grid.begin_back_up("tuesday", &grid.data(6000), Duration::ZERO));
+    grid.wait(Duration::from_secs(10));
+    let status = grid.status();
+    assert_eq!((status.health, status.writable, status.margin.nodes), (Health::Degraded, false, 0));
+    assert!(grid.restore("monday").is_ok());
+}
+
+#[test]
+fn a_survey_from_when_four_disks_had_failed_says_nothing_of_their_new_mounts() {
+    let grid = grid_with_a_backup(1, 12);
+    let failing = &grid.peers()[8..];
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    grid.inject_disk_fault(failing, DiskFault::Failing(1.0));
+    drop(grid.begin_back_up("tuesday", &grid.data(6000), Duration::ZERO));
+    grid.wait(Duration::from_secs(40));
+    assert_eq!(grid.status().health, Health::Unavailable);
+    grid.calm();
+    grid.hold(Leg::Request, |_, _: TakeInventory| true);
+    grid.strike(failing, ProcessFault::Kill);
+    grid.revive(failing);
+    grid.wait(Duration::from_millis(500));
+    let status = grid.status();
+    assert_eq!((status.health, status.margin.nodes), (Health::Degraded, 0));
+}
+
+#[test]
+fn a_shortage_that_stops_reads_too_is_called_unavailable() {
+    let grid = grid_with_a_backup(1, 12);
+    grid.inject_disk_fault(&grid.peers()[..6], DiskFault::NoDescriptors);
+    drop(grid.begin_back_up("tuesday", &grid.data(6000), Duration::ZERO));
+    grid.wait(Duration::from_secs(5));
+    assert_eq!(grid.status().health, Health::Unavailable);
+}
+
 #[test]
 fn the_estimate_of_repair_includes_the_wait_for_a_node_to_return() {
     let grid = grid_with_a_backup(12, 16);

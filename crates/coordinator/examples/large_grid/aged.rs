@@ -81,6 +81,7 @@ pub fn node(number: u64, disks: u64) -> NodeReport {
             limit_bytes: 5 << 40,
             full: false,
             failed: false,
+            remounting: false,
             timing: Default::default(),
         }
     };

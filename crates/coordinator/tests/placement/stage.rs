@@ -212,6 +212,7 @@ impl Script {
                 limit_bytes: 1 << 40,
                 full: false,
                 failed: false,
+                remounting: false,
                 timing,
             }],
             failed_folders: Vec::new(),

@@ -154,7 +154,11 @@ impl Node {
                 let old = std::mem::replace(peer, new);
                 self.peers.write().iter_mut().filter(|it| Arc::ptr_eq(it, &old)).for_each(|it| *it = peer.clone());
             }
-            Err(error) => tracing::error!("cannot use the disk at {}: {error}", peer.store.disk.label()),
+            Err(error) => {
+                tracing::error!("cannot use the disk at {}: {error}", peer.store.disk.label());
+                // The status must learn if the shortage stops reads too.
+                drop(peer.store.run(|volume| Ok(volume.answers_reads())).await);
+            }
         }
     }
 

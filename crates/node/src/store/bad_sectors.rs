@@ -5,7 +5,7 @@
 //! with the failure of the whole disk: in both of those cases the bytes may still be there. The proof can still be
 //! wrong, so no repair gives up what may be among the last copies (R11).
 
-use std::io;
+use std::{io, sync::atomic::Ordering::Relaxed};
 
 use super::{FileName, MAX_WHOLE_BYTES, Reason, Store, Volume, journal::overflow::Overflow, space::is_lack_of_space};
 
@@ -123,7 +123,14 @@ impl Volume {
 
     /// Whether the device answers reads right now. An idle disk may have died without any operation having failed yet.
     pub fn answers_reads(&self) -> bool {
-        self.control_files(None).into_iter().any(|file| self.read_control_file(file).is_ok())
+        let answers = self.control_files(None).into_iter().any(|file| self.read_control_file(file).is_ok());
+        self.has_answered_reads.store(answers, Relaxed);
+        answers
+    }
+
+    /// What [`Self::answers_reads`] last found, or else the mount.
+    pub(super) fn has_answered_reads(&self) -> bool {
+        self.has_answered_reads.load(Relaxed)
     }
 
     /// Whether the disk answers reads right now, and has not failed, not even in finding that out.

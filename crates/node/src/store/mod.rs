@@ -243,6 +243,7 @@ impl Store {
             limit_bytes: self.limit_bytes(),
             full: self.is_full(),
             failed: self.volume.failure().is_some(),
+            remounting: self.volume.life().stopped() == Some(Reason::Passing) && self.volume.has_answered_reads(),
             timing: self.timing(),
         }
     }

@@ -8,7 +8,7 @@ use std::{
     io,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -66,6 +66,8 @@ pub struct Volume {
     /// The bytes that have been written, with each sync counted as [`SYNC_BYTES`] more.
     work_bytes: AtomicU64,
     read_counts: Mutex<ReadCounts>,
+    /// See [`Self::has_answered_reads`].
+    pub(super) has_answered_reads: AtomicBool,
     life: Mutex<Life>,
     /// The error that has stopped the volume. It is set under the lock of `life`.
     failure: OnceLock<io::Error>,
@@ -127,6 +129,7 @@ impl Volume {
             reserved_bytes,
             work_bytes,
             read_counts: Mutex::default(),
+            has_answered_reads: AtomicBool::new(true),
             life: Mutex::new(Life::Serving),
             failure,
         })

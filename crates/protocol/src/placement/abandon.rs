@@ -81,7 +81,7 @@ pub fn stopped_supernode<'a>(
 
 /// A disk counts in whichever node it is, and even if only the other nodes hear it.
 fn may_answer(health_view: &HealthView, holder: Holder) -> bool {
-    health_view.disk(holder).is_some()
+    health_view.may_be_read(holder)
         || health_view.has_spare(holder.disk)
         || health_view.heard_by_others.contains(&holder.node)
 }

@@ -26,6 +26,8 @@ pub struct HealthView {
     up: IdMap<NodeId, ()>,
     /// The disks that were reported, have not failed and are not forgotten.
     disks: IdMap<Holder, DiskReport>,
+    /// See [`DiskReport::remounting`].
+    remounting: BTreeSet<Holder>,
     /// Working disks that the map does not list under the node that has them.
     spares: BTreeSet<DiskId>,
     chains: IdMap<Prefix, ChainReport>,
@@ -69,6 +71,8 @@ impl HealthView {
                     health_view.disks.insert(holder, *disk);
                 } else if !disk.failed {
                     health_view.spares.insert(disk.id);
+                } else if disk.remounting && !map.is_forgotten(holder) {
+                    health_view.remounting.insert(holder);
                 }
             }
             health_view.missing.extend(missing_disks(map, node, report));
@@ -112,6 +116,12 @@ impl HealthView {
     /// The disk's report, or `None` unless the disk is up and working.
     pub fn disk(&self, holder: Holder) -> Option<&DiskReport> {
         self.disks.get(&holder)
+    }
+
+    /// Whether nothing is known against reading from the disk. This decides what is called out of reach, never what is
+    /// relied on.
+    pub fn may_be_read(&self, holder: Holder) -> bool {
+        self.disk(holder).is_some() || self.remounting.contains(&holder)
     }
 
     pub fn working_disks(&self) -> impl Iterator<Item = (Holder, &DiskReport)> {

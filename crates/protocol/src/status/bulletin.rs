@@ -39,8 +39,8 @@ impl Bulletin {
     }
 }
 
-fn peers_up(supernode: &Supernode, health_view: &HealthView) -> usize {
-    supernode.slots.iter().filter(|slot| health_view.disk(slot.owner).is_some()).count()
+pub(super) fn peers_up(supernode: &Supernode, health_view: &HealthView) -> usize {
+    supernode.slots.iter().filter(|slot| health_view.may_be_read(slot.owner)).count()
 }
 
 /// So few nodes work that failover cannot help, and some requests must fail until an operator acts.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridvault_api::{Health, Margin};
 
-use super::total;
+use super::{bulletin::peers_up, total};
 use crate::{
     QUORUM, SLOTS,
     id_map::IdMap,
@@ -15,7 +15,7 @@ use crate::{
 
 pub fn health(supernode: &Supernode, health_view: &HealthView) -> Health {
     // A disk that is stalled may still serve reads, as a frozen file system does.
-    let up = supernode.slots.iter().filter(|slot| health_view.disk(slot.owner).is_some()).count();
+    let up = peers_up(supernode, health_view);
     let serving = supernode.slots.iter().all(|slot| health_view.serves(slot));
     // Spreads leave out damaged blocks, and one of those may have been acknowledged just before its leader died.
     let is_whole =
@@ -44,24 +44,21 @@ pub fn lost_blocks(survey: &Survey, health_view: &HealthView) -> u64 {
 }
 
 fn slots_alive(holders: &[(u8, Holder)], health_view: &HealthView) -> BTreeSet<usize> {
-    holders
-        .iter()
-        .filter(|(_, holder)| health_view.disk(*holder).is_some())
-        .map(|(slot, _)| usize::from(*slot))
-        .collect()
+    holders.iter().filter(|(_, holder)| health_view.may_be_read(*holder)).map(|(slot, _)| usize::from(*slot)).collect()
 }
 
 /// Whether so many holders have failed that some container has too few fragments on the rest. A disk that has
-/// been remounted has not failed: what it has is only unknown, and counts in no margin until the next survey (R8).
+/// been remounted, or is about to be, has not failed: what it has is only unknown, and counts in no margin until the
+/// next survey (R8).
 fn has_shrunk(supernode: &Supernode, survey: &Survey, health_view: &HealthView) -> bool {
     let needed = health_view.fragments_needed(supernode);
-    let unheard = slots_alive(&survey.unheard, health_view);
+    let unknown = slots_alive(&[&survey.unheard[..], &survey.read_only].concat(), health_view);
     // A container that was already short of fragments in the survey is counted in its lost blocks, unless failed disks
     // make up the difference.
     let is_uncounted = |spread: &&Spread| spread.iter().flatten().count() >= needed || survey.endangered_blocks > 0;
     survey.spreads.iter().filter(is_uncounted).any(|spread| {
-        let is_held = |slot: &usize| spread[*slot].is_some_and(|(holder, _)| health_view.disk(holder).is_some());
-        (0..SLOTS).filter(|slot| is_held(slot) || unheard.contains(slot)).count() < needed
+        let is_held = |slot: &usize| spread[*slot].is_some_and(|(holder, _)| health_view.may_be_read(holder));
+        (0..SLOTS).filter(|slot| is_held(slot) || unknown.contains(slot)).count() < needed
     })
 }
 

@@ -34,6 +34,7 @@ fn node(number: u64, rack: u64, capacity_bytes: u64) -> NodeReport {
         limit_bytes: capacity_bytes - capacity_bytes / 32,
         full: false,
         failed: false,
+        remounting: false,
         timing: Default::default(),
     };
     NodeReport {
