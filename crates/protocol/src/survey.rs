@@ -286,6 +286,25 @@ pub struct Shortage {
     /// How many blocks cannot be read, by the slots that have a fragment of them and the number that they need.
     lost: BTreeMap<([bool; SLOTS], usize), u64>,
     pub evacuation: Option<Evacuation>,
+    pub remnant: Option<Remnant>,
+}
+
+/// A container's striped blocks that lie wholly in the files that are left, although those are too few to decode.
+#[derive(Clone, Copy, Debug)]
+pub struct Remnant {
+    /// See [`is_in_remnant`].
+    pub files: [u32; SLOTS],
+    /// Of the container that they would make.
+    pub length: u64,
+}
+
+/// Whether the block can be read from `files` of these lengths, but only because it needs no decoding.
+pub fn is_in_remnant(state: &State, address: &Address, location: &Location, files: &[u32; SLOTS]) -> bool {
+    let Location { offset, payload, .. } = location;
+    payload.stripe.is_some()
+        && files.iter().filter(|length| **length >= location.end()).count() < payload.fragments_needed()
+        && payload.pieces().all(|piece| offset + piece.offset + piece.length <= files[usize::from(piece.slot)])
+        && state.index.damage(address).is_none()
 }
 
 /// A container's 8+4 blocks that can be read, although repair stops short of them for want of a 9+3 block.
@@ -322,7 +341,8 @@ impl Shortage {
             *sum += u64::from(count);
         }
         let holders = files.spread(DiskState::Working, |held| held.length >= reach);
-        Some(Self { reach, holders, repairable, left_behind: files.left_behind(), endangered, lost, evacuation: None })
+        let left_behind = files.left_behind();
+        Some(Self { reach, holders, repairable, left_behind, endangered, lost, evacuation: None, remnant: None })
     }
 }
 
@@ -442,6 +462,9 @@ pub fn compare_blocks(state: &State, supernode: &Supernode, holdings: &[Holdings
         |&id| Files { id, supernode, holdings }.reach(DiskState::Readable)(Parity::Four.data_fragments());
     let mut evacuations: BTreeMap<_, _> =
         listed.keys().map(|id| (*id, Evacuation { up_to: eighth_longest(id), length: 0 })).collect();
+    let lengths = |&id| Files { id, supernode, holdings }.lengths(DiskState::Readable);
+    let mut remnants: BTreeMap<_, _> =
+        listed.keys().map(|id| (*id, Remnant { files: lengths(id), length: 0 })).collect();
     for (address, Entry { location, .. }) in state.index.range(..) {
         let Some(blocks) = listed.get_mut(&location.container) else { continue };
         let fragments_needed = location.payload.fragments_needed();
@@ -453,12 +476,18 @@ pub fn compare_blocks(state: &State, supernode: &Supernode, holdings: &[Holdings
         {
             evacuation.length += u64::from(location.payload.share_bytes());
         }
+        if let Some(remnant) = remnants.get_mut(&location.container)
+            && is_in_remnant(state, &address, &location, &remnant.files)
+        {
+            remnant.length += u64::from(location.payload.share_bytes());
+        }
     }
     for finding in findings {
         let Some(blocks) = listed.get(&finding.id) else { continue };
         finding.judge(&Files { id: finding.id, supernode, holdings }, blocks);
         if let Some(shortage) = finding.shortage.as_mut().filter(|it| it.repairable.is_some()) {
             shortage.evacuation = evacuations.remove(&finding.id).filter(|it| it.length > 0);
+            shortage.remnant = remnants.remove(&finding.id).filter(|it| it.length > 0);
         }
     }
 }

@@ -17,7 +17,7 @@ use crate::{
     map::{Scrub, Settings, Supernode},
     report::Spread,
     state::State,
-    survey::{Evacuation, Finding, Holdings, Inventory, Possession},
+    survey::{Evacuation, Finding, Holdings, Inventory, Possession, Remnant},
 };
 
 /// As a fraction of 2^64. Its multiples spread evenly, however many are taken.
@@ -25,6 +25,10 @@ const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// So many of a survey's rewrites go ahead of ordinary repairs while backups are about to fill a disk.
 const REWRITES_AHEAD: usize = 2;
+
+/// A rescue frees no space, since the lost blocks keep their container (R20). So it leaves this much of each disk to the
+/// backups that would heal those.
+const FREE_PERCENT_FOR_RESCUES: u8 = 15;
 
 /// How much of a node's budget some background work may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,6 +75,11 @@ pub enum MaintenanceTask {
         container: ContainerId,
         up_to: u32,
     },
+    /// Rewrite the blocks of a container's [`Remnant`], each of which has only one copy left.
+    Rescue {
+        container: ContainerId,
+        files: [u32; SLOTS],
+    },
     /// Close the open container, since only closed containers are checked or rewritten.
     Close,
     CheckLog(u8),
@@ -87,6 +96,7 @@ impl MaintenanceTask {
             | Self::OverdueScrub { container, .. }
             | Self::Reexamine(container)
             | Self::Evacuate { container, .. }
+            | Self::Rescue { container, .. }
             | Self::FillDamaged { container, .. } => std::slice::from_ref(container),
             Self::Rewrite(sources) | Self::Convert(sources, _) => sources,
             Self::Close | Self::CheckLog(_) | Self::Checkpoint { .. } => &[],
@@ -165,6 +175,7 @@ impl TaskPlanner<'_> {
             .repairs(&rewrites)
             .partition(|task| matches!(task, MaintenanceTask::Fill { urgency, .. } if *urgency >= Urgency::High));
         urgent.splice(..0, self.evacuations().filter(|_| writable));
+        urgent.extend(self.rescues().filter(|_| writable));
         let may_convert = writable && rewrites.is_empty() && (scrubbing.is_empty() || !self.scrub.requested);
         let conversions = if may_convert && !self.unconverted.is_empty() { self.conversions() } else { Vec::new() };
         // A node that keeps restarting always has files to verify. That must not keep the others from finding their rot.
@@ -290,6 +301,14 @@ impl TaskPlanner<'_> {
                 false => MaintenanceTask::Evacuate { container: finding.id, up_to },
             };
             self.owners().all(|owner| length <= owner.room.growth).then_some(task)
+        })
+    }
+
+    fn rescues(&self) -> impl Iterator<Item = MaintenanceTask> {
+        self.findings.iter().filter_map(|finding| {
+            let Remnant { files, length } = finding.shortage.as_ref()?.remnant?;
+            let has_room = |it: &Inventory| it.free_percent >= FREE_PERCENT_FOR_RESCUES && length <= it.room.growth;
+            self.owners().all(has_room).then_some(MaintenanceTask::Rescue { container: finding.id, files })
         })
     }
 

@@ -7,7 +7,7 @@ use gridvault_api::AdminCommand;
 use gridvault_block::Address;
 use gridvault_protocol::manifest::Location;
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
-use gridvault_wire::peer::ReadFragments;
+use gridvault_wire::peer::{Fill, ReadFragments};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -140,4 +140,62 @@ fn a_bad_sector_beside_three_lost_disks_costs_only_the_blocks_that_depend_on_it(
     assert_eq!(Vec::from_iter(leaves(&grid).into_iter().filter(|it| before.contains(it))), lost);
     assert_eq!(grid.holders_of(saved[0].0).len(), 12);
     assert!(grid.restore("other").is_ok());
+}
+
+#[test]
+fn blocks_that_are_being_rescued_are_neither_called_lost_nor_relied_on() {
+    let (grid, content) = striped(Shape::default());
+    grid.expect_losses(true);
+    let stripe = leaves(&grid)[0].1.container;
+    (1..).zip(grid.peers()[..5].chunks(1)).for_each(|(at, node)| grid.spoil(node, "container", at * 1024));
+    grid.hold(Leg::Request, move |_, fill: Fill| fill.container != stripe && !fill.recoded.row.is_empty());
+    grid.execute(AdminCommand::Scrub);
+    grid.wait(MINUTE / 2);
+    grid.assert_reached("a held request");
+    let status = grid.status();
+    assert_eq!((status.lost_blocks, status.loss_ruled_out), (0, false));
+    grid.let_go();
+    grid.settle();
+    assert_eq!(grid.restore("kept"), Ok(content));
+}
+
+#[test]
+fn blocks_that_outlast_four_lost_disks_are_rescued_and_outlast_three_more() {
+    let (grid, _) = striped(Shape { nodes: 20, ..Shape::default() });
+    let (before, peers) = (leaves(&grid), grid.peers());
+    grid.expect_losses(true);
+    grid.spoil(&peers[4..5], "container", 0);
+    grid.destroy(&peers[..4]);
+    grid.forget_accepting_loss(&peers[..4]);
+    grid.wait(2 * MINUTE);
+
+    let is_lost =
+        |at: &Location| at.payload.pieces().any(|it| it.slot < 4 || (it.slot == 4 && at.offset + it.offset < 512));
+    let (lost, saved): (Vec<_>, Vec<_>) = before.iter().copied().partition(|(_, at)| is_lost(at));
+    assert!(2 * saved.len() > lost.len());
+    assert_eq!(grid.status().lost_blocks, lost.len() as u64);
+    let tries = grid.times_reached("a whole stripe that is read for a corrupt piece");
+    grid.wait(MINUTE);
+    assert_eq!(grid.times_reached("a whole stripe that is read for a corrupt piece"), tries);
+
+    grid.destroy(&peers[6..9]);
+    assert!(saved.iter().all(|(leaf, _)| is_read_within(&grid, *leaf, MINUTE)));
+    assert!(grid.restore("other").is_ok());
+}
+
+#[test]
+fn a_rescue_spoils_nothing_for_four_disks_that_return() {
+    let (grid, content) = striped(Shape { nodes: 18, ..Shape::default() });
+    let away = &grid.peers()[..4];
+    grid.expect_losses(true);
+    grid.strike(away, ProcessFault::PowerOff);
+    grid.forget_accepting_loss(away);
+    grid.wait(2 * MINUTE);
+    grid.assert_reached("blocks that are rescued from a broken stripe");
+    grid.revive(away);
+    grid.wait(2 * MINUTE);
+    grid.expect_losses(false);
+    grid.settle();
+    grid.collect();
+    assert_eq!(grid.restore("kept"), Ok(content));
 }

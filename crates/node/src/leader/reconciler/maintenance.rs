@@ -24,7 +24,7 @@ use gridvault_protocol::{
     manifest::{ContainerId, Location, Record},
     map::Position,
     state::{Damage, State},
-    survey::can_be_evacuated,
+    survey::{can_be_evacuated, is_in_remnant},
 };
 use gridvault_wire::{
     Fault, Request,
@@ -109,6 +109,7 @@ impl Reconciler {
             MaintenanceTask::Rewrite(_) => self.compact(state, blocks, None).await?,
             MaintenanceTask::Convert(_, conversion) => self.compact(state, blocks, Some(*conversion)).await?,
             MaintenanceTask::Evacuate { up_to, .. } => self.evacuate(state, blocks, *up_to).await?,
+            MaintenanceTask::Rescue { files, .. } => self.rescue_remnant(state, blocks, files).await?,
             MaintenanceTask::Close => drop(self.sequencer.record(Record::CloseContainer).await?),
             MaintenanceTask::CheckLog(slot) => self.check_log(*slot).await?,
             MaintenanceTask::Checkpoint { thorough } => self.checkpoint(*thorough).await?,
@@ -192,7 +193,14 @@ impl Reconciler {
         let check = self.reach.read().begin_check();
         let result = self.fill(container, share, slots, urgency).await?;
         self.reach.handle(Event::Repaired(Repair { state, container, blocks, filled: &result.filled }, up_to, check));
-        self.record_losses(result.filled.losses(state, blocks), &result.filled).await?;
+        let lost = result.filled.losses(state, blocks);
+        if !result.filled.absent.contains(&true) && lost.iter().any(|(_, at)| at.payload.stripe.is_some()) {
+            // No block is called lost that can be moved out. Writers must not rely on any of them meanwhile (R10).
+            self.reach.handle(Event::Lost { blocks: &lost, is_recorded: false });
+            drop(self.rescue(state, lost.clone()).await);
+        }
+        // The record passes over the blocks that have moved.
+        self.record_losses(lost, &result.filled).await?;
         Ok(result)
     }
 
@@ -249,6 +257,25 @@ impl Reconciler {
         let blocks = if sound.is_empty() { unconfirmed } else { sound };
         let (striped, copies): (Vec<_>, _) = blocks.into_iter().partition(|(_, at)| at.payload.stripe.is_some());
         self.rewrite(state, copies, striped.iter().map(with_same_parity).collect(), Urgency::Critical).await
+    }
+
+    async fn rescue_remnant(
+        &self,
+        state: &State,
+        mut blocks: Vec<(Address, Location)>,
+        files: &[u32; SLOTS],
+    ) -> Result<(), Fault> {
+        blocks.retain(|(address, location)| is_in_remnant(state, address, location, files));
+        let (mut rotten, mut outcome) = (Vec::new(), Ok(()));
+        for (block, shortfall) in self.rescue(state, blocks).await? {
+            let is_away = |it: &Shard| self.reach.read().unheard().contains(&(it.slot, it.holder));
+            match shortfall.silent.iter().all(is_away) {
+                true => rotten.push(block),
+                false => outcome = Err(Fault::NotNow("a holder has stopped answering".into())),
+            }
+        }
+        // Without the record, each survey would try those again.
+        self.record_losses(rotten, &Filled::default()).await.and(outcome)
     }
 
     pub(super) async fn fill(

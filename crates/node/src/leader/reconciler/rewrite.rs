@@ -108,21 +108,28 @@ impl Reconciler {
     }
 
     /// Moves out what can still be read of the stripes that repair could not rebuild. One bad sector spoils a whole
-    /// fragment, but few of the stripe's blocks depend on that sector.
-    pub(super) async fn rescue(&self, state: &State, mut lost: Vec<(Address, Location)>) -> Result<(), Fault> {
+    /// fragment, but few of the stripe's blocks depend on that sector. Returns the striped blocks that stay, and why.
+    pub(super) async fn rescue(
+        &self,
+        state: &State,
+        mut lost: Vec<(Address, Location)>,
+    ) -> Result<Vec<((Address, Location), Shortfall)>, Fault> {
         lost.retain(|(_, location)| location.payload.stripe.is_some());
-        let mut readable = Vec::new();
+        let (mut readable, mut unreadable) = (Vec::new(), Vec::new());
         for stripe in lost.chunk_by(|(_, a), (_, b)| a.shares_fragments_with(b)) {
             let locations = Vec::from_iter(stripe.iter().map(|(_, location)| *location));
-            let read = self.gather(&locations, Urgency::High).await?;
-            readable
-                .extend(stripe.iter().zip(read).filter_map(|(block, read)| read.ok().map(|_| with_same_parity(block))));
+            for (block, read) in stripe.iter().zip(self.gather(&locations, Urgency::High).await?) {
+                match read {
+                    Ok(_) => readable.push(with_same_parity(block)),
+                    Err(shortfall) => unreadable.push((*block, shortfall)),
+                }
+            }
         }
         if !readable.is_empty() {
             self.rewrite(state, Vec::new(), readable, Urgency::High).await?;
             gridvault_protocol::mark("blocks that are rescued from a broken stripe");
         }
-        Ok(())
+        Ok(unreadable)
     }
 
     /// Has all 12 owners store the container, and returns the record that puts it to use.

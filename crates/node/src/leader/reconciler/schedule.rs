@@ -64,6 +64,7 @@ impl Kind {
             MaintenanceTask::OverdueScrub { .. } => Self::OverdueScrub,
             MaintenanceTask::Rewrite(_) | MaintenanceTask::Convert(..) => Self::Rewrite,
             MaintenanceTask::Evacuate { .. } => Self::Fill(Urgency::Critical),
+            MaintenanceTask::Rescue { .. } => Self::Fill(Urgency::High),
             MaintenanceTask::Close => Self::Close,
             MaintenanceTask::CheckLog(_) => Self::CheckLog,
             MaintenanceTask::Checkpoint { .. } => Self::Checkpoint,
