@@ -467,3 +467,37 @@ fn r20_new_nodes_make_a_full_grid_writable_though_it_has_lost_blocks_and_no_last
     grid.wait(A_WHILE);
     assert!(backups.into_iter().all(|(name, content)| grid.restore(&name) == Ok(content)));
 }
+
+#[test]
+fn r20_disks_with_rot_give_up_all_files_but_those_with_lost_blocks() {
+    let mut shape = small_disks(12);
+    shape.settings.rebuild_after = 2 * A_WHILE;
+    let grid = SimGrid::new(7, shape);
+    grid.expect_losses(true);
+    // Only the first container of each supernode is there to be spoilt.
+    let (first, spoilt) = (grid.data(300_000), &grid.nodes()[1..5]);
+    grid.back_up("first", &first);
+    grid.blackout();
+    grid.settle();
+    grid.spoil(spoilt, "container", 0);
+    grid.execute(AdminCommand::Scrub);
+    grid.wait(A_WHILE);
+    let backups = fill(&grid, |_| false);
+    assert!(grid.status().lost_blocks > 0 && !grid.status().writable);
+
+    (0..6).for_each(|_| grid.add_node());
+    grid.wait(A_WHILE);
+    assert!(grid.status().nodes.iter().filter(|node| node.full_disks > 0).count() <= 1, "stand-ins hold up the moves");
+    // A disk that has filled up again may be waited for, as if other programs had filled it.
+    grid.wait(3 * A_WHILE);
+    let backup = grid.try_back_up("afterwards", &grid.data(200_000));
+    let nodes = grid.status().nodes;
+    let used = Vec::from_iter(nodes.iter().map(|node| (node.used_bytes, node.slots, node.full_disks)));
+    assert!(backup.is_ok() && nodes.iter().all(|node| node.full_disks == 0), "the grid is still full: {used:?}");
+
+    grid.unspoil(spoilt);
+    grid.execute(AdminCommand::Scrub);
+    grid.wait(A_WHILE);
+    assert_eq!(grid.restore("first"), Ok(first));
+    assert!(backups.into_iter().all(|(name, content)| grid.restore(&name) == Ok(content)));
+}
