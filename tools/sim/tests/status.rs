@@ -381,6 +381,27 @@ fn a_shortage_that_stops_reads_too_is_called_unavailable() {
 }
 
 #[test]
+fn a_planned_move_is_healthy_for_as_long_as_both_its_disks_work() {
+    let grid = grid_with_a_backup(13, 14);
+    let leaving = &grid.peers()[4..5];
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    grid.execute(AdminCommand::Drain { node: leaving[0].clone() });
+    let mut polls_of_the_move = 0;
+    while polls_of_the_move < 50 {
+        let status = grid.status();
+        assert_eq!((status.health, status.settled), (Health::Healthy, false), "{:?}", status.supernodes);
+        polls_of_the_move += status.supernodes[0].moving_slots;
+        grid.wait(Duration::from_millis(5));
+    }
+    assert!(grid.status().pending_bytes > 0 && grid.true_margin() == 3);
+    grid.strike(leaving, ProcessFault::Kill);
+    assert_eq!(grid.status().health, Health::Degraded);
+    grid.revive(leaving);
+    grid.wait(Duration::from_secs(5));
+    assert_eq!(grid.status().health, Health::Degraded, "nobody has verified what it has now");
+}
+
+#[test]
 fn the_estimate_of_repair_includes_the_wait_for_a_node_to_return() {
     let grid = grid_with_a_backup(12, 16);
     grid.strike(&grid.peers()[3..4], ProcessFault::Kill);

@@ -219,7 +219,7 @@ impl HealthView {
     }
 
     /// The previous owner that has whatever the slot's owner lacks, if both still work. See [`Slot::moved_from`].
-    pub(super) fn source_of(&self, slot: &Slot) -> Option<Holder> {
+    pub(crate) fn source_of(&self, slot: &Slot) -> Option<Holder> {
         let (source, mount) = (*slot.previous_owners.last()?, slot.moved_from?);
         (self.serves(slot) && self.mount(source) == Some(mount) && self.responds(source)).then_some(source)
     }

@@ -168,7 +168,7 @@ fn supernode_status(map: &Map, health_view: &HealthView, supernode: &Supernode) 
         term: supernode.term.0,
         leader: name(supernode.leading_slot().owner),
         peers: slots.iter().map(|slot| name(slot.owner)).collect(),
-        health: health(supernode, health_view),
+        health: health(map, supernode, health_view),
         stopped: stopped_supernode(map, health_view, &supernode.prefix.to_string(), None).is_ok(),
         writable: serving
             && health_view.chain(supernode).is_some_and(|chain| chain.condition == Condition::Open)

@@ -8,27 +8,40 @@ use super::{bulletin::peers_up, total};
 use crate::{
     QUORUM, SLOTS,
     id_map::IdMap,
-    map::{Holder, Map, NodeInfo, Supernode},
+    map::{Holder, Map, NodeInfo, Slot, Supernode},
     placement::{HealthView, Holding},
     report::{PossibleLoss, Spread, Survey},
 };
 
-pub fn health(supernode: &Supernode, health_view: &HealthView) -> Health {
+pub fn health(map: &Map, supernode: &Supernode, health_view: &HealthView) -> Health {
+    let is_short = |survey| lost_blocks(survey, health_view) > 0 || has_shrunk(supernode, survey, health_view);
     // A disk that is stalled may still serve reads, as a frozen file system does.
-    let up = peers_up(supernode, health_view);
-    let serving = supernode.slots.iter().all(|slot| health_view.serves(slot));
-    // Spreads leave out damaged blocks, and one of those may have been acknowledged just before its leader died.
-    let is_whole =
-        |survey: &Survey| !survey.check_pending && survey.lost_blocks == 0 && !survey.caught_up.contains(&false);
+    if peers_up(supernode, health_view) < QUORUM || health_view.survey(supernode).is_some_and(is_short) {
+        Health::Unavailable
+    } else if health_view.all_serve(&supernode.slots)
+        && needs_no_repair(map, supernode, health_view)
+        && health_view.known_fragments(supernode) == SLOTS
+    {
+        Health::Healthy
+    } else {
+        Health::Degraded
+    }
+}
+
+/// A planned move is no repair: the slot's previous owner has whatever its owner lacks.
+fn needs_no_repair(map: &Map, supernode: &Supernode, health_view: &HealthView) -> bool {
+    let is_moving = |slot: &Slot| slot.absent_owner.is_none() && health_view.source_of(slot).is_some();
+    let has_moves = supernode.slots.iter().any(is_moving);
     match health_view.survey(supernode) {
-        _ if up < QUORUM => Health::Unavailable,
-        Some(survey) if lost_blocks(survey, health_view) > 0 || has_shrunk(supernode, survey, health_view) => {
-            Health::Unavailable
+        // Spreads leave out damaged blocks, and one of those may have been acknowledged just before its leader died.
+        Some(survey) => {
+            // A term's first survey may begin before its last peers have joined.
+            let is_late = |index, slot| has_moves && survey.unjoined.contains(&index) && !health_view.is_behind(slot);
+            let is_whole =
+                |(index, slot)| survey.caught_up[usize::from(index)] || is_moving(slot) || is_late(index, slot);
+            !survey.check_pending && survey.lost_blocks == 0 && (0u8..).zip(&supernode.slots).all(is_whole)
         }
-        Some(survey) if serving && is_whole(survey) && health_view.known_fragments(supernode) == SLOTS => {
-            Health::Healthy
-        }
-        _ => Health::Degraded,
+        None => has_moves && !map.loss_suspected && map.failed_reads.is_empty(),
     }
 }
 
