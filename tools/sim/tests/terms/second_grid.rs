@@ -214,6 +214,8 @@ fn a_sync_back_mends_a_version_that_can_still_be_read_from_a_lost_stripe() {
         first.client.delete(&old.key, Deletion::of(&old)).await.unwrap();
         first.collect().await;
         sync(first, second).await;
+        // Otherwise repair would rescue those versions first.
+        first.client.execute(AdminCommand::SetBudget { bytes_per_second: 1 }).await.unwrap();
         let lost = &first.peers().await[8..];
         first.strike(lost, ProcessFault::PowerOff);
         for node in lost {
