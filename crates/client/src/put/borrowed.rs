@@ -9,24 +9,27 @@ use gridvault_block::{Address, Receipt};
 use super::{leaves::Leaf, segments::Segment, upload::Upload};
 use crate::Result;
 
-impl Leaf {
-    /// Sealing such a leaf gives its whole form, which the grid does not have.
-    pub(super) fn is_an_unchanged_delta(&self) -> bool {
-        self.is_borrowed && self.is_placed && self.child.subtree.height.has_deltas()
-    }
-}
-
 impl Upload<'_> {
+    /// Whether the base has the leaf as a delta. Sealing it would give its whole form, which the grid does not have.
+    pub fn is_an_unchanged_delta(&self, leaf: &Leaf) -> bool {
+        // The cache knows that too, which helps if the base's pointer block is out of reach.
+        let is_in_base = leaf.is_placed || self.deltas.get().is_some_and(|deltas| deltas.is_current);
+        leaf.is_borrowed && leaf.child.subtree.height.has_deltas() && is_in_base
+    }
+
     /// Asks for the unchanged deltas that have no `derived` receipt, as while a supernode fails roll calls. The gateway then
     /// gives a hit only on a delta whose bases it has checked too (R10).
-    pub async fn query_deltas(&self, segments: &[Segment], derived: &mut BTreeMap<Address, Receipt>) -> Result<()> {
+    pub async fn query_deltas(&self, segments: &mut [Segment], derived: &mut BTreeMap<Address, Receipt>) -> Result<()> {
         let unproven =
             segments.iter().filter(|it| it.in_base.is_none_or(|parent| !derived.contains_key(&parent.address)));
-        let deltas = unproven.flat_map(|segment| &segment.children).filter(|leaf| leaf.is_an_unchanged_delta());
+        let deltas = unproven.flat_map(|segment| &segment.children).filter(|leaf| self.is_an_unchanged_delta(leaf));
         let mut asked = BTreeSet::from_iter(deltas.map(|leaf| leaf.child.address));
         asked.retain(|delta| !derived.contains_key(delta) && !self.detour.avoids(delta));
         let answers = self.probe(&Vec::from_iter(asked)).await?;
         derived.extend(answers.values().filter_map(Answer::receipt).map(|hit| (hit.address, *hit)));
+        for leaf in segments.iter_mut().flat_map(|segment| &mut segment.children) {
+            leaf.is_placed |= matches!(answers.get(&leaf.child.address), Some(Answer::Stored(_)));
+        }
         Ok(())
     }
 

@@ -86,7 +86,7 @@ impl<'a> Healer<'a> {
     async fn try_to_heal(&mut self, batch: &mut Batch, bytes: u64) -> Result<()> {
         // An earlier version may have the whole form of a delta. A copy gives that, so that the backup can keep the delta.
         let leaves = batch.segments.iter().flat_map(|segment| &segment.children);
-        let mut copies = Vec::from_iter(leaves.filter(|leaf| leaf.is_an_unchanged_delta()).cloned());
+        let mut copies = Vec::from_iter(leaves.filter(|leaf| self.upload.is_an_unchanged_delta(leaf)).cloned());
         let deltas = BTreeSet::from_iter(copies.iter().map(|leaf| leaf.child.address));
         let others = self.upload.seal_borrowed(&mut batch.segments, |block| deltas.contains(block));
         join(others, self.upload.seal(copies.iter_mut().collect())).await;

@@ -397,7 +397,7 @@ pub(super) async fn take_over(
         derived.extend(receipts.into_iter().map(|receipt| (receipt.address, receipt)));
     }
     let _renewed = upload.write_deltas(&mut batch, &mut derived).await?;
-    upload.query_deltas(&batch.segments, &mut derived).await?;
+    upload.query_deltas(&mut batch.segments, &mut derived).await?;
     upload.seal_borrowed(&mut batch.segments, |block| derived.contains_key(block)).await;
     let own = own_changes(batch.segments.iter().flat_map(|segment| &segment.children));
     let leaves = batch.segments.iter_mut().flat_map(|segment| &mut segment.children);
