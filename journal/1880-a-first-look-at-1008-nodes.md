@@ -8,3 +8,6 @@ in the same way. `scripts/bench/curve` has learnt `--nodes-per-store` for that.
 
 **The second question,** after the cures: with 50,000 clients whose starts are spread, so that the machines have room, where does the delay of a kill, a freeze
 and growth go?
+
+**The third question:** those machines were still 81% busy. What do the same faults cost 216 nodes that have room, and what do paced handovers gain?
+84 machines of two cores answer that.

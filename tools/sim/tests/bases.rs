@@ -127,6 +127,23 @@ fn hints_survive_checkpoints_splits_failovers_and_a_blackout() {
 }
 
 #[test]
+fn a_fleet_with_like_names_does_not_send_every_commit_through_one_leader() {
+    let grid = grid_with(|shape| shape.nodes = 12);
+    let hints_of = |hosts: std::ops::Range<u32>| {
+        let before = grid.bytes_replied::<AddHint>();
+        hosts.for_each(|host| back_up(&grid, &format!("host-{host}")));
+        grid.bytes_replied::<AddHint>() - before
+    };
+    let first = hints_of(0..30);
+    hints_of(30..470);
+    assert!(hints_of(470..500) < first / 2);
+
+    grid.wait(Duration::from_secs(10));
+    back_up(&grid, "host-500");
+    assert_eq!(bases(&grid, "host-501"), ["host-500"]);
+}
+
+#[test]
 fn a_backup_goes_through_while_hints_are_out_of_reach() {
     let grid = grid_with(|_| {});
     back_up(&grid, "db/monday");

@@ -5,12 +5,13 @@
 //! stems finds the hint, and looks up the key that it names. Hints are only advice, so no call fails for one.
 //! An unfinished root leaves its hint under a stem of its own, so that it displaces none of a version.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::{join_all, join4};
 use gridvault_api::{Grant, Key, ListRequest, MAX_BASES, MAX_LISTING_BYTES, Result, Root, Shelf, Stems};
 use gridvault_block::Address;
 use gridvault_wire::leader::{AddHint, FindHints, List, LookUp};
+use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::router::Router;
@@ -22,12 +23,39 @@ const FIND_TIMEOUT: Duration = Duration::from_secs(10);
 /// So many tokens may have left a key unfinished, and each still finds its own root.
 const MAX_UNFINISHED: u32 = 16;
 
+/// Rate limits the hints under each stem that leaves out a number. All the keys of a fleet or of a bucket may share such a
+/// stem, and every commit in the grid would then go through one leader. Any of those keys serves as a base.
+#[derive(Default)]
+pub struct HintLimiter {
+    /// When each stem's hints so far will have been earned.
+    earned_at: Mutex<BTreeMap<Address, Instant>>,
+}
+
+impl HintLimiter {
+    const ONE_EVERY: Duration = Duration::from_secs(10);
+    const BURST: u32 = 32;
+    const MAX_STEMS: usize = 4096;
+
+    fn allows(&self, stem: Address) -> bool {
+        let (mut stems, now) = (self.earned_at.lock(), Instant::now());
+        if stems.len() >= Self::MAX_STEMS {
+            stems.clear();
+        }
+        let earned_at = stems.entry(stem).or_insert(now);
+        let is_allowed = *earned_at < now + Self::BURST * Self::ONE_EVERY;
+        if is_allowed {
+            *earned_at = now.max(*earned_at) + Self::ONE_EVERY;
+        }
+        is_allowed
+    }
+}
+
 fn stem_for_unfinished(timeless: &[Address]) -> Option<Address> {
     timeless.first().map(|stem| Address(stem.0.map(|byte| !byte)))
 }
 
 /// Call this only once the root is written, so that failed backups do not displace the hint of the last good one.
-pub async fn add_hints(router: &Router, by: &Arc<Grant>, root: &Root) {
+pub async fn add_hints(router: &Router, limiter: &HintLimiter, by: &Arc<Grant>, root: &Root) {
     let Stems { timeless, numberless } = Stems::of(root.domain, &root.key);
     let add = async |stem| {
         let request = |leader| AddHint { leader, by: by.clone(), stem, key: root.key.clone(), time_ms: root.time_ms };
@@ -36,7 +64,7 @@ pub async fn add_hints(router: &Router, by: &Arc<Grant>, root: &Root) {
     let stems = if root.is_unfinished() {
         Vec::from_iter(stem_for_unfinished(&timeless))
     } else {
-        [timeless, numberless].concat()
+        timeless.into_iter().chain(numberless.into_iter().filter(|stem| limiter.allows(*stem))).collect()
     };
     join_all(stems.into_iter().map(add)).await;
 }

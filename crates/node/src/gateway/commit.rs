@@ -63,7 +63,7 @@ impl Gateway {
         let root = root.inspect(|_| timing.succeeded([]))?;
         if let Some(root) = root.as_ref().filter(|root| request.retain.is_some() && root.bytes >= self.hint_from_bytes)
         {
-            bases::add_hints(&self.router, &self.grant, root).await;
+            bases::add_hints(&self.router, &self.hint_limiter, &self.grant, root).await;
         }
         Ok(root)
     }

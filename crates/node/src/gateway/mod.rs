@@ -62,8 +62,8 @@ use self::{
     status_poll::StatusPoll,
 };
 pub use self::{
-    guard::NodeGate, meter::Meter, postponements::Postponements, quotas::Quotas, roll_calls::RollCalls,
-    sightings::Sightings, status_poll::probe_as_witness,
+    bases::HintLimiter, guard::NodeGate, meter::Meter, postponements::Postponements, quotas::Quotas,
+    roll_calls::RollCalls, sightings::Sightings, status_poll::probe_as_witness,
 };
 use crate::{
     Node,
@@ -80,6 +80,7 @@ pub struct Gateway {
     block_reader: Arc<BlockReader>,
     postponements: Arc<Postponements>,
     roll_calls: Arc<RollCalls>,
+    hint_limiter: Arc<HintLimiter>,
     admission: Arc<Admission>,
     read_admission: Arc<ReadAdmission>,
     limits: Limits,
@@ -108,6 +109,7 @@ impl Gateway {
             block_reader: node.block_reader.clone(),
             postponements: node.postponements.clone(),
             roll_calls: node.roll_calls.clone(),
+            hint_limiter: node.hint_limiter.clone(),
             admission: node.admission.clone(),
             read_admission: node.read_admission.clone(),
             limits: node.config.limits,
