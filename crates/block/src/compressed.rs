@@ -1,6 +1,6 @@
 //! Zstandard compression of a block's data.
 
-use std::cell::RefCell;
+use std::{cell::RefCell, sync::Mutex};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -21,9 +21,11 @@ const BYTES_PER_ZSTD_BLOCK: usize = 1024;
 /// leave the first byte out, and its reader may put one before it.
 const DICTIONARY_MAGIC: [u8; 4] = zstd::zstd_safe::MAGIC_DICTIONARY.to_le_bytes();
 
+/// The compressors that are not in use, each with a buffer for its output. Creating one costs about as much as compressing a
+/// block. One for each thread would take half a MiB of each, though few threads compress at once.
+static COMPRESSORS: Mutex<Vec<(Compressor<'static>, Vec<u8>)>> = Mutex::new(Vec::new());
+
 thread_local! {
-    // Each thread reuses its zstd contexts, because creating one costs about as much as compressing a block.
-    static COMPRESSOR: RefCell<Option<Compressor<'static>>> = RefCell::new(Compressor::new(ZSTD_LEVEL).ok());
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
     static STREAM_DECODER: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
 }
@@ -50,7 +52,7 @@ pub struct Compressed {
 impl Compressed {
     /// Compresses `data`, or leaves it raw if that saves nothing.
     pub fn new(data: &Bytes) -> Self {
-        match COMPRESSOR.with_borrow_mut(|compressor| compressor.as_mut()?.compress(data).ok()) {
+        match frame_of(data, |zstd, frame| zstd.compress_to_buffer(data, frame).is_ok()) {
             Some(bytes) if bytes.len() < data.len() => {
                 Self { codec: Codec::Zstd, bytes: bytes.into(), ..Self::raw(data.clone()) }
             }
@@ -90,12 +92,8 @@ impl Compressed {
 
     /// One zstd frame of `data`, which may refer to `prefix` as if that came before it.
     pub fn frame_after(prefix: &[u8], data: &[u8]) -> Option<Vec<u8>> {
-        let mut frame = Vec::with_capacity(zstd::zstd_safe::compress_bound(data.len()));
         let prefix = &prefix[usize::from(prefix.starts_with(&DICTIONARY_MAGIC))..];
-        COMPRESSOR.with_borrow_mut(|zstd| {
-            zstd.as_mut()?.context_mut().compress_using_dict(&mut frame, data, prefix, ZSTD_LEVEL).ok()
-        })?;
-        Some(frame)
+        frame_of(data, |zstd, frame| zstd.context_mut().compress_using_dict(frame, data, prefix, ZSTD_LEVEL).is_ok())
     }
 
     /// The data of such a frame, which must be an ordinary one of just so many bytes.
@@ -123,6 +121,17 @@ impl Compressed {
         };
         data.filter(|data| data.len() == declared).ok_or(BadBlock::WillNotDecompress(declared))
     }
+}
+
+/// What `compress` writes into a buffer that has room for any frame of `data`, if it succeeds. The result has no spare room.
+fn frame_of(data: &[u8], compress: impl FnOnce(&mut Compressor, &mut Vec<u8>) -> bool) -> Option<Vec<u8>> {
+    let idle = COMPRESSORS.lock().ok()?.pop();
+    let (mut zstd, mut buffer) = idle.or_else(|| Some((Compressor::new(ZSTD_LEVEL).ok()?, Vec::new())))?;
+    buffer.clear();
+    buffer.reserve(zstd::zstd_safe::compress_bound(data.len()));
+    let frame = compress(&mut zstd, &mut buffer).then(|| buffer.clone());
+    COMPRESSORS.lock().ok()?.push((zstd, buffer));
+    frame
 }
 
 /// Walks the headers of a frame and of its blocks (RFC 8878), and decodes nothing.

@@ -83,6 +83,17 @@ impl Leaf {
     }
 }
 
+/// If much of these leaves' data has been freed, or dropped as repeats as in a disk image that is mostly zeros, copies the rest.
+pub(super) fn copy_if_sparse(leaves: &mut [Leaf]) {
+    let kept: usize = leaves.iter().flat_map(|leaf| &leaf.data).map(Bytes::len).sum();
+    let all: u64 =
+        leaves.iter().map(|leaf| leaf.child.subtree).filter(|it| it.height.is_leaf()).map(|it| it.bytes).sum();
+    if (kept as u64) < all - all / 4 {
+        // A thousand leaves of zeros may be clones of one buffer.
+        leaves.chunk_by_mut(|a, b| a.child == b.child && a.data.is_some()).for_each(|same| same[0].copy_data());
+    }
+}
+
 /// Returns the leaves of the portion `first` and of the rest of `source`, in order.
 pub(super) fn leaves<'a>(
     client: &'a Client,

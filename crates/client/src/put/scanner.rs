@@ -11,7 +11,7 @@ use gridvault_block::{Address, Height};
 use super::{
     base::Places,
     deltas::{Deltas, Note},
-    leaves::Leaf,
+    leaves::{Leaf, copy_if_sparse},
     memo::{Memo, Recall},
     source::{Piece, Portion},
 };
@@ -135,6 +135,7 @@ impl Scanner {
         }
         self.memo.iter().for_each(|memo| memo.remember(std::mem::take(&mut records)));
         self.in_base.free(&mut leaves);
+        copy_if_sparse(&mut leaves);
         leaves
     }
 

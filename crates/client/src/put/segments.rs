@@ -14,7 +14,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::leaves::Leaf;
+use super::leaves::{Leaf, copy_if_sparse};
 use crate::{Chunking, Options, Result, sealer::Sealer};
 
 /// The window is a semaphore, in which each permit stands for this many bytes of data, or for one block that is waiting
@@ -152,7 +152,7 @@ impl<'a> Batcher<'a> {
                     return Ok(self.close());
                 }
             }
-            self.copy_if_sparse();
+            copy_if_sparse(&mut self.open);
             match self.leaves.next().await {
                 Some(hashed) => self.hashed = hashed?.into_iter(),
                 None => return Ok(self.close()),
@@ -160,17 +160,8 @@ impl<'a> Batcher<'a> {
         }
     }
 
-    /// If much of the segment has been freed, or dropped as repeats as in a disk image that is mostly zeros, the rest is copied.
-    fn copy_if_sparse(&mut self) {
-        let kept: usize = self.open.iter().flat_map(|leaf| &leaf.data).map(Bytes::len).sum();
-        let all: u64 = self.open.iter().map(|leaf| leaf.child.subtree.bytes).sum();
-        if (kept as u64) < all - all / 4 {
-            self.open.iter_mut().for_each(Leaf::copy_data);
-        }
-    }
-
     fn close(&mut self) -> Option<Segment> {
-        self.copy_if_sparse();
+        copy_if_sparse(&mut self.open);
         let children = std::mem::take(&mut self.open);
         (!children.is_empty()).then_some(Segment { children, in_base: None, list_home: None })
     }

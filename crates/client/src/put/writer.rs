@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed};
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use gridvault_api::{self as api, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, WriteIntent};
-use gridvault_block::{Address, Home, Receipt};
+use gridvault_block::{Address, Codec, Home, Receipt};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{ReceiptTable, segments::PERMIT_BYTES, upload::Upload};
@@ -162,8 +162,10 @@ fn compress_leaf(
 ) -> (NewBlock, Option<OwnedSemaphorePermit>) {
     let mut block = sealer.block(address, &data);
     let compressed = &mut block.compressed;
-    // The copy frees memory: the bytes are a slice of the source's buffer, or of a buffer sized for the worst case.
-    compressed.bytes = Bytes::copy_from_slice(&compressed.bytes);
+    if compressed.codec == Codec::Raw {
+        // The bytes may be a slice that keeps the source's buffer alive.
+        compressed.bytes = Bytes::copy_from_slice(&compressed.bytes);
+    }
     let share = share.and_then(|mut share| share.split(share.num_permits().min(compressed.bytes.len() / PERMIT_BYTES)));
     (block, share)
 }
