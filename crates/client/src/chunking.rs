@@ -138,7 +138,9 @@ pub(crate) fn is_run_of_one_byte(data: &[u8]) -> bool {
 fn run_length(data: &[u8]) -> usize {
     const STRIDE: usize = 128;
     let Some(&first) = data.first() else { return 0 };
-    let whole = STRIDE * data.as_chunks::<STRIDE>().0.iter().take_while(|&&stride| stride == [first; STRIDE]).count();
+    // One byte mostly spares a sliver the call to `memcmp`.
+    let is_run = |stride: &&[u8; STRIDE]| stride[STRIDE - 1] == first && **stride == [first; STRIDE];
+    let whole = STRIDE * data.as_chunks().0.iter().take_while(is_run).count();
     whole + data[whole..].iter().take_while(|&&byte| byte == first).count()
 }
 

@@ -17,8 +17,8 @@ pub fn tune_for_streaming() {
     glibc::keep_freed_memory(64 << 20, 1);
 }
 
-/// Backs the heap with huge pages, for `get`. It fills some 50 MiB once, and faulting that in page by page is a sixth
-/// of the work of a short restore.
+/// Backs the heap with huge pages, for `get` and `put`. They fill some 50 MiB once, and faulting that in page by page is a
+/// sixth of the work of a short restore.
 ///
 /// Call this after [`tune_for_streaming`], which makes all threads and large buffers use that heap.
 pub fn use_huge_pages() {

@@ -96,7 +96,7 @@ impl Command {
                 allocator::tune_for_streaming();
                 // A stream's heavy work runs on its own threads. More runtime threads would only wake one another.
                 use commands::Command::{Backup, Get, Job, Put, Restore};
-                if matches!(command, Get(_)) {
+                if matches!(command, Get(_) | Put(_)) {
                     allocator::use_huge_pages();
                 }
                 let is_stream = matches!(command, Put(_) | Backup(_) | Get(_) | Restore(_) | Job(_));
