@@ -12,7 +12,7 @@
 //! 5. The rest of each bundle goes to the home of its head.
 //!
 //! A few new leaves are most likely an update that other machines have too, so they go by their own hashes. They make a
-//! bundle only if they [seem to be the client's own](own_changes), or are all of a small stream.
+//! bundle only if they are all of a small stream, or the [`own_changes`] of a short one.
 //!
 //! So a leaf is seldom stored more than twice: once in a bundle, and once at its own home. While wave after wave finds
 //! nothing, as a database's do, the stream counts as *private*, only its heads are asked for, and its bundles end by
@@ -45,6 +45,9 @@ const PRIVATE_AFTER: usize = 2;
 const SEGMENTS_IN_BUNDLE: u64 = 2;
 /// Changes are sparse if fewer than one leaf in this many is new.
 const SPARSE: u64 = 32;
+/// A stream is short up to this many segments, which is 32 MiB. The first of several clones takes all updates for its own, and
+/// they are then stored twice. Only a short stream's are so few that the writes saved are worth that.
+const SHORT_SEGMENTS: u64 = 8;
 /// A leaf spills if one that was found is within this many segments of it in the stream, which is 12 MiB.
 const SPILL_DISTANCE: u64 = 3;
 /// But within no more than about `1 / N` of the stream so far, or one shared leaf would scatter all of a short one.
@@ -97,7 +100,10 @@ impl<'a> Homes<'a> {
     }
 
     /// Chooses a home for each of a wave's leaves that has none.
-    pub async fn place(&mut self, blocks: &mut [Pending]) -> Result<()> {
+    pub async fn place(&mut self, blocks: &mut [Pending], is_last: bool) -> Result<()> {
+        self.stream_bytes = blocks.iter().map(|it| it.child.subtree.bytes).fold(self.stream_bytes, u64::saturating_add);
+        let is_short = is_last && self.stream_bytes <= SHORT_SEGMENTS * self.chunking().mean_segment_bytes();
+        blocks.iter_mut().for_each(|block| block.is_own &= is_short);
         let (mut chosen, mut leaves, mut offset) = (Choices::new(), Vec::new(), 0u64);
         for Pending { child, data, lookup, is_own, .. } in blocks.iter() {
             if *lookup == Lookup::Unplaced
@@ -115,7 +121,6 @@ impl<'a> Homes<'a> {
             offset = offset.saturating_add(child.subtree.bytes);
         }
         let (fewest, mut hits) = (fewest_to_bundle(self.chunking(), offset), Vec::new());
-        self.stream_bytes = self.stream_bytes.saturating_add(offset);
         let is_small_and_new = self.upload.is_small && blocks.iter().all(|leaf| leaf.lookup == Lookup::Unplaced);
         if leaves.len() < fewest && !is_small_and_new {
             leaves.retain(|leaf| leaf.is_own);

@@ -63,7 +63,7 @@ impl<'a> TreeBuilder<'a> {
             let is_whole_tree = std::mem::take(&mut is_first) && is_last;
             let (mut blocks, share) = run.map_or((Vec::new(), None), |run| (run.blocks, Some(run.share)));
             if let Some(homes) = &mut self.homes {
-                homes.place(&mut blocks).await?;
+                homes.place(&mut blocks, is_last).await?;
             }
             blocks.into_iter().for_each(|block| self.push(block));
             let top = is_last.then(|| self.close());

@@ -29,7 +29,7 @@ async fn back_up(grid: &Grid, key: &str, cache: &MemoryCache, data: &[u8]) -> (S
 }
 
 fn overwrite(data: &mut [u8], at_leaf: usize, seed: &str) {
-    data[at_leaf * LEAF_BYTES..][..6 * LEAF_BYTES].copy_from_slice(&noise(seed, 6 * LEAF_BYTES));
+    data[at_leaf * LEAF_BYTES..][..3 * LEAF_BYTES].copy_from_slice(&noise(seed, 3 * LEAF_BYTES));
 }
 
 #[tokio::test(start_paused = true)]
@@ -56,26 +56,39 @@ async fn a_small_stream_that_lies_at_its_own_hashes_is_not_stored_again() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_clients_own_changes_share_a_home_and_an_update_of_clones_is_stored_at_most_twice() {
-    let grid = grouped();
-    let machine = |name: &'static str| {
-        (name, MemoryCache::default(), [noise("image", 400 * LEAF_BYTES), noise(name, 600 * LEAF_BYTES)].concat())
-    };
-    let mut machines = ["a", "b", "c", "d", "e", "f"].map(machine);
+type Machine = (&'static str, MemoryCache, Vec<u8>);
+
+/// Six machines after their first nights. Each has an image of so many leaves, and twice as many of its own.
+async fn clones(grid: &Grid, leaves: usize) -> [Machine; 6] {
+    let data = |name| [noise("image", leaves * LEAF_BYTES), noise(name, 2 * leaves * LEAF_BYTES)].concat();
+    let machines = ["a", "b", "c", "d", "e", "f"].map(|name| (name, MemoryCache::default(), data(name)));
     for (name, cache, data) in &machines {
-        back_up(&grid, name, cache, data).await;
+        back_up(grid, name, cache, data).await;
     }
-    for (name, cache, data) in &mut machines {
-        overwrite(data, 700, &format!("{name} on Tuesday"));
+    machines
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_streams_own_changes_share_a_home() {
+    let grid = grouped();
+    for (name, cache, data) in &mut clones(&grid, 150).await {
+        overwrite(data, 300, &format!("{name} on Tuesday"));
         assert_eq!(back_up(&grid, name, cache, data).await.1.len(), 1);
     }
-    let before = BTreeSet::from_iter(grid.state().leaves());
-    for (name, cache, data) in &mut machines {
-        overwrite(data, 100, "update");
-        overwrite(data, 800, &format!("{name} on Wednesday"));
-        back_up(&grid, name, cache, data).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_update_of_clones_is_stored_once_or_twice_if_their_streams_are_short() {
+    for (leaves, most_copies) in [(150, 2), (400, 1)] {
+        let grid = grouped();
+        let mut machines = clones(&grid, leaves).await;
+        let before = BTreeSet::from_iter(grid.state().leaves());
+        for (name, cache, data) in &mut machines {
+            overwrite(data, 50, "update");
+            overwrite(data, 2 * leaves, &format!("{name} on Tuesday"));
+            back_up(&grid, name, cache, data).await;
+        }
+        let new = Vec::from_iter(grid.state().leaves().filter(|leaf| !before.contains(leaf)).map(|leaf| leaf.hash()));
+        assert!(new.iter().all(|leaf| new.iter().filter(|other| *other == leaf).count() <= most_copies), "{leaves}");
     }
-    let new = Vec::from_iter(grid.state().leaves().filter(|leaf| !before.contains(leaf)).map(|leaf| leaf.hash()));
-    assert!(new.iter().all(|leaf| new.iter().filter(|other| *other == leaf).count() <= 2));
 }
