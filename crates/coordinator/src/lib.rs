@@ -69,6 +69,7 @@ use gridvault_wire::{
 };
 use parking_lot::Mutex;
 pub use rebuild::{RebuildError, rebuild};
+pub use schedule::SHORTEST_POSTPONEMENT;
 pub use store::{MAP_KEY, StoreError, decode_map, encode_map};
 use tokio::{
     sync::{mpsc, oneshot},

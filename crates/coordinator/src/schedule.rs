@@ -24,7 +24,7 @@ const EPOCHS_TO_KILL: u64 = 5;
 /// Every this many epochs, a round is audited. That is once a week, at the usual four hours an epoch.
 const AUDIT_EVERY: u64 = 42;
 /// A client checks the epoch once a second, and renewing its receipts may have to wait for a failover.
-const SHORTEST_POSTPONEMENT: Duration = Duration::from_secs(3);
+pub const SHORTEST_POSTPONEMENT: Duration = Duration::from_secs(3);
 /// An aborted round will probably abort again. It is still retried, since the fault may be in one leader's memory.
 const RETRY_ABORTED_AFTER: Duration = Duration::from_secs(600);
 

@@ -14,7 +14,7 @@ const HEADLINES = {
 };
 
 const OBSTACLES = {
-  fragments: 'too few of the disks that hold some data are up',
+  fragments: 'some data has too few fragments within reach',
   nodes: `fewer than ${SLOTS} nodes are up and can take data. Start or add some`,
   network: 'nodes that are up do not reach each other',
   room: 'the disks lack free space. Add nodes, or remove old backups and run `gridvault gc`',

@@ -91,8 +91,9 @@ impl Gateway {
         }
         match self.shapes(&Vec::from_iter(blocks.iter().map(|block| block.address))).await {
             Err(Error::Lost(_)) => Err(Error::Denied(format!(
-                "the domain has used up its quota of {quota_bytes} bytes; delete backups and run `gridvault gc`, or \
-                 raise it with `gridvault domain set --quota`"
+                "the domain has used up its quota of {quota_bytes} bytes. What failed, unfinished or deleted backups \
+                 have stored counts until garbage collection frees it: in about a day by default, or at once if an \
+                 administrator runs `gridvault gc`. `gridvault domain set --quota` raises the quota"
             ))),
             known => known.map(|_| None),
         }

@@ -64,7 +64,10 @@ pub enum Refusal {
     NoMajority(String),
     #[error("there is no node named {0}")]
     NoSuchNode(String),
-    #[error("{0} is up with all its disks; drain it and stop it before forgetting it")]
+    #[error(
+        "{0} is up, and has no failed disk left to give up. If `gridvault status` lists one, the grid already does \
+         without it: replace it. Only to remove the whole node, drain it, which cannot be undone, and stop it first"
+    )]
     StillUp(String),
     #[error("without {0} there would be fewer than 12 nodes; add one first")]
     TooFewLeft(String),
