@@ -19,13 +19,16 @@ Exit codes:
 pub struct Passed {
     pub code: u8,
     pub why: String,
+    /// That process has said why itself.
+    pub is_printed: bool,
 }
 
 /// Prints the error, and returns the exit code of the first grid error among its causes.
 pub fn report(error: &anyhow::Error, as_event: bool) -> ExitCode {
+    let is_printed = error.chain().all(|it| matches!(it.downcast_ref(), Some(Passed { is_printed: true, .. })));
     if as_event {
         tracing::error!("{error:#}");
-    } else {
+    } else if !is_printed {
         // With stderr gone there is nobody left to tell.
         let _ = writeln!(std::io::stderr(), "gridvault: {error:#}");
     }

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{IsTerminal, Read},
+    io::IsTerminal,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -11,8 +11,8 @@ use anyhow::{Context, bail, ensure};
 use gridvault_api::{Error, Key};
 use gridvault_client::{Client, Sealing};
 use gridvault_grpc::ClientConfig;
-use gridvault_seal::{BadFile, MAX_FILE_BYTES, Passphrase, Secret, SecretFile};
-use gridvault_tls::{write_new_secret, write_secret};
+use gridvault_seal::{BadFile, Passphrase, Secret, SecretFile};
+use gridvault_tls::{read_small, write_new_secret, write_secret};
 
 use crate::{
     commands::console::{named, note, print},
@@ -141,7 +141,7 @@ impl SecretArgs {
 
     fn open(&self, path: &Path) -> Result<Secret, Error> {
         let open = || {
-            let file = SecretFile::read(&read_small(path)?)?;
+            let file = SecretFile::read(&read_small(File::open(path)?)?)?;
             let passphrase = match &self.passphrase_file {
                 _ if !file.has_passphrase() => None,
                 Some(path) => Some(read_passphrase(path)?),
@@ -153,13 +153,8 @@ impl SecretArgs {
     }
 }
 
-fn read_small(path: &Path) -> std::io::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    File::open(path)?.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes).map(|_| bytes)
-}
-
 fn read_passphrase(path: &Path) -> anyhow::Result<Passphrase> {
-    let read = || anyhow::Ok(Passphrase::read(&read_small(path)?)?);
+    let read = || anyhow::Ok(Passphrase::read(&read_small(File::open(path)?)?)?);
     read().with_context(|| format!("cannot read a passphrase from {}", path.display()))
 }
 

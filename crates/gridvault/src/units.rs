@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize, Serializer};
 use crate::commands::console::note;
 
 pub fn parse_size(text: &str) -> Result<u64, String> {
-    text.parse().map(|ByteSize(bytes)| bytes).map_err(|_| "expected a size such as 64MiB".into())
+    let size: ByteSize = text.parse().map_err(|_| "expected a size such as 64MiB")?;
+    Size::try_from(size).map(Size::bytes)
 }
 
 /// Parses a duration, in which `m` is minutes. `M` would be months, and is refused: a slip of the shift key could set a
@@ -52,11 +53,21 @@ fn units(duration: &str) -> impl Iterator<Item = &str> {
 
 /// A size in a configuration file. It is read as text or as a number of bytes, and written as the exact number.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "ByteSize")]
 pub struct Size(ByteSize);
 
 impl Size {
     pub fn bytes(self) -> u64 {
         self.0.as_u64()
+    }
+}
+
+impl TryFrom<ByteSize> for Size {
+    type Error = String;
+
+    /// The parser turns whatever is too large into the largest number.
+    fn try_from(size: ByteSize) -> Result<Self, String> {
+        if size.as_u64() < u64::MAX { Ok(Self(size)) } else { Err("the size must be under 16EiB".into()) }
     }
 }
 

@@ -1,14 +1,15 @@
 //! The client's configuration file: gateway addresses, a token and the grid's CA certificate.
 
 use std::{
-    fs, io,
+    fs::File,
+    io,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
 };
 
 use gridvault_api::{Grant, Token};
 use gridvault_block::Domain;
-use gridvault_tls::Connector;
+use gridvault_tls::{Connector, read_small_text};
 use hyper::header::HeaderValue;
 use serde::{Deserialize, Serialize};
 
@@ -87,7 +88,7 @@ fn bearer(token: &Token) -> Option<HeaderValue> {
 
 impl ClientConfig {
     pub fn read(path: &Path) -> io::Result<Self> {
-        let config = Self::parse(&fs::read_to_string(path)?)?;
+        let config = Self::parse(&read_small_text(File::open(path)?)?)?;
         let locate = |secret: PathBuf| match (secret.strip_prefix("~"), std::env::home_dir()) {
             (Ok(rest), Some(home)) => Ok(home.join(rest)),
             _ => std::path::absolute(path.with_file_name(secret)),

@@ -51,6 +51,8 @@ export function advice(status) {
   return [
     status.ungoverned?.advice,
     status.lost_blocks && `${count(status.lost_blocks, 'block')} out of reach. \`gridvault verify\` names the backups.`,
+    status.lost_blocks && status.collection.orphans_kept_until_ms &&
+      'If it names none, they are leftovers of lost or deleted backups, which `gridvault gc --free-orphans` frees.',
     status.doubtful_blocks && `${count(status.doubtful_blocks, 'block')} cannot be checked. Look at the network.`,
     status.unreported_supernodes &&
       `No figures from ${count(status.unreported_supernodes, 'supernode')}, so the totals here are too low.`,

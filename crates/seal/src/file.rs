@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// The most that a file with a secret or a passphrase may hold.
-pub const MAX_FILE_BYTES: usize = 16 << 10;
+const MAX_FILE_BYTES: usize = 16 << 10;
 const TITLE: &str = "GRIDVAULT SECRET";
 /// With these, a secret without a passphrase fills three lines exactly.
 const CHECKSUM_BYTES: usize = 3;

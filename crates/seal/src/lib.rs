@@ -15,7 +15,7 @@ mod secret;
 
 pub use cuts::CutKey;
 pub use delta::Copied;
-pub use file::{BadFile, MAX_FILE_BYTES, Passphrase, SecretFile};
+pub use file::{BadFile, Passphrase, SecretFile};
 pub use leaf::{BadLeaf, MAX_NEEDED_BLOCKS, Packer, max_needed_bytes, max_packed_bytes};
 pub use root::{BadSeal, ROOT_OVERHEAD_BYTES, Unsealed};
 pub use secret::Secret;

@@ -1,4 +1,4 @@
-//! Reading and writing secret files, which only their owner may read.
+//! Small files: reading them within a limit, and keeping secret ones to their owner.
 
 use std::{
     fs::{self, DirBuilder, File},
@@ -6,6 +6,8 @@ use std::{
     os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
     path::Path,
 };
+
+const MAX_FILE_BYTES: u64 = 1 << 20;
 
 /// Replaces a file atomically. The file is never readable by other users, even for a moment.
 pub fn write_secret(path: &Path, content: impl AsRef<[u8]>) -> io::Result<()> {
@@ -42,21 +44,34 @@ fn create_private(path: &Path, content: &[u8]) -> io::Result<()> {
     file.sync_data()
 }
 
+/// Reads a configuration, a credential or the like. A device or a huge file in its place is refused at once.
+pub fn read_small(file: impl Read) -> io::Result<Vec<u8>> {
+    let mut content = Vec::new();
+    match file.take(MAX_FILE_BYTES + 1).read_to_end(&mut content)? as u64 {
+        ..=MAX_FILE_BYTES => Ok(content),
+        _ => Err(io::Error::new(io::ErrorKind::FileTooLarge, "it may have at most 1 MiB")),
+    }
+}
+
+pub fn read_small_text(file: impl Read) -> io::Result<String> {
+    io::read_to_string(&read_small(file)?[..])
+}
+
 /// Refuses a file that every user can access. Group access is allowed, as the operator or systemd's credentials may
 /// need it.
 pub fn read_secret(path: &Path) -> io::Result<Vec<u8>> {
     let read = || {
-        let (mut file, mut content) = (File::open(path)?, Vec::new());
+        let file = File::open(path)?;
         if file.metadata()?.permissions().mode() & 0o007 != 0 {
             return Err(io::Error::other("it is a secret, but is open to everybody; run `chmod 600` on it"));
         }
-        file.read_to_end(&mut content).map(|_| content)
+        read_small(file)
     };
     read().map_err(|error| about("use", path, error))
 }
 
 pub fn read_public(path: &Path) -> io::Result<String> {
-    fs::read_to_string(path).map_err(|error| about("read", path, error))
+    File::open(path).and_then(read_small_text).map_err(|error| about("read", path, error))
 }
 
 pub fn about(verb: &str, path: &Path, error: io::Error) -> io::Error {

@@ -11,7 +11,7 @@ mod stream;
 
 pub use authority::{Authority, Subject};
 pub use credentials::{Credentials, client_config, fingerprint};
-pub use files::{read_secret, write_new_secret, write_secret};
+pub use files::{read_secret, read_small, read_small_text, write_new_secret, write_secret};
 pub use handshake_limiter::{HandshakeLimiter, PendingHandshake};
 pub use stream::{Acceptor, Connector, Stream};
 

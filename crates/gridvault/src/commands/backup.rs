@@ -1,10 +1,10 @@
 //! `gridvault backup`: stores a directory as a new version of a key.
 
-use std::{fs::File, io::Read, path::PathBuf, sync::Arc, time::Instant};
+use std::{fs::File, path::PathBuf, sync::Arc, time::Instant};
 
 use anyhow::{Context, ensure};
 use gridvault_api::Key;
-use gridvault_directory::{BackedUp, BackupOptions, Exclusions, MAX_LIST_BYTES, Pattern, Problem, Severity};
+use gridvault_directory::{BackedUp, BackupOptions, Exclusions, Pattern, Problem, Severity};
 
 use super::{
     console::{self, count, named, note, size},
@@ -123,9 +123,8 @@ async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, ar
 fn exclusions(args: &Args) -> anyhow::Result<Exclusions> {
     let mut patterns = Vec::new();
     for path in &args.exclude_from {
-        let mut list = Vec::new();
-        let reading = File::open(path).and_then(|file| file.take(MAX_LIST_BYTES as u64 + 1).read_to_end(&mut list));
-        reading.with_context(|| format!("cannot read {}", path.display()))?;
+        let list = File::open(path).and_then(gridvault_tls::read_small);
+        let list = list.with_context(|| format!("cannot read {}", path.display()))?;
         patterns.extend(Pattern::list(&path.to_string_lossy(), &list)?);
     }
     patterns.extend(args.exclude.iter().map(|text| Pattern::typed(text)));

@@ -6,7 +6,7 @@
 use std::{
     ffi::OsString,
     fs::File,
-    io::{self, Read},
+    io,
     path::{Path, PathBuf},
     process::{ExitStatus, Stdio},
     time::Duration,
@@ -14,6 +14,7 @@ use std::{
 
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::Parser;
+use gridvault_tls::read_small_text;
 use rustix::process::{Pid, Signal, kill_process_group, test_kill_process_group};
 use serde::Deserialize;
 use tokio::{
@@ -26,7 +27,6 @@ use tokio::{
 use super::{console::note, get::ignores_hangup, producer::end_with_this_thread};
 use crate::{Cli, exit::Passed, units::Span};
 
-const MAX_FILE_BYTES: u64 = 1 << 20;
 const MAX_LINE_BYTES: u64 = 64 << 10;
 /// How long a step that has been told to end has before it is killed.
 const GRACE: Duration = Duration::from_secs(20);
@@ -71,9 +71,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 impl Job {
     fn read(file: &File) -> anyhow::Result<Self> {
-        let text = io::read_to_string(file.take(MAX_FILE_BYTES + 1))?;
-        ensure!(text.len() as u64 <= MAX_FILE_BYTES, "it may have at most 1 MiB");
-        Ok(toml::from_str(&text)?)
+        Ok(toml::from_str(&read_small_text(file)?)?)
     }
 
     /// That of this process, with the backup in the place of `job FILE`. So options such as `--secret` are passed on.
@@ -122,8 +120,9 @@ async fn back_up(line: &[OsString], stop: &mut Stop) -> anyhow::Result<()> {
     let last_words = tokio::spawn(pass_on(backup.stderr.take().context("it has no stderr")?));
     let status = stop.wait_for(backup).await?;
     let last_words = timeout(LAST_WORDS_TIMEOUT, last_words).await.ok().and_then(Result::ok).flatten();
+    let is_printed = last_words.is_some();
     let why = last_words.unwrap_or_else(|| format!("the backup has ended with {status}"));
-    ensure!(status.success(), Passed { code: status.code().map_or(1, |code| code as u8), why });
+    ensure!(status.success(), Passed { code: status.code().map_or(1, |code| code as u8), why, is_printed });
     Ok(())
 }
 

@@ -35,7 +35,7 @@ const MIN_SKIPPED_BYTES: u64 = 1 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The backup's name, such as db1/nightly
+    /// The backup's name, such as db1/nightly; at most 2,048 bytes
     pub key: Key,
     /// What to store [default: stdin]
     file: Option<PathBuf>,

@@ -321,8 +321,8 @@ fn advice(status: &Status) -> Option<&'static str> {
         "Some data cannot be read, and may be on the disks that are missing or have failed. Mount them again, or copy \
          their folders to drives that work, and start any node that is down. Wipe nothing."
     } else if !status.nodes.iter().any(is_missed) && status.lost_blocks > 0 {
-        "Some blocks are lost; `gridvault verify` names the backups affected. Any old disk that comes back is used to \
-         repair them, and so is a new backup of the same data."
+        "Some blocks are lost; `gridvault verify` names any backup that needs them. Any old disk that comes back is used \
+         to repair them, and so is a new backup of the same data."
     } else if is_four_down(status) {
         "Some data cannot be read. Bring back the nodes that are down. Data that is coded 8+4 still has enough fragments: \
          `--last-known` restores it, and it is repaired after `gridvault node forget NAME` for each node that is gone."

@@ -84,6 +84,7 @@ fn describe(prefix: Prefix, cost: &AbandonCost) -> String {
             "- any token or domain that no log has any more; {} will stay{yours}",
             count(kept as usize, "token")
         ));
+        lines.push("- every token's --expect-every; give it again with `gridvault token set`".into());
     }
     match &cost.roots {
         None => lines.push("- all keys that lie in it. No log is left to name them".into()),
@@ -92,6 +93,8 @@ fn describe(prefix: Prefix, cost: &AbandonCost) -> String {
             lines.push(format!("- {of_keys} with {versions} ({locked} locked), going by the longest log that is left"));
             lines.extend(named.iter().map(|key| format!("    {}", shown(key))));
             lines.extend((*keys > named.len() as u64).then(|| format!("    and {} more", keys - named.len() as u64)));
+            let advice = "Save this list: `gridvault verify` will not name these keys. It does not show their domains.";
+            lines.extend((!named.is_empty()).then(|| advice.into()));
         }
     }
     lines.join("\n")
@@ -114,7 +117,16 @@ pub(super) fn notices(status: &Status) -> impl Iterator<Item = String> {
             rfc3339(until_ms)
         )
     });
-    name_the_stopped(status).into_iter().chain(lacks_blocks).chain(orphans)
+    name_the_stopped(status).into_iter().chain(lacks_blocks).chain(orphans).chain(lost_orphans(status))
+}
+
+/// Only a walk of every backup shows that none needs a lost block, so the status cannot tell an orphan's from a backup's.
+pub(super) fn lost_orphans(status: &Status) -> Option<String> {
+    (status.lost_blocks > 0 && status.collection.orphans_kept_until_ms.is_some()).then(|| {
+        "Once `gridvault verify` names no backup, the lost blocks are only leftovers, such as those of an abandoned \
+         supernode's keys. The status stays unavailable until `gridvault gc --free-orphans` frees them."
+            .into()
+    })
 }
 
 fn name_the_stopped(status: &Status) -> Option<String> {

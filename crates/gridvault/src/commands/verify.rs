@@ -138,9 +138,10 @@ fn has_lasted(since: &mut Option<Instant>, is_so: bool) -> Option<Duration> {
 async fn all(scope: &Scope) -> anyhow::Result<()> {
     let client = &scope.unconfined;
     // A scrub may never end while blocks are unreachable, so name the affected backups first.
-    let mut walked = is_in_trouble(&client.status().await?);
+    let before = client.status().await?;
+    let mut walked = is_in_trouble(&before);
     if walked && let Err(verdict) = walk(scope).await {
-        if let Err(error) = scrub_for_more(client).await {
+        if let Err(error) = scrub_for_more(client, &before).await {
             note(format_args!("The scrub has not finished: {error}"));
         }
         return Err(verdict);
@@ -180,17 +181,24 @@ async fn all(scope: &Scope) -> anyhow::Result<()> {
                 count(incomplete, "version")
             );
             note(format_args!("Scrubbed {scrubbed}: every backup is whole"));
+            super::supernode::lost_orphans(&status).into_iter().for_each(note);
             return Ok(());
         }
     }
 }
 
 /// A walk stops at each backup's first lost block. Rot that nobody has read would give hits to the backup that is to heal it.
-async fn scrub_for_more(client: &Client) -> Result<(), Error> {
+async fn scrub_for_more(client: &Client, before_the_walk: &Status) -> Result<(), Error> {
     let cannot_end = |status: &Status| status.coordinator.is_none() || needs_an_absent_disk(status);
     if !cannot_end(&client.status().await?) {
-        note("Scrubbing, to find all that is lost. Run this again afterwards, since that may concern more backups.");
-        client.wait_unless(&client.execute(AdminCommand::Scrub).await?, cannot_end).await?;
+        note("Scrubbing, to find all that is lost.");
+        let scrub = client.execute(AdminCommand::Scrub).await?;
+        let status = client.wait_unless(&scrub, cannot_end).await?;
+        if !scrub.is_done(&status) {
+            note("The scrub cannot finish. Run this again when the grid's nodes, disks and coordinator are back.");
+        } else if status.lost_blocks != before_the_walk.lost_blocks {
+            note("The number of lost blocks has changed. Run this again, since that may concern other backups.");
+        }
     }
     Ok(())
 }

@@ -153,6 +153,7 @@ impl Command {
 }
 
 async fn serve(options: Options) -> anyhow::Result<()> {
+    options.settings.warn_of_limits();
     let security = options.security.load()?;
     let registry = options.registry.open(&security)?;
     let listener = listen(options.listen.as_deref().unwrap_or(LISTEN)).await?;

@@ -1,11 +1,13 @@
 //! Merges a daemon's TOML file with its flags. Both fill the same struct, so each option has one name.
 
-use std::path::Path;
+use std::{fs::File, path::Path};
 
 use anyhow::Context;
 use clap::Args;
 use gridvault_api::Placement;
+use gridvault_coordinator::SHORTEST_POSTPONEMENT;
 use gridvault_protocol::map::Settings;
+use gridvault_tls::read_small_text;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use toml::{Table, Value};
 
@@ -14,7 +16,7 @@ use crate::units::{Size, Span, placements};
 /// Reads the options in `file`, if there is one, and overrides them with `flags`.
 pub fn load<T: Serialize + DeserializeOwned>(file: Option<&Path>, flags: T) -> anyhow::Result<T> {
     let Some(file) = file else { return Ok(flags) };
-    let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let text = File::open(file).and_then(read_small_text).with_context(|| format!("cannot read {}", file.display()))?;
     overlay(&toml::from_str(&text).with_context(|| format!("cannot use {}", file.display()))?, &flags)
 }
 
@@ -74,6 +76,19 @@ pub struct SettingsOptions {
 }
 
 impl SettingsOptions {
+    /// A value beyond its limit is not refused, since that would keep a coordinator down after an upgrade.
+    pub fn warn_of_limits(&self) {
+        let (Settings { slots_per_node, postpone_at_most, .. }, most) = (self.settings(), Settings::MAX_SLOTS_PER_NODE);
+        if slots_per_node > most {
+            tracing::warn!("slots_per_node is {slots_per_node}, which is over its limit; using {most} instead");
+        }
+        if postpone_at_most < SHORTEST_POSTPONEMENT {
+            tracing::warn!(
+                "postpone_at_most is {postpone_at_most:?}, which is under its limit; using {SHORTEST_POSTPONEMENT:?} instead"
+            );
+        }
+    }
+
     pub fn settings(&self) -> Settings {
         let usual = Settings::default();
         Settings {

@@ -2,18 +2,17 @@
 
 use std::{
     fs::File,
-    io::{self, Read},
+    io,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
 use gridvault_directory::OwnStore;
 use gridvault_grpc::ClientConfig;
+use gridvault_tls::read_small_text;
 use nix::libc::{O_NOFOLLOW, O_NONBLOCK};
 
 use super::grid::{CLIENT_CONFIG, RECORD};
-
-const MAX_CONFIG_BYTES: u64 = 1 << 20;
 
 /// Recognizes the local grid's folder by its content, so that its path and the client's token do not matter.
 #[derive(Debug)]
@@ -38,5 +37,5 @@ impl OwnStore for OwnFolder {
 /// Opens without blocking or following links: any user may have put a pipe there, and the backup must not hang on it.
 fn read_config(path: &Path) -> io::Result<ClientConfig> {
     let file = File::options().read(true).custom_flags(O_NOFOLLOW | O_NONBLOCK).open(path)?;
-    ClientConfig::parse(&io::read_to_string(file.take(MAX_CONFIG_BYTES))?)
+    ClientConfig::parse(&read_small_text(file)?)
 }

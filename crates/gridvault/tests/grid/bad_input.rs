@@ -211,3 +211,36 @@ fn root_rebuilds_no_registry_that_its_coordinator_could_not_read() {
     }
     assert_eq!(grid.shell("ls -A service").succeeds().stdout, b"");
 }
+
+#[test]
+fn endless_configurations_and_sizes_beyond_counting_are_refused() {
+    let grid = Grid::up("--nodes 12 --slots-per-node 1");
+    grid.shell("mkdir -m 700 huge; cd huge; umask 77; truncate -s 2M authority.pem certificate.pem key.pem token.key")
+        .succeeds();
+    std::fs::write(grid.path("budget.toml"), "[settings]\nbudget = '99999999999TiB'").unwrap();
+    for (line, code, words) in [
+        ("--config /dev/zero ls", 1, "at most 1 MiB"),
+        ("node run /dev/zero", 1, "at most 1 MiB"),
+        ("coordinator run /dev/zero", 1, "at most 1 MiB"),
+        ("s3 run /dev/zero", 1, "at most 1 MiB"),
+        ("sync --to /dev/zero", 1, "at most 1 MiB"),
+        ("domain set default --copies-from /dev/zero", 1, "at most 1 MiB"),
+        ("coordinator run --credentials huge", 1, "at most 1 MiB"),
+        ("--secret /dev/zero put key -- echo", 77, "at most 1 MiB"),
+        ("domain set default --quota 99999999999TiB", 2, "under 16EiB"),
+        ("coordinator run --budget 99999999999TiB", 2, "under 16EiB"),
+        ("coordinator run budget.toml", 1, "under 16EiB"),
+    ] {
+        let outcome = grid.run(line);
+        assert!(outcome.code == Some(code) && outcome.stderr.contains(words), "{line}: {}", outcome.text());
+    }
+}
+
+#[test]
+fn a_coordinator_says_what_it_uses_for_a_setting_beyond_its_limit() {
+    let grid = Grid::up("--nodes 12 --slots-per-node 1");
+    let said = |flags| grid.run(&format!("coordinator run --credentials nowhere {flags}")).exits(1).stderr;
+    let beyond = said("--slots-per-node 1000000 --postpone-at-most 1ms");
+    assert!(beyond.contains("using 256 instead") && beyond.contains("using 3s instead"), "{beyond}");
+    assert!(!said("--slots-per-node 256 --postpone-at-most 3s").contains("its limit"));
+}

@@ -33,7 +33,8 @@ fn the_last_script_runs_however_a_job_ends_and_the_grid_hears_of_each_failure() 
         ("before = 'rm dirt'\nrun = ['put', 'other', '--', 'echo', '1']", 77, ""),
     ] {
         write(text);
-        grid.run(line).exits(code);
+        let said = grid.run(line).exits(code).stderr;
+        assert_eq!(said.matches("gridvault: ").count(), usize::from(code != 0), "{said}");
         has_ended_with(words);
     }
     grid.run("token create desk --role read --domain default --out desk.toml").succeeds();

@@ -90,3 +90,17 @@ fn an_unfinished_backup_does_not_keep_a_deleted_version_from_being_erased() {
     assert!(erased.stderr.contains("Freed 1 unfinished backup"), "{}", erased.stderr);
     grid.assert_restores(&neighbour);
 }
+
+#[test]
+fn an_unfinished_backup_that_fills_the_quota_is_given_up_without_an_administrator() {
+    let grid = Grid::up("--nodes 12 --slots-per-node 1 --epoch-every 3s");
+    grid.run("domain set default --quota 130MiB").succeeds();
+    let kept = grid.back_up("kept", recipe(1, MIB));
+    let dump = "head -c 110M /dev/urandom; until gridvault ls --unfinished | grep -q huge; do sleep 0.2; done; \
+                head -c 100M /dev/urandom";
+    let said = grid.shell(&format!("timeout 300 gridvault put huge -- sh -c '{dump}'")).exits(77).stderr;
+    assert!(said.contains("unfinished") && said.contains("gridvault gc"), "{said}");
+    wait_until("it is given up", || grid.run("ls --unfinished --json").json_lines().is_empty());
+    wait_until("its space is free", || grid.run("put small -- head -c 5M /dev/urandom").code == Some(0));
+    grid.assert_restores(&[kept]);
+}

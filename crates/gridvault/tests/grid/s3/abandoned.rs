@@ -34,6 +34,7 @@ fn r22_a_grid_goes_on_without_an_abandoned_supernode_and_frees_no_version_of_a_b
     let preview = grid.run("supernode abandon 0*").exits(1).stdout;
     let preview = String::from_utf8(preview).unwrap();
     assert!(preview.contains(&gone) && preview.contains("(1 locked)") && !preview.contains(&kept), "{preview}");
+    assert!(preview.contains("Save this list") && preview.contains("--expect-every"), "{preview}");
     assert!(grid.status().abandoned.is_empty());
     assert_eq!(grid.run("supernode abandon 0 --accept-data-loss").succeeds().stdout, preview.as_bytes());
     lost.iter().for_each(|node| drop(grid.run(&format!("node forget {node}")).succeeds()));
@@ -55,4 +56,32 @@ fn r22_a_grid_goes_on_without_an_abandoned_supernode_and_frees_no_version_of_a_b
     assert_eq!(grid.versions(&format!("{bucket}/{object}")), [1, 2]);
     assert!(matches!(grid.versions(&gone)[..], [(2..)]));
     assert!(!grid.run("status --wait 2m").succeeds().text().contains("abandon"));
+}
+
+#[test]
+fn lost_blocks_that_only_orphans_need_are_explained_and_freeing_those_heals_the_grid() {
+    let grid = Grid::up("--nodes 24 --slots-per-node 1");
+    grid.run("domain set default --placement exact").succeeds();
+    let (gone, broken) = (name("gone", true, str::to_owned), name("broken", false, str::to_owned));
+    for key in [&gone, &broken] {
+        grid.run(&format!("put {key} -- head -c 4M /dev/urandom")).succeeds();
+    }
+    grid.settle();
+    let (six, others) = (grid.peers(0)[..6].to_vec(), grid.peers(1));
+    let lost = [&six, &others[..4]].concat();
+    assert!(grid.run(&format!("node forget {}", others[4])).exits(1).stderr.contains("no failed disk left"));
+    grid.kill(&lost);
+    wait_until("it is abandoned", || grid.run("supernode abandon 0 --accept-data-loss").code == Some(0));
+    lost.iter().for_each(|node| drop(grid.run(&format!("node forget {node} --accept-data-loss")).succeeds()));
+    wait_until("the loss is known", || grid.status().lost_blocks > 0 && grid.status().writable);
+    wait_until("no further run is asked for", || !grid.run("verify").exits(1).stderr.contains("Run this again"));
+    grid.run(&format!("rm {broken}")).succeeds();
+    grid.run("gc").succeeds();
+
+    for command in ["verify", "status"] {
+        let said = grid.run(command).succeeds().text();
+        assert!(said.contains("stays unavailable until `gridvault gc --free-orphans`"), "{said}");
+    }
+    grid.run("gc --free-orphans").succeeds();
+    assert!(!grid.run("status --wait 2m").succeeds().text().contains("orphans"));
 }
