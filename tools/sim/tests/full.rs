@@ -482,6 +482,11 @@ fn r20_disks_with_rot_give_up_all_files_but_those_with_lost_blocks() {
     grid.spoil(spoilt, "container", 0);
     grid.execute(AdminCommand::Scrub);
     grid.wait(A_WHILE);
+    let mut lost = Vec::new();
+    for prefix in grid.map().supernodes.keys() {
+        let state = grid.durable_copy(&grid.nodes()[0]).state(*prefix).unwrap().unwrap();
+        lost.extend(state.index.damaged().map(|(address, ..)| address));
+    }
     let backups = fill(&grid, |_| false);
     assert!(grid.status().lost_blocks > 0 && !grid.status().writable);
 
@@ -496,6 +501,8 @@ fn r20_disks_with_rot_give_up_all_files_but_those_with_lost_blocks() {
     assert!(backup.is_ok() && nodes.iter().all(|node| node.full_disks == 0), "the grid is still full: {used:?}");
 
     grid.unspoil(spoilt);
+    let fragments = Vec::from_iter(lost.iter().map(|address| grid.slots_with_a_fragment_of(*address)));
+    assert_eq!(fragments.iter().min(), Some(&12), "a last copy is gone: {fragments:?}");
     grid.execute(AdminCommand::Scrub);
     grid.wait(A_WHILE);
     assert_eq!(grid.restore("first"), Ok(first));
