@@ -140,7 +140,9 @@ fn empty_successor(
         let vacancy = layout.vacancy_beside(owners.iter().map(|owner| owner.node));
         let chosen = layout.choose(&vacancy, old.prefix, |holder, disk| {
             let report = health_view.disk(holder).filter(|_| !layout.is_drained(holder.node))?;
-            Some((health_view.holds_up_writes(holder), report.full, disk.draining))
+            // These must first set their files aside. If six failed to, nothing could end the new term.
+            let has_old_files = old.slots.iter().any(|slot| slot.owner == holder);
+            Some((health_view.holds_up_writes(holder), has_old_files, report.full, disk.draining))
         });
         owners.push(chosen.ok_or(NotAbandoned::TooFewNodes)?);
     }
