@@ -119,6 +119,8 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1500 [Compaction makes stripes, and writes do not](1500-compaction-makes-stripes.md)
 - 1540 [Deltas against the peers](1540-deltas-against-the-peers.md)
 - 1541 [Deltas at a lower CPU cost](1541-deltas-at-a-lower-cpu-cost.md)
+- 1800 [A restore fetches its deltas ahead](1800-a-restore-fetches-deltas-ahead.md)
+- 1801 [What is left of a restore's cost](1801-what-is-left-of-a-restores-cost.md)
 
 ## Scale
 
@@ -147,6 +149,8 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1601 [A node with two million files](1601-a-node-with-two-million-files.md)
 - 1602 [A coordinator of 16,384 supernodes](1602-a-coordinator-of-16384-supernodes.md)
 - 1880 [A first look at 1,008 nodes](1880-a-first-look-at-1008-nodes.md)
+- 1881 [Handovers in a growing grid, and what a kill costs](1881-handovers-in-a-growing-grid.md)
+- 1882 [The last runs on 1,008 nodes](1882-the-last-runs-on-1008-nodes.md)
 
 ## Access, operation and clients
 
@@ -232,6 +236,8 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1640 [Two broken promises, and a review of the last mends](1640-reviewing-the-last-mends.md)
 - 1641 [Attacking stripes, 8+4, resumed backups and `overdue`](1641-attacking-stripes-parity-and-resuming.md)
 - 1920 [Attacking what had only been read](1920-attacking-what-was-only-read.md)
+- 1950 [A round ended before an abandoned supernode's first batch was durable](1950-a-round-ended-before-a-first-batch.md)
+- 1951 [An abandoned supernode started again on the six disks that could not take it](1951-a-new-life-on-the-old-disks.md)
 
 ## Code review and terminology
 
@@ -249,6 +255,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 113 [Leaving the page cache alone](113-leaving-the-page-cache-alone.md)
 - 1940 [The manual, from 44,000 words to under 35,000](1940-the-manual-under-35000-words.md)
 - 1941 [Shipped lines and special states, at 0.1.0 and before 0.2.0](1941-lines-and-special-states.md)
+- 1942 [What an administrator met, with only the manual](1942-what-an-administrator-met.md)
 
 ## Bugs: terms, failover and the registry
 
