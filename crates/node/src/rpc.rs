@@ -186,6 +186,17 @@ impl Rpc {
         })
     }
 
+    /// Runs beside calls to all nodes, and returns once this node has found itself cut off. They have the time of one ping to
+    /// show otherwise.
+    pub async fn until_cut_off(&self) -> Fault {
+        loop {
+            sleep(self.coordinators.stretched(LATE)).await;
+            if self.is_cut_off() {
+                return Fault::Unreachable("no other node answers".into());
+            }
+        }
+    }
+
     /// Whether some node has lately been given up, no coordinator is heard, and no node answers but this one itself.
     fn is_cut_off(&self) -> bool {
         let answers = |(link, _): &&(Link, _)| link.has_answered_within(GIVE_UP, self.started.elapsed());

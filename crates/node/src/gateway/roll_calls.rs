@@ -48,9 +48,15 @@ impl RollCalls {
             roll = coordinators.ask_active(&request, coordinators.stretched(TIMEOUT)) => roll.ok(),
         };
         let ask = |node, call| ask_node(router, node, call);
+        let newest = || router.map.current().unwrap_or_else(|_| map.clone());
         let roll = match shared {
             Some(roll) => roll,
-            None => self.caller.take(LONGEST_PAUSE, || router.map.current().unwrap_or_else(|_| map.clone()), ask).await,
+            None => tokio::select! {
+                biased;
+                roll = self.caller.take(LONGEST_PAUSE, newest, ask) => roll,
+                // Every supernode would fail, and the client would wait for a walk that must fail too.
+                fault = router.rpc.until_cut_off() => return Err(fault.into()),
+            },
         };
         *self.last.lock() = Some((roll.clone(), Instant::now()));
         Ok(roll)
