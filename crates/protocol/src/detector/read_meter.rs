@@ -46,7 +46,7 @@ pub struct ReadMeter {
     had_a_late_job: bool,
     test: Option<Test>,
     next_test: Duration,
-    /// Since when every test read has been slow, and the service time of the quickest.
+    /// Since when every test read has been slow, and the service time of the quickest of late.
     slow: Option<(Duration, Duration)>,
     errors: u64,
     /// A bad sector holds the device up for seconds. Repair mends that, and a disk that is replaced gets no repairs.
@@ -81,7 +81,8 @@ impl ReadMeter {
         let Some(test) = self.test.take() else { return };
         let service = test.service_time(counts, now);
         let (since, quickest) = self.slow.unwrap_or((test.began, service));
-        self.slow = (service > SLOW_READ).then_some((since, service.min(quickest)));
+        // A test that has shared its time with other reads seems too quick, and must not excuse the disk for ever.
+        self.slow = (service > SLOW_READ).then_some((since, service.min(quickest * 5 / 4)));
         self.next_test = now + if self.slow.is_some() { PAUSE_IF_SLOW } else { PAUSE_IF_QUICK };
         self.had_a_late_job = false;
     }
