@@ -121,6 +121,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1541 [Deltas at a lower CPU cost](1541-deltas-at-a-lower-cpu-cost.md)
 - 1800 [A restore fetches its deltas ahead](1800-a-restore-fetches-deltas-ahead.md)
 - 1801 [What is left of a restore's cost](1801-what-is-left-of-a-restores-cost.md)
+- 1820 [The grid's CPU for a write](1820-the-grids-cpu-for-a-write.md)
 
 ## Scale
 
@@ -427,6 +428,9 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1621 [Work that backups wait for has no budget](1621-work-that-backups-wait-for.md)
 - 1622 [Lost blocks, and disks that stay full](1622-lost-blocks-and-full-disks.md)
 - 1623 [Slow links, and old epochs](1623-slow-links-and-old-epochs.md)
+- 1900 [False alarms of the status](1900-false-alarms-of-the-status.md)
+- 1901 [Rescuing what four lost disks leave of a stripe](1901-rescuing-what-four-disks-leave-of-a-stripe.md)
+- 1902 [A full grid with lost blocks spreads onto new nodes](1902-a-full-grid-with-lost-blocks-grows.md)
 
 ## Bugs: restores and lookups
 
