@@ -75,3 +75,25 @@ fn a_client_that_aims_everything_at_one_home_splits_it_and_harms_nobody_else() {
     grid.strike(&crowded[0].peers[..3], ProcessFault::Kill);
     assert_eq!(grid.restore("ledger"), Ok(ledger));
 }
+
+#[test]
+fn a_long_backup_that_begins_while_every_home_is_down_waits_for_the_grid() {
+    for has_a_base in [false, true] {
+        let grid = SimGrid::new(7, Shape::default());
+        let (peers, old) = (grid.peers(), grid.data(100_000));
+        if has_a_base {
+            grid.back_up("ledger", &old);
+        }
+        grid.strike(&peers[..4], ProcessFault::Kill);
+        grid.wait(Duration::from_secs(20));
+        let down = grid.call(&peers[5], async |gateway| gateway.hello().await).unwrap().down;
+        assert!((0..=u16::MAX).all(|home| down.iter().any(|homes| homes.contains(&Home(home.to_be_bytes())))));
+
+        let new = Bytes::from([old, grid.data(100_000)].concat());
+        let backup = grid.begin_back_up("ledger", &new, Duration::ZERO);
+        grid.wait(Duration::from_secs(3));
+        grid.revive(&peers[..4]);
+        grid.finish(backup).unwrap();
+        assert_eq!(grid.restore("ledger"), Ok(new));
+    }
+}

@@ -23,9 +23,14 @@ impl Client {
 
 /// The homes that were down when the backup began.
 #[derive(Default)]
-pub(crate) struct Detour(pub Vec<RangeInclusive<Home>>);
+pub(crate) struct Detour(Vec<RangeInclusive<Home>>);
 
 impl Detour {
+    /// A backup never waits for a home that it avoids. So unless every block has a way round, it avoids none.
+    pub fn round(down: Vec<RangeInclusive<Home>>) -> Self {
+        if down.is_empty() || has_a_dead_end(&down) { Self::default() } else { Self(down) }
+    }
+
     pub fn is_needed(&self) -> bool {
         !self.0.is_empty()
     }
@@ -41,4 +46,17 @@ impl Detour {
             (0..MAX_STEPS).map(|step| address.at(Home(first.wrapping_add(step.wrapping_mul(STEP)).to_be_bytes())));
         others.find(|other| !self.avoids(other)).unwrap_or(address)
     }
+}
+
+/// Whether [`MAX_STEPS`] steps from some home meet only homes that are `down`.
+fn has_a_dead_end(down: &[RangeInclusive<Home>]) -> bool {
+    const HOMES: usize = 1 << u16::BITS;
+    let index = |home: &Home| usize::from(u16::from_be_bytes(home.0));
+    let mut is_down = vec![false; HOMES];
+    down.iter().flat_map(|homes| index(homes.start())..=index(homes.end())).for_each(|home| is_down[home] = true);
+    let mut in_a_row = 0;
+    (0..HOMES + usize::from(MAX_STEPS)).any(|step| {
+        in_a_row = if is_down[step * usize::from(STEP) % HOMES] { in_a_row + 1 } else { 0 };
+        in_a_row == MAX_STEPS
+    })
 }

@@ -190,7 +190,7 @@ impl<'a> Upload<'a> {
         is_small: bool,
         reread: Option<Reread<'a>>,
     ) -> Result<Self> {
-        let detour = Detour(session.faults().await?.down);
+        let detour = Detour::round(session.faults().await?.down);
         session.client.may_store()?;
         Ok(Self {
             session,
