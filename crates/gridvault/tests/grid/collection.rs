@@ -1,6 +1,6 @@
 //! Collection frees all that no root reaches, and nothing else (P3, P4).
 
-use std::{collections::BTreeSet, io::Write};
+use std::{collections::BTreeSet, io::Write, process::Output};
 
 use gridvault_api::{BlockApi, ListRequest};
 use gridvault_bench::Recipe;
@@ -82,20 +82,40 @@ fn a_backup_whose_input_is_idle_for_many_epochs_succeeds() {
     assert!(grid.run("get slow").succeeds().stdout == bytes);
 }
 
-#[test]
-fn a_backup_that_is_frozen_past_its_receipts_gets_an_error_and_no_root() {
-    let grid = Grid::up("");
+/// Stops a `put` that has been given all of `content`, for as long as `gc` takes.
+fn put_frozen(grid: &Grid, content: &[u8]) -> Output {
     let mut client = grid.command("put frozen").spawn();
-    client.stdin.as_mut().unwrap().write_all(&data(recipe(0, 200 * MIB))).unwrap();
+    client.stdin.as_mut().unwrap().write_all(content).unwrap();
     send(client.id(), Signal::SIGSTOP);
     let gc = grid.run("gc");
     send(client.id(), Signal::SIGCONT);
     let output = client.wait_with_output().unwrap();
-
     gc.succeeds();
+    output
+}
+
+fn assert_has_expired(grid: &Grid, output: &Output) {
     assert_eq!(output.status.code(), Some(75));
     assert!(String::from_utf8_lossy(&output.stderr).contains("expired"));
     grid.run("get frozen").exits(3);
+}
+
+#[test]
+fn a_backup_that_is_frozen_past_its_receipts_gets_an_error_and_no_root() {
+    let grid = Grid::up("");
+    // It sends too little for an unfinished root.
+    assert_has_expired(&grid, &put_frozen(&grid, &data(recipe(0, 120 * MIB))));
+}
+
+#[test]
+fn a_frozen_backup_succeeds_only_if_its_unfinished_root_has_kept_it_whole() {
+    let (grid, content) = (Grid::up(""), data(recipe(0, 200 * MIB)));
+    let output = put_frozen(&grid, &content);
+    if !output.status.success() {
+        return assert_has_expired(&grid, &output);
+    }
+    grid.run("gc --audit").succeeds();
+    assert!(grid.run("get frozen").succeeds().stdout == content);
 }
 
 #[test]

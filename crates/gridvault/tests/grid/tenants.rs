@@ -133,7 +133,10 @@ fn the_grid_deletes_what_its_preview_said_while_a_node_dies() {
 fn a_tenant_leaves_as_far_as_locks_allow_and_no_byte_of_it_stays() {
     let grid = Grid::up("--nodes 13 --slots-per-node 1");
     grid.token("leaver", "--role append --domain leaver");
+    // Its few bundles could all miss the supernode that gets the garbage.
+    grid.run("domain set default --placement exact").succeeds();
     let neighbour = [grid.back_up("cards", recipe(1, 32 * MIB))];
+    grid.run("domain set default --placement grouped").succeeds();
     let noise = "head -c 4k /dev/urandom";
     grid.shell(&format!("for _ in 1 2 3 4 5; do {noise}; echo CARD-4111; done >cards")).succeeds();
     grid.run_as("leaver", "put cards cards").succeeds();

@@ -171,7 +171,10 @@ fn verify_of_a_key_waits_for_drives_that_have_come_back() {
 #[test]
 fn a_backup_that_can_still_be_read_from_a_lost_stripe_is_named() {
     let grid = Grid::up("--nodes 16 --slots-per-node 1");
+    // Every supernode must get garbage, so that compaction makes a stripe of its small backups.
+    grid.run("domain set default --placement exact").succeeds();
     grid.back_up("garbage", recipe(0, 2 * MIB));
+    grid.run("domain set default --placement grouped").succeeds();
     let backups = Vec::from_iter((10..34).map(|n| grid.back_up(&format!("small/{n}"), recipe(n, 12_000))));
     grid.run("rm garbage").succeeds();
     grid.run("gc").succeeds();
