@@ -178,6 +178,8 @@ fn a_backup_that_can_still_be_read_from_a_lost_stripe_is_named() {
     let backups = Vec::from_iter((10..34).map(|n| grid.back_up(&format!("small/{n}"), recipe(n, 12_000))));
     grid.run("rm garbage").succeeds();
     grid.run("gc").succeeds();
+    // Otherwise repair would rescue those versions first.
+    grid.run("budget 1").succeeds();
     let four = &grid.peers_of_the_fullest_supernode()[8..];
     grid.kill(four);
     for node in four {
