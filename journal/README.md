@@ -58,6 +58,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1730 [A mount's rate against that of `get`](1730-a-mounts-rate.md)
 - 1740 [A slow start shifts no later wave](1740-a-slow-start-shifts-no-later-wave.md)
 - 1760 [Hedged reads of stripes fed on themselves](1760-hedges-of-stripes-fed-on-themselves.md)
+- 2000 [A backup that began while every supernode was down](2000-no-way-round.md)
 
 ## Garbage collection, repair and expansion
 
@@ -122,6 +123,9 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1800 [A restore fetches its deltas ahead](1800-a-restore-fetches-deltas-ahead.md)
 - 1801 [What is left of a restore's cost](1801-what-is-left-of-a-restores-cost.md)
 - 1820 [The grid's CPU for a write](1820-the-grids-cpu-for-a-write.md)
+- 1840 [One home for a small stream](1840-one-home-for-a-small-stream.md)
+- 1841 [Where the disk of sealed clones goes](1841-where-sealed-clones-disk-goes.md)
+- 1842 [What limits one put](1842-what-limits-one-put.md)
 
 ## Scale
 
@@ -152,6 +156,8 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1880 [A first look at 1,008 nodes](1880-a-first-look-at-1008-nodes.md)
 - 1881 [Handovers in a growing grid, and what a kill costs](1881-handovers-in-a-growing-grid.md)
 - 1882 [The last runs on 1,008 nodes](1882-the-last-runs-on-1008-nodes.md)
+- 1860 [Rationing every roll call](1860-rationing-every-roll-call.md)
+- 1861 [Deltas during a fault, and the memory of keys](1861-deltas-during-a-fault-and-the-memory-of-keys.md)
 
 ## Access, operation and clients
 
