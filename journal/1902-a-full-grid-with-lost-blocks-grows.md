@@ -33,3 +33,10 @@ reached 75%, above which none stands in, with six slots to go. So the added node
 | 259f3494 | 3.17, 3.76, 3.67 | 1.43, 1.62, 1.63 | 3,889, 3,964, 4,058 | 746 | 2.6, 3.0, 3.2 |
 
 There are 11% more syncs. The CPU times overlap, and so busy a machine says nothing of rates. A grid that is 85% full was not measured again.
+
+## Taken back
+
+da0a64c9 was reverted after a review. A container that is still in use can hold the old coding of a block that a partial rewrite has moved.
+If the block is then lost in its new container, judging each file alone deletes that last copy (R20). This was found by reading, and not reproduced.
+The likely cure is to keep the files of containers that have damaged or short blocks. Until that has been tried, a full grid that waits is the lesser
+harm, and the test is ignored as a known issue.

@@ -1,7 +1,7 @@
 //! Decides whether a disk may delete one of its container files. A disk deletes a file only when the leader of every
 //! supernode that may use it agrees (R11), and the last copies of damaged blocks are never deleted (R20).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use crate::{
     SLOTS,
@@ -9,7 +9,7 @@ use crate::{
     manifest::ContainerId,
     map::{Holder, Supernode},
     state::State,
-    survey::Held,
+    survey::{Held, Inventory},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,12 +38,9 @@ pub struct Releaser<'a> {
     /// This leader has a survey without losses, and has just heard that enough of the disks in it still work. Not
     /// knowing of a loss is not enough for any disk but an owner to delete a file.
     pub has_ruled_out_losses: bool,
-    /// The files that are [`redundant`], and whose slot's owner has just been heard to work.
-    pub redundant: &'a BTreeSet<HeldFile>,
+    /// The previous owners, by slot, that are [`redundant`], and whose slot's owner has just been heard to work.
+    pub redundant: &'a [(u8, Holder)],
 }
-
-/// One disk's file of a container, with its slot.
-pub type HeldFile = (Holder, ContainerId, u8);
 
 impl Releaser<'_> {
     pub fn decide(&self, holder: Holder, container: ContainerId, slot: u8) -> ReleaseDecision {
@@ -52,8 +49,7 @@ impl Releaser<'_> {
             return ReleaseDecision::Keep;
         }
         let is_in_use = self.state.index.containers().contains_key(&container);
-        if is_in_use && self.redundant.contains(&(holder, container, slot)) && holders.previous_owners.contains(&holder)
-        {
+        if is_in_use && self.redundant.contains(&(slot, holder)) && holders.previous_owners.contains(&holder) {
             return ReleaseDecision::Delete;
         }
         // A container that is no longer in use has been rewritten, and so may still have fragments of a lost block.
@@ -78,38 +74,29 @@ impl Releaser<'_> {
     }
 }
 
-/// Those files of the `superseded` owners that can do nothing for a lost block: the slot's owner has a verified fragment
-/// of every block in the container, the lost ones included. Strays are left out, since their files may be from before a
-/// rewrite (R20).
+/// Those of the `superseded` owners whose files can do nothing for a lost block: the slot's owner has a verified fragment
+/// of every block, the lost ones included. Strays are left out, since their files may be from before a rewrite (R20).
 pub fn redundant(
     Surveyed { state, supernode, holdings, .. }: Surveyed,
     superseded: &[(u8, Holder)],
-) -> BTreeSet<HeldFile> {
-    let mut ends = BTreeMap::from_iter(state.index.containers().iter().map(|(id, container)| (*id, container.length)));
-    for (_, _, entry) in state.index.damaged() {
-        ends.entry(entry.location.container).and_modify(|end| *end = entry.location.end().max(*end));
-    }
-    let is_whole = |it: &Held| it.checked.is_some() && !it.has_holes && !it.has_gap && !it.has_side_files;
-    let mut files = BTreeSet::new();
-    for &(slot, holder) in superseded {
+) -> Vec<(u8, Holder)> {
+    let lacks_nothing = |owner: &Inventory| {
+        let has_up_to = |id: &ContainerId, end: u32| {
+            let is_whole = |it: &Held| it.checked.is_some() && !it.has_holes && !it.has_gap && !it.has_side_files;
+            owner.containers.get(id).is_some_and(|held| is_whole(held) && held.length >= end)
+        };
+        state.index.containers().iter().all(|(id, container)| has_up_to(id, container.length))
+            && state.index.damaged().all(|(_, _, entry)| has_up_to(&entry.location.container, entry.location.end()))
+    };
+    let is_redundant = |&(slot, holder): &(u8, Holder)| {
         let (holders, holdings) = (&supernode.slots[usize::from(slot)], &holdings[usize::from(slot)]);
         // A second copy of a lost block's fragment is worth its room, unless that is scarce.
-        if let Some((_, old)) =
-            holdings.previous_owners.iter().find(|(it, disk)| *it == holder && disk.free_percent < 50)
-            && let Some(owner) = holdings.answering().filter(|_| !holdings.distrusted)
+        holdings.previous_owners.iter().any(|(it, disk)| *it == holder && disk.free_percent < 50)
             && !holders.strays.contains(&holder.disk)
-        {
-            let is_copied = |id: &&ContainerId| {
-                owner
-                    .containers
-                    .get(id)
-                    .zip(ends.get(id))
-                    .is_some_and(|(held, end)| is_whole(held) && held.length >= *end)
-            };
-            files.extend(old.containers.keys().filter(is_copied).map(|id| (holder, *id, slot)));
-        }
-    }
-    files
+            && !holdings.distrusted
+            && holdings.answering().is_some_and(lacks_nothing)
+    };
+    superseded.iter().copied().filter(is_redundant).collect()
 }
 
 #[cfg(test)]
@@ -140,7 +127,7 @@ mod tests {
             damaged,
             has_lost_blocks,
             has_ruled_out_losses,
-            redundant: &BTreeSet::new(),
+            redundant: &[],
         };
 
         assert_eq!([live, emptied, pinned, later].map(|id| releaser.decide(owner, id, 1)), [Keep, Delete, Keep, Keep]);
@@ -157,8 +144,7 @@ mod tests {
         let holders = [owner, previous_owner, dropped];
         assert_eq!(holders.map(|holder| releaser.decide(holder, emptied, 0)), [Delete, Delete, AskAgain]);
         assert_eq!(holders.map(|holder| after_a_loss.decide(holder, emptied, 1)), [Delete, Keep, LastCopy]);
-        let handed_over =
-            Releaser { redundant: &[(previous_owner, live, 1), (previous_owner, emptied, 1)].into(), ..after_a_loss };
+        let handed_over = Releaser { redundant: &[(1, previous_owner)], ..after_a_loss };
         assert_eq!(holders.map(|holder| handed_over.decide(holder, live, 1)), [Keep, Delete, LastCopy]);
         assert_eq!(handed_over.decide(previous_owner, live, 0), Keep);
         assert_eq!(handed_over.decide(previous_owner, emptied, 1), Keep, "it may have an older coding");

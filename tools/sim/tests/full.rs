@@ -469,6 +469,7 @@ fn r20_new_nodes_make_a_full_grid_writable_though_it_has_lost_blocks_and_no_last
 }
 
 #[test]
+#[ignore = "a known issue: journal 543"]
 fn r20_disks_with_rot_give_up_all_files_but_those_with_lost_blocks() {
     let mut shape = small_disks(12);
     shape.settings.rebuild_after = 2 * A_WHILE;

@@ -211,12 +211,6 @@ impl Sweeper {
                 invariant!("R11", may_go, "{file} would be deleted though no leader was asked");
                 let _claims = self.claims.lock_for_deletion().await;
                 self.claims.check_unclaimed(map, chain)?;
-                // An owner's files are released even if they may help a lost block. Nobody else's are (R20).
-                if !releases.is_empty()
-                    && map.descendants(chain).all(|it| it.slots.iter().all(|slot| slot.owner.disk != holder.disk))
-                {
-                    self.store.free_rejoined_copies_of(file).await?;
-                }
                 self.store.remove(file).await?;
                 self.checks.forget(chain, id, slot);
                 gridvault_protocol::mark("a released container");

@@ -73,13 +73,6 @@ impl Store {
         self.volume.rejoined.lock().clone()
     }
 
-    /// Frees what has been kept of a container's file, once the leaders have found that no lost block needs the file.
-    pub async fn free_rejoined_copies_of(&self, file: FileName) -> Result<(), Fault> {
-        let name = format!("/{file}");
-        let copies = BTreeSet::from_iter(self.volume.rejoined.lock().iter().filter(|it| it.ends_with(&name)).cloned());
-        if copies.is_empty() { Ok(()) } else { self.free_rejoined_files(copies).await }
-    }
-
     /// Only for files that were kept before it was found that no block is lost.
     pub async fn free_rejoined_files(&self, paths: BTreeSet<String>) -> Result<(), Fault> {
         gridvault_protocol::mark("old files that were kept and are freed");

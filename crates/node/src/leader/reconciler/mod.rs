@@ -31,8 +31,8 @@ use gridvault_protocol::{
     limits::Limits,
     maintenance::{Conversion, MaintenanceTask, TaskPlanner},
     manifest::ContainerId,
-    map::{Map, Position, Supernode},
-    release::{HeldFile, redundant},
+    map::{Holder, Map, Position, Supernode},
+    release::redundant,
     report::Survey,
     state::State,
     survey::{Finding, Holdings, NEARLY_FULL_PERCENT},
@@ -92,7 +92,7 @@ pub struct Reconciler {
     /// Whether the last survey saw all 12 owners with this term's log, and with all of the checkpoint before the log.
     logs_whole: AtomicBool,
     /// See [`redundant`]. As of the last survey, which counted so many damaged blocks.
-    redundant: Mutex<(BTreeSet<HeldFile>, usize)>,
+    redundant: Mutex<(Vec<(u8, Holder)>, usize)>,
     has_checkpointed: AtomicBool,
     /// Whether some owner was nearly full at the last inventory.
     is_nearly_full: AtomicBool,
