@@ -245,6 +245,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1920 [Attacking what had only been read](1920-attacking-what-was-only-read.md)
 - 1950 [A round ended before an abandoned supernode's first batch was durable](1950-a-round-ended-before-a-first-batch.md)
 - 1951 [An abandoned supernode started again on the six disks that could not take it](1951-a-new-life-on-the-old-disks.md)
+- 1952 [A roll call waits longer for a sync](1952-a-roll-call-waits-longer-for-a-sync.md)
 
 ## Code review and terminology
 

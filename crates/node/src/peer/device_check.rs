@@ -17,8 +17,9 @@ use crate::{
 
 /// A stalled disk holds only this many questions, and turns the rest away.
 const PLACES: usize = 256;
-/// A roll call has a disk read once this long has passed since its last sync. Until then it waits for the next.
-const SYNC_WAIT: Duration = Duration::from_millis(50);
+/// A roll call has a disk read once this long has passed since its last sync. Until then it waits for the next. A busy hard
+/// disk needs this long for one, and a read would cost it a seek.
+const SYNC_WAIT: Duration = Duration::from_millis(150);
 /// A sync does not show that a disk answers reads, or that its files are still there.
 const BUSY_DISK_READS_EVERY: Duration = Duration::from_secs(5);
 
