@@ -12,3 +12,4 @@ their capacity. Each variant was built alone.
 
 So 1840 had slowed nothing: it had raised the capacity. Taking it back would have passed the test by making the grid worse. A longer wait for a sync
 spares busy disks their reads. Its price is up to 100 ms more for a commit that finds a disk just fallen idle, and has no saved read.
+With 100 ms the rate was the same.
