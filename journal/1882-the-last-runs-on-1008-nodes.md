@@ -20,7 +20,6 @@ Each machine ran six nodes, and 168 benches had three clients of 0.5 GB each. Pr
 | MB/s a node, from the nights in the benches' logs | 46 | 32 (**70%**) | 27 (**58%**) |
 | The same from `curve report`, where a bench that is cut off counts for nothing | 40 | 26 | 14 |
 | Benches that were cut off | 26 | 37 | 85 |
-| Benches that had not finished their first night, and so had more to write | 0 | 0 | 0 |
 | The nodes' CPU s a GB, too high by the benches that were cut off | 1.8 | 2.4 | 4.6 |
 | Connections opened a GB, likewise | 3 | 33 | 241 |
 | Calls a GB | 296 | 381 | 406 |
