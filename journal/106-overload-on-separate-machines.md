@@ -7,7 +7,7 @@
 With admission control and the new failure detector, the [simulator](105-queues-in-the-simulator.md) passed the case of
 512 supernodes on 20 hard disks. Twenty virtual machines with disks held to 100 IOPS did not (a5cb526): they took under
 25 MB/s, then healthy disks were called slow, and terms were ended some 7,500 times in 85 s. All the figures are in
-[performance.md](../docs/performance.md#under-overload).
+[1981](1981-performance-before-0.2.0.md#under-overload).
 
 A flush of the journal syncs a log and a container for each slot: 600 files there. On ext4 each sync commits the file
 system's own journal, and took nine operations. So a flush kept the disk busy for a minute.

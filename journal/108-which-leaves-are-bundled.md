@@ -58,7 +58,7 @@ timer now runs only while the source is idle, and the spill goes by distance. Ov
 | The same, within 16 MiB | 1.067 | 1.082 | 466 |
 
 We took 12 MiB, in 850aaa7. On the real grid the images then took 1.086, and 1.100 with metadata.
-[performance.md](../docs/performance.md#exact-and-grouped-placement) has the other traces.
+[1981](1981-performance-before-0.2.0.md#exact-and-grouped-placement) has the other traces.
 
 Stronger compression would not win that back in general. On pieces of 64 KiB, zstd's level 3 made the clones 4 to 5%
 smaller than level 1 does, but the database 9% larger.

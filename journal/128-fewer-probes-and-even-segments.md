@@ -15,7 +15,7 @@ had been tuned on.
 The earlier model of the client had left out a timer, and misled us. So this time the model is the client: the real
 pipeline runs in virtual time on a trace's leaves, against a map of blocks that counts calls (0769338b). It gave 585
 calls a GB for a database and 1.08 for the images, where real grids had given 528 and 1.10 on other seeds. We tuned on
-one new set of traces, and took the [final figures](../docs/performance.md#exact-and-grouped-placement) from another.
+one new set of traces, and took the [final figures](1981-performance-before-0.2.0.md#exact-and-grouped-placement) from another.
 
 Of a database's 648 calls a GB on 256 supernodes, 269 were probes, 132 announcements, 131 writes of leaves, 41 tickets,
 37 writes of pointer blocks and 31 reads of the base. So a bundle took six calls, of which three hardly ever found

@@ -3,7 +3,7 @@
 *2027-01-05*
 
 The changes of [131](131-where-a-failovers-seconds-went.md) and [132](132-a-smaller-detector.md) were measured on two
-grids of 20 virtual machines. The figures are in [performance.md](../docs/performance.md#under-overload). A kill now adds
+grids of 20 virtual machines. The figures are in [1981](1981-performance-before-0.2.0.md#under-overload). A kill now adds
 at most 1.8 s at 100 IOPS, where it added 3.8 s, though the store had changed too. Three of 22 runs still miss 3 s.
 
 ## A rationed disk passes its tests
