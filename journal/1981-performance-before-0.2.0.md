@@ -75,3 +75,13 @@ that was killed, frozen or cut off added at most 3 s in 19 runs of 22, and up to
 | Disk after collection | 1.42 times the live compressed bytes | The same | 056b79e |
 | An idle node | 31 MiB | One run | 86f9171 |
 | `sync` over 100 Mbit/s, 80 ms and 0.1% loss, with BBR | 71 to 88% of the link, and 1.01 times the clients' bytes | `scripts/bench/second-site`, one run on a busy machine | 4b2b85e0 |
+
+## Disk after 30 nights
+
+The disk after 30 nights, over that with `--whole`, in one run of `nightly-bytes --nights 30 --expire --seed 48151` at 1d53cf87. The second figure is with a secret.
+
+| Kept | First night | 30 | 7 | 3 | 1 |
+|---|--:|--:|--:|--:|--:|
+| A database's tar, uniform changes | 1.00, 1.05 | 0.25, 0.26 | 0.56, 0.59 | 0.85, 0.90 | 1.29, 1.35 |
+| A tar of small files | 1.00, 1.03 | 0.30, 0.31 | 0.69, 0.72 | 0.98, 1.02 | 1.32, 1.37 |
+| Six clones | 1.00, 1.03 | 0.83, 0.88 | 0.98, 1.03 | 1.02, 1.07 | 1.05, 1.09 |
