@@ -14,6 +14,8 @@ All four were in `gridvault job`, which no outsider had run.
 | `stop_after` ended a script whose child cleans up for 2 s | `after` ran before that child had ended. |
 | The job's file was replaced while it ran | A second run started beside the first. |
 
+b81a63a7 mended the first three. The fourth stays.
+
 ## What held
 
 | Subject | What was tried |
@@ -47,6 +49,27 @@ The outside check searched one grid for one stream. It now also searches the sec
 The grid did not hang. The partition outlasted `--rebuild-after 8s`, so three nodes lost their slots in 146 supernodes, and got them back one term at a time. That went on at one or two
 planned changes a second, through nine changes of coordinator, and was nearly done when the time ran out. In the last status every supernode had 12 fragments.
 
-But a supernode is `degraded` between two terms, and until its new owner has caught up. So a grid that only rebalances is `degraded` for most of that time. That errs on the safe side.
+But a supernode is `degraded` between two terms, and until its new owner has caught up. So a grid that only rebalances is `degraded` for most of that time. a5ca3d67 has since changed that.
 
 The final reading gives each reader up to 500 roots and 180 s. The record itself was not kept, so it is not known whether only the load made that too little.
+
+## The last changes
+
+| Subject | What was tried | Result |
+|---|---|---|
+| Hits on deltas, small streams at one home, rationed roll calls | Nine real losses of four peers under 20 series | Every later backup restored, and repeats healed. |
+| Rescues and last copies | Four given up; growth and collection; then one returned | All restored, on three grids. |
+| A planned move is healthy | A wiped node, amid moves and restarts of the coordinator | No short supernode was called healthy. |
+| One home for a small stream | 16 clients put the same 1.1 MB at once, 20 times | **1.33 copies,** against 1.00 before. Not traced. |
+
+The changed fault tests only restore their premises, but for two. A frozen backup of 200 MiB may now succeed, if it restores; at 120 MiB it must still be refused. And the test of a lost
+stripe (429a040f) still demands that healing what `verify` names ends the loss, but no longer that some version is named as readable.
+
+## The last runs
+
+| Run | Seed | Commit | Result |
+|---|---|---|---|
+| Outside check, all phases, 32,401 calls | 1922 | 39159f71 | None broken; `abandon-notice` was not exercised. The crowd's slowest restore took 287 s, of 300. |
+| Fault test, 30 minutes, `--busy`, 296 faults | 1923 | 39159f71 | **Failed `Alarms` once.** One status said `unavailable`, with 11 of 18 nodes up and no block lost, while at most three were down. Not traced. |
+
+2b8ce621 and abdea47f changed the product after these runs. Neither run has been repeated in full.
