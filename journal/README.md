@@ -59,6 +59,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1740 [A slow start shifts no later wave](1740-a-slow-start-shifts-no-later-wave.md)
 - 1760 [Hedged reads of stripes fed on themselves](1760-hedges-of-stripes-fed-on-themselves.md)
 - 2000 [A backup that began while every supernode was down](2000-no-way-round.md)
+- 2010 [Failed reads make a disk seem slow](2010-failed-reads-make-a-disk-seem-slow.md)
 
 ## Garbage collection, repair and expansion
 
@@ -126,6 +127,8 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1840 [One home for a small stream](1840-one-home-for-a-small-stream.md)
 - 1841 [Where the disk of sealed clones goes](1841-where-sealed-clones-disk-goes.md)
 - 1842 [What limits one put](1842-what-limits-one-put.md)
+- 1980 [The figures of 0.2.0](1980-the-figures-of-0.2.0.md)
+- 1981 [Performance, as measured before 0.2.0](1981-performance-before-0.2.0.md)
 
 ## Scale
 
@@ -246,6 +249,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1950 [A round ended before an abandoned supernode's first batch was durable](1950-a-round-ended-before-a-first-batch.md)
 - 1951 [An abandoned supernode started again on the six disks that could not take it](1951-a-new-life-on-the-old-disks.md)
 - 1952 [A roll call waits longer for a sync](1952-a-roll-call-waits-longer-for-a-sync.md)
+- 1953 [The long checks of 0.2.0](1953-the-long-checks-of-0.2.0.md)
 
 ## Code review and terminology
 
