@@ -60,6 +60,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1760 [Hedged reads of stripes fed on themselves](1760-hedges-of-stripes-fed-on-themselves.md)
 - 2000 [A backup that began while every supernode was down](2000-no-way-round.md)
 - 2010 [Failed reads make a disk seem slow](2010-failed-reads-make-a-disk-seem-slow.md)
+- 2250 [The map gets a plain layout](2250-the-map-gets-a-plain-layout.md)
 
 ## Garbage collection, repair and expansion
 

@@ -193,8 +193,9 @@ class Disk:
             data[start : start + len(edit["bytes"]) if "bytes" in edit else None] = edit.get("bytes", b"")
         return data
 
-    def decode(self, path, first, others=None):
-        return [decode(others if at and others else first, body) for at, body in enumerate(frames(self.read(path)))]
+    def decode(self, path: str, *layouts: str) -> list:
+        """The last of the layouts is that of all further frames."""
+        return [decode(layouts[min(at, len(layouts) - 1)], body) for at, body in enumerate(frames(self.read(path)))]
 
 
 def rows(run, pages):
@@ -285,7 +286,9 @@ class Grid:
             if any(identity["format"] not in (5, 6, 7, 8, 9, 10) for identity in disk.decode("identity", "Identity")):
                 sys.exit(f"{disk.folder} is of another format")
             # Recovery needs neither file. They are decoded only to check that their documented layouts are right.
-            disk.decode("map", "Map", "MapDelta"), disk.decode("generation", "Generation")
+            is_numbered = len(next(frames(disk.read("map")), b"")) == 1
+            disk.decode("map", *(("byte", "Map", "MapDelta") if is_numbered else ("Map6", "MapDelta6")))
+            disk.decode("generation", "Generation")
             for path in disk.paths:
                 chain, _, file = path.rpartition("/")
                 if file == "promise":

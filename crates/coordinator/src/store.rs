@@ -11,9 +11,6 @@ use gridvault_protocol::{
 };
 
 pub const MAP_KEY: &str = "map";
-const FORMAT: u8 = 6;
-/// Later formats only add variants, so a map of any from this one on is read as it is.
-const OLDEST_FORMAT: u8 = 4;
 const ACKNOWLEDGED_KEY: &str = "acknowledged";
 const ACKNOWLEDGED_FORMAT: u8 = 1;
 /// The zstd level. A map names the same disks again and again, and lower levels cannot match thousands of them.
@@ -99,20 +96,22 @@ pub fn encode_map(map: &Map) -> Result<Vec<u8>, StoreError> {
         return Err(StoreError::TooLong(decompressed.len()));
     }
     let compressed = zstd::bulk::compress(&decompressed, LEVEL).map_err(format_error)?;
-    Ok([&[FORMAT], &compressed[..]].concat())
+    Ok([&[Map::FORMAT], &compressed[..]].concat())
 }
 
 pub fn decode_map(bytes: &[u8]) -> Result<Arc<Map>, StoreError> {
     let (format, compressed) = bytes.split_first().ok_or_else(|| format_error("it is empty"))?;
-    if !(OLDEST_FORMAT..FORMAT).contains(format) {
-        OtherVersion::check("its format", *format, FORMAT).map_err(format_error)?;
+    let is_earlier = (Map::OLDEST_FORMAT..Map::FORMAT).contains(format);
+    if !is_earlier {
+        OtherVersion::check("its format", *format, Map::FORMAT).map_err(format_error)?;
     }
     let mut decompressor = zstd::Decoder::with_buffer(compressed).map_err(format_error)?.take(MAX_MAP_BYTES as u64 + 1);
     let mut decompressed = Vec::new();
     if decompressor.read_to_end(&mut decompressed).map_err(format_error)? > MAX_MAP_BYTES {
         return Err(format_error("it is too long"));
     }
-    postcard::from_bytes(&decompressed).map_err(format_error)
+    let map = if is_earlier { Map::from_earlier_format(&decompressed) } else { postcard::from_bytes(&decompressed) };
+    map.map(Arc::new).map_err(format_error)
 }
 
 pub async fn with_timeout<T>(call: impl Future<Output = Result<T, RegistryError>>) -> Result<T, RegistryError> {

@@ -1,6 +1,37 @@
-//! The format in which the registry stores the map.
+//! The formats in which the registry and the disks store the map.
 
-use gridvault_coordinator::decode_map;
+use std::time::Duration;
+
+use gridvault_api::{Parity, Placement, Serial};
+use gridvault_coordinator::{decode_map, encode_map};
+use gridvault_protocol::map::{Map, Membership};
+
+/// 0.2.0 wrote both, on a grid of 14 nodes with a tenant, a revoked token and a drained node, after `gc --erase`,
+/// `verify` and `clock --confirm`. The disk's file has deltas.
+const REGISTRY_OF_0_2_0: &[u8] = include_bytes!("fixtures/8b3531ea.registry");
+const SAVED_BY_0_2_0: &[u8] = include_bytes!("fixtures/8b3531ea.saved");
+
+#[test]
+fn the_maps_that_0_2_0_stored_are_read_whole_and_stored_again() {
+    const DAY: Duration = Duration::from_secs(86_400);
+    let map = decode_map(REGISTRY_OF_0_2_0).unwrap();
+    assert_eq!(Map::from_saved(SAVED_BY_0_2_0).as_ref(), Ok(&*map));
+
+    let draining = map.nodes.values().filter(|member| member.membership == Membership::Draining);
+    assert_eq!((map.nodes.len(), Vec::from_iter(draining.map(|it| &*it.info.name))), (14, vec!["node-14"]));
+    assert_eq!((map.scrub.pass, map.access.revoked.len()), (1, 2));
+    assert!(map.access.revoked.contains(&Serial::NAMELESS));
+    assert!(map.erasure.0 > 0 && map.erasure == map.collection.requested);
+    assert!(map.time.beside(0).guarded_ms.abs_diff(map.scrub.started_ms) < 60_000);
+    let (domain, settings) = map.domains.iter().next().unwrap();
+    assert_eq!((settings.quota_bytes, settings.lock_for, settings.requires_secret), (Some(1 << 30), Some(DAY), true));
+    assert_eq!((settings.parity, map.placement(domain)), (Parity::Four, Placement::Exact));
+    let keep = settings.policies[""].keep;
+    assert_eq!((keep.last, keep.daily, keep.within), (3, 7, Some(2 * DAY)));
+
+    assert_eq!(decode_map(&encode_map(&map).unwrap()).unwrap(), map);
+    assert_eq!(Map::from_saved(&map.to_saved()).as_ref(), Ok(&*map));
+}
 
 #[test]
 fn a_stored_map_that_decompresses_to_terabytes_is_refused() {

@@ -61,9 +61,9 @@ impl From<ClockReading> for ClockStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RecordedTime {
     /// How often an administrator has confirmed the wall clocks. Only that can take `time_ms` back.
-    confirmations: u64,
+    pub(crate) confirmations: u64,
     /// Zero in a map of an earlier format.
-    time_ms: u64,
+    pub(crate) time_ms: u64,
 }
 
 impl RecordedTime {

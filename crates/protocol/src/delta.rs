@@ -1,21 +1,22 @@
 //! Incremental map updates. The map of a large grid takes megabytes, while a change touches only a few supernodes.
 
 use imbl::{OrdMap, ordmap::DiffItem};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     frame::{self, Corrupt},
     lineage::MapId,
     map::{Map, covers_once},
+    stored::map::{Map6, MapDelta6},
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MapDelta {
     /// The only map that the delta applies to.
-    base: MapId,
+    pub(crate) base: MapId,
     /// The newer map, without the nodes, supernodes and domains that have not changed.
     #[serde(with = "Map")]
-    changed: Map,
+    pub(crate) changed: Map,
 }
 
 impl MapDelta {
@@ -64,15 +65,35 @@ impl Map {
         covers_once(&self.supernodes).then_some(self)
     }
 
-    /// Reads a node's saved map: one frame with a whole map, and a frame for each delta since.
+    /// The beginning of a node's saved map: a frame with the format's number, and one with the whole map.
+    pub fn to_saved(&self) -> Vec<u8> {
+        let mut file = frame::encode(&Self::FORMAT);
+        frame::append(&mut file, self);
+        file
+    }
+
+    /// Reads what [`Self::to_saved`] gave, and a frame for each delta since. Formats before 7 have no number in front.
     ///
     /// Any corruption fails the whole read. From only a part of the file, a disk could show a map that is older than
     /// the promises that it has made (R8).
-    pub fn from_saved(mut file: &[u8]) -> Result<Self, Corrupt> {
-        let (map, mut deltas): (Self, _) = (frame::take(&mut file)?, Vec::new());
-        while !file.is_empty() {
-            deltas.push(frame::take(&mut file)?);
+    pub fn from_saved(file: &[u8]) -> Result<Self, Corrupt> {
+        let mut rest = file;
+        match frame::take_body(&mut rest)? {
+            [Self::FORMAT] => read_frames::<Self, MapDelta>(rest),
+            [_] => Err(Corrupt),
+            _ => read_frames::<Map6, MapDelta6>(file),
         }
-        map.with_deltas(&deltas).ok_or(Corrupt)
     }
+}
+
+fn read_frames<Whole, Delta>(mut file: &[u8]) -> Result<Map, Corrupt>
+where
+    Whole: DeserializeOwned + Into<Map>,
+    Delta: DeserializeOwned + Into<MapDelta>,
+{
+    let (map, mut deltas) = (frame::take::<Whole>(&mut file)?.into(), Vec::new());
+    while !file.is_empty() {
+        deltas.push(frame::take::<Delta>(&mut file)?.into());
+    }
+    map.with_deltas(&deltas).ok_or(Corrupt)
 }

@@ -15,7 +15,9 @@ const MAX_BYTES: usize = MAX_MAP_BYTES / 6;
 
 /// A domain whose settings are the default has no entry.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Domains(#[serde(deserialize_with = "crate::state::read_map")] OrdMap<Domain, Arc<DomainSettings>>);
+pub struct Domains(
+    #[serde(deserialize_with = "crate::state::read_map")] pub(crate) OrdMap<Domain, Arc<DomainSettings>>,
+);
 
 impl Domains {
     pub fn of(&self, domain: Domain) -> &DomainSettings {

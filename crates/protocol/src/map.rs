@@ -11,16 +11,8 @@ use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    SLOTS,
-    abandonment::Abandonments,
-    access::Access,
-    clock::RecordedTime,
-    domains::Domains,
-    health::FailedReads,
-    invariant,
-    lineage::Lineage,
-    prefix::Prefix,
-    stored::map::{StoredMap, StoredMember, StoredSlot},
+    SLOTS, abandonment::Abandonments, access::Access, clock::RecordedTime, domains::Domains, health::FailedReads,
+    invariant, lineage::Lineage, prefix::Prefix, stored::map::StoredSlot,
 };
 
 /// Each generation (one run of a coordinator) starts its map versions and its new terms at a fresh multiple of this
@@ -107,7 +99,7 @@ impl Position {
 
 /// One version of the cluster map.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(remote = "Self", from = "StoredMap", into = "StoredMap")]
+#[serde(remote = "Self")]
 pub struct Map {
     pub grid: GridId,
     /// Rises with every change.
@@ -121,8 +113,10 @@ pub struct Map {
     pub settings: Settings,
     /// Like `supernodes`, a persistent map: it shares unchanged entries with earlier versions, so copies and
     /// comparisons cost only as much as has changed.
+    #[serde(deserialize_with = "crate::state::read_map")]
     pub nodes: OrdMap<NodeId, Member>,
     /// The supernodes' prefixes cover every address exactly once.
+    #[serde(deserialize_with = "crate::state::read_map")]
     pub supernodes: OrdMap<Prefix, Supernode>,
     pub collection: Collection,
     pub scrub: Scrub,
@@ -375,7 +369,6 @@ pub struct NodeInfo {
 
 /// A node's entry in the map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredMember", into = "StoredMember")]
 pub struct Member {
     pub info: NodeInfo,
     /// Each disk's capacity in bytes. A disk that has vanished stays until no slot names it, or it is forgotten.
@@ -385,7 +378,7 @@ pub struct Member {
     pub retired: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Membership {
     Active,
     Draining,

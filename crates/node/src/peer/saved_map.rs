@@ -72,7 +72,7 @@ impl SavedMap {
             cuts.heed(&map).await;
             let changed = file.and_then(|file| Some((file.bytes, file.delta_to(&map)?, file.whole_bytes)));
             let (offset, frame, whole_bytes) = changed.unwrap_or_else(|| {
-                let frame = frame::encode(&map);
+                let frame = map.to_saved();
                 let whole_bytes = frame.len() as u64;
                 (0, frame, whole_bytes)
             });

@@ -1,9 +1,17 @@
-//! The map as registries and disks store it. Each format has put its new fields into a new last variant of some enum, so
-//! one type reads them all.
+//! The map as registries and disks store it. Format 7 is the type [`Map`] itself. This module has the layout of formats 4
+//! to 6, which is only ever read.
+//!
+//! A type that both layouts share needs a copy here before it is changed. `coordinator/tests/stored_map.rs` reads the
+//! bytes that 0.2.0 wrote.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use gridvault_block::{Epoch, ReceiptKey, Salt};
+use gridvault_api::{AuditEvent, DomainSettings, KeptPolicy, Parity, Placement, Serial};
+use gridvault_block::{Domain, Epoch, ReceiptKey, Salt};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -11,38 +19,49 @@ use crate::{
     abandonment::Abandonments,
     access::Access,
     clock::RecordedTime,
+    delta::MapDelta,
     domains::Domains,
     health::FailedReads,
-    lineage::Lineage,
+    lineage::{Lineage, MapId},
     map::{
         Collection, Cut, DiskId, GridId, Holder, Map, Member, Membership, Mount, NodeId, NodeInfo, Scrub, Settings,
-        Slot, Supernode,
+        Slot, Supernode, covers_once,
     },
     prefix::Prefix,
 };
 
-/// A map as it is encoded.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct StoredMap {
+impl Map {
+    /// The format in which this release stores maps.
+    pub const FORMAT: u8 = 7;
+    pub const OLDEST_FORMAT: u8 = 4;
+
+    /// Decodes a whole map of a format before [`Self::FORMAT`].
+    pub fn from_earlier_format(bytes: &[u8]) -> postcard::Result<Self> {
+        let map = Self::from(postcard::from_bytes::<Map6>(bytes)?);
+        Some(map).filter(|map| covers_once(&map.supernodes)).ok_or(postcard::Error::SerdeDeCustom)
+    }
+}
+
+/// Formats 5 and 6 have put their new fields into a new last variant of some enum, so one type reads all three.
+#[derive(Deserialize)]
+pub(crate) struct Map6 {
     grid: GridId,
     version: u64,
     lineage: Lineage,
     receipt_key: ReceiptKey,
     salt: Salt,
     settings: Settings,
-    #[serde(deserialize_with = "crate::state::read_map")]
-    nodes: OrdMap<NodeId, Member>,
+    nodes: BTreeMap<NodeId, Member6>,
     #[serde(deserialize_with = "crate::state::read_map")]
     supernodes: OrdMap<Prefix, Supernode>,
-    collection: Collection,
-    scrub: Scrub,
-    loss: StoredLoss,
-    access: Arc<Access>,
+    collection: Collection6,
+    scrub: Scrub6,
+    loss: Loss6,
+    access: Access6,
 }
 
-/// The first two variants are encoded as a `bool` is, so a map without cuts is as earlier releases wrote it.
-#[derive(Serialize, Deserialize)]
-enum StoredLoss {
+#[derive(Deserialize)]
+enum Loss6 {
     Unsuspected,
     Suspected,
     WithCuts { suspected: bool, cuts: Vec<Cut> },
@@ -51,52 +70,29 @@ enum StoredLoss {
 }
 
 /// The fields that the maps of earlier formats lack.
-#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[derive(Default, Deserialize)]
 struct AddedInFormat6 {
-    domains: Domains,
-    time: RecordedTime,
+    domains: BTreeMap<Domain, DomainSettings6>,
+    time: RecordedTime6,
     erasure: Epoch,
     abandonments: Arc<Abandonments>,
 }
 
-impl From<Map> for StoredMap {
-    fn from(map: Map) -> Self {
-        let Map { grid, version, lineage, receipt_key, salt, settings, nodes, supernodes, .. } = map;
-        let Map { collection, scrub, loss_suspected, failed_reads, cuts, access, .. } = map;
-        let added = AddedInFormat6 {
-            domains: map.domains,
-            time: map.time,
-            erasure: map.erasure,
-            abandonments: map.abandonments,
-        };
-        let loss = match loss_suspected {
-            suspected if added != AddedInFormat6::default() => {
-                StoredLoss::Format6 { suspected, cuts, failed_reads, added }
-            }
-            suspected if !failed_reads.is_empty() => StoredLoss::WithFailedReads { suspected, cuts, failed_reads },
-            suspected if !cuts.is_empty() => StoredLoss::WithCuts { suspected, cuts },
-            true => StoredLoss::Suspected,
-            false => StoredLoss::Unsuspected,
-        };
-        Self { grid, version, lineage, receipt_key, salt, settings, nodes, supernodes, collection, scrub, loss, access }
-    }
-}
-
-impl From<StoredMap> for Map {
-    fn from(map: StoredMap) -> Self {
-        let StoredMap { grid, version, lineage, receipt_key, salt, settings, nodes, supernodes, .. } = map;
-        let StoredMap { collection, scrub, loss, access, .. } = map;
+impl From<Map6> for Map {
+    fn from(map: Map6) -> Self {
+        let Map6 { grid, version, lineage, receipt_key, salt, settings, supernodes, .. } = map;
         let mut added = AddedInFormat6::default();
-        let (loss_suspected, cuts, failed_reads) = match loss {
-            StoredLoss::Unsuspected => (false, Vec::new(), FailedReads::default()),
-            StoredLoss::Suspected => (true, Vec::new(), FailedReads::default()),
-            StoredLoss::WithCuts { suspected, cuts } => (suspected, cuts, FailedReads::default()),
-            StoredLoss::WithFailedReads { suspected, cuts, failed_reads } => (suspected, cuts, failed_reads),
-            StoredLoss::Format6 { suspected, cuts, failed_reads, added: stored } => {
+        let (loss_suspected, cuts, failed_reads) = match map.loss {
+            Loss6::Unsuspected => (false, Vec::new(), FailedReads::default()),
+            Loss6::Suspected => (true, Vec::new(), FailedReads::default()),
+            Loss6::WithCuts { suspected, cuts } => (suspected, cuts, FailedReads::default()),
+            Loss6::WithFailedReads { suspected, cuts, failed_reads } => (suspected, cuts, failed_reads),
+            Loss6::Format6 { suspected, cuts, failed_reads, added: stored } => {
                 added = stored;
                 (suspected, cuts, failed_reads)
             }
         };
+        let domains = added.domains.into_iter().map(|(domain, it)| (domain, Arc::new(DomainSettings::from(it))));
         Self {
             grid,
             version,
@@ -104,57 +100,129 @@ impl From<StoredMap> for Map {
             receipt_key,
             salt,
             settings,
-            nodes,
+            nodes: map.nodes.into_iter().map(|(node, member)| (node, Member::from(member))).collect(),
             supernodes,
-            collection,
-            scrub,
+            collection: map.collection.into(),
+            scrub: map.scrub.into(),
             loss_suspected,
             failed_reads,
             cuts,
             abandonments: added.abandonments,
-            access,
-            domains: added.domains,
-            time: added.time,
+            access: Arc::new(map.access.into()),
+            domains: Domains(domains.collect()),
+            time: added.time.into(),
             erasure: added.erasure,
         }
     }
 }
 
-/// A member as it is encoded.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct StoredMember {
-    info: NodeInfo,
-    disks: BTreeMap<DiskId, u64>,
-    membership: StoredMembership,
+#[derive(Deserialize)]
+pub(crate) struct MapDelta6 {
+    base: MapId,
+    changed: Map6,
 }
 
-#[derive(Serialize, Deserialize)]
-enum StoredMembership {
+impl From<MapDelta6> for MapDelta {
+    fn from(MapDelta6 { base, changed }: MapDelta6) -> Self {
+        Self { base, changed: changed.into() }
+    }
+}
+
+#[derive(Deserialize)]
+struct Collection6 {
+    epoch: Epoch,
+    opened_ms: u64,
+    requested: Epoch,
+    compacted: Epoch,
+    audit_due: Epoch,
+    audited: Epoch,
+    audit_failed: bool,
+}
+
+impl From<Collection6> for Collection {
+    fn from(stored: Collection6) -> Self {
+        let Collection6 { epoch, opened_ms, requested, compacted, audit_due, audited, audit_failed } = stored;
+        Self { epoch, opened_ms, requested, compacted, audit_due, audited, audit_failed }
+    }
+}
+
+#[derive(Deserialize)]
+struct Scrub6 {
+    pass: u64,
+    started_ms: u64,
+    requested: bool,
+}
+
+impl From<Scrub6> for Scrub {
+    fn from(Scrub6 { pass, started_ms, requested }: Scrub6) -> Self {
+        Self { pass, started_ms, requested }
+    }
+}
+
+#[derive(Default, Deserialize)]
+struct RecordedTime6 {
+    confirmations: u64,
+    time_ms: u64,
+}
+
+impl From<RecordedTime6> for RecordedTime {
+    fn from(RecordedTime6 { confirmations, time_ms }: RecordedTime6) -> Self {
+        Self { confirmations, time_ms }
+    }
+}
+
+#[derive(Deserialize)]
+struct Access6 {
+    revoked: BTreeSet<Serial>,
+    placements: BTreeMap<Domain, Placement>,
+    audit_events: Vec<AuditEvent>,
+}
+
+impl From<Access6> for Access {
+    fn from(Access6 { revoked, placements, audit_events }: Access6) -> Self {
+        Self { revoked, placements, audit_events }
+    }
+}
+
+#[derive(Deserialize)]
+struct DomainSettings6 {
+    quota_bytes: Option<u64>,
+    lock_for: Option<Duration>,
+    policies: BTreeMap<String, KeptPolicy>,
+    other_salts: Vec<Salt>,
+    requires_secret: bool,
+    parity: Parity,
+}
+
+impl From<DomainSettings6> for DomainSettings {
+    fn from(stored: DomainSettings6) -> Self {
+        let DomainSettings6 { quota_bytes, lock_for, policies, other_salts, requires_secret, parity } = stored;
+        Self { quota_bytes, lock_for, policies, other_salts, requires_secret, parity }
+    }
+}
+
+#[derive(Deserialize)]
+struct Member6 {
+    info: NodeInfo,
+    disks: BTreeMap<DiskId, u64>,
+    membership: Membership6,
+}
+
+#[derive(Deserialize)]
+enum Membership6 {
     Active,
     Draining,
     Forgotten,
     Retired,
 }
 
-impl From<Member> for StoredMember {
-    fn from(Member { info, disks, membership, retired }: Member) -> Self {
-        let membership = match membership {
-            Membership::Active => StoredMembership::Active,
-            Membership::Draining => StoredMembership::Draining,
-            Membership::Forgotten if retired => StoredMembership::Retired,
-            Membership::Forgotten => StoredMembership::Forgotten,
-        };
-        Self { info, disks, membership }
-    }
-}
-
-impl From<StoredMember> for Member {
-    fn from(StoredMember { info, disks, membership }: StoredMember) -> Self {
+impl From<Member6> for Member {
+    fn from(Member6 { info, disks, membership }: Member6) -> Self {
         let (membership, retired) = match membership {
-            StoredMembership::Active => (Membership::Active, false),
-            StoredMembership::Draining => (Membership::Draining, false),
-            StoredMembership::Forgotten => (Membership::Forgotten, false),
-            StoredMembership::Retired => (Membership::Forgotten, true),
+            Membership6::Active => (Membership::Active, false),
+            Membership6::Draining => (Membership::Draining, false),
+            Membership6::Forgotten => (Membership::Forgotten, false),
+            Membership6::Retired => (Membership::Forgotten, true),
         };
         Self { info, disks, membership, retired }
     }
