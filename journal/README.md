@@ -478,6 +478,11 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1004 [A wrong time server ends no lock](1004-a-wrong-time-server.md)
 - 1005 [One cached reader of trees](1005-one-cached-reader-of-trees.md)
 
+## Bugs: the second site
+
+- 2150 [A copy passed for the copier's own work](2150-a-copy-passed-for-the-copiers-own-work.md)
+- 2151 [Copied versions lost their bucket's versioning](2151-copied-versions-lost-their-buckets-versioning.md)
+
 ## Bugs: directories
 
 - 233 [A backup dropped a folder that was renamed](233-backup-drops-a-renamed-folder.md)

@@ -306,7 +306,8 @@ class Grid:
         for record in (record for manifest in manifests for record in manifest["records"]):
             match record:
                 case "Root" | "UntypedRoot", {"request": {"key": key, "retain": {"receipt": top} as kept}, "stamp": stamp}:
-                    self.note_root(kept, key, stamp["time_ms"], top["address"], top["subtree"]["bytes"], stamp["salt"])
+                    dated = kept.get("facts", {}).get("origin") or stamp
+                    self.note_root(kept, key, dated["time_ms"], top["address"], top["subtree"]["bytes"], stamp["salt"])
                 case "Block" | "Healed", {"address": address, "location": location} as block:
                     self.note(address, location)
                     if "shape" in block:

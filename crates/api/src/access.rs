@@ -176,10 +176,14 @@ impl Grant {
         }
     }
 
-    /// Whether `key`, which may also be a key prefix, lies under the grant's prefix. A bucket's record goes with its bucket.
+    /// Whether `key`, which may also be a key prefix, lies under the grant's prefix. A bucket's record goes with any part of
+    /// its bucket.
     pub fn covers(&self, key: &str) -> bool {
-        let covers_bucket = |bucket| is_under(&format!("{bucket}/"), &self.prefix);
-        is_under(key, &self.prefix) || key.strip_prefix(BUCKET_KEYS).is_some_and(covers_bucket)
+        let meets_bucket = |bucket| {
+            let objects = format!("{bucket}/");
+            is_under(&objects, &self.prefix) || self.prefix.starts_with(&objects)
+        };
+        is_under(key, &self.prefix) || key.strip_prefix(BUCKET_KEYS).is_some_and(meets_bucket)
     }
 
     pub fn may_name(&self, key: &str) -> Result<()> {
@@ -199,7 +203,10 @@ impl Grant {
         if self.role != Role::Copy {
             self.require(Role::DomainAdmin, "store copies, which takes the role copy")?;
         }
-        if key.as_str().starts_with(BUCKET_KEYS) { self.may_name(key.as_str()) } else { self.may_change(key) }
+        match key.as_str().strip_prefix(BUCKET_KEYS) {
+            Some(bucket) => self.may_name(&format!("{bucket}/")),
+            None => self.may_change(key),
+        }
     }
 
     pub fn may_delete(&self, key: &Key) -> Result<()> {
@@ -217,7 +224,9 @@ impl Grant {
 
     fn may_change(&self, key: &Key) -> Result<()> {
         if key.is_reserved() && !self.prefix.starts_with(RESERVED_KEYS) {
-            self.require(Role::Admin, "change reserved keys")?;
+            // A mirror acts in one domain, and deletes the copies of a bucket's former records.
+            let role = if key.as_str().starts_with(BUCKET_KEYS) { Role::DomainAdmin } else { Role::Admin };
+            self.require(role, "change reserved keys")?;
         }
         self.may_name(key.as_str())
     }

@@ -88,7 +88,7 @@ async fn versions(client: &Client, domain: Domain, request: ListRequest) -> Resu
     });
     let records = async {
         match records.try_collect().await {
-            // The token is for only a part of a bucket.
+            // The token's prefix lies in no bucket.
             Err(Error::Refused(api::Error::Denied(_))) => Ok(Vec::new()),
             records => records,
         }

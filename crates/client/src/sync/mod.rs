@@ -48,8 +48,11 @@ pub struct SyncOptions {
     pub again: bool,
     /// Whether a version goes back to the grid to which it was first written, if that lacks it.
     pub returns: bool,
-    /// Names the versions that only record a deletion, and so are copied only with `deletions`.
-    pub is_deletion: fn(&Root) -> bool,
+    /// Whether a bucket's record would delete the bucket that the target's newest record describes. It is then copied only
+    /// with `deletions`.
+    pub is_deletion: fn(&Root, Option<&Root>) -> bool,
+    /// The prefix of the target's token. One for a part of a bucket cannot write the bucket's record.
+    pub target_prefix: String,
     /// The limit that the connections have been given, if any. It only sizes the calls.
     pub bytes_per_second: Option<u64>,
     pub progress: Arc<SyncProgress>,
@@ -63,7 +66,8 @@ impl Default for SyncOptions {
             deletions: false,
             again: false,
             returns: true,
-            is_deletion: |_| false,
+            is_deletion: |_, _| false,
+            target_prefix: String::new(),
             bytes_per_second: None,
             progress,
         }

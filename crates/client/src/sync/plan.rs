@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridvault_api::{DomainSettings, Facts, GridInfo, GridTime, Origin, Result, Root, Version, VersionId};
+use gridvault_api::{
+    BUCKET_KEYS, DomainSettings, Facts, GridInfo, GridTime, Origin, Result, Root, Version, VersionId, is_under,
+};
 
 use super::{SyncOptions, listing::Listed};
 
@@ -19,13 +21,14 @@ pub(super) struct Plan<'a> {
 }
 
 pub(super) fn make<'a>(listed: &'a Listed, from: &GridInfo, to: &GridInfo, options: &SyncOptions) -> Plan<'a> {
-    let own_records = listed.target.iter().filter(|root| root.key.is_reserved() && !root.is_copy());
-    let own_records = BTreeSet::from_iter(own_records.map(|root| &root.key));
+    let mut records = BTreeMap::<_, Vec<_>>::new();
+    for record in listed.target.iter().filter(|root| root.key.is_reserved()) {
+        records.entry(&record.key).or_default().push(record);
+    }
     let is_unwanted = |root: &Root| {
         listed.deleted.contains(&root.id)
-            || own_records.contains(&root.key)
             || !options.returns && comes_from(root, to)
-            || !options.deletions && (options.is_deletion)(root)
+            || is_held_back(root, records.get(&root.key).map_or(&[], Vec::as_slice), options)
     };
 
     let mut unmatched = BTreeMap::from_iter(listed.target.iter().map(|root| ((&root.key, root.id), root)));
@@ -49,6 +52,14 @@ pub(super) fn make<'a>(listed: &'a Listed, from: &GridInfo, to: &GridInfo, optio
         plan.orphans.extend(unmatched.into_values().filter(|copy| comes_from(copy, from) && from.has_salt(copy.salt)));
     }
     plan
+}
+
+/// Whether `root` is a bucket's record that must not follow those that are `there`, at the target.
+fn is_held_back(root: &Root, there: &[&Root], options: &SyncOptions) -> bool {
+    let Some(bucket) = root.key.as_str().strip_prefix(BUCKET_KEYS) else { return false };
+    !is_under(&format!("{bucket}/"), &options.target_prefix)
+        || there.iter().any(|record| !record.is_copy())
+        || !options.deletions && (options.is_deletion)(root, there.iter().copied().max_by_key(|record| record.order()))
 }
 
 /// Whether `root` is a copy of a version that was first written to this grid.

@@ -77,7 +77,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let privileges = match args.set_id {
         Some(SetId::Keep) => Privileges::Keep,
         Some(SetId::Drop) => Privileges::Drop,
-        None if scope.config.grant().is_none_or(|grant| grant.serial == root.token) => Privileges::Keep,
+        None if root.is_written_by(scope.config.grant().map_or(root.token, |grant| grant.serial)) => Privileges::Keep,
         None => Privileges::Refuse,
     };
     let restoring = gridvault_directory::restore(client, &root, &args.dir, &paths, privileges, written.clone());

@@ -115,3 +115,14 @@ fn no_command_moves_more_than_its_limit() {
     first.shell("cmp noise back").succeeds();
     first.run("ls --limit 10").exits(2);
 }
+
+#[test]
+fn the_token_that_has_copied_a_set_id_program_is_not_its_writer() {
+    let (first, _second) = two_grids();
+    let copy =
+        "set -e; gridvault token create web1 --role append >web1.toml; mkdir tree; install -m 4755 /bin/true tree
+        gridvault --config web1.toml backup root tree; gridvault sync --to second.toml";
+    first.shell(copy).succeeds();
+    assert!(first.run("--config second.toml restore root refused").exits(1).stderr.contains("--set-id"));
+    first.shell("gridvault --config second.toml restore root kept --set-id keep && test -u kept/true").succeeds();
+}

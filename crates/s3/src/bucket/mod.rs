@@ -144,9 +144,13 @@ pub fn settings_in(record: &Root) -> Option<Settings> {
     Recorded::of(record).filter(|it| it.stage != Stage::Deleted).map(|it| it.settings)
 }
 
-/// Whether `root` is the record of a bucket that has been deleted, or is about to be.
-pub fn deletes_a_bucket(root: &Root) -> bool {
-    root.key.as_str().starts_with(names::BUCKETS) && Recorded::of(root).is_some_and(|it| it.stage != Stage::Open)
+/// Whether `record`, if it followed the `present` one, would say that the bucket has been deleted or is about to be. Only a
+/// deletion ends a bucket's versioning or its Object Lock.
+pub fn deletes_a_bucket(record: &Root, present: Option<&Root>) -> bool {
+    let Some(Recorded { settings: new, stage, .. }) = Recorded::of(record) else { return false };
+    let is_stronger =
+        |old: Settings| new.protect_nothing() && !old.protect_nothing() || old.has_object_lock && !new.has_object_lock;
+    stage != Stage::Open || present.and_then(settings_in).is_some_and(is_stronger)
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -113,17 +113,19 @@ impl Pass<'_> {
             }
         }
         match due.current {
-            Some(current) => self.change(newest, self.end_of(current).await?).await,
+            Some(current) => self.change(newest, self.end_of(current, &versions).await?).await,
             None => Ok(()),
         }
     }
 
-    /// Deletes the version, or in a bucket with versioning hides an object.
-    async fn end_of(&self, current: &Root) -> S3Result<Change> {
+    /// Deletes the version, or in a bucket with versioning hides an object. Copies from such a bucket are only hidden too.
+    async fn end_of(&self, current: &Root, versions: &[Root]) -> S3Result<Change> {
         if current.is_delete_marker() {
             return Ok(Change { delete: Some(Deletion::Only(current.version)), ..Change::default() });
         }
-        if let (Versioning::Never, ticket) = bucket::versioning_with_ticket(&self.caller, &current.key).await? {
+        if !versions.iter().any(|root| root.is_copy() && root.facts.kind == api::Kind::Object)
+            && let (Versioning::Never, ticket) = bucket::versioning_with_ticket(&self.caller, &current.key).await?
+        {
             return Ok(Change {
                 delete: Some(Deletion::Through(current.version)),
                 ticket: Some(ticket),

@@ -16,7 +16,8 @@ pub struct History {
     own: Vec<Version>,
     /// Those of them that were written with the id "null". Only an older release can have left more than one.
     pub nulls: Vec<Version>,
-    /// Whether another program wrote any, as `put` and `backup` do.
+    /// Whether any must stay: one that another program wrote, as `put` and `backup` do, or the copy of a version with an
+    /// id. Its own bucket would have kept that one, whatever the settings are here.
     pub has_backups: bool,
 }
 
@@ -54,7 +55,7 @@ impl History {
     }
 
     fn add(&mut self, root: &Root) {
-        let Some(description) = Description::of(root) else {
+        let Some(description) = Description::of(root).filter(|it| it.is_null() || !root.is_copy()) else {
             self.has_backups = true;
             return;
         };

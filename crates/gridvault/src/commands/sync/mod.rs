@@ -61,6 +61,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         again: args.again,
         returns: !args.follow,
         is_deletion: gridvault_s3::deletes_a_bucket,
+        target_prefix: routes.target.prefix(),
         bytes_per_second: routes.bytes_per_second(),
         progress: Arc::default(),
     };

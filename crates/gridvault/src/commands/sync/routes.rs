@@ -26,6 +26,11 @@ impl End {
         Ok(Self { client: grid.client_with(&config, traffic.clone())?, config, traffic })
     }
 
+    /// That of its token.
+    pub fn prefix(&self) -> String {
+        self.config.grant().map(|grant| grant.prefix).unwrap_or_default()
+    }
+
     fn is_admin(&self) -> bool {
         self.config.grant().is_none_or(|grant| grant.role == Role::Admin)
     }

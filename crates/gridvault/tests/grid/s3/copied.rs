@@ -1,19 +1,18 @@
 //! Buckets that `gridvault sync` has copied to a second grid.
 
 use super::Shell;
-use crate::second_site::two_grids;
+use crate::{harness::Grid, second_site::two_grids};
+
+fn python(grid: &Grid, script: &str) {
+    let start = "import boto3, os; s3 = boto3.client('s3', endpoint_url=os.environ['AWS_ENDPOINT_URL'])";
+    let script = Vec::from_iter(script.lines().map(str::trim)).join("\n");
+    Shell::new(grid).with("AWS_EC2_METADATA_DISABLED", "true").run(&format!("python3 - <<'E'\n{start}\n{script}\nE"));
+}
 
 #[test]
 fn a_copied_bucket_has_its_settings_versions_tags_and_holds() {
     let (first, second) = two_grids();
     let sync = || first.run("--config from.toml sync --to to.toml").succeeds();
-    let python = |grid, script: &str| {
-        let start = "import boto3, os; s3 = boto3.client('s3', endpoint_url=os.environ['AWS_ENDPOINT_URL'])";
-        let script = Vec::from_iter(script.lines().map(str::trim)).join("\n");
-        Shell::new(grid)
-            .with("AWS_EC2_METADATA_DISABLED", "true")
-            .run(&format!("python3 - <<'E'\n{start}\n{script}\nE"));
-    };
     first
         .shell(
             "set -e; gridvault token create from --role read >from.toml; export GRIDVAULT_CONFIG=second.toml
@@ -51,4 +50,34 @@ fn a_copied_bucket_has_its_settings_versions_tags_and_holds() {
          assert s3.get_object(Bucket='plain', Key='p')['Body'].read() == b'new'
          assert [it['Key'] for it in s3.list_objects_v2(Bucket='plain')['Contents']] == ['p']",
     );
+}
+
+#[test]
+fn no_write_at_the_second_site_frees_the_copied_versions_of_a_bucket_with_versioning() {
+    let (first, second) = two_grids();
+    python(&second, "s3.create_bucket(Bucket='own')");
+    python(
+        &first,
+        "names = 'folder', 'remade', 'own'
+         for name in names: s3.create_bucket(Bucket=name)
+         for name in names: s3.put_bucket_versioning(Bucket=name, VersioningConfiguration={'Status': 'Enabled'})
+         for name in names * 2: s3.put_object(Bucket=name, Key='db/dump', Body=b'1')",
+    );
+    let syncs = "set -e; gridvault token create from --role read --domain default --prefix folder/db/ >from.toml
+        gridvault --config second.toml token create to --role copy --domain default --prefix folder/db/ >to.toml
+        for bucket in remade own; do gridvault sync $bucket --to second.toml; done
+        for target in to second; do gridvault --config from.toml sync --to $target.toml; done";
+    first.shell(syncs).succeeds();
+    first.run("rm remade/db/dump").succeeds();
+    python(&first, "s3.delete_bucket(Bucket='remade'); s3.create_bucket(Bucket='remade')");
+    first.run("sync remade --to second.toml").succeeds();
+    python(
+        &second,
+        "for name in 'folder', 'remade': assert s3.get_bucket_versioning(Bucket=name).get('Status') == 'Enabled', name
+         s3.put_object(Bucket='own', Key='db/dump', Body=b'2'); s3.delete_object(Bucket='own', Key='db/dump')
+         for id in '12': assert s3.get_object(Bucket='own', Key='db/dump', VersionId=id)['Body'].read() == b'1'",
+    );
+
+    first.run("sync remade --to second.toml --deletions").succeeds();
+    python(&second, "assert 'Status' not in s3.get_bucket_versioning(Bucket='remade')");
 }
