@@ -477,6 +477,9 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1003 [A pipe replaces nothing, and a prefix needs a domain](1003-pipes-and-prefixes.md)
 - 1004 [A wrong time server ends no lock](1004-a-wrong-time-server.md)
 - 1005 [One cached reader of trees](1005-one-cached-reader-of-trees.md)
+- 2100 [A distrusted backup displaced the sound one](2100-a-distrusted-backup-displaced-the-sound-one.md)
+- 2101 [A `copy` token's own versions were not on probation](2101-a-copy-token-emptied-the-second-site.md)
+- 2102 [Tombstones of originals, and holds that are a site's own](2102-tombstones-of-originals-and-own-holds.md)
 
 ## Bugs: the second site
 

@@ -22,6 +22,13 @@ pub struct Facts {
     pub origin: Option<Box<Origin>>,
     /// How much of it the grid did not have before, if its writer says.
     pub new_percent: Option<u8>,
+    /// Why its writer distrusts it. It restores as any other does, so no seal covers this.
+    pub doubt: Option<Doubt>,
+    /// Its token was revoked during its [probation](crate::expiry::PROBATION), so it never displaces another version. A
+    /// gateway sets this as it lists the version, and a copy keeps it.
+    pub is_disowned: bool,
+    /// This directory expects no mounts. So its successor has none to check, even if it cannot read this one's catalog.
+    pub has_no_mounts: bool,
 }
 
 impl Facts {
@@ -33,15 +40,23 @@ impl Facts {
         self.seal.is_none() && self.completeness != Completeness::Unfinished
     }
 
+    /// Whether the writer vouches for the version. No deleter lets any other take the place of one that is sound.
+    pub fn is_sound(&self) -> bool {
+        self.completeness == Completeness::Complete && self.doubt.is_none()
+    }
+
     /// Refuses facts that contradict each other.
     pub fn check(&self) -> Result<()> {
         let invalid = |why: &str| Err(Error::Invalid(why.into()));
-        let Self { kind, completeness, has_files, order: _, has_deltas: _, seal, origin, new_percent } = self;
+        let Self { kind, completeness, has_files, seal, origin, new_percent, doubt, .. } = self;
         if *new_percent > Some(100) {
             return invalid("no more than all of a version can be new");
         }
         if *completeness == Completeness::Incomplete && !matches!(kind, Kind::Stream | Kind::Directory) {
             return invalid("only a stream or a directory can be incomplete");
+        }
+        if doubt.is_some() && !matches!(kind, Kind::Stream | Kind::Directory) {
+            return invalid("only a stream or a directory can be distrusted");
         }
         if *completeness == Completeness::Unfinished && origin.is_some() {
             return invalid("an unfinished root cannot be copied");
@@ -82,6 +97,33 @@ pub enum Completeness {
     /// What an interrupted backup or copy had stored. It is no version of its key, and only a listing of
     /// [`crate::Shelf::Unfinished`] shows it. The next root of the same key and token takes its place.
     Unfinished,
+}
+
+/// Why a writer distrusts a backup that it has stored all the same. Roots store this, so a new variant goes at the end.
+/// Of several reasons, a root has the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Doubt {
+    /// A reason that has no name here.
+    Other,
+    /// Files or names changed faster than they could be read.
+    KeptChanging,
+    MountMissing,
+    /// The writer could not find out whether a mount is missing.
+    MountUnchecked,
+    /// It was to replace others, and came from a pipe, which does not tell whether its writer has failed.
+    UntrustedPipe,
+}
+
+impl fmt::Display for Doubt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Other => "its writer gave no reason",
+            Self::KeptChanging => "files kept changing",
+            Self::MountMissing => "a mount was missing",
+            Self::MountUnchecked => "its mounts could not be checked",
+            Self::UntrustedPipe => "its pipe may have been cut short",
+        })
+    }
 }
 
 /// Evidence of the order in which roots of different keys were written, which no wall clock can spoil. Epochs order all

@@ -13,6 +13,7 @@ mod audit_event;
 mod blocks;
 mod carried;
 mod digest;
+mod displacement;
 mod domain;
 mod error;
 pub mod expiry;
@@ -36,11 +37,12 @@ pub use blocks::{
 };
 pub use carried::{MAX_CARRIED, write_carried};
 pub use digest::{Day, Digest, Digests};
+pub use displacement::{Displacement, MAX_DISPLACED, MAX_SUCCESSORS, VersionName};
 pub use domain::{
     Crowding, DomainChange, DomainFigures, DomainSettings, DomainUsage, KeptPolicy, MAX_POLICIES, Parity, UsageList,
 };
 pub use error::{Error, Result};
-pub use facts::{Completeness, Facts, GridTime, Kind, Origin, Seal, SignedTime, VersionId, WriteOrder};
+pub use facts::{Completeness, Doubt, Facts, GridTime, Kind, Origin, Seal, SignedTime, VersionId, WriteOrder};
 pub use jobs::{Backup, Expectation, Flag, Group, Job, JobReport, JobState, LastNight, Run};
 pub use root::{
     Amendment, BUCKET_KEYS, Behind, Condition, Deletion, Key, LAST_TIME_MS, ListRequest, Listing, Lock, MAX_KEY_BYTES,

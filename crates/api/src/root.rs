@@ -13,7 +13,7 @@ use bytes::Bytes;
 use gridvault_block::{Address, Domain, Epoch, Receipt, Salt};
 use serde::{Deserialize, Serialize};
 
-use crate::{Completeness, Day, Digests, Error, Facts, Kind, Serial, SignedTime, VersionId, marks};
+use crate::{Completeness, Day, Digests, Displacement, Error, Facts, Kind, Serial, SignedTime, VersionId, marks};
 
 pub const MAX_KEY_BYTES: usize = 2048;
 /// The limit on a root's metadata, and also on its annotation.
@@ -133,8 +133,10 @@ pub struct Root {
     pub locked_until_ms: u64,
     /// Like `locked_until_ms`, except that an administrator can change or lift a hold with an [`Amendment`].
     pub held_until_ms: u64,
-    /// When this grid accepted the root. It is never before `time_ms`, and is later only for a copy, or if the wall
-    /// clocks were behind the guarded time. Ages count from this.
+    /// Whether the hold was set in this grid, and not copied from another. A sync never shortens such a hold.
+    pub has_own_hold: bool,
+    /// When this grid accepted the root. It differs from `time_ms` only for a copy, or if the wall clocks were behind the
+    /// guarded time. Ages count from this.
     pub arrived_ms: u64,
     /// Set in a copy that was not its key's newest version when it arrived.
     pub behind: Option<Behind>,
@@ -169,6 +171,7 @@ impl Root {
             by_append: false,
             locked_until_ms: 0,
             held_until_ms: 0,
+            has_own_hold: false,
             arrived_ms: 0,
             behind: None,
         }
@@ -199,6 +202,11 @@ impl Root {
 
     pub fn is_incomplete(&self) -> bool {
         self.facts.completeness != Completeness::Complete
+    }
+
+    /// Whether it may take the place of a good version, as far as its fields tell.
+    pub fn is_good(&self) -> bool {
+        self.facts.is_sound() && self.facts.has_files != Some(false) && !self.is_delete_marker()
     }
 
     /// Whether this is a directory whose writer did not say if it has files. A larger one, with room for some 400,000
@@ -268,6 +276,8 @@ pub struct RootRequest {
     pub key: Key,
     pub retain: Option<Retention>,
     pub delete: Option<Deletion>,
+    /// A request with this does nothing else.
+    pub displace: Option<Box<Displacement>>,
     /// A precondition, checked when the request is applied. If it fails, nothing is done and the reply is
     /// [`Error::Conflict`].
     pub only_if: Option<Condition>,
@@ -298,6 +308,7 @@ impl RootRequest {
             key,
             retain: None,
             delete: None,
+            displace: None,
             only_if: None,
             lock: None,
             held_until_ms: 0,
@@ -321,7 +332,7 @@ impl RootRequest {
             Kind::NullObject => self.only_if != Some(Condition::Absent),
             Kind::Stream | Kind::Directory | Kind::Object => false,
         });
-        hides || matches!(self.delete, Some(Deletion::Only(_) | Deletion::Through(_)))
+        hides || self.displace.is_some() || matches!(self.delete, Some(Deletion::Only(_) | Deletion::Through(_)))
     }
 
     /// The id of the version that this request makes, if `token` sends it. A writer knows it before it sends.
@@ -330,11 +341,11 @@ impl RootRequest {
         VersionId::from_parts("gridvault version id", &parts)
     }
 
-    /// The total length of the key, the metadata and the annotations. The other fields have a fixed size.
+    /// The total length of the fields that have no fixed size.
     pub fn variable_bytes(&self) -> usize {
         let retained = self.retain.as_ref().map_or(0, |it| it.metadata_bytes() + it.annotation.len());
         let amended = self.amend.as_ref().map_or(0, |amendment| amendment.was.len() + amendment.annotation.len());
-        self.key.0.len() + retained + amended
+        self.key.0.len() + retained + amended + self.displace.as_ref().map_or(0, |it| it.logged_bytes())
     }
 }
 
@@ -350,13 +361,16 @@ pub struct Amendment {
     pub annotation: Bytes,
     /// See [`Root::held_until_ms`].
     pub held_until_ms: u64,
+    /// It passes on what another grid has. If it would shorten a version's [own hold](Root::has_own_hold), the reply is
+    /// [`Error::Conflict`].
+    pub is_copied: bool,
 }
 
 impl Amendment {
     /// Sets the hold on a version, or with 0 lifts it, and keeps its annotation.
     pub fn hold(root: &Root, held_until_ms: u64) -> Self {
         let (was, annotation) = (root.annotation.clone(), root.annotation.clone());
-        Self { version: root.version, was, was_held_until_ms: None, annotation, held_until_ms }
+        Self { version: root.version, was, was_held_until_ms: None, annotation, held_until_ms, is_copied: false }
     }
 }
 
@@ -549,6 +563,9 @@ pub enum Shelf {
     /// No roots, but the [`Listing::digests`] of the versions and the deleted copies. They cover the keys that are
     /// [under](is_under) the prefix and not reserved, in one page.
     Digests,
+    /// Like `DeletedCopies`, for the versions that were first written to this grid. Of reserved keys, it has only those
+    /// of buckets.
+    DeletedOriginals,
 }
 
 impl ListRequest {

@@ -2,6 +2,9 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use gridvault_api::Doubt;
+use parking_lot::Mutex;
+
 /// The counters of one put or verification, for others to watch while it runs.
 #[derive(Debug, Default)]
 pub struct Progress {
@@ -15,13 +18,15 @@ pub struct Progress {
     pub(crate) has_omissions: AtomicBool,
     /// Whether it has yielded a [`Piece::NoFiles`](crate::Piece::NoFiles).
     pub(crate) has_no_files: AtomicBool,
-    pub(crate) spares_older_versions: AtomicBool,
+    pub(crate) doubt: Mutex<Option<Doubt>>,
 }
 
 impl Progress {
-    /// Makes the put replace no version after all. A source that has come to doubt its data calls this before it ends.
-    pub fn spare_older_versions(&self) {
-        self.spares_older_versions.store(true, Relaxed);
+    /// Has the version stored as distrusted, so that it takes the place of no good one. A source calls this before it
+    /// ends.
+    pub fn distrust(&self, why: Doubt) {
+        let mut doubt = self.doubt.lock();
+        *doubt = Some(why).max(*doubt);
     }
 
     /// Bytes read from the source.

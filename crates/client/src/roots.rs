@@ -4,8 +4,8 @@ use std::{convert::Infallible, future::ready, pin::pin, sync::Arc};
 
 use futures::{Stream, TryFutureExt, TryStreamExt, stream};
 use gridvault_api::{
-    self as api, Amendment, Condition, Deletion, Gateway, GridTime, Key, ListRequest, Listing, Lock, NewBlock,
-    RequestId, Retention, Root, RootRequest, RootTicket, SignedTime, Until, Version, WriteIntent,
+    self as api, Amendment, Condition, Deletion, Displacement, Gateway, GridTime, Key, ListRequest, Listing, Lock,
+    NewBlock, RequestId, Retention, Root, RootRequest, RootTicket, SignedTime, Until, Version, WriteIntent,
 };
 use gridvault_block::{Address, Epoch, Receipt};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,7 @@ use crate::{
 pub struct Change {
     pub retain: Option<Retention>,
     pub delete: Option<Deletion>,
+    pub displace: Option<Box<Displacement>>,
     pub only_if: Option<Condition>,
     pub lock: Option<Lock>,
     pub held_until_ms: u64,
@@ -247,8 +248,21 @@ impl Client {
 
     /// Writes a deletion root for versions that the caller has seen.
     pub async fn delete(&self, key: &Key, delete: Deletion) -> Result<()> {
-        let session = Session::new(self);
-        let change = || Change { delete: Some(delete), ..Change::default() };
+        self.send_deletion(key, Change { delete: Some(delete), ..Change::default() }).await
+    }
+
+    /// Deletes `doomed`, which are of one key, in favour of `successors`. See [`Displacement`]. After
+    /// [`api::Error::Conflict`], list the versions and judge them again.
+    pub async fn displace(&self, doomed: &[&Root], successors: &[&Root]) -> Result<()> {
+        for displacement in Displacement::all_of(doomed, successors) {
+            let change = Change { displace: Some(displacement.into()), ..Change::default() };
+            self.send_deletion(&doomed[0].key, change).await?;
+        }
+        Ok(())
+    }
+
+    async fn send_deletion(&self, key: &Key, deletion: Change) -> Result<()> {
+        let (session, change) = (Session::new(self), || deletion.clone());
         let (mut failure, mut in_doubt) = (Error::EXPIRED, false);
         for _ in 0..MAX_TRIES {
             match session.hello().and_then(|_| write(&session, key, change)).await {
@@ -337,9 +351,20 @@ async fn write_named(
     let leaves = WriteIntent::of(change().blocks.iter().filter(|block| block.children.is_empty()));
     let attempt = |gateway: Arc<dyn Gateway>| {
         attempts += 1;
-        let Change { retain, delete, only_if, lock, held_until_ms, amend, ticket, blocks } = change();
-        let request =
-            RootRequest { id, epoch, key: key.clone(), retain, delete, only_if, lock, held_until_ms, amend, ticket };
+        let Change { retain, delete, displace, only_if, lock, held_until_ms, amend, ticket, blocks } = change();
+        let request = RootRequest {
+            id,
+            epoch,
+            key: key.clone(),
+            retain,
+            delete,
+            displace,
+            only_if,
+            lock,
+            held_until_ms,
+            amend,
+            ticket,
+        };
         async move {
             if blocks.is_empty() {
                 gateway.write_root(request).await

@@ -125,7 +125,7 @@ pub struct Problem {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Severity {
     Warning,
-    /// The command fails, and the version replaces no other.
+    /// The command fails, and the version takes the place of no good one.
     Doubt,
     /// The version is incomplete, though no file's content is known to be lacking.
     Gap,

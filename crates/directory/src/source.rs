@@ -252,8 +252,8 @@ impl Source {
             }
             _ => {}
         }
-        if problems.iter().any(|problem| problem.severity >= Severity::Doubt) {
-            self.options.put.progress.spare_older_versions();
+        if problems.iter().any(|problem| problem.severity == Severity::Doubt) {
+            self.options.put.progress.distrust(gridvault_api::Doubt::KeptChanging);
         }
         self.sender.blocking_send(Vec::from_iter(missing.clone().next().map(|_| Piece::Omission)))?;
         self.sender.end_with(catalog.finish(self.sent_bytes, missing))?;

@@ -277,18 +277,19 @@ impl Wire for Amendment {
     type Message = proto::Amendment;
 
     fn encode(self) -> proto::Amendment {
-        let Self { version: Version(version), was, was_held_until_ms, annotation, held_until_ms } = self;
-        proto::Amendment { version, was, was_held_until_ms, annotation, held_until_ms }
+        let Self { version: Version(version), was, was_held_until_ms, annotation, held_until_ms, is_copied } = self;
+        proto::Amendment { version, was, was_held_until_ms, annotation, held_until_ms, is_copied }
     }
 
     fn decode(message: proto::Amendment) -> Result<Self> {
-        let proto::Amendment { version, was, was_held_until_ms, annotation, held_until_ms } = message;
+        let proto::Amendment { version, was, was_held_until_ms, annotation, held_until_ms, is_copied } = message;
         Ok(Self {
             version: Version(version),
             was,
             was_held_until_ms,
             annotation: Bytes::copy_from_slice(&annotation),
             held_until_ms,
+            is_copied,
         })
     }
 }
@@ -305,6 +306,7 @@ impl Wire for RootRequest {
             lock: self.lock.encode(),
             held_until_ms: self.held_until_ms,
             amend: self.amend.encode(),
+            displace: self.displace.encode(),
             ticket: self.ticket.map(|ticket| ticket.0),
             delete: self.delete.map(|delete| match delete {
                 Deletion::Only(version) => write_root_request::Delete::Only(version.0),
@@ -333,6 +335,7 @@ impl Wire for RootRequest {
             lock: Wire::decode(request.lock)?,
             held_until_ms: request.held_until_ms,
             amend: Wire::decode(request.amend)?,
+            displace: Wire::decode(request.displace)?,
             ticket: request.ticket.map(RootTicket),
             delete: request.delete.map(|delete| match delete {
                 write_root_request::Delete::Only(version) => Deletion::Only(Version(version)),
@@ -375,6 +378,7 @@ impl Wire for ListRequest {
             Shelf::Unfinished => proto::Shelf::Unfinished,
             Shelf::DeletedCopies => proto::Shelf::DeletedCopies,
             Shelf::Digests => proto::Shelf::Digests,
+            Shelf::DeletedOriginals => proto::Shelf::DeletedOriginals,
         };
         let domain = after_domain.map(|domain| domain.0);
         let after =
@@ -415,6 +419,7 @@ impl Wire for ListRequest {
             Ok(proto::Shelf::Unfinished) if all_versions => Shelf::Unfinished,
             Ok(proto::Shelf::DeletedCopies) if all_versions => Shelf::DeletedCopies,
             Ok(proto::Shelf::Digests) if all_versions => Shelf::Digests,
+            Ok(proto::Shelf::DeletedOriginals) if all_versions => Shelf::DeletedOriginals,
             _ => return Err(Error::Invalid("that shelf is unknown, or needs all_versions".into())),
         };
         let after_domain = after.as_ref().and_then(|after| after.domain).map(Domain);

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use gridvault_api::{
-    Behind, Completeness, Day, Digest, Error, Facts, GridTime, Kind, Origin, Result, Retention, Root, Seal, Serial,
-    SignedTime, Version, VersionId, WriteOrder, marks,
+    Behind, Completeness, Day, Digest, Displacement, Doubt, Error, Facts, GridTime, Key, Kind, Origin, Result,
+    Retention, Root, Seal, Serial, SignedTime, Version, VersionId, VersionName, WriteOrder, marks,
 };
 use gridvault_block::{Domain, Epoch};
 
@@ -34,6 +34,7 @@ impl Wire for Root {
             by_append: self.by_append,
             locked_until_ms: self.locked_until_ms,
             held_until_ms: self.held_until_ms,
+            has_own_hold: self.has_own_hold,
             arrived_ms: self.arrived_ms,
             behind: self.behind.map(|Behind { version, rank }| proto::Behind { version: version.0, rank }),
         }
@@ -62,7 +63,8 @@ impl Wire for Root {
             by_append: root.by_append,
             locked_until_ms: root.locked_until_ms,
             held_until_ms: root.held_until_ms,
-            arrived_ms: root.arrived_ms.max(root.time_ms),
+            has_own_hold: root.has_own_hold,
+            arrived_ms: root.arrived_ms,
             behind: root.behind.map(|proto::Behind { version, rank }| Behind { version: Version(version), rank }),
         })
     }
@@ -112,6 +114,14 @@ impl Wire for (Facts, Bytes) {
             Kind::NullObject => proto::Kind::NullObject,
             Kind::DeleteMarker => proto::Kind::DeleteMarker,
         };
+        let doubt = match facts.doubt {
+            None => proto::Doubt::None,
+            Some(Doubt::Other) => proto::Doubt::Other,
+            Some(Doubt::KeptChanging) => proto::Doubt::KeptChanging,
+            Some(Doubt::MountMissing) => proto::Doubt::MountMissing,
+            Some(Doubt::MountUnchecked) => proto::Doubt::MountUnchecked,
+            Some(Doubt::UntrustedPipe) => proto::Doubt::UntrustedPipe,
+        };
         let order = |WriteOrder { epoch, boot, uptime_ms }| proto::WriteOrder { epoch: epoch.0, boot, uptime_ms };
         let facts = proto::Facts {
             kind: kind.into(),
@@ -122,6 +132,9 @@ impl Wire for (Facts, Bytes) {
             order: facts.order.map(order),
             has_deltas: facts.has_deltas,
             new_percent: facts.new_percent.map(Into::into),
+            doubt: doubt.into(),
+            disowned: facts.is_disowned,
+            has_no_mounts: facts.has_no_mounts,
             seal: facts.seal.as_ref().map(|seal| [&seal.secret[..], &seal.mac].concat()).unwrap_or_default().into(),
             leading_mark_bytes: place.start as u32,
             trailing_mark_bytes: (marked.len() - place.end) as u32,
@@ -152,6 +165,14 @@ impl Wire for (Facts, Bytes) {
             (false, true) => Completeness::Incomplete,
             (false, false) => Completeness::Complete,
         };
+        let doubt = match proto::Doubt::try_from(facts.doubt) {
+            Ok(proto::Doubt::None) => None,
+            Ok(proto::Doubt::Other) | Err(_) => Some(Doubt::Other),
+            Ok(proto::Doubt::KeptChanging) => Some(Doubt::KeptChanging),
+            Ok(proto::Doubt::MountMissing) => Some(Doubt::MountMissing),
+            Ok(proto::Doubt::MountUnchecked) => Some(Doubt::MountUnchecked),
+            Ok(proto::Doubt::UntrustedPipe) => Some(Doubt::UntrustedPipe),
+        };
         let origin = Option::<Origin>::decode(facts.origin)?.map(Box::new);
         let order = |proto::WriteOrder { epoch, boot, uptime_ms }| WriteOrder { epoch: Epoch(epoch), boot, uptime_ms };
         let facts = Facts {
@@ -162,9 +183,47 @@ impl Wire for (Facts, Bytes) {
             has_deltas: facts.has_deltas,
             new_percent: facts.new_percent.map(|percent| percent.try_into().unwrap_or(u8::MAX)),
             seal,
+            doubt,
+            is_disowned: facts.disowned,
+            has_no_mounts: facts.has_no_mounts,
             ..Facts::of(kind)
         };
         Ok((facts, marked.slice(start..end)))
+    }
+}
+
+impl Wire for Box<Displacement> {
+    type Message = proto::Displacement;
+
+    fn encode(self) -> proto::Displacement {
+        let own = self.successors.into_iter().map(|name| (None, name));
+        let all = own.chain(self.successors_elsewhere.into_iter().map(|(key, name)| (Some(key.to_string()), name)));
+        let successors = all.map(|(key, name)| proto::Successor { key, name: Some(name.encode()) }).collect();
+        proto::Displacement { versions: self.versions.encode(), successors }
+    }
+
+    fn decode(proto::Displacement { versions, successors }: proto::Displacement) -> Result<Self> {
+        let mut new = Displacement { versions: Wire::decode(versions)?, ..Displacement::default() };
+        for proto::Successor { key, name } in successors {
+            let name = required(name, "a successor's name")?;
+            match key {
+                None => new.successors.push(name),
+                Some(key) => new.successors_elsewhere.push((Key::try_from(key)?, name)),
+            }
+        }
+        Ok(new.into())
+    }
+}
+
+impl Wire for VersionName {
+    type Message = proto::VersionName;
+
+    fn encode(self) -> proto::VersionName {
+        proto::VersionName { version: self.version.0, id: Bytes::copy_from_slice(&self.id.0) }
+    }
+
+    fn decode(proto::VersionName { version, id }: proto::VersionName) -> Result<Self> {
+        Ok(Self { version: Version(version), id: VersionId(exactly(&id, "a version's id")?) })
     }
 }
 

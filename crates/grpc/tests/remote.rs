@@ -53,7 +53,15 @@ fn receipt(address: Address) -> Receipt {
 
 fn facts() -> Facts {
     let order = Some(WriteOrder { epoch: Epoch(1), boot: 2, uptime_ms: 3 });
-    Facts { completeness: Completeness::Incomplete, has_files: Some(false), order, ..Facts::of(Kind::Directory) }
+    Facts {
+        completeness: Completeness::Incomplete,
+        has_files: Some(false),
+        order,
+        doubt: Some(Doubt::MountUnchecked),
+        is_disowned: true,
+        has_no_mounts: true,
+        ..Facts::of(Kind::Directory)
+    }
 }
 
 fn root_telling(key: Key, question: impl std::fmt::Debug) -> Root {
@@ -67,6 +75,7 @@ fn root_telling(key: Key, question: impl std::fmt::Debug) -> Root {
         id: gridvault_api::VersionId([8; 16]),
         began_ms: 1,
         by_append: true,
+        has_own_hold: true,
         facts: facts(),
         metadata,
         domain: Domain(4),
@@ -318,8 +327,16 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
                     was_held_until_ms: Some(0),
                     annotation: "b".into(),
                     held_until_ms: 3,
+                    is_copied: true,
                 };
                 let amend = only_if.is_none().then_some(amendment);
+                let [old, new, other] =
+                    [1, 2, 3].map(|n| VersionName { version: Version(n.into()), id: VersionId([n; 16]) });
+                let displacement = Displacement {
+                    versions: vec![old],
+                    successors: vec![new],
+                    successors_elsewhere: vec![(key.clone(), other)],
+                };
                 let request = RootRequest {
                     ticket: only_if.map(|_| gridvault_api::RootTicket(u64::MAX)),
                     id,
@@ -331,6 +348,7 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
                     lock,
                     held_until_ms: 9,
                     amend,
+                    displace: only_if.map(|_| displacement.into()),
                 };
                 same!(write_root(request));
             }

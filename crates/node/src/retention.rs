@@ -159,9 +159,8 @@ impl Pass {
         invariant!("P3", expired.len() < roots.len(), "retention would delete a whole series of {:?}", roots[0].key);
 
         // The series was read a while ago. Somebody may have deleted its newest version since, and want the older ones.
-        let displaces = |(root, reasons): &(&Root, &Vec<Reason>)| {
-            !reasons.is_empty() && !root.is_incomplete() && !inquiry.is_unfit(root)
-        };
+        let displaces =
+            |(root, reasons): &(&Root, &Vec<Reason>)| !reasons.is_empty() && root.is_good() && !inquiry.is_unfit(root);
         if let Some((newest, _)) = roots.iter().zip(&verdict).rfind(displaces) {
             gateway.look_up(newest.key.clone(), Some(newest.version)).await?;
         }

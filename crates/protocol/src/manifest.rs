@@ -18,7 +18,7 @@ use crate::{
     map::{DiskId, Holder, Position, Term},
     prefix::Prefix,
     state::{Hint, JobChange, Tokens},
-    stored::untyped::UntypedRequest,
+    stored::{ten::Request10, untyped::UntypedRequest},
 };
 
 /// The most blocks in one container. This bounds the messages that list a container's blocks.
@@ -166,9 +166,8 @@ pub enum Record {
     /// These unconfirmed copies could not be read after more than three of their holders had been given up. They count
     /// as lost, until the `possible_holders` show that the batch never reached nine slots (R6).
     PresumedLost { copies: Vec<(Address, Location)>, possible_holders: PossibleHolders },
-    /// Writes, amends or deletes versions of a key. A new version's age counts from `arrived_ms`, if that is after the
-    /// stamp's time, as it is while the wall clocks are behind.
-    Root { request: Box<RootRequest>, stamp: Stamp, arrived_ms: u64 },
+    /// [`Self::Root`] as disk format 10 has it.
+    Root10 { request: Box<Request10>, stamp: Stamp, arrived_ms: u64 },
     /// Follows `BeginTerm` in the first batch of a supernode that has been abandoned. It goes on in the grid's epoch, and
     /// above every number that it may have given out (R22).
     StartOver { epoch: Epoch, version_floor: Version, tokens: Option<Box<Tokens>> },
@@ -176,6 +175,9 @@ pub enum Record {
     Moved(Vec<(Address, Location, Location)>),
     /// Changes the record of jobs. An administrator's change comes with its audit event.
     Job { change: Box<JobChange>, time_ms: u64, audit_event: Option<Box<AuditEvent>> },
+    /// Writes, amends or deletes versions of a key. A new version's age counts from `arrived_ms`, if that is after the
+    /// stamp's time, as it is while the wall clocks are behind.
+    Root { request: Box<RootRequest>, stamp: Stamp, arrived_ms: u64 },
 }
 
 /// All the disks that may have had fragments of a block, each with its slot.
@@ -184,7 +186,14 @@ pub type PossibleHolders = Arc<[(u8, DiskId)]>;
 impl Record {
     /// Whether the record may change what a lookup or a listing finds.
     pub fn bears_on_lookups(&self) -> bool {
-        matches!(self, Self::Root { .. } | Self::UntypedRoot { .. } | Self::Issue { .. } | Self::FreeTokens { .. })
+        matches!(
+            self,
+            Self::Root { .. }
+                | Self::Root10 { .. }
+                | Self::UntypedRoot { .. }
+                | Self::Issue { .. }
+                | Self::FreeTokens { .. }
+        )
     }
 }
 

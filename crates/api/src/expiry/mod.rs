@@ -28,7 +28,7 @@ const MAX_SKEW_MS: u64 = 60_000;
 /// backup are not counted, so a series that has stopped keeps its backups. Weeks begin on Monday.
 ///
 /// Only a *good* backup displaces a good one: the rules are applied to those alone. Any other is kept while it is the
-/// newest of a period, since it may have the only copy of some data. Not good are an incomplete backup, a directory
+/// newest of a period, since it may have the only copy of some data. Not good are an incomplete or distrusted backup, a directory
 /// without files, an S3 delete marker, and an empty backup in a series of several keys: as the first version of its key,
 /// that was accepted without `--allow-empty`, so its source may have failed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -241,8 +241,7 @@ fn backups<'a>(series: &'a [Root], is_good: impl Fn(&Root) -> bool) -> Vec<Backu
 }
 
 fn is_good(root: &Root, has_several_keys: bool) -> bool {
-    let is_empty = root.facts.has_files == Some(false) || root.bytes == 0 && has_several_keys;
-    !root.is_incomplete() && !root.is_delete_marker() && !is_empty
+    root.is_good() && !(root.bytes == 0 && has_several_keys)
 }
 
 /// Keeps the versions at these places for this reason, if it applies to them and they have no other.

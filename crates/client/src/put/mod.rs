@@ -502,7 +502,8 @@ impl Put<'_> {
             return heal::check(&self.session.client, root, &receipt).await.map(|()| root.clone());
         }
         let lock = self.options.lock.map(|until| Lock { version: None, until });
-        let (facts, delete) = (self.facts(receipt.subtree.bytes)?, self.older_versions(receipt.subtree.bytes).await?);
+        let facts = self.facts(receipt.subtree.bytes);
+        let delete = self.older_versions(&facts, receipt.subtree.bytes).await?;
         for _ in 0..MAX_TRIES {
             self.session.client.gateways.saw_epoch(receipt.epoch);
             let asked_in = self.session.client.gateways.epoch();
@@ -542,31 +543,26 @@ impl Put<'_> {
     }
 
     /// Call this after the stream has ended, since only then is it known what it held.
-    fn facts(&self, bytes: u64) -> Result<Facts> {
+    fn facts(&self, bytes: u64) -> Facts {
         let PutOptions { kind, progress, uptime, .. } = self.options;
-        let completeness = match (progress.has_omissions.load(Relaxed), self.replaces()) {
-            (false, _) => Completeness::Complete,
-            (true, false) => Completeness::Incomplete,
-            (true, true) => {
-                return Err(invalid("an incomplete backup may not replace others; nothing is stored or deleted"));
-            }
-        };
+        let completeness =
+            if progress.has_omissions.load(Relaxed) { Completeness::Incomplete } else { Completeness::Complete };
         let has_files = (*kind == Kind::Directory).then(|| !progress.has_no_files.load(Relaxed));
         let epoch = self.session.client.gateways.epoch();
         let order = uptime.map(|read| read());
         let order = order.map(|(boot, uptime)| WriteOrder { epoch, boot, uptime_ms: uptime.as_millis() as u64 });
         let new_percent = Some((progress.new_bytes().saturating_mul(100) / bytes.max(1)).min(100) as u8);
-        Ok(Facts { completeness, has_files, order, new_percent, ..Facts::of(*kind) })
-    }
-
-    fn replaces(&self) -> bool {
-        self.options.replace && !self.options.progress.spares_older_versions.load(Relaxed)
+        Facts { completeness, has_files, order, new_percent, doubt: *progress.doubt.lock(), ..Facts::of(*kind) }
     }
 
     /// The versions that this put replaces. Fails if an empty stream would follow a non-empty version and
     /// `refuse_empty` is set.
-    async fn older_versions(&self, bytes: u64) -> Result<Option<Deletion>> {
-        let (replace, is_suspect) = (self.replaces(), self.options.refuse_empty && bytes == 0);
+    async fn older_versions(&self, facts: &Facts, bytes: u64) -> Result<Option<Deletion>> {
+        // A directory's source refuses by itself, since only it knows whether content is lacking.
+        if self.options.replace && facts.completeness == Completeness::Incomplete && facts.kind != Kind::Directory {
+            return Err(invalid("an incomplete backup may not replace others; nothing is stored or deleted"));
+        }
+        let (replace, is_suspect) = (self.options.replace && facts.is_sound(), self.options.refuse_empty && bytes == 0);
         let newest = if replace || is_suspect { roots::newest_own(self.session, self.key).await? } else { None };
         match newest {
             Some(Root { version, bytes: 1.., .. }) if is_suspect => Err(invalid(format!(

@@ -75,6 +75,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                 "delete_marker": is_marker, "incomplete": root.is_incomplete(), "id": root.id.to_string(),
                 "began": rfc3339(root.began_ms), "sealed": root.facts.seal.is_some(), "origin": origin,
                 "new_percent": root.facts.new_percent, "token_serial": root.token,
+                "distrusted": root.facts.doubt.map(|why| why.to_string()),
             })
             .to_string()
         } else {
@@ -89,7 +90,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                 },
             };
             format!(
-                "{}  {:>10}  {:>6}  {}{}{}{}{}{}",
+                "{}  {:>10}  {:>6}  {}{}{}{}{}{}{}",
                 rfc3339(root.time_ms),
                 if is_marker { "deleted".into() } else { size(root.bytes) },
                 format!("v{}", root.version),
@@ -99,6 +100,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                     Completeness::Incomplete => "  (incomplete)",
                     Completeness::Unfinished => "  (unfinished)",
                 },
+                root.facts.doubt.map_or(String::new(), |why| format!("  (distrusted: {why})")),
                 if root.facts.seal.is_some() { "  (sealed)" } else { "" },
                 if root.is_copy() { "  (copy)" } else { "" },
                 domains.suffix(root.domain).await?,

@@ -208,7 +208,7 @@ async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, ar
 async fn put_input(
     client: &Client,
     args: &Args,
-    mut options: PutOptions,
+    options: PutOptions,
 ) -> anyhow::Result<(Stored, Option<anyhow::Error>)> {
     let (file, producer) = match args.command.split_first() {
         Some((program, arguments)) => Producer::start(program, arguments).map(|(output, it)| (output, Some(it)))?,
@@ -219,7 +219,8 @@ async fn put_input(
     }
     let kind = file.metadata().context("cannot look at the input")?.file_type();
     let is_unproven = producer.is_none() && (kind.is_fifo() || kind.is_socket()) && !args.trust_pipe;
-    let trouble = (is_unproven && std::mem::take(&mut options.replace)).then(|| {
+    let trouble = (is_unproven && options.replace).then(|| {
+        options.progress.distrust(gridvault_api::Doubt::UntrustedPipe);
         anyhow::anyhow!(
             "the older versions of {} are kept, since a pipe does not tell whether its writer has failed; name the \
              writer after --, or pass --trust-pipe",

@@ -55,6 +55,7 @@ fn block(salt: Salt, data: &'static str, children: &[Receipt]) -> Vec<NewBlock> 
 fn retention(name: &str, receipt: Receipt) -> RootRequest {
     let (id, retain) = (RequestId(rand::random()), Some(Retention::of(receipt)));
     RootRequest {
+        displace: None,
         id,
         epoch: receipt.epoch,
         key: key(name),
@@ -91,6 +92,7 @@ async fn try_everything(
     let bare = || RootRequest { retain: None, ..retention(name, leaf) };
     let lock = |version| Some(Lock { version, until: Until::At { time_ms: 1 } });
     let amend = Some(Amendment {
+        is_copied: false,
         version: first,
         was_held_until_ms: None,
         was: Bytes::new(),

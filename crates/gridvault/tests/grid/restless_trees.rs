@@ -66,8 +66,12 @@ fn a_file_that_keeps_changing_is_stored_marked_and_named_and_retires_nothing() {
         gridvault backup db view --replace 2>said || echo $?; grep -c 'error: "./table".*--allow-changing' said; versions
         gridvault ls db --json | grep -o '"incomplete":\w*'; gridvault files db --json | grep -o '"torn":\w*'
         gridvault restore db out 2>&1 | grep -c 'warning: "./table".*mixture'; test -s out/table
+        gridvault ls db | grep -o distrusted; gridvault expire db --keep-last 1 >&2; versions
         gridvault backup db view --replace --allow-changing 2>said; grep -c 'warning: "./table"' said; versions"#;
-    assert_prints(&(changing_under_fuse(change) + script), r#"1 1 1,2 "incomplete":false "torn":true 1 1 3"#);
+    assert_prints(
+        &(changing_under_fuse(change) + script),
+        r#"1 1 1,2 "incomplete":false "torn":true 1 distrusted 1,2 1 3"#,
+    );
 }
 
 /// As when a program on the server has mapped the file.

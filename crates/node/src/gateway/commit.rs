@@ -37,6 +37,8 @@ impl Gateway {
         let stored = Vec::from_iter(named.filter(|receipt| !carried.contains(&receipt.address)).copied());
         stored.iter().try_for_each(|receipt| self.check_receipt(&map, receipt))?;
 
+        self.check_successors(&mut request).await?;
+
         let timing = self.meter.begin(|served| &mut served.roots);
         let checked = self.write_and_check(blocks, &stored, &mut request, is_awaited).await;
         let checked = if checked.is_ok() { self.check_room_for(&map, &request).await } else { checked };

@@ -27,6 +27,7 @@ mod router;
 mod scatter;
 mod sightings;
 mod status_poll;
+mod successors;
 mod tickets;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -584,6 +585,10 @@ fn check_root_request(request: &RootRequest) -> Result<()> {
     let invalid = |why: &str| Err(Error::Invalid(why.into()));
     let RootRequest { retain, delete, lock, amend, .. } = request;
     let changes_versions = retain.is_some() || delete.is_some();
+    if let Some(displacement) = &request.displace {
+        let is_alone = !changes_versions && lock.is_none() && amend.is_none() && request.held_until_ms == 0;
+        return if is_alone { displacement.check(&request.key) } else { invalid("a displacement comes alone") };
+    }
     let only_releases = amend.as_ref().is_some_and(|amendment| {
         let Amendment { version, was, annotation, held_until_ms, .. } = amendment;
         *delete == Some(Deletion::Only(*version)) && *held_until_ms == 0 && was == annotation

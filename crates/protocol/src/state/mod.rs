@@ -124,7 +124,11 @@ impl State {
             Record::Touch { address, oldest_receipt } => return self.touch(*address, *oldest_receipt),
             Record::CloseContainer => self.index.close(),
             Record::Root { request, stamp, arrived_ms } => {
-                return self.apply_root(request, stamp, *arrived_ms);
+                return self.apply_root(request, stamp, *arrived_ms, |root| root);
+            }
+            Record::Root10 { request, stamp, arrived_ms } => {
+                let fill_in = |root| crate::stored::ten::fill_in(root, stamp.by.role);
+                return self.apply_root(&(**request).clone().into(), stamp, *arrived_ms, fill_in);
             }
             Record::Job { change, time_ms, audit_event } => match self.roots.jobs.change(change, *time_ms) {
                 Ok(true) => audit_event.iter().for_each(|it| self.roots.audit_events.add(*it.clone())),
@@ -170,13 +174,19 @@ impl State {
     }
 
     /// Applies a root request, and notes what it has done in the record of jobs.
-    fn apply_root(&mut self, request: &RootRequest, stamp: &Stamp, arrived_ms: u64) -> Outcome {
+    fn apply_root(
+        &mut self,
+        request: &RootRequest,
+        stamp: &Stamp,
+        arrived_ms: u64,
+        fill_in: impl Fn(Root) -> Root,
+    ) -> Outcome {
         let is_a_new_backup = request.retain.is_some() && self.roots.requests.answer(request, &stamp.by).is_none();
         // A stolen token must not be able to silence the alarm by deleting what it is about.
         let may_end_a_job = stamp.by.role >= Role::DomainAdmin || stamp.by.serial == Serial::RETENTION;
         let doomed = self.roots.versions_to_delete(&stamp.by, request).next().filter(|_| may_end_a_job);
         let losing = doomed.filter(|it| matches!(it.facts.kind, Kind::Stream | Kind::Directory)).map(|it| it.domain);
-        let finish = |root: Root| Root { arrived_ms: root.arrived_ms.max(arrived_ms), ..root };
+        let finish = |root: Root| fill_in(Root { arrived_ms: root.arrived_ms.max(arrived_ms), ..root });
         let outcome = self.roots.apply_with(request, stamp, self.epoch(), finish);
         match (&outcome, losing) {
             (Outcome::Rooted(Some(root)), _) if is_a_new_backup => self.roots.jobs.note_root(root, stamp.time_ms),

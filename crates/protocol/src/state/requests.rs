@@ -15,8 +15,6 @@ use gridvault_block::Epoch;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::stored::untyped::UntypedRoot;
-
 /// The limit on remembered changes for a token that has no `room_bytes`: about a million in three epochs.
 const MAX_CHANGE_BYTES: u64 = 256 << 20;
 /// Each quota while a disk is full, so that the disk's reserve is left for freeing space (R13).
@@ -51,9 +49,11 @@ pub(super) struct Answered<R = Root> {
     answer: Result<Option<R>>,
 }
 
-impl From<Answered<UntypedRoot>> for Answered {
-    fn from(Answered { epoch, account, bytes, answer }: Answered<UntypedRoot>) -> Self {
-        Self { epoch, account, bytes, answer: answer.map(|root| root.map(Root::from)) }
+impl<R: Into<Root>> Answered<R> {
+    /// Takes an answer of an earlier disk format to today's.
+    pub fn migrated(self) -> Answered {
+        let Self { epoch, account, bytes, answer } = self;
+        Answered { epoch, account, bytes, answer: answer.map(|root| root.map(R::into)) }
     }
 }
 

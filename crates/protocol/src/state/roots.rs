@@ -8,6 +8,9 @@ mod copies;
 mod names;
 mod rows;
 mod tenants;
+#[cfg(test)]
+mod tests;
+mod tombstones;
 mod unfinished;
 mod versions;
 
@@ -20,7 +23,8 @@ use std::{
 
 use gridvault_api::{
     Act, Amendment, AuditEvent, AuditEventId, Completeness, Day, Deletion, Digest, Digests, Error, Facts, Grant, Key,
-    ListRequest, Listing, Result, Retention, Role, Root, RootRequest, Serial, Shelf, Until, Version, is_under,
+    ListRequest, Listing, Result, Retention, Role, Root, RootRequest, Serial, Shelf, Until, Version, VersionName,
+    is_under,
 };
 use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
@@ -28,9 +32,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::rows::RootRow;
 use self::{
-    copies::{Tombstone, Tombstones},
     names::NameChanges,
     tenants::Tenants,
+    tombstones::{Tombstone, Tombstones},
     versions::Versions,
 };
 use super::{AuditEvents, Hints, KeySizes, Outcome, Requests, filtered, root_bytes};
@@ -66,13 +70,15 @@ pub struct Roots {
     pub sizes: KeySizes,
     pub audit_events: AuditEvents,
     pub hints: Hints,
-    /// The keys that had versions once. No listing walks them. This table and the next two are stored only as rows.
+    /// The keys that had versions once. No listing walks them. This table and the next three are stored only as rows.
     #[serde(skip)]
     emptied: OrdMap<Key, History>,
     #[serde(skip)]
     unfinished: OrdMap<(Key, Version), Root>,
     #[serde(skip)]
-    tombstones: Tombstones,
+    deleted_copies: Tombstones,
+    #[serde(skip)]
+    deleted_originals: Tombstones,
     #[serde(skip)]
     pub(crate) usage: Tally,
     #[serde(skip)]
@@ -181,7 +187,8 @@ impl Roots {
             Shelf::Versions => return self.list_versions(by, request, max_bytes),
             Shelf::Digests => return Listing { digests: self.digests(by, &request.prefix), ..Listing::default() },
             Shelf::Unfinished => listed(&self.unfinished, by, request, |root| root.domain, |root, _| root.clone()),
-            Shelf::DeletedCopies => listed(&self.tombstones, by, request, |it| it.domain, Tombstone::listed),
+            Shelf::DeletedCopies => listed(&self.deleted_copies, by, request, |it| it.domain, Tombstone::listed),
+            Shelf::DeletedOriginals => listed(&self.deleted_originals, by, request, |it| it.domain, Tombstone::listed),
         };
         Listing::page_of(&roots, request.page_size(), max_bytes)
     }
@@ -191,7 +198,7 @@ impl Roots {
         let keys = self.keys.range::<_, str>((Bound::Included(prefix), Bound::Unbounded));
         let keys = keys.take_while(|(key, _)| key.as_str().starts_with(prefix)).filter(|(key, _)| counts(key));
         let live = keys.flat_map(|(_, history)| history.seen_by(by)).map(|root| (root.began_ms, Digest::of(root)));
-        let deleted = self.tombstones.iter().filter(|((key, _), it)| by.readable().sees(it.domain) && counts(key));
+        let deleted = self.deleted_copies.iter().filter(|((key, _), it)| by.readable().sees(it.domain) && counts(key));
         let deleted = deleted.map(|(_, tombstone)| (tombstone.began_ms, Digest::of_deleted(tombstone.id)));
         live.chain(deleted).map(|(began_ms, digest)| (Day::of(began_ms), digest)).collect()
     }
@@ -245,6 +252,16 @@ impl Roots {
         self.logical_bytes.try_into().unwrap_or(u64::MAX)
     }
 
+    /// That very version, if it is live in the caller's own domain.
+    fn find(&self, by: &Grant, key: &Key, name: &VersionName) -> Option<&Root> {
+        self.keys.get(key)?.live.get(&name.version).filter(|root| root.id == name.id && root.domain == by.domain)
+    }
+
+    fn displaced(&self, by: &Grant, request: &RootRequest) -> Vec<&Root> {
+        let names = request.displace.iter().flat_map(|it| &it.versions);
+        names.filter_map(|name| self.find(by, &request.key, name)).collect()
+    }
+
     /// The versions that the request would delete, unless one of them is locked.
     pub fn versions_to_delete<'a>(
         &'a self,
@@ -260,11 +277,14 @@ impl Roots {
             Some(Deletion::Unfinished(number)) => self.unfinished(by, &request.key, number),
             _ => None,
         };
-        named.into_iter().flatten().chain(unfinished)
+        named.into_iter().flatten().chain(unfinished).chain(self.displaced(by, request))
     }
 
     /// The oldest version that the request would delete, and that is locked or held at `now_ms`.
     pub fn first_locked(&self, by: &Grant, request: &RootRequest, now_ms: u64) -> Option<&Root> {
+        if request.displace.is_some() {
+            return self.displaced(by, request).into_iter().find(|root| root.is_locked(now_ms));
+        }
         let history = self.keys.get(&request.key)?;
         let (domain, versions) = history.named(by, request.delete?)?;
         let mut late = history.late_copies(by, request.delete?);
@@ -317,7 +337,8 @@ impl Roots {
     ) -> Result<(), Box<Outcome>> {
         let locked = self.first_locked(&stamp.by, request, stamp.agreed_ms.unwrap_or(0));
         let delete = locked.or_else(|| self.versions_to_delete(&stamp.by, request).next()).map(Deletion::of);
-        self.screen(&RootRequest { delete, ..request.clone() }, stamp, epoch, is_full).map(drop)
+        self.screen(&RootRequest { delete: request.delete.and(delete), ..request.clone() }, stamp, epoch, is_full)
+            .map(drop)
     }
 
     /// The outcome of a request that must not be applied, because it is a retry or has expired.
@@ -340,7 +361,7 @@ impl Roots {
             Some(Amendment { version, held_until_ms: 0, .. }) => {
                 self.look_up(by, &request.key, Some(*version)).is_some_and(|root| root.held_until_ms > 0)
             }
-            _ => request.retain.is_none() && request.delete.is_some(),
+            _ => request.retain.is_none() && (request.delete.is_some() || request.displace.is_some()),
         }
     }
 
@@ -376,6 +397,11 @@ impl Roots {
         if request.only_if.is_some_and(|condition| !condition.holds(|version| self.look_up(by, key, version))) {
             return Err(Error::Conflict);
         }
+        let mut successors = request.displace.iter().flat_map(|it| &it.successors);
+        if successors.any(|name| self.find(by, key, name).is_none()) {
+            crate::mark("a deletion whose successor is gone");
+            return Err(Error::Conflict);
+        }
         if !self.frees_space(by, request) {
             self.requests.check_change_quota(by, self.root_bytes.get(&by.serial).copied().unwrap_or(0))?;
         }
@@ -405,6 +431,8 @@ impl Roots {
             return Ok(None);
         };
         let last = self.keys.get(key).or_else(|| self.emptied.get(key)).map_or(self.floor, |history| history.last);
+        let has_own_hold = held_until_ms > 0 && facts.origin.is_none();
+        let is_disowned = facts.is_disowned && facts.origin.is_some();
         let mut root = finish(Root {
             key: key.clone(),
             version: Version(last.0.saturating_add(1)),
@@ -413,15 +441,16 @@ impl Roots {
             bytes: receipt.subtree.bytes,
             time_ms: stamp.time_ms,
             began_ms: began.map_or(stamp.time_ms, |began| began.time_ms),
-            facts: Facts { has_deltas: receipt.subtree.height.has_deltas(), ..facts },
+            facts: Facts { has_deltas: receipt.subtree.height.has_deltas(), is_disowned, ..facts },
             metadata,
             annotation,
             domain: receipt.domain,
             salt: stamp.salt,
             token: by.serial,
-            by_append: by.role == Role::Append,
+            by_append: by.role < Role::Write,
             locked_until_ms,
             held_until_ms,
+            has_own_hold,
             arrived_ms: stamp.time_ms,
             behind: None,
         });
@@ -435,6 +464,9 @@ impl Roots {
         }
         history.last = root.version;
         history.live.insert(root.clone());
+        if root.is_copy() {
+            self.unbury(&root);
+        }
         self.count(&root, 1);
         self.note_change(&root, 1);
         if held_until_ms > 0 {
@@ -490,10 +522,7 @@ impl Roots {
             self.keys.get_mut(&key).into_iter().for_each(|history| history.live.remove(root.version));
             self.count(root, -1);
             self.note_change(root, -1);
-            if root.is_copy() {
-                let tombstone = Tombstone { domain, id: root.id, began_ms: root.began_ms, deleted_ms: stamp.time_ms };
-                self.tombstones.insert((key.clone(), root.version), tombstone);
-            }
+            self.bury(root, stamp.time_ms);
         }
         if self.keys.get(&key).is_some_and(|history| history.live.is_empty()) {
             self.emptied.extend(self.keys.remove_with_key(&key));
@@ -538,17 +567,19 @@ impl Roots {
     }
 
     fn amend(&mut self, request: &RootRequest, stamp: &Stamp, amendment: &Amendment) -> Result<Root> {
-        let (key, Amendment { version, was, was_held_until_ms, annotation, held_until_ms }) =
+        let (key, Amendment { version, was, was_held_until_ms, annotation, held_until_ms, is_copied }) =
             (request.key.clone(), amendment.clone());
         let old = self.look_up(&stamp.by, &key, Some(version)).filter(|root| root.annotation == was);
         let old = old.filter(|root| was_held_until_ms.is_none_or(|was| was == root.held_until_ms));
+        let old = old.filter(|root| !(is_copied && root.has_own_hold && held_until_ms < root.held_until_ms));
         let old = old.ok_or(Error::Conflict)?.clone();
         match stamp.by.role {
             Role::Copy | Role::DomainAdmin if !old.is_copy() => stamp.by.require(Role::Admin, "amend a version")?,
             Role::Copy if held_until_ms < old.held_until_ms => stamp.by.require(Role::Admin, "shorten a hold")?,
             _ => {}
         }
-        let root = Root { annotation, held_until_ms, ..old.clone() };
+        let has_own_hold = if is_copied { old.has_own_hold } else { held_until_ms > 0 };
+        let root = Root { annotation, held_until_ms, has_own_hold, ..old.clone() };
         self.keys.get_mut(&key).into_iter().for_each(|history| history.live.insert(root.clone()));
         self.count(&old, -1);
         self.count(&root, 1);
@@ -610,7 +641,7 @@ impl Roots {
         self.root_bytes = filtered(&self.root_bytes, |_, bytes| *bytes > 0);
         self.requests.retain(|_, asked_in| Requests::remembers(asked_in, epoch));
         self.hints.retain(|_| true);
-        copies::forget_oldest(&mut self.tombstones);
+        self.forget_oldest_tombstones();
         if self.frozen_changes.values().any(|change| *change <= 0) {
             self.forget_empty_keys();
         }
@@ -638,7 +669,9 @@ impl Roots {
         (self.logical_bytes, self.root_bytes, self.usage) = Default::default();
         self.requests.retain(|key, _| ours(key));
         self.unfinished = filtered(&self.unfinished, |(key, _), _| ours(key));
-        self.tombstones = filtered(&self.tombstones, |(key, _), _| ours(key));
+        for tombstones in [&mut self.deleted_copies, &mut self.deleted_originals] {
+            *tombstones = filtered(tombstones, |(key, _), _| ours(key));
+        }
         self.clone().keeping().for_each(|root| self.count(root, 1));
         self.audit_events.narrow(prefix);
         self.jobs.narrow(prefix);

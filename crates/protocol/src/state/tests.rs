@@ -218,7 +218,14 @@ fn a_held_version_stays_until_an_amendment_that_has_seen_the_hold_lifts_it() {
         matches!(chain.request(&request), Outcome::Rooted(_))
     };
     let amendment = |was: &'static str, now: &'static str, held_until_ms| {
-        Some(Amendment { version, was_held_until_ms: None, was: was.into(), annotation: now.into(), held_until_ms })
+        Some(Amendment {
+            version,
+            was_held_until_ms: None,
+            was: was.into(),
+            annotation: now.into(),
+            held_until_ms,
+            is_copied: false,
+        })
     };
     assert!(send(2, amendment("", "held", u64::MAX), None));
     assert!(!send(3, amendment("", "tagged", 0), None));
@@ -238,14 +245,17 @@ fn an_amendment_keeps_the_metadata_and_each_of_its_changes_is_logged() {
     let Outcome::Rooted(Some(before)) = chain.request(&request) else { panic!("it was not retained") };
     let amend = Some(Amendment { annotation: "tags".into(), ..Amendment::hold(&before, 5) });
     let amended = chain.request(&RootRequest { retain: None, amend, ..chain.retention("home", 2) });
-    assert_eq!(amended, Outcome::Rooted(Some(Root { annotation: "tags".into(), held_until_ms: 5, ..before })));
+    assert_eq!(
+        amended,
+        Outcome::Rooted(Some(Root { annotation: "tags".into(), held_until_ms: 5, has_own_hold: true, ..before }))
+    );
     let log = chain.state.roots.audit_events.page(Default::default());
     assert!(log.iter().any(|audit_event| matches!(audit_event.act, Act::Annotated { .. })));
     assert!(log.iter().any(|audit_event| matches!(audit_event.act, Act::Held { until_ms: 5, .. })));
 }
 
 /// Sends a request as a leader does: only what passes the screening is written.
-fn send(chain: &mut Chain, by: &Grant, request: RootRequest, is_full: bool) -> Outcome {
+pub(super) fn send(chain: &mut Chain, by: &Grant, request: RootRequest, is_full: bool) -> Outcome {
     let stamp = Stamp { by: by.clone().into(), salt: Salt::default(), time_ms: 0, agreed_ms: Some(0) };
     let screened = chain.state.roots.screen(&request, &stamp, chain.state.epoch(), is_full).map(drop);
     assert_eq!(chain.state.roots.screen_on_arrival(&request, &stamp, chain.state.epoch(), is_full), screened);

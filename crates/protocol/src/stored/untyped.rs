@@ -3,11 +3,13 @@
 
 use bytes::Bytes;
 use gridvault_api::{
-    Amendment, Condition, Deletion, Grant, Key, Lock, RequestId, Retention, Root, RootRequest, Serial, Version,
-    VersionId, marks::unmark,
+    Condition, Deletion, Grant, Key, Lock, RequestId, Retention, Root, RootRequest, Serial, Version, VersionId,
+    marks::unmark,
 };
 use gridvault_block::{Address, Domain, Epoch, Receipt, Salt};
 use serde::{Deserialize, Serialize};
+
+use super::ten::Amendment10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UntypedRequest {
@@ -19,7 +21,7 @@ pub struct UntypedRequest {
     only_if: Option<Condition>,
     lock: Option<Lock>,
     held_until_ms: u64,
-    amend: Option<Amendment>,
+    amend: Option<Amendment10>,
 }
 
 impl From<UntypedRequest> for RootRequest {
@@ -27,7 +29,7 @@ impl From<UntypedRequest> for RootRequest {
         let mut request = Self::blank(old.id, old.epoch, old.key);
         request.retain = old.retain.map(|(receipt, marked)| Retention::from_marks(receipt, marked));
         (request.delete, request.only_if, request.lock) = (old.delete, old.only_if, old.lock);
-        (request.held_until_ms, request.amend) = (old.held_until_ms, old.amend);
+        (request.held_until_ms, request.amend) = (old.held_until_ms, old.amend.map(Into::into));
         request
     }
 }
@@ -75,7 +77,8 @@ pub(crate) fn fill_in(root: Root) -> Root {
     let Root { key, version, address, time_ms, salt, token, .. } = &root;
     let parts = [&salt.0[..], &address.0, &version.0.to_le_bytes(), &time_ms.to_le_bytes(), key.as_str().as_bytes()];
     let id = VersionId::from_parts("gridvault untyped version id", &parts);
-    Root { id, began_ms: *time_ms, arrived_ms: *time_ms, by_append: *token != Grant::founder().serial, ..root }
+    let (by_append, has_own_hold) = (*token != Grant::founder().serial, root.held_until_ms > 0);
+    Root { id, began_ms: *time_ms, arrived_ms: *time_ms, by_append, has_own_hold, ..root }
 }
 
 #[cfg(test)]

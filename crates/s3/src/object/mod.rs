@@ -144,6 +144,7 @@ impl Object {
         // S3 must not lift a hold that was set through the block API.
         let foreign = Some(self.root.held_until_ms).filter(|&until| until > self.description.holds.until_ms());
         let amendment = Amendment {
+            is_copied: false,
             version: *version,
             was: annotation.clone(),
             was_held_until_ms: Some(self.root.held_until_ms),

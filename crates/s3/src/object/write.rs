@@ -142,7 +142,7 @@ impl Draft {
                 None => insists.then(|| Condition::still(version)),
             };
             let (held_until_ms, blocks) = (holds.until_ms(), self.blocks.clone());
-            let change = Change { retain, delete, only_if, lock, held_until_ms, amend: None, ticket, blocks };
+            let change = Change { retain, delete, only_if, lock, held_until_ms, ticket, blocks, ..Change::default() };
             match client.change_announced(&self.key, change, &announce).await? {
                 Err(Error::Refused(api::Error::Conflict)) if self.on_top_of.is_some() => break,
                 Err(Error::Refused(api::Error::Conflict)) => {}

@@ -196,6 +196,7 @@ impl Caller {
         let id = RequestId(std::array::from_fn(|index| blake3::hash(tag.as_bytes()).as_bytes()[index]));
         let retain = retain.map(|receipt| Retention::from_marks(receipt, tag.into()));
         RootRequest {
+            displace: None,
             id,
             epoch: self.load.epoch().max(Epoch::FIRST),
             key: key.clone(),

@@ -229,6 +229,7 @@ impl Enemy<'_> {
                     }),
                     held_until_ms: 0,
                     amend: None,
+                    displace: None,
                     ticket: None,
                 };
                 gateway.write_root(request).await?;
@@ -295,6 +296,7 @@ impl Enemy<'_> {
                     was: Bytes::new(),
                     annotation: vec![0; metadata.count()].into(),
                     held_until_ms: held_until.get(),
+                    is_copied: held_until.0 % 2 == 0,
                 });
                 let blank = RootRequest::blank(RequestId([held_until.0; 16]), self.held(Held(0)).epoch, key(name));
                 gateway.write_root(RootRequest { amend, ..blank }).await?;

@@ -102,7 +102,7 @@ fn r23_only_the_role_copy_states_dates_and_a_false_one_buries_no_later_version()
             assert!(is_denied(retain(second, role, forged.clone()).await));
         }
         let copy = retain(second, Role::Copy, forged).await.unwrap();
-        assert_eq!((copy.version, copy.time_ms, copy.by_append), (Version(1), copy.arrived_ms, true));
+        assert_eq!((copy.version, copy.time_ms, copy.by_append), (Version(1), u64::MAX, true));
         assert!(is_denied(second.client_as(Role::Copy).delete(&copy.key, Deletion::of(&copy)).await));
 
         let content = first.data(100);

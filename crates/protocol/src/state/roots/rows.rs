@@ -11,7 +11,7 @@ use crate::state::{
     Hint,
     requests::{Answered, Name},
 };
-use crate::stored::untyped::UntypedRoot;
+use crate::stored::{ten::Root10, untyped::UntypedRoot};
 
 /// One row of any of those tables.
 #[derive(Serialize, Deserialize)]
@@ -30,10 +30,14 @@ enum Row {
     FrozenChange((Key, Address), i64),
     UntypedAnswer(Name, Answered<UntypedRoot>),
     Hint(Hint),
+    Live10(Root10),
+    Answer10(Name, Answered<Root10>),
+    Unfinished10(Root10),
+    DeletedCopy((Key, Version), Tombstone),
     Live(Root),
     Answer(Name, Answered),
     Unfinished(Root),
-    Tombstone((Key, Version), Tombstone),
+    DeletedOriginal((Key, Version), Tombstone),
 }
 
 impl Roots {
@@ -48,8 +52,9 @@ impl Roots {
         let frozen = take(&mut self.frozen_changes).into_iter().map(|(id, change)| Row::FrozenChange(id, change));
         let answers = take(&mut self.requests).into_answers().map(|(id, answered)| Row::Answer(id, answered));
         let unfinished = take(&mut self.unfinished).into_iter().map(|(_, root)| Row::Unfinished(root));
-        let tombstones = take(&mut self.tombstones).into_iter().map(|(name, it)| Row::Tombstone(name, it));
-        let roots = keys.chain(unfinished).chain(tombstones);
+        let copies = take(&mut self.deleted_copies).into_iter().map(|(name, it)| Row::DeletedCopy(name, it));
+        let originals = take(&mut self.deleted_originals).into_iter().map(|(name, it)| Row::DeletedOriginal(name, it));
+        let roots = keys.chain(unfinished).chain(copies).chain(originals);
         roots.chain(changes).chain(frozen).chain(answers).chain(self.hints.take().map(Row::Hint)).map(RootRow)
     }
 
@@ -68,13 +73,17 @@ impl Roots {
             Row::FrozenChange(id, change) => drop(self.frozen_changes.insert(id, change)),
             Row::Answer(id, answered) => self.requests.insert(id, answered),
             Row::UntypedLive(root) => self.restore(RootRow(Row::Live(root.into()))),
-            Row::UntypedAnswer(id, answered) => self.requests.insert(id, answered.into()),
+            Row::UntypedAnswer(id, answered) => self.requests.insert(id, answered.migrated()),
+            Row::Live10(root) => self.restore(RootRow(Row::Live(root.into()))),
+            Row::Answer10(id, answered) => self.requests.insert(id, answered.migrated()),
+            Row::Unfinished10(root) => self.restore(RootRow(Row::Unfinished(root.into()))),
             Row::Hint(hint) => self.hints.insert(hint),
             Row::Unfinished(root) => {
                 self.count_usage(&root, 1);
                 self.unfinished.insert((root.key.clone(), root.version), root);
             }
-            Row::Tombstone(name, tombstone) => drop(self.tombstones.insert(name, tombstone)),
+            Row::DeletedCopy(name, tombstone) => drop(self.deleted_copies.insert(name, tombstone)),
+            Row::DeletedOriginal(name, tombstone) => drop(self.deleted_originals.insert(name, tombstone)),
         }
     }
 }

@@ -1,0 +1,133 @@
+//! Displacements, tombstones, and what sets a copy apart.
+
+use gridvault_api::{Displacement, Origin, VersionId};
+
+use super::*;
+use crate::state::tests::{Chain, send};
+
+/// A chain, and the id of its last request.
+struct Ledger(Chain, u32);
+
+impl Ledger {
+    fn with_versions<const N: usize>() -> (Self, [Root; N]) {
+        let mut ledger = Self(Chain::new(), 0);
+        let roots = [(); N].map(|()| ledger.send(Role::Admin, |_| {}).unwrap().unwrap());
+        (ledger, roots)
+    }
+
+    /// Sends a request for a new version, as `edit` leaves it.
+    fn send(&mut self, role: Role, edit: impl FnOnce(&mut RootRequest)) -> Result<Option<Root>> {
+        self.1 += 1;
+        let mut request = self.0.retention("ledger", self.1);
+        edit(&mut request);
+        match send(&mut self.0, &Grant { role, ..Grant::founder() }, request, false) {
+            Outcome::Rooted(root) => Ok(root),
+            Outcome::Refused(error) => Err(error),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn displace(&mut self, doomed: &[&Root], successors: &[&Root]) -> Result<()> {
+        let displace = Displacement::all_of(doomed, successors).pop().map(Box::new);
+        self.send(Role::Write, |request| (request.retain, request.displace) = (None, displace)).map(drop)
+    }
+
+    fn copy(&mut self, id: VersionId, held_until_ms: u64) -> Root {
+        let origin = Origin { grid: 7, id, version: Version(1), began_ms: 4000, time_ms: 5000 };
+        let edit = |request: &mut RootRequest| {
+            request.retain.as_mut().unwrap().facts.origin = Some(origin.into());
+            request.held_until_ms = held_until_ms;
+        };
+        self.send(Role::Copy, edit).unwrap().unwrap()
+    }
+
+    fn hold(&mut self, root: &Root, until_ms: u64, is_copied: bool) -> Result<Root> {
+        let amend = Some(Amendment { is_copied, ..Amendment::hold(root, until_ms) });
+        self.send(Role::Admin, |request| (request.retain, request.amend) = (None, amend)).map(Option::unwrap)
+    }
+
+    fn ids_on(&self, shelf: Shelf) -> Vec<VersionId> {
+        let request = ListRequest { all_versions: true, shelf, ..ListRequest::default() };
+        self.0.state.roots.list(&Grant::founder(), &request, usize::MAX).roots.iter().map(|root| root.id).collect()
+    }
+}
+
+#[test]
+fn r24_a_deletion_does_not_land_once_its_successor_is_gone() {
+    let (mut ledger, [first, second, third]) = Ledger::with_versions();
+    ledger.displace(&[&third], &[]).unwrap();
+    assert_eq!(ledger.displace(&[&first, &second], &[&third]), Err(Error::Conflict));
+    assert_eq!(ledger.ids_on(Shelf::Versions), [first.id, second.id]);
+    ledger.displace(&[&first, &third], &[&second]).unwrap();
+    assert_eq!(ledger.ids_on(Shelf::Versions), [second.id]);
+}
+
+#[test]
+fn r24_a_number_that_was_given_out_again_names_no_version() {
+    let (mut ledger, [first, second]) = Ledger::with_versions();
+    let before_a_rollback = |root: &Root| Root { id: VersionId([9; 16]), ..root.clone() };
+    assert_eq!(ledger.displace(&[&first], &[&before_a_rollback(&second)]), Err(Error::Conflict));
+    ledger.displace(&[&before_a_rollback(&first)], &[&second]).unwrap();
+    assert_eq!(ledger.ids_on(Shelf::Versions), [first.id, second.id]);
+}
+
+#[test]
+fn a_hold_stops_a_whole_displacement() {
+    let (mut ledger, [first, second, third]) = Ledger::with_versions();
+    ledger.hold(&second, u64::MAX, false).unwrap();
+    assert!(matches!(ledger.displace(&[&first, &second], &[&third]), Err(Error::Denied(_))));
+    assert_eq!(ledger.ids_on(Shelf::Versions).len(), 3);
+}
+
+#[test]
+fn r23_each_deleted_version_leaves_a_tombstone_until_it_comes_back() {
+    let (mut ledger, [original]) = Ledger::with_versions();
+    let copy = ledger.copy(VersionId([1; 16]), 0);
+    ledger.displace(&[&original, &copy], &[]).unwrap();
+    let roots = &mut ledger.0.state.roots;
+    for row in roots.take_rows() {
+        roots.restore(postcard::from_bytes(&postcard::to_stdvec(&row).unwrap()).unwrap());
+    }
+    let buried = |ledger: &Ledger| [Shelf::DeletedOriginals, Shelf::DeletedCopies].map(|shelf| ledger.ids_on(shelf));
+    assert_eq!(buried(&ledger), [[original.id], [copy.id]]);
+    ledger.copy(original.id, 0);
+    assert_eq!(buried(&ledger), [vec![], vec![copy.id]]);
+}
+
+#[test]
+fn r23_the_tombstones_of_originals_are_bounded_and_push_out_none_of_a_copy() {
+    let (mut ledger, []) = Ledger::with_versions();
+    let copy = ledger.copy(VersionId([1; 16]), 0);
+    ledger.displace(&[&copy], &[]).unwrap();
+    let (roots, long) = (&mut ledger.0.state.roots, Root::blank("k".repeat(2000).parse().unwrap()));
+    (1..=10_000).for_each(|number| roots.bury(&Root { version: Version(number), ..long.clone() }, number));
+    roots.advance(Epoch::FIRST.next());
+    let kept = Vec::from_iter(roots.deleted_originals.values().map(|it| it.deleted_ms));
+    assert!((8000..9000).contains(&kept.len()) && kept.ends_with(&[10_000]));
+    assert_eq!(ledger.ids_on(Shelf::DeletedCopies), [copy.id]);
+}
+
+#[test]
+fn r23_a_copied_amendment_lifts_only_a_hold_that_was_copied() {
+    let (mut ledger, []) = Ledger::with_versions();
+    let copy = ledger.copy(VersionId([1; 16]), u64::MAX);
+    assert_eq!(ledger.hold(&copy, 9, true).map(|it| (it.held_until_ms, it.has_own_hold)), Ok((9, false)));
+    assert!(ledger.hold(&copy, 9, false).unwrap().has_own_hold);
+    assert!(ledger.hold(&copy, 10, true).unwrap().has_own_hold);
+    assert_eq!(ledger.hold(&copy, 0, true), Err(Error::Conflict));
+    assert!(!ledger.hold(&copy, 0, false).unwrap().has_own_hold);
+}
+
+#[test]
+fn a_copy_keeps_its_dates_although_they_are_after_its_arrival() {
+    let (mut ledger, []) = Ledger::with_versions();
+    let copy = ledger.copy(VersionId([1; 16]), 0);
+    assert_eq!((copy.began_ms, copy.time_ms, copy.arrived_ms), (4000, 5000, 0));
+}
+
+#[test]
+fn whatever_a_token_writes_that_may_not_delete_is_on_probation() {
+    let (mut ledger, []) = Ledger::with_versions();
+    let roles = [Role::Append, Role::Copy, Role::Write, Role::Admin];
+    assert_eq!(roles.map(|role| ledger.send(role, |_| {}).unwrap().unwrap().by_append), [true, true, false, false]);
+}

@@ -1,0 +1,80 @@
+//! The memory of deleted versions (R23). A deleted copy is not copied again, and a deleted original is the evidence on
+//! which a mirror deletes its copy. Each kind has a table of its own, so that neither pushes the other out.
+
+use gridvault_api::{BUCKET_KEYS, Key, Root, Version, VersionId};
+use gridvault_block::Domain;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use super::Roots;
+
+/// What each table of a supernode may take: about 150,000 tombstones with short keys. Beyond that, the oldest are forgotten.
+const MAX_TOMBSTONE_BYTES: usize = 16 << 20;
+
+/// What is left of a deleted version.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tombstone {
+    pub domain: Domain,
+    pub id: VersionId,
+    pub began_ms: u64,
+    pub deleted_ms: u64,
+}
+
+pub type Tombstones = OrdMap<(Key, Version), Tombstone>;
+
+impl Tombstone {
+    /// See [`gridvault_api::Shelf::DeletedCopies`].
+    pub fn listed(&self, (key, version): (Key, Version)) -> Root {
+        Root {
+            version,
+            id: self.id,
+            domain: self.domain,
+            time_ms: self.deleted_ms,
+            began_ms: self.began_ms,
+            ..Root::blank(key)
+        }
+    }
+}
+
+impl Roots {
+    pub(super) fn bury(&mut self, root: &Root, deleted_ms: u64) {
+        let table = match root.is_copy() {
+            true => &mut self.deleted_copies,
+            // No other record is ever copied, and those of uploads come and go by the thousand.
+            false if root.key.is_reserved() && !root.key.as_str().starts_with(BUCKET_KEYS) => return,
+            false => &mut self.deleted_originals,
+        };
+        let tombstone = Tombstone { domain: root.domain, id: root.id, began_ms: root.began_ms, deleted_ms };
+        table.insert((root.key.clone(), root.version), tombstone);
+    }
+
+    /// Drops the tombstones of a version that has come back as `copy`.
+    pub(super) fn unbury(&mut self, copy: &Root) {
+        for table in [&mut self.deleted_copies, &mut self.deleted_originals] {
+            let of_key = table.range((copy.key.clone(), Version(0))..=(copy.key.clone(), Version(u64::MAX)));
+            let same = of_key.filter(|(_, it)| (it.domain, it.id) == (copy.domain, copy.id));
+            for name in Vec::from_iter(same.map(|(name, _)| name.clone())) {
+                table.remove(&name);
+            }
+        }
+    }
+
+    pub(super) fn forget_oldest_tombstones(&mut self) {
+        forget_oldest(&mut self.deleted_copies);
+        forget_oldest(&mut self.deleted_originals);
+    }
+}
+
+fn forget_oldest(tombstones: &mut Tombstones) {
+    let bytes_of = |(key, _): &(Key, Version)| 80 + key.as_str().len();
+    let mut bytes: usize = tombstones.keys().map(bytes_of).sum();
+    if bytes <= MAX_TOMBSTONE_BYTES {
+        return;
+    }
+    let mut by_age = Vec::from_iter(tombstones.iter().map(|(name, it)| (it.deleted_ms, name.clone())));
+    by_age.sort_unstable_by(|a, b| b.cmp(a));
+    while let Some((_, name)) = by_age.pop_if(|_| bytes > MAX_TOMBSTONE_BYTES) {
+        bytes -= bytes_of(&name);
+        tombstones.remove(&name);
+    }
+}
