@@ -485,6 +485,11 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 
 - 2150 [A copy passed for the copier's own work](2150-a-copy-passed-for-the-copiers-own-work.md)
 - 2151 [Copied versions lost their bucket's versioning](2151-copied-versions-lost-their-buckets-versioning.md)
+- 2152 [The mirror deleted what the source had only lost](2152-the-mirror-deleted-what-the-source-had-only-lost.md)
+- 2153 [The mirror was emptied when a copy was overtaken](2153-the-mirror-was-emptied-when-a-copy-was-overtaken.md)
+- 2154 [The mirror lifted the second site's own hold](2154-the-mirror-lifted-the-second-sites-own-hold.md)
+- 2155 [Domains were paired by their names](2155-domains-were-paired-by-their-names.md)
+- 2156 [Sync judged a part of a series](2156-sync-judged-a-part-of-a-series.md)
 
 ## Bugs: directories
 

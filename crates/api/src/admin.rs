@@ -157,6 +157,11 @@ pub enum AdminCommand {
         key: Key,
         through_ms: u64,
     },
+    /// Give a name to a domain that has lost or given up its own, so that the copies of its backups can come back.
+    NameDomain {
+        domain: String,
+        number: Domain,
+    },
 }
 
 /// What [`AdminCommand::Set`] changes.

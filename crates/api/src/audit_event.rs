@@ -81,7 +81,9 @@ impl Act {
             | Self::Refused { domain, .. }
             | Self::Read { domain, .. }
             | Self::Ordered(AdminCommand::DismissJob { domain, .. }) => Some(*domain),
-            Self::Ordered(AdminCommand::RemoveDomain { number, .. }) => Some(*number),
+            Self::Ordered(AdminCommand::RemoveDomain { number, .. } | AdminCommand::NameDomain { number, .. }) => {
+                Some(*number)
+            }
             Self::Ordered(AdminCommand::SetPlacement { number, .. } | AdminCommand::SetDomain { number, .. }) => {
                 *number
             }

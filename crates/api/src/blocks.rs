@@ -295,6 +295,11 @@ impl GridInfo {
         std::iter::once(self.salt).chain(self.other_salts.iter().copied())
     }
 
+    /// The salt from which the grid derives those of its domains.
+    pub fn salt_of_grid(&self) -> Salt {
+        self.salt.of_domain(self.domain)
+    }
+
     pub fn has_salt(&self, salt: Salt) -> bool {
         self.salts().any(|own| own == salt)
     }

@@ -24,7 +24,10 @@ pub struct Displacement {
     pub versions: Vec<VersionName>,
     /// Those of the same key. Its leader looks for them as it deletes.
     pub successors: Vec<VersionName>,
-    /// Those of other keys. The gateway looks them up, so they reach neither the leader nor its log.
+    /// The versions are copies, and go because their originals have been deleted. Their tombstones are then those of
+    /// originals, and do not keep that grid from copying them again, should it get them back.
+    pub is_copied: bool,
+    /// The successors of other keys. The gateway looks them up, so they reach neither the leader nor its log.
     #[serde(skip)]
     pub successors_elsewhere: Vec<(Key, VersionName)>,
 }
@@ -57,7 +60,7 @@ impl Displacement {
 
     /// Refuses what is over a limit, or makes no sense in a request on `key`.
     pub fn check(&self, key: &Key) -> Result<()> {
-        let Self { versions, successors, successors_elsewhere } = self;
+        let Self { versions, successors, successors_elsewhere, is_copied: _ } = self;
         if !(1..=MAX_DISPLACED).contains(&versions.len()) || !versions.is_sorted_by(|a, b| a.version < b.version) {
             let why = format!("a displacement deletes 1 to {MAX_DISPLACED} versions, in the order of their numbers");
             return Err(Error::Invalid(why));

@@ -261,7 +261,7 @@ impl Client {
         Ok(())
     }
 
-    async fn send_deletion(&self, key: &Key, deletion: Change) -> Result<()> {
+    pub(crate) async fn send_deletion(&self, key: &Key, deletion: Change) -> Result<()> {
         let (session, change) = (Session::new(self), || deletion.clone());
         let (mut failure, mut in_doubt) = (Error::EXPIRED, false);
         for _ in 0..MAX_TRIES {

@@ -274,7 +274,9 @@ fn apply_command(
         | AdminCommand::ReadLog { .. } => AdminReply::Done,
         AdminCommand::ListDomains | AdminCommand::ListUsage | AdminCommand::Set { .. } => AdminReply::Done,
         AdminCommand::ReportJob(_) | AdminCommand::ListJobs | AdminCommand::DismissJob { .. } => AdminReply::Done,
-        AdminCommand::Expect { .. } | AdminCommand::ListExpectations => AdminReply::Done,
+        AdminCommand::Expect { .. } | AdminCommand::ListExpectations | AdminCommand::NameDomain { .. } => {
+            AdminReply::Done
+        }
         AdminCommand::SetBudget { bytes_per_second } => {
             map.settings.budget_bytes_per_second = *bytes_per_second;
             AdminReply::Done

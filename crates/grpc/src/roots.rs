@@ -199,11 +199,11 @@ impl Wire for Box<Displacement> {
         let own = self.successors.into_iter().map(|name| (None, name));
         let all = own.chain(self.successors_elsewhere.into_iter().map(|(key, name)| (Some(key.to_string()), name)));
         let successors = all.map(|(key, name)| proto::Successor { key, name: Some(name.encode()) }).collect();
-        proto::Displacement { versions: self.versions.encode(), successors }
+        proto::Displacement { versions: self.versions.encode(), successors, is_copied: self.is_copied }
     }
 
-    fn decode(proto::Displacement { versions, successors }: proto::Displacement) -> Result<Self> {
-        let mut new = Displacement { versions: Wire::decode(versions)?, ..Displacement::default() };
+    fn decode(proto::Displacement { versions, successors, is_copied }: proto::Displacement) -> Result<Self> {
+        let mut new = Displacement { versions: Wire::decode(versions)?, is_copied, ..Displacement::default() };
         for proto::Successor { key, name } in successors {
             let name = required(name, "a successor's name")?;
             match key {

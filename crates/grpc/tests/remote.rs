@@ -335,6 +335,7 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
                 let displacement = Displacement {
                     versions: vec![old],
                     successors: vec![new],
+                    is_copied: true,
                     successors_elsewhere: vec![(key.clone(), other)],
                 };
                 let request = RootRequest {

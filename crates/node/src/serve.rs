@@ -10,8 +10,8 @@ use gridvault_protocol::{lineage::Acceptor, report::NodeReport};
 use gridvault_wire::{
     Fault, Incoming, Request,
     access::{
-        AwaitRevocation, FreeDomains, Issue, ReadAuditEvents, ReadClock, ReadDomains, ReadIdleDomains, ReadTokens,
-        StoreAuditEvents,
+        AwaitRevocation, FreeDomains, Issue, NameDomain, ReadAuditEvents, ReadClock, ReadDomains, ReadIdleDomains,
+        ReadTokens, StoreAuditEvents,
     },
     control::{Adopt, Deltas, Echo, Fence, Prepare, Probe, ProbeNodes, SavedMap},
     jobs::{AskLastNight, ChangeJob, ListFor, ReadJobs},
@@ -122,6 +122,7 @@ impl Service for Node {
             ReadTokens => |request| self.leaders.get(request.leader)?.read_tokens(request).await,
             ReadDomains => |request| self.leaders.get(request.leader)?.read_domains(request).await,
             ReadIdleDomains => |request| self.leaders.get(request.leader)?.idle_domains().await,
+            NameDomain => |request| self.leaders.get(request.leader)?.name_domain(request).await,
             FreeDomains => |request| self.leaders.get(request.leader)?.free_domains(request).await,
             StoreAuditEvents => |request| self.leaders.get(request.leader)?.store_audit_events(request).await,
             ReadAuditEvents => |request| self.leaders.get(request.leader)?.read_audit_events(request).await,

@@ -107,6 +107,7 @@ impl Grid {
             ..RootRequest::blank(RequestId(u128::from(night).to_le_bytes()), epoch, key)
         };
         self.waiting[supernode(&request.key.address())].push(Record::Root {
+            context: Default::default(),
             request: request.into(),
             stamp: Default::default(),
             arrived_ms: 0,

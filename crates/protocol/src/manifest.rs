@@ -177,7 +177,9 @@ pub enum Record {
     Job { change: Box<JobChange>, time_ms: u64, audit_event: Option<Box<AuditEvent>> },
     /// Writes, amends or deletes versions of a key. A new version's age counts from `arrived_ms`, if that is after the
     /// stamp's time, as it is while the wall clocks are behind.
-    Root { request: Box<RootRequest>, stamp: Stamp, arrived_ms: u64 },
+    Root { request: Box<RootRequest>, stamp: Stamp, arrived_ms: u64, context: Box<RootContext> },
+    /// Names a domain that has no name.
+    NameDomain { name: String, domain: Domain, audit_event: Box<AuditEvent> },
 }
 
 /// All the disks that may have had fragments of a block, each with its slot.
@@ -193,8 +195,16 @@ impl Record {
                 | Self::UntypedRoot { .. }
                 | Self::Issue { .. }
                 | Self::FreeTokens { .. }
+                | Self::NameDomain { .. }
         )
     }
+}
+
+/// What the map says about a root request.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RootContext {
+    /// A copy from this grid is one of its own versions, which a sync has returned.
+    pub grid: u64,
 }
 
 /// Who made a root request, and when. It is logged with the request, so that a replay needs no clock and no map.

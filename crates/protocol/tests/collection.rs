@@ -244,9 +244,12 @@ impl<'a> Grid<'a> {
             ..RootRequest::blank(id, self.epoch, self.world.keys[key].clone())
         });
         let supernode = self.supernode(&request.key.address());
-        if let Outcome::Rooted(made) =
-            self.supernodes[supernode].record(Record::Root { request, stamp: Default::default(), arrived_ms: 0 })
-        {
+        if let Outcome::Rooted(made) = self.supernodes[supernode].record(Record::Root {
+            request,
+            stamp: Default::default(),
+            arrived_ms: 0,
+            context: Default::default(),
+        }) {
             let live = &mut self.keys[key].live;
             live.retain(|(version, _)| !delete.is_some_and(|delete| delete.names(*version)));
             live.extend(made.zip(top).map(|(root, (top, _))| (root.version, top)));

@@ -22,6 +22,7 @@ requests! {
     106: ReadDomains => BTreeMap<String, Domain>, on Ask;
     107: ReadIdleDomains => Vec<Domain>, on Ask;
     108: FreeDomains => (), on Ask;
+    109: NameDomain => (), on Ask;
 }
 
 /// Creates a token. It is sent to the leader of the supernode that stores the tokens.
@@ -59,6 +60,15 @@ pub struct ReadIdleDomains {
 pub struct FreeDomains {
     pub leader: Leader,
     pub domains: Vec<Domain>,
+}
+
+/// Has that leader name a domain that has no name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NameDomain {
+    pub leader: Leader,
+    pub name: String,
+    pub domain: Domain,
+    pub audit_event: AuditEvent,
 }
 
 /// Adds events to the audit log. It is sent to the leader of the supernode that stores the tokens.

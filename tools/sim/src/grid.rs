@@ -257,6 +257,11 @@ impl Grid {
         self.registry.restore(snapshot);
     }
 
+    /// For a grid that is put back with all its disks and its registry. The checks forget its past, as it does itself.
+    pub fn start_checks_anew(&self) {
+        (*self.oracle.lock(), *self.starts.lock()) = Default::default();
+    }
+
     pub fn note_that_orders_may_be_lost(&self) {
         self.known.lock().registries_lost += 1;
     }

@@ -27,16 +27,6 @@ impl DomainSettings {
         }
         all.into_iter().map(|((prefix, _), series)| (prefix, series)).collect()
     }
-
-    /// Those of `roots` that the grid would delete at `time`, if they were this domain's only versions, and all whole.
-    pub fn expired(&self, roots: &[Root], time: GridTime) -> Result<Vec<Root>> {
-        let mut expired = Vec::new();
-        for (prefix, mut series) in self.series(roots) {
-            let verdict = self.policies[prefix].judge(time)?.verdict(&mut series, |_| false);
-            expired.extend(series.into_iter().zip(verdict).filter(|(_, reasons)| reasons.is_empty()).map(|it| it.0));
-        }
-        Ok(expired)
-    }
 }
 
 impl KeptPolicy {

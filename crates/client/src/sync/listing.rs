@@ -1,15 +1,18 @@
 //! Asks both grids what they have.
 
-use std::collections::BTreeSet;
+use std::{cmp::max_by_key, collections::BTreeSet};
 
-use futures::{TryStreamExt, future::try_join};
+use futures::{StreamExt, TryStreamExt, future::try_join, stream};
 use gridvault_api::{self as api, BUCKET_KEYS, Day, Key, ListRequest, Root, Shelf, Version, VersionId, is_under};
 use gridvault_block::Domain;
 
-use super::Run;
+use super::{KEYS_AT_ONCE, Run, Synced, plan::comes_from, series::Series};
 use crate::{Client, Error, Result};
 
-#[derive(Default)]
+/// Each series takes a call of its own. For more than these, the pages of a full listing are fewer.
+const MAX_SERIES_APART: usize = 1000;
+
+#[derive(Clone)]
 pub(super) struct Listed {
     pub source: Vec<Root>,
     /// Whether every supernode of the source has answered.
@@ -51,41 +54,114 @@ impl Run<'_> {
         };
         let ((source, is_complete), target) =
             try_join(at_source, versions(self.target, self.to.domain, request.clone())).await?;
-        let present = BTreeSet::from_iter(target.iter().map(|root| root.id));
-        let lacking = source.iter().filter(|root| !self.options.again && !present.contains(&root.id));
-        let deleted = self.deleted_copies(lacking.map(|root| &root.key).collect()).await?;
+        let deleted = self.deleted_at_target(&source, &target).await?;
         Ok(Listed { source, is_complete, target, deleted })
+    }
+
+    /// Lists the differences, and all versions of these series and of those in which a policy must judge a missing version.
+    pub async fn list_whole(&self, mut series: BTreeSet<Series>) -> Result<Listed> {
+        let mut listed = self.list_differences().await?;
+        let judged = self.plan(&listed).missing.into_iter().filter(|root| self.settings.policy_of(root).is_some());
+        series.extend(judged.map(|root| Series::of(root, &self.settings)));
+        // Buckets' records are always listed in full.
+        series.retain(|series| !matches!(series, Series::OfKey(key) if key.is_reserved()));
+        if !series.is_empty() {
+            let are_few = listed.is_complete && series.len() <= MAX_SERIES_APART;
+            if !are_few || self.source.unless_down(self.widen(&mut listed, &series)).await?.is_none() {
+                listed = self.list(BTreeSet::new()).await?;
+            }
+        }
+        if !listed.is_complete {
+            (self.report)(Synced::Unlisted);
+        }
+        Ok(listed)
+    }
+
+    /// Puts new listings of these series in the place of what `listed` has of them.
+    async fn widen(&self, listed: &mut Listed, series: &BTreeSet<Series>) -> Result<()> {
+        let prefix = &self.options.prefix;
+        let widen = async |client: &Client, domain: Domain, roots: &mut Vec<Root>| {
+            let list = |series: &Series| match series {
+                Series::OfKey(key) => client.list_one(key, true).boxed(),
+                Series::Under(own) => client.list(max_by_key(own, prefix, |it| it.len()), true).boxed(),
+            };
+            let fresh: Vec<_> = stream::iter(series).flat_map_unordered(KEYS_AT_ONCE, list).try_collect().await?;
+            let joint = Vec::from_iter(series.range(Series::Under(String::new())..));
+            roots.retain(|root| {
+                !series.contains(&Series::OfKey(root.key.clone()))
+                    && !joint.iter().any(|it| matches!(it, Series::Under(own) if root.key.as_str().starts_with(own)))
+            });
+            roots.extend(fresh.into_iter().filter(|root| root.domain == domain && is_chosen(root, prefix)));
+            roots.sort_by(|a, b| (&a.key, a.version).cmp(&(&b.key, b.version)));
+            roots.dedup_by(|a, b| (&a.key, a.version) == (&b.key, b.version));
+            Ok::<_, Error>(())
+        };
+        let at_source = widen(&self.source.client, self.from.domain, &mut listed.source);
+        try_join(at_source, widen(self.target, self.to.domain, &mut listed.target)).await?;
+        listed.deleted = self.deleted_at_target(&listed.source, &listed.target).await?;
+        Ok(())
     }
 
     fn all_versions(&self) -> ListRequest {
         ListRequest { prefix: self.options.prefix.clone(), all_versions: true, ..ListRequest::default() }
     }
 
-    /// The deleted copies of these keys, and maybe of others. Each page begins at a key that is of interest.
-    async fn deleted_copies(&self, keys: BTreeSet<&Key>) -> Result<BTreeSet<VersionId>> {
-        let (mut request, mut deleted) =
-            (ListRequest { shelf: Shelf::DeletedCopies, ..self.all_versions() }, BTreeSet::new());
-        for key in keys.into_iter().filter(|key| !key.is_reserved()) {
+    /// The versions that the target lacks because it has deleted their copies. If it only followed the grid of the original
+    /// in that, that grid alone may bring them back.
+    async fn deleted_at_target(&self, source: &[Root], target: &[Root]) -> Result<BTreeSet<VersionId>> {
+        let present = BTreeSet::from_iter(target.iter().map(|root| root.id));
+        let is_lacking = |root: &&Root| !self.options.again && !root.key.is_reserved() && !present.contains(&root.id);
+        let lacking = Vec::from_iter(source.iter().filter(is_lacking));
+        let is_of_a_third =
+            |root: &&Root| root.is_copy() && !comes_from(root, &self.from) && !comes_from(root, &self.to);
+        let of_a_third = Vec::from_iter(lacking.iter().copied().filter(is_of_a_third));
+        let on = |shelf, roots| tombstones(self.target, self.to.domain, shelf, &self.options.prefix, roots);
+        let (own, followed) =
+            try_join(on(Shelf::DeletedCopies, &lacking), on(Shelf::DeletedOriginals, &of_a_third)).await?;
+        Ok(&own | &followed)
+    }
+}
+
+/// Those of `roots` that have a tombstone on this shelf. They are buckets' records, or lie under `prefix`. Each page begins
+/// at a key that is of interest.
+pub(super) async fn tombstones(
+    client: &Client,
+    domain: Domain,
+    shelf: Shelf,
+    prefix: &str,
+    roots: &[&Root],
+) -> Result<BTreeSet<VersionId>> {
+    let (wanted, mut found) = (BTreeSet::from_iter(roots.iter().map(|root| (&root.key, root.id))), BTreeSet::new());
+    for (prefix, are_records) in [(records_for(prefix), true), (prefix.to_owned(), false)] {
+        let mut request = ListRequest { prefix, shelf, all_versions: true, ..ListRequest::default() };
+        'keys: for (key, _) in wanted.iter().filter(|(key, _)| key.is_reserved() == are_records) {
             while request.after.as_ref().is_none_or(|(listed, _)| listed <= key) {
-                request.after = request.after.max(Some((key.clone(), Version(0))));
-                let page = self.target.list_page(&request).await?;
-                deleted.extend(page.roots.iter().filter(|root| root.domain == self.to.domain).map(|root| root.id));
-                let Some(last) = page.roots.last().filter(|_| page.more) else { return Ok(deleted) };
+                request.after = request.after.max(Some((Key::clone(key), Version(0))));
+                let page = client.list_page(&request).await?;
+                let is_wanted = |it: &&Root| it.domain == domain && wanted.contains(&(&it.key, it.id));
+                found.extend(page.roots.iter().filter(is_wanted).map(|it| it.id));
+                let Some(last) = page.roots.last().filter(|_| page.more) else { break 'keys };
                 request.resume_after(last);
             }
         }
-        Ok(deleted)
     }
+    Ok(found)
+}
+
+/// What the records of the buckets begin with, in which keys under `prefix` may lie.
+fn records_for(prefix: &str) -> String {
+    format!("{BUCKET_KEYS}{}", prefix.split('/').next().unwrap_or_default())
+}
+
+fn is_chosen(root: &Root, prefix: &str) -> bool {
+    !root.key.is_reserved() && is_under(root.key.as_str(), prefix)
 }
 
 /// The versions under the request's prefix, and the records of the S3 buckets in which they may lie.
 async fn versions(client: &Client, domain: Domain, request: ListRequest) -> Result<Vec<Root>> {
     let bucket = request.prefix.split('/').next().unwrap_or_default();
-    let records = client.pages(ListRequest {
-        prefix: format!("{BUCKET_KEYS}{bucket}"),
-        days: BTreeSet::new(),
-        ..request.clone()
-    });
+    let records =
+        client.pages(ListRequest { prefix: records_for(&request.prefix), days: BTreeSet::new(), ..request.clone() });
     let records = async {
         match records.try_collect().await {
             // The token's prefix lies in no bucket.
@@ -99,6 +175,6 @@ async fn versions(client: &Client, domain: Domain, request: ListRequest) -> Resu
         let name = root.key.as_str().strip_prefix(BUCKET_KEYS);
         name.is_some_and(|name| name == bucket || is_under(name, &request.prefix))
     });
-    roots.retain(|root| !root.key.is_reserved() && is_under(root.key.as_str(), &request.prefix));
+    roots.retain(|root| is_chosen(root, &request.prefix));
     Ok(records.into_iter().chain(roots).filter(|root| root.domain == domain).collect())
 }

@@ -3,28 +3,31 @@
 //! `listing` asks both grids what they have, and `plan` decides what to do about it. `versions` writes the roots, once
 //! `trees` has copied the blocks that the target lacks, and meanwhile `unfinished` keeps those from garbage collection.
 //! `source` reads from a grid that may have lost a supernode, and `mend` finds the versions that the target has lost
-//! blocks of. No state outlives a run, other than in the two grids.
+//! blocks of. `series` leaves out what the target's policies would delete, and `deletions` comes last. No state outlives
+//! a run, other than in the two grids.
 
+mod deletions;
+mod domains;
 mod listing;
 mod mend;
 mod plan;
+mod series;
 mod source;
 mod trees;
 mod unfinished;
 mod versions;
 mod window;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{cell::Cell, collections::BTreeSet, sync::Arc};
 
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
     future::{LocalBoxFuture, try_join, try_join3},
     stream,
 };
-use gridvault_api::{self as api, AdminCommand, AdminReply, DomainSettings, GridInfo, Key, Root, VersionId};
-use parking_lot::Mutex;
+use gridvault_api::{self as api, DomainSettings, GridInfo, Key, Root};
 
-use self::{listing::Listed, source::Source, window::Window};
+use self::{listing::Listed, plan::Plan, source::Source, window::Window};
 use crate::{
     Client, Error, Result,
     progress::Counter,
@@ -109,8 +112,12 @@ pub enum Synced {
     /// This copy has been given its original's new lock, hold or annotation.
     Updated(Root),
     Deleted(Root),
-    /// This copy's original has been deleted, but the copy is locked or held.
+    /// The source lacks this copy's original, but the copy is locked or held.
     Locked(Root),
+    /// This copy stays, since the source lacks its original and has no record of deleting it.
+    Lacking(Root),
+    /// This copy's original has been deleted. It stays, since the target has deleted those that would take its place.
+    Last(Root),
     /// Nothing could be done for this version. The others are not affected.
     Failed(Root, Error),
     /// Some supernode of the source is down, so its keys are unknown.
@@ -130,18 +137,19 @@ struct Run<'a> {
     window: Window,
     /// Those of the target's domain.
     settings: DomainSettings,
-    failed: Mutex<BTreeSet<VersionId>>,
+    /// The keys that have an unfinished root at the target.
+    resumed: BTreeSet<Key>,
+    /// Some version has failed, or was deleted before it could be copied.
+    has_left_out: Cell<bool>,
 }
 
 impl Client {
     /// Copies the versions of this client's domain that the domain of `target` lacks, and tells `report` of each. Fails only
     /// if either grid cannot be used at all.
     pub async fn sync_to(&self, target: &Client, options: &SyncOptions, report: &dyn Fn(Synced)) -> Result<()> {
-        let (from, to, domains) =
-            try_join3(self.grid_info(), target.grid_info(), target.execute(AdminCommand::ListDomains)).await?;
-        let AdminReply::Domains(domains) = domains else { return Err(invalid("the target did not name its domains")) };
-        let settings =
-            domains.into_values().find(|it| it.number == to.domain).map(|it| it.settings).unwrap_or_default();
+        let unfinished = target.list_unfinished(&options.prefix).map_ok(|root| root.key);
+        let (from, to, resumed) = try_join3(self.grid_info(), target.grid_info(), unfinished.try_collect()).await?;
+        let settings = domains::settings_of(target, to.domain).await?;
         if from.grid == to.grid {
             return Err(invalid("the source and the target are the same grid"));
         }
@@ -150,59 +158,75 @@ impl Client {
         }
         let (source, receipts, window) =
             (Source::new(self), Arc::default(), Window::new(target.options.window_bytes, options.bytes_per_second));
-        let run =
-            Run { source, target, from, to, options, report, receipts, window, settings, failed: Mutex::default() };
+        let run = Run {
+            source,
+            target,
+            from,
+            to,
+            options,
+            report,
+            receipts,
+            window,
+            settings,
+            resumed,
+            has_left_out: Cell::default(),
+        };
         tokio::select! {
             biased;
             outcome = run.all().boxed_local() => outcome,
             error = run.source.watch() => Err(error),
+            error = keep_receipts_valid(target, &run.receipts) => Err(error),
         }
     }
 }
 
 impl Run<'_> {
     async fn all(&self) -> Result<()> {
-        let unfinished = self.target.list_unfinished(&self.options.prefix).map_ok(|root| root.key);
-        let (listed, resumed) = try_join(self.list_differences(), unfinished.try_collect()).await?;
-        if !listed.is_complete {
-            (self.report)(Synced::Unlisted);
-        }
-        let plan = plan::make(&listed, &self.from, &self.to, self.options);
-        let updating = each(&plan.outdated, |(original, copy)| self.update(original, copy).boxed_local());
-        tokio::select! {
-            biased;
-            outcome = try_join3(self.copy(&listed, plan.missing, &resumed), updating, self.mend()) => outcome?,
-            error = keep_receipts_valid(self.target, &self.receipts) => return Err(error),
-        };
-        if plan.lacks_a_salt {
+        let mut listed = self.list_whole(BTreeSet::new()).await?;
+        let Plan { outdated, orphans, lacks_a_salt, missing: _ } = self.plan(&listed);
+        self.update_all(outdated).await?;
+        let orphans = Vec::from_iter(self.unlocked(orphans).await?.into_iter().cloned());
+        let orphans = Vec::from_iter(&orphans);
+        let deleted = self.deleted_at_source(&orphans).await?;
+        // A copy that is about to go must not keep an older version from being copied.
+        listed.target.retain(|root| !deleted.contains(&root.id));
+        try_join(self.copy(&mut listed), self.mend()).await?;
+        if lacks_a_salt {
             let why = "the target's domain takes no copies of this one; see `gridvault domain set --copies-from`";
             return Err(Error::Refused(api::Error::Denied(why.into())));
         }
-        // The source may have deleted a version only because it has a newer one, which the target then still lacks.
-        if self.failed.lock().is_empty() {
-            each(&plan.orphans, |copy| self.delete(copy).boxed_local()).await?;
+        if !orphans.is_empty() && self.has_copied_all(&listed) {
+            drop(listed);
+            self.follow_deletions(&orphans, &deleted).await?;
         }
         Ok(())
     }
 
-    /// Copies the `missing` versions that the target's policies would keep. If some fail, those may keep older ones instead.
-    async fn copy(&self, listed: &Listed, mut missing: Vec<&Root>, resumed: &BTreeSet<Key>) -> Result<()> {
-        while let Some(first) = missing.first() {
-            let mut expired = BTreeSet::new();
-            if !self.settings.policies.is_empty() {
-                let time = self.target.grid_time(&first.key).await?;
-                expired = plan::expired(listed, &self.from, &self.failed.lock(), &self.settings, time)
-                    .map_err(Error::Refused)?;
-            }
-            let due = Vec::from_iter(missing.extract_if(.., |root| !expired.contains(&root.id)));
-            if due.is_empty() {
-                break;
-            }
+    fn plan<'a>(&self, listed: &'a Listed) -> Plan<'a> {
+        plan::make(listed, &self.from, &self.to, self.options)
+    }
+
+    fn has_copied_all(&self, listed: &Listed) -> bool {
+        listed.is_complete && !self.has_left_out.get()
+    }
+
+    /// Copies the missing versions that the target's policies would keep, and adds the copies to `listed`. If some fail,
+    /// those policies may keep older ones instead.
+    async fn copy(&self, listed: &mut Listed) -> Result<()> {
+        let mut missing = Vec::from_iter(self.plan(listed).missing.into_iter().cloned());
+        loop {
+            let expired = self.expired(listed, &missing).await?;
+            let due = Vec::from_iter(missing.iter().filter(|root| !expired.contains(&root.id)));
             due.iter().for_each(|root| self.options.progress.due.add(root.bytes));
-            let keys = Vec::from_iter(due.chunk_by(|a, b| a.key == b.key));
-            each(&keys, |versions| self.copy_key(versions, resumed.contains(&versions[0].key)).boxed_local()).await?;
+            let copying = due.chunk_by(|a, b| a.key == b.key).map(|versions| self.copy_key(versions).boxed_local());
+            let copies = stream::iter(copying).buffer_unordered(KEYS_AT_ONCE).try_concat().await?;
+            let is_done = copies.len() == due.len();
+            listed.target.extend(copies);
+            if is_done {
+                return Ok(());
+            }
+            missing.retain(|root| expired.contains(&root.id));
         }
-        Ok(())
     }
 
     /// Reports how the work on one version has ended. Fails if the target has stopped answering.
@@ -211,7 +235,7 @@ impl Run<'_> {
             Ok(done) => done.into_iter().for_each(self.report),
             Err(error @ (Error::TimedOut(_) | Error::InDoubt(_))) => return Err(error),
             Err(error) => {
-                self.failed.lock().insert(root.id);
+                self.has_left_out.set(true);
                 (self.report)(Synced::Failed(root.clone(), error));
             }
         }

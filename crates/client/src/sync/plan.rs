@@ -1,10 +1,8 @@
 //! What a sync has to do, as a pure function of what the two grids have.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use gridvault_api::{
-    BUCKET_KEYS, DomainSettings, Facts, GridInfo, GridTime, Origin, Result, Root, Version, VersionId, is_under,
-};
+use gridvault_api::{BUCKET_KEYS, Facts, GridInfo, Origin, Root, is_under};
 
 use super::{SyncOptions, listing::Listed};
 
@@ -12,9 +10,9 @@ use super::{SyncOptions, listing::Listed};
 pub(super) struct Plan<'a> {
     /// The source's versions that are to be copied. Those of one key are together, the oldest first.
     pub missing: Vec<&'a Root>,
-    /// Originals, each with a copy that lacks its lock, its hold or its annotation.
+    /// Versions of the source, each with that of the target, which lacks its lock, its hold or its annotation.
     pub outdated: Vec<(&'a Root, &'a Root)>,
-    /// The copies whose originals seem to have been deleted, if deletions are to follow.
+    /// The copies whose originals the source lacks, if deletions are to follow.
     pub orphans: Vec<&'a Root>,
     /// Some version is left out because the target's domain does not have its salt.
     pub lacks_a_salt: bool,
@@ -37,8 +35,11 @@ pub(super) fn make<'a>(listed: &'a Listed, from: &GridInfo, to: &GridInfo, optio
         // The target refuses a copy whose id it has with other content, and so that is reported.
         match unmatched.remove(&(&original.key, original.id)).filter(|there| there.address == original.address) {
             Some(there) => {
-                let differs = there.locked_until_ms < original.locked_until_ms || must_amend(original, there, options);
-                plan.outdated.extend((there.is_copy() && differs).then_some((original, there)));
+                let lacks_the_lock =
+                    there.locked_until_ms < original.locked_until_ms && (there.is_copy() || options.returns);
+                plan.outdated.extend(
+                    (lacks_the_lock || must_amend(original, there, from, options)).then_some((original, there)),
+                );
             }
             None if is_unwanted(original) => {}
             None if !to.has_salt(original.salt) => plan.lacks_a_salt = true,
@@ -68,9 +69,12 @@ pub(super) fn comes_from(root: &Root, info: &GridInfo) -> bool {
 }
 
 /// Whether a copy is to get its original's hold and annotation. They go together, since S3 describes one in the other.
-pub(super) fn must_amend(original: &Root, copy: &Root, options: &SyncOptions) -> bool {
-    (original.held_until_ms, &original.annotation) != (copy.held_until_ms, &copy.annotation)
-        && (options.deletions || original.held_until_ms >= copy.held_until_ms)
+/// A hold is shortened only if a sync has set it, and only by the grid to which the version was first written.
+pub(super) fn must_amend(original: &Root, copy: &Root, from: &GridInfo, options: &SyncOptions) -> bool {
+    let may_shorten = options.deletions && comes_from(copy, from) && !copy.has_own_hold;
+    copy.is_copy()
+        && (original.held_until_ms, &original.annotation) != (copy.held_until_ms, &copy.annotation)
+        && (may_shorten || original.held_until_ms >= copy.held_until_ms)
 }
 
 /// The facts of a copy of `root`, which the grid `from` has.
@@ -78,39 +82,4 @@ pub(super) fn facts_of_copy(root: &Root, from: &GridInfo) -> Facts {
     let (grid, version) = root.facts.origin.as_ref().map_or((from.grid, root.version), |it| (it.grid, it.version));
     let origin = Origin { grid, version, id: root.id, began_ms: root.began_ms, time_ms: root.time_ms };
     Facts { origin: Some(origin.into()), ..root.facts.clone() }
-}
-
-/// The versions that the target's policies would delete if it had all of the source's, apart from those that have `failed`.
-///
-/// A copy counts as on probation only while its original is. The target waits longer, but would delete the same in the end.
-pub(super) fn expired(
-    listed: &Listed,
-    from: &GridInfo,
-    failed: &BTreeSet<VersionId>,
-    settings: &DomainSettings,
-    time: GridTime,
-) -> Result<BTreeSet<VersionId>> {
-    let copies = listed.source.iter().filter(|root| !listed.deleted.contains(&root.id) && !failed.contains(&root.id));
-    let copies = copies.map(|root| Root { facts: facts_of_copy(root, from), ..root.clone() });
-    let mut ids = BTreeSet::new();
-    let mut all = Vec::from_iter(copies.filter(|root| ids.insert(root.id)));
-    // The source's order stands whatever its dates say. The target's other versions are merged into it by date.
-    all.sort_by_cached_key(|root| (root.key.clone(), root.order()));
-    let mut dated = Vec::new();
-    for of_key in all.chunk_by(|a, b| a.key == b.key) {
-        dated.extend(of_key.iter().scan(0, |latest_ms, root| {
-            *latest_ms = root.time_ms.max(*latest_ms);
-            Some((*latest_ms, root))
-        }));
-    }
-    dated.extend(listed.target.iter().filter(|root| !ids.contains(&root.id)).map(|root| (root.time_ms, root)));
-    dated.sort_by_key(|(time_ms, _)| *time_ms);
-    let renumber = |((_, root), number): (&(u64, &Root), u64)| Root {
-        version: Version(number),
-        behind: None,
-        domain: from.domain,
-        ..Root::clone(root)
-    };
-    let expired = settings.expired(&Vec::from_iter(dated.iter().zip(1..).map(renumber)), time)?;
-    Ok(expired.iter().map(|root| root.id).collect())
 }

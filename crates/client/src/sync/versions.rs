@@ -1,29 +1,29 @@
-//! The root requests of a sync: those that make a copy, bring its lock up to date, or delete it.
+//! The root requests of a sync: those that make a copy, or bring its lock up to date.
 
 use std::{future::ready, time::Duration};
 
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::try_join, stream};
-use gridvault_api::{self as api, Amendment, Deletion, GridInfo, Key, ListRequest, Lock, Retention, Root, Until};
+use futures::{FutureExt, StreamExt, TryFutureExt, future::try_join, stream};
+use gridvault_api::{self as api, Amendment, Lock, Retention, Root, Until};
 use gridvault_block::Receipt;
 use tokio::{sync::mpsc, time::sleep};
 
 use super::{
-    Run, Synced,
-    plan::{comes_from, facts_of_copy, must_amend},
+    Run, Synced, each,
+    plan::{facts_of_copy, must_amend},
     trees::Tree,
     unfinished::Unfinished,
 };
-use crate::{Change, Client, Error, Result, session::MAX_TRIES};
+use crate::{Change, Error, Result, session::MAX_TRIES};
 
 /// How many trees of one key are copied at once. Their roots are written one by one, so that they keep their numbers.
 const TREES_AT_ONCE: usize = 4;
-/// A version is taken to be from before an abandonment unless it is dated this much later.
-const MAX_SKEW_MS: u64 = 24 * 3600 * 1000;
+/// The clocks by which a version is locked may be this far ahead of the one by which it arrives.
+const MAX_SKEW: Duration = Duration::from_secs(600);
 
 impl Run<'_> {
-    /// Copies some versions of one key, in their order. `is_resumed` says that the key has an unfinished root.
-    pub async fn copy_key(&self, versions: &[&Root], is_resumed: bool) -> Result<()> {
-        let unfinished = Unfinished::new(is_resumed);
+    /// Copies some versions of one key, in their order. Returns the copies.
+    pub async fn copy_key(&self, versions: &[&Root]) -> Result<Vec<Root>> {
+        let unfinished = Unfinished::new(self.resumed.contains(&versions[0].key));
         let (copied, mut to_commit) = mpsc::unbounded_channel();
         let copy = |place: usize| {
             let tree = Tree::new(self, versions[place], &unfinished);
@@ -32,20 +32,24 @@ impl Run<'_> {
         let copying = stream::iter(0..versions.len()).map(copy).buffered(TREES_AT_ONCE);
         let copying = copying.map(move |tree| drop(copied.send(tree))).collect::<()>().map(Ok);
         let committing = async {
+            let mut copies = Vec::new();
             while let Some((stored, tree)) = to_commit.recv().await {
                 let _writing = unfinished.writing.lock().await;
                 let outcome = match ready(stored).and_then(|_| patiently(|| self.commit(&tree))).await {
-                    Err(Error::Broken(_)) if self.has_just_gone(tree.root).await => Ok(None),
-                    outcome => outcome.map(|copy| Some(Synced::Copied(copy))),
+                    Err(Error::Broken(_)) if self.has_just_gone(tree.root).await => {
+                        self.has_left_out.set(true);
+                        Ok(None)
+                    }
+                    outcome => outcome.inspect(|copy| copies.push(copy.clone())).map(|copy| Some(Synced::Copied(copy))),
                 };
                 tree.advance(u64::MAX);
                 self.settle(tree.root, outcome)?;
             }
-            Ok(())
+            Ok(copies)
         };
         tokio::select! {
             biased;
-            outcome = try_join(copying.boxed_local(), committing.boxed_local()) => outcome.map(drop),
+            outcome = try_join(copying.boxed_local(), committing.boxed_local()) => outcome.map(|((), copies)| copies),
             never = unfinished.keep(self, &versions[0].key) => match never {},
         }
     }
@@ -80,14 +84,32 @@ impl Run<'_> {
         Change { retain: Some(retention), lock, held_until_ms: root.held_until_ms, ..Change::default() }
     }
 
-    pub async fn update(&self, original: &Root, copy: &Root) -> Result<()> {
+    /// A copy's lock does not go back to the original if it has ended, or if the copy's domain gives it to every version.
+    pub async fn update_all(&self, mut outdated: Vec<(&Root, &Root)>) -> Result<()> {
+        if let Some((_, original)) = outdated.iter().find(|(_, there)| !there.is_copy()) {
+            let (settings, time) = try_join(self.source_settings(), self.target.grid_time(&original.key)).await?;
+            let demanded = settings.lock_for.map(|length| Until::After(length.saturating_add(MAX_SKEW)));
+            let goes_back = |copy: &Root| {
+                copy.locked_until_ms > demanded.map_or(0, |until| until.end_ms(copy.arrived_ms)).max(time.earliest_ms)
+            };
+            outdated.retain(|(here, there)| there.is_copy() || goes_back(here));
+        }
+        each(&outdated, |(here, there)| self.update(here, there).boxed_local()).await
+    }
+
+    async fn update(&self, original: &Root, copy: &Root) -> Result<()> {
         let updating = async {
             if copy.locked_until_ms < original.locked_until_ms {
                 self.target.lock(&copy.key, copy.version, Until::At { time_ms: original.locked_until_ms }).await?;
             }
-            if must_amend(original, copy, self.options) {
+            if must_amend(original, copy, &self.from, self.options) {
                 let amendment = Amendment::hold(copy, original.held_until_ms);
-                let amend = Some(Amendment { annotation: original.annotation.clone(), ..amendment });
+                let amend = Some(Amendment {
+                    annotation: original.annotation.clone(),
+                    was_held_until_ms: Some(copy.held_until_ms),
+                    is_copied: true,
+                    ..amendment
+                });
                 self.target.change(&copy.key, Change { amend, ..Change::default() }).await?;
             }
             Ok(Some(Synced::Updated(copy.clone())))
@@ -99,45 +121,9 @@ impl Run<'_> {
         }
     }
 
-    /// Deletes a copy if its original has been deleted, and the key's newest version has been copied. The listings prove
-    /// neither, since both grids may have changed while they were made.
-    pub async fn delete(&self, copy: &Root) -> Result<()> {
-        let deleting = async {
-            let (source, key) = (&self.source.client, &copy.key);
-            let (left, there) =
-                try_join(versions_of(source, &self.from, key), versions_of(self.target, &self.to, key)).await?;
-            // What came from the target and is not there, the target has deleted itself.
-            let newest = left.iter().filter(|root| !comes_from(root, &self.to)).max_by_key(|root| root.order());
-            if newest.is_some_and(|newest| there.iter().all(|root| root.id != newest.id))
-                || !self.is_gone(copy, &left).await?
-            {
-                return Ok(None);
-            }
-            // Asking anyway would put an attempt on a lock into the audit log, in every run.
-            if copy.is_locked(0) && copy.is_locked(self.target.time_ms(&copy.key).await?) {
-                return Ok(Some(Synced::Locked(copy.clone())));
-            }
-            self.target.delete(&copy.key, Deletion::of(copy)).await?;
-            Ok(Some(Synced::Deleted(copy.clone())))
-        };
-        self.settle(copy, deleting.await)
-    }
-
-    /// Whether the source has deleted this version, rather than lost it. `left` is what it has just listed for the key.
-    async fn is_gone(&self, root: &Root, left: &[Root]) -> Result<bool> {
-        if left.iter().any(|other| other.id == root.id) {
-            return Ok(false);
-        }
-        // Asked afterwards, since a gateway that has listed a new supernode knows that the old one was abandoned.
-        let abandoned_ms = self.source.client.grid_info().await?.abandoned_ms(&root.key);
-        Ok(abandoned_ms.is_none_or(|time_ms| root.time_ms > time_ms.saturating_add(MAX_SKEW_MS)))
-    }
-
     /// A version that cannot be read is no failure if it has been deleted meanwhile.
     async fn has_just_gone(&self, root: &Root) -> bool {
-        let left = self.source.unless_down(versions_of(&self.source.client, &self.from, &root.key)).await;
-        let Ok(Some(left)) = left else { return false };
-        self.is_gone(root, &left).await.unwrap_or(false)
+        self.deleted_at_source(&[root]).await.is_ok_and(|deleted| deleted.contains(&root.id))
     }
 }
 
@@ -150,10 +136,4 @@ async fn patiently<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) ->
         }
     }
     attempt().await
-}
-
-async fn versions_of(client: &Client, info: &GridInfo, key: &Key) -> Result<Vec<Root>> {
-    let request = ListRequest { prefix: key.to_string(), all_versions: true, for_one_key: true, ..Default::default() };
-    let of_key = client.pages(request).try_take_while(|root| ready(Ok(root.key == *key)));
-    of_key.try_filter(|root| ready(root.domain == info.domain)).try_collect().await
 }

@@ -98,6 +98,9 @@ fn describe(act: &Act) -> String {
         Act::Ordered(AdminCommand::SetDomain { changes, .. }) => {
             format!("chose {}", Vec::from_iter(changes.iter().map(super::domain::describe)).join(", and "))
         }
+        Act::Ordered(AdminCommand::NameDomain { domain, number }) => {
+            format!("gave domain {} the name {domain}", number.0)
+        }
         Act::Ordered(AdminCommand::RemoveDomain { domain, .. }) => format!("removed the domain {domain}"),
         Act::Ordered(AdminCommand::Expect { name, every: None, .. }) => format!("expects no backups of {name}"),
         Act::Ordered(AdminCommand::Expect { name, every: Some(every), .. }) => {

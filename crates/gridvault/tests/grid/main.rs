@@ -31,6 +31,7 @@ mod nights;
 mod odd_files;
 mod old_releases;
 mod packaging;
+mod paired_domains;
 mod power_cuts;
 mod restless_trees;
 mod restoring;

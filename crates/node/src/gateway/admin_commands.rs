@@ -25,7 +25,7 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault,
     access::{
-        AwaitRevocation, FreeDomains, Issue, ReadAuditEvents, ReadDomains, ReadIdleDomains, ReadTokens,
+        AwaitRevocation, FreeDomains, Issue, NameDomain, ReadAuditEvents, ReadDomains, ReadIdleDomains, ReadTokens,
         StoreAuditEvents,
     },
     control::Submit,
@@ -82,6 +82,7 @@ impl AdminCommands<'_> {
             }
             AdminCommand::RevokeToken { name, serial } => return self.revoke_token(name, serial).await,
             AdminCommand::RemoveDomain { domain, number } => self.remove_domain(domain, number).await,
+            AdminCommand::NameDomain { domain, number } => self.name_domain(domain, number).await,
             AdminCommand::Set { mut setting, ticket } => {
                 if let Setting::Placement { domain, number, .. } | Setting::Domain { domain, number, .. } = &mut setting
                 {
@@ -251,6 +252,14 @@ impl AdminCommands<'_> {
         let reply = self.submit_audited(AdminCommand::RemoveDomain { domain: name, number }).await?;
         let free = || self.router.ask_leader_of(ADMIN_ADDRESS, |leader| FreeDomains { leader, domains: vec![number] });
         retries().run(free).await.map(|()| reply)
+    }
+
+    async fn name_domain(&self, name: String, domain: Domain) -> Result<AdminReply> {
+        NewToken::check_name(&name)?;
+        Grant::clone(self.grant).within(domain)?;
+        let audit_event = self.audit_event(AdminCommand::NameDomain { domain: name.clone(), number: domain }).await?;
+        let request = |leader| NameDomain { leader, name: name.clone(), domain, audit_event: audit_event.clone() };
+        self.router.retries().run(|| self.router.ask_leader_of(ADMIN_ADDRESS, request)).await.map(|()| AdminReply::Done)
     }
 
     async fn is_empty(&self, domain: Domain) -> Result<bool> {

@@ -219,7 +219,12 @@ mod tests {
             Some(Amendment { version, was, was_held_until_ms: None, annotation, held_until_ms: 0, is_copied: false });
         let key = "k".repeat(MAX_KEY_BYTES).parse().unwrap();
         let request = RootRequest { amend, ..RootRequest::blank(RequestId([0; 16]), Epoch(1), key) };
-        let record = Record::Root { request: request.into(), stamp: Default::default(), arrived_ms: 0 };
+        let record = Record::Root {
+            request: request.into(),
+            stamp: Default::default(),
+            arrived_ms: 0,
+            context: Default::default(),
+        };
         assert!(frame::encode(&record).len() <= Item::Record(record).weight());
     }
 

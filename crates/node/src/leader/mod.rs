@@ -10,7 +10,7 @@
 //! | `Vouch` | Gateways that check a tree | `vouching.rs` |
 //! | `WriteRoot`, `LookUp`, `List`, `ListConfirmed` | Gateways, about roots | `requests.rs` |
 //! | `TakeTicket`, `VoidTickets` | Gateways, for clients that must stop late root requests | `tickets.rs` |
-//! | `Issue`, `ReadTokens`, `ReadDomains`, `ReadIdleDomains`, `FreeDomains` | Gateways, about access tokens | `requests.rs` |
+//! | `Issue`, `ReadTokens`, `ReadDomains`, `ReadIdleDomains`, `FreeDomains`, `NameDomain` | Gateways, about access tokens | `requests.rs` |
 //! | `StoreAuditEvents`, `ReadAuditEvents` | Gateways, about the audit log | `requests.rs` |
 //! | `Suspect`, `Unreadable` | Readers that found a corrupt fragment, or too few good ones | [`Reach`] |
 //! | `ReadUsage`, `ReadNames` | The coordinator, about what domains hold | This file |

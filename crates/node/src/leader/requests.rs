@@ -14,13 +14,13 @@ use gridvault_block::{Address, Domain, Epoch, Receipt, ReceiptKey};
 use gridvault_protocol::{
     invariant,
     locate::{BlockLocation, how_many_fit, pointers_among},
-    manifest::{Record, Stamp},
+    manifest::{Record, RootContext, Stamp},
     map::{self, Map},
     state::{ADMIN_ADDRESS, Hint, Hints, Offer, Outcome, ShapeSummary, State, Tokens, home_of},
 };
 use gridvault_wire::{
     Fault,
-    access::{FreeDomains, Issue, ReadAuditEvents, ReadDomains, ReadTokens, StoreAuditEvents},
+    access::{FreeDomains, Issue, NameDomain, ReadAuditEvents, ReadDomains, ReadTokens, StoreAuditEvents},
     jobs::ChangeJob,
     leader::{
         AddHint, Admit, Announce, BlockData, BlockWrite, FindHints, Locate, Located, Query, Renew, Share, Turn, Write,
@@ -297,7 +297,10 @@ impl Leader {
         let outcome = match state.roots.screen_on_arrival(&request, &stamp, state.epoch(), self.chain.peers.any_full())
         {
             Ok(()) => {
-                self.sequencer.record_at(pace, Record::Root { request: Box::new(request), stamp, arrived_ms }).await?
+                let context = RootContext { grid: map.grid.0 }.into();
+                self.sequencer
+                    .record_at(pace, Record::Root { request: Box::new(request), stamp, arrived_ms, context })
+                    .await?
             }
             // This answer needs no batch, so as for a lookup a quorum must confirm that the term has not ended (R7).
             Err(outcome) => self.chain.peers.confirm().await.map(|()| *outcome)?,
@@ -410,6 +413,15 @@ impl Leader {
             Outcome::Issued(grant) => Ok(*grant),
             Outcome::Refused(error) => Err(error.into()),
             _ => Err(Fault::Fenced),
+        }
+    }
+
+    pub async fn name_domain(&self, NameDomain { name, domain, audit_event, .. }: NameDomain) -> Result<(), Fault> {
+        self.check_keeps_tokens()?;
+        self.ready_for_writers().await?.0.access.admits_author_of(&audit_event)?;
+        match self.sequencer.record(Record::NameDomain { name, domain, audit_event: audit_event.into() }).await? {
+            Outcome::Refused(error) => Err(error.into()),
+            _ => Ok(()),
         }
     }
 

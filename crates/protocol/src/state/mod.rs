@@ -48,7 +48,7 @@ pub use self::{
     tokens::{ADMIN_ADDRESS, Tokens},
 };
 use crate::{
-    manifest::{ContainerId, Location, Manifest, Record, Shape, Stamp, rewritten},
+    manifest::{ContainerId, Location, Manifest, Record, RootContext, Shape, Stamp, rewritten},
     map::{Position, Term},
     prefix::Prefix,
     report::Contents,
@@ -123,12 +123,18 @@ impl State {
             }
             Record::Touch { address, oldest_receipt } => return self.touch(*address, *oldest_receipt),
             Record::CloseContainer => self.index.close(),
-            Record::Root { request, stamp, arrived_ms } => {
-                return self.apply_root(request, stamp, *arrived_ms, |root| root);
+            Record::Root { request, stamp, arrived_ms, context } => {
+                return self.apply_root(request, stamp, *arrived_ms, context, |root| root);
             }
             Record::Root10 { request, stamp, arrived_ms } => {
                 let fill_in = |root| crate::stored::ten::fill_in(root, stamp.by.role);
-                return self.apply_root(&(**request).clone().into(), stamp, *arrived_ms, fill_in);
+                return self.apply_root(
+                    &(**request).clone().into(),
+                    stamp,
+                    *arrived_ms,
+                    &RootContext::default(),
+                    fill_in,
+                );
             }
             Record::Job { change, time_ms, audit_event } => match self.roots.jobs.change(change, *time_ms) {
                 Ok(true) => audit_event.iter().for_each(|it| self.roots.audit_events.add(*it.clone())),
@@ -141,6 +147,10 @@ impl State {
                 let issued = issued.inspect(|_| self.roots.audit_events.add(*audit_event.clone()));
                 return issued.map_or_else(Outcome::Refused, |grant| Outcome::Issued(grant.into()));
             }
+            Record::NameDomain { name, domain, audit_event } => match self.tokens.name(name, *domain) {
+                Ok(()) => self.roots.audit_events.add(*audit_event.clone()),
+                Err(error) => return Outcome::Refused(error),
+            },
             Record::FreeTokens { revoked, domains } => {
                 self.tokens.free(revoked, domains);
                 revoked.iter().for_each(|token| _ = self.roots.jobs.expectations.remove(token));
@@ -179,6 +189,7 @@ impl State {
         request: &RootRequest,
         stamp: &Stamp,
         arrived_ms: u64,
+        context: &RootContext,
         fill_in: impl Fn(Root) -> Root,
     ) -> Outcome {
         let is_a_new_backup = request.retain.is_some() && self.roots.requests.answer(request, &stamp.by).is_none();
@@ -187,7 +198,11 @@ impl State {
         let doomed = self.roots.versions_to_delete(&stamp.by, request).next().filter(|_| may_end_a_job);
         let losing = doomed.filter(|it| matches!(it.facts.kind, Kind::Stream | Kind::Directory)).map(|it| it.domain);
         let finish = |root: Root| fill_in(Root { arrived_ms: root.arrived_ms.max(arrived_ms), ..root });
+        let is_own = |root: &&Root| root.facts.origin.as_ref().is_some_and(|origin| origin.grid == context.grid);
+        let returned =
+            Vec::from_iter(self.roots.versions_to_delete(&stamp.by, request).filter(is_own).map(|it| it.version));
         let outcome = self.roots.apply_with(request, stamp, self.epoch(), finish);
+        returned.into_iter().for_each(|version| self.roots.rebury_as_original((request.key.clone(), version)));
         match (&outcome, losing) {
             (Outcome::Rooted(Some(root)), _) if is_a_new_backup => self.roots.jobs.note_root(root, stamp.time_ms),
             (_, Some(domain)) if self.roots.look_up(&Grant::retention(domain), &request.key, None).is_none() => {

@@ -522,7 +522,7 @@ impl Roots {
             self.keys.get_mut(&key).into_iter().for_each(|history| history.live.remove(root.version));
             self.count(root, -1);
             self.note_change(root, -1);
-            self.bury(root, stamp.time_ms);
+            self.bury(root, stamp.time_ms, request.displace.as_ref().is_some_and(|it| it.is_copied));
         }
         if self.keys.get(&key).is_some_and(|history| history.live.is_empty()) {
             self.emptied.extend(self.keys.remove_with_key(&key));

@@ -146,7 +146,7 @@ pub fn pointer(number: u32, child: u32, location: Location, receipt: u64) -> Rec
 }
 
 pub fn root(request: RootRequest) -> Record {
-    Record::Root { request: Box::new(request), stamp: Default::default(), arrived_ms: 0 }
+    Record::Root { request: Box::new(request), stamp: Default::default(), arrived_ms: 0, context: Default::default() }
 }
 
 pub fn condemned(block: u32, epoch: u64) -> (Address, RefCount) {
@@ -260,7 +260,9 @@ pub(super) fn send(chain: &mut Chain, by: &Grant, request: RootRequest, is_full:
     let screened = chain.state.roots.screen(&request, &stamp, chain.state.epoch(), is_full).map(drop);
     assert_eq!(chain.state.roots.screen_on_arrival(&request, &stamp, chain.state.epoch(), is_full), screened);
     match screened {
-        Ok(()) => chain.append([Record::Root { request: request.into(), stamp, arrived_ms: 0 }]).remove(0),
+        Ok(()) => chain
+            .append([Record::Root { request: request.into(), stamp, arrived_ms: 0, context: Default::default() }])
+            .remove(0),
         Err(outcome) => *outcome,
     }
 }

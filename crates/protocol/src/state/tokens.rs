@@ -119,6 +119,18 @@ impl Tokens {
         self.domains = filtered(&self.domains, |_, domain| !idle.contains(domain));
     }
 
+    /// Gives a domain its name, unless either is taken.
+    pub(super) fn name(&mut self, name: &str, domain: Domain) -> Result<()> {
+        if let Some((other, _)) = self.domains().find(|it| (it.0 == name) != (it.1 == domain)) {
+            return Err(Error::Invalid(format!("the domain {other} has that name or that number")));
+        }
+        if self.bytes() > MAX_BYTES {
+            return Err(Self::full());
+        }
+        self.domains.insert(name.into(), domain);
+        Ok(())
+    }
+
     /// Creates a token. A name can be reused only if it still belongs to the token with the serial number `revoked`.
     pub(super) fn issue(&mut self, new: &NewToken, revoked: Option<Serial>, created_ms: u64) -> Result<Grant> {
         match self.named.get(&new.name) {
@@ -131,7 +143,10 @@ impl Tokens {
         if !self.has_room_for(new, revoked.is_some()) {
             return Err(Self::full());
         }
-        let Serial(serial) = self.next_serials().next().ok_or(Error::Invalid("no more tokens can be made".into()))?;
+        // A new domain gets its first token's number. After a rollback, one that has been named may have that already.
+        let is_free = |serial: &Serial| self.domains.values().all(|domain| domain.0 != serial.0);
+        let Serial(serial) =
+            self.next_serials().find(is_free).ok_or(Error::Invalid("no more tokens can be made".into()))?;
         self.last = Serial(serial);
         let domain = new.domain.clone().map(|name| *self.domains.entry(name).or_insert(Domain(serial)));
         let grant = Grant {
@@ -168,6 +183,17 @@ mod tests {
         assert!((0..10_000).any(|number| tokens.issue(&token(number, "p".repeat(2048)), None, 1).is_err()));
         let descendant = NewToken { name: "0".into(), role: Role::Admin, ..token(10_000, String::new()) };
         assert!(tokens.issue(&descendant, Some(Serial(1)), 1).is_ok());
+    }
+
+    #[test]
+    fn a_domain_that_is_named_again_shares_neither_its_name_nor_its_number() {
+        let mut tokens = Tokens::default();
+        for (name, number, is_named) in [("acme", 1, true), ("acme", 1, true), ("acme", 2, false), ("beta", 1, false)] {
+            assert_eq!(tokens.name(name, Domain(number)).is_ok(), is_named);
+        }
+        let (name, prefix, domain) = ("web1".into(), String::new(), Some("beta".into()));
+        let new = NewToken { request: 1, name, role: Role::Read, prefix, domain, longest_lock: None, room_bytes: None };
+        assert_eq!(tokens.issue(&new, None, 1).unwrap().domain, Domain(2));
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Two grids on one clock, each with a network of its own, for what `sync` does between them.
 
+mod mirror;
 mod story;
 mod unchecked;
 
@@ -7,7 +8,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use gridvault_api::{AdminCommand, DEFAULT_DOMAIN, DomainChange, Gateway, NewToken, Role, Root, Token};
+use gridvault_api::{
+    AdminCommand, DEFAULT_DOMAIN, Deletion, DomainChange, Gateway, KeptPolicy, NewToken, Role, Root, Token,
+    expiry::{PROBATION, Policy},
+};
 use gridvault_block::Salt;
 use gridvault_client::{Client, PutOptions, SyncOptions, Synced};
 use gridvault_wire::{
@@ -23,7 +27,7 @@ use crate::{
     grid::{Grid, Shape, within},
     rig::Rig,
     user::{HEALING_TIME, User, key},
-    world::{ProcessFault, World},
+    world::{ProcessFault, Registers, SimDisk, Snapshot, World},
 };
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -41,6 +45,9 @@ pub struct Site {
     /// Has an administrator's token.
     pub client: Client,
 }
+
+/// All disks of a site, and its registry.
+pub struct Past(Vec<Snapshot>, Registers);
 
 impl Sites {
     /// Returns once both grids have formed, and the default domain of each may hold copies of the other's.
@@ -114,6 +121,17 @@ impl Site {
         self.client.put_bytes(&key(name), content.clone(), PutOptions::default()).await.expect("a backup").root
     }
 
+    /// Backs new data up with a new client, which has seen no epoch that a rollback has undone. It records its epoch, by
+    /// which a policy orders the versions of different keys.
+    pub async fn add_version(&self, name: &str) -> Root {
+        let options = PutOptions { uptime: Some(|| (0, Duration::ZERO)), ..PutOptions::default() };
+        self.client_as(Role::Write).put_bytes(&key(name), self.data(3000), options).await.expect("a backup").root
+    }
+
+    pub async fn delete(&self, root: &Root) {
+        self.client_as(Role::Write).delete(&root.key, Deletion::of(root)).await.expect("a deletion");
+    }
+
     pub async fn restore(&self, name: &str) -> gridvault_client::Result<Bytes> {
         self.client.get_bytes(&self.client.look_up(&key(name), None).await?).await.map(Bytes::from)
     }
@@ -163,6 +181,51 @@ impl Site {
 
     pub fn skip_to_tomorrow(&self) {
         self.grid.world.skip_to(self.grid.world.wall_clock_ms() + 24 * 3600 * 1000);
+    }
+
+    /// Lets so much time pass that no version is on probation any more, and has the policies applied.
+    pub async fn outlast_probation(&self) {
+        self.grid.world.skip_to(self.grid.world.wall_clock_ms() + PROBATION.as_millis() as u64);
+        self.skip_to_tomorrow();
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        self.carry_out(AdminCommand::ConfirmClocks { time_ms: self.grid.world.wall_clock_ms() }).await;
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        self.collect().await;
+    }
+
+    /// Sets a policy for one key, or for all keys under a `prefix` that ends with a slash together.
+    pub async fn keep_last(&self, prefix: &str, last: usize) {
+        let policy = KeptPolicy {
+            keep: Policy { last, ..Policy::default() },
+            timezone: "UTC".into(),
+            together: prefix.ends_with('/'),
+        };
+        let changes = vec![DomainChange::Policy { prefix: prefix.into(), policy: Some(policy) }];
+        self.carry_out(AdminCommand::SetDomain { domain: DEFAULT_DOMAIN.into(), number: None, changes }).await;
+    }
+
+    pub async fn snapshot(&self) -> Past {
+        self.while_off(|disks| Past(disks.iter().map(|disk| disk.snapshot()).collect(), self.grid.registry.snapshot()))
+            .await
+    }
+
+    pub async fn roll_back(&self, Past(snapshots, registers): Past) {
+        self.while_off(|disks| {
+            disks.iter().zip(snapshots).for_each(|(disk, snapshot)| disk.roll_back(snapshot));
+            self.grid.restore_registry(registers);
+            self.grid.start_checks_anew();
+        })
+        .await
+    }
+
+    async fn while_off<T>(&self, act: impl FnOnce(Vec<Arc<SimDisk>>) -> T) -> T {
+        self.strike(&self.grid.machines(), ProcessFault::PowerOff);
+        // Writes to the registry may still be on their way.
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        let outcome = act(self.grid.nodes().iter().flat_map(|node| self.grid.disks(node)).collect());
+        self.grid.calm();
+        expect(self.operator.wait_until_settled().await);
+        outcome
     }
 
     /// Delays every message, and so makes a sync last.

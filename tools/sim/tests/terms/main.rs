@@ -20,6 +20,7 @@ mod last_known;
 mod leaderless;
 mod lost_blocks;
 mod majorities;
+mod mirror;
 mod old_copies;
 mod packed;
 mod presumed_lost;

@@ -14,13 +14,13 @@ use tokio::time::sleep;
 
 use crate::key;
 
-fn sites() -> Sites {
+pub fn sites() -> Sites {
     let mut shape = Shape { leaf_bytes: 4096, window_bytes: 64 << 10, ..Shape::default() };
     shape.settings.container_bytes = 1 << 20;
     Sites::new(7, shape)
 }
 
-async fn sync(source: &Site, target: &Site) -> Vec<Synced> {
+pub async fn sync(source: &Site, target: &Site) -> Vec<Synced> {
     source.sync_to(target, &SyncOptions::default()).await.unwrap()
 }
 
@@ -30,7 +30,7 @@ async fn set(site: &Site, change: DomainChange) {
     sleep(Duration::from_secs(10)).await;
 }
 
-fn numbers(roots: &[Root]) -> Vec<u64> {
+pub fn numbers(roots: &[Root]) -> Vec<u64> {
     roots.iter().map(|root| root.version.0).collect()
 }
 

@@ -106,6 +106,9 @@ impl Set {
         if let Some(path) = &self.copies_from {
             let asking = copies_of(grid, path);
             changes.extend(asking.await.with_context(|| format!("cannot ask the grid of {}", path.display()))?);
+            name_if_nameless(client, name, &changes)
+                .await
+                .with_context(|| format!("cannot change the domain {name}"))?;
         }
         if !changes.is_empty() {
             execute(AdminCommand::SetDomain { domain: name.into(), number: None, changes: changes.clone() }).await?;
@@ -117,6 +120,19 @@ impl Set {
         }
         Ok(())
     }
+}
+
+/// If there is no domain with this name, and the copies are of one of this grid that has none, that one gets it.
+async fn name_if_nameless(client: &Client, name: &str, changes: &[DomainChange]) -> anyhow::Result<()> {
+    let (grid, named) = (client.grid_info().await?.salt_of_grid(), super::list(client).await?);
+    let mut own = changes.iter().filter_map(|change| match change {
+        DomainChange::CopiesOf(salt) => grid.domain_with(*salt),
+        _ => None,
+    });
+    if let Some(number) = own.find(|own| named.iter().all(|(other, info)| other != name && info.number != *own)) {
+        client.execute(AdminCommand::NameDomain { domain: name.into(), number }).await?;
+    }
+    Ok(())
 }
 
 /// That domain may hold copies of others, and those may be copied on.

@@ -38,7 +38,7 @@ pub async fn run(routes: &mut Routes<'_>, options: &SyncOptions, args: &Args) ->
         tokio::spawn(gridvault_monitor::serve(listener, Default::default(), follower.clone()));
     }
     loop {
-        let (began, tally) = (Instant::now(), Tally::new(routes, args.json));
+        let (began, tally) = (Instant::now(), Tally::new(routes, args));
         match sync_once(routes, options, &tally).await {
             Ok(()) => *follower.in_step_at.lock() = began,
             Err(error) => note(format_args!("gridvault: {error:#}")),

@@ -1,6 +1,7 @@
 //! `gridvault sync`: copies backups to a second grid.
 
 mod follow;
+mod pairing;
 mod routes;
 mod tally;
 
@@ -10,7 +11,10 @@ use anyhow::Context;
 use futures::{StreamExt, stream};
 use gridvault_client::{SyncOptions, SyncProgress};
 
-use self::{routes::Routes, tally::Tally};
+use self::{
+    routes::{Route, Routes},
+    tally::Tally,
+};
 use super::console::{self, note, size};
 use crate::{connect::GridArgs, units::parse_duration};
 
@@ -24,7 +28,7 @@ pub struct Args {
     /// The client's configuration for the grid that is to hold the copies
     #[arg(long, value_name = "CONFIG")]
     to: PathBuf,
-    /// The domain at each end whose token is an administrator's [default: each domain, into the one of its name]
+    /// The domain at each end whose token is an administrator's [default: each domain, into the one that holds its copies]
     #[arg(long, value_name = "D")]
     domain: Option<String>,
     /// Keep running, and copy new versions as they appear. No version is then returned to the grid that it came from
@@ -68,7 +72,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     if args.follow {
         return follow::run(&mut routes, &options, &args).await;
     }
-    let tally = Tally::new(&routes, args.json);
+    let tally = Tally::new(&routes, &args);
     let show = |bar: &indicatif::ProgressBar| show_progress(bar, &options.progress);
     let outcome = console::showing(console::bar(Some(0)), show, sync_once(&mut routes, &options, &tally)).await;
     tally.sum_up().and(outcome)
@@ -82,14 +86,16 @@ fn show_progress(bar: &indicatif::ProgressBar, progress: &SyncProgress) {
 
 /// Syncs every domain, even if some fail. Succeeds only if the target has all that it should.
 async fn sync_once(routes: &mut Routes<'_>, options: &SyncOptions, tally: &Tally) -> anyhow::Result<()> {
-    let names = routes.refresh().await.context("cannot sync")?;
+    let all = routes.refresh().await.context("cannot sync")?;
     let routes = &*routes;
-    let sync = async |name: &String| {
-        let (source, target) = routes.open(name).await?;
-        anyhow::Ok(source.sync_to(target, options, &|synced| tally.note(name, synced)).await?)
+    let sync = async |route: &Route| {
+        routes.open(route).await?;
+        anyhow::Ok(route.source.sync_to(&route.target, options, &|synced| tally.note(route, synced)).await?)
     };
-    let syncs =
-        names.iter().map(async |name| sync(name).await.with_context(|| format!("cannot sync the domain {name}")));
+    let syncs = all.into_iter().map(async |route| {
+        let route = route?;
+        sync(&route).await.with_context(|| format!("cannot sync the domain {}", route.name))
+    });
     let outcomes: Vec<_> = stream::iter(syncs).buffer_unordered(DOMAINS_AT_ONCE).collect().await;
     let mut failures = outcomes.into_iter().chain([tally.verdict()]).filter_map(Result::err);
     let first = failures.next();

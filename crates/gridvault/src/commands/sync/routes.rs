@@ -1,16 +1,23 @@
-//! Which domain of the source a sync copies into which domain of the target.
+//! The two ends of a sync, and a pair of clients for each domain that it copies.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use anyhow::{Context, bail, ensure};
-use futures::future::try_join;
-use gridvault_api::{AdminCommand, DomainChange, DomainInfo, Error, NewToken, Role};
+use anyhow::{Context, anyhow, bail, ensure};
+use futures::{FutureExt, TryFutureExt, future::try_join};
+use gridvault_api::{AdminCommand, DomainChange, DomainInfo, Error, GridInfo, ListRequest, NewToken, Role};
+use gridvault_block::{Domain, Salt};
 use gridvault_client::Client;
 use gridvault_grpc::{ClientConfig, Traffic};
 use tokio::time::{sleep, timeout};
 
-use super::Args;
-use crate::{commands::domain, connect::GridArgs};
+use super::{
+    Args,
+    pairing::{Domains, Identity, Partner, name_is_taken},
+};
+use crate::{
+    commands::{console::note, domain},
+    connect::GridArgs,
+};
 
 /// One of the two grids.
 pub struct End {
@@ -35,11 +42,28 @@ impl End {
         self.config.grant().is_none_or(|grant| grant.role == Role::Admin)
     }
 
-    fn within(&self, grid: &GridArgs, domain: &DomainInfo) -> anyhow::Result<Client> {
+    fn within(&self, grid: &GridArgs, domain: Domain) -> anyhow::Result<Client> {
         match self.is_admin() {
-            true => grid.client_within(&self.config, domain.number, self.traffic.clone()),
+            true => grid.client_within(&self.config, domain, self.traffic.clone()),
             false => Ok(self.client.clone()),
         }
+    }
+
+    /// What the token sees. Any but an administrator's has one domain, whether or not that is `listed`.
+    fn domains(&self, info: &GridInfo, listed: BTreeMap<String, DomainInfo>) -> Domains {
+        let salt = info.salt_of_grid();
+        let identity = |(name, DomainInfo { number, settings, .. })| Identity {
+            name: Some(name),
+            number,
+            salts: [vec![salt.of_domain(number)], settings.other_salts].concat(),
+        };
+        let all = match self.is_admin() {
+            true => listed.into_iter().map(identity).collect(),
+            false => {
+                vec![Identity { name: listed.into_keys().next(), number: info.domain, salts: info.salts().collect() }]
+            }
+        };
+        Domains { salt, all }
     }
 
     /// A domain comes into being with its first token, and outlives it.
@@ -64,16 +88,24 @@ pub struct Routes<'a> {
     grid: &'a GridArgs,
     pub source: End,
     pub target: End,
-    /// That of `--domain`.
-    named: Option<String>,
-    /// A client for each end, by the name of the source's domain.
-    clients: BTreeMap<String, (Client, Client)>,
-    /// The numbers of the two domains that those act in. A name may be given to a new domain.
-    numbers: BTreeMap<String, [u32; 2]>,
+    args: &'a Args,
+    /// A client for each end, by the numbers of the domains that the two act in.
+    clients: BTreeMap<[Domain; 2], (Client, Client)>,
+}
+
+/// From one domain of the source to its partner.
+pub struct Route {
+    /// That of the source's domain, or else of its partner.
+    pub name: String,
+    pub partner: String,
+    pub source: Client,
+    pub target: Client,
+    /// Those of the source's domain.
+    salts: Vec<Salt>,
 }
 
 impl<'a> Routes<'a> {
-    pub fn new(grid: &'a GridArgs, args: &Args) -> anyhow::Result<Self> {
+    pub fn new(grid: &'a GridArgs, args: &'a Args) -> anyhow::Result<Self> {
         let config = ClientConfig::read(&args.to).with_context(|| format!("cannot read {}", args.to.display()))?;
         let (source, target) = (End::new(grid, grid.config()?)?, End::new(grid, config)?);
         // The grid would refuse too, but only once a tree has been sent, or there is something to delete.
@@ -81,8 +113,7 @@ impl<'a> Routes<'a> {
             let act = if args.deletions { "follow deletions" } else { "store copies, which takes the role copy" };
             grant.require(Role::Admin, act)?;
         }
-        let (clients, numbers) = Default::default();
-        Ok(Self { grid, source, target, named: args.domain.clone(), clients, numbers })
+        Ok(Self { grid, source, target, args, clients: BTreeMap::new() })
     }
 
     /// The lower of the two ends' limits.
@@ -103,68 +134,137 @@ impl<'a> Routes<'a> {
         Ok(prefix)
     }
 
-    /// Finds the source's domains that are to be copied just now, and returns their names.
-    pub async fn refresh(&mut self) -> anyhow::Result<Vec<String>> {
-        let (source, target, named) = (&self.source, &self.target, self.named.as_ref());
-        let survey = async |end: &End, which: &str| {
-            let grid = async { Ok(end.client.grid_info().await?.grid) };
-            try_join(grid, domain::list(&end.client)).await.with_context(|| format!("at the {which}"))
-        };
-        let ((here, mut from), (there, mut to)) = try_join(survey(source, "source"), survey(target, "target")).await?;
-        ensure!(here != there, "the source and the target are the same grid");
-        if let Some(name) = named {
-            from.retain(|other, _| other == name || !source.is_admin());
-            let is_known =
-                from.contains_key(name) || !source.is_admin() && (target.is_admin() || to.contains_key(name));
-            ensure!(is_known, "there is no domain named {name:?}; see `gridvault domain list`");
+    /// Finds the source's domains that are to be copied just now, and for each its partner, or why it has none.
+    pub async fn refresh(&mut self) -> anyhow::Result<Vec<anyhow::Result<Route>>> {
+        let (source, target) = (&self.source, &self.target);
+        let at_source = try_join(source.client.grid_info(), source.client.domains_unless_down());
+        let at_target = try_join(target.client.grid_info().err_into(), domain::list(&target.client));
+        let ((here, listed), (there, theirs)) =
+            try_join(at_source.map(|it| it.context("at the source")), at_target.map(|it| it.context("at the target")))
+                .await?;
+        ensure!(here.grid != there.grid, "the source and the target are the same grid");
+        let are_names_known = listed.is_some();
+        let (mut from, mut to) = (source.domains(&here, listed.unwrap_or_default()), target.domains(&there, theirs));
+        if source.is_admin() {
+            from.add_those_copied_to(&to);
         }
-        let mut names = Vec::new();
-        for (name, own) in from {
-            let theirs =
-                if target.is_admin() { named.unwrap_or(&name) } else { to.keys().next().unwrap_or(&name) }.clone();
-            if target.is_admin() && !to.contains_key(&theirs) {
-                target.create_domain(&theirs).await.with_context(|| format!("cannot make the domain {theirs}"))?;
-                to = domain::list(&target.client).await?;
-            }
-            let theirs = to.get(&theirs).context("the target's domain has been removed")?;
-            let numbers = [own.number.0, theirs.number.0];
-            if self.numbers.get(&name) != Some(&numbers) {
-                self.clients.insert(name.clone(), (source.within(self.grid, &own)?, target.within(self.grid, theirs)?));
-                self.numbers.insert(name.clone(), numbers);
-            }
+        let holder = |own: &Identity| to.all.iter().find(|it| it.salts.contains(&own.salts[0]));
+        let name_of = |own: &Identity| own.name.clone().or_else(|| holder(own)?.name.clone());
+        let mut chosen = Vec::from_iter(from.all.into_iter().map(|own| (name_of(&own), own)));
+        if let Some(named) = &self.args.domain {
+            chosen.retain(|(name, _)| name.as_ref() == Some(named) || !source.is_admin());
+            let is_known = chosen.iter().any(|(name, _)| name.as_ref() == Some(named))
+                || !source.is_admin() && (target.is_admin() || to.named(named).is_some());
+            ensure!(is_known || !are_names_known, "there is no domain named {named:?}; see `gridvault domain list`");
+        } else if source.is_admin() && !target.is_admin() {
             // An administrator sees many domains, and a copy token is for those that its domain takes copies of.
-            let must_choose = source.is_admin() && !target.is_admin() && named.is_none();
-            let (reader, writer) = &self.clients[&name];
-            if !must_choose || writer.grid_info().await?.has_salt(reader.grid_info().await?.salt) {
-                names.push(name);
-            }
-        }
-        if names.is_empty() {
+            chosen.retain(|(_, own)| holder(own).is_some());
             let why = "the target's domain takes no copies from this grid; see `gridvault domain set --copies-from`";
-            bail!(Error::Denied(why.into()));
+            ensure!(!chosen.is_empty(), Error::Denied(why.into()));
         }
-        Ok(names)
+        let may_miss_some = source.is_admin() && target.is_admin() && self.args.domain.is_none() || chosen.is_empty();
+        let mut routes =
+            Vec::from_iter((may_miss_some && !are_names_known).then(|| {
+                Err(anyhow!("the source cannot list its domains, so those that were never copied are left out"))
+            }));
+        for (name, own) in chosen {
+            let shown = name.clone().unwrap_or_else(|| format!("#{}", own.number.0));
+            let known = self.clients.len();
+            let route = self.route(own.clone(), name, &shown, &mut to).await;
+            if route.is_ok() && own.name.is_none() && are_names_known && self.clients.len() > known {
+                note(format_args!(
+                    "The source has removed or lost a domain of which {shown} holds copies. A sync back returns it. If \
+                     its tenant has left, see `gridvault domain rm` at the target."
+                ));
+            }
+            routes.push(route.with_context(|| format!("cannot sync the domain {shown}")));
+        }
+        Ok(routes)
     }
 
-    /// The clients for a domain that [`Self::refresh`] has named. An administrator's target is given the salts that it lacks.
-    pub async fn open(&self, name: &str) -> anyhow::Result<&(Client, Client)> {
-        let clients @ (source, target) = &self.clients[name];
-        if self.target.is_admin() {
-            let (from, to) = try_join(source.grid_info(), target.grid_info()).await?;
-            if !from.salts().all(|salt| to.has_salt(salt)) {
-                let domain = self.named.as_deref().unwrap_or(name).into();
-                let changes = from.salts().map(DomainChange::CopiesOf).collect();
-                self.target.client.execute(AdminCommand::SetDomain { domain, number: None, changes }).await?;
-                let spreading = async {
-                    while target.grid_info().await.map(|to| !from.salts().all(|salt| to.has_salt(salt)))? {
-                        sleep(Duration::from_millis(100)).await;
-                    }
-                    anyhow::Ok(())
-                };
-                let late = Error::Unavailable("the target's gateway has not learnt of the new setting".into());
-                timeout(self.grid.timeout(), spreading).await.or(Err(late))??;
+    async fn route(
+        &mut self,
+        own: Identity,
+        name: Option<String>,
+        shown: &str,
+        to: &mut Domains,
+    ) -> anyhow::Result<Route> {
+        let theirs = match self.target.is_admin() {
+            true => {
+                self.partner(
+                    &own,
+                    &self.args.domain.clone().or(name).context("its name is unknown; give one with --domain")?,
+                    to,
+                )
+                .await?
             }
+            false => to.all[0].clone(),
+        };
+        let numbers = [own.number, theirs.number];
+        if !self.clients.contains_key(&numbers) {
+            let (source, target) =
+                (self.source.within(self.grid, own.number)?, self.target.within(self.grid, theirs.number)?);
+            let is_a_guess =
+                self.source.is_admin() && self.target.is_admin() && own.name.is_some() && own.name != theirs.name;
+            ensure!(
+                !is_a_guess || !source.is_a_stranger_to(&target).await?,
+                "its identity pairs it with the target's domain {}, but the two have no version in common, as after a \
+                 grid was put back from a snapshot. If they are one tenant's, sync with a token of either domain",
+                theirs.name.unwrap_or_default()
+            );
+            self.clients.insert(numbers, (source, target));
         }
-        Ok(clients)
+        let (source, target) = self.clients[&numbers].clone();
+        Ok(Route { name: shown.into(), source, target, salts: own.salts, partner: theirs.name.unwrap_or_default() })
+    }
+
+    /// The domain of an administrator's target that is to hold the copies of `own`. It is made or named if need be.
+    async fn partner(&self, own: &Identity, name: &str, to: &mut Domains) -> anyhow::Result<Identity> {
+        let is_chosen = own.name.as_deref().is_some_and(|own| own != name);
+        // With `--domain`, a token's domain goes into one of another name.
+        if let Some(chosen) = to.named(name).filter(|_| is_chosen) {
+            return Ok(chosen.clone());
+        }
+        match to.partner_of(own, name)? {
+            Partner::Kin(theirs) if is_chosen => {
+                bail!("the target keeps its copies in the domain {}", theirs.name.as_deref().unwrap_or_default())
+            }
+            Partner::Kin(theirs) => return Ok(theirs.clone()),
+            Partner::Namesake(theirs) => {
+                let any = ListRequest { limit: 1, ..ListRequest::default() };
+                let page = self.target.within(self.grid, theirs.number)?.list_page(&any).await?;
+                ensure!(page.roots.is_empty(), name_is_taken(name));
+                return Ok(theirs.clone());
+            }
+            Partner::Nameless(number) => {
+                ensure!(!self.args.follow, "the target has removed or lost it; a sync without --follow returns it");
+                self.target.client.execute(AdminCommand::NameDomain { domain: name.into(), number }).await?;
+            }
+            Partner::Missing => self.target.create_domain(name).await.context("cannot make it at the target")?,
+        }
+        let client = &self.target.client;
+        *to = self.target.domains(&client.grid_info().await?, domain::list(client).await?);
+        to.named(name).cloned().context("the target's domain has been removed")
+    }
+
+    /// Gives an administrator's target the salts that it lacks.
+    pub async fn open(&self, Route { target, salts, partner, .. }: &Route) -> anyhow::Result<()> {
+        let has_all = async || target.grid_info().await.map(|to| salts.iter().all(|salt| to.has_salt(*salt)));
+        if self.target.is_admin() && !has_all().await? {
+            let changes = salts.iter().copied().map(DomainChange::CopiesOf).collect();
+            self.target
+                .client
+                .execute(AdminCommand::SetDomain { domain: partner.clone(), number: None, changes })
+                .await?;
+            let spreading = async {
+                while !has_all().await? {
+                    sleep(Duration::from_millis(100)).await;
+                }
+                anyhow::Ok(())
+            };
+            let late = Error::Unavailable("the target's gateway has not learnt of the new setting".into());
+            timeout(self.grid.timeout(), spreading).await.or(Err(late))??;
+        }
+        Ok(())
     }
 }

@@ -13,11 +13,16 @@ use gridvault_grpc::Traffic;
 use parking_lot::Mutex;
 use serde_json::json;
 
-use super::routes::Routes;
-use crate::commands::console::{count, named, note, pace, print};
+use super::{
+    Args,
+    routes::{Route, Routes},
+};
+use crate::commands::console::{count, escaped, named, note, pace, print};
 
 pub struct Tally {
     json: bool,
+    /// The target's configuration.
+    to: String,
     began: Instant,
     /// That of the target, and what it had sent before this run.
     traffic: (Arc<Traffic>, u64),
@@ -33,6 +38,8 @@ pub struct Counts {
     updated: usize,
     deleted: usize,
     locked: usize,
+    /// Copies that a mirror keeps, though the source lacks their originals.
+    kept: usize,
     pub failed: usize,
     #[serde(skip)]
     denied: usize,
@@ -46,16 +53,22 @@ impl Counts {
 }
 
 impl Tally {
-    pub fn new(routes: &Routes, json: bool) -> Self {
+    pub fn new(routes: &Routes, args: &Args) -> Self {
         let traffic = (routes.target.traffic.clone(), routes.target.traffic.sent_bytes());
-        Self { json, began: Instant::now(), traffic, counts: Mutex::default() }
+        Self {
+            json: args.json,
+            to: args.to.display().to_string(),
+            began: Instant::now(),
+            traffic,
+            counts: Mutex::default(),
+        }
     }
 
     pub fn counts(&self) -> Counts {
         *self.counts.lock()
     }
 
-    pub fn note(&self, domain: &str, synced: Synced) {
+    pub fn note(&self, Route { name: domain, partner, .. }: &Route, synced: Synced) {
         let counts = &mut *self.counts.lock();
         let (action, counter, root, error) = match &synced {
             Synced::Copied(root) => {
@@ -66,6 +79,22 @@ impl Tally {
             Synced::Updated(root) => ("updated", &mut counts.updated, root, None),
             Synced::Deleted(root) => ("deleted", &mut counts.deleted, root, None),
             Synced::Locked(root) => ("locked", &mut counts.locked, root, None),
+            Synced::Lacking(root) => {
+                let version = root.version.to_string();
+                let words =
+                    ["--config", &self.to, "rm", "--domain", partner, "--version", &version, "--", root.key.as_str()];
+                let why = format!(
+                    "the source lacks it, and has no record of deleting it, so the copy is kept. A sync back returns it, \
+                     and `gridvault {}` removes it",
+                    escaped(&shlex::try_join(words).unwrap_or_default())
+                );
+                ("kept", &mut counts.kept, root, Some(why))
+            }
+            Synced::Last(root) => {
+                let why = "the source has deleted it, but the target has deleted the copies that would take its place, \
+                           so it is kept. `sync --again` copies those anew";
+                ("kept", &mut counts.kept, root, Some(why.into()))
+            }
             Synced::Failed(root, error) => {
                 counts.denied += usize::from(matches!(error, gridvault_client::Error::Refused(Error::Denied(_))));
                 ("failed", &mut counts.failed, root, Some(error.to_string()))
@@ -89,7 +118,8 @@ impl Tally {
 
     /// Fails if anything was left out.
     pub fn verdict(&self) -> anyhow::Result<()> {
-        let Counts { failed, denied, unlisted, .. } = self.counts();
+        let Counts { failed, kept, denied, unlisted, .. } = self.counts();
+        let failed = failed + kept;
         let failures = format!("{} could not be synced", count(failed, "version"));
         match failed {
             _ if unlisted => Err(anyhow!("a supernode of the source is down, so its keys are left out; {failures}")),

@@ -100,7 +100,7 @@ fn r23_the_tombstones_of_originals_are_bounded_and_push_out_none_of_a_copy() {
     let copy = ledger.copy(VersionId([1; 16]), 0);
     ledger.displace(&[&copy], &[]).unwrap();
     let (roots, long) = (&mut ledger.0.state.roots, Root::blank("k".repeat(2000).parse().unwrap()));
-    (1..=10_000).for_each(|number| roots.bury(&Root { version: Version(number), ..long.clone() }, number));
+    (1..=10_000).for_each(|number| roots.bury(&Root { version: Version(number), ..long.clone() }, number, false));
     roots.advance(Epoch::FIRST.next());
     let kept = Vec::from_iter(roots.deleted_originals.values().map(|it| it.deleted_ms));
     assert!((8000..9000).contains(&kept.len()) && kept.ends_with(&[10_000]));

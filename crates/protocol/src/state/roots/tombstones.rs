@@ -37,8 +37,9 @@ impl Tombstone {
 }
 
 impl Roots {
-    pub(super) fn bury(&mut self, root: &Root, deleted_ms: u64) {
-        let table = match root.is_copy() {
+    /// A copy that `follows_its_original` is remembered as that.
+    pub(super) fn bury(&mut self, root: &Root, deleted_ms: u64, follows_its_original: bool) {
+        let table = match root.is_copy() && !follows_its_original {
             true => &mut self.deleted_copies,
             // No other record is ever copied, and those of uploads come and go by the thousand.
             false if root.key.is_reserved() && !root.key.as_str().starts_with(BUCKET_KEYS) => return,
@@ -46,6 +47,11 @@ impl Roots {
         };
         let tombstone = Tombstone { domain: root.domain, id: root.id, began_ms: root.began_ms, deleted_ms };
         table.insert((root.key.clone(), root.version), tombstone);
+    }
+
+    /// A version that a sync back has returned, and that has been deleted again, is to be returned again.
+    pub(in crate::state) fn rebury_as_original(&mut self, name: (Key, Version)) {
+        self.deleted_originals.extend(self.deleted_copies.remove_with_key(&name));
     }
 
     /// Drops the tombstones of a version that has come back as `copy`.

@@ -1,0 +1,83 @@
+//! The versions that are judged together, and which of them the target's policies would not keep.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridvault_api::{DomainSettings, GridInfo, Key, Root, Version, VersionId, expiry::Inquiry};
+
+use super::{Run, listing::Listed, plan::facts_of_copy};
+use crate::{Error, Result, Wholeness};
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Series {
+    OfKey(Key),
+    /// The keys under this prefix, which a policy takes together.
+    Under(String),
+}
+
+impl Series {
+    pub fn of(root: &Root, settings: &DomainSettings) -> Self {
+        match settings.policy_of(root) {
+            Some((prefix, policy)) if policy.together => Self::Under(prefix.into()),
+            _ => Self::OfKey(root.key.clone()),
+        }
+    }
+}
+
+impl Run<'_> {
+    /// The versions that the target would delete once it had the `missing` ones. `listed` has the whole series of those.
+    pub async fn expired(&self, listed: &Listed, missing: &[Root]) -> Result<BTreeSet<VersionId>> {
+        let Some(first) = missing.iter().find(|root| self.settings.policy_of(root).is_some()) else {
+            return Ok(BTreeSet::new());
+        };
+        let time = self.target.grid_time(&first.key).await?;
+        let missing = BTreeSet::from_iter(missing.iter().map(|root| root.id));
+        let mut all = self.settings.series(&as_copied(listed, &missing, &self.from));
+        all.retain(|(_, series)| series.iter().any(|root| missing.contains(&root.id)));
+        let mut inquiry = Inquiry::default();
+        loop {
+            let (mut expired, mut unchecked) = (BTreeSet::new(), Vec::new());
+            for (prefix, series) in &mut all {
+                let judge = self.settings.policies[*prefix].judge(time).map_err(Error::Refused)?;
+                let (verdict, kept) = inquiry.judge(&judge, series);
+                expired.extend(series.iter().zip(verdict).filter(|(_, reasons)| reasons.is_empty()).map(|it| it.0.id));
+                // Whether a missing version is whole shows when it is copied.
+                unchecked.extend(kept.into_iter().filter(|root| !missing.contains(&root.id)));
+            }
+            let checked = unchecked.iter().zip(self.target.check_trees(&Vec::from_iter(&unchecked)).await);
+            let unfit = Vec::from_iter(checked.filter(|(_, wholeness)| *wholeness != Wholeness::Whole));
+            if unfit.is_empty() {
+                return Ok(expired);
+            }
+            unfit.into_iter().for_each(|(root, _)| inquiry.note_unfit(root));
+        }
+    }
+}
+
+/// The target's versions and the `missing` ones, numbered in the order that they would have there.
+///
+/// A copy counts as on probation only while its original is. The target waits longer, but would delete the same in the end.
+fn as_copied(listed: &Listed, missing: &BTreeSet<VersionId>, from: &GridInfo) -> Vec<Root> {
+    let mut others = BTreeMap::from_iter(listed.target.iter().map(|root| (root.id, root)));
+    let copies = listed.source.iter().filter(|root| others.remove(&root.id).is_some() || missing.contains(&root.id));
+    let mut copies = Vec::from_iter(copies.map(|root| Root { facts: facts_of_copy(root, from), ..root.clone() }));
+    let mut others = Vec::from_iter(others.into_values().cloned());
+    // Each grid's order stands, whatever its dates say. The two are merged by date.
+    let mut dated = Vec::new();
+    for roots in [&mut copies, &mut others] {
+        roots.sort_by_cached_key(|root| (root.key.clone(), root.order()));
+        for of_key in roots.chunk_by(|a, b| a.key == b.key) {
+            dated.extend(of_key.iter().scan(0, |latest_ms, root| {
+                *latest_ms = root.time_ms.max(*latest_ms);
+                Some((*latest_ms, root))
+            }));
+        }
+    }
+    dated.sort_by_key(|(time_ms, _)| *time_ms);
+    let renumber = |((_, root), number): ((u64, &Root), u64)| Root {
+        version: Version(number),
+        behind: None,
+        domain: from.domain,
+        ..root.clone()
+    };
+    dated.into_iter().zip(1..).map(renumber).collect()
+}

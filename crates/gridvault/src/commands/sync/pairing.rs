@@ -1,0 +1,117 @@
+//! Which domain of the target belongs to a domain of the source (R23).
+//!
+//! A name says little, since it may be lost, or pass to another tenant. A domain's identity is its salt, which also tells
+//! its grid and its number there.
+
+use anyhow::bail;
+use gridvault_api::DEFAULT_DOMAIN;
+use gridvault_block::{Domain, Salt};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Identity {
+    /// `None` if its grid has given the name up or lost it, or cannot tell it just now.
+    pub name: Option<String>,
+    pub number: Domain,
+    /// Its own, and then those of the domains of which it may hold copies.
+    pub salts: Vec<Salt>,
+}
+
+/// The domains of one grid that a token sees.
+pub struct Domains {
+    /// The salt from which the grid derives those of its domains.
+    pub salt: Salt,
+    pub all: Vec<Identity>,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Partner<'a> {
+    /// One of the two takes copies of the other, or both of a third. Or both are their grids' default domains.
+    Kin(&'a Identity),
+    /// The source holds copies of the target's domain with this number, which has no name.
+    Nameless(Domain),
+    /// It has the name, and takes no copies yet.
+    Namesake(&'a Identity),
+    Missing,
+}
+
+impl Domains {
+    pub fn named(&self, name: &str) -> Option<&Identity> {
+        self.all.iter().find(|it| it.name.as_deref() == Some(name))
+    }
+
+    /// Adds this grid's domains that are known only because `other` holds copies of them.
+    pub fn add_those_copied_to(&mut self, other: &Self) {
+        for &salt in other.all.iter().flat_map(|it| &it.salts[1..]) {
+            let number = self.salt.domain_with(salt).filter(|number| self.all.iter().all(|it| it.number != *number));
+            self.all.extend(number.map(|number| Identity { name: None, number, salts: vec![salt] }));
+        }
+    }
+
+    /// Finds the partner of another grid's domain. If there is none yet, it is to have this `name`.
+    pub fn partner_of(&self, source: &Identity, name: &str) -> anyhow::Result<Partner<'_>> {
+        if let Some(holder) = self.all.iter().find(|it| it.salts.contains(&source.salts[0])) {
+            return Ok(Partner::Kin(holder));
+        }
+        let kin = Vec::from_iter(self.all.iter().filter(|it| it.salts.iter().any(|salt| source.salts.contains(salt))));
+        let own = Vec::from_iter(source.salts.iter().filter_map(|salt| self.salt.domain_with(*salt)));
+        let are_default = name == DEFAULT_DOMAIN && source.number == Domain::SHARED;
+        Ok(match (&kin[..], &own[..], self.named(name)) {
+            (_, _, Some(namesake)) if are_default || kin.contains(&namesake) => Partner::Kin(namesake),
+            ([only], [] | [_], _) => Partner::Kin(only),
+            ([], [number], None) => Partner::Nameless(*number),
+            ([], [], None) => Partner::Missing,
+            ([], [], Some(namesake)) if namesake.salts.len() == 1 => Partner::Namesake(namesake),
+            ([], [], Some(_)) => bail!(name_is_taken(name)),
+            ([], [_], Some(_)) => bail!(
+                "it holds copies of a domain that has no name at the target any more, and {name} is another domain \
+                 there. `gridvault domain set NEW --copies-from CONFIG` at the target names the former, where CONFIG has \
+                 a token of the source's domain"
+            ),
+            _ => bail!("it holds copies of several of the target's domains; sync with a `copy` token of each"),
+        })
+    }
+}
+
+pub fn name_is_taken(name: &str) -> String {
+    format!(
+        "the target's domain {name} is another one, and may be another tenant's. At the target, choose a domain for the \
+         copies with `gridvault domain set D --copies-from CONFIG`, where CONFIG has a token of the source's domain"
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRST: Salt = Salt([1; 16]);
+    const SECOND: Salt = Salt([2; 16]);
+
+    /// The first of `salts` is its own.
+    fn domain(name: &str, salts: &[(Salt, u32)]) -> Identity {
+        let all = salts.iter().map(|(grid, number)| grid.of_domain(Domain(*number))).collect();
+        Identity { name: Some(name.into()), number: Domain(salts[0].1), salts: all }
+    }
+
+    #[test]
+    fn a_name_counts_only_where_no_identity_speaks() {
+        let all = vec![
+            domain("default", &[(SECOND, 0), (Salt([3; 16]), 0)]),
+            domain("acme", &[(SECOND, 1), (FIRST, 1)]),
+            domain("ready", &[(SECOND, 2)]),
+        ];
+        let target = Domains { salt: SECOND, all: all.clone() };
+        for (name, salts, partner) in [
+            ("default", &[(FIRST, 0), (SECOND, 2)][..], Some(Partner::Kin(&all[0]))),
+            ("renamed", &[(FIRST, 1)], Some(Partner::Kin(&all[1]))),
+            ("acme", &[(FIRST, 2)], None),
+            ("ready", &[(FIRST, 2)], Some(Partner::Namesake(&all[2]))),
+            ("acme", &[(FIRST, 2), (SECOND, 2)], Some(Partner::Kin(&all[2]))),
+            ("new", &[(FIRST, 2)], Some(Partner::Missing)),
+            ("lost", &[(FIRST, 2), (SECOND, 9)], Some(Partner::Nameless(Domain(9)))),
+            ("ready", &[(FIRST, 2), (SECOND, 9)], None),
+            ("vault", &[(FIRST, 2), (SECOND, 1), (SECOND, 2)], None),
+        ] {
+            assert_eq!(target.partner_of(&domain(name, salts), name).ok(), partner, "{name} {salts:?}");
+        }
+    }
+}

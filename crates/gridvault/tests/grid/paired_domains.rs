@@ -1,0 +1,72 @@
+//! Which domain of the second grid an administrator's `sync` copies a domain into.
+
+use crate::{harness::Grid, second_site::two_grids};
+
+const SYNC: &str = "sync --to second.toml --deletions";
+const SYNC_BACK: &str = "--config second.toml sync --to first.toml";
+
+/// The tenant's one backup has its name for a key.
+fn add_tenant(grid: &Grid, tenant: &str, domain: &str) {
+    grid.run(&format!("token create {tenant} --role append --domain {domain} --out {tenant}.toml")).succeeds();
+    grid.run(&format!("--config {tenant}.toml put {tenant} -- echo {tenant}")).succeeds();
+}
+
+fn keys(grid: &Grid, domain: &str) -> Vec<serde_json::Value> {
+    grid.run(&format!("ls --json --domain {domain}")).json_lines().iter().map(|line| line["key"].clone()).collect()
+}
+
+#[test]
+fn tenants_with_one_name_stay_apart_and_a_domain_without_its_name_comes_back() {
+    let (first, second) = two_grids();
+    add_tenant(&first, "former", "acme");
+    first.run(SYNC).succeeds();
+    first.run("domain rm acme").succeeds();
+    first.run(SYNC_BACK).succeeds();
+    assert_eq!(keys(&first, "acme"), ["former"]);
+
+    first.run("domain rm acme").succeeds();
+    add_tenant(&first, "new", "acme");
+    assert!(first.run("sync --to second.toml").exits(1).stderr.contains("--copies-from"));
+    assert!(first.run(SYNC_BACK).exits(1).stderr.contains("--copies-from"));
+    second.run("token create new --role read --domain acme-new").succeeds();
+    first.run("--config second.toml domain set acme-new --copies-from new.toml").succeeds();
+    first.run("--config second.toml token create former --role read --domain acme --out there.toml").succeeds();
+    first.run("domain set acme-old --copies-from there.toml").succeeds();
+    first.run(SYNC_BACK).succeeds();
+    first.run(SYNC).succeeds();
+    assert_eq!([keys(&first, "acme-old"), keys(&second, "acme")], [["former"]; 2]);
+    assert_eq!([keys(&first, "acme"), keys(&second, "acme-new")], [["new"]; 2]);
+
+    first.run("domain rm acme-old").succeeds();
+    assert!(first.run(SYNC).succeeds().stderr.contains("of which acme holds copies"));
+    assert!(keys(&second, "acme").is_empty());
+
+    add_tenant(&first, "ours", "shop");
+    add_tenant(&second, "theirs", "shop");
+    first.run(SYNC).exits(1);
+    assert_eq!(keys(&second, "shop"), ["theirs"]);
+}
+
+#[test]
+fn a_tenant_who_gets_anothers_number_after_a_rollback_gets_none_of_its_copies() {
+    let (first, second) = two_grids();
+    let while_down = |script: &str| {
+        first.local("down").succeeds();
+        first.shell(script).succeeds();
+        first.local("up").succeeds();
+    };
+    while_down("cp -a grid/data snapshot");
+    add_tenant(&first, "former", "acme");
+    first.shell("gridvault put \"it's late\" -- echo late").succeeds();
+    first.run(SYNC).succeeds();
+    while_down("rm -r grid/data; mv snapshot grid/data");
+    add_tenant(&first, "new", "beta");
+
+    let said = first.run(SYNC).exits(1).stderr;
+    assert!(said.contains("no version in common"), "{said}");
+    assert_eq!(keys(&second, "default"), ["it's late"]);
+    first.shell(said.split('`').find(|part| part.contains(" rm --domain default")).unwrap()).succeeds();
+    assert!(keys(&second, "default").is_empty());
+    first.run(SYNC_BACK).exits(1);
+    assert_eq!([keys(&first, "beta"), keys(&second, "acme")], [["new"], ["former"]]);
+}

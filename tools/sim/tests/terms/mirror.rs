@@ -1,0 +1,159 @@
+//! R23: a mirror does not follow its source into a fault.
+
+use std::time::Duration;
+
+use futures::future::join;
+use gridvault_api::{AdminCommand, Amendment, DEFAULT_DOMAIN, DomainChange, Until, Version};
+use gridvault_client::{Change, SyncOptions, Synced};
+use gridvault_sim::{ProcessFault, Site, Sites};
+use tokio::time::sleep;
+
+use crate::{
+    key,
+    second_grid::{numbers, sites, sync},
+};
+
+const MONTH: Duration = Duration::from_secs(30 * 24 * 3600);
+
+async fn mirror(source: &Site, target: &Site) -> Vec<Synced> {
+    source.sync_to(target, &SyncOptions { deletions: true, ..SyncOptions::default() }).await.unwrap()
+}
+
+#[test]
+fn r23_a_mirror_loses_only_what_its_source_has_deleted() {
+    let seeds = std::env::var("GRIDVAULT_SITES_SEEDS").map_or(6, |count| count.parse().unwrap());
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        Sites::mirror_at_random(seed);
+    }
+}
+
+#[test]
+fn r23_after_a_rollback_a_mirror_keeps_what_the_source_has_lost_and_copies_what_it_has_regained() {
+    sites().run(async |first, second| {
+        first.back_up("monday", &first.data(100)).await;
+        sync(first, second).await;
+        let past = first.snapshot().await;
+        first.back_up("tuesday", &first.data(100)).await;
+        first.client.remove(&key("monday"), None).await.unwrap();
+        assert!(matches!(mirror(first, second).await[..], [Synced::Copied(_), Synced::Deleted(_)]));
+        first.roll_back(past).await;
+        assert!(matches!(mirror(first, second).await[..], [Synced::Copied(_), Synced::Lacking(_)]));
+
+        sync(second, first).await;
+        assert!(mirror(first, second).await.is_empty());
+        first.delete(&first.versions().await[1]).await;
+        assert!(matches!(mirror(first, second).await[..], [Synced::Deleted(_)]));
+    });
+}
+
+#[test]
+fn r23_no_deletion_follows_if_a_version_expires_while_it_is_copied() {
+    sites().run(async |first, second| {
+        first.back_up("1", &first.data(100)).await;
+        sync(first, second).await;
+        first.back_up("2", &first.data(3 << 20)).await;
+        first.client.remove(&key("1"), None).await.unwrap();
+        second.congest(500);
+        let overtake = async {
+            while second.unfinished().await.is_empty() {}
+            first.back_up("3", &first.data(100)).await;
+            first.client.remove(&key("2"), None).await.unwrap();
+            first.collect().await;
+        };
+        let (reports, ()) = join(mirror(first, second), overtake).await;
+        assert!(reports.is_empty(), "{reports:?}");
+        assert!(matches!(mirror(first, second).await[..], [Synced::Copied(_), Synced::Deleted(_)]));
+    });
+}
+
+#[test]
+fn r23_a_mirror_lifts_only_the_holds_that_it_has_copied() {
+    sites().run(async |first, second| {
+        let hold = async |site: &Site, name: &str, until_ms: u64| {
+            let amend = Some(Amendment::hold(&site.client.look_up(&key(name), None).await.unwrap(), until_ms));
+            site.client.change(&key(name), Change { amend, ..Change::default() }).await.unwrap();
+        };
+        for name in ["both", "source", "target"] {
+            first.back_up(name, &first.data(100)).await;
+        }
+        sync(first, second).await;
+        join(hold(first, "both", u64::MAX), hold(first, "source", u64::MAX)).await;
+        sync(first, second).await;
+        join(hold(second, "both", u64::MAX), hold(second, "target", u64::MAX)).await;
+        join(hold(first, "both", 0), hold(first, "source", 0)).await;
+        mirror(first, second).await;
+        assert_eq!(Vec::from_iter(second.versions().await.iter().map(|it| it.held_until_ms)), [u64::MAX, 0, u64::MAX]);
+    });
+}
+
+#[test]
+fn a_sync_back_returns_a_lock_unless_the_second_grid_gives_it_to_every_version() {
+    sites().run(async |first, second| {
+        let changes = vec![DomainChange::LockFor(Some(MONTH))];
+        second.carry_out(AdminCommand::SetDomain { domain: DEFAULT_DOMAIN.into(), number: None, changes }).await;
+        first.back_up("db", &first.data(100)).await;
+        sync(first, second).await;
+        assert!(sync(second, first).await.is_empty());
+
+        let locked = second.client.lock(&key("db"), Version(1), Until::After(2 * MONTH)).await.unwrap();
+        assert!(matches!(sync(second, first).await[..], [Synced::Failed(..)]), "a copy token may not lock an original");
+        mirror(second, first).await;
+        assert_eq!(first.versions().await[0].locked_until_ms, locked.locked_until_ms);
+    });
+}
+
+#[test]
+fn the_targets_policy_judges_all_days_and_no_copy_that_is_about_to_go() {
+    sites().run(async |first, second| {
+        second.keep_last("db", 1).await;
+        for _ in 0..3 {
+            first.back_up("db", &first.data(100)).await;
+            join(first.outlast_probation(), second.outlast_probation()).await;
+        }
+        for _ in 0..2 {
+            mirror(first, second).await;
+            assert_eq!(numbers(&second.versions().await), [3]);
+        }
+        join(first.outlast_probation(), second.outlast_probation()).await;
+        first.client.remove(&key("db"), Some(Version(3))).await.unwrap();
+        assert!(matches!(mirror(first, second).await[..], [Synced::Copied(_), Synced::Deleted(_)]));
+        assert_eq!(second.restore("db").await.unwrap(), first.restore("db").await.unwrap());
+    });
+}
+
+#[test]
+fn r23_a_mirror_keeps_the_last_copy_of_a_series_whose_others_its_policy_has_deleted() {
+    sites().run(async |first, second| {
+        second.keep_last("nightly/", 1).await;
+        for name in ["nightly/1", "nightly/2"] {
+            first.add_version(name).await;
+            sync(first, second).await;
+            join(first.outlast_probation(), second.outlast_probation()).await;
+        }
+        assert_eq!(second.versions().await.len(), 1);
+        first.client.remove(&key("nightly/2"), None).await.unwrap();
+        assert!(matches!(mirror(first, second).await[..], [Synced::Last(_)]));
+        let again = SyncOptions { deletions: true, again: true, ..SyncOptions::default() };
+        assert!(matches!(first.sync_to(second, &again).await.unwrap()[..], [Synced::Copied(_), Synced::Deleted(_)]));
+    });
+}
+
+#[test]
+fn a_sync_back_returns_the_version_before_one_that_has_lost_blocks_whatever_the_policy() {
+    sites().run(async |first, second| {
+        let whole = first.back_up("db", &first.data(100)).await;
+        sync(first, second).await;
+        first.back_up("db", &first.data(20_000)).await;
+        first.keep_last("db", 1).await;
+        first.collect().await;
+        let lost = &first.peers().await[..4];
+        first.strike(lost, ProcessFault::PowerOff);
+        for node in lost {
+            sleep(Duration::from_secs(5)).await;
+            first.client.execute(AdminCommand::Forget { node: node.clone(), accept_data_loss: true }).await.unwrap();
+        }
+        assert!(first.restore("db").await.is_err());
+        assert!(matches!(&sync(second, first).await[..], [Synced::Copied(copy)] if copy.id == whole.id));
+    });
+}
