@@ -5,11 +5,15 @@
 
 use std::{fs, io, os::fd::OwnedFd, os::unix::fs::MetadataExt, path::Path};
 
-use rustix::fs::{Dir, Mode, fchmod, fstat};
+use rustix::{
+    fs::{Dir, Mode, fchmod, fstat},
+    process::geteuid,
+};
 
 use crate::{
     Entry, Error, Problem, Result,
     cursor::Cursor,
+    inventory::mount_of,
     metadata::{ACCESS_ACL, Handle, describe},
     target::Target,
 };
@@ -21,15 +25,48 @@ const SEE: u16 = 0o055;
 const STICKY: u16 = 0o1000;
 
 impl Target {
+    /// Fails if any of these directories exists, and belongs to a user whom its original may have kept out. No mode keeps
+    /// an owner out.
+    pub fn refuse_strangers(&self, target: &Path, indexes: impl Iterator<Item = usize>) -> Result<()> {
+        let mut cursor = Cursor::new(&self.top);
+        for index in indexes.take_while(|_| self.kept_mode.is_some()) {
+            let original = &self.catalog.entries()[index];
+            if original.is_directory() && !is_open_to_all(original, SEE & 0o7) {
+                let (path, friends) = (self.catalog.path(index), [0, geteuid().as_raw(), original.user]);
+                let existing = cursor.stat(&path).map(|stat| describe(&stat));
+                if existing.is_ok_and(|it| it.is_directory() && !friends.contains(&it.user)) {
+                    return Err(Error::TooOpen(target.join(path)));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a file system that is in use is mounted where the backup has an empty directory. That is how a backup
+    /// stores a mount that it does not enter, so it knows nothing of whom that lets in.
+    pub fn is_another_file_system(&self, cursor: &mut Cursor, index: usize) -> bool {
+        let entries = self.catalog.entries();
+        if index == 0 || entries.get(index + 1).is_some_and(|next| next.depth > entries[index].depth) {
+            return false;
+        }
+        let is_mounted = self
+            .locate(cursor, index)
+            .and_then(|(above, entry)| Ok(mount_of(above, entry.os_name().as_ref())? != mount_of(above, "".as_ref())?));
+        let has_acl = |it: &OwnedFd| Handle::Open(it).attributes().0.iter().any(|it| it.name.starts_with(b"system."));
+        is_mounted.unwrap_or(false)
+            && !cursor.open_directory(&self.catalog.path(index)).is_ok_and(|it| is_empty(&it) && !has_acl(&it))
+    }
+
     /// Checks the existing directories on the way from `target` to the entry `chosen`, before anything is written. One
     /// that is too open is made private if it is empty. Otherwise it is somebody else's concern too, and is refused.
     pub fn keep_private(&mut self, target: &Path, chosen: usize) -> Result<()> {
         let is_closed = |path: &Path| fs::metadata(path).is_ok_and(|about| about.mode() & u32::from(ENTER) == 0);
+        let kept = Vec::from_iter(self.catalog.ancestors(chosen).filter(|&index| index != chosen || index == 0));
+        self.refuse_strangers(target, kept.iter().copied())?;
         if self.kept_mode.is_none() || target.canonicalize()?.ancestors().any(is_closed) {
             return Ok(());
         }
-        let kept = self.catalog.ancestors(chosen).filter(|&index| index != chosen || index == 0);
-        for index in Vec::from_iter(kept).into_iter().rev() {
+        for index in kept.into_iter().rev() {
             let path = self.catalog.path(index);
             let directory = match Cursor::new(&self.top).open_directory(&path) {
                 Ok(directory) => Some(directory),
@@ -67,11 +104,15 @@ impl Target {
 fn lets_in_no_more(existing: &Entry, original: &Entry) -> bool {
     // The most that it gives anybody but its owner.
     let given = (existing.mode & SEE) >> 3 | existing.mode & SEE & 0o7;
-    // After its header, an ACL has 8 bytes for each user or group, of which the third holds the rights.
-    let admits_all = |acl: &[u8]| acl.iter().skip(6).step_by(8).all(|&rights| u16::from(rights) & given == given);
-    let is_open_to_all = original.mode & (given * ENTER) == given * ENTER && acl_of(original).is_none_or(admits_all);
     let has_same_users = existing.group == original.group && acl_of(existing) == acl_of(original);
-    is_open_to_all || (has_same_users && existing.mode & SEE & !original.mode == 0)
+    is_open_to_all(original, given) || (has_same_users && existing.mode & SEE & !original.mode == 0)
+}
+
+/// Whether every user has the three bits of rights in `wanted`.
+fn is_open_to_all(directory: &Entry, wanted: u16) -> bool {
+    // After its header, an ACL has 8 bytes for each user or group, of which the third holds the rights.
+    let admits_all = |acl: &[u8]| acl.iter().skip(6).step_by(8).all(|&rights| u16::from(rights) & wanted == wanted);
+    directory.mode & (wanted * ENTER) == wanted * ENTER && acl_of(directory).is_none_or(admits_all)
 }
 
 fn acl_of(entry: &Entry) -> Option<&[u8]> {

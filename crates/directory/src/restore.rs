@@ -20,14 +20,15 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::{
     fs::{
-        AtFlags, FileType, Mode, OFlags, Timespec, Timestamps, chmod, fchmod, fstat, futimens, linkat, makedev,
-        mkdirat, mknodat, statat, symlinkat, unlinkat,
+        AtFlags, FileType, Mode, OFlags, Timespec, Timestamps, Uid, chmod, fchmod, fchown, fstat, futimens, linkat,
+        makedev, mkdirat, mknodat, statat, symlinkat, unlinkat,
     },
     io::Errno,
+    process::geteuid,
 };
 
 use crate::{
-    Browser, Catalog, Choice, Error, Kind, Privileges, Problem, Result, Time, blocking,
+    Browser, Catalog, Choice, Entry, Error, Kind, Privileges, Problem, Result, Time, blocking,
     cursor::{Cursor, open, open_top},
     metadata::{Handle, in_proc},
     scan::names_in,
@@ -69,7 +70,7 @@ pub async fn restore(
         ways.iter().try_for_each(|&index| check_the_way(&catalog, &target, index))?;
         target.parent().map(fs::create_dir_all).transpose()?;
         let kept_mode = fs::metadata(&target).ok().map(|existing| Mode::from_raw_mode(existing.mode()));
-        // A new target gets the mode of the backup's top at the end, and is private until then.
+        // A new target is private until it gets the owner and the mode of the backup's top.
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&target)?;
         let mut destination = Target {
             catalog,
@@ -80,6 +81,10 @@ pub async fn restore(
             failed: Mutex::new(left_out),
             file_systems: Mutex::default(),
         };
+        // Root gives each directory that it restores to its right owner before it writes there.
+        if !geteuid().is_root() {
+            destination.refuse_strangers(&target, chosen.clone())?;
+        }
         ways.iter().try_for_each(|&index| destination.keep_private(&target, index))?;
         destination.restore(&client, &root, &ranges)?;
         let mut problems = destination.problems.into_inner();
@@ -121,6 +126,28 @@ fn open_even_if_closed(above: BorrowedFd, name: &OsStr) -> rustix::io::Result<Ow
     }
 }
 
+/// Lets an ordinary user write in a directory of their own. Returns the mode that it had, if that has changed.
+fn make_writable(directory: &OwnedFd) -> Option<Mode> {
+    let mode = Mode::from_raw_mode(fstat(directory).ok()?.st_mode);
+    (!geteuid().is_root() && !mode.contains(Mode::WUSR) && fchmod(directory, mode | Mode::WUSR).is_ok()).then_some(mode)
+}
+
+/// Gives directories back the modes that they had before [`make_writable`], however the restore ends.
+struct ReadOnly<'a> {
+    target: &'a Target,
+    modes: Vec<(usize, Mode)>,
+}
+
+impl Drop for ReadOnly<'_> {
+    fn drop(&mut self) {
+        let mut cursor = Cursor::new(&self.target.top);
+        for &(index, mode) in &self.modes {
+            let directory = cursor.open_directory(&self.target.catalog.path(index));
+            self.target.note(index, directory.and_then(|directory| Ok(fchmod(directory, mode)?)));
+        }
+    }
+}
+
 impl Target {
     fn restore(&self, client: &Client, root: &Root, chosen: &[Range<usize>]) -> Result<()> {
         let (entries, mut cursor) = (self.catalog.entries(), Cursor::new(&self.top));
@@ -128,15 +155,19 @@ impl Target {
         // Create the missing parents of the chosen paths. Those that exist are left as they are.
         let above = BTreeSet::from_iter(chosen.iter().flat_map(|range| self.catalog.ancestors(range.start).skip(1)));
         let chosen = chosen.iter().cloned().flatten();
-        for index in above.into_iter().rev() {
+        let mut read_only = Vec::new();
+        for &index in &above {
             let is_absent =
                 cursor.enter(&self.catalog.path(index)).is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
             if is_absent || (index == 0 && self.kept_mode.is_none()) {
                 directories.push(index);
             } else {
-                self.will_write_in(cursor.open_directory(&self.catalog.path(index)));
+                let directory = cursor.open_directory(&self.catalog.path(index));
+                read_only.extend(directory.as_ref().ok().and_then(make_writable).map(|mode| (index, mode)));
+                self.will_write_in(directory);
             }
         }
+        let read_only = ReadOnly { target: self, modes: read_only };
         let mut by_directory = Vec::from_iter(chosen.clone().filter(|&index| index > 0));
         by_directory.sort_by_key(|&index| self.catalog.parent(index));
         let mut firsts = HashMap::new();
@@ -145,6 +176,7 @@ impl Target {
             let first = identity.map_or(index, |identity| *firsts.entry(identity).or_insert(index));
             match entries[index].kind {
                 _ if first != index => links.push((index, first)),
+                Kind::Directory if self.is_another_file_system(&mut cursor, index) => {}
                 Kind::Directory => directories.push(index),
                 Kind::File(_) => files.push(index),
                 _ => others.push(index),
@@ -159,6 +191,13 @@ impl Target {
             threads.install(|| level.par_iter().for_each_init(|| Cursor::new(&self.top), step));
         };
         levels.clone().for_each(|level| in_parallel(level, Self::make_directory));
+        // If this restore is interrupted, the next finds these directories there, and leaves them as they are.
+        for &index in directories.iter().filter(|&it| above.contains(it) || (*it == 0 && self.kept_mode.is_none())) {
+            if let Ok(directory) = cursor.open_directory(&self.catalog.path(index)) {
+                let _ = Handle::Open(&directory)
+                    .apply(&Entry { mode: entries[index].mode | 0o700, ..entries[index].clone() });
+            }
+        }
         write_files(self, client, root, files)?;
         if !links.is_empty() {
             // A link may replace a file, so its data must be durable first.
@@ -178,6 +217,7 @@ impl Target {
             self.note_merged_names(&mut cursor, names);
         }
         levels.rev().for_each(|level| in_parallel(level, Self::finish_directory));
+        drop(read_only);
         Ok(self.sync()?)
     }
 
@@ -223,6 +263,8 @@ impl Target {
                 // Ignore a failure: another user's directory may be writable all the same.
                 // Its files must not be open meanwhile to those whom its own mode is going to keep out.
                 let allowed = if index == 0 { Mode::all() } else { Mode::from_raw_mode((entry.mode | 0o7000).into()) };
+                let owner = (index > 0).then(|| Uid::from_raw_unchecked(entry.user));
+                let _ = owner.filter(|_| entry.user != u32::MAX).map(|owner| fchown(&there, Some(owner), None));
                 let _ = fchmod(&there, Mode::from_raw_mode(fstat(&there)?.st_mode) & allowed | Mode::RWXU);
                 Ok(())
             }

@@ -105,3 +105,45 @@ fn an_ordinary_user_restores_all_but_devices_even_over_a_folder_that_keeps_them_
         cat mine/out/closed/file; stat -c '%a %u' mine/out/closed; stat -c %h mine/out/link"#;
     crate::odd_files::assert_prints(script, "1 ./null 1 ./null kept 0 1234 2");
 }
+
+#[test]
+fn a_restore_opens_no_file_system_that_the_backup_did_not_enter() {
+    let script = r#"
+        mkdir srv; touch srv/motd; new_ext4 payroll; mkdir srv/payroll; mount --bind payroll srv/payroll
+        chmod 700 payroll; setfacl -m u:1234:rwx payroll; touch payroll/ledger
+        gridvault backup srv srv -x; gridvault restore srv srv
+        getfacl -cn payroll; gridvault restore srv out; stat -c %a out/payroll"#;
+    crate::odd_files::assert_prints(script, "user::rwx user:1234:rwx group::--- mask::rwx other::--- 700");
+}
+
+#[test]
+fn a_private_file_is_not_restored_into_another_users_folder() {
+    let script = r#"
+        mkdir -p home/alice; echo private >home/alice/notes; chown -R 1234 home/alice; chmod 700 home/alice
+        gridvault backup home home; install -m 644 $GRIDVAULT_CONFIG user.toml; cp $(which gridvault) .
+        mkdir -m 1777 tmp; install -d -o 4321 -m 700 tmp/alice
+        gridvault restore home tmp alice/notes || echo $?; chmod 777 tmp/alice
+        as_user ./gridvault --config user.toml restore home tmp alice || echo $?; ls tmp/alice
+        chown 1234 tmp/alice; gridvault restore home tmp alice/notes; cat tmp/alice/notes"#;
+    crate::odd_files::assert_prints(script, "1 1 private");
+}
+
+#[test]
+fn a_restore_that_is_run_again_gives_its_new_folders_their_owners_and_modes() {
+    let script = r#"
+        mkdir -p www/media; echo first >www/media/a; head -c 30M /dev/urandom >www/media/video; chown -R 33:33 www
+        gridvault backup www www; gridvault restore www out media/{a,video} --limit 100KiB & client=$!
+        until [[ $(stat -c %a out/media) == 755 || -e out/media/a ]]; do kill -0 $client; sleep 0.1; done
+        kill $client; wait $client || :
+        gridvault restore www out media/{a,video}; stat -c '%a %u:%g' out out/media"#;
+    crate::odd_files::assert_prints(script, "755 33:33 755 33:33");
+}
+
+#[test]
+fn an_ordinary_user_restores_one_file_into_a_read_only_folder_of_their_own() {
+    let script = r#"
+        mkdir -p in/sealed; echo kept >in/sealed/file; chmod 555 in/sealed; chown -R 1234:1234 in; gridvault backup tree in
+        install -m 644 $GRIDVAULT_CONFIG user.toml; cp $(which gridvault) .; rm in/sealed/file
+        as_user ./gridvault --config user.toml restore tree in sealed/file; cat in/sealed/file; stat -c %a in/sealed"#;
+    crate::odd_files::assert_prints(script, "kept 555");
+}
