@@ -28,8 +28,8 @@ pub enum Change {
 /// A path, and its entry in the old version and in the new one.
 pub type Pair = (PathBuf, [Option<Entry>; 2]);
 
-/// What differs at `path` and under it, in the order of the paths. A file is read if it has kept its size, and its stamp
-/// does not show it to be untouched.
+/// What differs at `path` and under it, in the order of the paths. A file is read if it has kept its size, and does
+/// not lie in the same leaves. Its stamp proves nothing: a backup may have had cause to read it again.
 pub fn changes<'a>(
     browsers: &'a [Browser; 2],
     readers: &'a [TreeReader; 2],
@@ -64,7 +64,10 @@ async fn change(readers: &[TreeReader; 2], entries: &[Option<Entry>; 2]) -> Resu
         [_, None] => return Ok(Some(Change::Removed)),
     };
     let is_same = match (has_same_content(old, new), old.file().zip(new.file())) {
-        (None, Some((old, new))) => reads_the_same(readers, [old, new]).await?,
+        (None, Some((old, new))) => {
+            (old.holes == new.holes && readers[0].shares(old.range(), &readers[1], new.place).await?)
+                || reads_the_same(readers, [old, new]).await?
+        }
         (known, _) => known == Some(true),
     };
     Ok(if is_same { (!has_same_metadata(old, new)).then_some(Change::Metadata) } else { Some(Change::Modified) })
@@ -79,8 +82,7 @@ fn has_same_metadata(old: &Entry, new: &Entry) -> bool {
 /// `None` if only reading both can tell.
 fn has_same_content(old: &Entry, new: &Entry) -> Option<bool> {
     let (Kind::File(a), Kind::File(b)) = (&old.kind, &new.kind) else { return Some(old.kind == new.kind) };
-    let is_untouched = a.stamp.is_some() && a.stamp == b.stamp && !old.is_torn && !new.is_torn;
-    (a.bytes != b.bytes || a.bytes == 0 || is_untouched).then_some(a.bytes == b.bytes)
+    (a.bytes != b.bytes || a.bytes == 0).then_some(a.bytes == b.bytes)
 }
 
 async fn reads_the_same(readers: &[TreeReader; 2], files: [&File; 2]) -> Result<bool> {

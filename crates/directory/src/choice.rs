@@ -7,7 +7,8 @@ use std::{
 };
 
 use futures::TryStreamExt;
-use globset::{GlobBuilder, GlobSet};
+use globset::{Glob, GlobBuilder};
+use regex::{Regex, bytes};
 
 use crate::{
     Browser, Catalog, Entry, Error, Problem, Result,
@@ -27,7 +28,7 @@ pub struct Choice {
 struct Meaning {
     /// The path itself, or the directory in which all that a pattern matches must lie.
     path: PathBuf,
-    pattern: Option<GlobSet>,
+    pattern: Option<Regex>,
 }
 
 impl Browser {
@@ -114,12 +115,25 @@ fn has_wildcards(path: impl AsRef<Path>) -> bool {
 fn as_pattern(typed: &Path) -> Result<Meaning> {
     let is_anchored = typed.components().count() > 1;
     let whole = Path::new(if is_anchored { "" } else { "**" }).join(PathBuf::from_iter(steps(typed)));
-    let pattern = whole.to_str().and_then(|text| GlobBuilder::new(text).literal_separator(true).build().ok());
+    let pattern = whole
+        .to_str()
+        .and_then(|text| GlobBuilder::new(text).literal_separator(true).empty_alternates(true).build().ok());
     let pattern = pattern.ok_or_else(|| Error::NoSuchPath(typed.into(), None))?;
     let path = whole.components().take_while(|step| !has_wildcards(step)).collect();
     let too_complex =
         |_| Error::Pattern(format!("the pattern {:.100}", typed.to_string_lossy()), "it is too complex".into());
-    Ok(Meaning { path, pattern: Some(GlobSet::new([pattern]).map_err(too_complex)?) })
+    Ok(Meaning { path, pattern: Some(by_characters(&pattern).map_err(too_complex)?) })
+}
+
+/// The library's own expression goes by bytes, so to it `ü` is two characters. This is the same one, for text.
+fn by_characters(glob: &Glob) -> Result<Regex, regex::Error> {
+    let unescape = |escape: &bytes::Captures| match escape.get(1) {
+        Some(digits) => Vec::from_iter(u8::from_str_radix(&String::from_utf8_lossy(digits.as_bytes()), 16)),
+        None => escape[0].to_vec(),
+    };
+    let by_bytes = glob.regex().trim_start_matches("(?-u)").as_bytes();
+    let text = bytes::Regex::new(r"\\\\|\\x([89a-f][0-9a-f])")?.replace_all(by_bytes, unescape);
+    Regex::new(&format!("(?s){}", String::from_utf8_lossy(&text)))
 }
 
 #[derive(Default)]
@@ -127,7 +141,7 @@ struct Chooser<'a> {
     /// Sorted.
     paths: Vec<&'a Path>,
     /// Each with its position among what was typed, and whether it has matched anything.
-    patterns: Vec<(usize, &'a GlobSet, bool)>,
+    patterns: Vec<(usize, &'a Regex, bool)>,
     entries: Vec<Entry>,
     chosen: Vec<Range<usize>>,
     /// The depth of the chosen entry that the walk is under.
@@ -151,7 +165,9 @@ impl<'a> Chooser<'a> {
         self.pending.retain(|above| above.depth < entry.depth);
         self.chosen_depth.take_if(|depth| entry.depth <= *depth);
         let mut is_meant = self.chosen_depth.is_none() && self.paths.binary_search(&path).is_ok();
-        for (.., has_matched) in self.patterns.iter_mut().filter(|it| entry.depth > 0 && it.1.is_match(path)) {
+        for (.., has_matched) in
+            self.patterns.iter_mut().filter(|it| entry.depth > 0 && it.1.is_match(&path.to_string_lossy()))
+        {
             (is_meant, *has_matched) = (true, true);
         }
         if is_meant && self.chosen_depth.is_none() {

@@ -3,6 +3,8 @@
 //! Git takes any text for a pattern, and much that people write then matches nothing. Here such a pattern gets the
 //! meaning that its writer can only have had in mind, or is refused.
 
+mod exceptions;
+
 use std::{
     collections::HashMap,
     fmt::Debug,
@@ -201,7 +203,9 @@ impl Exclusions {
             builder.add_line(None, &line).map_err(|error| refuse(error.to_string()))?;
             patterns.push((pattern, line));
         }
-        let matcher = builder.build().map_err(|error| Error::Pattern("the patterns".into(), error.to_string()))?;
+        let too_many = |error: ignore::Error| Error::Pattern("the patterns".into(), error.to_string());
+        let lines = Vec::from_iter(patterns.iter().map(|(_, line)| line.as_str()));
+        let matcher = builder.build().and_then(|as_git| exceptions::obeyed(as_git, &lines)).map_err(too_many)?;
         let has_matched = patterns.iter().map(|(_, line)| (line.clone(), false.into())).collect();
         Ok(Self((!patterns.is_empty()).then(|| Arc::new(Rules { matcher, patterns, has_matched }))))
     }
@@ -217,8 +221,18 @@ impl Exclusions {
 
     /// The patterns that have left nothing out so far, apart from those with a `!`.
     pub fn unused(&self) -> impl Iterator<Item = &Pattern> {
-        self.0.iter().flat_map(|rules| {
-            let is_unused = |line: &String| !line.starts_with('!') && !rules.has_matched[line].load(Relaxed);
+        self.unmatched(false)
+    }
+
+    /// The patterns with a `!` that have kept nothing so far.
+    pub fn unused_exceptions(&self) -> impl Iterator<Item = &Pattern> {
+        self.unmatched(true)
+    }
+
+    fn unmatched(&self, exceptions: bool) -> impl Iterator<Item = &Pattern> {
+        self.0.iter().flat_map(move |rules| {
+            let is_unused =
+                move |line: &String| line.starts_with('!') == exceptions && !rules.has_matched[line].load(Relaxed);
             rules.patterns.iter().filter(move |(_, line)| is_unused(line)).map(|(pattern, _)| pattern)
         })
     }

@@ -11,6 +11,7 @@ pub(crate) mod fetch;
 mod in_memory;
 mod packed;
 pub(crate) mod queue;
+mod sharing;
 mod verify;
 
 use std::{ops::Range, sync::Arc};

@@ -91,3 +91,25 @@ fn a_pattern_that_left_nothing_out_is_known() {
     assert!(PATHS.iter().filter(|path| exclusions.excludes("".as_ref(), path.as_ref(), false)).count() == 2);
     assert_eq!(Vec::from_iter(exclusions.unused()), [&Pattern::typed("/secert")]);
 }
+
+#[test]
+fn an_exception_reaches_into_an_excluded_folder_and_keeps_nothing_else() {
+    let files = ["cache/junk", "cache/keep.db", "cache/a/junk", "cache/a/keep.db", "b/cache/keep.db", "notes"];
+    for (patterns, kept) in [
+        ("cache/ !cache/keep.db", "cache/keep.db notes"),
+        ("cache/ !cache/a/keep.db !cache/junk", "cache/junk cache/a/keep.db notes"),
+        ("cache/ !cache/*/*.db", "cache/a/keep.db notes"),
+        ("cache/ !cache/**/*.db", "cache/keep.db cache/a/keep.db notes"),
+        ("cache/ !cache/a/ !cache/a/keep.db", "cache/a/junk cache/a/keep.db notes"),
+        ("* !b/cache/keep.db", "b/cache/keep.db"),
+        ("!cache/keep.db cache/", "notes"),
+        ("cache/ !cache/keep.db *.db", "notes"),
+    ] {
+        let exclusions = Exclusions::new("/".as_ref(), patterns.split(' ').map(Pattern::typed)).unwrap();
+        let is_kept = |file: &&str| {
+            let mut way = Path::new(file).ancestors().filter(|path| *path != "");
+            way.all(|path| !exclusions.excludes("".as_ref(), path, path != *file))
+        };
+        assert_eq!(Vec::from_iter(files.into_iter().filter(is_kept)).join(" "), kept, "{patterns}");
+    }
+}
