@@ -454,6 +454,9 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 688 [`get KEY /dev/fd/3` left its caller with nothing](688-get-replaces-an-open-file.md)
 - 812 [Old disks stopped restores without a leader](812-old-disks-stop-leaderless-restores.md)
 - 1181 [A gateway that gets few of a crowd's clients missed the crowd](1181-a-gateway-misses-a-crowd.md)
+- 2053 [A mount passes off a plain version](2053-a-mount-passes-off-a-plain-version.md)
+- 2062 [`--at` picks another version](2062-at-picks-another-version.md)
+- 2070 [A mount hides what lies under a key of two domains](2070-a-mount-and-an-ambiguous-key.md)
 
 ## Bugs: streams, virtual disks and retention
 
@@ -480,6 +483,14 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 2100 [A distrusted backup displaced the sound one](2100-a-distrusted-backup-displaced-the-sound-one.md)
 - 2101 [A `copy` token's own versions were not on probation](2101-a-copy-token-emptied-the-second-site.md)
 - 2102 [Tombstones of originals, and holds that are a site's own](2102-tombstones-of-originals-and-own-holds.md)
+- 2051 [A forgotten secret stores plain text](2051-a-forgotten-secret-stores-plain-text.md)
+- 2058 [A job whose file is replaced runs twice](2058-a-replaced-job-runs-twice.md)
+- 2059 [A second signal kills `after`](2059-a-second-signal-kills-after.md)
+- 2060 [A job misreads CRLF, and reads its inputs twice](2060-a-job-misreads-its-inputs.md)
+- 2061 [A job without its secret shows as done](2061-a-job-without-its-secret-shows-as-done.md)
+- 2067 [Backups wait for last night's leaves](2067-backups-wait-for-last-nights-leaves.md)
+- 2068 [A bitmap is believed for data that lies elsewhere](2068-a-bitmap-is-believed-for-data-elsewhere.md)
+- 2069 [`--read-all` never names wrong versions of a disk](2069-read-all-never-names-wrong-versions.md)
 
 ## Bugs: the second site
 
@@ -529,6 +540,16 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1106 [Three kinds of text had two meanings, and the wrong one was taken](1106-names-with-two-meanings.md)
 - 1107 [A hard-linked file of an overlay was still left out, once](1107-an-untraceable-file-is-lost-until-a-scan-is-exact.md)
 - 1220 [An overlay's copy took the inode number of a deleted file](1220-a-copy-took-a-deleted-files-number.md)
+- 2050 [A backup without a mount's files passes for complete](2050-a-missing-mount-passes-for-complete.md)
+- 2052 [A backup takes in a mount of backups](2052-a-backup-takes-in-a-mount-of-backups.md)
+- 2054 [A restore strips a mount's ACL](2054-a-restore-strips-a-mounts-acl.md)
+- 2055 [A restore trusts another user's folder](2055-a-restore-trusts-another-users-folder.md)
+- 2056 [A second restore leaves the top private](2056-a-second-restore-leaves-the-top-private.md)
+- 2057 [One file cannot be restored into a read-only folder](2057-no-restore-into-a-read-only-folder.md)
+- 2063 [`diff` misses a changed file](2063-diff-believes-stamps.md)
+- 2064 [A restore by pattern skips files](2064-a-pattern-skips-files.md)
+- 2065 [An exception in an excluded folder is dropped](2065-an-exception-is-dropped.md)
+- 2066 [A mount that hangs outlasts `--timeout`](2066-a-hung-mount-outlasts-the-timeout.md)
 
 ## Bugs: S3
 

@@ -78,6 +78,12 @@ static CERTAIN_DATE: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(&pattern).expect("the pattern is constant, and tested")
 });
 
+/// What may follow a date: hours, perhaps minutes and seconds, and perhaps an offset from UTC.
+static TIME_OF_DAY: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?i-u)^((?:[-_.@ ](?:[01]\d|2[0-3])(?:[-_.:hm]?[0-5]\d){0,2})?(?:[-+][01]\d:?[03]0)?)(?:$|\D)";
+    Regex::new(pattern).expect("the pattern is constant, and tested")
+});
+
 impl Stems {
     /// The records of services are no backups, and have no stems.
     pub fn of(domain: Domain, key: &Key) -> Self {
@@ -132,9 +138,33 @@ impl Key {
         stem(self) == stem(other)
     }
 
-    /// What the keys begin with that differ from this one only in their dates. `None` if it has no whole date.
-    pub fn before_date(&self) -> Option<&str> {
-        self.as_str().get(..self.whole_dates().first()?.start)
+    /// Whether the keys are equal but for their dates, times of day and seconds since 1970. Unlike
+    /// [`Self::differs_only_in_time`], it takes no word for a time: `home/jan` and `home/may` may be two people's.
+    pub fn differs_only_in_moment(&self, other: &Self) -> bool {
+        let stem = |key: &Self| address_without(Domain::SHARED, key.as_str().as_bytes(), key.moments().iter());
+        stem(self) == stem(other)
+    }
+
+    /// What the keys begin with that differ from this one only in their moments. `None` if it has none.
+    pub fn before_moment(&self) -> Option<&str> {
+        self.as_str().get(..self.moments().first()?.start)
+    }
+
+    fn moments(&self) -> Vec<Range<usize>> {
+        let key = self.as_str().as_bytes();
+        let with_its_clock = |(kind, span): (Kind, Range<usize>)| {
+            let clock = TIME_OF_DAY.captures(&key[span.end..]).and_then(|it| it.get(1)).filter(|_| kind == Kind::Date);
+            span.start..span.end + clock.map_or(0, |clock| clock.len())
+        };
+        let mut spans =
+            Vec::from_iter(variable_parts(key).into_iter().filter(|it| it.0 != Kind::Number).map(with_its_clock));
+        spans.dedup_by(|next, last| {
+            let overlaps = next.start < last.end;
+            last.end = if overlaps { last.end.max(next.end) } else { last.end };
+            overlaps
+        });
+        let has_digits = spans.iter().any(|span| key[span.clone()].iter().any(u8::is_ascii_digit));
+        if has_digits { spans } else { Vec::new() }
     }
 
     fn whole_dates(&self) -> Vec<Range<usize>> {
@@ -292,5 +322,26 @@ mod tests {
         assert_eq!([count("market/monitor"), count(".gridvault/2027-01-04")], [0, 0]);
         assert_eq!(count(&"2027-01-04_1/".repeat(150)), 1 + MAX_NUMBERS);
         assert_ne!(stems("monday").timeless, Stems::of(Domain(1), &"monday".parse().unwrap()).timeless);
+    }
+
+    #[test]
+    fn nights_are_one_series_however_their_moments_are_written_and_people_and_hosts_are_not() {
+        for (one, other, is_one_series) in [
+            ("2027-01-03", "2027-01-04", true),
+            ("2027-01-03_03-17-59", "2027-01-04_23-00-01", true),
+            ("2027-01-03_03-17", "2027-01-04_04-00", true),
+            ("2027-01-03_0317.tar", "2027-01-04_0400.tar", true),
+            ("20270103-031759", "20270104-230001", true),
+            ("2027-01-03 03:17:59", "2027-01-04 23:00:01", true),
+            ("2027-03-27T03:17:59+01:00", "2027-03-28T04:00:01+02:00", true),
+            ("Sun-2027-01-03", "Mon-2027-01-04", true),
+            ("1799760600", "1799847001", true),
+            ("2027-01-03_101", "2027-01-04_102", false),
+            ("7/2027-01-03", "8/2027-01-03", false),
+            ("jan", "may", false),
+        ] {
+            let [one, other] = [one, other].map(|text| format!("web/{text}").parse::<Key>().unwrap());
+            assert_eq!(one.differs_only_in_moment(&other), is_one_series, "{one}");
+        }
     }
 }

@@ -18,6 +18,8 @@ pub struct Progress {
     pub(crate) has_omissions: AtomicBool,
     /// Whether it has yielded a [`Piece::NoFiles`](crate::Piece::NoFiles).
     pub(crate) has_no_files: AtomicBool,
+    /// Whether it has yielded a [`Piece::NoMounts`](crate::Piece::NoMounts).
+    pub(crate) has_no_mounts: AtomicBool,
     pub(crate) doubt: Mutex<Option<Doubt>>,
 }
 

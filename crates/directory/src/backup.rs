@@ -1,17 +1,11 @@
 //! An incremental backup of a directory: scan the tree, reuse the data of unchanged files, read the other files, and
 //! append the catalog.
 
-use std::{
-    io,
-    os::fd::OwnedFd,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{io, os::fd::OwnedFd, path::Path, sync::Arc, time::Duration};
 
 use futures::future::join;
 use gridvault_api::{Key, Root, Serial};
-use gridvault_client::{Client, Mended, PutOptions, Stored};
+use gridvault_client::{Client, Mended, OptionalReads, PutOptions, Stored};
 use gridvault_os::stalls::watched;
 
 use crate::{
@@ -20,7 +14,7 @@ use crate::{
     inventory::Inventory,
     is_directory,
     mend::mend,
-    mount_points::expected_after,
+    mount_points::Expected,
     pieces,
     reuse::{Previous, Reused, reuse},
     scan::scan,
@@ -29,9 +23,6 @@ use crate::{
     spooled::Spooled,
     trust::Trust,
 };
-
-/// How long the last catalog may make no progress while some supernode is down.
-const OUTAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default)]
 pub struct BackupOptions {
@@ -105,12 +96,11 @@ pub async fn back_up(client: &Client, key: &Key, path: &Path, options: BackupOpt
         return backup.heal(root).await;
     }
     let (scanned, last_night) = join(backup.scan(), backup.last_night()).await;
-    let (outcome, mount_points) = match last_night {
-        Ok((None, mount_points)) => return backup.store(scanned?, None, &mount_points).await,
-        Ok((Some(previous), mount_points)) => {
-            (backup.store_after(scanned?, previous, &mount_points).await, mount_points)
-        }
-        Err(error) => (Err(error), Vec::new()),
+    let (previous, mount_points) = last_night?;
+    let outcome = match previous {
+        Ok(None) => return backup.store(scanned?, None, &mount_points).await,
+        Ok(Some(previous)) => backup.store_after(scanned?, previous, &mount_points).await,
+        Err(error) => Err(error),
     };
     if !outcome.as_ref().is_err_and(is_of_a_useless_backup) {
         return outcome;
@@ -128,6 +118,10 @@ fn is_of_a_useless_backup(error: &Error) -> bool {
         Error::Grid(error) => error.is_expired(),
         _ => false,
     }
+}
+
+fn judged<T>(reads: &OptionalReads, outcome: Result<T>) -> Result<T> {
+    outcome.map_err(|error| if let Error::Grid(error) = error { reads.judge(error).into() } else { error })
 }
 
 struct Backup<'a> {
@@ -149,7 +143,7 @@ impl Backup<'_> {
         if let Some(healed) = self.heal_by_catalog(root).await? {
             return Ok(healed);
         }
-        match self.store(self.scan().await?, None, &[]).await {
+        match self.store(self.scan().await?, None, &Expected::default()).await {
             Err(error @ Error::Grid(gridvault_client::Error::Refused(_) | gridvault_client::Error::Broken(_))) => {
                 self.heal_by_catalog(root).await?.ok_or(error)
             }
@@ -173,79 +167,56 @@ impl Backup<'_> {
         Ok(Some(BackedUp { stored, files, read_files: 0, read_bytes: bytes, problems: Vec::new() }))
     }
 
-    /// The backup to build on, which may be unfinished, and the mount points at which files are expected. Another host's backup is not built on,
-    /// even with the same token: clones have the same inodes, and may change a file in the same tick.
-    async fn last_night(&self) -> Result<(Option<Previous>, Vec<PathBuf>)> {
+    /// The backup to build on, or why it is useless, and the mount points at which files are expected.
+    async fn last_night(&self) -> Result<(Result<Option<Previous>>, Expected)> {
+        let (bases, reads) = (self.client.bases(self.key).await?, self.client.for_optional_reads().await?);
+        let previous = match judged(&reads, self.previous(&reads.client, &bases).await) {
+            Err(error) if !is_of_a_useless_backup(&error) => return Err(error),
+            previous => previous,
+        };
+        let mut expected = Expected::default();
+        if self.options.put.refuse_empty {
+            let at_hand = previous.as_ref().ok().and_then(Option::as_ref);
+            let added = expected.add(&reads.client, self.key, &bases, at_hand).await;
+            expected.unknown = added.err().map(|why| why.to_string());
+        }
+        Ok((previous, expected))
+    }
+
+    /// It may be unfinished. Another host's backup is not built on, even with the same token: clones have the same inodes,
+    /// and may change a file in the same tick.
+    async fn previous(&self, client: &Client, bases: &[Root]) -> Result<Option<Previous>> {
         let BackupOptions { token, read_all, put, .. } = self.options;
-        let mut series = self.client.bases(self.key).await?;
-        series.retain(|root| self.follows(root) && (put.is_resumable || !root.is_unfinished()));
-        let mut own = series.iter().filter(|root| !read_all && token.is_none_or(|token| root.is_written_by(token)));
-        let previous = match own.find_map(|root| Some((root, Trust::of(self.client, root)?))) {
+        let series = bases.iter().filter(|root| is_directory(root) && root.key.differs_only_in_date(self.key));
+        let usable = series.filter(|root| !read_all && (put.is_resumable || !root.is_unfinished()));
+        let mut own = usable.filter(|root| token.is_none_or(|token| root.is_written_by(token)));
+        Ok(match own.find_map(|root| Some((root, Trust::of(client, root)?))) {
             Some((root, _)) if put.whole && root.facts.has_deltas => None,
-            Some((root, trust)) => Some(Previous { root: root.clone(), trust, catalog: self.catalog_of(root).await? }),
+            Some((root, trust)) => {
+                Some(Previous { root: root.clone(), trust, catalog: Spooled::fetch(client, root).await? })
+            }
             None => None,
-        };
-        let newest = match series.into_iter().find(|root| !root.is_unfinished()) {
-            _ if !put.refuse_empty => None,
-            None => self.newest_by_listing().await?,
-            newest => newest,
-        };
-        let mount_points = match (newest, &previous) {
-            (None, _) => Vec::new(),
-            (Some(newest), Some(old)) if newest.address == old.root.address => expected_after(&old.catalog)?,
-            (Some(newest), _) => expected_after(&self.catalog_of(&newest).await?)?,
-        };
-        Ok((previous, mount_points))
-    }
-
-    /// A catalog that lies in a supernode that is down counts as lost, so that the backup can go round that supernode.
-    async fn catalog_of(&self, root: &Root) -> Result<Spooled> {
-        use gridvault_client::{
-            Error::{Broken, TimedOut},
-            Options,
-        };
-        if !self.client.has_a_supernode_down().await? {
-            return Spooled::fetch(self.client, root).await;
-        }
-        let options = self.client.options();
-        let hasty = self.client.with_options(Options { timeout: options.timeout.min(OUTAGE_TIMEOUT), ..options });
-        match Spooled::fetch(&hasty, root).await {
-            Err(Error::Grid(TimedOut(cause))) => Err(Error::Grid(Broken(cause.to_string()))),
-            outcome => outcome,
-        }
-    }
-
-    fn follows(&self, root: &Root) -> bool {
-        is_directory(root) && root.key.differs_only_in_date(self.key) && self.client.unseal(root).is_ok()
-    }
-
-    /// The grid offers another key as a base only if its backup is large.
-    async fn newest_by_listing(&self) -> Result<Option<Root>> {
-        let Some(prefix) = self.key.before_date() else { return Ok(None) };
-        let listed = self.client.list_all(prefix, false).await?;
-        match listed.iter().filter(|root| self.follows(root)).max_by_key(|root| root.time_ms) {
-            Some(newest) => Ok(self.client.newest_own(&newest.key).await?.filter(|root| self.follows(root))),
-            None => Ok(None),
-        }
+        })
     }
 
     async fn store_after(
         &self,
         mut scanned: Inventory,
         previous: Previous,
-        mount_points: &[PathBuf],
+        mount_points: &Expected,
     ) -> Result<BackedUp> {
-        let (client, top, options) = (self.client.clone(), self.top.clone(), self.options.clone());
+        let reads = self.client.for_optional_reads().await?;
+        let (client, top, options) = (reads.client.clone(), self.top.clone(), self.options.clone());
         let reusing = move || {
             Ok((reuse(&client, &previous, &mut scanned, &top, &options)?, scanned, previous.root, previous.trust))
         };
-        let (reused, scanned, previous, trust) = blocking(reusing).await?;
+        let (reused, scanned, previous, trust) = judged(&reads, blocking(reusing).await)?;
         let outcome = self.store(scanned, Some((&previous, &trust, reused)), mount_points).await;
         // A lost leaf gets no receipt. The full read that follows packs other leaves than an incremental version has,
         // and so would not heal it.
         if outcome.as_ref().is_err_and(is_of_a_useless_backup) && !previous.is_unfinished() {
             let version = previous.version;
-            match mend(self.client, &previous, self.top.clone()).await {
+            match mend(&reads.client, &previous, self.top.clone()).await {
                 Ok((Mended { is_broken: false, .. }, _)) => {}
                 Ok(_) => tracing::warn!("version {version} has lost blocks that its catalog and the files do not give"),
                 Err(error) => {
@@ -260,7 +231,7 @@ impl Backup<'_> {
         &self,
         scanned: Inventory,
         base: Option<(&Root, &Trust, Reused)>,
-        mount_points: &[PathBuf],
+        mount_points: &Expected,
     ) -> Result<BackedUp> {
         let (previous, reused) =
             base.map_or_else(Default::default, |(root, trust, reused)| (Some((root, trust)), reused));
@@ -282,10 +253,11 @@ impl Backup<'_> {
             ..self.options.put.clone()
         };
         let putting = self.client.put_pieces(self.key, pieces, options);
-        let mount_points = mount_points.to_vec();
+        let mount_points = mount_points.clone();
         let producing = async {
             if let Some((previous, _)) = previous {
-                reused.send(self.client, previous, &source.sender).await?;
+                let reads = self.client.for_optional_reads().await?;
+                judged(&reads, reused.send(&reads.client, previous, &source.sender).await)?;
             }
             drop(reused);
             blocking(move || source.run(scanned, &so_far.readings, &mount_points)).await

@@ -61,6 +61,9 @@ pub use privileges::Privileges;
 pub use restore::{Restored, restore};
 pub use stamps::wait_for_changes;
 
+/// The source under which a mount of backups is listed, and by which a backup knows to leave it out.
+pub const MOUNT_SOURCE: &str = "gridvault";
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]

@@ -1,21 +1,65 @@
 //! Notices a mount that is missing, which otherwise looks like a directory whose files have all been deleted.
 //!
-//! A catalog marks each mount point that has files. If the next backup finds one of those empty, it lists it as missing.
-//! That passes the expectation on from night to night, until the files are back or the user accepts their absence.
+//! A catalog marks each mount point that has files. If the next backup finds one of those empty or not mounted, it lists it
+//! as missing. That passes the expectation on from night to night, until the files are back or the user accepts their
+//! absence. A backup that cannot read what is expected is distrusted, and the next looks past it.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeSet, HashSet},
     io,
     path::{Path, PathBuf},
 };
 
-use crate::{Problem, Result, Severity, inventory::Inventory, items::Item, spooled::Spooled};
+use gridvault_api::{Doubt, Key, Root};
+use gridvault_client::Client;
+
+use crate::{
+    Exclusions, Problem, Result, Severity, inventory::Inventory, is_directory, items::Item, reuse::Previous,
+    spooled::Spooled,
+};
 
 /// Part of the format, since later backups recognise a missing mount by it.
 const MISSING: &str = "a mount point that had files has none; if that is meant, pass --allow-empty";
 
+/// The mount points at which a backup expects files.
+#[derive(Clone, Default)]
+pub(crate) struct Expected {
+    paths: BTreeSet<PathBuf>,
+    /// Why there may be others.
+    pub unknown: Option<String>,
+}
+
+impl Expected {
+    /// Adds what the versions before a new one of `key` expect. `bases` are those that the grid has offered.
+    pub async fn add(&mut self, client: &Client, key: &Key, bases: &[Root], previous: Option<&Previous>) -> Result<()> {
+        let is_checked = |root: &Root| root.facts.doubt != Some(Doubt::MountUnchecked);
+        let offered = bases.iter().filter(|root| is_directory(root) && client.is_of_series(key, root));
+        let earlier = match offered.max_by_key(|root| root.time_ms) {
+            Some(newest) if is_checked(newest) => vec![newest.clone()],
+            None if key.before_moment().is_none() => Vec::new(),
+            _ => {
+                let mut series = client.series(key).await?.into_iter().filter(is_directory).peekable();
+                Vec::from_iter(series.next_if(|newest| !is_checked(newest)).into_iter().chain(series.find(is_checked)))
+            }
+        };
+        for root in earlier.iter().filter(|root| !root.facts.has_no_mounts) {
+            // Nothing shows who wrote a plain version, but it can only add a doubt.
+            let reader = if root.facts.seal.is_none() { &client.with_sealing(None) } else { client };
+            self.paths.extend(match previous.filter(|it| it.root.address == root.address) {
+                Some(previous) => expected_after(&previous.catalog)?,
+                None => expected_after(&Spooled::fetch(reader, root).await?)?,
+            });
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn is_about_a_missing_one(problem: &Problem) -> bool {
+    problem.what == MISSING
+}
+
 /// The paths at which the backup after this one expects mounted files.
-pub(crate) fn expected_after(backup: &Spooled) -> Result<Vec<PathBuf>> {
+fn expected_after(backup: &Spooled) -> Result<Vec<PathBuf>> {
     let (mut names, mut expected) = (Vec::new(), Vec::new());
     let missing = backup.for_each(|entry, _, _| {
         if entry.is_directory() && entry.depth > 0 {
@@ -25,7 +69,7 @@ pub(crate) fn expected_after(backup: &Spooled) -> Result<Vec<PathBuf>> {
         }
         Ok(())
     })?;
-    let missing = missing.into_iter().filter(|problem| problem.what == MISSING);
+    let missing = missing.into_iter().filter(is_about_a_missing_one);
     expected.extend(missing.map(|problem| relative(&problem).to_owned()));
     Ok(expected)
 }
@@ -34,36 +78,41 @@ fn relative(problem: &Problem) -> &Path {
     problem.path.strip_prefix(".").unwrap_or(&problem.path)
 }
 
-/// Returns the mount points that have files, and records those of the `expected` that are empty as missing.
-pub(crate) fn check(inventory: &mut Inventory, expected: &[PathBuf]) -> io::Result<HashSet<PathBuf>> {
+/// Returns the mount points that have files. Records as missing those of the `expected` that are empty or not mounted,
+/// unless they are left out on purpose.
+pub(crate) fn check(
+    inventory: &mut Inventory,
+    expected: &Expected,
+    exclusions: &Exclusions,
+) -> io::Result<HashSet<PathBuf>> {
     let Inventory { items, problems, emptied, .. } = inventory;
-    let (mut with_files, mut empty) = (HashSet::new(), HashSet::<&Path>::new());
-    if !items.has.mount_point && expected.is_empty() {
+    let (mut with_files, mut present, mut beyond) = (HashSet::new(), HashSet::<PathBuf>::new(), HashSet::new());
+    if !items.has.mount_point && expected.paths.is_empty() {
         return Ok(with_files);
     }
     // A mount that has broken cannot even be looked up, and may be gone by the next backup.
-    let losses = problems.iter().filter(|it| it.severity == Severity::Loss).map(relative);
-    let watched = HashSet::<&Path>::from_iter(expected.iter().map(PathBuf::as_path));
-    let mut without_files = Vec::<(u16, PathBuf)>::new();
+    let lost = HashSet::<&Path>::from_iter(problems.iter().filter(|it| it.severity == Severity::Loss).map(relative));
+    let (mut without_files, mut just_entered) = (Vec::<(u16, PathBuf)>::new(), None::<(u16, PathBuf)>);
     items.for_each(|path, Item { entry, seen }| {
         without_files.retain(|(depth, _)| *depth < entry.depth);
+        present.extend(just_entered.take().filter(|(depth, _)| *depth < entry.depth).map(|(_, path)| path));
         if !entry.is_directory() {
             with_files.extend(without_files.drain(..).map(|(_, path)| path));
+        } else if seen.is_beyond {
+            beyond.insert(path.to_owned());
         } else if seen.is_mount_point && entry.depth > 0 {
-            with_files.extend(losses.clone().any(|lost| lost.starts_with(path)).then(|| path.into()));
+            with_files.extend(lost.iter().any(|lost| lost.starts_with(path)).then(|| path.into()));
             without_files.push((entry.depth, path.into()));
-        }
-        if !empty.is_empty() {
-            path.parent().map(|above| empty.remove(above));
-        }
-        if entry.is_directory() && !seen.is_beyond && !emptied.contains(path) {
-            empty.extend(watched.get(path));
+            present.extend(emptied.get(path).cloned());
+            just_entered = Some((entry.depth, path.into()));
         }
     })?;
-    let lost = HashSet::<&Path>::from_iter(losses.chain(empty));
-    // A mount point inside a missing mount is expected too, once that is back.
-    let missing = expected.iter().filter(|path| path.ancestors().any(|above| lost.contains(above)));
-    let missing = Vec::from_iter(missing.map(|path| Problem::new(Severity::Gap, path, MISSING)));
-    problems.extend(missing);
+    let is_left_out = |path: &Path| beyond.contains(path) || path != "" && exclusions.excludes("".as_ref(), path, true);
+    let is_missing = |path: &&PathBuf| {
+        path.ancestors().any(|above| lost.contains(above))
+            || !present.contains(*path) && !path.ancestors().any(is_left_out)
+    };
+    let missing = expected.paths.iter().filter(is_missing).map(|path| Problem::new(Severity::Gap, path, MISSING));
+    problems.extend(Vec::from_iter(missing));
     Ok(with_files)
 }

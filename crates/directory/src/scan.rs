@@ -120,6 +120,8 @@ struct Ground {
     /// Its files' extents are part of their stamps.
     is_btrfs_snapshot: bool,
     volume_group: Option<u8>,
+    /// It is a mount of backups, other than the one that the top lies in.
+    shows_backups: bool,
 }
 
 struct Found {
@@ -133,7 +135,9 @@ impl Found {
     fn beyond(glimpse: &Glimpse) -> Self {
         let fs::Statx { stx_mode, stx_uid: user, stx_gid: group, stx_mtime, .. } = glimpse.0;
         let modified = Time { seconds: stx_mtime.tv_sec, nanoseconds: stx_mtime.tv_nsec };
-        let entry = Entry { mode: stx_mode & 0o7777, user, group, modified, ..Entry::default() };
+        // Its ACL is not read, so the group's bits may be a mask. The group keeps only what everybody has.
+        let mode = stx_mode & (0o7707 | (stx_mode & 0o7) << 3);
+        let entry = Entry { mode, user, group, modified, ..Entry::default() };
         Self { entry, seen: Seen::beyond(glimpse), covered_mount: None }
     }
 }
@@ -188,6 +192,11 @@ impl Scan<'_> {
         let stat = fs::fstat(&directory)?;
         self.moves.inspect(|moves| moves.watch(&directory, &stat, path));
         let ground = self.ground(&directory, path, stat.st_dev, mount);
+        if ground.shows_backups {
+            self.leave_empty(path, "it is a mount of backups");
+            self.emptied.lock().insert(path.into());
+            return Ok(None);
+        }
         let names = names_in(&directory)?;
         if depth > MAX_DEPTH && !names.is_empty() {
             return Err(io::Error::other(format!("it lies more than {MAX_DEPTH} directories deep")));
@@ -210,7 +219,11 @@ impl Scan<'_> {
             let volume = || if self.options.frozen_snapshot { FROZEN } else { self.mounts.volume_of(directory) };
             let needs_proof = self.moves.is_none() && kind.keeps_true_times() && !is_btrfs_snapshot;
             let volume_group = needs_proof.then(|| self.volumes.lock().add(path, volume()));
-            Ground { device, mount, kind, is_btrfs_snapshot, volume_group }
+            // The table is read anew, since this may have been mounted during the scan.
+            let shows_backups = kind == FileSystem::Unknown
+                && path != ""
+                && Mounts::read().source_of(mount) == Some(crate::MOUNT_SOURCE);
+            Ground { device, mount, kind, is_btrfs_snapshot, volume_group, shows_backups }
         })
     }
 

@@ -70,13 +70,13 @@ impl Source {
         mut self,
         mut inventory: Inventory,
         first_round: &Mutex<Readings>,
-        mount_points: &[PathBuf],
+        mount_points: &mount_points::Expected,
     ) -> Result<Totals> {
         let stamps = Stamps::after_scan(inventory.has_a_fresh_stamp);
         self.read(&mut inventory, Some(&stamps), first_round)?;
         let mut inventory = self.follow_changes(inventory)?;
-        let with_files = mount_points::check(&mut inventory, mount_points)?;
-        self.finish(inventory, &with_files)
+        let with_files = mount_points::check(&mut inventory, mount_points, &self.options.exclusions)?;
+        self.finish(inventory, &with_files, mount_points.unknown.as_deref())
     }
 
     /// Scans again if the tree has changed, and reads what has turned up.
@@ -215,6 +215,7 @@ impl Source {
         self,
         Inventory { items, mut problems, .. }: Inventory,
         mount_points: &HashSet<PathBuf>,
+        why_unchecked: Option<&str>,
     ) -> Result<Totals> {
         let (mut catalog, mut kept, mut has_files) = (Spooler::default(), 0, false);
         // An entry that has gone or failed is kept only if the next lies in it.
@@ -255,8 +256,20 @@ impl Source {
         if problems.iter().any(|problem| problem.severity == Severity::Doubt) {
             self.options.put.progress.distrust(gridvault_api::Doubt::KeptChanging);
         }
+        let progress = &self.options.put.progress;
+        if problems.iter().any(mount_points::is_about_a_missing_one) {
+            progress.distrust(gridvault_api::Doubt::MountMissing);
+        } else if mount_points.is_empty() && why_unchecked.is_none() {
+            self.sender.blocking_send(vec![Piece::NoMounts])?;
+        }
+        let unchecked = why_unchecked.map(|why| {
+            progress.distrust(gridvault_api::Doubt::MountUnchecked);
+            let what = "a mount may be missing, since the backup before this one cannot be read";
+            Problem::new(Severity::Doubt, "".as_ref(), format_args!("{what} ({why}); if none is, pass --allow-empty"))
+        });
         self.sender.blocking_send(Vec::from_iter(missing.clone().next().map(|_| Piece::Omission)))?;
         self.sender.end_with(catalog.finish(self.sent_bytes, missing))?;
+        problems.extend(unchecked);
         Ok(Totals { files: kept - 1, problems, ..self.totals })
     }
 }

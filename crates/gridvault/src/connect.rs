@@ -42,6 +42,10 @@ pub struct GridArgs {
     #[arg(long, global = true, value_name = "N")]
     pub threads: Option<usize>,
 
+    /// Take the configuration and the secret from stdin, as `job` gives them to its backup
+    #[arg(long, hide = true)]
+    pub in_job: bool,
+
     #[command(flatten)]
     pub secret: crate::secret::SecretArgs,
 }
@@ -53,6 +57,9 @@ impl GridArgs {
 
     /// Reads the configuration. Call this only once: the file may be a pipe, which keeps a token off the disk.
     pub fn config(&self) -> anyhow::Result<ClientConfig> {
+        if self.in_job {
+            return crate::commands::job::inputs::config();
+        }
         let (path, advice) = match &self.config {
             Some(path) => (path.clone(), ""),
             None => (

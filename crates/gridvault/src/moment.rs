@@ -29,7 +29,7 @@ pub fn parse_moment(text: &str) -> Result<u64, String> {
 fn parse(text: &str, now: &ZonedDateTime) -> Result<Timestamp, String> {
     let text = Vec::from_iter(text.split_whitespace()).join(" ");
     let with_offset = |format| strtime::parse(format, &text).and_then(|it| it.to_timestamp()).ok();
-    let exact = text.parse().ok().or_else(|| Some(rfc2822::parse(&text).ok()?.timestamp()));
+    let exact = text.parse().ok().or(parse_as_in_mail(&text)?);
     if let Some(exact) = exact.or_else(|| ["@%s", "%F %T%.f %z", "%F %T%.f %:z"].into_iter().find_map(with_offset)) {
         return Ok(exact);
     }
@@ -53,6 +53,19 @@ fn parse(text: &str, now: &ZonedDateTime) -> Result<Timestamp, String> {
             format!("the clocks were changed then, so that time came twice or never; add its offset, as in {day}T{time}+01:00")
         }),
         None => day.to_zoned_datetime(zone.clone()).and_then(|day| Ok(day.end_of_day()?.timestamp())).map_err(|_| EXPECTED.into()),
+    }
+}
+
+/// The library takes a zone's name that it does not know for UTC, and `CST` for the American zone of that name.
+fn parse_as_in_mail(text: &str) -> Result<Option<Timestamp>, String> {
+    let Ok(moment) = rfc2822::parse(text) else { return Ok(None) };
+    let before_comment = text.split('(').next().unwrap_or(text);
+    let zone = before_comment.split_whitespace().next_back().unwrap_or_default().to_uppercase();
+    match &*zone {
+        "UT" | "UTC" | "GMT" | "Z" => Ok(Some(moment.timestamp())),
+        offset if offset.starts_with(['+', '-']) => Ok(Some(moment.timestamp())),
+        "AM" | "PM" => Ok(None),
+        _ => Err(format!("a zone's name such as {zone} may have several meanings; write its offset, such as +0100")),
     }
 }
 
@@ -94,7 +107,8 @@ mod tests {
     fn the_usual_ways_to_write_a_time_agree() {
         let afternoon = "2027-01-12T13:30:00Z|2027-01-12 14:30+01:00|2027-01-12 14:30|2027-01-12T14:30:00| 2027-01-12  13:30 UTC\r|\
             Tue, 12 Jan 2027 14:30:00 +0100|2027-01-12 14:30:00.000 +0100|@1799760600|January 12, 2027 2:30 PM|12.1.2027 14:30|\
-            last Tuesday 14:30|tue 2:30pm|2 days 21h 30min ago";
+            12 Jan 2027 02:30 PM|12 Jan 2027 13:30 GMT|12 Jan 2027 14:30 +0100 (CET)|last Tuesday 14:30|\
+            tue 2:30pm|2 days 21h 30min ago";
         for text in afternoon.split('|') {
             assert_eq!(on_a_friday(text).as_deref(), Ok("2027-01-12T13:30:00Z"), "{text}");
         }
@@ -111,6 +125,8 @@ mod tests {
             ("friday", "2027-01-08 or 2027-01-15"),
             ("2026-10-25 02:30", "twice or never"),
             ("2026-03-29 02:30", "twice or never"),
+            ("9 Jan 2027 14:30 CET", "its offset"),
+            ("Sat, 9 Jan 2027 14:30:00 CST", "its offset"),
             ("3M ago", "minutes or months"),
             ("1m ago", "months"),
             ("27-01-12", "expected"),

@@ -31,7 +31,8 @@ pub struct SecretArgs {
     /// The file that holds the secret's passphrase [default: ask on the terminal]
     #[arg(long, global = true, env = "GRIDVAULT_PASSPHRASE_FILE", value_name = "FILE")]
     passphrase_file: Option<PathBuf>,
-    /// With a secret, also read versions that are not sealed. Nothing shows who wrote those
+    /// With a secret, also read versions that are not sealed. Nothing shows who wrote those. Without one, store
+    /// plain text although the last version is sealed
     // Off by default, since a grid could then pass off whatever it likes. Set it to read backups that are older than the
     // secret (journal 1201).
     #[arg(long, global = true)]
@@ -114,29 +115,27 @@ fn text(secret: &Secret, passphrase: Option<Passphrase>) -> String {
 
 impl SecretArgs {
     /// Call this only once: the files may be pipes, and it may ask for the passphrase.
-    pub fn sealing(&self, config: &ClientConfig) -> anyhow::Result<Option<Sealing>> {
-        let Some(path) = self.secret.as_ref().or(config.secret.as_ref()) else {
-            let why = "a passphrase is given, but no secret; name its file with --secret";
-            return self.passphrase_file.as_ref().map_or(Ok(None), |_| Err(Error::Denied(why.into()).into()));
+    pub fn sealing(&self, config: &ClientConfig, in_job: bool) -> anyhow::Result<Option<Sealing>> {
+        let secret = match self.secret.as_ref().or(config.secret.as_ref()) {
+            _ if in_job => crate::commands::job::inputs::secret()?,
+            Some(path) => Some(self.open(path)?),
+            None if self.passphrase_file.is_none() => None,
+            None => bail!(Error::Denied("a passphrase is given, but no secret; name its file with --secret".into())),
         };
         let token = config.grant().map(|grant| grant.serial);
-        Ok(Some(Sealing { secret: Arc::new(self.open(path)?), token, reads_unsealed: self.unsealed }))
+        Ok(secret.map(|secret| Sealing { secret: Arc::new(secret), token, reads_unsealed: self.unsealed }))
     }
 
-    /// Asks beside a plain backup whether it follows a sealed one. That is no reason to refuse it: whoever may append to
-    /// the key could then stop its backups.
-    pub fn warn_if_forgotten(&self, client: &Client, key: &Key) {
-        if client.secret().is_some() || self.unsealed {
-            return;
+    /// Fails if a plain backup would follow a sealed one, unless that is said to be meant.
+    pub async fn refuse_if_forgotten(&self, client: &Client, key: &Key) -> anyhow::Result<()> {
+        if client.secret().is_none()
+            && !self.unsealed
+            && let Some(last) = client.sealed_predecessor(key).await?
+        {
+            let why = "is sealed, but this backup has no --secret; if plain text is meant, pass --unsealed";
+            bail!(Error::Denied(format!("{} {why}", named(&last))));
         }
-        let (client, key) = (client.clone(), key.clone());
-        tokio::spawn(async move {
-            if let Ok(Some(last)) = client.newest_own(&key).await
-                && last.facts.seal.is_some()
-            {
-                note(format_args!("warning: {} is sealed, but this backup has no --secret and is not", named(&last)));
-            }
-        });
+        Ok(())
     }
 
     fn open(&self, path: &Path) -> Result<Secret, Error> {

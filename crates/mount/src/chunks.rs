@@ -2,13 +2,18 @@
 //!
 //! The order is that of the stream, and not of one file, so a tree's small files are read ahead too.
 
-use std::{num::NonZero, ops::Range, sync::Arc};
+use std::{
+    num::NonZero,
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::{Bytes, BytesMut};
 use futures::{FutureExt, future::Shared};
 use gridvault_api::Root;
 use gridvault_block::Address;
-use gridvault_client::{Client, Download, TreeReader};
+use gridvault_client::{Client, Download, Error, TreeReader};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -23,7 +28,32 @@ const DISORDER: u64 = 32;
 const SURELY_IN_ORDER: u64 = 12;
 const OPEN_TREES: NonZero<usize> = NonZero::new(8).unwrap();
 
-pub type Outcome = Result<Bytes, Arc<str>>;
+/// The kernel asks a second time at once for what has failed, and must not wait out another timeout.
+const TIMEOUT_STANDS_FOR: Duration = Duration::from_secs(1);
+
+type Outcome = Result<Bytes, Failure>;
+
+#[derive(Clone)]
+struct Failure {
+    why: Arc<str>,
+    timed_out_at: Option<Instant>,
+}
+
+impl Failure {
+    fn new(why: &str) -> Self {
+        Self { why: why.into(), timed_out_at: None }
+    }
+
+    fn stands(&self) -> bool {
+        self.timed_out_at.is_some_and(|at| at.elapsed() < TIMEOUT_STANDS_FOR)
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self { why: error.to_string().into(), timed_out_at: matches!(error, Error::TimedOut(_)).then(Instant::now) }
+    }
+}
 
 struct Chunk {
     content: Shared<oneshot::Receiver<Outcome>>,
@@ -50,9 +80,10 @@ impl Chunks {
         for number in numbers.clone() {
             let chunk = match self.get(root, number..numbers.end, most_ahead).await {
                 // It may have failed long ago, or for the sake of another chunk that was fetched with it.
-                Err(_) => self.get(root, number..number + 1, 0).await?,
-                Ok(chunk) => chunk,
+                Err(failure) if !failure.stands() => self.get(root, number..number + 1, 0).await,
+                outcome => outcome,
             };
+            let chunk = chunk.map_err(|failure| failure.why)?;
             let start = number * CHUNK_BYTES;
             pieces.push(
                 chunk.slice(range.start.saturating_sub(start) as usize..(range.end - start).min(CHUNK_BYTES) as usize),
@@ -86,8 +117,11 @@ impl Chunks {
             chunk.streak = before + 1;
             chunk.content.clone()
         };
-        let outcome = content.await.unwrap_or_else(|_| Err("the download was cut short".into()));
-        outcome.inspect_err(|_| drop(self.chunks.lock().pop(&key(number))))
+        let outcome = content.await.unwrap_or_else(|_| Err(Failure::new("the download was cut short")));
+        if outcome.as_ref().is_err_and(|failure| !failure.stands()) {
+            self.chunks.lock().pop(&key(number));
+        }
+        outcome
     }
 
     fn fetch(&self, root: &Root, first: u64, senders: Vec<oneshot::Sender<Outcome>>) {
@@ -95,9 +129,12 @@ impl Chunks {
         let end = start.saturating_add(senders.len() as u64 * CHUNK_BYTES).min(root.bytes);
         let mut download = self.readers.lock().get_or_insert(root.address, || self.client.open(root)).get(start..end);
         tokio::spawn(async move {
-            let mut rest = Bytes::new();
+            let (mut rest, mut outcome) = (Bytes::new(), Ok(Bytes::new()));
             for (start, sender) in (start..end).step_by(CHUNK_BYTES as usize).zip(senders) {
-                drop(sender.send(take(&mut download, &mut rest, (end - start).min(CHUNK_BYTES) as usize).await));
+                if outcome.is_ok() {
+                    outcome = take(&mut download, &mut rest, (end - start).min(CHUNK_BYTES) as usize).await;
+                }
+                drop(sender.send(outcome.clone()));
             }
         });
     }
@@ -108,7 +145,7 @@ async fn take(download: &mut Download, rest: &mut Bytes, bytes: usize) -> Outcom
     let mut chunk = BytesMut::with_capacity(bytes);
     while chunk.len() < bytes {
         if rest.is_empty() {
-            *rest = download.next().await.map_err(|error| error.to_string())?.ok_or("the stream ends early")?;
+            *rest = download.next().await?.ok_or_else(|| Failure::new("the stream ends early"))?;
         }
         chunk.extend_from_slice(&rest.split_to(rest.len().min(bytes - chunk.len())));
     }

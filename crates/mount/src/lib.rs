@@ -26,8 +26,12 @@ pub async fn mount(client: Client, prefix: String, directory: &Path, end: impl F
     let (adapter, directory) = (AsyncAdapter::on_session_threads(filesystem), directory.to_owned());
     let mut config = Config::default();
     config.n_threads = Some(THREADS);
-    config.mount_options =
-        vec![MountOption::FSName("gridvault".into()), MountOption::RO, MountOption::NoSuid, MountOption::NoDev];
+    config.mount_options = vec![
+        MountOption::FSName(gridvault_directory::MOUNT_SOURCE.into()),
+        MountOption::RO,
+        MountOption::NoSuid,
+        MountOption::NoDev,
+    ];
     let mut session = spawn_blocking(move || Session::new(adapter, directory, &config)).await??;
     let mut unmounter = session.unmount_callable();
     tokio::select! {

@@ -12,7 +12,7 @@ use std::{
 use gridvault_api::{Key, Root, Version};
 use gridvault_block::Address;
 use gridvault_client::{Client, walk};
-use gridvault_directory::{Browser, Entry, File, Kind, Result, Time, is_directory};
+use gridvault_directory::{Browser, Entry, Error, File, Kind, Result, Time, is_directory};
 use lru::LruCache;
 use parking_lot::Mutex;
 use rustix::process::{getegid, geteuid};
@@ -83,7 +83,11 @@ impl Tree {
             },
             (Place::Folder(prefix), Some(Name::Part(part))) => {
                 let prefix = format!("{prefix}{part}/");
-                let exists = self.look_up(&prefix, None).await?.is_some() || !self.parts(&prefix, 1).await?.is_empty();
+                let is_a_key = match self.look_up(&prefix, None).await {
+                    Err(error) if is_of_several_domains(&error) => true,
+                    found => found?.is_some(),
+                };
+                let exists = is_a_key || !self.parts(&prefix, 1).await?.is_empty();
                 Ok(exists.then(|| folder(prefix)))
             }
         }
@@ -113,6 +117,8 @@ impl Tree {
     }
 
     async fn within(&self, shown: Arc<Shown>, path: PathBuf) -> Result<Option<Node>> {
+        // No read checks the seal of an empty version, nor of one whose content is cached under its address.
+        self.client.unseal(&shown.root).map_err(gridvault_client::Error::from)?;
         let entry = match is_directory(&shown.root) {
             true => self.browser(&shown.root).await?.entry(&path).await?,
             false => (path == Path::new("")).then(|| outline(&shown.root)),
@@ -142,7 +148,16 @@ impl Tree {
 
     async fn look_up(&self, folder: &str, version: Option<Version>) -> Result<Option<Root>> {
         let Some(key) = self.key_of(folder) else { return Ok(None) };
-        match self.client.look_up(&key, version).await {
+        let found = async {
+            // This fails if several domains have the key. A number alone might then name either's backup.
+            let newest = self.client.look_up(&key, None).await?;
+            if version.is_none_or(|it| it == newest.version) {
+                Ok(newest)
+            } else {
+                self.client.look_up(&key, version).await
+            }
+        };
+        match found.await {
             Err(gridvault_client::Error::Refused(gridvault_api::Error::NotFound(_))) => Ok(None),
             found => Ok(Some(found?)),
         }
@@ -150,7 +165,13 @@ impl Tree {
 
     async fn versions(&self, folder: &str) -> Result<Vec<(OsString, Node)>> {
         let Some(key) = self.key_of(folder) else { return Ok(Vec::new()) };
-        let roots = self.client.versions(&key, false).await?;
+        let roots = match self.client.versions(&key, false).await.map_err(Error::from) {
+            Err(error) if is_of_several_domains(&error) => {
+                tracing::warn!("{error}");
+                Vec::new()
+            }
+            roots => roots?,
+        };
         let latest = if roots.is_empty() { None } else { self.look_up(folder, None).await? };
         let numbered = roots.into_iter().map(|root| Shown { root, as_latest: false });
         let child = |shown: Shown| {
@@ -174,6 +195,10 @@ impl Tree {
         }
         Ok(parts)
     }
+}
+
+fn is_of_several_domains(error: &Error) -> bool {
+    matches!(error, Error::Grid(gridvault_client::Error::Refused(gridvault_api::Error::Invalid(_))))
 }
 
 fn is_marker(root: &Root) -> bool {

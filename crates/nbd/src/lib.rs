@@ -24,10 +24,6 @@ use tokio::sync::oneshot;
 use crate::libnbd::{Command, Connection, Reply, Status};
 
 const ALLOCATION_CONTEXT: &str = "base:allocation";
-/// QEMU's context that says which image of a backing chain holds an extent: 1 for the top.
-const DEPTH_CONTEXT: &str = "qemu:allocation-depth";
-/// How much one request for that asks about.
-const DEPTH_STEP_BYTES: u64 = 1 << 30;
 /// The flag for an extent that reads as zeros. The one for a hole does not promise that.
 const STATE_ZERO: u32 = 2;
 const STATE_DIRTY: u32 = 1;
@@ -51,9 +47,6 @@ struct About {
     min_read_bytes: u64,
     max_read_bytes: u64,
     has_allocation: bool,
-    has_depth: bool,
-    /// See [`Export::measure_chain`]. Zero until then.
-    chain_depth: u32,
     bitmap: Option<String>,
 }
 
@@ -83,28 +76,6 @@ impl Export {
         self.read_bytes.load(Relaxed)
     }
 
-    /// Returns how far down its backing chain the disk has data, if the server says.
-    ///
-    /// An overlay that lacks a bitmap is exported with that of a backing file, which marks none of the writes to the
-    /// overlay. So all data above the deepest image counts as dirty from now on, and if the server does not say where
-    /// that is, the bitmap is dropped.
-    pub async fn measure_chain(&mut self) -> io::Result<Option<u32>> {
-        if !self.about.has_depth {
-            self.about.bitmap = None;
-            return Ok(None);
-        }
-        let (mut depth, mut start) = (1, 0);
-        while start < self.about.bytes {
-            let range = start..self.about.bytes.min(start + DEPTH_STEP_BYTES);
-            let statuses = self.start(Command::BlockStatus(range)).await?.statuses;
-            let status = status_of(&statuses, DEPTH_CONTEXT, start)?;
-            depth = status.extents.iter().map(|&[_, depth]| depth).fold(depth, u32::max);
-            start = end_of(status);
-        }
-        self.about.chain_depth = depth;
-        Ok(Some(depth))
-    }
-
     fn start(&self, command: Command) -> impl Future<Output = io::Result<Reply>> + use<> {
         let (reply_to, reply) = oneshot::channel();
         drop(self.commands.send((command, reply_to)));
@@ -115,21 +86,16 @@ impl Export {
     async fn block_status(&self, range: Range<u64>) -> io::Result<Extents> {
         let bitmap = self.about.bitmap.as_deref().map(bitmap_context);
         let allocation = self.about.has_allocation.then_some(ALLOCATION_CONTEXT);
-        let has_overlay = bitmap.is_some() && self.about.chain_depth > 1;
         let (mut extents, mut start) = (Extents::default(), range.start);
         while start < range.end && (bitmap.is_some() || allocation.is_some()) {
             let statuses = self.start(Command::BlockStatus(start..range.end)).await?.statuses;
             let holes = allocation.map(|context| status_of(&statuses, context, start)).transpose()?;
             let dirty = bitmap.as_ref().map(|context| status_of(&statuses, context, start)).transpose()?;
-            let depths = has_overlay.then(|| status_of(&statuses, DEPTH_CONTEXT, start)).transpose()?;
-            let end = holes.into_iter().chain(dirty).chain(depths).map(end_of).fold(range.end, u64::min);
-            let is_in_overlay = |depth| (1..self.about.chain_depth).contains(&depth);
+            let end = holes.into_iter().chain(dirty).map(end_of).fold(range.end, u64::min);
             extents.holes.extend(those(holes, |flags| flags & STATE_ZERO != 0, end));
             extents.dirty.extend(those(dirty, |flags| flags & STATE_DIRTY != 0, end));
-            extents.dirty.extend(those(depths, is_in_overlay, end));
             start = end;
         }
-        extents.dirty.sort_by_key(|range| range.start);
         extents.dirty.dedup_by(|next, last| {
             let touches = next.start <= last.end;
             last.end = if touches { last.end.max(next.end) } else { last.end };
@@ -173,7 +139,7 @@ fn bitmap_context(name: &str) -> String {
 
 fn handshake(uri: &str, bitmap: Option<String>, timeout: Duration) -> io::Result<(Connection<ReplyTo>, About)> {
     let context = bitmap.as_deref().map(bitmap_context);
-    let contexts = Vec::from_iter([ALLOCATION_CONTEXT, DEPTH_CONTEXT].into_iter().chain(context.as_deref()));
+    let contexts = Vec::from_iter([ALLOCATION_CONTEXT].into_iter().chain(context.as_deref()));
     let connection = Connection::open(uri, &contexts, timeout)?;
     let has_bitmap = context.as_ref().map_or(Ok(false), |context| connection.has_context(context))?;
     let (min_read_bytes, max_read_bytes) = connection.block_sizes()?;
@@ -183,8 +149,6 @@ fn handshake(uri: &str, bitmap: Option<String>, timeout: Duration) -> io::Result
         min_read_bytes: min_read_bytes.max(1),
         max_read_bytes: if max_read_bytes == 0 { DEFAULT_MAX_READ_BYTES } else { max_read_bytes },
         has_allocation: connection.has_context(ALLOCATION_CONTEXT)?,
-        has_depth: connection.has_context(DEPTH_CONTEXT)?,
-        chain_depth: 0,
         bitmap: bitmap.filter(|_| has_bitmap),
     };
     Ok((connection, about))

@@ -43,10 +43,20 @@ impl Mounts {
         self.identify(directory).unwrap_or_else(|| Volume { mounting: rand::random(), home: rand::random() })
     }
 
+    /// What is mounted as the mount with this id, such as a device's path.
+    pub fn source_of(&self, mount: u64) -> Option<&str> {
+        self.line_of(mount)?.rsplit(' ').nth(1)
+    }
+
+    fn line_of(&self, mount: u64) -> Option<&str> {
+        let start = format!("{mount} ");
+        self.0.lines().find(|line| line.starts_with(&start))
+    }
+
     fn identify(&self, directory: &OwnedFd) -> Option<Volume> {
         let (kind, about) = (FileSystem::of(directory), fstatvfs(directory).ok()?);
         let stat = statx(directory, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok()?;
-        let line = self.0.lines().find(|line| line.starts_with(&format!("{} ", stat.stx_mnt_id)));
+        let line = self.line_of(stat.stx_mnt_id);
         // The last two fields are the source and the options of the superblock, which no bind mount changes.
         let mut fields = line.unwrap_or_default().rsplit(' ');
         let (options, source) = (fields.next().unwrap_or_default(), fields.next());

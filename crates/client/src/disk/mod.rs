@@ -15,7 +15,7 @@ mod twice;
 use std::{io, ops::Range};
 
 use bytes::Bytes;
-use futures::{StreamExt, future::BoxFuture, stream};
+use futures::{Stream, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use gridvault_api::{Key, Root};
 
 use self::cutter::{Cutter, Sample};
@@ -23,7 +23,7 @@ pub use self::{
     checkpoints::{Bitmaps, Unchecked},
     twice::ReadTwice,
 };
-use crate::{Client, Error, PutOptions, Result, Stored, session::Session};
+use crate::{Client, Error, Piece, PutOptions, Result, Stored, session::Session};
 
 /// A disk whose size and content stay the same for the whole backup.
 pub trait Disk: Send + Sync {
@@ -84,7 +84,17 @@ impl Client {
         on_full_read: impl FnOnce(FullRead) + Send,
     ) -> Result<Stored> {
         on_full_read(match bitmaps.previous_of(disk) {
-            Ok(previous) if options.whole && previous.facts.has_deltas => FullRead::HasDeltas,
+            Ok(previous) if options.whole && previous.facts.has_deltas => {
+                // The full read that follows ends a series of unchecked versions, so this is the last chance to check them.
+                let compared = match bitmaps.unchecked() {
+                    Some(_) => {
+                        let pieces = self.pieces_of(disk, Some((previous.clone(), Sample::All))).await?;
+                        pieces.try_for_each(|_| std::future::ready(Ok(()))).await
+                    }
+                    None => Ok(()),
+                };
+                compared.map_or_else(reason_for_full_read, |()| Ok(FullRead::HasDeltas))?
+            }
             Ok(previous) => {
                 let sample = if bitmaps.is_check_due() { Sample::All } else { Sample::Some };
                 let (base, metadata) = (Some(previous.key.clone()), self.checkpoint(&bitmaps, sample != Sample::All));
@@ -108,14 +118,25 @@ impl Client {
         previous: Option<(Root, Sample)>,
         put: PutOptions,
     ) -> Result<Stored> {
-        let pieces = stream::try_unfold(Cutter::new(Session::new(self), disk, previous), |mut cutter| async move {
-            Ok(cutter.next().await?.map(|piece| (piece, cutter)))
-        });
+        let pieces = self.pieces_of(disk, previous).await?.map_err(io::Error::other);
         let reread = |range| disk.read(range);
         self.put_rereadable(key, pieces.boxed(), Some(&reread), put).await.map_err(|error| match error {
             Error::Input(cause) => cause.downcast().unwrap_or_else(Error::Input),
             error => error,
         })
+    }
+
+    async fn pieces_of<'a>(
+        &self,
+        disk: &'a dyn Disk,
+        previous: Option<(Root, Sample)>,
+    ) -> Result<impl Stream<Item = Result<Piece>> + Send + use<'a>> {
+        let reads = self.for_optional_reads().await?;
+        let cutter = Cutter::new(Session::new(&reads.client), disk, previous);
+        let pieces = stream::try_unfold(cutter, |mut cutter| async move {
+            io::Result::Ok(cutter.next().await?.map(|piece| (piece, cutter)))
+        });
+        Ok(pieces.map_err(move |cause| reads.judge(cause.downcast().unwrap_or_else(Error::Input))))
     }
 }
 

@@ -3,21 +3,40 @@
 //! A block's home is its writer's choice (R2). So a block that would lie in such a supernode gets another home, where it
 //! is queried and written like any other. Every client chooses the same, so shared data is still stored once.
 
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, time::Duration};
 
 use gridvault_block::{Address, Home};
 
-use crate::{Client, Result, session::Session};
+use crate::{Client, Error, Options, Result, session::Session};
 
 /// An odd step visits every home, and this one takes neighbouring homes far apart.
 const STEP: u16 = 0x9e37;
 /// If so many homes in a row are down, nearly the whole grid is, and the backup waits for it.
 const MAX_STEPS: u16 = 64;
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Client {
-    /// Whether a backup that began now would have to go round some supernode.
-    pub async fn has_a_supernode_down(&self) -> Result<bool> {
-        Ok(!Session::new(self).faults().await?.down.is_empty())
+    pub async fn for_optional_reads(&self) -> Result<OptionalReads> {
+        let is_hasty = !Session::new(self).faults().await?.down.is_empty();
+        let timeout = if is_hasty { self.options.timeout.min(OUTAGE_TIMEOUT) } else { self.options.timeout };
+        Ok(OptionalReads { client: self.with_options(Options { timeout, ..self.options }), is_hasty })
+    }
+}
+
+/// For reading an earlier version, which a backup can do without. While some supernode is down, such reads soon give up.
+#[derive(Clone)]
+pub struct OptionalReads {
+    pub client: Client,
+    is_hasty: bool,
+}
+
+impl OptionalReads {
+    /// What lies in a supernode that is down counts as lost, so that the backup goes round it.
+    pub fn judge(&self, error: Error) -> Error {
+        match error {
+            Error::TimedOut(cause) if self.is_hasty => Error::Broken(cause.to_string()),
+            error => error,
+        }
     }
 }
 

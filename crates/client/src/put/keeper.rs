@@ -117,7 +117,7 @@ impl<'a> Keeper<'a> {
 
     /// A root frees its predecessor only under its own key, and last night's may have had another date.
     pub async fn free_predecessor(&self) {
-        let is_due = |old: &Root| old.key != *self.put.key && old.key.differs_only_in_date(self.put.key);
+        let is_due = |old: &Root| old.key != *self.put.key && old.key.differs_only_in_moment(self.put.key);
         let Some(old) = self.predecessor.lock().clone().filter(is_due) else { return };
         let free = || self.session.client.delete(&old.key, Deletion::of(&old));
         _ = timeout(PARTING_TIMEOUT, self.freed.get_or_try_init(free)).await;

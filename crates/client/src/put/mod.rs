@@ -95,6 +95,7 @@ use crate::{
 pub(crate) use base::BaseHint;
 pub use carry::Staged;
 pub(crate) use detour::Detour;
+pub use detour::OptionalReads;
 pub use heal::Mended;
 pub use keeper::Trailer;
 pub(crate) use leaves::Leaf;
@@ -552,7 +553,16 @@ impl Put<'_> {
         let order = uptime.map(|read| read());
         let order = order.map(|(boot, uptime)| WriteOrder { epoch, boot, uptime_ms: uptime.as_millis() as u64 });
         let new_percent = Some((progress.new_bytes().saturating_mul(100) / bytes.max(1)).min(100) as u8);
-        Facts { completeness, has_files, order, new_percent, doubt: *progress.doubt.lock(), ..Facts::of(*kind) }
+        let has_no_mounts = progress.has_no_mounts.load(Relaxed);
+        Facts {
+            completeness,
+            has_files,
+            has_no_mounts,
+            order,
+            new_percent,
+            doubt: *progress.doubt.lock(),
+            ..Facts::of(*kind)
+        }
     }
 
     /// The versions that this put replaces. Fails if an empty stream would follow a non-empty version and

@@ -39,6 +39,8 @@ pub enum Piece {
     Omission,
     /// Adds no bytes, and says that this directory holds nothing but directories.
     NoFiles,
+    /// See [`gridvault_api::Facts::has_no_mounts`].
+    NoMounts,
 }
 
 /// A piece without data counts as this many bytes towards the size of a job.
@@ -188,6 +190,7 @@ impl<'a> Input<'a> {
                 self.has_ended = !matches!(piece, Some(Ok(_)));
                 match piece.transpose().map_err(Error::Input)? {
                     Some(Piece::Data(data)) => self.rest = data,
+                    Some(Piece::NoMounts) => self.progress.has_no_mounts.store(true, Relaxed),
                     Some(Piece::NoFiles) => self.progress.has_no_files.store(true, Relaxed),
                     Some(Piece::Omission) => self.progress.has_omissions.store(true, Relaxed),
                     Some(Piece::Leaf(data)) => {

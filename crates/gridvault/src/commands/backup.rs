@@ -1,6 +1,11 @@
 //! `gridvault backup`: stores a directory as a new version of a key.
 
-use std::{fs::File, path::PathBuf, sync::Arc, time::Instant};
+use std::{
+    fs::File,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, ensure};
 use gridvault_api::Key;
@@ -9,7 +14,7 @@ use gridvault_directory::{BackedUp, BackupOptions, Exclusions, Pattern, Problem,
 use super::{
     console::{self, count, named, note, size},
     put::{VersionArgs, done, lock, print_summary, show, summary},
-    stalls::unless_stalled,
+    stalls::{touch, unless_stalled},
     target::{DomainArg, Scope},
 };
 use crate::{connect::GridArgs, local::OwnFolder};
@@ -62,15 +67,14 @@ pub struct Args {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let scope = args.domain.connect_for_content(grid).await?;
+    let scope = args.domain.connect_to_back_up(grid, args.version.job(&args.key)).await?;
     args.version.reporting(&scope.client.clone(), &args.key, store(grid, scope, &args)).await
 }
 
 async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, args: &Args) -> anyhow::Result<()> {
-    let put = args.version.options(&client, &config, &args.key).await?;
-    grid.secret.warn_if_forgotten(&client, &args.key);
+    let put = args.version.options(grid, &client, &config, &args.key).await?;
     let (progress, done) = (put.progress.clone(), done(&put));
-    let exclusions = exclusions(args)?;
+    let exclusions = exclusions(args, client.options().timeout).await?;
     let options = BackupOptions {
         put,
         exclusions: exclusions.clone(),
@@ -91,7 +95,8 @@ async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, ar
             .await
             .with_context(|| format!("cannot store {} as {}", args.dir.display(), console::shown(&args.key)))?;
 
-    report_unused(&exclusions);
+    report_unused(exclusions.unused(), "left nothing out");
+    report_unused(exclusions.unused_exceptions(), "kept nothing");
     let (root, sent_bytes, failed_files) = (&stored.root, traffic.sent_bytes(), report(&problems));
     note(format_args!(
         "{done} {}: {} with {} in {:.1} s; read {read_files} with {}, {} new, {} sent{}",
@@ -120,25 +125,27 @@ async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, ar
     Ok(())
 }
 
-fn exclusions(args: &Args) -> anyhow::Result<Exclusions> {
+async fn exclusions(args: &Args, timeout: Duration) -> anyhow::Result<Exclusions> {
     let mut patterns = Vec::new();
     for path in &args.exclude_from {
-        let list = File::open(path).and_then(gridvault_tls::read_small);
+        let file = path.clone();
+        let list = touch(path, timeout, || Ok(File::open(file).and_then(gridvault_tls::read_small)?)).await;
         let list = list.with_context(|| format!("cannot read {}", path.display()))?;
         patterns.extend(Pattern::list(&path.to_string_lossy(), &list)?);
     }
     patterns.extend(args.exclude.iter().map(|text| Pattern::typed(text)));
-    Ok(Exclusions::new(&args.dir, patterns)?)
+    let top = args.dir.clone();
+    touch(&args.dir, timeout, move || Ok(Exclusions::new(&top, patterns)?)).await
 }
 
 /// Lists are often made for many trees, so all their idle patterns get one line.
-fn report_unused(exclusions: &Exclusions) {
-    let (listed, typed): (Vec<_>, Vec<_>) = exclusions.unused().partition(|pattern| pattern.line.is_some());
-    typed.iter().for_each(|pattern| note(format_args!("warning: {pattern} left nothing out")));
+fn report_unused<'a>(patterns: impl Iterator<Item = &'a Pattern>, what: &str) {
+    let (listed, typed): (Vec<_>, Vec<_>) = patterns.partition(|pattern| pattern.line.is_some());
+    typed.iter().for_each(|pattern| note(format_args!("warning: {pattern} {what}")));
     match listed[..] {
         [] => {}
-        [only] => note(format_args!("warning: {only} left nothing out")),
-        [first, ..] => note(format_args!("warning: {first}, and {} more, left nothing out", listed.len() - 1)),
+        [only] => note(format_args!("warning: {only} {what}")),
+        [first, ..] => note(format_args!("warning: {first}, and {} more, {what}", listed.len() - 1)),
     }
 }
 

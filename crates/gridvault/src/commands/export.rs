@@ -120,18 +120,14 @@ async fn put_changes(
     mut bitmaps: Bitmaps,
     options: PutOptions,
 ) -> anyhow::Result<StoredDisk> {
-    let mut export = connect(client, &uri, bitmaps.old_name().as_deref()).await?;
-    let is_offered = export.bitmap().is_some();
-    bitmaps.backing = match backing {
-        Some(word) => word,
-        None => {
-            let depth = export.measure_chain().await.with_context(|| format!("cannot read {uri}"))?;
-            format!("depth {}", depth.unwrap_or(0))
-        }
-    };
-    if is_offered && export.bitmap().is_none() {
-        note("warning: the bitmap may be a backing file's; the hook neither describes those nor offers their depths");
-    } else if is_offered && bitmaps.is_check_due() && !bitmaps.read_all {
+    // NBD cannot tell a disk's own bitmap from that of its backing file. The hook's word says that it has ruled that out.
+    let export = connect(client, &uri, bitmaps.old_name().filter(|_| backing.is_some()).as_deref()).await?;
+    bitmaps.backing = backing.clone().unwrap_or_default();
+    if backing.is_none() {
+        note(
+            "warning: the hook prints no word for the disk's backing files, so its bitmap may be theirs and is not used",
+        );
+    } else if export.bitmap().is_some() && bitmaps.is_check_due() && !bitmaps.read_all {
         note("Comparing the whole disk with its last version, as every seventh backup does.");
     }
     let (bar, progress) = (console::bar(Some(export.bytes())), options.progress.clone());

@@ -11,7 +11,7 @@ mod export;
 mod files;
 mod get;
 mod hook;
-mod job;
+pub mod job;
 mod list;
 mod lock;
 mod log;
@@ -98,7 +98,7 @@ impl Command {
             Self::Put(args) => put::run(grid, args).await,
             Self::Get(args) => get::run(grid, args).await,
             Self::Backup(args) => backup::run(grid, args).await,
-            Self::Job(args) => job::run(args).await,
+            Self::Job(args) => job::run(grid, args).await,
             Self::Restore(args) => restore::run(grid, args).await,
             Self::Files(args) => files::run(grid, args).await,
             Self::Diff(args) => diff::run(grid, args).await,

@@ -54,3 +54,11 @@ pub fn end_with_this_thread(command: &mut Command) {
 
 #[cfg(not(target_os = "linux"))]
 pub fn end_with_this_thread(_: &mut Command) {}
+
+/// The command then leads a process group, and has no controlling terminal.
+#[allow(unsafe_code)]
+pub fn in_a_new_session(command: &mut Command) {
+    use std::os::unix::process::CommandExt;
+    // SAFETY: it makes one system call, and neither allocates nor takes a lock.
+    unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
+}

@@ -24,7 +24,7 @@ use super::{
     export::{ExportArgs, StoredDisk},
     producer::Producer,
     sparse::SparseFile,
-    stalls::unless_stalled,
+    stalls::{touch, unless_stalled},
     steady::{SecondReading, Steady},
     target::{DomainArg, Scope},
 };
@@ -124,11 +124,22 @@ impl VersionArgs {
         if self.healed(key).is_some() { work.await } else { client.reporting(key, work).await }
     }
 
+    /// The key under which a failure is reported.
+    pub fn job<'a>(&self, key: &'a Key) -> Option<&'a Key> {
+        self.healed(key).is_none().then_some(key)
+    }
+
     fn healed(&self, key: &Key) -> Option<u64> {
         self.base_version.filter(|_| self.base.as_ref().is_none_or(|base| base == key))
     }
 
-    pub async fn options(&self, client: &Client, config: &ClientConfig, key: &Key) -> anyhow::Result<PutOptions> {
+    pub async fn options(
+        &self,
+        grid: &GridArgs,
+        client: &Client,
+        config: &ClientConfig,
+        key: &Key,
+    ) -> anyhow::Result<PutOptions> {
         // The grid would refuse too, but only after the whole backup had been sent.
         if let Some(grant) = config.grant() {
             let allowed = if self.replace {
@@ -137,6 +148,12 @@ impl VersionArgs {
                 grant.may_retain(key)
             };
             allowed.with_context(|| format!("cannot store {}", shown(key)))?;
+        }
+        if let Some(key) = self.job(key) {
+            grid.secret
+                .refuse_if_forgotten(client, key)
+                .await
+                .with_context(|| format!("cannot store {}", shown(key)))?;
         }
         // Old data must not become the newest version: `get` would return it, and `expire` would keep it for today's.
         let mut heal = None;
@@ -147,7 +164,7 @@ impl VersionArgs {
             heal = Some(found.with_context(|| format!("cannot heal {}", shown(key)))?);
         }
         Ok(PutOptions {
-            cache: if self.read_all || heal.is_some() { None } else { crate::cache::of_this_user() },
+            cache: if self.read_all || heal.is_some() { None } else { cache(client).await },
             whole: self.whole || self.replace || self.read_all || heal.is_some(),
             heal,
             is_resumable: true,
@@ -163,6 +180,13 @@ impl VersionArgs {
     }
 }
 
+/// A backup can do without a cache that lies under a mount that hangs.
+async fn cache(client: &Client) -> Option<Arc<dyn gridvault_client::Cache>> {
+    let folder = crate::folders::caches()?;
+    let opened = touch(&folder, client.options().timeout, || Ok(crate::cache::of_this_user())).await;
+    opened.inspect_err(|why| note(format_args!("warning: going on without a cache: {why}"))).ok()?
+}
+
 /// Asks beside the backup, which need not wait for the answer: one that ends first has hardly begun any earlier.
 fn ask_the_time(client: &Client, key: &Key) -> Arc<OnceLock<SignedTime>> {
     let began = Arc::new(OnceLock::new());
@@ -172,13 +196,12 @@ fn ask_the_time(client: &Client, key: &Key) -> Arc<OnceLock<SignedTime>> {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let scope = args.domain.connect_for_content(grid).await?;
+    let scope = args.domain.connect_to_back_up(grid, args.version.job(&args.key)).await?;
     args.version.reporting(&scope.client.clone(), &args.key, store(grid, scope, &args)).await
 }
 
 async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, args: &Args) -> anyhow::Result<()> {
-    let options = args.version.options(&client, &config, &args.key).await?;
-    grid.secret.warn_if_forgotten(&client, &args.key);
+    let options = args.version.options(grid, &client, &config, &args.key).await?;
     let done = done(&options);
     let started = Instant::now();
     let (stored, read_bytes, trouble) = if args.export.names_a_disk() {
@@ -210,14 +233,21 @@ async fn put_input(
     args: &Args,
     options: PutOptions,
 ) -> anyhow::Result<(Stored, Option<anyhow::Error>)> {
+    let (name, timeout) = (args.file.as_deref().unwrap_or("stdin".as_ref()), client.options().timeout);
     let (file, producer) = match args.command.split_first() {
         Some((program, arguments)) => Producer::start(program, arguments).map(|(output, it)| (output, Some(it)))?,
-        None => (open(args.file.as_deref())?, None),
+        None => {
+            let path = args.file.clone();
+            (touch(name, timeout, move || open(path.as_deref())).await?, None)
+        }
     };
-    if file.is_terminal() {
+    let look = move || Ok((file.is_terminal(), Steady::new(&file)?, file.metadata()?, start_if_seekable(&file), file));
+    let (is_terminal, steady, about, start, file) =
+        touch(name, timeout, look).await.context("cannot look at the input")?;
+    if is_terminal {
         note(format_args!("Storing what you type as {}. End with Ctrl-D, or give up with Ctrl-C.", shown(&args.key)));
     }
-    let kind = file.metadata().context("cannot look at the input")?.file_type();
+    let kind = about.file_type();
     let is_unproven = producer.is_none() && (kind.is_fifo() || kind.is_socket()) && !args.trust_pipe;
     let trouble = (is_unproven && options.replace).then(|| {
         options.progress.distrust(gridvault_api::Doubt::UntrustedPipe);
@@ -227,15 +257,15 @@ async fn put_input(
             shown(&args.key)
         )
     });
-    let bar = console::bar(file.metadata().ok().filter(|about| about.is_file()).map(|about| about.len()));
+    let bar = console::bar(about.is_file().then_some(about.len()));
     let progress = options.progress.clone();
     let putting = async {
-        match start_if_seekable(&file) {
-            Some(start) => put_file(client, &args.key, file, start, options).await,
-            None => put_stream(client, &args.key, file, producer, options).await,
+        match start {
+            Some(start) => put_file(client, &args.key, file, steady, start, options).await,
+            None => put_stream(client, &args.key, file, steady, producer, options).await,
         }
     };
-    let putting = unless_stalled(args.file.as_deref().unwrap_or("stdin".as_ref()), client.options().timeout, putting);
+    let putting = unless_stalled(name, timeout, putting);
     let stored = console::showing(bar, |bar| show(bar, &progress), putting).await;
     Ok((stored.with_context(|| format!("cannot store {}", shown(&args.key)))?, trouble))
 }
@@ -244,6 +274,7 @@ async fn put_stream(
     client: &Client,
     key: &Key,
     file: File,
+    steady: Steady,
     producer: Option<Producer>,
     options: PutOptions,
 ) -> gridvault_client::Result<Stored> {
@@ -255,7 +286,7 @@ async fn put_stream(
         return client.put_blocking(key, pieces.chain(ending), options).await;
     }
     // A file that is empty so far may be a dump that has just begun.
-    let (steady, same_file) = (Steady::new(&file).map_err(Error::Input)?, file.try_clone().map_err(Error::Input)?);
+    let same_file = file.try_clone().map_err(Error::Input)?;
     let unsteady = std::iter::once_with(move || steady.check(&same_file)).filter_map(Result::err).map(Err);
     client.put_blocking(key, gridvault_os::pieces(file, piece_bytes).chain(unsteady).chain(ending), options).await
 }
@@ -265,10 +296,11 @@ async fn put_file(
     client: &Client,
     key: &Key,
     file: File,
+    steady: Steady,
     start: u64,
     options: PutOptions,
 ) -> gridvault_client::Result<Stored> {
-    let steady = Arc::new(Steady::new(&file).map_err(Error::Input)?);
+    let steady = Arc::new(steady);
     let stat = rustix::fs::fstat(&file).map_err(|errno| Error::Input(errno.into()))?;
     let (input, bytes) = (Arc::new(UncachedFile::new(file, &stat)), stat.st_size as u64);
     let mended_bytes = match options.heal.as_ref().filter(|root| root.bytes == bytes.saturating_sub(start)) {
@@ -350,7 +382,10 @@ fn open(path: Option<&Path>) -> anyhow::Result<File> {
     match path.filter(|path| *path != "-") {
         Some(path) => {
             anyhow::ensure!(!path.is_dir(), "{} is a directory; `gridvault backup` stores those", path.display());
-            File::open(path).with_context(|| format!("cannot open {}", path.display()))
+            // A named pipe waits for its writer, and for no file system.
+            let is_pipe = path.metadata().is_ok_and(|about| about.file_type().is_fifo());
+            let file = if is_pipe { gridvault_os::stalls::unwatched(|| File::open(path)) } else { File::open(path) };
+            file.with_context(|| format!("cannot open {}", path.display()))
         }
         None => stdio::stdin().context("cannot read the input"),
     }

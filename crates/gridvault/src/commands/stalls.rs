@@ -36,3 +36,12 @@ pub async fn unless_stalled<T, E: Into<anyhow::Error>>(
         ),
     }
 }
+
+/// Like [`unless_stalled`], for `work` that blocks on the file system of `path`.
+pub async fn touch<T: Send + 'static>(
+    path: &Path,
+    timeout: Duration,
+    work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    unless_stalled(path, timeout, tokio::task::spawn_blocking(|| gridvault_os::stalls::watched("", work))).await?
+}

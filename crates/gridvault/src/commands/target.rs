@@ -46,6 +46,14 @@ impl VersionArg {
         let Some(at_ms) = self.at else { return Ok(self.version) };
         let versions = scope.client.versions(key, last_known).await?;
         if let Some(root) = versions.iter().filter(|root| root.time_ms <= at_ms).max_by_key(|root| root.order()) {
+            // A date that has yet to come says nothing of when its version was stored.
+            let since = root.time_ms + 1..=jiff::Timestamp::now().as_millisecond() as u64;
+            if let Some(older) = versions.iter().find(|it| it.order() < root.order() && since.contains(&it.time_ms)) {
+                let [older, newer] =
+                    [older, root].map(|it| format!("version {}, of {}", it.version, rfc3339(it.time_ms)));
+                let why = format!("{older}, came before {newer}, so a clock was wrong; choose with --version");
+                return Err(gridvault_client::Error::Refused(Error::Invalid(why)));
+            }
             note(format_args!("That is {}, of {}.", named(root), rfc3339(root.time_ms)));
             return Ok(Some(root.version));
         }
@@ -123,9 +131,18 @@ impl DomainArg {
 
     /// For a command that writes or reads content, and so needs the secret if there is one.
     pub async fn connect_for_content(&self, grid: &GridArgs) -> anyhow::Result<Scope> {
+        self.connect_to_back_up(grid, None).await
+    }
+
+    /// The same, but a secret that cannot be opened is reported as a failure of the `job` with that key.
+    pub async fn connect_to_back_up(&self, grid: &GridArgs, job: Option<&Key>) -> anyhow::Result<Scope> {
         let scope = self.connect(grid).await?;
         let client = scope.client.with_own_token(scope.config.grant().map(|grant| grant.serial));
-        Ok(Scope { client: client.with_sealing(grid.secret.sealing(&scope.config)?), ..scope })
+        let sealing = match (grid.secret.sealing(&scope.config, grid.in_job), job) {
+            (failure @ Err(_), Some(key)) => client.reporting(key, async { failure }).await?,
+            (sealing, _) => sealing?,
+        };
+        Ok(Scope { client: client.with_sealing(sealing), ..scope })
     }
 
     pub async fn connect_with(&self, grid: &GridArgs, config: ClientConfig) -> anyhow::Result<Scope> {

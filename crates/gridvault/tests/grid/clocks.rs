@@ -3,7 +3,7 @@
 use crate::harness::Grid;
 
 /// Runs a command, and all that it starts, with a wall clock that is off by `error`.
-fn with_clock(error: &str, line: &str) -> String {
+pub fn with_clock(error: &str, line: &str) -> String {
     let library = format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
     format!("LD_PRELOAD={library} FAKETIME={error} FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1 gridvault {line}")
 }

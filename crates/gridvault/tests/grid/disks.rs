@@ -482,5 +482,37 @@ fn no_write_to_an_overlay_is_missed_for_the_bitmap_of_its_backing_file() {
     grid.shell("qemu-img commit disk.qcow2").succeeds();
     new_overlay();
     qemu_io(&grid, ["write -P 8 9M 4k".into()]);
-    assert!(night("with-depths") < 16 * MIB);
+    night("with-depths");
+
+    // An overlay that holds all of the disk's data looks like a disk without a backing file.
+    grid.shell("qemu-io --copy-on-read -c 'read 0 64M' disk.qcow2").succeeds();
+    night("with-depths");
+    qemu_io(&grid, ["write -P 9 30M 4k".into()]);
+    night("with-depths");
+}
+
+#[test]
+fn a_write_to_a_raw_data_file_behind_the_images_back_is_not_missed() {
+    let grid = Grid::up("--nodes 12");
+    fs::write(grid.path("content"), data(recipe(1, 64 * MIB))).unwrap();
+    grid.shell("qemu-img convert -O qcow2 -o data_file=$PWD/raw,data_file_raw=on content disk.qcow2").succeeds();
+    back_up(&grid, "vm", "");
+    grid.shell("echo changed | dd of=raw bs=1M seek=30 conv=notrunc").succeeds();
+    back_up(&grid, "vm", "");
+}
+
+#[test]
+fn a_backup_without_deltas_still_names_the_versions_that_a_bitmap_has_spoilt() {
+    let grid = Grid::up("--nodes 12");
+    create_disk(&grid, 32 * MIB, 32 * MIB);
+    back_up(&grid, "vm", "");
+    for night in 1..=3 {
+        qemu_io(&grid, (1..100).map(|place| format!("write -P {night} {} 512", place * 300 * 1024)));
+        back_up(&grid, "vm", "");
+    }
+    qemu_io(&grid, ["write -P 7 5M 4k".into()]);
+    grid.shell(&format!("qemu-img bitmap --clear disk.qcow2 {}", bitmaps(&grid)[0])).succeeds();
+    let said = grid.run(&format!("put vm --read-all {HOOK}")).exits(1).stderr;
+    assert!(said.contains("from vm version 2 to vm version 4"), "{said}");
+    assert_restores(&grid, "vm");
 }

@@ -95,3 +95,59 @@ fn a_file_is_found_by_time_pattern_and_version() {
     run(&format!("gridvault rm k {first}"));
     assert_eq!(grid.versions("k"), [2]);
 }
+
+#[test]
+fn a_mount_with_a_secret_shows_no_plain_version_however_empty() {
+    let script = r#"
+        gridvault secret create secret; gridvault --secret secret put db -- echo dump
+        gridvault put db --unsealed --allow-empty -- true
+        mkdir m; gridvault --secret secret mount m & server=$!; trap "kill $server" EXIT
+        until mountpoint -q m; do kill -0 $server; sleep 0.1; done
+        cat m/db/1; ls -l m/db >&2 || :; cat m/db/latest || echo refused"#;
+    crate::odd_files::assert_prints(script, "dump refused");
+}
+
+#[test]
+fn a_pattern_goes_by_characters_and_may_have_an_empty_choice() {
+    let script = r#"
+        mkdir in; touch in/{Muller,Müller,Mäller,notes,notes.bak,'a\xfcb'}; gridvault backup tree in
+        for pattern in 'M?ller' 'M[uü]ller' 'M[!ü]ller' 'notes{,.bak}' 'a\\xfc*'; do
+            rm -rf out; gridvault restore tree out "$pattern"; ls out | wc -l
+        done"#;
+    crate::odd_files::assert_prints(script, "3 2 2 2 1");
+}
+
+#[test]
+fn diff_lists_a_file_whose_content_has_changed_under_the_same_stamp() {
+    let script = r#"
+        new_ext4 in; echo 'the original text' >in/ledger; echo same >in/other; gridvault backup tree in; umount in
+        sed -i 's/the original text/the 0riginal text/' in.img; mount -o loop in.img in
+        gridvault backup tree in --read-all; gridvault diff tree 1 2"#;
+    crate::odd_files::assert_prints(script, "M ledger");
+}
+
+#[test]
+fn a_time_is_refused_where_the_dates_contradict_the_order_of_versions() {
+    let grid = Grid::up("--nodes 12");
+    for (night, error) in [(1, "-3d"), (2, "-1d"), (3, "-10d"), (4, "+0")] {
+        grid.local("down").succeeds();
+        grid.shell(&crate::clocks::with_clock(error, "local up --dir grid")).succeeds();
+        grid.run(&format!("put db -- echo {night}")).succeeds();
+    }
+    let said = grid.shell("gridvault get db --at '2 days ago'").exits(1).text();
+    assert!(said.contains("version 2") && said.contains("a clock was wrong"), "{said}");
+    grid.shell("gridvault get db --at '1 hour ago'").exits(1);
+    assert_eq!(grid.run("get db --at now").succeeds().stdout, b"4\n");
+}
+
+#[test]
+fn a_mount_shows_what_lies_under_a_key_that_two_domains_have_and_neither_of_those() {
+    let script = r#"
+        gridvault token create other --role write --domain other --out other.toml
+        gridvault put web -- echo 1; gridvault put web/etc -- echo etc
+        for _ in 1 2; do gridvault --config other.toml put web -- echo theirs; done
+        mkdir m; gridvault mount m & server=$!; trap "kill $server" EXIT
+        until mountpoint -q m; do kill -0 $server; sleep 0.1; done
+        ls m/web; cat m/web/etc/latest; cat m/web/{1,2,3} || echo refused"#;
+    crate::odd_files::assert_prints(script, "etc etc refused");
+}

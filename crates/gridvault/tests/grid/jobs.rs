@@ -94,3 +94,58 @@ fn the_recipe_for_lvm_stores_one_moment_and_leaves_no_snapshot() {
         ls vg0 gridvault-snapshots/data | grep -v : || :"#;
     assert_prints(&format!("recipe={RECIPES}/lvm.toml{script}"), "2 monday 1 monday later");
 }
+
+#[test]
+fn a_job_whose_file_is_replaced_does_not_run_twice() {
+    let grid = Grid::up("--nodes 12");
+    let text =
+        "before = 'echo run >>runs; until test -e go; do sleep 0.1; done'\nrun = ['put', 'db', '--', 'echo', '1']";
+    fs::write(grid.path("job.toml"), text).unwrap();
+    let mut first = grid.command("job job.toml").spawn();
+    wait_until("it has begun", || grid.path("runs").exists());
+    fs::write(grid.path("other.toml"), "run = ['put', 'db', '--', 'echo', '2']").unwrap();
+    grid.run("job other.toml").succeeds();
+    fs::rename(grid.path("other.toml"), grid.path("job.toml")).unwrap();
+    let second = grid.shell("gridvault job $PWD/job.toml");
+    fs::write(grid.path("go"), "").unwrap();
+    assert!(first.wait().unwrap().success() && second.exits(1).text().contains("still running"));
+    grid.run("job job.toml").succeeds();
+}
+
+#[test]
+fn no_signal_and_no_closed_output_cuts_the_last_script_short() {
+    let grid = Grid::up("--nodes 12");
+    let text = "run = ['put', 'db', '--', 'sh', '-c', 'touch begun; exec sleep 600']
+        after = 'echo starting; echo starting >&2; touch cleaning; until test -e go; do sleep 0.1; done; touch cleaned'";
+    fs::write(grid.path("job.toml"), text).unwrap();
+    let mut job = grid.command("job job.toml").logging_to(fs::File::create(grid.path("said")).unwrap()).spawn();
+    wait_until("it has begun", || grid.path("begun").exists());
+    drop(job.stdout.take());
+    send(job.id(), Signal::SIGTERM);
+    wait_until("the last script runs", || grid.path("cleaning").exists());
+    send(job.id(), Signal::SIGTERM);
+    wait_until("it has heard", || fs::read_to_string(grid.path("said")).unwrap().contains("`after`"));
+    fs::write(grid.path("go"), "").unwrap();
+    assert!(!job.wait().unwrap().success() && grid.path("cleaned").exists());
+}
+
+#[test]
+fn a_job_means_the_same_with_crlf_and_with_its_inputs_in_pipes() {
+    let script = r#"
+        gridvault secret create secret --passphrase-file <(echo words); echo stale >dump
+        printf '%s\r\n' 'before = """' 'echo fresh >dump' '"""' 'run = ["put", "db", "dump"]' >job.toml
+        gridvault job job.toml; gridvault get db
+        gridvault --config <(cat $GRIDVAULT_CONFIG) --secret secret --passphrase-file <(echo words) job <(cat job.toml)
+        gridvault --secret secret --passphrase-file <(echo words) get db"#;
+    assert_prints(script, "fresh fresh");
+}
+
+#[test]
+fn a_secret_that_cannot_be_opened_and_a_mistake_in_a_job_are_reported() {
+    let script = r#"
+        echo 'run = ["put", "a", "--", "echo", "1"]' >a.toml; echo 'run = ["backup", "d", ".", "--exlude", "x"]' >d.toml
+        for line in 'job a.toml' 'put b -- echo 1' 'backup c .'; do gridvault --secret gone $line || echo $?; done
+        gridvault job d.toml || echo $?
+        gridvault overdue --all | grep -w failed | grep -cE 'the secret|a mistake'"#;
+    assert_prints(script, "77 77 77 1 4");
+}

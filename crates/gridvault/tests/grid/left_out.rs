@@ -107,3 +107,29 @@ fn a_pattern_that_may_begin_in_the_current_folder_or_at_the_top_is_refused() {
     let listed = grid.run("files home").succeeds().text();
     assert_eq!(["wanted", "junk", "old"].map(|name| listed.contains(name)), [true, false, false]);
 }
+
+#[test]
+fn a_source_or_a_cache_under_a_mount_that_hangs_is_given_up() {
+    let script = r#"
+        mkdir -p nas remote/home; echo data | tee remote/home/file file >&2
+        bindfs -f -o attr_timeout=0 remote nas & server=$!; trap "kill -9 $server" EXIT
+        until mountpoint -q nas; do kill -0 $server; sleep 0.1; done; kill -STOP $server
+        for line in 'put key nas/home/file' 'backup key nas/home --exclude tmp' 'backup key remote --exclude-from nas/list'; do
+            timeout -s KILL 120 gridvault --timeout 3s $line 2>said || echo $?; grep -oP '\S+(?= has not answered)' said
+        done
+        XDG_CACHE_HOME=$PWD/nas/cache timeout -s KILL 120 gridvault --timeout 15s put key file; gridvault get key"#;
+    assert_prints(script, r#"1 "nas/home/file" 1 "nas/home" 1 "nas/list" data"#);
+}
+
+#[test]
+fn a_mount_of_backups_is_left_out_unless_it_is_what_is_backed_up() {
+    let script = r#"
+        mkdir -p home/old pay; echo 1 >home/notes; echo salaries >pay/roll
+        gridvault secret create secret; gridvault --secret secret backup pay pay
+        gridvault --secret secret mount home/old & server=$!; trap "kill $server" EXIT
+        until mountpoint -q home/old; do kill -0 $server; sleep 0.1; done
+        gridvault backup home home; gridvault restore home out; find out -type f
+        gridvault backup copy home/old/pay; gridvault restore copy - 1/roll
+        trap - EXIT; umount home/old; gridvault backup home home"#;
+    assert_prints(script, "out/notes salaries");
+}

@@ -104,9 +104,9 @@ fn a_missing_or_wrong_secret_is_a_clear_error_with_no_output() {
 
     grid.run("backup folder folder --passphrase-file own").exits(77);
     assert!(grid.run("ls folder").succeeds().text().contains("(sealed)"));
-    grid.shell("gridvault put file 2>said -- timeout 60 sh -c 'until grep sealed said; do sleep 0.05; done'")
-        .succeeds();
-    grid.run("backup folder folder").succeeds();
+    assert!(grid.run("put file -- echo plain").exits(77).text().contains("is sealed"));
+    grid.run("put file --unsealed -- echo plain").succeeds();
+    grid.run("backup folder folder --unsealed").succeeds();
     assert!(grid.run("files folder --secret own").exits(77).text().contains("--unsealed"));
     grid.run("files folder --secret own --unsealed").succeeds();
     grid.shell("gridvault backup folder folder --secret own && gridvault verify folder --secret own").succeeds();
@@ -144,5 +144,19 @@ fn a_domain_that_requires_a_secret_takes_no_plain_byte() {
     grid.run("put empty /dev/null --secret own").succeeds();
     grid.run("domain set default --require-secret=false").succeeds();
     grid.settle();
-    grid.run("put key folder/large").succeeds();
+    grid.run("put key folder/large --unsealed").succeeds();
+}
+
+#[test]
+fn a_plain_backup_does_not_follow_a_sealed_one_unless_that_is_meant() {
+    let script = r#"
+        gridvault secret create secret; mkdir in; echo 1 >in/file
+        for nights in 'a a a' 'b/2027-01-03 b/2027-01-04 b/2027-01-05' 'c/2027-01-03_0317 c/2027-01-04_0400 c/2027-01-05_0100'; do
+            read -r first second third <<<$nights
+            gridvault --secret secret put $first in/file
+            gridvault put $second -- touch ran || echo $?; gridvault backup $second in || echo $?; test ! -e ran
+            gridvault put $second in/file --unsealed; gridvault put $third in/file
+        done
+        gridvault ls --versions --json | wc -l"#;
+    crate::odd_files::assert_prints(script, "77 77 77 77 77 77 9");
 }

@@ -130,13 +130,13 @@ END
 #[test]
 fn a_missing_mount_retires_nothing_until_it_is_back_or_accepted() {
     let script = r#"
-        mkdir -p srv/{data,spool,gone} disk/inner other; touch srv/{motd,spool/job} disk/db other/ledger
+        mkdir -p srv/{data,spool} disk/inner other; touch srv/{motd,spool/job} disk/db other/ledger
         versions() { gridvault ls srv --versions --json | grep -oP '"version":\K\d+' | paste -sd,; }
         night() { gridvault backup srv srv --replace "$@" 2>said && echo 0 || echo $?; }
         outer() { mount --bind disk srv/data; }; inner() { mount --bind other srv/data/inner; }
-        outer; inner; mount --bind other srv/gone; night
-        # Neither an ordinary directory that is emptied counts, nor a mount point that is removed.
-        umount srv/gone; rmdir srv/gone; rm srv/spool/job; night; versions
+        outer; inner; night
+        # An ordinary directory that is emptied does not count.
+        rm srv/spool/job; night; versions
         umount -R srv/data
         night; grep -c '"./data".*--allow-empty' said; night --read-all; outer; night; versions
         gridvault ls srv --json | grep -o '"incomplete":true'; gridvault expire srv --keep-last 1 >&2; versions
@@ -214,4 +214,85 @@ fn a_subvolume_may_be_emptied_unless_it_is_mounted() {
         rm in/spool/job; gridvault backup all in --replace; echo $?
         umount in/home; gridvault backup all in --replace || echo $?"#;
     assert_prints(script, "0 1");
+}
+
+#[test]
+fn a_mount_is_missed_whatever_has_become_of_its_folder() {
+    let script = r#"
+        for leave in 'rmdir srv/data' 'touch srv/data/.keep' 'mkdir srv/data/tmp'; do
+            rm -rf srv; mkdir -p srv/data; touch srv/motd; mount -t tmpfs none srv/data; echo kept >srv/data/db; key=${leave%% *}
+            gridvault backup $key srv --replace; umount srv/data; $leave
+            for _ in 1 2; do gridvault backup $key srv --replace || echo $?; done; gridvault restore $key - data/db --version 1
+        done"#;
+    assert_prints(script, "1 1 kept 1 1 kept 1 1 kept");
+}
+
+#[test]
+fn a_mount_is_missed_under_keys_with_a_time_of_day_until_that_is_accepted_once() {
+    let script = r#"
+        mkdir -p srv/data; touch srv/motd
+        for form in %F %F_%H-%M-%S %F_%H%M %F_%H-%M %s; do
+            host=$((host + 1)); key() { date -ud @$((1799760600 + $1 * 80000)) +web$host/$form; }
+            mount -t tmpfs none srv/data; head -c 5M /dev/urandom >srv/data/db; gridvault backup $(key 1) srv; umount srv/data
+            gridvault backup $(key 2) srv || echo $?
+            gridvault backup $(key 3) srv --allow-empty; gridvault backup $(key 4) srv
+        done"#;
+    assert_prints(script, "1 1 1 1 1");
+}
+
+#[test]
+fn a_backup_that_cannot_check_its_mounts_replaces_nothing_until_that_is_accepted() {
+    let script = r#"
+        mkdir -p srv/data; touch srv/motd; gridvault secret create old; gridvault secret create new
+        mount -t tmpfs none srv/data; echo kept >srv/data/db
+        gridvault backup plain srv; gridvault backup sealed srv --secret old; umount srv/data
+        gridvault backup bare srv --secret old; gridvault backup bare srv --secret new --replace
+        for key in plain plain sealed sealed; do gridvault backup $key srv --secret new --replace || echo $?; done
+        gridvault expire sealed --keep-last 1 >&2
+        gridvault restore plain - data/db --version 1; gridvault restore sealed - data/db --version 1 --secret old
+        gridvault backup sealed srv --secret new --allow-empty; gridvault backup sealed srv --secret new"#;
+    assert_prints(script, "1 1 1 1 kept kept");
+}
+
+/// Each key has a directory with a mount, a directory whose small files share leaves, and a disk with deltas.
+#[test]
+fn while_a_supernode_is_down_backups_go_round_their_last_versions_and_hide_no_missing_mount() {
+    let grid = crate::harness::Grid::up("--nodes 18");
+    let script = r#"
+        each() { for n in {1..12}; do "$@" $n & jobs+=($!); done; for job in "${jobs[@]}"; do wait $job; done; jobs=(); }
+        disk() { gridvault put disk$1/x "${@:2}" --export-with qemu disk$1; }
+        prepare() {
+            mkdir -p srv$1/data dir$1; touch srv$1/motd; mount -t tmpfs none srv$1/data; echo $1 >srv$1/data/db
+            gridvault backup srv$1/x srv$1; umount srv$1/data
+            head -c 6M /dev/urandom | split -b 40000 - dir$1/s; gridvault backup dir$1/x dir$1 --replace; rm dir$1/s?a
+            head -c 8M /dev/urandom >raw$1; qemu-img convert -O qcow2 raw$1 disk$1; disk $1
+            seq -f 'write -P 7 %.0f 512' 0 61440 8000000 | qemu-io -t unsafe disk$1 >/dev/null; disk $1
+        }
+        # Only a key whose own supernode is down may have to wait.
+        is_down() { ! gridvault put $1 --timeout 5s -- echo probe; }
+        night() {
+            { ! gridvault backup srv$1/x srv$1 --replace --timeout 30s || echo "srv$1 has hidden its mount"; } &
+            { gridvault backup dir$1/x dir$1 --replace --timeout 30s || is_down dir$1/x || echo "dir$1 has waited"; } &
+            disk $1 --timeout 30s || is_down disk$1/x || echo "disk$1 has waited"; wait
+        }"#;
+    let Some(prepared) = grid.shell_with_mounts(&format!("{script}; each prepare")) else { return };
+    prepared.succeeds();
+    grid.settle();
+    let victims = Vec::from_iter(grid.peers(0).into_iter().filter(|name| name != "node-01").take(4));
+    let is_down = |it: &gridvault_api::SupernodeStatus| victims.iter().all(|name| it.peers.contains(name));
+    grid.kill(&victims);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    crate::harness::wait_until("the first gateway knows what is down", || {
+        let known = runtime.block_on(async { gridvault_api::BlockApi::hello(&grid.gateway()).await }).unwrap().down;
+        let first_home =
+            |prefix| gridvault_block::Home(u16::from_str_radix(&format!("{prefix:0<16}"), 2).unwrap().to_be_bytes());
+        let mut down = grid.status().supernodes.into_iter().filter(is_down).map(|it| first_home(it.prefix));
+        down.all(|home| known.iter().any(|range| range.contains(&home)))
+    });
+    let config = gridvault_grpc::ClientConfig::read(&grid.path("grid/client.toml")).unwrap();
+    let config = gridvault_grpc::ClientConfig { gateways: vec![grid.endpoint()], discover: false, ..config };
+    std::fs::write(grid.path("one.toml"), config.text().unwrap()).unwrap();
+    let night = format!("export GRIDVAULT_CONFIG=one.toml{script}; each night");
+    let outcome = grid.shell_with_mounts(&night).unwrap().succeeds();
+    assert!(outcome.stdout.is_empty(), "{}", outcome.text());
 }

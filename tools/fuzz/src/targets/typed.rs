@@ -19,7 +19,10 @@ pub fn run(input: &[u8]) {
     let (Ok(one), Ok(other)) = (one.parse::<Key>(), other.parse::<Key>()) else { return };
     assert_eq!(one.differs_only_in_time(&other), other.differs_only_in_time(&one));
     if one.differs_only_in_date(&other) {
-        assert_eq!((one.job_name(), one.before_date()), (other.job_name(), other.before_date()));
+        assert_eq!(one.job_name(), other.job_name());
+    }
+    if one.differs_only_in_moment(&other) {
+        assert_eq!(one.before_moment(), other.before_moment());
     }
 }
 

@@ -1,0 +1,42 @@
+//! Finds the backups that a new one follows: the versions of its key, and those of earlier nights under other keys.
+
+use std::future::ready;
+
+use futures::TryStreamExt;
+use gridvault_api::{Key, Root};
+
+use crate::{Client, Result, session::Session};
+
+impl Client {
+    /// Whether `root` is most likely a version of the same source as `key`. What looks like a time of day may be a host's
+    /// number, so it counts only among this token's own keys.
+    pub fn is_of_series(&self, key: &Key, root: &Root) -> bool {
+        let is_own = self.own_token.is_none_or(|token| root.is_written_by(token));
+        !root.is_unfinished() && (root.key.differs_only_in_date(key) || is_own && root.key.differs_only_in_moment(key))
+    }
+
+    /// All versions of that series in this client's own domain, the newest first. For a key with a date, every supernode
+    /// is asked.
+    pub async fn series(&self, key: &Key) -> Result<Vec<Root>> {
+        let domain = Session::new(self).grid_info().await?.domain;
+        let belongs = |root: &Root| ready(root.domain == domain && self.is_of_series(key, root));
+        let mut series: Vec<Root> = match key.before_moment() {
+            Some(prefix) => self.list_patiently(prefix, true).try_filter(belongs).try_collect().await?,
+            None => self.list_one(key, true).try_filter(belongs).try_collect().await?,
+        };
+        let is_one_key = series.iter().all(|root| root.key == *key);
+        series.sort_by_key(|root| std::cmp::Reverse(((!is_one_key).then_some(root.time_ms), root.order())));
+        Ok(series)
+    }
+
+    /// The newest version of that series, if it is sealed.
+    pub async fn sealed_predecessor(&self, key: &Key) -> Result<Option<Root>> {
+        let is_sealed = |root: &Root| root.facts.seal.is_some();
+        if key.before_moment().is_none() {
+            return Ok(self.newest_own(key).await?.filter(is_sealed));
+        }
+        // Every sealed version is offered as a base, but a small plain one that has followed it is not.
+        let may_be = self.bases(key).await?.iter().any(|root| is_sealed(root) && self.is_of_series(key, root));
+        Ok(if may_be { self.series(key).await?.into_iter().next().filter(is_sealed) } else { None })
+    }
+}

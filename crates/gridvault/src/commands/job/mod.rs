@@ -1,0 +1,134 @@
+//! `gridvault job`: runs the backup that a file describes, with scripts before and after it.
+//!
+//! The backup is a process of its own. So however it ends, it holds nothing open when the last script runs, and its failure
+//! is reported.
+
+mod claim;
+pub mod inputs;
+mod steps;
+
+use std::{
+    ffi::OsString,
+    fs::File,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, bail, ensure};
+use clap::Parser;
+use gridvault_api::Key;
+use gridvault_tls::read_small_text;
+use serde::Deserialize;
+use tokio::time::sleep;
+
+use self::steps::{Stop, back_up, first_script, last_script};
+use super::target::DomainArg;
+use crate::{Cli, connect::GridArgs, units::Span};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A TOML file with `run`, and perhaps `before`, `after`, `stop_after` and `random_delay`
+    file: PathBuf,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Job {
+    run: Vec<String>,
+    before: Option<String>,
+    after: Option<String>,
+    stop_after: Option<Span>,
+    random_delay: Option<Span>,
+}
+
+/// What a job's `run` says.
+struct Backup {
+    line: Vec<OsString>,
+    grid: GridArgs,
+    key: Key,
+    domain: DomainArg,
+}
+
+pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
+    let unusable = || format!("cannot use the job {}", args.file.display());
+    let file = File::open(&args.file).with_context(unusable)?;
+    // TOML keeps a carriage return in a string of several lines, and to bash that is a letter.
+    let text = read_small_text(&file).with_context(unusable)?.replace("\r\n", "\n");
+    let (job, Backup { line, grid, key, domain }) = match Job::parse(&text, &args.file).with_context(unusable) {
+        Ok(parsed) => parsed,
+        Err(mistake) => return report_mistake(grid, &text, mistake).await,
+    };
+    let _claim = claim::claim(file, &args.file).with_context(unusable)?;
+    let scope = domain.connect_to_back_up(&grid, Some(&key)).await?;
+    sleep(job.random_delay.map_or(Duration::ZERO, |longest| longest.duration().mul_f64(rand::random()))).await;
+    let inputs = inputs::text(&scope.config, scope.client.secret().map(|secret| &**secret))?;
+    scope.client.reporting(&key, job.run(&line, inputs)).await
+}
+
+/// Fails with `mistake`, and tells the grid of it if the file names a key all the same.
+async fn report_mistake(grid: &GridArgs, text: &str, mistake: anyhow::Error) -> anyhow::Result<()> {
+    let key = || fill_in(text.parse::<toml::Table>().ok()?.get("run")?.get(1)?.as_str()?).ok()?.parse::<Key>().ok();
+    if let Some(key) = key()
+        && let Ok(client) = grid.client()
+    {
+        // The mistake may quote a line that has a password.
+        let failure = Err::<(), _>("its job's file has a mistake; its client's log says which");
+        let _ = client.reporting(&key, async { failure }).await;
+    }
+    Err(mistake)
+}
+
+fn fill_in(key: &str) -> anyhow::Result<String> {
+    ensure!(!key.starts_with('-'), "in `run`, options come after the key");
+    let key = key.replace("{host}", &nix::unistd::gethostname()?.to_string_lossy());
+    ensure!(!key.contains(['{', '}', '$', '`']), "no shell reads the key, and only {{host}} is filled in: {key}");
+    Ok(key)
+}
+
+impl Job {
+    fn parse(text: &str, file: &Path) -> anyhow::Result<(Self, Backup)> {
+        let job: Self = toml::from_str(text)?;
+        let line = job.command_line(file)?;
+        let Cli { command, grid, .. } = Cli::try_parse_from(&line)?;
+        let (key, domain) = match command {
+            crate::Command::Client(super::Command::Backup(backup)) => (backup.key, backup.domain),
+            crate::Command::Client(super::Command::Put(put)) if put.reads_stdin() => {
+                bail!("a job has no stdin, so `put` needs a file, or \"--\" and a command")
+            }
+            crate::Command::Client(super::Command::Put(put)) => (put.key, put.domain),
+            _ => bail!("`run` must begin with \"backup\" or \"put\", and then the key"),
+        };
+        Ok((job, Backup { line, grid, key, domain }))
+    }
+
+    /// That of this process, with the backup in the place of `job FILE`. So options such as `--secret` are passed on.
+    fn command_line(&self, file: &Path) -> anyhow::Result<Vec<OsString>> {
+        let mut line = Vec::from_iter(std::env::args_os());
+        for own in [file, "job".as_ref()] {
+            line.iter().rposition(|word| word == own).map(|place| line.remove(place));
+        }
+        line.retain(|word| word != "--");
+        let [verb, key, rest @ ..] = &self.run[..] else { bail!("`run` needs at least a command and a key") };
+        ensure!(!verb.starts_with('-'), "in `run`, options come after the key");
+        let key = fill_in(key)?;
+        line.extend([verb, &key].into_iter().chain(rest).map(OsString::from));
+        Ok(line)
+    }
+
+    async fn run(&self, line: &[OsString], inputs: String) -> anyhow::Result<()> {
+        let mut stop = Stop::new(self.stop_after)?;
+        let outcome = async {
+            first_script(self.before.as_deref(), &mut stop)
+                .await
+                .context("`before` has failed, so nothing is stored")?;
+            back_up(line, inputs, &mut stop).await
+        };
+        let outcome = outcome.await;
+        let cleaned_up = last_script(self.after.as_deref(), &mut stop).await;
+        match (outcome, cleaned_up) {
+            (Ok(()), cleaned_up) => cleaned_up.context("the backup is stored, but `after` has failed"),
+            (Err(first), Err(second)) => Err(first.context(format!("`after` has failed ({second}), and before that"))),
+            (Err(first), Ok(())) => Err(first),
+        }
+    }
+}

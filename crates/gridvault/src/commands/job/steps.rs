@@ -1,0 +1,154 @@
+//! Runs a job's scripts and its backup, each as a process of its own, and ends them early.
+
+use std::{
+    ffi::OsString,
+    io,
+    os::fd::AsFd,
+    process::{ExitStatus, Stdio},
+    time::Duration,
+};
+
+use anyhow::{Context, anyhow, ensure};
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    process::{Pid, Signal, kill_process_group, test_kill_process_group},
+};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    process::{Child, ChildStderr, Command},
+    signal::unix::{self, SignalKind},
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+use crate::{
+    commands::{
+        console::note,
+        get::ignores_hangup,
+        producer::{end_with_this_thread, in_a_new_session},
+    },
+    exit::Passed,
+    units::Span,
+};
+
+const MAX_LINE_BYTES: u64 = 64 << 10;
+/// How long a step that has been told to end has before it is killed.
+const GRACE: Duration = Duration::from_secs(20);
+/// How long the backup's last words are awaited. A program that it has started may keep their pipe open.
+const LAST_WORDS_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub async fn first_script(text: Option<&str>, stop: &mut Stop) -> anyhow::Result<()> {
+    let Some(text) = text else { return Ok(()) };
+    let status = stop.wait_for(start_script(text)?).await?;
+    ensure!(status.success(), status);
+    Ok(())
+}
+
+/// Nothing stops this one, since it undoes what the first has done.
+pub async fn last_script(text: Option<&str>, stop: &mut Stop) -> anyhow::Result<()> {
+    let Some(text) = text else { return Ok(()) };
+    let mut script = start_script(text)?;
+    let id = script.id().unwrap_or_default();
+    let status = loop {
+        tokio::select! {
+            biased;
+            status = script.wait() => break status?,
+            () = stop.signalled() => note(format_args!("Waiting for `after` to finish, as process {id}")),
+        }
+    };
+    ensure!(status.success(), status);
+    Ok(())
+}
+
+fn start_script(text: &str) -> io::Result<Child> {
+    let mut bash = Command::new("bash");
+    // Without `pipefail`, a dump that fails into `gzip` would count as a success.
+    bash.args(["-eo", "pipefail", "-c", text]).stdin(Stdio::null());
+    start(bash.stdout(unless_closed(io::stdout())).stderr(unless_closed(io::stderr())))
+}
+
+/// Once its terminal or its reader has gone, a script would end at its first `echo`.
+fn unless_closed(output: impl AsFd) -> Stdio {
+    match poll(&mut [PollFd::new(&output, PollFlags::empty())], Some(&Timespec::default())) {
+        Ok(1) => Stdio::null(),
+        _ => Stdio::inherit(),
+    }
+}
+
+/// `inputs` are what the backup reads from its stdin, in place of its configuration and its secret.
+pub async fn back_up(line: &[OsString], inputs: String, stop: &mut Stop) -> anyhow::Result<()> {
+    // The program's file may have been replaced by an upgrade meanwhile.
+    let mut program = Command::new("/proc/self/exe");
+    program.arg0(&line[0]).arg("--in-job").args(&line[1..]);
+    let mut backup = start(program.stdin(Stdio::piped()).stderr(Stdio::piped()))?;
+    let mut stdin = backup.stdin.take().context("it has no stdin")?;
+    tokio::spawn(async move { stdin.write_all(inputs.as_bytes()).await });
+    let last_words = tokio::spawn(pass_on(backup.stderr.take().context("it has no stderr")?));
+    let status = stop.wait_for(backup).await?;
+    let last_words = timeout(LAST_WORDS_TIMEOUT, last_words).await.ok().and_then(Result::ok).flatten();
+    let is_printed = last_words.is_some();
+    let why = last_words.unwrap_or_else(|| format!("the backup has ended with {status}"));
+    ensure!(status.success(), Passed { code: status.code().map_or(1, |code| code as u8), why, is_printed });
+    Ok(())
+}
+
+/// Copies the backup's messages, and returns the one that says why it has failed.
+async fn pass_on(stderr: ChildStderr) -> Option<String> {
+    let (mut stderr, mut line, mut why) = (BufReader::new(stderr), Vec::new(), None);
+    while (&mut stderr).take(MAX_LINE_BYTES).read_until(b'\n', &mut line).await.is_ok_and(|bytes| bytes > 0) {
+        let text = String::from_utf8_lossy(line.trim_ascii_end());
+        note(format_args!("{text}"));
+        why = text.strip_prefix("gridvault: ").map(String::from).or(why);
+        line.clear();
+    }
+    why
+}
+
+/// Each step leads a session, so that it can be ended with all that it has started, and waits for no terminal.
+fn start(command: &mut Command) -> io::Result<Child> {
+    end_with_this_thread(command.as_std_mut());
+    in_a_new_session(command.as_std_mut());
+    command.spawn()
+}
+
+/// What ends a step early.
+pub struct Stop {
+    signals: Vec<unix::Signal>,
+    deadline: Option<Instant>,
+}
+
+impl Stop {
+    pub fn new(after: Option<Span>) -> io::Result<Self> {
+        let kinds = [SignalKind::interrupt(), SignalKind::terminate()].into_iter();
+        let signals = kinds.chain((!ignores_hangup()).then(SignalKind::hangup)).map(unix::signal);
+        let deadline = after.and_then(|after| Instant::now().checked_add(after.duration()));
+        Ok(Self { signals: signals.collect::<io::Result<_>>()?, deadline })
+    }
+
+    async fn signalled(&mut self) {
+        futures::future::select_all(self.signals.iter_mut().map(|signal| Box::pin(signal.recv()))).await;
+    }
+
+    async fn wait_for(&mut self, mut step: Child) -> anyhow::Result<ExitStatus> {
+        let group = step.id().and_then(|id| Pid::from_raw(id as i32)).context("it has no process id")?;
+        let deadline = self.deadline;
+        let why = tokio::select! {
+            biased;
+            status = step.wait() => return Ok(status?),
+            () = self.signalled() => "it was told to stop",
+            () = sleep_until(deadline.unwrap_or(Instant::now())), if deadline.is_some() => "it has run into `stop_after`",
+        };
+        for signal in [Signal::TERM, Signal::KILL] {
+            let _ = kill_process_group(group, signal);
+            let all_have_ended = async {
+                let _ = step.wait().await;
+                while test_kill_process_group(group).is_ok() {
+                    sleep(Duration::from_millis(50)).await;
+                }
+            };
+            if timeout(GRACE, all_have_ended).await.is_ok() {
+                break;
+            }
+        }
+        Err(anyhow!(why))
+    }
+}

@@ -1,0 +1,17 @@
+# 2051. A forgotten secret stores plain text
+
+**Found by** an independent test of the known issues. One run without `--secret` exited 0 and left plain text on the
+disks. Under dated keys it did not even warn.
+
+**Cause.** The check only warned, ran beside the backup, and looked at one key. It was a warning so that whoever may
+append to a key could not stop its backups.
+
+**Fix.** The backup is refused with 77 before its source is opened, unless it has `--unsealed`. A stopped backup is
+seen, and a leak cannot be taken back. It costs each plain backup one lookup before it starts.
+
+Under dated keys the last version is found by the hints, which small sealed versions now leave too, and a listing
+confirms it only before a refusal. Listing for every put was rejected: with keys such as `logs/DATE/N` it is quadratic.
+So a sealed version is missed if its hint is out of reach, or if its key's time has a form that stems do not know, such
+as `_03-17`. `--require-secret` has no such gap.
+
+**Test.** `a_plain_backup_does_not_follow_a_sealed_one_unless_that_is_meant`.

@@ -1,0 +1,12 @@
+# 2059. A second signal kills `after`
+
+**Found by** an independent test that tried what has bitten other backup tools' users. A closing terminal sends SIGHUP
+twice, so what `before` had stopped stayed stopped.
+
+**Cause.** `after` was stopped like any other step.
+
+**Fix.** No signal stops it. A time of grace was rejected, since starting a database can outlast any. Output that has
+been closed by then is replaced by `/dev/null`, or `bash -e` would end at its first `echo`. Each step has a session of
+its own, so one that asks on the terminal fails as it would under a timer.
+
+**Test.** `no_signal_and_no_closed_output_cuts_the_last_script_short`.
