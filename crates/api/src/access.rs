@@ -231,6 +231,12 @@ impl Grant {
         self.may_name(key.as_str())
     }
 
+    /// The domain whose name and figures the status, the metrics and the page may show. A client's token learns no more
+    /// there than from `domain list`.
+    pub fn watched(&self) -> Domain {
+        if self.role == Role::Watch && self.may_watch().is_ok() { Domain::ANY } else { self.readable() }
+    }
+
     /// Fails unless the grant may see the grid's status. The status counts every tenant's blocks, so tokens that are
     /// confined to a prefix or a domain may not see it.
     pub fn may_watch(&self) -> Result<()> {

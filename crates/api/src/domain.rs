@@ -6,7 +6,7 @@ use gridvault_block::{Domain, Salt};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error, Kind, MAX_KEY_BYTES, Result, RootRequest,
+    Error, Grant, Kind, MAX_KEY_BYTES, Result, RootRequest,
     expiry::{Policy, TimeZone},
 };
 
@@ -119,6 +119,13 @@ impl DomainSettings {
         self.lock_for.filter(|_| is_backup && !request.key.is_reserved())
     }
 
+    /// Without the policies that concern none of the viewer's keys, since their prefixes are other clients' names.
+    pub fn shown_to(&self, viewer: &Grant) -> Self {
+        let mut shown = self.clone();
+        shown.policies.retain(|prefix, _| viewer.covers(prefix) || crate::is_under(&viewer.prefix, prefix));
+        shown
+    }
+
     /// The keys that retention takes for one series are one job too, however they are named.
     pub fn joint_job_name(&self, name: &str) -> String {
         match self.policies.iter().rfind(|(prefix, _)| crate::is_under(name, prefix)) {
@@ -189,6 +196,7 @@ impl DomainUsage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DomainFigures {
     pub name: String,
+    pub number: Domain,
     pub usage: DomainUsage,
     pub quota_bytes: Option<u64>,
 }

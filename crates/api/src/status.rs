@@ -1,10 +1,10 @@
 //! The grid's health and usage, as `gridvault status --json` prints them. Scripts rely on these names: add fields, but
 //! rename none.
 
-use gridvault_block::Epoch;
+use gridvault_block::{Domain, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::{Crowding, rfc3339};
+use crate::{Crowding, DEFAULT_DOMAIN, Grant, rfc3339};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -68,6 +68,12 @@ pub struct Status {
 }
 
 impl Status {
+    /// Without the name of any domain that the viewer may not see. Whoever may watch is in the default domain.
+    pub fn shown_to(mut self, viewer: &Grant) -> Self {
+        self.crowding.take_if(|it| viewer.watched() != Domain::ANY && it.domain != DEFAULT_DOMAIN);
+        self
+    }
+
     pub fn nodes_up(&self) -> usize {
         self.nodes.iter().filter(|node| node.up).count()
     }

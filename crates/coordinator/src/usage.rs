@@ -196,6 +196,7 @@ pub async fn figures(shared: &Shared) -> Vec<DomainFigures> {
     named
         .map(|(&it, name)| DomainFigures {
             name: name.clone(),
+            number: it,
             usage: pages.ledger.totals.of(it).into(),
             quota_bytes: map.domains.of(it).quota_bytes,
         })

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use gridvault_api::Error;
+use gridvault_api::{Error, Grant, Status};
 use gridvault_protocol::trend::Span;
 use http_body_util::Full;
 use hyper::{
@@ -50,7 +50,6 @@ const FILES: [(&str, &str, &str); 12] = [
 
 type Answer = Result<(&'static str, Bytes), Refusal>;
 
-#[derive(Clone)]
 struct Refusal(StatusCode, String);
 
 impl From<Error> for Refusal {
@@ -63,7 +62,7 @@ impl From<Error> for Refusal {
 
 pub struct Routes {
     subject: Arc<dyn Subject>,
-    status: Kept<Answer>,
+    status: Kept<Result<Status, Error>>,
     service: Service,
 }
 
@@ -113,12 +112,12 @@ impl Routes {
         self.subject.admit(token(request)).await?;
         let viewer = || self.backups()?.grant(token(request)).map_err(Refusal::from);
         match path {
-            "/metrics" => self.metrics().await,
+            "/metrics" => self.metrics(viewer).await,
             "/api/jobs" => json(&self.service.jobs(self.backups()?, viewer()?, query(request)?).await?),
-            "/api/tenants" => json(&self.service.tenants(self.backups()?, query(request)?).await?),
+            "/api/tenants" => json(&self.service.tenants(self.backups()?, viewer()?, query(request)?).await?),
             "/api/versions" => json(&service::versions(self.backups()?, viewer()?, query(request)?).await?),
             "/api/growth" => self.growth().await,
-            "/api/status" => self.status().await,
+            "/api/status" => json(&self.status().await?.shown_to(&viewer()?)),
             "/api/trend/minutes" => self.trend(Span::Minutes).await,
             "/api/trend/hours" => self.trend(Span::Hours).await,
             "/api/trend/days" => self.trend(Span::Days).await,
@@ -130,17 +129,19 @@ impl Routes {
         self.subject.backups().ok_or_else(|| Refusal(StatusCode::NOT_FOUND, "this process shows no backups".into()))
     }
 
-    async fn metrics(&self) -> Answer {
-        let readings = self.subject.readings().await?;
-        let last_night = match self.subject.backups().filter(|_| matches!(readings, Readings::Active(..))) {
-            Some(backups) => timeout(JOBS_TIMEOUT, self.service.last_night(backups)).await.ok().and_then(Result::ok),
-            None => None,
-        };
+    async fn metrics(&self, viewer: impl Fn() -> Result<Grant, Refusal>) -> Answer {
+        let (mut readings, mut last_night) = (self.subject.readings().await?, None);
+        if let Readings::Active(_, domains) = &mut readings {
+            let viewer = viewer()?;
+            domains.retain(|domain| viewer.watched().sees(domain.number));
+            let jobs = timeout(JOBS_TIMEOUT, self.service.last_night(self.backups()?, &viewer)).await;
+            last_night = jobs.ok().and_then(Result::ok);
+        }
         Ok((METRICS, metrics::encode(readings, last_night, self.subject.readiness().is_ok()).map_err(failure)?.into()))
     }
 
-    async fn status(&self) -> Answer {
-        self.status.get(STATUS_LASTS, async { json(&self.subject.status().await?) }).await
+    async fn status(&self) -> Result<Status, Error> {
+        self.status.get(STATUS_LASTS, self.subject.status()).await
     }
 
     /// By the longest span that has enough samples.

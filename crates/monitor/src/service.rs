@@ -1,7 +1,7 @@
 //! The data of the page's first view: last night's jobs, the tenants, and a client's versions.
 //!
-//! Whoever may watch the grid sees how many jobs are in each group, and each domain's size, as in the metrics. Only an
-//! administrator sees a client's name, a key, or why a backup has failed.
+//! A `watch` token sees how many jobs are in each group, and each domain's size, as in the metrics. A client's token sees
+//! that of its own domain alone. Only an administrator sees a client's name, a key, or why a backup has failed.
 
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
@@ -68,12 +68,19 @@ pub struct Service {
 }
 
 impl Service {
-    pub async fn last_night(&self, backups: &dyn Backups) -> Result<Arc<LastNight>> {
-        self.last_night.get(LASTS, async { backups.last_night().await.map(Arc::new) }).await
+    pub async fn last_night(&self, backups: &dyn Backups, viewer: &Grant) -> Result<Arc<LastNight>> {
+        let all = self.last_night.get(LASTS, async { backups.last_night().await.map(Arc::new) }).await?;
+        Ok(match viewer.watched() {
+            Domain::ANY => all,
+            own => {
+                let jobs = all.jobs.iter().filter(|job| job.domain_number == own).cloned().collect();
+                Arc::new(LastNight { jobs, ..*all })
+            }
+        })
     }
 
     pub async fn jobs(&self, backups: &dyn Backups, viewer: Grant, query: Query) -> Result<Value> {
-        let (last_night, matches) = (self.last_night(backups).await?, query.matcher());
+        let (last_night, matches) = (self.last_night(backups, &viewer).await?, query.matcher());
         let counts = Value::from_iter(last_night.counts().map(|(group, jobs)| (group.name(), jobs)));
         let expected = last_night.jobs.iter().filter(|job| job.every_seconds.is_some()).count();
         let mut view = json!({"time_ms": last_night.time_ms, "counts": counts, "expected": expected});
@@ -93,13 +100,13 @@ impl Service {
         Ok(view)
     }
 
-    pub async fn tenants(&self, backups: &dyn Backups, query: Query) -> Result<Value> {
+    pub async fn tenants(&self, backups: &dyn Backups, viewer: Grant, query: Query) -> Result<Value> {
         let all = self.domains.get(LASTS, async { backups.domains().await.map(Arc::from) }).await?;
         if all.is_empty() {
             return Err(Error::Unavailable("not every supernode has reported yet".into()));
         }
         let matches = query.matcher();
-        let mut found = Vec::from_iter(all.iter().filter(|domain| matches(&[&domain.name])));
+        let mut found = Vec::from_iter(all.iter().filter(|it| viewer.watched().sees(it.number) && matches(&[&it.name])));
         found.sort_by_key(|it| (!it.name.eq_ignore_ascii_case(query.find.trim()), Reverse(it.usage.stored_bytes)));
         let rest = found.split_off(TENANTS_SHOWN.min(found.len()));
         let rest_bytes = rest.iter().map(|domain| domain.usage.stored_bytes).fold(0, u64::saturating_add);

@@ -7,12 +7,14 @@ use gridvault_api::{
     Backup, DomainFigures, DomainUsage, Error, Flag, Grant, Health, Job, JobState, LastNight, ListRequest, Listing,
     Margin, NodeStatus, Result, Role, Root, Run, Status, SupernodeStatus,
 };
+use gridvault_block::Domain;
 use gridvault_monitor::{Backups, Readings, Subject};
 use gridvault_protocol::trend::{Sample, Span};
 use tokio::net::TcpListener;
 
 pub const TOKEN: &str = "the-token";
 pub const ADMIN_TOKEN: &str = "the-administrator";
+pub const CLIENT_TOKEN: &str = "a-client-of-the-default-domain";
 /// Nodes choose their own names.
 pub const HOSTILE_NAME: &str = "<img src=x>\"\n";
 const TIB: u64 = 1 << 40;
@@ -76,11 +78,11 @@ impl Subject for Described {
     }
 
     async fn admit(&self, token: Option<&str>) -> Result<()> {
-        matches!(token, Some(TOKEN | ADMIN_TOKEN)).then_some(()).ok_or(Error::Denied("that is not the token".into()))
+        matches!(token, Some(TOKEN | ADMIN_TOKEN | CLIENT_TOKEN)).then_some(()).ok_or(Error::Denied("that is not the token".into()))
     }
 
     async fn readings(&self) -> Result<Readings> {
-        Ok(Readings::Active(Box::new(self.status().await?), Vec::new()))
+        Ok(Readings::Active(Box::new(self.status().await?), self.domains().await?))
     }
 
     async fn status(&self) -> Result<Status> {
@@ -93,6 +95,7 @@ impl Subject for Described {
             health: Health::Degraded,
             writable: true,
             margin: Margin { nodes: 2, hosts: 2, racks: 2 },
+            crowding: Some(gridvault_api::Crowding { domain: "tenant-299".into(), percent: 45 }),
             blocks: 350_000_000_000,
             logical_bytes: 310_000 * TIB,
             compressed_bytes: 20_480 * TIB,
@@ -130,6 +133,7 @@ fn job(number: u64) -> Job {
     Job {
         token: format!("client-{number}"),
         domain: format!("tenant-{}", number / 40),
+        domain_number: Domain((number / 40) as _),
         key: Some(failure.clone().unwrap_or(format!("client-{number}/etc"))),
         every_seconds: Some(26 * 3600),
         overdue: number % 3000 == 7,
@@ -144,7 +148,12 @@ fn job(number: u64) -> Job {
 #[async_trait]
 impl Backups for Described {
     fn grant(&self, token: Option<&str>) -> Result<Grant> {
-        Ok(Grant { role: if token == Some(ADMIN_TOKEN) { Role::Admin } else { Role::Write }, ..Grant::founder() })
+        let role = match token {
+            Some(ADMIN_TOKEN) => Role::Admin,
+            Some(CLIENT_TOKEN) => Role::Write,
+            _ => Role::Watch,
+        };
+        Ok(Grant { role, ..Grant::founder() })
     }
 
     async fn last_night(&self) -> Result<LastNight> {
@@ -154,7 +163,7 @@ impl Backups for Described {
     async fn domains(&self) -> Result<Vec<DomainFigures>> {
         let usage = |number| DomainUsage { stored_bytes: number * TIB, ..DomainUsage::default() };
         Ok((0..300)
-            .map(|it| DomainFigures { name: format!("tenant-{it}"), usage: usage(it), quota_bytes: None })
+            .map(|it| DomainFigures { name: format!("tenant-{it}"), number: Domain(it as _), usage: usage(it), quota_bytes: None })
             .collect())
     }
 

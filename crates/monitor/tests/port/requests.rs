@@ -5,7 +5,7 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::described::{ADMIN_TOKEN, TOKEN, serve};
+use crate::described::{ADMIN_TOKEN, CLIENT_TOKEN, TOKEN, serve};
 
 /// All that comes back before the connection ends.
 async fn exchange(to: SocketAddr, request: &[u8]) -> String {
@@ -50,6 +50,7 @@ async fn only_an_administrator_learns_of_a_client_or_a_key() {
     for line in ["GET /api/jobs", "GET /api/jobs?find=+CLIENT-11999+etc", versions] {
         assert!(ask(port, line, Some(ADMIN_TOKEN)).await.1.contains("client-"));
         assert!(!ask(port, line, Some(TOKEN)).await.1.contains("client-"));
+        assert!(!ask(port, line, Some(CLIENT_TOKEN)).await.1.contains("client-"));
     }
     assert_eq!(
         ask(port, "GET /api/jobs?find=client-7", Some(TOKEN)).await,
@@ -71,6 +72,7 @@ async fn a_process_that_is_not_ready_is_alive_and_says_why() {
 async fn metrics_grow_with_the_nodes_and_not_with_the_supernodes() {
     let (_, metrics) = ask(serve().await, "GET /metrics", Some(TOKEN)).await;
     let series = metrics.lines().filter(|line| !line.starts_with('#'));
+    let series = series.filter(|line| line.contains("_jobs") || !line.starts_with("gridvault_domain_"));
     let (of_jobs, others): (Vec<_>, Vec<_>) = series.partition(|line| line.contains("_jobs"));
     assert!(others.len() < 2 * 1000 + 50);
     assert_eq!(of_jobs.len(), 6 + 8, "six for the grid, and one for each kind of trouble that a tenant has");
@@ -91,4 +93,19 @@ async fn garbage_and_slow_and_oversized_requests_keep_nobody_out() {
         assert!(!exchange(port, request).await.contains("200 OK"));
     }
     assert_eq!(ask(port, "GET /metrics", Some(TOKEN)).await.0, 200);
+}
+
+#[tokio::test]
+async fn a_clients_token_learns_of_no_other_domain() {
+    let port = serve().await;
+    for line in ["GET /metrics", "GET /api/tenants", "GET /api/tenants?find=299", "GET /api/status"] {
+        for token in [ADMIN_TOKEN, TOKEN] {
+            assert!(ask(port, line, Some(token)).await.1.contains("tenant-299"), "{line}");
+        }
+        let (code, shown) = ask(port, line, Some(CLIENT_TOKEN)).await;
+        assert!(code == 200 && !shown.replace("tenant-0", "").contains("tenant-"), "{line}");
+    }
+    assert!(ask(port, "GET /api/tenants", Some(CLIENT_TOKEN)).await.1.contains(r#""rest":0"#));
+    assert!(ask(port, "GET /metrics", Some(CLIENT_TOKEN)).await.1.contains("tenant-0"));
+    assert_ne!(ask(port, "GET /api/jobs", Some(CLIENT_TOKEN)).await, ask(port, "GET /api/jobs", Some(TOKEN)).await);
 }

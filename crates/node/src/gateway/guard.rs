@@ -223,12 +223,12 @@ impl BlockApi for Guard {
 impl AdminApi for Guard {
     async fn status(&self) -> Result<Status> {
         self.grant()?.may_watch()?;
-        self.0.status().await
+        Ok(self.0.status().await?.shown_to(&self.0.grant))
     }
 
     async fn view(&self) -> Result<Status> {
         self.grant()?.may_watch()?;
-        self.0.view().await
+        Ok(self.0.view().await?.shown_to(&self.0.grant))
     }
 
     async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {

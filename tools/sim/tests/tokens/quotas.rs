@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridvault_api::{
-    AdminCommand, AdminReply, Deletion, DomainChange, DomainUsage, Error, Grant, NewBlock, NewToken, Pace, RequestId,
+    AdminCommand, AdminReply, Deletion, DomainChange, DomainUsage, Error, Grant, KeptPolicy, NewBlock, NewToken, Pace, RequestId,
     Retention, Role, Root, RootRequest,
 };
 use gridvault_block::{Block, Compressed, Receipt, Salt};
@@ -183,4 +183,17 @@ fn a_removed_domain_gives_up_the_salt_of_its_copies_once_it_has_no_block() {
     grid.carry_out(AdminCommand::Collect { audit: true });
     try_set(&copies).unwrap();
     assert_eq!(Vec::from_iter(grid.map().domains.iter().map(|(domain, _)| domain)), [new.domain]);
+}
+
+#[test]
+fn a_token_sees_only_the_policies_for_its_own_keys() {
+    let grid = SimGrid::new(7, Shape::default());
+    let acme = tenant(&grid, "acme", Role::Append);
+    for prefix in ["", "payroll/merger", "web/", "web/1", "web/1/etc", "web/10"] {
+        let policy = Some(KeptPolicy { keep: Default::default(), timezone: "UTC".into(), together: false });
+        set(&grid, &acme, DomainChange::Policy { prefix: prefix.into(), policy });
+    }
+    let web1 = Grant { prefix: "web/1".into(), ..acme };
+    let Ok(AdminReply::Domains(domains)) = order(&grid, &web1, AdminCommand::ListDomains) else { panic!("no domains") };
+    assert_eq!(Vec::from_iter(domains["acme"].settings.policies.keys()), ["", "web/", "web/1", "web/1/etc"]);
 }
