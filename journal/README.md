@@ -189,6 +189,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1280 [A domain's settings are in the map](1280-domain-settings-in-the-map.md)
 - 1281 [The guarded time outlasts restarts](1281-guarded-time-across-restarts.md)
 - 2300 [Tenants learnt each other's names](2300-tenants-learnt-each-others-names.md)
+- 2301 [A virtual-hosted request acted on another key](2301-a-virtual-hosted-request-acted-on-another-key.md)
 - 1282 [Usage is counted, and not stored](1282-usage-is-counted-not-stored.md)
 - 1283 [Quotas, and locks that could fill the grid](1283-quotas.md)
 - 1284 [The grid applies retention policies](1284-retention-in-the-grid.md)

@@ -106,7 +106,8 @@ impl Service {
             return Err(Error::Unavailable("not every supernode has reported yet".into()));
         }
         let matches = query.matcher();
-        let mut found = Vec::from_iter(all.iter().filter(|it| viewer.watched().sees(it.number) && matches(&[&it.name])));
+        let mut found =
+            Vec::from_iter(all.iter().filter(|it| viewer.watched().sees(it.number) && matches(&[&it.name])));
         found.sort_by_key(|it| (!it.name.eq_ignore_ascii_case(query.find.trim()), Reverse(it.usage.stored_bytes)));
         let rest = found.split_off(TENANTS_SHOWN.min(found.len()));
         let rest_bytes = rest.iter().map(|domain| domain.usage.stored_bytes).fold(0, u64::saturating_add);

@@ -68,6 +68,8 @@ pub struct Endpoint {
     /// Off by default, since it needs a wildcard in DNS, and other dotted names are then refused (journal 741). Set it
     /// for clients that cannot use path style. The gain was not measured.
     pub dns_name: Option<String>,
+    /// The names in the machine's certificate. Without a `dns_name`, a host that lies under one of them is refused.
+    pub certified_names: Vec<String>,
 }
 
 impl Endpoint {
@@ -85,8 +87,8 @@ impl Endpoint {
             }
             service
         });
-        let (memory, has_dns_name) = (Memory::new(self.memory_bytes), self.dns_name.is_some());
-        let callers = Callers::new(self.token_key, self.connect, self.grid, memory, has_dns_name);
+        let paths_only = self.dns_name.is_none().then(|| http::PathsOnly::new(&self.certified_names));
+        let callers = Callers::new(self.token_key, self.connect, self.grid, Memory::new(self.memory_bytes), paths_only);
         let caller_in = callers.for_retention();
         parsing.set_access(callers);
         verifying.set_route(http::Relay(parsing.build()));

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use gridvault_api::{Facts, LAST_TIME_MS, MAX_METADATA_BYTES, Root, marks};
 use s3s::{S3Error, S3Result, dto::Timestamp, s3_error};
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
 use time::OffsetDateTime;
 
 /// A record is four bytes that name its kind and version, and then its fields in postcard's encoding.
@@ -29,6 +29,11 @@ pub trait Record: Serialize + DeserializeOwned {
     fn of(root: &Root) -> Option<Self> {
         postcard::from_bytes(marks::marked(&root.facts, &root.metadata).0.strip_prefix(Self::MAGIC)?).ok()
     }
+}
+
+/// Reads a field that was added at the end of a record. That of an earlier release ends before it.
+pub fn if_there<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 pub fn now_ms() -> u64 {

@@ -42,6 +42,7 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 pub struct Credentials {
     authority: String,
     own: Arc<SingleCertAndKey>,
+    dns_names: Vec<String>,
     token_key: TokenKey,
 }
 
@@ -57,7 +58,9 @@ impl Credentials {
             let key = PrivateKeyDer::from_pem_slice(&key).map_err(|_| io::Error::other("its key is damaged"))?;
             let own = CertifiedKey::from_der(certificates(&certificate)?, key, &PROVIDER).map_err(io::Error::other)?;
             let token_key = token_key.try_into().map_err(|_| io::Error::other("its key for tokens is damaged"))?;
-            Ok(Self { authority, own: Arc::new(own.into()), token_key: TokenKey(token_key) })
+            let parsed = webpki::EndEntityCert::try_from(own.end_entity_cert().map_err(io::Error::other)?);
+            let dns_names = parsed.map_err(io::Error::other)?.valid_dns_names().map(String::from).collect();
+            Ok(Self { authority, own: Arc::new(own.into()), dns_names, token_key: TokenKey(token_key) })
         };
         parse().map_err(|error| about("use", folder, error))
     }
@@ -65,6 +68,11 @@ impl Credentials {
     /// The authority's certificate, in PEM.
     pub fn authority(&self) -> &str {
         &self.authority
+    }
+
+    /// The names for which the certificate was issued, wildcards included.
+    pub fn dns_names(&self) -> &[String] {
+        &self.dns_names
     }
 
     pub fn token_key(&self) -> &TokenKey {

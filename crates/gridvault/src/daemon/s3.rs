@@ -122,6 +122,7 @@ async fn serve(options: Options) -> anyhow::Result<()> {
         memory_bytes: options.memory.map_or(MEMORY_BYTES, Size::bytes),
         abandon_after: options.abandon_after.map_or(ABANDON_AFTER, Span::duration),
         dns_name: options.dns_name,
+        certified_names: security.0.iter().flat_map(|credentials| credentials.dns_names()).cloned().collect(),
     };
     let listener = listen(options.listen.as_deref().unwrap_or(LISTEN)).await?;
     super::tell_systemd_of_start();

@@ -134,6 +134,7 @@ fn serve_in_process<'a>(grid: &'a Grid, runtime: &Runtime, connect: gridvault_s3
         memory_bytes: 64 * MIB,
         abandon_after: Duration::from_secs(3600),
         dns_name: None,
+        certified_names: Vec::new(),
     };
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let shell = Shell::new(grid).with("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));

@@ -184,8 +184,24 @@ class Names(ByHand):
         with mock.patch.dict(os.environ, narrow):
             self.assert_refused("InvalidRequest", requests)
         self.s3.create_bucket(Bucket="127")
-        for host in [f"{self.bucket}.example.net", f"{foreign}.example.net", "backup.example.net", "s3.example.net", made, "127.0.0.1"]:
+        for host in [f"{foreign}.example.net", "backup.example.net", "s3.example.net", made, "127.0.0.1"]:
             self.assertEqual(self.send("GET /a", b"", {"Host": host}), "OK", host)
+
+    def assert_hosts_refused(self, *hosts):
+        self.assert_refused("InvalidRequest", [(line, b"", {"Host": host}) for host in hosts for line in ["PUT /a", "DELETE /a", "GET /a"]])
+
+    def test_a_host_that_begins_with_the_same_or_a_dotted_bucket_is_refused(self):
+        self.s3.create_bucket(Bucket=f"my.{self.bucket}")
+        self.assert_hosts_refused(f"{self.bucket}.s3.example.net", f"my.{self.bucket}.s3.example.net")
+
+    def test_a_host_under_a_known_name_of_the_endpoint_is_refused_though_it_names_no_bucket(self):
+        # Every certificate of a grid has this name.
+        self.assert_hosts_refused("typo.gridvault")
+        self.bucket += "-2"
+        own = {"Host": f"{self.bucket}.example.net:7413"}
+        self.assertEqual([self.send(line, b"", own) for line in ["PUT ", "PUT /a", "GET /a"]], ["OK"] * 3)
+        self.assert_hosts_refused(f"typo.{self.bucket}.example.net", f"my.typo.{self.bucket}.EXAMPLE.net.:7413")
+        self.assertEqual(self.send("GET /a", b"", {"Host": "backup.eu.example.net"}), "OK")
 
 
 class Presigned(ByHand):

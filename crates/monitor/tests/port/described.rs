@@ -78,7 +78,9 @@ impl Subject for Described {
     }
 
     async fn admit(&self, token: Option<&str>) -> Result<()> {
-        matches!(token, Some(TOKEN | ADMIN_TOKEN | CLIENT_TOKEN)).then_some(()).ok_or(Error::Denied("that is not the token".into()))
+        matches!(token, Some(TOKEN | ADMIN_TOKEN | CLIENT_TOKEN))
+            .then_some(())
+            .ok_or(Error::Denied("that is not the token".into()))
     }
 
     async fn readings(&self) -> Result<Readings> {
@@ -163,7 +165,12 @@ impl Backups for Described {
     async fn domains(&self) -> Result<Vec<DomainFigures>> {
         let usage = |number| DomainUsage { stored_bytes: number * TIB, ..DomainUsage::default() };
         Ok((0..300)
-            .map(|it| DomainFigures { name: format!("tenant-{it}"), number: Domain(it as _), usage: usage(it), quota_bytes: None })
+            .map(|it| DomainFigures {
+                name: format!("tenant-{it}"),
+                number: Domain(it as _),
+                usage: usage(it),
+                quota_bytes: None,
+            })
             .collect())
     }
 

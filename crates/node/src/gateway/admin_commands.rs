@@ -319,8 +319,11 @@ impl AdminCommands<'_> {
         let read = |leader| ReadDomains { leader, readable };
         let domains = Asker::new(self.router, self.grant).ask_about(ADMIN_ADDRESS, read).await?;
         let map = self.router.map.current()?;
-        let describe =
-            |number| DomainInfo { number, placement: map.placement(number), settings: map.domains.of(number).shown_to(self.grant) };
+        let describe = |number| DomainInfo {
+            number,
+            placement: map.placement(number),
+            settings: map.domains.of(number).shown_to(self.grant),
+        };
         Ok(domains.into_iter().map(|(name, number)| (name, describe(number))).collect())
     }
 

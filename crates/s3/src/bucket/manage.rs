@@ -21,28 +21,26 @@ use crate::{
 const MAX_LISTED: usize = 10_000;
 
 /// Creates a bucket. As in AWS's `us-east-1`, it is no error if the bucket already exists.
-pub async fn create(caller: &Caller, input: CreateBucketInput) -> S3Result<CreateBucketOutput> {
+pub async fn create(
+    caller: &Caller,
+    input: CreateBucketInput,
+    made_through: Option<String>,
+) -> S3Result<CreateBucketOutput> {
     let (bucket, has_object_lock) = (&input.bucket, input.object_lock_enabled_for_bucket == Some(true));
     // Tools create their bucket before they write, so allow this even to a token for one folder of the bucket.
     let prefix = format!("{bucket}/");
     caller.may(Role::Append, &if has_object_lock { prefix } else { caller.narrowed(prefix) })?;
+    let new = Settings { created_ms: now_ms(), has_object_lock, made_through, ..Settings::default() };
     // Those tools must not turn a bucket that may have kept versions into one that frees them.
     if let Found::Lost = Found::of(caller, bucket).await? {
         caller.may(Role::Write, &format!("{bucket}/"))?;
-        let versioning = Versioning::Enabled;
-        replace(
-            caller,
-            bucket,
-            None,
-            &Settings { created_ms: now_ms(), versioning, has_object_lock, ..Settings::default() },
-        )
-        .await?;
+        replace(caller, bucket, None, &Settings { versioning: Versioning::Enabled, ..new.clone() }).await?;
     }
     let versioning = if has_object_lock { Versioning::Enabled } else { Versioning::Never };
     let create = |found: Option<Settings>| match found {
         Some(settings) if has_object_lock && !settings.has_object_lock => Err(s3_error!(BucketAlreadyOwnedByYou)),
         Some(settings) => Ok(settings),
-        None => Ok(Settings { created_ms: now_ms(), versioning, has_object_lock, ..Settings::default() }),
+        None => Ok(Settings { created_ms: now_ms(), versioning, ..new.clone() }),
     };
     edit(caller, bucket, create).await?;
     Ok(CreateBucketOutput { location: Some(format!("/{bucket}")) })

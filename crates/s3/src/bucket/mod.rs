@@ -27,7 +27,7 @@ use crate::{
     errors::{InS3Terms, MAX_ATTEMPTS, conflict},
     lifecycle::Rule,
     names,
-    record::Record,
+    record::{Record, if_there},
     retention::DefaultLock,
 };
 
@@ -44,13 +44,11 @@ pub struct Settings {
     /// Off by default, for the same reason as `has_object_lock`. Set it to lock the objects of clients that ask for no
     /// lock themselves. Nothing was measured, and there is no journal entry.
     pub default_lock: Option<DefaultLock>,
-    #[serde(deserialize_with = "rules_if_any")]
+    #[serde(deserialize_with = "if_there")]
     pub lifecycle: Vec<Rule>,
-}
-
-/// The record of an earlier release ends where the rules would begin.
-fn rules_if_any<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<Rule>, D::Error> {
-    Ok(Vec::deserialize(from).unwrap_or_default())
+    /// The host's name in the request that made the bucket. See [`crate::http::PathsOnly`].
+    #[serde(deserialize_with = "if_there")]
+    made_through: Option<String>,
 }
 
 impl Settings {
@@ -192,6 +190,12 @@ pub async fn exists(caller: &Caller, bucket: &str) -> S3Result<bool> {
         Some(recorded) => Ok(recorded.stage != Stage::Deleted),
         None => Ok(first_key(&caller.domain_client, format!("{bucket}/")).await?.is_some()),
     }
+}
+
+/// The name of the endpoint through which the bucket was made, if its record says.
+pub async fn made_through(caller: &Caller, bucket: &str) -> S3Result<Option<String>> {
+    let record = caller.records_client.look_up(&names::bucket(bucket)?, None).await.if_found()?;
+    Ok(record.and_then(|record| settings_in(&record)?.made_through))
 }
 
 /// A bucket's settings if it exists, and its record's version if it has one.

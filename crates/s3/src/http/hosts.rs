@@ -28,19 +28,49 @@ impl S3Host for BucketsAsHosts {
     }
 }
 
-/// For an endpoint that has not been told its name: refuses a request whose host and path name two different buckets.
-pub async fn check_host_is_no_bucket(caller: &Caller, headers: &HeaderMap, path: &S3Path) -> S3Result<()> {
-    let host = as_dns_compares(headers.get(HOST).and_then(|host| host.to_str().ok()).unwrap_or_default());
-    let Some((label, rest)) = host.split_once('.') else { return Ok(()) };
-    let may_be_meant = check_bucket_name(label) && host.parse::<Ipv4Addr>().is_err();
-    if may_be_meant && path.get_bucket_name() != Some(label) && bucket::exists(caller, label).await? {
-        return Err(s3_error!(
-            InvalidRequest,
-            "the host {host} may mean the bucket {label}, or the endpoint itself. Start the endpoint with \
-             --dns-name {rest} for the former, or with --dns-name {host} for the latter"
-        ));
+/// An endpoint that has not been told its name. It reads every request in path style, so it must refuse those that may
+/// be meant otherwise.
+pub struct PathsOnly {
+    certified_names: Vec<String>,
+}
+
+impl PathsOnly {
+    pub fn new(certified_names: &[String]) -> Self {
+        Self { certified_names: certified_names.iter().map(|name| as_dns_compares(name)).collect() }
     }
-    Ok(())
+
+    /// Refuses a host `BUCKET.REST` if there is such a bucket, or if `REST` is known as a name of the endpoint: from its
+    /// certificate, or because the bucket that the path names was made through it.
+    pub async fn check(&self, caller: &Caller, headers: &HeaderMap, path: &S3Path) -> S3Result<()> {
+        let Some(host) = &host_name(headers) else { return Ok(()) };
+        let readings = host.match_indices('.').map(|(dot, _)| (&host[..dot], &host[dot + 1..]));
+        let readings = Vec::from_iter(readings.filter(|(bucket, _)| check_bucket_name(bucket)));
+        let made_through = match path.get_bucket_name() {
+            Some(bucket) if !readings.is_empty() => bucket::made_through(caller, bucket).await?,
+            _ => None,
+        };
+        let is_own = |name: &str| self.certified_names.iter().chain(&made_through).any(|own| own == name);
+        for (bucket, rest) in readings {
+            let lies_under_own = !self.certified_names.contains(host) && (is_own(rest) || is_own(&format!("*.{rest}")));
+            // As in `backup.example.net/backup/`.
+            let is_a_namesake = path.get_bucket_name() == Some(bucket) && is_own(host) && !is_own(rest);
+            if lies_under_own || !is_a_namesake && bucket::exists(caller, bucket).await? {
+                return Err(s3_error!(
+                    InvalidRequest,
+                    "the host {host} may mean the bucket {bucket}, or the endpoint itself. Start the endpoint with \
+                     --dns-name {rest} for the former, or with --dns-name {host} for the latter"
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The name by which a request has reached the endpoint, unless it has used an address.
+pub fn host_name(headers: &HeaderMap) -> Option<String> {
+    const MAX_NAME_BYTES: usize = 253;
+    let host = as_dns_compares(headers.get(HOST)?.to_str().ok()?);
+    (host.len() <= MAX_NAME_BYTES && !host.starts_with('[') && host.parse::<Ipv4Addr>().is_err()).then_some(host)
 }
 
 fn as_dns_compares(host: &str) -> String {

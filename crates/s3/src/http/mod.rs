@@ -35,7 +35,7 @@ use self::{connections::Connections, request_id::RequestId};
 pub use self::{
     connections::Permit,
     document::check_document,
-    hosts::{BucketsAsHosts, check_host_is_no_bucket},
+    hosts::{BucketsAsHosts, PathsOnly, host_name},
     incoming::{Backlog, STALLED, Shared as SharedBody, has_no_length},
     screen::{Head, check_head, signed_hash},
     verified::{Relay, Verified, as_sent},

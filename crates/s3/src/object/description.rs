@@ -15,9 +15,13 @@ use s3s::{
     dto::{ETag, Tag},
     s3_error,
 };
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
-use crate::{checksum::Checksum, record::Record, retention::Holds};
+use crate::{
+    checksum::Checksum,
+    record::{Record, if_there},
+    retention::Holds,
+};
 
 /// The headers that are stored and returned unchanged, in addition to `x-amz-meta-*`.
 pub const KEPT_HEADERS: [&str; 7] = [
@@ -54,10 +58,6 @@ pub struct Description {
     /// the mark of a write order, whose first byte reads as a length of zero.
     #[serde(deserialize_with = "if_there")]
     pub part_digests: Vec<u8>,
-}
-
-fn if_there<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
-    Ok(Vec::deserialize(from).unwrap_or_default())
 }
 
 /// Stored as one string: the id, and then a space and the incarnation if there is one.

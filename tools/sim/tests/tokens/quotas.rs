@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use gridvault_api::{
-    AdminCommand, AdminReply, Deletion, DomainChange, DomainUsage, Error, Grant, KeptPolicy, NewBlock, NewToken, Pace, RequestId,
-    Retention, Role, Root, RootRequest,
+    AdminCommand, AdminReply, Deletion, DomainChange, DomainUsage, Error, Grant, KeptPolicy, NewBlock, NewToken, Pace,
+    RequestId, Retention, Role, Root, RootRequest,
 };
 use gridvault_block::{Block, Compressed, Receipt, Salt};
 use gridvault_sim::{ProcessFault, Shape, SimGrid};
