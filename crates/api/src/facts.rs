@@ -181,6 +181,8 @@ pub struct GridTime {
     pub signed: SignedTime,
     /// The time by which locks and probations end. A wrong time server does not move it ahead.
     pub earliest_ms: u64,
+    /// The time from which a new lock or hold counts. A wrong time server does not move it back.
+    pub latest_ms: u64,
 }
 
 /// A reading of the grid's clocks, signed for one token and one key. With it, a writer proves when its backup began.

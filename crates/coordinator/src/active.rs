@@ -264,6 +264,7 @@ impl Active {
             }
         }
 
+        map.time = map.recorded_time();
         map.time.refresh(watch.reports.values());
         audit_log::draft(&shared, &mut map);
         let answers = self.commands.draft(&shared, &mut map, &watch, now_ms);

@@ -278,7 +278,7 @@ impl Wire for SignedTime {
     type Message = proto::TimeReply;
 
     fn encode(self) -> proto::TimeReply {
-        proto::TimeReply { time_ms: self.time_ms, mac: Bytes::copy_from_slice(&self.mac), earliest_ms: 0 }
+        proto::TimeReply { time_ms: self.time_ms, mac: Bytes::copy_from_slice(&self.mac), ..Default::default() }
     }
 
     /// A time without a signature is good for telling the time, and for nothing else.
@@ -292,10 +292,14 @@ impl Wire for GridTime {
     type Message = proto::TimeReply;
 
     fn encode(self) -> proto::TimeReply {
-        proto::TimeReply { earliest_ms: self.earliest_ms, ..self.signed.encode() }
+        proto::TimeReply { earliest_ms: self.earliest_ms, latest_ms: self.latest_ms, ..self.signed.encode() }
     }
 
     fn decode(time: proto::TimeReply) -> Result<Self> {
-        Ok(Self { earliest_ms: time.earliest_ms, signed: Wire::decode(time)? })
+        Ok(Self {
+            earliest_ms: time.earliest_ms,
+            latest_ms: time.latest_ms.max(time.time_ms),
+            signed: Wire::decode(time)?,
+        })
     }
 }

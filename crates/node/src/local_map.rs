@@ -66,6 +66,11 @@ impl LocalMap {
         drop(timeout_at(at + NEWS_ARRIVES_WITHIN, self.newer_than(version)).await);
     }
 
+    /// Whether a disk had a map, so that the node has been part of the grid before this start.
+    pub fn was_recovered(&self) -> bool {
+        self.recovered.lock().is_some()
+    }
+
     pub fn subscribe(&self) -> watch::Receiver<Option<Arc<Map>>> {
         self.map.subscribe()
     }

@@ -7,7 +7,7 @@
 use gridvault_api::{ClockStatus, Error, Result, rfc3339};
 use serde::{Deserialize, Serialize};
 
-use crate::{QUORUM, report::NodeReport};
+use crate::{QUORUM, map::Map, report::NodeReport};
 
 /// A node believes the wall clock with which it started, if that is this near to what the map lets it expect.
 const BELIEVED_WITHIN_MS: u64 = 3_600_000;
@@ -20,6 +20,8 @@ const CONFIRMED_WITHIN_MS: u64 = 300_000;
 pub struct ClockReading {
     pub wall_ms: u64,
     pub guarded_ms: u64,
+    /// See [`ClockStatus::misdated_ms`].
+    pub misdated_ms: Option<(u64, u64)>,
 }
 
 impl ClockReading {
@@ -30,7 +32,14 @@ impl ClockReading {
             times.sort_unstable();
             times.get(times.len() / 2).copied()
         };
-        Some(Self { wall_ms: of(|it| it.wall_ms)?, guarded_ms: of(|it| it.guarded_ms)? })
+        let spans = readings.iter().filter_map(|it| it.misdated_ms);
+        let misdated_ms = spans.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
+        let (wall_ms, guarded_ms) = (of(|it| it.wall_ms)?, of(|it| it.guarded_ms)?);
+        Some(Self {
+            wall_ms,
+            guarded_ms,
+            misdated_ms: misdated_ms.filter(|_| is_far_ahead(wall_ms.into(), guarded_ms.into())),
+        })
     }
 
     /// The median of the nodes' clocks, if there are enough of them that four wrong ones cannot move it.
@@ -52,8 +61,8 @@ impl ClockReading {
 }
 
 impl From<ClockReading> for ClockStatus {
-    fn from(ClockReading { wall_ms, guarded_ms }: ClockReading) -> Self {
-        Self { wall_ms, guarded_ms }
+    fn from(ClockReading { wall_ms, guarded_ms, misdated_ms }: ClockReading) -> Self {
+        Self { wall_ms, guarded_ms, misdated_ms }
     }
 }
 
@@ -66,10 +75,20 @@ pub struct RecordedTime {
     pub(crate) time_ms: u64,
 }
 
+impl Map {
+    /// A map of an earlier format has no record. The opening of its epoch stands in, so that no start is simply believed.
+    pub fn recorded_time(&self) -> RecordedTime {
+        match self.time.time_ms {
+            0 => RecordedTime { time_ms: self.collection.opened_ms, ..self.time },
+            _ => self.time,
+        }
+    }
+}
+
 impl RecordedTime {
     /// A coordinator's own wall clock, beside the record, which lags by some minutes.
     pub fn beside(self, wall_ms: u64) -> ClockReading {
-        ClockReading { wall_ms, guarded_ms: self.time_ms }
+        ClockReading { wall_ms, guarded_ms: self.time_ms, misdated_ms: None }
     }
 
     /// Brings the record up to date, if it is old enough to be worth a new map.
@@ -103,11 +122,13 @@ pub struct GuardedClock {
     own_lead_ms: i128,
     /// The map's number of confirmations, and the latest time that its records prove.
     proven: Option<(u64, i128)>,
+    /// The uptimes between which the wall clock ran on from that start, before it was set far ahead.
+    unmended_ms: (u64, u64),
 }
 
 impl GuardedClock {
     pub fn new(wall_ms: u64, uptime_ms: u64) -> Self {
-        Self { own_lead_ms: lead(wall_ms, uptime_ms), proven: None }
+        Self { own_lead_ms: lead(wall_ms, uptime_ms), proven: None, unmended_ms: (uptime_ms, uptime_ms) }
     }
 
     /// To be called with each new map as it arrives, too.
@@ -121,8 +142,18 @@ impl GuardedClock {
             Some((_, proven_ms)) if proven_ms.abs_diff(self.own_lead_ms) > BELIEVED_WITHIN_MS.into() => proven_ms,
             _ => self.own_lead_ms,
         };
-        ClockReading { wall_ms, guarded_ms: (lead_ms + i128::from(uptime_ms)).clamp(0, u64::MAX.into()) as u64 }
+        let guarded = |uptime_ms| (lead_ms + i128::from(uptime_ms)).clamp(0, u64::MAX.into()) as u64;
+        let is_set_ahead = is_far_ahead(lead(wall_ms, uptime_ms), self.own_lead_ms.max(lead_ms));
+        if !is_set_ahead {
+            self.unmended_ms.1 = uptime_ms;
+        }
+        let misdated_ms = is_set_ahead.then(|| (guarded(self.unmended_ms.0), guarded(self.unmended_ms.1)));
+        ClockReading { wall_ms, guarded_ms: guarded(uptime_ms), misdated_ms }
     }
+}
+
+fn is_far_ahead(time_ms: i128, of_ms: i128) -> bool {
+    time_ms - of_ms > BELIEVED_WITHIN_MS.into()
 }
 
 fn lead(time_ms: u64, uptime_ms: u64) -> i128 {
@@ -148,6 +179,21 @@ mod tests {
                 assert_eq!(clock.read(record(NOW_MS), wrong_ms + run_ms, run_ms).guarded_ms, NOW_MS + run_ms);
             }
         }
+    }
+
+    #[test]
+    fn a_clock_that_is_set_ahead_tells_for_how_long_it_had_run_behind() {
+        // It has gone on from where it had stopped, or has lost its battery.
+        for started_ms in [NOW_MS, 0] {
+            let mut clock = GuardedClock::new(started_ms, 0);
+            let readings =
+                [(started_ms, 0), (started_ms, 50), (NOW_MS + DAY_MS, 60), (NOW_MS + DAY_MS, 70), (NOW_MS, 80)];
+            let spans =
+                readings.map(|(lead_ms, run_ms)| clock.read(record(NOW_MS), lead_ms + run_ms, run_ms).misdated_ms);
+            assert_eq!(spans, [None, None, Some((NOW_MS, NOW_MS + 50)), Some((NOW_MS, NOW_MS + 50)), None]);
+        }
+        let late_ms = NOW_MS + DAY_MS;
+        assert_eq!(GuardedClock::new(late_ms, 0).read(record(NOW_MS), late_ms, 0).misdated_ms, None);
     }
 
     #[test]

@@ -2,11 +2,12 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, bail};
-use gridvault_api::{AdminCommand, Error, rfc3339};
+use anyhow::{Context, bail, ensure};
+use futures::TryStreamExt;
+use gridvault_api::{AdminCommand, ClockStatus, Error, Root, rfc3339};
 use gridvault_client::Client;
 
-use super::console::{note, print};
+use super::console::{count, note, print};
 
 /// The nodes hear of a confirmation within a few heartbeats.
 const POLLS: usize = 50;
@@ -18,16 +19,22 @@ pub struct Args {
     // Off by default, since only a person can tell a long outage from a wrong time server (journal 1281).
     #[arg(long)]
     confirm: bool,
+    /// Confirm even if versions were stored or locked while the clocks were behind. They are then kept for that much less
+    // Off by default, since it ends their locks early. Turn it on once those have been lengthened (journal 2303).
+    #[arg(long, requires = "confirm")]
+    accept_misdated: bool,
 }
 
 pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
     if args.confirm {
+        if !args.accept_misdated {
+            check_nothing_is_misdated(client).await?;
+        }
         let time_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
         client.execute(AdminCommand::ConfirmClocks { time_ms }).await.context("cannot confirm the clocks")?;
     }
     for _ in 0..POLLS {
-        let too_few = || Error::Unavailable("too few nodes answer to tell the grid's time".into());
-        let clock = client.status().await?.clock.ok_or_else(too_few)?;
+        let clock = read_clock(client).await?;
         if args.confirm && clock.doubt().is_some() {
             tokio::time::sleep(PAUSE).await;
             continue;
@@ -37,4 +44,34 @@ pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
         return Ok(());
     }
     bail!("the confirmation is recorded, but the nodes do not go by it yet; see `gridvault status`")
+}
+
+async fn read_clock(client: &Client) -> anyhow::Result<ClockStatus> {
+    let too_few = || Error::Unavailable("too few nodes answer to tell the grid's time".into());
+    Ok(client.status().await?.clock.ok_or_else(too_few)?)
+}
+
+/// A confirmation ages every version by the difference of the two times. That is wrong for those that were stored or locked
+/// after an outage, while the clocks had yet to make up for it.
+async fn check_nothing_is_misdated(client: &Client) -> anyhow::Result<()> {
+    /// A node notices at its next heartbeat that its clock was set, and a leader's clock may differ a little.
+    const SLACK_MS: u64 = 60_000;
+    let ClockStatus { wall_ms, guarded_ms, misdated_ms } = read_clock(client).await?;
+    let Some((from_ms, until_ms)) = misdated_ms else { return Ok(()) };
+    // A version does not say when it was locked.
+    let is_misdated =
+        |root: &Root| root.arrived_ms <= until_ms + SLACK_MS && (root.arrived_ms >= from_ms || root.is_locked(from_ms));
+    let add = async |sum, root: Root| Ok(sum + usize::from(is_misdated(&root)));
+    let misdated = client.list("", true).try_fold(0, add).await.context("cannot look for misdated versions")?;
+    let hours = wall_ms.saturating_sub(guarded_ms).div_ceil(3_600_000);
+    ensure!(
+        misdated == 0,
+        "if the clocks are right now, they were up to {hours} hours behind after the nodes' start, while they said {} to {}. {} \
+         may have been stored or locked then, and would be kept for that much less. Lock those for as long as they \
+         must stay (`gridvault ls --versions`, `gridvault lock`), and then add --accept-misdated",
+        rfc3339(from_ms),
+        rfc3339(until_ms),
+        count(misdated, "version")
+    );
+    Ok(())
 }

@@ -132,7 +132,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         None => Default::default(),
     };
     let (wall_ms, now_ms) = (time.signed.time_ms, time.earliest_ms);
-    if let Some(doubt) = (ClockStatus { wall_ms, guarded_ms: now_ms }).doubt() {
+    if let Some(doubt) = (ClockStatus { wall_ms, guarded_ms: now_ms, misdated_ms: None }).doubt() {
         note(format_args!("warning: {doubt}"));
     }
     let judge =

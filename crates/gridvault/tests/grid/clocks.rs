@@ -1,6 +1,6 @@
 //! A few wrong clocks change no answer.
 
-use crate::harness::Grid;
+use crate::{expiring::grid_with_a_time_server, harness::Grid};
 
 /// Runs a command, and all that it starts, with a wall clock that is off by `error`.
 pub fn with_clock(error: &str, line: &str) -> String {
@@ -27,4 +27,18 @@ fn four_wrong_clocks_lift_no_lock_and_hide_nothing_in_the_audit_log() {
         assert_eq!(log.matches("created the admin token heir").count(), turn, "{log}");
     }
     assert_eq!(grid.versions("ledger"), [1, 2]);
+}
+
+#[test]
+fn a_confirmation_ends_no_lock_that_was_set_before_the_clocks_made_up_for_an_outage() {
+    let grid = grid_with_a_time_server("now");
+    grid.run("put ledger --lock-for 7d -- echo precious").succeeds();
+    grid.shell("./clock '10 days'").succeeds();
+    assert!(grid.shell(&with_clock("+10d", "clock --confirm")).exits(1).stderr.contains("1 version may have been"));
+    grid.run("rm ledger").exits(77);
+
+    grid.run("lock ledger --for 7d").succeeds();
+    grid.shell(&with_clock("+10d", "clock --confirm --accept-misdated")).succeeds();
+    grid.run("rm ledger").exits(77);
+    assert!(!grid.run("clock").succeeds().stderr.contains("warning"));
 }

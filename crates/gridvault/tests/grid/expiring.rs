@@ -111,7 +111,7 @@ fn an_append_token_s_versions_push_none_out_for_a_week() {
         assert_eq!([grid.versions("db").len(), grid.versions("mail").len()], [4, 2]);
     }
     let expire_after = |seconds: i64| {
-        let confirm = format!("{} FAKETIME=+{seconds} gridvault clock --confirm", faketime());
+        let confirm = format!("{} FAKETIME=+{seconds} gridvault clock --confirm --accept-misdated", faketime());
         grid.shell(&format!("./clock '{seconds} seconds'; {confirm} && gridvault expire db --keep-last 3"))
     };
     assert!(expire_after(7 * DAY - 600).succeeds().stderr.contains("--now"));

@@ -2,17 +2,21 @@
 
 use std::fs;
 
-use crate::harness::Grid;
+use crate::{expiring::faketime, harness::Grid};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 
-fn assert_opens_whole(release: &str) {
+fn unpacked(release: &str) -> Grid {
     // The harness stops whatever runs in this grid's folder, so the fixture takes its place.
     let grid = Grid::up("--nodes 12");
     grid.local("down").succeeds();
     fs::remove_dir_all(grid.path("grid")).unwrap();
     grid.shell(&format!("tar --extract --file '{FIXTURES}/{release}.tar.xz'")).succeeds();
-    grid.shell(&format!("/usr/bin/python3 -B '{FIXTURES}/test_fixture.py'")).succeeds();
+    grid
+}
+
+fn assert_opens_whole(release: &str) {
+    unpacked(release).shell(&format!("/usr/bin/python3 -B '{FIXTURES}/test_fixture.py'")).succeeds();
 }
 
 #[test]
@@ -23,6 +27,13 @@ fn a_grid_of_d86f5c5_opens_whole() {
 #[test]
 fn a_grid_of_128ae735_opens_whole() {
     assert_opens_whole("128ae735");
+}
+
+#[test]
+fn clocks_that_are_ahead_at_the_first_start_after_an_upgrade_end_no_lock() {
+    let grid = unpacked("128ae735");
+    grid.shell(&format!("{} FAKETIME=+210y gridvault local up --dir grid", faketime())).succeeds();
+    assert!(grid.run("rm locked/at-once").exits(77).stderr.contains("clock --confirm"));
 }
 
 /// Disk format 10, with stripes, 8+4, secrets, deltas and the record of jobs.

@@ -1,6 +1,7 @@
 //! Debian's S3 tools, unchanged, against the endpoint of a local grid.
 
 mod abandoned;
+mod clocks;
 mod copied;
 mod lifecycle;
 mod overtaken;

@@ -499,7 +499,7 @@ impl BlockApi for Gateway {
         };
         let reading = self.router.retries().run(read).await?;
         let signed = SignedTime::new(&map.receipt_key(&*map.current()?), self.grant.serial, &key, reading.wall_ms);
-        Ok(GridTime { signed, earliest_ms: reading.earliest_ms() })
+        Ok(GridTime { signed, earliest_ms: reading.earliest_ms(), latest_ms: reading.latest_ms() })
     }
 
     async fn ticket(&self, key: Key) -> Result<RootTicket> {

@@ -163,7 +163,7 @@ impl Gateway {
     async fn locks_long(&self, request: &RootRequest, demanded: Option<Duration>) -> Result<bool> {
         let asked = match request.lock.map(|lock| lock.until) {
             Some(Until::At { time_ms }) => {
-                let now_ms = self.time(request.key.clone()).await?.signed.time_ms;
+                let now_ms = self.time(request.key.clone()).await?.earliest_ms;
                 Some(Duration::from_millis(time_ms.saturating_sub(now_ms)))
             }
             Some(Until::After(length)) => Some(length),

@@ -29,7 +29,10 @@ const QUORUM_TIME_LASTS: Duration = Duration::from_secs(60);
 impl Node {
     pub(crate) fn read_clock(&self) -> ClockReading {
         let mut clock = self.clock.lock();
-        clock.read(self.map().map(|map| map.time).unwrap_or_default(), self.host.wall_clock_ms(), self.host.uptime_ms())
+        let record = self.map().map(|map| map.recorded_time()).unwrap_or_default();
+        let reading = clock.read(record, self.host.wall_clock_ms(), self.host.uptime_ms());
+        // Only a stop can leave both times behind.
+        ClockReading { misdated_ms: reading.misdated_ms.filter(|_| self.map.was_recovered()), ..reading }
     }
 }
 

@@ -109,7 +109,7 @@ impl Deputy {
         else {
             return Ok(None);
         };
-        let now_ms = self.host.wall_clock_ms();
+        let now_ms = self.map.current()?.recorded_time().beside(self.host.wall_clock_ms()).earliest_ms();
         let read = move |volume: &Volume| {
             let log = replica.log();
             // Any leader's first batch of a term has the same effect.

@@ -43,11 +43,11 @@ async fn sweep(records_client: &Client, abandon_after: Duration) -> S3Result<()>
         // The grid has dated the upload and its parts, so only the grid's time says how old they are.
         let now_ms = records_client.grid_time(&record.key).await.s3()?.earliest_ms;
         let idle_since_ms = now_ms.saturating_sub(abandon_after.as_millis().try_into().unwrap_or(u64::MAX));
-        let Some(name) = UploadName::of_record(&record.key).filter(|_| record.time_ms < idle_since_ms) else {
+        let Some(name) = UploadName::of_record(&record.key).filter(|_| record.arrived_ms < idle_since_ms) else {
             continue;
         };
         let parts = records_client.list(&name.parts(), false);
-        if parts.try_all(|part| async move { part.time_ms < idle_since_ms }).await.s3()? {
+        if parts.try_all(|part| async move { part.arrived_ms < idle_since_ms }).await.s3()? {
             tracing::info!(object = ?name.object, name.id, "an upload has been abandoned");
             discard(records_client, &name, record.version).await?;
         }

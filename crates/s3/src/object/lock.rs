@@ -1,11 +1,12 @@
 //! S3 Object Lock (WORM). The grid enforces all of it, so it also binds clients that bypass the endpoint.
 //!
 //! Compliance mode is a retention lock, which nobody can lift. Governance mode and legal holds are a hold, which an
-//! administrator can lift. Every date is judged by the grid's time, since this endpoint's clock may be wrong.
+//! administrator can lift. Every date is judged by the grid's time, since this endpoint's clock may be wrong. A
+//! retention begins at the later of the grid's two times, and ends by the earlier.
 
 use std::time::Duration;
 
-use gridvault_api::{Key, Lock, Role, Until};
+use gridvault_api::{GridTime, Key, Lock, Role, Until};
 use gridvault_client::Change;
 use hyper::HeaderMap;
 use s3s::{S3Result, dto::*, s3_error};
@@ -41,15 +42,15 @@ impl Protection {
 
     /// Checks a write as it begins. Its retention may well have ended by the time that it commits.
     pub async fn check(self, caller: &Caller, key: &Key, bucket: &Settings) -> S3Result<()> {
-        let now_ms = time_ms_if(self.retention.is_some(), caller, key).await?;
-        check_future(self.retention, now_ms)?;
-        self.at(now_ms, caller, bucket).map(drop)
+        let time = time_if(self.retention.is_some(), caller, key).await?;
+        check_future(self.retention, time.earliest_ms)?;
+        self.at(time.latest_ms, caller, bucket).map(drop)
     }
 
     /// The lock and the holds that a new version gets in this bucket. Fails if the caller may not set them.
     pub async fn within(self, caller: &Caller, key: &Key, bucket: &Settings) -> S3Result<(Option<Lock>, Holds)> {
         let is_governed = bucket.default_lock.is_some_and(|lock| lock.mode == Mode::Governance);
-        self.at(time_ms_if(self.retention.is_some() || is_governed, caller, key).await?, caller, bucket)
+        self.at(time_if(self.retention.is_some() || is_governed, caller, key).await?.latest_ms, caller, bucket)
     }
 
     fn at(self, now_ms: u64, caller: &Caller, bucket: &Settings) -> S3Result<(Option<Lock>, Holds)> {
@@ -91,8 +92,8 @@ fn check_future(retention: Option<(Mode, u64)>, now_ms: u64) -> S3Result<()> {
 }
 
 /// Spares the grid a call for the usual write, to which the time does not matter.
-async fn time_ms_if(matters: bool, caller: &Caller, key: &Key) -> S3Result<u64> {
-    if matters { caller.client.time_ms(key).await.s3() } else { Ok(0) }
+async fn time_if(matters: bool, caller: &Caller, key: &Key) -> S3Result<GridTime> {
+    if matters { caller.client.grid_time(key).await.s3() } else { Ok(GridTime::default()) }
 }
 
 fn is_on(status: &str) -> S3Result<bool> {
@@ -148,10 +149,10 @@ async fn try_to_set_retention(caller: &Caller, input: &PutObjectRetentionInput) 
     caller.grant.may_protect(&object.root).map_err(|why| s3_error!(AccessDenied, "{why}"))?;
     let ObjectLockRetention { mode, retain_until_date } = input.retention.clone().unwrap_or_default();
     let retention = retention(mode.as_ref().map(ObjectLockRetentionMode::as_str), retain_until_date)?;
-    let now_ms = caller.client.time_ms(&object.root.key).await.s3()?;
+    let GridTime { earliest_ms: now_ms, latest_ms, .. } = caller.client.grid_time(&object.root.key).await.s3()?;
     check_future(retention, now_ms)?;
     let (mode, until_ms) = retention.unwrap_or((Mode::Governance, 0));
-    caller.may_lock_for(until_ms.saturating_sub(now_ms))?;
+    caller.may_lock_for(until_ms.saturating_sub(latest_ms))?;
     let locked_until_ms = object.root.locked_until_ms;
     if locked_until_ms > now_ms && (mode != Mode::Compliance || until_ms < locked_until_ms) {
         return Err(s3_error!(AccessDenied, "a retention in compliance mode can only be extended"));

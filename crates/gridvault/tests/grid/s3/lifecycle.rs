@@ -25,7 +25,7 @@ fn lifecycle_rules_go_by_the_guarded_time_and_outlast_a_node() {
     drop(hasty);
 
     shell.run("./clock now; aws s3api create-multipart-upload --bucket plain --key tmp/upload; ./clock '10 days'");
-    grid.shell(&format!("{} FAKETIME=+10d gridvault clock --confirm", faketime())).succeeds();
+    grid.shell(&format!("{} FAKETIME=+10d gridvault clock --confirm --accept-misdated", faketime())).succeeds();
     let (hasty, _) = Second::start(&grid, "--abandon-after 4s");
     let victim = &grid.names("node")[5..6];
     grid.kill(victim);
@@ -52,7 +52,9 @@ fn a_rule_hides_nothing_that_was_written_at_another_site() {
     step(&at_second, "another_is_written");
     sync_both_ways();
     step(&at_second, "the_object_is_overwritten");
-    first.shell(&format!("./clock '10 days'; {} FAKETIME=+10d gridvault clock --confirm", faketime())).succeeds();
+    first
+        .shell(&format!("./clock '10 days'; {} FAKETIME=+10d gridvault clock --confirm --accept-misdated", faketime()))
+        .succeeds();
     step(&at_first, "only_the_original_expires");
     sync_both_ways();
     step(&at_first, "the_later_writes_are_current");
