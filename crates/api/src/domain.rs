@@ -119,6 +119,14 @@ impl DomainSettings {
         self.lock_for.filter(|_| is_backup && !request.key.is_reserved())
     }
 
+    /// Whether `request` makes a plain backup, and the domain takes none. S3's delete markers and the settings of its
+    /// buckets are no backups: without them, nothing that S3 had stored could be deleted, or kept.
+    pub fn refuses_as_plain(&self, request: &RootRequest) -> bool {
+        self.requires_secret
+            && request.retain.as_ref().is_some_and(|it| it.facts.is_plain_version())
+            && !request.only_hides_or_configures()
+    }
+
     /// Without the policies that concern none of the viewer's keys, since their prefixes are other clients' names.
     pub fn shown_to(&self, viewer: &Grant) -> Self {
         let mut shown = self.clone();
@@ -240,5 +248,14 @@ impl fmt::Display for Crowding {
             "the domain {domain} holds {percent}% of the grid, and has no quota. Beyond half, it gets no new lock of over \
              30 days; `gridvault domain set {domain} --quota SIZE` allows those"
         )
+    }
+}
+
+impl RootRequest {
+    /// Whether all that it stores is a delete marker, or a bucket's settings in place of its earlier ones.
+    pub fn only_hides_or_configures(&self) -> bool {
+        let configures = self.key.as_str().starts_with(crate::BUCKET_KEYS) && self.delete.is_some();
+        let retention = self.retain.as_ref().filter(|it| it.receipt.subtree.bytes == 0);
+        retention.is_some_and(|it| configures || it.facts.kind == Kind::DeleteMarker)
     }
 }

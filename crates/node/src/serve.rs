@@ -6,12 +6,16 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_platform::{Message, Service};
-use gridvault_protocol::{lineage::Acceptor, report::NodeReport};
+use gridvault_protocol::{
+    lineage::Acceptor,
+    map::{GridId, Map},
+    report::NodeReport,
+};
 use gridvault_wire::{
     Fault, Incoming, Request,
     access::{
-        AwaitRevocation, FreeDomains, Issue, NameDomain, ReadAuditEvents, ReadClock, ReadDomains, ReadIdleDomains,
-        ReadTokens, StoreAuditEvents,
+        AwaitMap, AwaitRevocation, FreeDomains, Issue, NameDomain, ReadAuditEvents, ReadClock, ReadDomains,
+        ReadIdleDomains, ReadTokens, StoreAuditEvents,
     },
     control::{Adopt, Deltas, Echo, Fence, Prepare, Probe, ProbeNodes, SavedMap},
     jobs::{AskLastNight, ChangeJob, ListFor, ReadJobs},
@@ -67,6 +71,7 @@ impl Service for Node {
             AskLastNight => |_request| Ok(self.last_night().await?),
             ListFor => |request| Ok(self.gate(None).gateway(request.by).list(request.request).await?),
             AwaitRevocation => |request| self.until_revoked(request).await,
+            AwaitMap => |request| self.until_map(request.grid, |map| map.version >= request.version).await,
             Deltas => |request| Ok(self.map.apply_deltas(&request.0)),
             Prepare => |request| self.promise(request.generation).await,
             SavedMap => |request| Ok(self.map.current().ok().filter(|map| request.asker.takes(map))),
@@ -181,13 +186,16 @@ impl Node {
         peer.ok_or(Fault::Misdirected)?.deputy.answer(request).await
     }
 
-    async fn until_revoked(&self, AwaitRevocation { grid, serial }: AwaitRevocation) -> Result<(), Fault> {
+    async fn until_map(&self, grid: GridId, is_awaited: impl Fn(&Map) -> bool) -> Result<(), Fault> {
         // This node may belong to another grid, and only have taken over a dead node's address.
         if !self.map.current().is_ok_and(|map| map.grid == grid) {
             return Err(Fault::Misdirected);
         }
-        let map = self.map.wait_until(|map| map.access.revoked.contains(&serial));
-        within(REVOCATION_TIMEOUT, "the map", map).await?;
+        within(REVOCATION_TIMEOUT, "the map", self.map.wait_until(is_awaited)).await.map(drop)
+    }
+
+    async fn until_revoked(&self, AwaitRevocation { grid, serial }: AwaitRevocation) -> Result<(), Fault> {
+        self.until_map(grid, |map| map.access.revoked.contains(&serial)).await?;
         // The node now refuses the token, but may forget that in a power cut.
         let peers = self.peers();
         let mut saves: FuturesUnordered<_> =

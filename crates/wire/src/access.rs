@@ -23,6 +23,7 @@ requests! {
     107: ReadIdleDomains => Vec<Domain>, on Ask;
     108: FreeDomains => (), on Ask;
     109: NameDomain => (), on Ask;
+    159: AwaitMap => (), on Background;
 }
 
 /// Creates a token. It is sent to the leader of the supernode that stores the tokens.
@@ -91,6 +92,13 @@ pub struct ReadAuditEvents {
 pub struct AwaitRevocation {
     pub grid: GridId,
     pub serial: Serial,
+}
+
+/// Asks any node to reply once it goes by a map of at least this version. It fails with `NotNow` if it gets none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitMap {
+    pub grid: GridId,
+    pub version: u64,
 }
 
 /// Asks any node for the time.

@@ -8,6 +8,8 @@ mod parity;
 mod quotas;
 #[path = "tokens/retention.rs"]
 mod retention;
+#[path = "tokens/rules.rs"]
+mod rules;
 
 use std::time::Duration;
 

@@ -23,12 +23,12 @@ use gridvault_protocol::{
     state::{ADMIN_ADDRESS, Tokens},
 };
 use gridvault_wire::{
-    Fault,
+    Fault, Request,
     access::{
-        AwaitRevocation, FreeDomains, Issue, NameDomain, ReadAuditEvents, ReadDomains, ReadIdleDomains, ReadTokens,
-        StoreAuditEvents,
+        AwaitMap, AwaitRevocation, FreeDomains, Issue, NameDomain, ReadAuditEvents, ReadDomains, ReadIdleDomains,
+        ReadTokens, StoreAuditEvents,
     },
-    control::Submit,
+    control::{SavedMap, Submit},
     peer::{Shard, Testify},
     usage::AskUsage,
 };
@@ -91,7 +91,12 @@ impl AdminCommands<'_> {
                 if let Setting::Domain { changes, .. } = &setting {
                     self.make_way_for(changes).await?;
                 }
-                return self.submit_audited(AdminCommand::Set { setting, ticket }).await;
+                let binds_clients = matches!(setting, Setting::Domain { .. });
+                let reply = self.submit_audited(AdminCommand::Set { setting, ticket }).await?;
+                if binds_clients && !matches!(reply, AdminReply::Ticket(_)) {
+                    self.until_in_force().await?;
+                }
+                return Ok(reply);
             }
             command @ AdminCommand::Preview { .. } => {
                 // A preview is not logged. Its event only names the caller, and needs no date.
@@ -290,16 +295,35 @@ impl AdminCommands<'_> {
         Err(Error::Unavailable("most peers that keep the tokens may not have saved the revocation".into()))
     }
 
-    /// Fails if a node that is up still admits the token.
-    async fn is_revocation_saved(&self, serial: Serial) -> Result<bool> {
+    /// Returns once every node in reach goes by the coordinator's present map. One that is out of reach leads no supernode
+    /// for long, and leaders enforce a domain's rules too.
+    async fn until_in_force(&self) -> Result<()> {
+        let Router { map, coordinators, .. } = self.router;
+        let newer = coordinators.ask_active(&SavedMap { asker: map.acceptor() }, COMMAND_TIMEOUT).await?;
+        let newest = newer.map_or_else(|| map.current(), Ok)?;
+        self.await_everywhere(AwaitMap { grid: newest.grid, version: newest.version }, "setting").await.map(drop)
+    }
+
+    /// Each member's answer. Fails if one that is up has not got the map with this `news`.
+    async fn await_everywhere(
+        &self,
+        request: impl Request<Reply = ()>,
+        news: &str,
+    ) -> Result<BTreeMap<NodeId, Result<(), Fault>>> {
         let map = self.router.map.current()?;
-        let request = AwaitRevocation { grid: map.grid, serial };
         let ask = async |node: NodeId| (node, self.router.rpc.ask(node, &request, REVOCATION_TIMEOUT).await);
         let members = map.nodes.iter().filter(|(_, member)| member.membership != Membership::Forgotten);
         let answers = BTreeMap::from_iter(join_all(members.map(|(node, _)| ask(*node))).await);
         if answers.values().any(|answer| matches!(answer, Err(Fault::NotNow(_)))) {
-            return Err(Error::Unavailable("a node that is up has not yet learnt of the revocation".into()));
+            return Err(Error::Unavailable(format!("a node that is up has not yet learnt of the {news}")));
         }
+        Ok(answers)
+    }
+
+    /// Fails if a node that is up still admits the token.
+    async fn is_revocation_saved(&self, serial: Serial) -> Result<bool> {
+        let request = AwaitRevocation { grid: self.router.map.current()?.grid, serial };
+        let answers = self.await_everywhere(request, "revocation").await?;
         let map = self.router.map.current()?;
         let keepers = supernode_of(&map, &ADMIN_ADDRESS)?.slots.iter().map(|slot| slot.owner.node);
         Ok(keepers.filter(|node| answers.get(node) != Some(&Ok(()))).count() < QUORUM)

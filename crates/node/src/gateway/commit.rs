@@ -24,11 +24,6 @@ impl Gateway {
         {
             return Err(Error::Invalid("this domain does not have that salt; see `domain set --copies-from`".into()));
         }
-        if request.retain.as_ref().is_some_and(|it| it.facts.is_plain_version())
-            && map.domains.of(self.grant.domain).requires_secret
-        {
-            return Err(Error::needs_secret());
-        }
         if let Some(began) = request.retain.as_ref().and_then(|retention| retention.began) {
             began.check(&self.router.map.receipt_key(&map), self.grant.serial, &request.key)?;
         }
@@ -38,6 +33,10 @@ impl Gateway {
         stored.iter().try_for_each(|receipt| self.check_receipt(&map, receipt))?;
 
         self.check_successors(&mut request).await?;
+
+        if map.domains.of(self.grant.domain).refuses_as_plain(&request) {
+            return self.refuse(&request, Error::needs_secret(), is_awaited).await;
+        }
 
         let timing = self.meter.begin(|served| &mut served.roots);
         let checked = self.write_and_check(blocks, &stored, &mut request, is_awaited).await;

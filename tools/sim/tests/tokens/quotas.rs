@@ -26,13 +26,13 @@ pub fn set(grid: &SimGrid, tenant: &Grant, change: DomainChange) {
     grid.wait(LAG);
 }
 
-fn block(grid: &SimGrid, by: &Grant, data_bytes: usize, children: Vec<Receipt>) -> NewBlock {
+pub fn block(grid: &SimGrid, by: &Grant, data_bytes: usize, children: Vec<Receipt>) -> NewBlock {
     let data = grid.data(data_bytes);
     let block = Block { children: children.iter().map(Receipt::child).collect(), data: data.clone() };
     NewBlock { address: block.address(grid.map().salt_of(by.domain)), children, compressed: Compressed::raw(data) }
 }
 
-fn write(grid: &SimGrid, node: &str, by: &Grant, block: &NewBlock) -> Result<Receipt, Error> {
+pub fn write(grid: &SimGrid, node: &str, by: &Grant, block: &NewBlock) -> Result<Receipt, Error> {
     Ok(grid.call_as(node, by.clone(), async |gateway| gateway.write(vec![block.clone()], Pace::Prompt).await)?[0])
 }
 
@@ -46,10 +46,20 @@ pub fn change(
     key: &str,
     fill: impl FnOnce(&mut RootRequest),
 ) -> Result<Option<Root>, Error> {
+    change_at(grid, &grid.peers()[0], by, key, fill)
+}
+
+pub fn change_at(
+    grid: &SimGrid,
+    node: &str,
+    by: &Grant,
+    key: &str,
+    fill: impl FnOnce(&mut RootRequest),
+) -> Result<Option<Root>, Error> {
     let id = RequestId(grid.data(16)[..].try_into().unwrap());
     let mut request = RootRequest::blank(id, grid.epoch(), key.parse().unwrap());
     fill(&mut request);
-    grid.call_as(&grid.peers()[0], by.clone(), async |gateway| gateway.write_root(request).await)
+    grid.call_as(node, by.clone(), async |gateway| gateway.write_root(request).await)
 }
 
 pub fn put(grid: &SimGrid, by: &Grant, key: &str) -> Root {
