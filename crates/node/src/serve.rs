@@ -32,11 +32,17 @@ use gridvault_wire::{
     reject,
     roll_call::RollCall,
     round::{Conclude, Pull, Step},
-    usage::ReadUsage,
+    usage::{AskUsage, ReadUsage},
 };
 use tokio::time::timeout;
 
-use crate::{Node, gateway::probe_as_witness, peer::Peer, question::Question, wait::within};
+use crate::{
+    Node,
+    gateway::{ask_for_usage, probe_as_witness},
+    peer::Peer,
+    question::Question,
+    wait::within,
+};
 
 /// For saving a promise on one disk. Shorter than a registry rebuild's timeout, so that a node with one stalled disk
 /// still answers.
@@ -133,6 +139,7 @@ impl Service for Node {
             ReadAuditEvents => |request| self.leaders.get(request.leader)?.read_audit_events(request).await,
             ChangeJob => |request| self.leaders.get(request.leader)?.change_job(request).await,
             ReadJobs => |request| self.leaders.get(request.leader)?.answer(request).await,
+            AskUsage => |request| Ok(ask_for_usage(&self.coordinators, &request).await?),
             ReadUsage => |request| Ok(self.leaders.read_usage(request)),
             ReadNames => |request| self.leaders.get(request.leader)?.read_names(request),
             Suspect => |request| self.leaders.get(request.leader)?.suspect(request).await,

@@ -33,7 +33,8 @@ pub struct UsageNews {
     pub tenants: BTreeSet<Domain>,
 }
 
-/// A gateway asks every coordinator. Standby coordinators answer `NotNow`.
+/// A gateway asks every coordinator. Standby coordinators answer `NotNow`. One that reaches none asks other nodes, which
+/// pass the question on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AskUsage {
     /// [`Domain::ANY`] for all.

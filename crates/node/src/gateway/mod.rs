@@ -63,8 +63,14 @@ use self::{
     status_poll::StatusPoll,
 };
 pub use self::{
-    bases::HintLimiter, guard::NodeGate, meter::Meter, postponements::Postponements, quotas::Quotas,
-    roll_calls::RollCalls, sightings::Sightings, status_poll::probe_as_witness,
+    bases::HintLimiter,
+    guard::NodeGate,
+    meter::Meter,
+    postponements::Postponements,
+    quotas::{Quotas, ask_for_usage},
+    roll_calls::RollCalls,
+    sightings::Sightings,
+    status_poll::probe_as_witness,
 };
 use crate::{
     Node,

@@ -1,13 +1,20 @@
 //! Keeps a domain within its quota, and one without a quota from locking the whole grid.
 //!
 //! The coordinator knows each domain's usage, a little late. A gateway adds what it has itself let through. Once that sum
-//! reaches the quota it asks for the exact figure, so no estimate ever refuses a write.
+//! reaches the quota it asks for the exact figure, so no estimate ever refuses a write. Nor does an old figure: without
+//! a new one, a domain that was last found full is told to try again.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use gridvault_api::{BlockApi, Crowding, DomainUsage, Error, Result, RootRequest, Until};
 use gridvault_block::Domain;
-use gridvault_protocol::{map::Map, usage::percent_of};
+use gridvault_protocol::{
+    QUORUM,
+    map::Map,
+    state::{ADMIN_ADDRESS, index_bytes},
+    usage::percent_of,
+};
 use gridvault_wire::{
     leader::BlockWrite,
     usage::{AskUsage, AskVerdicts, Standing, Verdicts},
@@ -19,7 +26,7 @@ use tokio::{
 };
 
 use super::Gateway;
-use crate::coordinator_link::CoordinatorLink;
+use crate::{coordinator_link::CoordinatorLink, leader::clock::peers_of};
 
 const FIGURE_LASTS: Duration = Duration::from_millis(500);
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -35,8 +42,9 @@ pub struct Quotas {
 
 #[derive(Default)]
 struct Account {
+    /// The coordinator's latest answer. Zero if it gave none.
     usage: DomainUsage,
-    /// Whether `usage` is the coordinator's latest answer, and left out no supernode.
+    /// Whether there was an answer, and it left out no supernode.
     is_known: bool,
     answered: Option<Instant>,
     asked_exactly: Option<Instant>,
@@ -73,33 +81,42 @@ impl Quotas {
 impl Account {
     fn note(&mut self, standing: Option<Standing>, domain: Domain) {
         self.is_known = standing.as_ref().is_some_and(|it| it.usage.complete);
-        // An answer that leaves supernodes out can only be too low.
-        let usage = standing.map(|it| it.usage.of(domain));
-        self.usage =
-            usage.filter(|it| self.is_known || it.charged_bytes() > self.usage.charged_bytes()).unwrap_or(self.usage);
+        self.usage = standing.map(|it| it.usage.of(domain)).unwrap_or_default();
         self.answered = Some(Instant::now());
+    }
+}
+
+/// Fails at once if this node hears no coordinator.
+pub async fn ask_for_usage(coordinators: &CoordinatorLink, request: &AskUsage) -> Result<Standing> {
+    tokio::select! {
+        biased;
+        () = coordinators.until_lost() => Err(Error::unheard()),
+        standing = coordinators.ask_active(request, TIMEOUT) => standing,
     }
 }
 
 impl Gateway {
     /// Lets a write of `bytes` begin, unless the domain has used up its quota. Blocks that the grid has, or has lost, are
-    /// charged already, and may be written again even then.
+    /// charged already, and may be written again even then. So may the empty block, which S3's deletions need.
     pub(super) async fn charge(&self, map: &Map, blocks: &[BlockWrite], bytes: u64) -> Result<QuotaPermit> {
         let Some(quota_bytes) = map.domains.of(self.grant.domain).quota_bytes else { return Ok(None) };
-        if let Some(permit) = self.find_room(map, quota_bytes, bytes).await {
-            return Ok(Some(permit));
+        if bytes <= index_bytes(1, 0) {
+            return Ok(None);
         }
-        match self.shapes(&Vec::from_iter(blocks.iter().map(|block| block.address))).await {
-            Err(Error::Lost(_)) => Err(Error::Denied(format!(
-                "the domain has used up its quota of {quota_bytes} bytes. What failed, unfinished or deleted backups \
-                 have stored counts until garbage collection frees it: in about a day by default, or at once if an \
-                 administrator runs `gridvault gc`. `gridvault domain set --quota` raises the quota"
-            ))),
+        let refusal = match self.find_room(map, quota_bytes, bytes).await {
+            Err(refusal) => refusal,
+            permit => return permit,
+        };
+        // No index names what an abandoned supernode had, so any of its addresses may heal a version.
+        let addresses = blocks.iter().map(|block| block.address);
+        let indexed = addresses.filter(|it| !(map.lacks_abandoned_blocks() && map.abandonments.include(it)));
+        match self.shapes(&Vec::from_iter(indexed)).await {
+            Err(Error::Lost(_)) => Err(refusal),
             known => known.map(|_| None),
         }
     }
 
-    async fn find_room(&self, map: &Map, quota_bytes: u64, bytes: u64) -> QuotaPermit {
+    async fn find_room(&self, map: &Map, quota_bytes: u64, bytes: u64) -> Result<QuotaPermit> {
         let (domain, arrived) = (self.grant.domain, Instant::now());
         let mut account = self.account().await;
         loop {
@@ -107,10 +124,22 @@ impl Gateway {
             if !was_found_full && account.usage.charged_bytes().saturating_add(account.let_through_bytes) < quota_bytes
             {
                 account.let_through_bytes += bytes;
-                return Some(account.writes.clone().read_owned().await);
+                return Ok(Some(account.writes.clone().read_owned().await));
             }
             if account.let_through_bytes == 0 && account.asked_exactly >= Some(arrived) {
-                return None;
+                // An answer that leaves supernodes out can only be too low.
+                return Err(match account.usage.charged_bytes() >= quota_bytes {
+                    true => Error::Denied(format!(
+                        "the domain has used up its quota of {quota_bytes} bytes. What failed, unfinished or deleted \
+                         backups have stored counts until garbage collection frees it: usually within minutes, or at \
+                         once if an administrator runs `gridvault gc`. `gridvault domain set --quota` raises the quota"
+                    )),
+                    false => Error::Unavailable(
+                        "the domain was last found to have used up its quota, and no coordinator tells whether it has \
+                         room now"
+                            .into(),
+                    ),
+                });
             }
             // A write in flight could be in the figure or not.
             drop(account.writes.write().await);
@@ -132,12 +161,14 @@ impl Gateway {
     }
 
     async fn standing(&self, exact: bool) -> Option<Standing> {
-        let (coordinators, request) = (&self.router.coordinators, AskUsage { domain: self.grant.domain, exact });
-        tokio::select! {
-            biased;
-            () = coordinators.until_lost() => None,
-            standing = coordinators.ask_active(&request, TIMEOUT) => standing.ok(),
+        let request = AskUsage { domain: self.grant.domain, exact };
+        if let Ok(standing) = ask_for_usage(&self.router.coordinators, &request).await {
+            return Some(standing);
         }
+        // An active coordinator replaces the peers that it does not reach. So if nine hear none, there is none.
+        let peers = peers_of(self.router.map.current().ok()?.supernode_of(&ADMIN_ADDRESS)?);
+        let answers = FuturesUnordered::from_iter(peers.map(|node| self.router.rpc.ask(node, &request, TIMEOUT)));
+        answers.take(QUORUM).filter_map(|answer| ready(answer.ok())).next().await
     }
 
     /// Refuses a root request for which the domain has no room, or no room for so long.
@@ -146,7 +177,9 @@ impl Gateway {
         let refusal = match settings.quota_bytes {
             // The root of a stored tree passes a full quota, so roots need a limit of their own.
             Some(quota_bytes)
-                if request.retain.is_some() && self.account().await.usage.root_bytes > quota_bytes.max(1 << 20) =>
+                if request.retain.is_some()
+                    && !request.only_hides_or_configures()
+                    && self.account().await.usage.root_bytes > quota_bytes.max(1 << 20) =>
             {
                 "the records of the domain's versions take more than its whole quota; delete some, or raise it with \
                  `gridvault domain set --quota`"

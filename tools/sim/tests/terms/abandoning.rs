@@ -474,3 +474,21 @@ fn r22_disks_without_room_to_set_their_files_aside_keep_them_and_the_grid_goes_o
     }
     back_up(&grid, "afterwards", true);
 }
+
+#[test]
+fn r22_a_full_quota_keeps_no_version_from_being_healed() {
+    let grid = two_supernodes(7);
+    let kept = [back_up(&grid, "kept", false).0];
+    let off_site = grid.copy_off_site(&kept);
+    let changes = vec![gridvault_api::DomainChange::QuotaBytes(Some(1))];
+    grid.execute(AdminCommand::SetDomain { domain: "default".into(), number: None, changes });
+    abandon(&grid, &lose(&grid, 6));
+    assert!(grid.read(&kept[0]).is_err());
+    grid.heal_from(&off_site, &kept[0]);
+    assert_eq!(grid.read(&kept[0]), Ok(()));
+    let mut leaves = std::iter::repeat_with(|| grid.data(100)).map(|data| leaf(&data, Compressed::raw(data.clone())));
+    let elsewhere = Vec::from_iter(leaves.find(|leaf| !first().contains(&leaf.address)));
+    let node = grid.nodes().into_iter().find(|node| grid.is_running(node)).unwrap();
+    let written = grid.call(&node, async |gateway| gateway.write(elsewhere, Pace::Prompt).await);
+    assert!(matches!(written, Err(Error::Denied(_))));
+}

@@ -77,6 +77,54 @@ fn is_over_quota<T>(outcome: Result<T, Error>) -> bool {
     matches!(outcome, Err(Error::Denied(why)) if why.contains("--quota"))
 }
 
+fn must_wait<T>(outcome: &Result<T, Error>) -> bool {
+    matches!(outcome, Err(Error::Unavailable(why)) if why.contains("quota"))
+}
+
+/// A domain that has filled its quota through this node, with blocks that no version needs.
+fn full_of_garbage(grid: &SimGrid, node: &str) -> Grant {
+    let acme = tenant(grid, "acme", Role::Write);
+    set(grid, &acme, DomainChange::QuotaBytes(Some(QUOTA_BYTES)));
+    assert!((0..30).any(|_| is_over_quota(write_leaf(grid, node, &acme))));
+    acme
+}
+
+#[test]
+fn a_domain_that_has_been_emptied_is_not_refused_by_an_old_figure() {
+    let grid = SimGrid::new(7, Shape::default());
+    let node = &spares(&grid)[0];
+    let acme = full_of_garbage(&grid, node);
+    grid.carry_out(AdminCommand::Collect { audit: true });
+    grid.wait(LAG);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    grid.wait(5 * LAG);
+    write_leaf(&grid, node, &acme).unwrap();
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_from_the_coordinators_keeps_to_the_quota() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (acme, node) = (tenant(&grid, "acme", Role::Write), &spares(&grid)[..1]);
+    set(&grid, &acme, DomainChange::QuotaBytes(Some(QUOTA_BYTES)));
+    grid.cut(node, &grid.coordinators());
+    grid.wait(5 * LAG);
+    let stored = (0..30).position(|_| is_over_quota(write_leaf(&grid, &node[0], &acme)));
+    assert!(stored.is_some_and(|leaves| (15..=21).contains(&leaves)), "{stored:?}");
+}
+
+#[test]
+fn garbage_that_fills_a_quota_is_collected_soon_but_not_again_and_again() {
+    let grid = SimGrid::new(7, Shape::default());
+    let node = &spares(&grid)[0];
+    let acme = full_of_garbage(&grid, node);
+    grid.wait(30 * LAG);
+    write_leaf(&grid, node, &acme).unwrap();
+    let epoch = grid.epoch();
+    assert!((0..30).any(|_| is_over_quota(write_leaf(&grid, node, &acme))));
+    grid.wait(30 * LAG);
+    assert_eq!(grid.epoch(), epoch);
+}
+
 #[test]
 fn usage_is_what_the_disks_hold_after_splits_failovers_and_restarts() {
     let mut shape = Shape::default();
@@ -140,11 +188,14 @@ fn a_full_quota_stops_new_blocks_everywhere_and_nothing_else() {
     // Without a coordinator, even the gateways that the domain has never used know.
     grid.strike(&grid.coordinators(), ProcessFault::Kill);
     grid.wait(5 * LAG);
-    assert!(grid.nodes().iter().all(|node| is_over_quota(write_leaf(&grid, node, &acme))));
+    assert!(grid.nodes().iter().all(|node| must_wait(&write_leaf(&grid, node, &acme))));
     put(&grid, &globex, "etc");
     grid.revive(&grid.coordinators());
-    assert!(grid.nodes().iter().all(|node| is_over_quota(write_leaf(&grid, node, &acme))));
+    assert!(
+        grid.nodes().iter().map(|node| write_leaf(&grid, node, &acme)).all(|it| must_wait(&it) || is_over_quota(it))
+    );
     grid.settle();
+    assert!(grid.nodes().iter().all(|node| is_over_quota(write_leaf(&grid, node, &acme))));
 
     let retain = Some(Retention::of(write(&grid, node, &acme, &first).unwrap()));
     let root = change(&grid, &acme, "etc", |request| request.retain = retain).unwrap().unwrap();
