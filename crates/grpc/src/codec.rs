@@ -13,7 +13,7 @@ use tonic::{
     codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder},
 };
 
-use crate::proto::{DeriveRequest, WriteRequest};
+use crate::proto::{CommitRequest, DeriveRequest, WriteRequest};
 
 /// Like tonic's own codec, except that it sizes its buffer once, counts a message's entries before allocating them, and
 /// reports a malformed message as `INVALID_ARGUMENT`.
@@ -56,8 +56,7 @@ impl<Out, In: Message + Default + 'static> Decoder for Protobuf<Out, In> {
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<In>, Status> {
         let malformed = |error: DecodeError| Status::invalid_argument(error.to_string());
-        let has_blocks = [TypeId::of::<WriteRequest>(), TypeId::of::<DeriveRequest>()].contains(&TypeId::of::<In>());
-        if has_too_many_entries(buffer.chunk(), has_blocks).map_err(malformed)? {
+        if has_too_many_entries::<In>(buffer.chunk()).map_err(malformed)? {
             return Err(Status::invalid_argument("the message has too many addresses, receipts or blocks"));
         }
         In::decode(buffer).map(Some).map_err(malformed)
@@ -66,8 +65,10 @@ impl<Out, In: Message + Default + 'static> Decoder for Protobuf<Out, In> {
 
 /// Whether a message has too many entries to decode safely. An empty receipt takes two bytes on the wire and a hundred
 /// once decoded, so a message's length does not bound its memory. These limits are loose, and the gateway applies the
-/// exact ones. The only nested lists are the children of blocks, in field 1 of a message that `has_blocks`.
-fn has_too_many_entries(message: &[u8], has_blocks: bool) -> Result<bool, DecodeError> {
+/// exact ones. The only nested lists are the children of blocks, in field 1 of the requests that carry those.
+fn has_too_many_entries<In: 'static>(message: &[u8]) -> Result<bool, DecodeError> {
+    let with_blocks = [TypeId::of::<WriteRequest>(), TypeId::of::<CommitRequest>(), TypeId::of::<DeriveRequest>()];
+    let has_blocks = with_blocks.contains(&TypeId::of::<In>());
     let (mut outer, mut inner) = (0, 0);
     for_each_field(message, |tag, content| {
         outer += 1;
@@ -109,8 +110,12 @@ mod tests {
     fn a_flood_of_empty_entries_is_seen_without_decoding_it() {
         let too_many = |blocks, children| {
             let block = NewBlock { children: vec![Receipt::default(); children], ..NewBlock::default() };
-            has_too_many_entries(&WriteRequest { blocks: vec![block; blocks], bulk: false }.encode_to_vec(), true)
-                .unwrap()
+            let message = WriteRequest { blocks: vec![block; blocks], bulk: false }.encode_to_vec();
+            let verdict = has_too_many_entries::<WriteRequest>(&message);
+            // Their blocks have the same field number.
+            assert_eq!(has_too_many_entries::<CommitRequest>(&message), verdict);
+            assert_eq!(has_too_many_entries::<DeriveRequest>(&message), verdict);
+            verdict.unwrap()
         };
         assert!(!too_many(MAX_ADDRESSES, 9) && too_many(100_000, 0) && too_many(1, 100_000));
     }
