@@ -81,3 +81,15 @@ fn no_write_at_the_second_site_frees_the_copied_versions_of_a_bucket_with_versio
     first.run("sync remade --to second.toml --deletions").succeeds();
     python(&second, "assert 'Status' not in s3.get_bucket_versioning(Bucket='remade')");
 }
+
+#[test]
+fn deleting_the_copy_of_an_object_that_was_written_alone_uncovers_no_older_one() {
+    let (first, second) = (Grid::up("--nodes 12"), Grid::up("--nodes 12"));
+    std::fs::copy(second.path("grid/client.toml"), first.path("second.toml")).unwrap();
+    first.token("nightly", "--role append");
+    let (here, put) = (Shell::new(&first), "aws s3api put-object --bucket dumps --key db");
+    here.run(&format!("aws s3 mb s3://dumps; export $(gridvault s3 env --config nightly.toml); {put}; {put}"));
+    Shell::new(&second).run(&format!("aws s3 mb s3://dumps; {put}"));
+    first.run("--config second.toml sync --to grid/client.toml").succeeds();
+    here.run("aws s3 rm s3://dumps/db; grep 404 <(aws s3api head-object --bucket dumps --key db 2>&1)");
+}
