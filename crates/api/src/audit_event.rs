@@ -53,6 +53,8 @@ pub enum Act {
     Refused { key: Key, domain: Domain },
     /// An administrator has read data of a domain other than the default. The version is known if it was looked up first.
     Read { domain: Domain, key: Option<Key>, version: Option<Version> },
+    /// The record of an S3 bucket has been written, with its versioning, Object Lock and lifecycle rules.
+    Configured { key: Key, domain: Domain, version: Version },
 }
 
 impl Act {
@@ -63,6 +65,7 @@ impl Act {
             | Self::Locked { key, .. }
             | Self::Held { key, .. }
             | Self::Annotated { key, .. }
+            | Self::Configured { key, .. }
             | Self::Refused { key, .. }
             | Self::Ordered(AdminCommand::DismissJob { key, .. }) => Some(key),
             Self::Read { key, .. } => key.as_ref(),
@@ -78,6 +81,7 @@ impl Act {
             | Self::Locked { domain, .. }
             | Self::Held { domain, .. }
             | Self::Annotated { domain, .. }
+            | Self::Configured { domain, .. }
             | Self::Refused { domain, .. }
             | Self::Read { domain, .. }
             | Self::Ordered(AdminCommand::DismissJob { domain, .. }) => Some(*domain),

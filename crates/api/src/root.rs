@@ -43,6 +43,11 @@ impl Key {
         self.0.starts_with(RESERVED_KEYS)
     }
 
+    /// The S3 bucket whose settings this key holds, if any.
+    pub fn configured_bucket(&self) -> Option<&str> {
+        self.0.strip_prefix(BUCKET_KEYS)
+    }
+
     /// The hash that decides which supernode keeps this key's roots.
     pub fn address(&self) -> Address {
         Address::of(Salt::default(), &[], self.0.as_bytes())

@@ -88,6 +88,9 @@ fn describe(act: &Act) -> String {
             format!("held {} version {version} until {}", shown(key), rfc3339(*until_ms))
         }
         Act::Annotated { key, version, .. } => format!("changed the annotation of {} version {version}", shown(key)),
+        Act::Configured { key, .. } => {
+            format!("changed the settings of the bucket {}", key.configured_bucket().unwrap_or_default().escape_debug())
+        }
         Act::Dropped { events } => {
             format!("filled a supernode's log, which has dropped {} up to this one", count(*events as usize, "event"))
         }

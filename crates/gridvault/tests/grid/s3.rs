@@ -4,6 +4,7 @@ mod abandoned;
 mod clocks;
 mod copied;
 mod lifecycle;
+mod logged;
 mod overtaken;
 
 use std::{

@@ -519,7 +519,11 @@ impl BlockApi for Gateway {
     async fn list(&self, request: ListRequest) -> Result<Listing> {
         let is_patient =
             request.is_patient && self.router.map.current()?.nodes.len() > self.limits.list_all_up_to_nodes;
-        list::list_page(&self.router, &self.grant, &ListRequest { is_patient, ..request }).await
+        // That is how `--last-known` looks a version up.
+        let is_a_lookup = request.last_known && request.for_one_key;
+        let listing = list::list_page(&self.router, &self.grant, &ListRequest { is_patient, ..request }).await?;
+        listing.roots.iter().filter(|_| is_a_lookup).for_each(|root| self.lookout().note_lookup(root));
+        Ok(listing)
     }
 
     fn take_leader_calls(&self) -> u64 {

@@ -469,6 +469,9 @@ impl Roots {
         }
         self.count(&root, 1);
         self.note_change(&root, 1);
+        if key.configured_bucket().is_some() {
+            self.log(request, stamp, Act::Configured { key: key.clone(), domain: root.domain, version: root.version });
+        }
         if held_until_ms > 0 {
             let Root { domain, version, .. } = root;
             self.log(request, stamp, Act::Held { key: key.clone(), domain, version, until_ms: held_until_ms });
@@ -529,8 +532,10 @@ impl Roots {
         }
         let (first, last, versions) = (first.version, last.version, doomed.len() as u64);
         let bytes = doomed.iter().fold(0, |sum: u64, root| sum.saturating_add(root.bytes));
-        // Reserved keys come and go by the thousand, and would push the deletions of backups out of the log.
-        if !key.is_reserved() {
+        // Uploads and their parts come and go by the thousand, and would push the deletions of backups out of the log. A
+        // bucket's record that is replaced is logged as that.
+        let is_replaced = request.retain.as_ref().is_some_and(|it| it.receipt.domain == domain);
+        if !key.is_reserved() || key.configured_bucket().is_some() && !is_replaced {
             self.log(request, stamp, Act::Deleted { key, domain, first, last, versions, bytes });
         }
         Ok(())
@@ -594,12 +599,12 @@ impl Roots {
 
     fn log(&mut self, request: &RootRequest, stamp: &Stamp, act: Act) {
         // Not the request's id alone, with which a client could make one entry overwrite another.
-        // A request may make two entries, of which one is for the hold.
+        // A request may make two entries, of which one is for the hold, and a third for a bucket's record.
         let seed = [
             &request.key.address().0[..],
             &stamp.by.serial.0.to_le_bytes(),
             &request.id.0,
-            &[matches!(act, Act::Held { .. }).into()],
+            &[u8::from(matches!(act, Act::Held { .. })) + 2 * u8::from(matches!(act, Act::Configured { .. }))],
         ]
         .concat();
         let nonce = blake3::hash(&seed).as_bytes().first_chunk().copied().map_or(0, u64::from_le_bytes);

@@ -30,7 +30,7 @@ struct DeleteRequest {
 }
 
 pub async fn one(caller: &Caller, input: DeleteObjectInput) -> S3Result<DeleteObjectOutput> {
-    let settings = bucket::settings(caller, &input.bucket).await?;
+    let settings = settings_to_delete(caller, &input.bucket, vec![&input.key]).await?;
     let deletion = DeleteRequest {
         name: input.key,
         version_id: input.version_id,
@@ -47,7 +47,8 @@ pub async fn batch(caller: &Caller, input: DeleteObjectsInput) -> S3Result<Delet
     if objects.len() > MAX_IN_A_BATCH {
         return Err(s3_error!(MalformedXML, "a batch has at most {MAX_IN_A_BATCH} objects"));
     }
-    let (bucket, settings) = (&bucket, &bucket::settings(caller, &bucket).await?);
+    let names = objects.iter().map(|object| &*object.key).collect();
+    let (bucket, settings) = (&bucket, &settings_to_delete(caller, &bucket, names).await?);
     let deletions = stream::iter(objects).map(|ObjectIdentifier { key, version_id, e_tag, .. }| async move {
         let condition = e_tag.map(ETagCondition::ETag).map(WriteCondition::Matching).unwrap_or_default();
         let bypasses_governance = bypass_governance_retention == Some(true);
@@ -67,6 +68,16 @@ pub async fn batch(caller: &Caller, input: DeleteObjectsInput) -> S3Result<Delet
         }
     }
     Ok(DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), ..Default::default() })
+}
+
+/// The bucket's settings. If the token may not even see the bucket, the audit log is told what it has tried to delete.
+async fn settings_to_delete(caller: &Caller, bucket: &str, names: Vec<&str>) -> S3Result<Settings> {
+    if caller.may_see_bucket(bucket).is_err() {
+        let keys = Vec::from_iter(names.into_iter().filter_map(|name| names::object(bucket, name).ok()));
+        let report = |key| async move { caller.client.report_refused_deletion(&key).await };
+        stream::iter(keys).for_each_concurrent(AT_ONCE, report).await;
+    }
+    bucket::settings(caller, bucket).await
 }
 
 impl DeleteRequest {

@@ -173,7 +173,14 @@ async fn replacement(
         Some(Object { root, .. }) if may_delete => {
             let (versioning, ticket) = bucket::versioning_with_ticket(caller, &root.key).await?;
             if versioning == bucket.versioning {
-                return Ok(History::up_to(caller, &root).await?.replacement(versioning, Some(ticket)));
+                let replacement = History::up_to(caller, &root).await?.replacement(versioning, Some(ticket));
+                // A refused deletion is logged, and looks like the work of a thief.
+                let would_be_refused = replacement.delete.is_some_and(|it| it.names(root.version))
+                    && root.is_locked(0)
+                    && root.is_locked(caller.client.grid_time(&root.key).await.s3()?.earliest_ms);
+                if !would_be_refused {
+                    return Ok(replacement);
+                }
             }
         }
         Some(_) => {}

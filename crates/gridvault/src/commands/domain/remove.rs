@@ -32,7 +32,11 @@ pub async fn run(grid: &GridArgs, admin: &Client, name: &str, number: Domain, dr
         // Any key's peers will do.
         let now_ms = within.grid_time(&name.parse()?).await?.earliest_ms;
         let add = async |(all, locked), root: Root| Ok((all + 1, locked + usize::from(root.is_locked(now_ms))));
-        let (all, locked) = within.list("", true).try_fold((0, 0), add).await?;
+        let (all, locked) = within
+            .list("", true)
+            .try_filter(|root| std::future::ready(!root.key.is_reserved()))
+            .try_fold((0, 0), add)
+            .await?;
         let versions = count(all - locked, "version");
         note(format_args!(
             "Would revoke {revoked}, delete {versions} and leave {locked} locked or held; nothing was changed"
