@@ -255,6 +255,9 @@ pub struct NodeStatus {
     /// The folders whose disks have been found slow to read or to write. Other disks stand in for them where they can.
     /// One stays here until it has been quick for about a minute.
     pub slow_folders: Vec<String>,
+    /// Where its disks keep old files in case of a loss. No erasure touches those.
+    #[serde(default)]
+    pub kept_files: Vec<String>,
 }
 
 /// A folder whose disk is absent, has failed or hangs.

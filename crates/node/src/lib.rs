@@ -264,6 +264,7 @@ impl Node {
             disks: peers.iter().map(|peer| peer.store.report()).collect(),
             failed_folders: self.failed_folders(),
             slow_folders: peers.iter().filter(|it| it.store.is_found_slow()).map(|it| it.store.disk.label()).collect(),
+            kept_files: peers.iter().flat_map(|peer| peer.store.kept_files()).collect(),
             leading: self.leaders.reports(),
             oldest_receipt: self.postponements.oldest(),
             coordinator: self.coordinators.active().map(|(name, _)| name),

@@ -33,6 +33,8 @@ pub struct NodeReport {
     pub failed_folders: Vec<FailedFolder>,
     /// See [`gridvault_api::NodeStatus::slow_folders`].
     pub slow_folders: Vec<String>,
+    /// See [`gridvault_api::NodeStatus::kept_files`].
+    pub kept_files: Vec<String>,
     pub leading: Vec<ChainReport>,
     /// The epoch of the oldest receipt that a running backup has recently reported through this node's gateway.
     pub oldest_receipt: Option<Epoch>,

@@ -103,6 +103,7 @@ pub fn node(number: u64, disks: u64) -> NodeReport {
         pinged: Vec::new(),
         unnoted: Default::default(),
         slow_folders: Vec::new(),
+        kept_files: Vec::new(),
         unswept: Vec::new(),
         governance: Default::default(),
         clock: Default::default(),

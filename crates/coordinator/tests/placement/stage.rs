@@ -226,6 +226,7 @@ impl Script {
             pinged: Vec::new(),
             unnoted: Default::default(),
             slow_folders: Vec::new(),
+            kept_files: Vec::new(),
             unswept: Vec::new(),
         }
     }

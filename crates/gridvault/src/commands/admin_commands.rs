@@ -85,10 +85,17 @@ async fn finish_erasing(client: &Client, collected: &AdminReply) -> anyhow::Resu
         status.lost_blocks + status.doubtful_blocks == 0,
         "containers with blocks that cannot be read were left as they are; see `gridvault verify`, then erase again"
     );
-    for node in status.nodes.iter().filter(|node| lacks_a_disk(node)) {
-        note(format_args!("warning: {} is down or has a failed disk, which was not erased", node.name));
+    let mut left = Vec::new();
+    for node @ NodeStatus { name, failed_folders, kept_files, .. } in &status.nodes {
+        left.extend(lacks_a_disk(node).then(|| format!("{name} is down or has a failed disk, which was not erased")));
+        let unerased = failed_folders.iter().map(|it| &it.folder).chain(kept_files);
+        left.extend(unerased.map(|path| format!("{} on {name} was not erased", path.escape_debug())));
     }
-    note("Erased all blocks that no version needs. A version that is made of deltas needs their bases too.");
+    left.iter().for_each(|what| note(format_args!("warning: {what}")));
+    let except = if left.is_empty() { "" } else { ", except there" };
+    note(format_args!(
+        "Erased all blocks that no version needs{except}. A version that is made of deltas needs their bases too."
+    ));
     Ok(())
 }
 

@@ -3,6 +3,7 @@
 mod abandoned;
 mod clocks;
 mod copied;
+mod erased;
 mod lifecycle;
 mod logged;
 mod overtaken;

@@ -91,7 +91,8 @@ impl Checkpoints {
                 }
                 // The space is not free while the journal has a copy of what was trimmed. Backups soon bring a flush of
                 // their own, and one for each checkpoint would slow them down.
-                if self.budget.is_busy() { Ok(()) } else { self.store.flush_journal().await }
+                let may_wait = self.budget.is_busy() && !self.map.current()?.is_erasing();
+                if may_wait { Ok(()) } else { self.store.flush_journal().await }
             }
             CheckpointStep::Discard { run } => {
                 let _runs = lock_runs(&replica).await?;

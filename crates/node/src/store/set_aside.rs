@@ -1,6 +1,6 @@
 //! Keeping a disk's chains as they are, in a folder that the recovery tool reads as a disk, and that no node changes (R20).
 
-use std::{collections::BTreeSet, io};
+use std::{collections::BTreeSet, io, sync::atomic::Ordering::Relaxed};
 
 use gridvault_platform::Files;
 use gridvault_protocol::{invariant, limits::PIECE_BYTES, map::Term, prefix::Prefix};
@@ -13,6 +13,8 @@ use super::{
 
 /// The folder of what the disk had of each supernode before it joined that again. The node frees it by itself.
 pub(super) const REJOINED: &str = "rejoined/";
+/// The folder of what the grid has gone on without. Only an operator deletes it.
+pub(super) const SET_ASIDE: &str = "set-aside/";
 
 impl Store {
     /// Durably keeps the files of the chains that overlap `prefixes` as they are now, or else fails the disk.
@@ -69,6 +71,16 @@ impl Store {
         self.run(keep).await
     }
 
+    /// See [`gridvault_api::NodeStatus::kept_files`].
+    pub fn kept_files(&self) -> Vec<String> {
+        let kinds = [
+            (REJOINED, !self.volume.rejoined.lock().is_empty()),
+            (SET_ASIDE, self.volume.has_set_aside.load(Relaxed)),
+            ("journal/unread-*", self.has_unread_segments()),
+        ];
+        kinds.iter().filter(|(_, is_kept)| *is_kept).map(|(path, _)| format!("{}/{path}", self.disk.label())).collect()
+    }
+
     pub fn rejoined_files(&self) -> BTreeSet<String> {
         self.volume.rejoined.lock().clone()
     }
@@ -84,10 +96,11 @@ impl Volume {
     /// Returns the folder. Its identity comes last, so a folder without one is unfinished, and is begun again.
     fn set_aside(&self, prefixes: &[Prefix]) -> io::Result<String> {
         let mut folder = String::new();
+        self.has_set_aside.store(true, Relaxed);
         self.change(|files| {
             let paths: Vec<_> = files.list()?.into_iter().map(|(path, _)| path).collect();
             let is_free = |folder: &String| !paths.contains(&format!("{folder}/{}", FileName::Identity));
-            folder = (1..=paths.len() + 1).map(|it| format!("set-aside/{it}")).find(is_free).unwrap_or_default();
+            folder = (1..=paths.len() + 1).map(|it| format!("{SET_ASIDE}{it}")).find(is_free).unwrap_or_default();
             let unfinished = format!("{folder}/");
             paths.iter().filter(|path| path.starts_with(&unfinished)).try_for_each(|path| files.remove(path))?;
 

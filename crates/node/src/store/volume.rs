@@ -61,6 +61,8 @@ pub struct Volume {
     pub(super) changing_ballast: Mutex<()>,
     /// The paths of the files in [`REJOINED`].
     pub(super) rejoined: Mutex<BTreeSet<String>>,
+    /// Whether it has had files set aside at any time in this mount. An operator may have deleted them since.
+    pub(super) has_set_aside: AtomicBool,
     /// The space reserved by the writes that are under way.
     reserved_bytes: AtomicU64,
     /// The bytes that have been written, with each sync counted as [`SYNC_BYTES`] more.
@@ -106,6 +108,7 @@ impl Volume {
         let ours = |(path, length): (String, u64)| Some((FileName::parse(&path)?, length));
         let (rejoined, others): (Vec<_>, _) =
             files.list()?.into_iter().partition(|(path, _)| path.starts_with(REJOINED));
+        let has_set_aside = others.iter().any(|(path, _)| path.starts_with(super::set_aside::SET_ASIDE)).into();
         let lengths: BTreeMap<_, _> = others.into_iter().filter_map(ours).collect();
         let state_bytes = lengths.iter().filter(|(name, _)| is_state(**name)).map(|(_, length)| length).sum();
         let sizes = Sizes {
@@ -126,6 +129,7 @@ impl Volume {
             writing_tail,
             changing_ballast,
             rejoined: Mutex::new(rejoined.into_iter().map(|(path, _)| path).collect()),
+            has_set_aside,
             reserved_bytes,
             work_bytes,
             read_counts: Mutex::default(),

@@ -131,6 +131,8 @@ pub struct TaskPlanner<'a> {
     pub thorough: bool,
     /// That operator wants no garbage left at all.
     pub erasing: bool,
+    /// No whole checkpoint has been written for that erasure yet, so the log or an old run may hold deleted roots.
+    pub log_unerased: bool,
     /// The log is so long that clients will soon be held back, unless a checkpoint trims it (R19).
     pub checkpoint_overdue: bool,
     /// Some owner has no room for the checkpoint that was last tried.
@@ -170,7 +172,7 @@ impl TaskPlanner<'_> {
         let (mut scrubbing, scrubbed) = self.scrubbing();
         let checkpoint =
             (writable && self.wants_checkpoint()).then_some(MaintenanceTask::Checkpoint { thorough: self.thorough });
-        let compacted = is_compact && checkpoint.is_none();
+        let compacted = is_compact && checkpoint.is_none() && !self.log_unerased;
 
         let (mut urgent, mut repairs): (Vec<_>, Vec<_>) = self
             .repairs(&rewrites)
@@ -364,9 +366,10 @@ impl TaskPlanner<'_> {
     }
 
     pub fn wants_checkpoint(&self) -> bool {
-        self.owners().any(|owner| {
-            let least_bytes = if self.thorough { 1024 } else { self.settings.checkpoint_after_bytes };
-            owner.checkpoint.is_due(owner.log_bytes, self.state, least_bytes, self.thorough)
-        })
+        self.log_unerased
+            || self.owners().any(|owner| {
+                let least_bytes = if self.thorough { 1024 } else { self.settings.checkpoint_after_bytes };
+                owner.checkpoint.is_due(owner.log_bytes, self.state, least_bytes, self.thorough)
+            })
     }
 }

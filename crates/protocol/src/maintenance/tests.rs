@@ -47,6 +47,7 @@ fn tasks_with_log(fragments: &[usize], log_bytes: u64, change: impl FnOnce(&mut 
         reexamine: false,
         thorough: false,
         erasing: false,
+        log_unerased: false,
         checkpoint_overdue: false,
         checkpoint_lacks_room: false,
         busy: false,

@@ -218,6 +218,7 @@ fn node_statuses(map: &Map, health_view: &HealthView, reports: &BTreeMap<&NodeId
             usage: report.map(|report| report.usage).unwrap_or_default(),
             mounts: disks.iter().map(|disk| disk.mount.0).collect(),
             slow_folders: report.map(|report| report.slow_folders.clone()).unwrap_or_default(),
+            kept_files: report.map(|report| report.kept_files.clone()).unwrap_or_default(),
             failed_folders: report.map(|report| report.failed_folders.clone()).unwrap_or_default(),
         }
     });

@@ -349,7 +349,7 @@ impl Reconciler {
     /// before all 12 have sealed the checkpoint (R3).
     async fn checkpoint(&self, thorough: bool) -> Result<(), Fault> {
         let state = self.chain.snapshot_where(|snapshot| snapshot.open).await.state;
-        let position = state.position;
+        let (position, epoch) = (state.position, state.epoch());
         self.check_room_for_checkpoint(position).await?;
         let new_run = self
             .chain
@@ -384,6 +384,9 @@ impl Reconciler {
         tell_all(CheckpointStep::Seal(checkpoint.clone())).await?;
         tell_all(CheckpointStep::Trim(checkpoint)).await?;
         self.has_checkpointed.store(true, Relaxed);
+        if thorough {
+            *self.rewritten_in.lock() = epoch;
+        }
         gridvault_protocol::mark("a checkpoint");
         Ok(())
     }

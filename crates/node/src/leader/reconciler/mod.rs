@@ -94,6 +94,8 @@ pub struct Reconciler {
     /// See [`redundant`]. As of the last survey, which counted so many damaged blocks.
     redundant: Mutex<(Vec<(u8, Holder)>, usize)>,
     has_checkpointed: AtomicBool,
+    /// The epoch of the last checkpoint of this term that kept no older run.
+    rewritten_in: Mutex<gridvault_block::Epoch>,
     /// Whether some owner was nearly full at the last inventory.
     is_nearly_full: AtomicBool,
     unwritten_run: Mutex<Option<UnwrittenRun>>,
@@ -118,6 +120,7 @@ impl Reconciler {
             logs_whole: AtomicBool::new(false),
             redundant: Mutex::default(),
             has_checkpointed: AtomicBool::new(false),
+            rewritten_in: Mutex::default(),
             is_nearly_full: AtomicBool::new(false),
             unwritten_run: Mutex::default(),
             surveyed_domains: Mutex::default(),
@@ -270,6 +273,7 @@ impl Reconciler {
             reexamine,
             thorough,
             erasing: thorough && map.is_erasing(),
+            log_unerased: thorough && map.is_erasing() && *self.rewritten_in.lock() < map.erasure,
             checkpoint_overdue: self.sequencer.is_checkpoint_overdue(),
             checkpoint_lacks_room: self.unwritten_run.lock().is_some_and(|run| run.lacks_room),
             busy: self.budget.is_busy(),

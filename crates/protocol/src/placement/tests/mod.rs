@@ -52,6 +52,7 @@ fn node(number: u64, rack: u64, capacity_bytes: u64) -> NodeReport {
         pinged: Vec::new(),
         unnoted: Default::default(),
         slow_folders: Vec::new(),
+        kept_files: Vec::new(),
         unswept: Vec::new(),
         governance: Default::default(),
     }

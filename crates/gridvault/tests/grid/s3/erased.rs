@@ -1,0 +1,30 @@
+//! An erasure leaves nothing of a deleted object, or says where it may have.
+
+use super::Shell;
+use crate::harness::Grid;
+
+#[test]
+fn an_erasure_removes_metadata_and_tags_and_names_the_folders_that_it_has_left() {
+    let grid = Grid::up("--nodes 12 --disks-per-node 2");
+    // Beside a large checkpoint, a short log is not worth trimming.
+    grid.shell("for n in $(seq 40); do gridvault put $(printf %02000d $n) -- echo & done; wait; gridvault gc")
+        .succeeds();
+    Shell::new(&grid).run(
+        "aws s3 mb s3://scans
+         aws s3api put-object --bucket scans --key scan --metadata note=PATIENT-4711 --tagging note=PATIENT-4711
+         aws s3 rm s3://scans/scan",
+    );
+    let holders = || grid.shell("grep -rl PATIENT-4711 grid/data").text();
+    assert_ne!(holders(), "");
+    grid.run("gc --erase").succeeds();
+    assert_eq!(holders(), "");
+
+    let node = ["node-03".to_owned()];
+    grid.kill(&node);
+    grid.shell("cd grid/data/node-03; mv disk-2 unmounted; install -D disk-1/identity disk-1/set-aside/1/identity")
+        .succeeds();
+    grid.start(&node);
+    grid.settle();
+    let said = grid.run("gc --erase").succeeds().stderr;
+    assert!(said.contains("disk-2 on node-03") && said.contains("disk-1/set-aside/ on node-03"), "{said}");
+}
