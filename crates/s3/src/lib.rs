@@ -44,7 +44,7 @@ use crate::{
     record::Record,
 };
 
-/// The region that clients assume by default. Requests may be signed for any region.
+/// The region that clients assume by default. Requests may be signed for others too.
 pub const REGION: &str = "us-east-1";
 /// Enough to name ten thousand parts with their checksums, or a thousand of the longest keys.
 const MAX_XML_BYTES: usize = 4 << 20;

@@ -187,6 +187,9 @@ class Names(ByHand):
         for host in [f"{foreign}.example.net", "backup.example.net", "s3.example.net", made, "127.0.0.1"]:
             self.assertEqual(self.send("GET /a", b"", {"Host": host}), "OK", host)
 
+    def test_a_region_that_cannot_be_verified_is_answered_with_one_that_can(self):
+        self.assertEqual(self.get("a", by=connect({**os.environ, "AWS_REGION": "US"})), b"precious")
+
     def assert_hosts_refused(self, *hosts):
         self.assert_refused("InvalidRequest", [(line, b"", {"Host": host}) for host in hosts for line in ["PUT /a", "DELETE /a", "GET /a"]])
 

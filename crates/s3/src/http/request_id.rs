@@ -19,7 +19,7 @@ impl RequestId {
         response.headers_mut().insert("x-amz-request-id", id);
     }
 
-    /// Logs an error, and puts the id into its document.
+    /// Logs an error, and puts the id into its document. One about the signature also gets a region to sign for.
     pub fn note_error(&self, mut response: Response<Body>) -> Response<Body> {
         let (status, bytes) = (response.status(), response.body().bytes().unwrap_or_default());
         if let Some(error) = str::from_utf8(&bytes).ok().and_then(|document| document.strip_suffix("</Error>")) {
@@ -28,7 +28,9 @@ impl RequestId {
                 true => tracing::warn!(%status, ?error, "a request has failed"),
                 false => tracing::debug!(%status, ?error, "a request was refused"),
             }
-            *response.body_mut() = format!("{error}<RequestId>{}</RequestId></Error>", self.0).into();
+            let is_malformed = error.contains("<Code>AuthorizationHeaderMalformed<");
+            let region = if is_malformed { format!("<Region>{}</Region>", crate::REGION) } else { String::new() };
+            *response.body_mut() = format!("{error}{region}<RequestId>{}</RequestId></Error>", self.0).into();
         }
         response
     }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use hyper::{HeaderMap, header::AUTHORIZATION};
-use s3s::{S3Result, s3_error};
+use s3s::{S3Result, region::Region, s3_error};
 
 use super::allowed::lists;
 
@@ -46,6 +46,7 @@ impl Signature {
                     s3_error!(InvalidRequest, "this way of signing is not supported; use AWS4-HMAC-SHA256")
                 })?;
                 let list = list_in(fields).ok_or_else(|| s3_error!(AuthorizationHeaderMalformed))?;
+                check_region(fields)?;
                 signed_headers(list, headers).map(Self::V4InHeader)
             }
             _ => Err(s3_error!(InvalidArgument, "the request is signed in more than one way")),
@@ -76,6 +77,15 @@ fn list_in(fields: &str) -> Option<&str> {
     };
     let is_whole = credential.starts_with("Credential=") && signature.starts_with("Signature=");
     list.strip_prefix("SignedHeaders=").filter(|_| is_whole)
+}
+
+/// `s3s` verifies no region such as s3cmd's `US`. This is AWS's answer to a wrong one, upon which clients sign again.
+fn check_region(fields: &str) -> S3Result<()> {
+    let region = fields.split('/').nth(2).unwrap_or_default();
+    match region.is_empty() || region.parse::<Region>().is_ok() {
+        true => Ok(()),
+        false => Err(s3_error!(AuthorizationHeaderMalformed, "a region has only small letters, digits and hyphens")),
+    }
 }
 
 /// Accepts a list only if `s3s` will put exactly these headers into the signature, each of them once.

@@ -16,7 +16,7 @@ use crate::{
     caller::Caller,
     errors::{InS3Terms, conflict},
     names::UploadName,
-    object::Object,
+    object::{Object, description::FirstDescription},
     record::Record,
 };
 
@@ -50,7 +50,7 @@ impl Record for State {
 /// The first format of a record with a claim. One without is a bare [`Upload`]. Both are only read.
 #[derive(Serialize, Deserialize)]
 struct Claimed {
-    upload: Upload,
+    upload: Upload<FirstDescription>,
     owner: Serial,
     request: RequestName,
 }
@@ -84,8 +84,8 @@ impl Recorded {
     pub fn of(root: Root) -> Option<Self> {
         let old = |upload, owner, claim| State { upload, owner, claim, began_on: BeganOn::NotRecorded };
         let state = State::of(&root)
-            .or_else(|| Claimed::of(&root).map(|it| old(it.upload, it.owner, Some(it.request))))
-            .or_else(|| Upload::of(&root).map(|upload| old(upload, root.token, None)))?;
+            .or_else(|| Claimed::of(&root).map(|it| old(it.upload.into(), it.owner, Some(it.request))))
+            .or_else(|| Upload::of(&root).map(|upload| old(upload.into(), root.token, None)))?;
         Some(Self { state, root })
     }
 
@@ -160,5 +160,19 @@ impl<'a> Claimant<'a> {
         let claimed = State { claim: Some(request), ..self.recorded.state.clone() };
         *self.version.lock() = self.recorded.replace(caller, self.version(), &claimed).await?;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::checksum::Algorithm;
+
+    #[test]
+    fn an_upload_that_the_first_release_began_is_read() {
+        let metadata = [&b"gvu\x01"[..], &[0; 21], b"\x01\x01a\x01b\0\0\0\0\0\0\x01\x04\x01"].concat().into();
+        let upload = Recorded::of(Root { metadata, ..Root::blank("upload".parse().unwrap()) }).unwrap().state.upload;
+        assert_eq!(upload.description.tags, [("a".into(), "b".into())]);
+        assert!(upload.algorithm == Some(Algorithm::Sha256) && upload.is_composite);
     }
 }

@@ -21,7 +21,12 @@ use crate::{
     checksum::Algorithm,
     errors::{InS3Terms, MAX_ATTEMPTS, conflict},
     names::{self, UploadName},
-    object::{Object, description::Description, lock::Protection, write::Draft},
+    object::{
+        Object,
+        description::{Description, FirstDescription},
+        lock::Protection,
+        write::Draft,
+    },
     record::{Record, now_ms},
 };
 
@@ -29,15 +34,21 @@ const PARTS_AT_ONCE: usize = 64;
 
 /// The object's metadata and lock, as given when the upload began.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Upload {
-    description: Description,
+pub struct Upload<Described = Description> {
+    description: Described,
     protection: Protection,
     algorithm: Option<Algorithm>,
     /// Whether the object's checksum is to be computed from its parts' checksums, rather than from its data.
     is_composite: bool,
 }
 
-impl Record for Upload {
+impl From<Upload<FirstDescription>> for Upload {
+    fn from(Upload { description, protection, algorithm, is_composite }: Upload<FirstDescription>) -> Self {
+        Self { description: description.into(), protection, algorithm, is_composite }
+    }
+}
+
+impl Record for Upload<FirstDescription> {
     const MAGIC: &[u8; 4] = b"gvu\x01";
 }
 

@@ -60,6 +60,27 @@ pub struct Description {
     pub part_digests: Vec<u8>,
 }
 
+/// A [`Description`] as 0.1.0 wrote it. Within an upload's record, other fields follow where `part_digests` would be.
+#[derive(Serialize, Deserialize)]
+pub struct FirstDescription {
+    is_delete_marker: bool,
+    naming: Naming,
+    etag: Digest,
+    checksum: Option<Checksum>,
+    headers: Vec<(String, Bytes)>,
+    tags: Vec<(String, String)>,
+    holds: Holds,
+    parts: Vec<(u16, u64)>,
+    upload: Option<Completion>,
+}
+
+impl From<FirstDescription> for Description {
+    fn from(first: FirstDescription) -> Self {
+        let FirstDescription { is_delete_marker, naming, etag, checksum, headers, tags, holds, parts, upload } = first;
+        Self { is_delete_marker, naming, etag, checksum, headers, tags, holds, parts, upload, part_digests: Vec::new() }
+    }
+}
+
 /// Stored as one string: the id, and then a space and the incarnation if there is one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(from = "String", into = "String")]
@@ -196,6 +217,10 @@ impl Description {
         if self.parts.len() > MAX_RUNS {
             self.parts.clear();
         }
+    }
+
+    pub fn has_dropped_its_parts(&self) -> bool {
+        self.etag.parts > 1 && self.parts.is_empty()
     }
 
     /// Call this last, since it takes only the room that is left.

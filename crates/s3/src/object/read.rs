@@ -150,12 +150,17 @@ fn select(object: &Object, range: Option<s3s::dto::Range>, part: Option<i32>) ->
         (None, None) => Ok(None),
         (Some(_), Some(_)) => Err(s3_error!(InvalidRequest, "ask for a range or for a part, not for both")),
         (Some(range), None) => Ok(Some(range.check(bytes)?).filter(|range| !range.is_empty())),
+        (None, Some(_)) if object.description.has_dropped_its_parts() => Err(parts_not_kept()),
         (None, Some(number)) => match number.try_into().ok().and_then(|it| object.description.part(it, bytes)) {
             Some(_) if bytes == 0 => Ok(None),
             Some(part) if !part.is_empty() => Ok(Some(part)),
             _ => Err(unlisted("InvalidPartNumber", StatusCode::RANGE_NOT_SATISFIABLE, "there is no such part")),
         },
     }
+}
+
+fn parts_not_kept() -> S3Error {
+    s3_error!(NotImplemented, "this object's parts had too many different sizes to be kept; ask for a range")
 }
 
 pub fn length(bytes: u64) -> i64 {
@@ -184,9 +189,9 @@ pub async fn attributes(caller: &Caller, input: GetObjectAttributesInput) -> S3R
 fn page_of_parts(object: &Object, input: &GetObjectAttributesInput) -> S3Result<GetObjectAttributesParts> {
     let total = i32::from(object.description.etag.parts);
     let counted = GetObjectAttributesParts { total_parts_count: Some(total), ..Default::default() };
-    if total > 1 && object.description.parts.is_empty() {
+    if object.description.has_dropped_its_parts() {
         return match input.max_parts.or(input.part_number_marker) {
-            Some(_) => Err(s3_error!(NotImplemented, "this object's parts have too many different sizes to be listed")),
+            Some(_) => Err(parts_not_kept()),
             None => Ok(counted),
         };
     }
@@ -210,4 +215,20 @@ fn page_of_parts(object: &Object, input: &GetObjectAttributesInput) -> S3Result<
         next_part_number_marker: (end > start).then_some(end),
         ..counted
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use gridvault_api::Root;
+
+    use super::*;
+
+    #[test]
+    fn an_object_whose_parts_were_not_kept_is_not_its_own_first_part() {
+        let sizes = Vec::from_iter(1..=130);
+        let mut object = Object::from(Root { bytes: sizes.iter().sum(), ..Root::blank("b/o".parse().unwrap()) });
+        object.description.etag.parts = 130;
+        object.description.set_parts(&sizes);
+        assert_eq!(select(&object, None, Some(1)).unwrap_err().code(), &s3s::S3ErrorCode::NotImplemented);
+    }
 }
