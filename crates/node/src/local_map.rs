@@ -66,6 +66,11 @@ impl LocalMap {
         drop(timeout_at(at + NEWS_ARRIVES_WITHIN, self.newer_than(version)).await);
     }
 
+    /// Waits for a map that has come from another process, which therefore speaks this release's protocol.
+    pub async fn until_news(&self) {
+        self.wait_until(|map| self.recovered.lock().is_none_or(|(version, _)| map.version > version)).await;
+    }
+
     /// Whether a disk had a map, so that the node has been part of the grid before this start.
     pub fn was_recovered(&self) -> bool {
         self.recovered.lock().is_some()

@@ -36,6 +36,21 @@ fn clocks_that_are_ahead_at_the_first_start_after_an_upgrade_end_no_lock() {
     assert!(grid.run("rm locked/at-once").exits(77).stderr.contains("clock --confirm"));
 }
 
+#[test]
+fn a_node_that_is_upgraded_alone_leaves_its_disk_in_the_old_format() {
+    let grid = unpacked("c8cf75b0");
+    let identity = || fs::read(grid.path("grid/data/node-03/disk-1/identity")).unwrap();
+    let before = identity();
+    grid.shell(
+        "gridvault node run --name node-03 --disk grid/data/node-03/disk-1 --insecure --coordinator 127.0.0.1:0 \
+             --peer-listen 127.0.0.1:0 --gateway-listen 127.0.0.1:0 2>lone.log &
+         until grep -q 'cannot register' lone.log; do kill -0 $! || { cat lone.log >&2; exit 1; }; sleep 0.1; done
+         sleep 2; kill $!; wait",
+    )
+    .succeeds();
+    assert_eq!(identity(), before);
+}
+
 /// Disk format 10, with stripes, 8+4, secrets, deltas and the record of jobs.
 #[test]
 fn a_grid_of_c8cf75b0_opens_whole() {

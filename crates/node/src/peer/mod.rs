@@ -39,6 +39,7 @@ mod trim;
 
 use std::{io, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use gridvault_platform::{Disk, Files};
 use gridvault_protocol::map::{Map, Supernode};
 use gridvault_wire::{Fault, peer::Shard};
@@ -110,9 +111,10 @@ impl Peer {
         .await?;
         let volume = store.volume.clone();
         let load = move |_: &dyn Files| {
-            io::Result::Ok((Arc::new(SavedMap::load(&volume)?), Arc::new(Replicas::load(&volume, &promises)?)))
+            let (saved_map, replicas) = (SavedMap::load(&volume)?, Replicas::load(&volume, &promises)?);
+            io::Result::Ok((Arc::new(saved_map), Arc::new(replicas), volume.has_an_older_format()))
         };
-        let (saved_map, replicas) = store.disk.run(load).await.inspect_err(|_| tasks.end())?;
+        let (saved_map, replicas, is_older) = store.disk.run(load).await.inspect_err(|_| tasks.end())?;
         let map = saved_map.latest();
         if node.map.current().is_ok_and(|known| map.as_ref().is_some_and(|map| known.grid != map.grid)) {
             tasks.end();
@@ -128,9 +130,12 @@ impl Peer {
         let log_scrubber = Arc::new(LogScrubber::new(node, &store, &replicas, &checkpoints));
         let deputy = Arc::new(Deputy::new(node, &store, &replicas, &reads));
         tasks.spawn(deputy.clone().keep_forgetting());
-        tasks.spawn(saved_map.clone().keep_up_to_date(store.clone(), node.map.clone(), cuts));
+        let converted = convert(store.clone(), node.map.clone(), is_older).boxed().shared();
+        let saving = saved_map.clone().keep_up_to_date(store.clone(), node.map.clone(), cuts);
+        tasks.spawn(converted.clone().then(|()| saving));
         tasks.spawn(sweeper.clone().run());
-        tasks.spawn(rewrite_own_files(store.clone(), replicas.clone(), node.map.clone()));
+        let rewriting = rewrite_own_files(store.clone(), replicas.clone(), node.map.clone());
+        tasks.spawn(converted.then(|()| rewriting));
         Ok(Arc::new(Self {
             terms: Arc::new(Terms::new(node, &store, &replicas, &saved_map, &checks, &sweeper)),
             log_reader: LogReader::new(node, &store, &replicas, &reads),
@@ -155,6 +160,16 @@ impl Peer {
     pub async fn unmount(&self) {
         self.tasks.end();
         self.store.quiesce().await;
+    }
+}
+
+/// Brings an older disk to this release's format, once the grid is known to run it. A node that was upgraded alone can
+/// still go back. The disk joins no term before it has saved a newer map, which waits for this.
+async fn convert(store: Arc<Store>, map: Arc<LocalMap>, is_older: bool) {
+    if is_older {
+        map.until_news().await;
+        // A failure is remembered by the volume.
+        drop(store.refresh().await);
     }
 }
 

@@ -11,8 +11,8 @@ use super::{ChainFile, Edit, FileName, MAX_WHOLE_BYTES, Reason, Store, Volume};
 
 /// Raised with every change to the files that an older node would misread.
 const FORMAT: u32 = 11;
-/// The formats since this one have only added kinds of file and record. A disk in any of them is brought up to date as it
-/// is mounted.
+/// The formats since this one have only added kinds of file and record. A disk in any of them is brought up to date once
+/// its node has a map from this release.
 const OLDEST_FORMAT: u32 = 5;
 /// The files `identity` and `generation` are never longer than this.
 const MAX_IDENTITY_BYTES: u64 = 64;
@@ -52,6 +52,13 @@ pub fn read_identity(volume: &Volume) -> io::Result<Option<DiskId>> {
         OtherVersion::check("the disk's format", format, FORMAT)?;
     }
     Ok(frame::decode_either(&bytes).ok().map(|Identity { disk, .. }| disk))
+}
+
+impl Volume {
+    pub fn has_an_older_format(&self) -> bool {
+        self.salvage_all(FileName::Identity)
+            .is_ok_and(|file| frame::decode_either(&file.bytes).is_ok_and(|it: u32| it < FORMAT))
+    }
 }
 
 /// The contents of each chain's promise file, which may be corrupt only on a disk that has failed.
