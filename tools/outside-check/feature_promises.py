@@ -1,6 +1,7 @@
 """The judge's part for the features of a service: which entries test each promise, and what breaks it."""
 
 from collections.abc import Callable
+from itertools import pairwise
 
 from history import NEVER, History
 from record import Entry
@@ -87,6 +88,15 @@ def tenants(entries: list[Entry], history: History) -> Promises:
             for key, version, _ in listing["listed"]
         )
 
+    def is_governed(put: Entry) -> bool:
+        """Frequent statuses show one coordinator, and every supernode writable, from well before it to its end."""
+        since, until = put["start"] - 10, put["end"] + 3
+        seen = [e for e in of(entries, "status") if e["end"] > since and e["start"] < until]
+        times = sorted([since, until, *(e["end"] for e in seen)])
+        governors = {e.get("governor") for e in seen}
+        is_watched = all(later - earlier < 3 for earlier, later in pairwise(times))
+        return is_watched and len(governors) == 1 and None not in governors and put["phase"] != "abandon"
+
     def misjudged(put: Entry) -> object:
         """It got in beyond the documented bound, or was refused though all that could be stored left it room."""
         earlier = [e for e in capped if e["start"] < put["start"]]
@@ -96,11 +106,11 @@ def tenants(entries: list[Entry], history: History) -> Promises:
                 e["size"] for e in earlier if (e["gone"] if e["exit"] == 0 else e["end"]) > collected or e["exit"] == 75
             )
             return (held + put["size"]) * 1.02 < terms["quota"]
-        ungoverned = any(
+        amid_faults = any(
             e["end"] + 10 > put["start"] and e["start"] < put["end"] for e in of(entries, "fault", "excuse")
         )
         held = sum(e["size"] for e in earlier if e["known"] + 2 < put["start"] and e["maybe_gone"] > put["end"])
-        return put["exit"] == 0 and held > terms["quota"] + (4 << 20) and not ungoverned
+        return put["exit"] == 0 and held > terms["quota"] + (4 << 20) and (not amid_faults or is_governed(put))
 
     def miscounts(usage: Entry) -> bool:
         found, sizes = usage["found"], [size for _, size in usage["sizes"]]
