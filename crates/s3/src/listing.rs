@@ -211,7 +211,7 @@ struct History {
 
 impl History {
     /// Over `most` of the versions before this one, or all of them, without reading the others. `None` if one of them was
-    /// written as "null", since what it is called depends on the others.
+    /// written as "null", since what it is called depends on the others, or if one is a late copy.
     async fn below(caller: &Caller, key: &Key, version: Version, most: usize) -> S3Result<Option<Self>> {
         let latest = caller.client.look_up(key, None).await.if_found()?.map(|root| root.order());
         let mut history = Self { latest, ..Self::default() };
@@ -224,14 +224,31 @@ impl History {
                 limit: (most + 1 - history.versions.len()) as u32,
                 ..ListRequest::default()
             };
-            let mut older = caller.client.list_page(&request).await.s3()?.roots;
+            let older = caller.client.list_page(&request).await.s3()?.roots;
             if older.is_empty() {
                 break;
             }
-            older.sort_by_key(Root::order);
+            if older.iter().any(|root| root.behind.is_some()) {
+                return Ok(None);
+            }
             older.into_iter().rev().for_each(|root| history.versions.push_front(root.into()));
         }
         Ok(Some(history).filter(|it| !it.versions.iter().any(|object| object.description.is_null())))
+    }
+}
+
+/// Where the next page begins, even if this version is deleted before that. So it is a number and never "null", and that of
+/// a late copy is followed by its place.
+fn marker_of(root: &Root) -> String {
+    let place = root.behind.map(|Behind { version, rank }| format!(".{version}.{rank}"));
+    format!("{}{}", root.version, place.unwrap_or_default())
+}
+
+/// The [`Root::order`] in the marker of a late copy.
+fn place_in(marker: &str) -> S3Result<(Behind, Version)> {
+    match marker.split('.').map(str::parse).collect::<Result<Vec<u64>, _>>().as_deref() {
+        Ok(&[own, version, rank]) => Ok((Behind { version: Version(version), rank }, Version(own))),
+        _ => Err(s3_error!(InvalidArgument, "that is not a version's marker")),
     }
 }
 
@@ -240,8 +257,8 @@ struct VersionPage {
     versions: Vec<ObjectVersion>,
     markers: Vec<DeleteMarkerEntry>,
     folders: Vec<CommonPrefix>,
-    /// The last entry's key and version.
-    last: Option<(String, Option<Version>)>,
+    /// The last entry's key, and the [`marker_of`] its version.
+    last: Option<(String, Option<String>)>,
     is_truncated: bool,
 }
 
@@ -250,7 +267,7 @@ impl VersionPage {
         Self { room, versions: Vec::new(), markers: Vec::new(), folders: Vec::new(), last: None, is_truncated: false }
     }
 
-    fn make_room(&mut self, query: &Query, key: &str, version: Option<Version>) -> bool {
+    fn make_room(&mut self, query: &Query, key: &str, version: Option<String>) -> bool {
         self.is_truncated = !self.room.take(key);
         if !self.is_truncated {
             self.last = Some((query.name(key).to_owned(), version));
@@ -261,7 +278,7 @@ impl VersionPage {
     fn add(&mut self, query: &Query, history: History, owner: &Owner) {
         for object in history.versions.into_iter().rev() {
             let root = &object.root;
-            if !self.make_room(query, root.key.as_str(), Some(root.version)) {
+            if !self.make_room(query, root.key.as_str(), Some(marker_of(root))) {
                 return;
             }
             let version_id = Some(if history.nulls > 1 { root.version.to_string() } else { object.version_id() });
@@ -297,6 +314,7 @@ pub async fn versions(caller: &Caller, input: ListObjectVersionsInput) -> S3Resu
         Some(NULL) => {
             Object::null_version(caller, &names::object(&input.bucket, &marker)?).await?.map(|it| it.root.order())
         }
+        Some(late) if late.contains('.') => Some(place_in(late)?),
         Some(number) => {
             let (key, version) = (names::object(&input.bucket, &marker)?, parse_version(number)?);
             let marked = caller.client.look_up(&key, Some(version)).await.if_found()?;
@@ -306,6 +324,8 @@ pub async fn versions(caller: &Caller, input: ListObjectVersionsInput) -> S3Resu
     let (marked, mut page) = (query.key(&marker), VersionPage::new(query.room()));
     let is_in_no_folder = |rest: &str| query.delimiter.is_empty() || !rest.contains(&query.delimiter);
     let rest = match below.filter(|_| marker.strip_prefix(&query.prefix).is_some_and(is_in_no_folder)) {
+        // The grid can tell a late copy's place only while that exists.
+        Some((behind, version)) if behind.version != version => None,
         Some((_, version)) => {
             History::below(caller, &names::object(&input.bucket, &marker)?, version, query.most).await?
         }
@@ -350,9 +370,7 @@ pub async fn versions(caller: &Caller, input: ListObjectVersionsInput) -> S3Resu
         version_id_marker: Some(input.version_id_marker.unwrap_or_default()),
         is_truncated: Some(next_key.is_some()),
         next_key_marker: next_key.and_then(|name| query.encoded(&name)),
-        // Always a number and never "null", so that the marker still works if its version is deleted before the next
-        // page.
-        next_version_id_marker: next_version.flatten().map(|version| version.to_string()),
+        next_version_id_marker: next_version.flatten(),
         versions: Some(page.versions),
         delete_markers: Some(page.markers),
         common_prefixes: Some(page.folders),

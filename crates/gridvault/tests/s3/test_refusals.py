@@ -190,6 +190,11 @@ class Names(ByHand):
     def test_a_region_that_cannot_be_verified_is_answered_with_one_that_can(self):
         self.assertEqual(self.get("a", by=connect({**os.environ, "AWS_REGION": "US"})), b"precious")
 
+    def test_a_bucket_without_a_record_exists_for_a_token_whose_own_folder_is_empty(self):
+        self.bucket += "-2"
+        gridvault("put", f"{self.bucket}/db2/dump", data=b"backup")
+        self.put("db1/dump", by=connect(new_token("--role", "write", "--domain", "default", "--prefix", f"{self.bucket}/db1/")[2]))
+
     def assert_hosts_refused(self, *hosts):
         self.assert_refused("InvalidRequest", [(line, b"", {"Host": host}) for host in hosts for line in ["PUT /a", "DELETE /a", "GET /a"]])
 

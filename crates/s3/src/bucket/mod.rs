@@ -204,7 +204,7 @@ async fn find(caller: &Caller, bucket: &str) -> S3Result<(Option<Settings>, Opti
     if let Some(Recorded { settings, version, stage }) = Recorded::look_up(caller, bucket).await? {
         return Ok(((stage != Stage::Deleted).then_some(settings), Some(version)));
     }
-    let key = first_key(&caller.client, caller.narrowed(format!("{bucket}/"))).await?;
+    let key = first_key(&caller.domain_client, format!("{bucket}/")).await?;
     Ok((key.map(|root| Settings { created_ms: root.time_ms, ..Settings::default() }), None))
 }
 

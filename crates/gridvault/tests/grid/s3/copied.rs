@@ -93,3 +93,20 @@ fn deleting_the_copy_of_an_object_that_was_written_alone_uncovers_no_older_one()
     first.run("--config second.toml sync --to grid/client.toml").succeeds();
     here.run("aws s3 rm s3://dumps/db; grep 404 <(aws s3api head-object --bucket dumps --key db 2>&1)");
 }
+
+#[test]
+fn a_page_of_versions_goes_on_after_a_late_copy_that_has_been_deleted() {
+    let (first, second) = (Grid::up("--nodes 12"), Grid::up("--nodes 12"));
+    std::fs::copy(second.path("grid/client.toml"), first.path("second.toml")).unwrap();
+    let listed = Shell::new(&first).run(
+        "for night in 1 2 3 4; do gridvault put dumps/db -- echo $night; done >&2
+         gridvault sync --to second.toml >&2
+         for night in 1 2 3; do gridvault rm dumps/db --version $night; done >&2
+         gridvault --config second.toml sync --to grid/client.toml >&2
+         page() { aws s3api list-object-versions --bucket dumps --max-keys 2 --no-paginate --output text \"$@\"; }
+         marker=$(page --query NextVersionIdMarker)
+         gridvault rm dumps/db --version 7 >&2
+         page --key-marker db --version-id-marker $marker --query 'Versions[].VersionId'",
+    );
+    assert_eq!(listed, "6\t5\n");
+}
