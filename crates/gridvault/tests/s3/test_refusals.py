@@ -195,6 +195,12 @@ class Names(ByHand):
         gridvault("put", f"{self.bucket}/db2/dump", data=b"backup")
         self.put("db1/dump", by=connect(new_token("--role", "write", "--domain", "default", "--prefix", f"{self.bucket}/db1/")[2]))
 
+    def test_an_overwrite_uses_none_of_a_tokens_room_for_refusals(self):
+        small = connect(new_token("--role", "write", "--domain", "default", "--room", "16KiB")[2])
+        for _ in range(20):
+            with self.refused("PreconditionFailed"):
+                self.put("a", by=small, Metadata={"note": "x" * 1900}, Headers={"If-None-Match": "*"})
+
     def assert_hosts_refused(self, *hosts):
         self.assert_refused("InvalidRequest", [(line, b"", {"Host": host}) for host in hosts for line in ["PUT /a", "DELETE /a", "GET /a"]])
 

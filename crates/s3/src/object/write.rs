@@ -116,12 +116,9 @@ impl Draft {
         // If the old version cannot be deleted, it stays as an older version, and the write goes ahead.
         let mut may_delete = caller.grant.role >= Role::Write;
         for attempt in 0..MAX_ATTEMPTS {
-            // First assume that the key is new, as most are. A wrong guess only costs a conflict and a retry.
-            // For a large object, that would be a second wait for the grid's check.
-            let is_known = self.on_top_of.is_some()
-                || receipt.subtree.bytes > api::SMALL_WRITE_BYTES as u64
-                || !matches!(self.condition, WriteCondition::Anything | WriteCondition::Nothing);
-            let newest = if attempt > 0 || is_known { Object::look_up(caller, &self.key, None).await? } else { None };
+            // To guess that the key is new would spare this, but a token has only so much room for refusals.
+            let newest_matters = is_conditional || bucket.versioning != Versioning::Enabled;
+            let newest = if newest_matters { Object::look_up(caller, &self.key, None).await? } else { None };
             let version = newest.as_ref().map(|object| object.root.version);
             if self.on_top_of.as_ref().is_some_and(|(expected, _)| Some(*expected) != version) {
                 break;
