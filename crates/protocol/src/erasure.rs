@@ -3,6 +3,7 @@
 //! The code is systematic, over GF(2^8), with ISA-L's Cauchy matrix. The compressed bytes are padded with zeros and cut
 //! into nine or eight equal columns, from which the parity columns are computed. A fragment is a column and its checksum.
 
+mod salvage;
 mod stored;
 mod stripe;
 
@@ -18,7 +19,10 @@ use rusty_erasure::{Coder, DecodePlan, Matrix};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-pub use self::stripe::{MAX_STRIPE_LENGTH, Piece, Remains, Stripe, encode_stripe, likeliest_copy};
+pub use self::{
+    salvage::Remains,
+    stripe::{MAX_STRIPE_LENGTH, Piece, Stripe, encode_stripe, likeliest_copy},
+};
 use crate::SLOTS;
 
 pub(crate) const CHECKSUM_BYTES: usize = 4;

@@ -52,7 +52,7 @@ impl BlockReader {
             let (share, location) = wanted[indexes[0]];
             let content = self.gather_contents(shares[share].0, &[location], purpose, progress).await.remove(0);
             let payloads = Vec::from_iter(indexes.iter().map(|index| wanted[*index].1.payload));
-            let found = self.host.compute_bulk(move || blocks_in(content, &payloads)).await;
+            let found = self.host.compute_bulk(move || blocks_in(content, location.offset, &payloads)).await;
             indexes.into_iter().zip(found).for_each(|(index, block)| blocks[index] = block);
         }
         let verified = |(block, (_, at)): (Result<Option<_>, _>, (_, Location))| block?.ok_or_else(|| all_corrupt(&at));
@@ -100,11 +100,15 @@ fn assemble(
 }
 
 /// Takes blocks out of their stripe's content, or else out of what is left of the stripe.
-fn blocks_in(content: Result<Bytes, Shortfall>, payloads: &[Payload]) -> Vec<Result<Option<Compressed>, Shortfall>> {
+fn blocks_in(
+    content: Result<Bytes, Shortfall>,
+    offset: u32,
+    payloads: &[Payload],
+) -> Vec<Result<Option<Compressed>, Shortfall>> {
     match content {
         Ok(content) => payloads.iter().map(|payload| Ok(payload.block_in(content.clone()))).collect(),
         Err(mut shortfall) => {
-            let salvaged = shortfall.remains.take().unwrap_or_default().salvage(payloads);
+            let salvaged = shortfall.remains.take().unwrap_or_default().salvage(offset, payloads);
             salvaged.into_iter().map(|block| block.map(Some).ok_or_else(|| shortfall.clone())).collect()
         }
     }

@@ -70,46 +70,8 @@ pub fn likeliest_copy(copies: &Bytes, length: u32) -> Option<Bytes> {
     best.map(|copy| copies.slice_ref(copy))
 }
 
-fn count_zeros(bytes: &[u8]) -> usize {
+pub(super) fn count_zeros(bytes: &[u8]) -> usize {
     bytes.iter().filter(|byte| **byte == 0).count()
-}
-
-/// What is left of a stripe with too few good fragments. A corrupt one is still right in most places.
-#[derive(Clone, Debug, Default)]
-pub struct Remains {
-    pub good: [Option<Bytes>; SLOTS],
-    corrupt: [Option<Bytes>; SLOTS],
-}
-
-impl Remains {
-    /// Keeps the least blank of a slot's fragments, and none that is only a hole.
-    pub fn add_corrupt(&mut self, slot: usize, fragment: Bytes) {
-        if count_zeros(&fragment) < self.corrupt[slot].as_deref().map_or(fragment.len(), count_zeros) {
-            self.corrupt[slot] = Some(fragment);
-        }
-    }
-
-    /// Decodes with each choice of corrupt fragments in turn, and keeps the blocks that match their digests.
-    pub fn salvage(&self, wanted: &[Payload]) -> Vec<Option<Compressed>> {
-        let mut blocks = vec![None; wanted.len()];
-        let Some(stripe) = wanted.first() else { return blocks };
-        let lacking = stripe.fragments_needed().saturating_sub(self.good.iter().flatten().count());
-        let is_usable = |slot: &usize| self.good[*slot].is_none() && self.corrupt[*slot].is_some();
-        let usable: u32 = (0..SLOTS).filter(is_usable).map(|slot| 1 << slot).sum();
-        let mut earlier = None;
-        for choice in (0..=usable).filter(|choice| choice & !usable == 0 && choice.count_ones() as usize == lacking) {
-            let pick = |slot: usize| if choice >> slot & 1 == 1 { &self.corrupt } else { &self.good }[slot].clone();
-            let Some(content) = stripe.unverified_content(&std::array::from_fn(pick)) else { continue };
-            for (block, payload) in blocks.iter_mut().zip(wanted).filter(|(block, _)| block.is_none()) {
-                *block = payload.block_in(content.clone()).or_else(|| payload.splice(earlier.as_ref()?, &content));
-            }
-            earlier = Some(content);
-            if blocks.iter().all(Option::is_some) {
-                break;
-            }
-        }
-        blocks
-    }
 }
 
 impl Payload {
@@ -127,16 +89,6 @@ impl Payload {
         // Even one piece is copied, or the block would keep a whole reply or stripe in memory.
         let bytes = pieces.concat();
         (xxh3_64(&bytes) == self.digest).then(|| self.block_of(bytes.into()))
-    }
-
-    /// Two decodings of the stripe may each be wrong in a different part of this block. Cuts them in the longest stretch
-    /// between two of their differences, and tries the head of each with the tail of the other.
-    fn splice(&self, one: &Bytes, other: &Bytes) -> Option<Compressed> {
-        let place = self.place_in_stripe().filter(|place| place.end <= one.len())?;
-        let differences = Vec::from_iter(place.clone().filter(|at| one[*at] != other[*at]));
-        let cut = differences.windows(2).max_by_key(|pair| pair[1] - pair[0])?[1];
-        let join = |head: &Bytes, tail: &Bytes| self.join(&[head.slice(place.start..cut), tail.slice(cut..place.end)]);
-        join(one, other).or_else(|| join(other, one))
     }
 
     /// The block's bytes among the stripe's content.
@@ -231,38 +183,6 @@ mod tests {
             let (other, _) = encode_stripe(&blocks, encoded.payload.parity);
             assert!((0..SLOTS).all(|slot| !payloads[1].verifies(slot, other.fragment(slot))));
         }
-    }
-
-    #[test]
-    fn every_block_is_salvaged_unless_the_rot_in_too_many_fragments_lies_beside_it() {
-        let blocks = Vec::from_iter((1..=180).map(|byte| Compressed::raw(vec![byte; 90].into())));
-        let (encoded, payloads) = encode_stripe(&blocks, Parity::Three);
-        // The blocks begin 126 bytes apart. Of the first four columns, only one begins within a block.
-        for (rotten, apart, lost) in [(4, 126, 0), (12, 126, 0), (4, 0, 1)] {
-            let mut remains = Remains::default();
-            for slot in 0..SLOTS {
-                let mut fragment = encoded.fragment(slot).to_vec();
-                remains.good[slot] = (slot >= rotten).then(|| fragment.clone().into());
-                fragment[slot * apart] ^= 1;
-                remains.add_corrupt(slot, fragment.into());
-            }
-            let salvaged = remains.salvage(&payloads);
-            assert!(salvaged.iter().zip(&blocks).all(|(it, block)| it.as_ref().is_none_or(|it| it == block)));
-            assert_eq!(salvaged.iter().flatten().count(), blocks.len() - lost);
-        }
-    }
-
-    #[test]
-    fn a_block_is_salvaged_from_ten_fragments_of_which_two_have_rot_in_different_parts_of_it() {
-        let blocks = Vec::from_iter((1..=18).map(|byte| Compressed::raw(vec![byte; 900].into())));
-        let ((encoded, payloads), mut remains) = (encode_stripe(&blocks, Parity::Three), Remains::default());
-        (2..10).for_each(|slot| remains.good[slot] = Some(encoded.fragment(slot).to_vec().into()));
-        for slot in 0..2 {
-            let mut fragment = encoded.fragment(slot).to_vec();
-            fragment[100 + 300 * slot..][..50].fill(0);
-            remains.add_corrupt(slot, fragment.into());
-        }
-        assert_eq!(remains.salvage(&payloads), Vec::from_iter(blocks.into_iter().map(Some)));
     }
 
     #[test]
