@@ -458,6 +458,11 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1900 [False alarms of the status](1900-false-alarms-of-the-status.md)
 - 1901 [Rescuing what four lost disks leave of a stripe](1901-rescuing-what-four-disks-leave-of-a-stripe.md)
 - 1902 [A full grid with lost blocks spreads onto new nodes](1902-a-full-grid-with-lost-blocks-grows.md)
+- 2200 [The repair of 8+4 blocks filled the grid](2200-repair-of-eight-and-four-filled-the-grid.md)
+- 2201 [Whole 8+4 backups were called beyond repair](2201-whole-backups-were-called-beyond-repair.md)
+- 2202 [One flipped bit stopped a container's repair](2202-one-bit-stopped-a-containers-repair.md)
+- 2203 [Conversion to 8+4 filled the grid](2203-conversion-filled-the-grid.md)
+- 2204 [Scattered bits cost a striped block](2204-scattered-bits-cost-a-striped-block.md)
 
 ## Bugs: restores and lookups
 

@@ -43,6 +43,7 @@ pub mod read_ration;
 pub mod region;
 pub mod release;
 pub mod report;
+pub mod rescue;
 pub mod roll_call;
 pub mod round;
 mod rows;

@@ -26,6 +26,7 @@ use crate::{
     manifest::{ContainerId, Location},
     map::{DiskId, Holder, Map, Mount, Slot, Supernode},
     report::{PossibleLoss, Spread, Survey},
+    rescue::{Lengths, Rescue},
     state::{Container, Damage, Entry, State},
 };
 
@@ -134,6 +135,8 @@ impl Room {
 pub struct Held {
     /// How far the file counts: to its end, or to its gap.
     pub length: u32,
+    /// If this is more, the file counts so far for 8+4 blocks. Repair has gone on past 9+3 blocks that it cannot make.
+    pub parity_four: u32,
     /// The scrub pass in which the file was last written or verified, if that was under the present mount.
     pub checked: Option<u64>,
     /// The file dates from before a split, and stays until all supernodes that inherited it have released it.
@@ -152,6 +155,41 @@ impl Held {
     /// How far the file may have fragments.
     fn extent(&self) -> u32 {
         if self.has_gap { u32::MAX } else { self.length }
+    }
+
+    fn length_for(&self, parity: Parity) -> u32 {
+        if parity == Parity::Four { self.length.max(self.parity_four) } else { self.length }
+    }
+
+    pub fn limit(&self) -> Limit {
+        Limit { all: self.length, parity_four: self.parity_four }
+    }
+
+    pub fn reaches(&self, limit: Limit) -> bool {
+        self.length >= limit.all && self.length_for(Parity::Four) >= limit.parity_four
+    }
+}
+
+/// A part of a container: all blocks up to one offset, and the 8+4 blocks up to another, if that is higher.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Limit {
+    pub all: u32,
+    pub parity_four: u32,
+}
+
+impl Limit {
+    pub const NONE: Self = Self { all: u32::MAX, parity_four: 0 };
+
+    pub fn end(self) -> u32 {
+        self.all.max(self.parity_four)
+    }
+
+    pub fn covers(self, location: &Location) -> bool {
+        location.end() <= if location.payload.parity == Parity::Four { self.end() } else { self.all }
+    }
+
+    pub fn union(self, other: Self) -> Self {
+        Self { all: self.all.max(other.all), parity_four: self.parity_four.max(other.parity_four) }
     }
 }
 
@@ -202,27 +240,29 @@ impl Files<'_> {
 
     /// For each slot, the length of the longest file on a disk of at least that state. Repair, which tries any disk,
     /// looks beyond gaps too.
-    fn lengths(&self, least: DiskState) -> [u32; SLOTS] {
-        let length = |held: &Held| if least == DiskState::Dead { held.extent() } else { held.length };
-        std::array::from_fn(|slot| {
-            let heard = self.holdings[slot].heard(&self.supernode.slots[slot], least);
-            heard.filter_map(|(_, inventory)| inventory.containers.get(&self.id)).map(length).max().unwrap_or(0)
-        })
+    fn lengths(&self, least: DiskState) -> Lengths {
+        Lengths([Parity::Three, Parity::Four].map(|parity| {
+            let length =
+                |it: &Held| if least == DiskState::Dead && it.has_gap { u32::MAX } else { it.length_for(parity) };
+            std::array::from_fn(|slot| {
+                let heard = self.holdings[slot].heard(&self.supernode.slots[slot], least);
+                heard.filter_map(|(_, inventory)| inventory.containers.get(&self.id)).map(length).max().unwrap_or(0)
+            })
+        }))
+    }
+
+    /// The working disks that have the blocks of that parity up to `end`.
+    fn holders(&self, parity: Parity, end: u32) -> Spread {
+        self.spread(DiskState::Working, |held| held.length_for(parity) >= end)
     }
 
     /// For each slot, how far a previous owner that works may have the container.
-    fn left_behind(&self) -> [u32; SLOTS] {
+    fn left_behind(&self) -> [Limit; SLOTS] {
         self.holdings.each_ref().map(|slot| {
             let working = slot.previous_owners.iter().filter(|(_, inventory)| inventory.disk == DiskState::Working);
-            working.filter_map(|(_, inventory)| inventory.containers.get(&self.id)).map(Held::extent).max().unwrap_or(0)
+            let files = working.filter_map(|(_, inventory)| inventory.containers.get(&self.id));
+            files.map(|held| Limit { all: held.extent(), ..held.limit() }).fold(Limit::default(), Limit::union)
         })
-    }
-
-    /// Gives the offset up to which so many slots have the container, on disks of at least that state.
-    fn reach(&self, least: DiskState) -> impl Fn(usize) -> u32 + Copy + use<> {
-        let mut lengths = self.lengths(least);
-        lengths.sort_unstable();
-        move |slots| lengths[SLOTS - slots]
     }
 }
 
@@ -230,7 +270,7 @@ impl Files<'_> {
 #[derive(Clone, Copy)]
 struct Blocks {
     end: u32,
-    fragments_needed: usize,
+    parity: Parity,
     count: u32,
 }
 
@@ -256,14 +296,16 @@ pub struct Finding {
     pub sound_blocks: u32,
     /// What each owner has of the part of the container that repair can make.
     pub owners: [Possession; SLOTS],
-    /// The working disks that have all of those blocks.
+    /// The working disks that have the last of those blocks, and all others of its parity.
     pub spread: Spread,
-    /// The working disks that have the 9+3 blocks in reach, if only eight of them have the 8+4 blocks beyond.
-    wider_spread: Option<Box<Spread>>,
+    /// The working disks that have the blocks in reach of each parity, where [`Self::relied_on`] does not stand for them.
+    wider_spreads: Vec<Spread>,
     /// The most fragments that any of those blocks may need.
     fragments_needed: usize,
     /// Set if some of those blocks have too few fragments on working disks.
     pub shortage: Option<Shortage>,
+    /// The log calls some of the container's other blocks lost.
+    has_lost_blocks: bool,
     /// The container is among the newest, which a new mount must verify (R8).
     sampled: bool,
 }
@@ -271,84 +313,58 @@ pub struct Finding {
 /// The blocks of a container that lie beyond its ninth longest file, or the eighth if they are coded 8+4.
 #[derive(Clone, Debug)]
 pub struct Shortage {
-    /// Enough working disks have the container up to this offset. The blocks with data that end beyond it are *out of
-    /// reach*, and are reported missing to writers, as damaged blocks are.
-    pub reach: u32,
-    /// The working disks that have it that far.
+    /// Enough working disks have this much of the container. The other blocks with data are *out of reach*, and are
+    /// reported missing to writers, as damaged blocks are.
+    pub reach: Limit,
+    /// The working disks that have it as far as all blocks are in reach.
     holders: Spread,
-    /// Enough disks of any kind have the container up to this offset, unless they have all its blocks. Repair stops
-    /// there, and so leaves no hole that a later survey could take for a fragment.
+    /// Enough disks of any kind have the container up to this offset, unless they have all its blocks. Beyond it,
+    /// repair makes only the fragments of 8+4 blocks.
     pub repairable: Option<u32>,
-    /// For each slot, how far a previous owner has the container. A move takes that along, though it is too little.
-    left_behind: [u32; SLOTS],
+    /// For each slot, what can be decoded, and what a previous owner has. A move takes that along, though it is too little.
+    fillable: [Limit; SLOTS],
+    /// The files on the disks that answer reads.
+    pub readable: Lengths,
     /// How many blocks are out of reach, but can still be read with the help of failed disks.
     endangered: u64,
     /// How many blocks cannot be read, by the slots that have a fragment of them and the number that they need.
     lost: BTreeMap<([bool; SLOTS], usize), u64>,
-    pub evacuation: Option<Evacuation>,
-    pub remnant: Option<Remnant>,
-}
-
-/// A container's striped blocks that lie wholly in the files that are left, although those are too few to decode.
-#[derive(Clone, Copy, Debug)]
-pub struct Remnant {
-    /// See [`is_in_remnant`].
-    pub files: [u32; SLOTS],
-    /// Of the container that they would make.
-    pub length: u64,
-}
-
-/// Whether the block can be read from `files` of these lengths, but only because it needs no decoding.
-pub fn is_in_remnant(state: &State, address: &Address, location: &Location, files: &[u32; SLOTS]) -> bool {
-    let Location { offset, payload, .. } = location;
-    payload.stripe.is_some()
-        && files.iter().filter(|length| **length >= location.end()).count() < payload.fragments_needed()
-        && payload.pieces().all(|piece| offset + piece.offset + piece.length <= files[usize::from(piece.slot)])
-        && state.index.damage(address).is_none()
-}
-
-/// A container's 8+4 blocks that can be read, although repair stops short of them for want of a 9+3 block.
-#[derive(Clone, Copy, Debug)]
-pub struct Evacuation {
-    /// See [`can_be_evacuated`].
-    pub up_to: u32,
-    /// Of the container that they would make.
-    pub length: u64,
-}
-
-/// Whether the block can be read from the eight files that reach as far as `up_to`, for all that is known.
-pub fn can_be_evacuated(state: &State, address: &Address, location: &Location, up_to: u32) -> bool {
-    location.payload.fragments_needed() == Parity::Four.data_fragments()
-        && location.end() <= up_to
-        && state.index.damage(address).is_none_or(|damage| damage == Damage::Unconfirmed)
+    pub rescue: Rescue,
 }
 
 impl Shortage {
     fn of(files: &Files, blocks: &[Blocks]) -> Option<Self> {
-        let [any, readable, working] =
-            [DiskState::Dead, DiskState::Readable, DiskState::Working].map(|least| files.reach(least));
-        let [repairable, reach] = [any, working].map(|reach| {
-            blocks.iter().filter_map(|it| Some(reach(it.fragments_needed)).filter(|reach| *reach < it.end)).min()
+        let lengths = [DiskState::Dead, DiskState::Readable, DiskState::Working].map(|least| files.lengths(least));
+        let [any, readable, working] = lengths.map(|lengths| {
+            let reaches = [Parity::Three, Parity::Four].map(|parity| lengths.reach(parity));
+            move |parity: Parity| reaches[parity as usize]
         });
-        let (reach, lengths) = (reach?, files.lengths(DiskState::Readable));
+        let [(repairable, repairable_four), (all, parity_four)] = [any, working].map(|reach| {
+            let all = blocks.iter().filter_map(|it| Some(reach(it.parity)).filter(|reach| *reach < it.end)).min();
+            let within = blocks.iter().filter(|it| it.parity == Parity::Four && it.end <= reach(it.parity));
+            (all, within.map(|it| it.end).max().unwrap_or(0))
+        });
+        let (reach, [_, lengths, _]) = (Limit { all: all?, parity_four }, lengths);
         let (mut lost, mut endangered) = (BTreeMap::new(), 0);
-        for &Blocks { end, fragments_needed, count } in blocks.iter().filter(|it| it.end > working(it.fragments_needed))
-        {
-            let sum = match end > readable(fragments_needed) {
-                true => lost.entry((lengths.map(|length| length >= end), fragments_needed)).or_default(),
+        for &Blocks { end, parity, count } in blocks.iter().filter(|it| it.end > working(it.parity)) {
+            let sum = match end > readable(parity) {
+                true => lost.entry((lengths.of(parity).map(|it| it >= end), parity.data_fragments())).or_default(),
                 false => &mut endangered,
             };
             *sum += u64::from(count);
         }
-        let holders = files.spread(DiskState::Working, |held| held.length >= reach);
-        let left_behind = files.left_behind();
-        Some(Self { reach, holders, repairable, left_behind, endangered, lost, evacuation: None, remnant: None })
+        let nine_have_it = reach.all <= working(Parity::Three);
+        let holders = files.holders(if nine_have_it { Parity::Three } else { Parity::Four }, reach.all);
+        let decodable = Limit { all: repairable.unwrap_or(u32::MAX), parity_four: repairable_four };
+        let fillable = files.left_behind().map(|it| it.union(decodable));
+        let rescue = Rescue::default();
+        Some(Self { reach, holders, repairable, fillable, readable: lengths, endangered, lost, rescue })
     }
 }
 
 impl Finding {
     pub fn fragments(&self) -> usize {
-        fragments_in(&self.spread)
+        self.wider_spreads.iter().map(fragments_in).fold(fragments_in(&self.spread), usize::min)
     }
 
     /// Whether any of the container's blocks is out of reach.
@@ -356,10 +372,15 @@ impl Finding {
         self.shortage.is_some()
     }
 
+    /// Whether a rewrite would free the container's files. Blocks that are lost or out of reach keep them (R20).
+    pub fn can_be_emptied(&self) -> bool {
+        !self.is_out_of_reach() && !self.has_lost_blocks
+    }
+
     /// The disks from which the blocks that are in reach would be read, unless no block needs them.
     pub fn relied_on(&self) -> Option<Spread> {
         match &self.shortage {
-            Some(shortage) => (shortage.reach > 0).then_some(shortage.holders),
+            Some(shortage) => (shortage.reach.all > 0).then_some(shortage.holders),
             None => (self.fragments() >= self.fragments_needed).then_some(self.spread),
         }
     }
@@ -369,40 +390,52 @@ impl Finding {
         self.shortage.as_ref()?.repairable
     }
 
-    /// The offset up to which a slot's owner can get its fragments, by decoding or from a previous owner.
-    pub fn fillable(&self, slot: usize) -> u32 {
-        let end = |shortage: &Shortage| Some(shortage.repairable?.max(shortage.left_behind[slot]));
-        self.shortage.as_ref().and_then(end).unwrap_or(u32::MAX).min(self.container.length)
+    /// The part of which a slot's owner can get its fragments, by decoding or from a previous owner.
+    pub fn fillable(&self, slot: usize) -> Limit {
+        let Limit { all, parity_four } = self.shortage.as_ref().map_or(Limit::NONE, |it| it.fillable[slot]);
+        Limit { all: all.min(self.container.length), parity_four: parity_four.min(self.container.length) }
+    }
+
+    /// Whether repair can make any fragment anew.
+    pub fn can_decode(&self) -> bool {
+        (0..SLOTS).all(|slot| self.can_fill(slot))
     }
 
     pub fn can_fill(&self, slot: usize) -> bool {
-        self.repairable().is_none() || self.fillable(slot) > 0
+        self.repairable().is_none() || self.fillable(slot).end() > 0
     }
 
     /// Compares the files with the container's undamaged blocks that have data.
     fn judge(&mut self, files: &Files, blocks: &[Blocks]) {
-        let length = blocks.iter().map(|it| it.end).max().unwrap_or(0);
-        self.fragments_needed = blocks.iter().map(|it| it.fragments_needed).max().unwrap_or(QUORUM);
-        self.spread = files.spread(DiskState::Working, |held| held.length >= length);
-        self.shortage = if self.fragments() < self.fragments_needed { Shortage::of(files, blocks) } else { None };
+        let (length, last) = blocks.iter().map(|it| (it.end, it.parity)).max().unwrap_or_default();
+        self.fragments_needed = blocks.iter().map(|it| it.parity.data_fragments()).max().unwrap_or(QUORUM);
+        (self.spread, self.wider_spreads) = (files.holders(last, length), Vec::new());
+        let is_mixed = self.fragments_needed != last.data_fragments();
+        let may_be_short = is_mixed || self.fragments() < self.fragments_needed;
+        self.shortage = if may_be_short { Shortage::of(files, blocks) } else { None };
         if self.shortage.is_none() && !blocks.is_empty() {
             // A ninth file may have all the 9+3 blocks, and end before the 8+4 ones.
             self.fragments_needed = self.fragments_needed.min(self.fragments());
         }
-        if self.relied_on().is_some_and(|spread| fragments_in(&spread) < QUORUM) {
-            let reach = self.shortage.as_ref().map_or(length, |shortage| shortage.reach);
-            let ends = blocks.iter().filter(|it| it.fragments_needed == QUORUM && it.end <= reach).map(|it| it.end);
-            self.wider_spread =
-                ends.max().map(|end| Box::new(files.spread(DiskState::Working, |held| held.length >= end)));
+        if may_be_short {
+            let reach = self.shortage.as_ref().map_or(Limit { all: length, parity_four: 0 }, |it| it.reach);
+            let ends = blocks.iter().filter(|it| it.parity == Parity::Three && it.end <= reach.all).map(|it| it.end);
+            let nine = ends.max().map(|end| files.holders(Parity::Three, end));
+            let stands_for_them =
+                |it: Spread| fragments_in(&it) >= QUORUM && it == files.holders(Parity::Three, reach.all);
+            let nine = nine.filter(|_| !self.relied_on().is_some_and(stands_for_them));
+            let eight = (reach.parity_four > reach.all).then(|| files.holders(Parity::Four, reach.parity_four));
+            self.wider_spreads = nine.into_iter().chain(eight).collect();
         }
 
         let (id, sampled) = (self.id, self.sampled);
         self.owners = std::array::from_fn(|slot| {
-            let length = if self.can_fill(slot) { self.fillable(slot) } else { self.container.length };
+            let whole = Limit { all: self.container.length, parity_four: 0 };
+            let limit = if self.can_fill(slot) { self.fillable(slot) } else { whole };
             let holdings = &files.holdings[slot];
             let previous_owner_may_have_it = holdings.previous_owners.iter().any(|(_, it)| it.file(id, 0).is_some())
                 || holdings.previous_owners.len() < files.supernode.slots[slot].previous_owners.len();
-            match holdings.answering().and_then(|owner| owner.file(id, length)) {
+            match holdings.answering().and_then(|owner| owner.file(id, 0)).filter(|held| held.reaches(limit)) {
                 None => Possession::Lacks,
                 // R11: a previous owner is released only for a copy that has been verified.
                 Some(Held { checked: None, has_side_files, .. })
@@ -422,8 +455,10 @@ impl Finding {
 /// This reads no index entry, so it takes every block to lie at the end of its container, and to have the least parity
 /// of any in the supernode. If a finding then has a shortage, [`compare_blocks`] says how much of that is true.
 pub fn compare(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<Finding> {
+    let lost = state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost);
+    let with_losses = BTreeSet::from_iter(lost.map(|(.., entry)| entry.location.container));
     let mut findings = Vec::new();
-    let (mut newer_bytes, fragments_needed) = (0, state.index.weakest_parity().unwrap_or_default().data_fragments());
+    let (mut newer_bytes, parity) = (0, state.index.weakest_parity().unwrap_or_default());
     for (id, (container, sound_blocks)) in undamaged_blocks(state).into_iter().rev() {
         let sampled = newer_bytes < SAMPLE_BYTES;
         newer_bytes += sample_cost(&container);
@@ -434,12 +469,13 @@ pub fn compare(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS
             sound_blocks,
             owners,
             spread,
-            wider_spread: None,
-            fragments_needed,
+            wider_spreads: Vec::new(),
+            fragments_needed: parity.data_fragments(),
             shortage: None,
+            has_lost_blocks: with_losses.contains(&id),
             sampled,
         };
-        let blocks = Blocks { end: container.length, fragments_needed, count: sound_blocks };
+        let blocks = Blocks { end: container.length, parity, count: sound_blocks };
         finding.judge(&Files { id, supernode, holdings }, &[blocks]);
         findings.push(finding);
     }
@@ -456,38 +492,24 @@ pub(crate) fn undamaged_blocks(state: &State) -> BTreeMap<ContainerId, (Containe
 
 /// Judges the findings that have a shortage again, block by block. This takes a pass over the whole index.
 pub fn compare_blocks(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS], findings: &mut [Finding]) {
-    let short = findings.iter().filter(|finding| finding.is_out_of_reach());
-    let mut listed: BTreeMap<_, _> = short.map(|finding| (finding.id, Vec::new())).collect();
-    let eighth_longest =
-        |&id| Files { id, supernode, holdings }.reach(DiskState::Readable)(Parity::Four.data_fragments());
-    let mut evacuations: BTreeMap<_, _> =
-        listed.keys().map(|id| (*id, Evacuation { up_to: eighth_longest(id), length: 0 })).collect();
-    let lengths = |&id| Files { id, supernode, holdings }.lengths(DiskState::Readable);
-    let mut remnants: BTreeMap<_, _> =
-        listed.keys().map(|id| (*id, Remnant { files: lengths(id), length: 0 })).collect();
+    let begin = |it: &Finding| Some((it.id, (it.shortage.as_ref()?.readable, Vec::new(), Rescue::default())));
+    let mut listed: BTreeMap<_, _> = findings.iter().filter_map(begin).collect();
     for (address, Entry { location, .. }) in state.index.range(..) {
-        let Some(blocks) = listed.get_mut(&location.container) else { continue };
-        let fragments_needed = location.payload.fragments_needed();
-        if fragments_needed > 0 && state.index.damage(&address).is_none() {
-            blocks.push(Blocks { end: location.end(), fragments_needed, count: 1 });
+        let Some((files, blocks, rescue)) = listed.get_mut(&location.container) else { continue };
+        let (payload, damage) = (location.payload, state.index.damage(&address));
+        if payload.fragments_needed() > 0 && damage.is_none() {
+            blocks.push(Blocks { end: location.end(), parity: payload.parity, count: 1 });
         }
-        if let Some(evacuation) = evacuations.get_mut(&location.container)
-            && can_be_evacuated(state, &address, &location, evacuation.up_to)
-        {
-            evacuation.length += u64::from(location.payload.share_bytes());
-        }
-        if let Some(remnant) = remnants.get_mut(&location.container)
-            && is_in_remnant(state, &address, &location, &remnant.files)
-        {
-            remnant.length += u64::from(location.payload.share_bytes());
+        if files.needs_rescue(&location, damage) {
+            let sum = if damage.is_none() { &mut rescue.remnant } else { &mut rescue.unconfirmed };
+            *sum += u64::from(payload.share_bytes());
         }
     }
     for finding in findings {
-        let Some(blocks) = listed.get(&finding.id) else { continue };
+        let Some((_, blocks, rescue)) = listed.get(&finding.id) else { continue };
         finding.judge(&Files { id: finding.id, supernode, holdings }, blocks);
         if let Some(shortage) = finding.shortage.as_mut().filter(|it| it.repairable.is_some()) {
-            shortage.evacuation = evacuations.remove(&finding.id).filter(|it| it.length > 0);
-            shortage.remnant = remnants.remove(&finding.id).filter(|it| it.length > 0);
+            shortage.rescue = *rescue;
         }
     }
 }
@@ -559,7 +581,7 @@ pub(crate) fn possible_holders_to_recall(state: &State, supernode: &Supernode, m
 }
 
 pub(crate) fn wider_spreads(findings: &[Finding]) -> impl Iterator<Item = Spread> {
-    findings.iter().filter_map(|finding| finding.wider_spread.as_deref().copied())
+    findings.iter().flat_map(|finding| finding.wider_spreads.iter().copied())
 }
 
 /// The part of a leader's report that follows from its findings alone.
@@ -604,7 +626,7 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
     let is_unverified = |slot: &u8| findings.iter().any(|it| it.owners[usize::from(*slot)] == Possession::Unproven);
     Survey {
         unreached_absent_owners: (0..SLOTS as u8).filter(absent_owner_unreached).collect(),
-        inherits: findings.iter().any(|finding| state.inherits(finding.id) && !finding.is_out_of_reach()),
+        inherits: findings.iter().any(|finding| state.inherits(finding.id) && finding.can_be_emptied()),
         spreads: spreads.into_iter().collect(),
         unjoined: (0..SLOTS as u8).filter(|slot| joined(usize::from(*slot)).is_none()).collect(),
         unverified: (0..SLOTS as u8).filter(is_unverified).collect(),

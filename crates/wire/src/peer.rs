@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_api::{Grant, Issued, Listing, Pace, Root};
+use gridvault_api::{Grant, Issued, Listing, Pace, Parity, Root};
 use gridvault_block::{Address, Domain};
 pub use gridvault_platform::Reach;
 use gridvault_protocol::{
@@ -311,12 +311,14 @@ pub struct FragmentSpan {
     pub slot: u8,
     pub offset: u32,
     pub length: u32,
+    /// Of its block, since a part of a file may have only the fragments of 8+4 blocks.
+    pub parity: Parity,
 }
 
 impl FragmentSpan {
     pub fn of(prefix: Prefix, slot: u8, location: &Location) -> Self {
         let Location { container, offset, payload, .. } = *location;
-        Self { prefix, container, slot, offset, length: payload.fragment_bytes() }
+        Self { prefix, container, slot, offset, length: payload.fragment_bytes(), parity: payload.parity }
     }
 
     pub fn range(&self) -> Range<u64> {
@@ -375,6 +377,8 @@ pub struct Fill {
     pub container: ContainerId,
     /// The minimum length of the file.
     pub length: u32,
+    /// If this is more, the file goes on so far, with only the fragments of 8+4 blocks.
+    pub parity_four: u32,
     pub wanted: Vec<Wanted>,
     pub recoded: Recoded,
     pub urgency: Urgency,
@@ -407,6 +411,8 @@ impl Fill {
 pub struct Recoded {
     /// The containers that those blocks are leaving.
     pub sources: BTreeSet<ContainerId>,
+    /// The rewrite takes room for good, and can wait. A disk that is nearly full refuses it (R13).
+    pub leaves_room: bool,
     #[serde(with = "gridvault_block::zero_copy")]
     pub row: Bytes,
 }

@@ -2,6 +2,8 @@
 
 #[path = "tokens/jobs.rs"]
 mod jobs;
+#[path = "tokens/mixed_parities.rs"]
+mod mixed_parities;
 #[path = "tokens/parity.rs"]
 mod parity;
 #[path = "tokens/quotas.rs"]
@@ -33,7 +35,7 @@ fn order_at(grid: &SimGrid, node: &str, by: &Grant, command: AdminCommand) -> Re
 }
 
 fn order(grid: &SimGrid, by: &Grant, command: AdminCommand) -> Result<AdminReply, Error> {
-    order_at(grid, &spares(grid)[0], by, command)
+    order_at(grid, spares(grid).first().unwrap_or(&grid.nodes()[0]), by, command)
 }
 
 /// The nodes that keep no tokens.

@@ -1,5 +1,4 @@
-//! Container files: which file holds a slot's fragments, before and after a split, which files have gaps, and which
-//! have been verified.
+//! Container files: which file holds a slot's fragments, before and after a split, and which have been verified.
 
 use std::collections::BTreeMap;
 
@@ -96,21 +95,6 @@ pub(super) fn own_file(shard: &Shard, container: ContainerId) -> FileName {
 pub(crate) fn container_file(volume: &Volume, prefix: Prefix, container: ContainerId, slot: u8) -> Option<FileName> {
     let mut files = prefix.lineage().map(|chain| FileName::Chain(chain, ChainFile::Container(container, slot)));
     files.find(|file| volume.length(*file).is_some())
-}
-
-/// The files that mark a gap in a container's file, each with its offset. The first is the one that counts.
-///
-/// A survey goes by a file's length. So where a fill has left out a fragment of a block that no record calls damaged, the
-/// disk itself must remember that, through any restart.
-pub(super) fn gaps_in(volume: &Volume, file: FileName) -> Vec<(FileName, u32)> {
-    let FileName::Chain(chain, ChainFile::Container(container, slot)) = file else { return Vec::new() };
-    let gap = |(other, _)| match other {
-        ChainFile::Gap(id, of, offset) if (id, of) == (container, slot) => {
-            Some((FileName::Chain(chain, other), offset))
-        }
-        _ => None,
-    };
-    volume.files_of(chain).into_iter().filter_map(gap).collect()
 }
 
 #[cfg(test)]

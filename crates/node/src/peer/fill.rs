@@ -6,6 +6,9 @@
 //!
 //! A repair that cannot get every fragment keeps those that it got, and marks where the first is missing: a *gap*. If
 //! the old file had bad sectors, that file is kept too, since they may yet be read.
+//!
+//! After four losses a container's 9+3 blocks cannot be decoded, and its 8+4 blocks can. The file then goes on with only
+//! those, at their old offsets. So their repair takes no room on the other disks. See [`Extent`].
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,7 +23,7 @@ use gridvault_protocol::{
     erasure::Encoded,
     manifest::{ContainerId, Location},
     map::{Holder, Supernode, Term},
-    survey::Room,
+    survey::{NEARLY_FULL_PERCENT, Room},
 };
 use gridvault_wire::{
     Fault,
@@ -34,7 +37,8 @@ use tokio::{
 
 use super::{
     claims::Claims,
-    containers::{Checks, check_place, container_file, gaps_in, own_file},
+    containers::{Checks, check_place, container_file, own_file},
+    extent::{Extent, Step},
     fragments::read_fragments,
     has_reached, scrub_pass, supernode_of,
     sweep::Sweeper,
@@ -45,7 +49,7 @@ use crate::{
     gather::{BlockReader, Purpose},
     local_map::LocalMap,
     rpc::Rpc,
-    store::{ChainFile, FileName, Salvaged, Store, Volume},
+    store::{FileName, Salvaged, Store, Volume},
 };
 
 /// The limit is for each urgency, so that the most endangered containers never queue behind the rest.
@@ -108,10 +112,11 @@ struct Image {
     changed: bool,
     /// Whether it has a fragment that the old file lacked.
     has_gained: bool,
-    /// The old file's gap, and the offset up to which that file counts.
-    old_gap: Option<u32>,
-    old_end: u32,
-    /// Whether the old file has a gap, and goes on further than this fill. The leader cannot know how far.
+    /// Of the old file.
+    old: Extent,
+    /// What the leader has asked for.
+    asked: Extent,
+    /// Whether the old file has marks, and goes on further than this fill. The leader cannot know how far.
     stops_short: bool,
     /// Whether the disk has a file that it failed to read, for a reason that may be transient. Bad sectors do not
     /// count.
@@ -131,17 +136,17 @@ struct Image {
 
 impl Image {
     /// Starts from the fragments that this disk already has, on its device.
-    fn from_disk(volume: &Volume, Fill { shard, container, length, wanted, recoded, absent, .. }: Fill) -> Self {
+    fn from_disk(volume: &Volume, request: Fill) -> Self {
+        let Fill { shard, container, length, parity_four, wanted, recoded, absent, .. } = request;
         // Bytes that nobody asked for stay too: a block may have been healed into them since the leader looked.
         let file = container_file(volume, shard.prefix, container, shard.slot).inspect(|file| volume.evict(*file));
         let read = file.map_or(Ok(Salvaged::default()), |file| volume.salvage_all(file));
         let (unread, Salvaged { mut bytes, has_bad_sectors }) = (read.is_err(), read.unwrap_or_default());
-        let mut changed = bytes.len() < length as usize;
-        let old_gap = file.and_then(|file| Some(gaps_in(volume, file).first()?.1));
-        let old_length = file.and_then(|file| volume.length(file)).unwrap_or(0) as u32;
-        let (old_end, stops_short) =
-            old_gap.map_or((old_length, false), |gap| (gap.min(old_length), length < old_length));
-        bytes.resize(bytes.len().max(length as usize), 0);
+        let asked = Extent { end: length, gap: None, parity_four };
+        let mut changed = bytes.len() < asked.for_parity_four() as usize;
+        let old = file.map(|file| Extent::of(volume, file)).unwrap_or_default();
+        let stops_short = (old.gap.is_some() && length < old.end) || asked.for_parity_four() < old.parity_four;
+        bytes.resize(bytes.len().max(asked.for_parity_four() as usize), 0);
         let row = &mut bytes[length as usize - recoded.row.len()..length as usize];
         changed |= *row != recoded.row;
         row.copy_from_slice(&recoded.row);
@@ -163,8 +168,8 @@ impl Image {
             missing,
             changed,
             has_gained,
-            old_gap,
-            old_end,
+            old,
+            asked,
             stops_short,
             unread,
             with_bad_sectors: file.filter(|_| has_bad_sectors),
@@ -231,18 +236,25 @@ impl Image {
         self.missing.drain(..count).collect()
     }
 
-    /// Where the new file's gap is, given the first undamaged fragment that it lacks. It counts at least as far as the
-    /// old file did, and an old gap closes only as far as this fill has looked.
-    fn gap(&self, length: u32, first_lacking: Option<u32>) -> Option<u32> {
-        let ends = self.wanted.iter().map(|it| it.offset.saturating_add(it.from.payload.fragment_bytes()));
-        let gap = first_lacking.or(self.old_gap.map(|_| ends.fold(length, u32::max)))?.max(self.old_end);
-        ((gap as usize) < self.bytes.len()).then_some(gap)
+    /// The new file's extent, given the undamaged fragments that it lacks. It counts at least as far as the old file did,
+    /// and further only as far as this fill has looked.
+    fn extent(&self, lacking: &[Wanted]) -> Extent {
+        let (Self { old, asked, .. }, length) = (self, self.bytes.len() as u32);
+        let end_of = |it: &Wanted| it.offset.saturating_add(it.from.payload.fragment_bytes());
+        let is_among_all = |it: &&Wanted| asked.parity_four <= asked.end || end_of(it) <= asked.end;
+        let looked = self.wanted.iter().filter(is_among_all).map(end_of).fold(asked.end, u32::max);
+        let end = looked.max(old.end).min(length);
+        let gap = lacking.iter().filter(is_among_all).map(|it| it.offset).min().or(old.gap.map(|_| looked));
+        let plain = Extent { end, gap: gap.map(|gap| gap.max(old.for_all())).filter(|gap| *gap < end), parity_four: 0 };
+        let parity_four = lacking.iter().map(|it| it.offset).fold(asked.parity_four, u32::min);
+        let parity_four = parity_four.max(old.parity_four).min(length);
+        if parity_four > plain.for_all() { Extent { parity_four, ..plain } } else { plain }
     }
 }
 
 struct NewFile {
     bytes: Vec<u8>,
-    gap: Option<u32>,
+    extent: Extent,
     /// Set if the old file could not be read. The new one then counts only once the disk has read it back.
     unread: bool,
     /// See [`Image::files_to_keep`].
@@ -298,8 +310,9 @@ impl Filler {
 
     pub async fn fill(&self, request: Fill) -> Result<Filled, Fault> {
         let Fill { shard, container, length, urgency, .. } = request;
+        let (length, leaves_room) = (length.max(request.parity_four), request.recoded.leaves_room);
         check_place(&shard, request.wanted.iter().map(|wanted| wanted.offset).fold(length, u32::max))?;
-        if request.recoded.row.len() > length as usize {
+        if request.recoded.row.len() > request.length as usize {
             return Err(Fault::Malformed("the fragments are longer than their file".into()));
         }
         let serving = self.requests.lock_of((own_file(&shard, container), shard.term, urgency));
@@ -318,17 +331,20 @@ impl Filler {
         let _lock = lock.lock().await;
         let (supernode, pass) = (self.claims.claim(&shard).await?, scrub_pass(&self.map));
 
+        if leaves_room && self.store.free_percent() < NEARLY_FULL_PERCENT {
+            return Err(Fault::NotNow("the disk's last room is for backups".into()));
+        }
         let (share, last_resorts) = (self.share_of_room(&request), request.last_resorts.clone());
         let mut image = self.store.run(move |volume| Ok(Image::from_disk(volume, request))).await?;
         // The leader asks for these whether or not they fit. They must not be fetched again and again in vain.
-        let is_unplanned = image.old_gap.is_some() || image.wanted.iter().any(|wanted| wanted.damaged);
+        let is_unplanned = image.old.gap.is_some() || image.wanted.iter().any(|wanted| wanted.damaged);
         // A term's unconfirmed last batch lies beyond the container's length.
         let end_of = |it: &Wanted| it.offset as usize + it.from.payload.fragment_bytes() as usize;
         let bytes = image.missing.iter().map(|&index| end_of(&image.wanted[index])).fold(image.bytes.len(), usize::max);
         if is_unplanned && (image.changed || bytes > image.bytes.len()) && bytes as u64 > share(self.store.room()) {
             drop(self.store.reserve_for_container(bytes, &share).await?);
         }
-        let was_there = image.old_end >= length.max(1);
+        let was_there = image.old.for_all() >= image.asked.end && image.old.for_parity_four() >= length.max(1);
         let was_rotten = was_there && image.missing.iter().any(|&index| !image.wanted[index].damaged);
         if was_rotten {
             let (chain, disk) = (shard.prefix, self.store.disk.label());
@@ -371,23 +387,22 @@ impl Filler {
             }
         }
 
-        let lacking = unreadable.iter().map(|&index| &image.wanted[index]).filter(|wanted| !wanted.damaged);
-        let first_lacking = lacking.map(|wanted| wanted.offset).min();
-        let gap = image.gap(length, first_lacking);
+        let lacking = Vec::from_iter(unreadable.iter().map(|&index| image.wanted[index]).filter(|it| !it.damaged));
+        let extent = image.extent(&lacking);
         let is_whole = unreadable.is_empty() && !image.stops_short;
         let keep = if is_whole { Vec::new() } else { image.files_to_keep(own_file(&shard, container)) };
-        if first_lacking.is_none() {
+        if lacking.is_empty() {
             // Do not replace an unread file by one that may lack some of its fragments: the next read may succeed (R11).
             if image.unread && (!unreadable.is_empty() || image.stops_short) {
                 return Err(Fault::NotNow("a file that cannot be read may have last copies".into()));
             }
-            if image.changed || gap != image.old_gap || (is_whole && image.with_bad_sectors.is_some()) {
+            if image.changed || extent != image.old || (is_whole && image.with_bad_sectors.is_some()) {
                 // A survey that sees the new file before this fill has ended must not take it for an unverified one.
                 if is_whole && container_file(&self.store.volume, shard.prefix, container, shard.slot).is_none() {
                     self.checks.note(&shard, container, pass);
                 }
                 let unread = image.unread || !keep.is_empty();
-                self.install(&shard, container, NewFile { bytes: image.bytes, gap, unread, keep }, share).await?;
+                self.install(&shard, container, NewFile { bytes: image.bytes, extent, unread, keep }, share).await?;
             }
             if is_whole {
                 for file in self.store.volume.side_files(own_file(&shard, container)) {
@@ -401,7 +416,7 @@ impl Filler {
         } else if image.has_gained && !rewrite && !image.unread {
             gridvault_protocol::mark("a repair that keeps part of a container");
             self.checks.forget(shard.prefix, container, shard.slot);
-            let new = NewFile { bytes: image.bytes, gap, unread: !keep.is_empty(), keep };
+            let new = NewFile { bytes: image.bytes, extent, unread: !keep.is_empty(), keep };
             self.install(&shard, container, new, share).await?;
         }
         if image.is_put_off {
@@ -445,7 +460,8 @@ impl Filler {
         let Fill { shard, container, length, ref wanted, urgency, .. } = *request;
         let sources: BTreeSet<_> = request.sources().collect();
         let old = container_file(&self.store.volume, shard.prefix, container, shard.slot);
-        let was_there = old.and_then(|file| self.store.volume.length(file)) >= Some(length.into());
+        let was_there =
+            old.and_then(|file| self.store.volume.length(file)) >= Some(length.max(request.parity_four).into());
         let is_rewrite = sources.iter().any(|source| *source != container);
         let files = sources.iter().filter_map(|id| container_file(&self.store.volume, shard.prefix, *id, shard.slot));
         let files = files.filter(|file| !self.sweeper.keeps_for_others(*file, shard.prefix));
@@ -562,9 +578,13 @@ impl Filler {
         &self,
         shard: &Shard,
         container: ContainerId,
-        NewFile { bytes, gap, unread, keep }: NewFile,
+        NewFile { bytes, extent, unread, keep }: NewFile,
         share: impl Fn(Room) -> u64,
     ) -> Result<(), Fault> {
+        if extent.parity_four > 0 {
+            gridvault_protocol::mark("a file with only the 8+4 blocks of a container");
+        }
+        let steps = extent.steps(&self.store.volume, own_file(shard, container), bytes.len() as u32);
         let draft = self.store.draft();
         let reservation = self.store.reserve_for_container(bytes.len(), share).await?;
         let write = move |volume: &Volume| {
@@ -576,7 +596,7 @@ impl Filler {
             self.store.remove(draft).await?;
             return Err(fault);
         }
-        if let Err(fault) = self.install_with_gap(shard, container, draft, gap, keep).await {
+        if let Err(fault) = self.install_with_marks(shard, container, draft, steps, keep).await {
             self.store.remove(draft).await?;
             return Err(fault);
         }
@@ -587,30 +607,31 @@ impl Filler {
         Ok(())
     }
 
-    /// Marks the new gap first and removes old marks last, so that after a crash the file never counts for too much.
-    async fn install_with_gap(
+    async fn install_with_marks(
         &self,
         shard: &Shard,
         container: ContainerId,
         draft: FileName,
-        gap: Option<u32>,
+        steps: Vec<Step>,
         keep: Vec<FileName>,
     ) -> Result<(), Fault> {
         let (file, mut _no_sweep) = (own_file(shard, container), None);
-        if gap.is_some() || !keep.is_empty() {
+        if steps.len() > 1 || !keep.is_empty() {
             _no_sweep = Some(self.claims.hold_off_deletions().await);
         }
         for old in keep {
             self.keep_as_unread(shard, container, old).await?;
         }
-        if let Some(offset) = gap {
-            let (empty, mark) = (self.store.draft(), ChainFile::Gap(container, shard.slot, offset));
-            self.store.run(move |volume| volume.write(empty, 0, &[])).await?;
-            self.store.install(empty, FileName::Chain(shard.prefix, mark)).await?;
-        }
-        self.store.install(draft, file).await?;
-        for (mark, _) in gaps_in(&self.store.volume, file).into_iter().filter(|(_, offset)| Some(*offset) != gap) {
-            self.store.remove(mark).await?;
+        for step in steps {
+            match step {
+                Step::Add(mark) => {
+                    let empty = self.store.draft();
+                    self.store.run(move |volume| volume.write(empty, 0, &[])).await?;
+                    self.store.install(empty, mark).await?;
+                }
+                Step::Remove(mark) => self.store.remove(mark).await?,
+                Step::Replace => self.store.install(draft, file).await?,
+            }
         }
         Ok(())
     }

@@ -4,6 +4,7 @@
 use std::{cell::LazyCell, io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use gridvault_api::Parity;
 use gridvault_platform::{MAX_MESSAGE_BYTES, Stretch};
 use gridvault_protocol::{
     manifest::Location,
@@ -26,7 +27,7 @@ use crate::{
     Node,
     budget::Budget,
     local_map::LocalMap,
-    store::{FileName, SECTOR_BYTES, Salvaged, Volume},
+    store::{ChainFile, FileName, SECTOR_BYTES, Salvaged, Volume},
 };
 
 /// One read of a restore can keep a hard disk busy for a second. More at once would not be faster, and would take the
@@ -48,7 +49,10 @@ fn by_file(volume: &Volume, spans: &[FragmentSpan]) -> Vec<(FileName, Stretches)
         let (prefix, container, slot) = file_of(spans[0].1);
         let file = container_file(volume, prefix, container, slot)?;
         let length = volume.length(file)?;
-        let wanted = spans.iter().map(|(index, span)| (*index, span.range()));
+        // The zeros in the place of a 9+3 block's fragment would be taken for rot.
+        let end = volume.marks(file, ChainFile::End).first().map_or(length, |(_, end)| u64::from(*end));
+        let spans = spans.iter().filter(|(_, span)| span.parity == Parity::Four || span.range().end <= end);
+        let wanted = spans.map(|(index, span)| (*index, span.range()));
         Some((file, wanted.filter(|(_, range)| range.end <= length).collect()))
     };
     order.chunk_by(|(_, a), (_, b)| file_of(a) == file_of(b)).filter_map(in_one_file).collect()

@@ -14,6 +14,7 @@ use super::{
     claims::Claims,
     containers::{Checks, Known},
     device_check::DeviceCheck,
+    extent::Extent,
     read_queue::ReadQueue,
     replicas::Replicas,
     sweep::Sweeper,
@@ -74,9 +75,20 @@ impl InventoryReader {
                     let is_kept_for_others = self.sweeper.keeps_for_others(FileName::Chain(chain, file), shard.prefix);
                     let has_side_files =
                         !marks.is_empty() && !self.store.volume.side_files(FileName::Chain(chain, file)).is_empty();
-                    let held =
-                        Held { length, checked, shared, is_kept_for_others, has_holes, has_gap: false, has_side_files };
-                    inventory.containers.entry(id).or_insert_with(|| up_to_gap(held, marks, id, slot));
+                    let held = Held {
+                        length,
+                        parity_four: 0,
+                        checked,
+                        shared,
+                        is_kept_for_others,
+                        has_holes,
+                        has_gap: false,
+                        has_side_files,
+                    };
+                    inventory.containers.entry(id).or_insert_with(|| match marks {
+                        [] => held,
+                        _ => within(held, Extent::of(&self.store.volume, FileName::Chain(chain, file))),
+                    });
                 }
             }
         }
@@ -112,12 +124,8 @@ impl InventoryReader {
     }
 }
 
-/// A file counts only as far as its first gap. `files` has its chain's marks of gaps, in order.
-fn up_to_gap(held: Held, files: &[(ChainFile, u64)], container: ContainerId, slot: u8) -> Held {
-    match files.get(files.partition_point(|(file, _)| *file < ChainFile::Gap(container, slot, 0))) {
-        Some(&(ChainFile::Gap(id, of, offset), _)) if (id, of) == (container, slot) && offset < held.length => {
-            Held { length: offset, has_gap: true, ..held }
-        }
-        _ => held,
-    }
+/// A file counts only as far as its marks say.
+fn within(held: Held, extent: Extent) -> Held {
+    let length = extent.for_all();
+    Held { length, parity_four: extent.parity_four, has_gap: length < extent.end, ..held }
 }

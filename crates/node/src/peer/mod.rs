@@ -15,6 +15,7 @@ pub mod containers;
 mod cuts;
 mod deputy;
 mod device_check;
+mod extent;
 mod failovers;
 mod fill;
 pub mod fragments;

@@ -227,10 +227,14 @@ impl Sweeper {
         Ok(Swept { descendants: map.descendants(chain).cloned().collect(), only_under })
     }
 
-    /// Deletes the marks of gaps and quarantines, and the earlier files, of containers that are gone.
+    /// Deletes the marks and the side files of containers that are gone.
     async fn remove_orphans(&self, chain: Prefix) -> Result<(), Fault> {
         for (file, _) in self.store.volume.files_of(chain) {
-            let (ChainFile::Gap(id, slot, _) | ChainFile::Unread(id, slot, _) | ChainFile::Quarantine(id, slot)) = file
+            let (ChainFile::Gap(id, slot, _)
+            | ChainFile::End(id, slot, _)
+            | ChainFile::ParityFour(id, slot, _)
+            | ChainFile::Unread(id, slot, _)
+            | ChainFile::Quarantine(id, slot)) = file
             else {
                 continue;
             };

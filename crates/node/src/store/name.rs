@@ -43,6 +43,10 @@ pub enum ChainFile {
     Unread(ContainerId, u8, u32),
     /// An empty file, which says that the container is in quarantine.
     Quarantine(ContainerId, u8),
+    /// An empty file, which says that beyond this offset the container's file has only fragments of 8+4 blocks.
+    End(ContainerId, u8, u32),
+    /// An empty file, which says that up to this offset the container's file has the fragments of all 8+4 blocks.
+    ParityFour(ContainerId, u8, u32),
 }
 
 impl FileName {
@@ -102,9 +106,14 @@ impl ChainFile {
                 let id = ContainerId { term: Term(term.parse().ok()?), number: number.parse().ok()? };
                 Self::Quarantine(id, slot.parse().ok()?)
             }
-            ["gap", term, number, slot, offset] => {
+            [kind @ ("gap" | "end" | "four"), term, number, slot, offset] => {
                 let id = ContainerId { term: Term(term.parse().ok()?), number: number.parse().ok()? };
-                Self::Gap(id, slot.parse().ok()?, offset.parse().ok()?)
+                let mark = match kind {
+                    "gap" => Self::Gap,
+                    "end" => Self::End,
+                    _ => Self::ParityFour,
+                };
+                mark(id, slot.parse().ok()?, offset.parse().ok()?)
             }
             ["unread", term, number, slot, serial] => {
                 let id = ContainerId { term: Term(term.parse().ok()?), number: number.parse().ok()? };
@@ -137,6 +146,12 @@ impl fmt::Display for FileName {
             }
             Self::Chain(chain, ChainFile::Gap(id, slot, offset)) => {
                 write!(f, "chains/p{chain}/gap-{}-{}.{slot}-{offset}", id.term, id.number)
+            }
+            Self::Chain(chain, ChainFile::End(id, slot, offset)) => {
+                write!(f, "chains/p{chain}/end-{}-{}.{slot}-{offset}", id.term, id.number)
+            }
+            Self::Chain(chain, ChainFile::ParityFour(id, slot, offset)) => {
+                write!(f, "chains/p{chain}/four-{}-{}.{slot}-{offset}", id.term, id.number)
             }
             Self::Chain(chain, ChainFile::Unread(id, slot, serial)) => {
                 write!(f, "chains/p{chain}/unread-{}-{}.{slot}-{serial}", id.term, id.number)

@@ -195,6 +195,19 @@ impl Volume {
         self.sizes.lock().lengths.range(side(0)..=side(u32::MAX)).map(|(name, _)| *name).collect()
     }
 
+    /// The marks of one `kind` that a container's `file` has, each with its offset, in order.
+    pub fn marks(&self, file: FileName, kind: fn(ContainerId, u8, u32) -> ChainFile) -> Vec<(FileName, u32)> {
+        let FileName::Chain(chain, ChainFile::Container(id, slot)) = file else { return Vec::new() };
+        let mark = |offset| FileName::Chain(chain, kind(id, slot, offset));
+        let with_offset = |(&name, _)| match name {
+            FileName::Chain(_, ChainFile::Gap(.., at) | ChainFile::End(.., at) | ChainFile::ParityFour(.., at)) => {
+                Some((name, at))
+            }
+            _ => None,
+        };
+        self.sizes.lock().lengths.range(mark(0)..=mark(u32::MAX)).filter_map(with_offset).collect()
+    }
+
     /// The name for one more side file of a container's `file`.
     pub fn next_side_file(&self, file: FileName) -> FileName {
         match (self.side_files(file).pop(), file) {

@@ -44,7 +44,7 @@ use crate::{
     report::{Spread, Survey},
     state::{Damage, Entry, Offer, State},
     survey::{
-        Finding, Holdings, Possession, possible_holders_to_recall, summarize, superseded, unconfirmed_spreads,
+        Finding, Holdings, Limit, Possession, possible_holders_to_recall, summarize, superseded, unconfirmed_spreads,
         wider_spreads,
     },
 };
@@ -59,7 +59,8 @@ pub type File = (ContainerId, u8);
 pub enum ContainerHealth {
     /// All of them: each has the fragments that it needs on disks that work and answer.
     Sound,
-    /// Those that end at or before this offset. The others are *out of reach*.
+    /// Those that end at or before this offset, and any 8+4 blocks beyond it that eight disks have. The others are
+    /// *out of reach*.
     Short { reach: u32 },
     /// None. A read has failed, and repair has yet to check the container. Rot seldom ends where a read did.
     Quarantined,
@@ -190,7 +191,7 @@ pub struct SupernodeHealth {
     /// As the term began.
     supernode: Supernode,
     /// The reach of each container that is short. `None` until all 12 owners have answered an inventory.
-    short: Option<BTreeMap<ContainerId, u32>>,
+    short: Option<BTreeMap<ContainerId, Limit>>,
     /// The sets of disks that hold what is in reach.
     relied_on: BTreeSet<Spread>,
     quarantines: Quarantines,
@@ -212,7 +213,7 @@ impl SupernodeHealth {
         match event {
             Event::Map(map) => return self.quarantines.follow(map.failed_reads.of(self.supernode.prefix)),
             Event::Inventory(findings) => {
-                let reach = |finding: &Finding| Some((finding.id, finding.shortage.as_ref()?.reach));
+                let reach = |finding: &Finding| finding.shortage.as_ref().map(|it| (finding.id, it.reach));
                 self.short = Some(findings.iter().filter_map(reach).collect());
                 self.relied_on =
                     findings.iter().filter_map(Finding::relied_on).chain(wider_spreads(findings)).collect();
@@ -261,7 +262,7 @@ impl SupernodeHealth {
         self.suspects.extend(self.quarantines.unverified().filter(answers));
         // Forget the files that no fill could repair.
         self.suspects.retain(|&(container, slot)| {
-            let finding = surveyed.finding(container).filter(|finding| finding.repairable() != Some(0));
+            let finding = surveyed.finding(container).filter(|finding| finding.can_decode());
             let owner = finding.and_then(|finding| finding.owners.get(usize::from(slot)));
             owner.is_some_and(|owner| *owner != Possession::Lacks || holdings[usize::from(slot)].silent)
         });
@@ -303,12 +304,12 @@ impl SupernodeHealth {
     pub fn of(&self, container: ContainerId) -> ContainerHealth {
         match self.reach(container) {
             _ if self.quarantines.has(container) => ContainerHealth::Quarantined,
-            Some(reach) => ContainerHealth::Short { reach },
+            Some(reach) => ContainerHealth::Short { reach: reach.all },
             None => ContainerHealth::Sound,
         }
     }
 
-    fn reach(&self, container: ContainerId) -> Option<u32> {
+    fn reach(&self, container: ContainerId) -> Option<Limit> {
         self.short.as_ref()?.get(&container).copied()
     }
 
@@ -316,7 +317,7 @@ impl SupernodeHealth {
         match self.of(location.container) {
             _ if location.payload.fragments_needed() == 0 => true,
             ContainerHealth::Sound => true,
-            ContainerHealth::Short { reach } => location.end() <= reach,
+            ContainerHealth::Short { .. } => self.reach(location.container).is_some_and(|it| it.covers(location)),
             ContainerHealth::Quarantined => false,
         }
     }
@@ -366,7 +367,7 @@ impl SupernodeHealth {
     fn needs_a_quarantine(&self, state: &State, FailedRead { address, location, met_rot }: &FailedRead) -> bool {
         state.index.get(address).is_some_and(|entry| entry.location == *location)
             && state.index.damage(address).is_none()
-            && (*met_rot || self.reach(location.container).is_none_or(|reach| location.end() <= reach))
+            && (*met_rot || self.reach(location.container).is_none_or(|reach| reach.covers(location)))
     }
 
     // What repair reads.

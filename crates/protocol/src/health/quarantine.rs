@@ -21,7 +21,7 @@ use crate::{
     map::Holder,
     report::PossibleLoss,
     state::State,
-    survey::undamaged_blocks,
+    survey::{Limit, undamaged_blocks},
 };
 
 /// Orders the beginnings of checks and of quarantines. A check says nothing of rot that a later read has met.
@@ -180,11 +180,11 @@ impl Quarantines {
         let (Surveyed { state, supernode, .. }, mut counted, mut losses) = (surveyed, BTreeSet::new(), Vec::new());
         for (&container, quarantine) in &self.open {
             let Some(finding) = surveyed.finding(container) else { continue };
-            let reach = finding.shortage.as_ref().map_or(u32::MAX, |shortage| shortage.reach);
+            let reach = finding.shortage.as_ref().map_or(Limit::NONE, |shortage| shortage.reach);
             for FailedFill { blocks, silent, .. } in quarantine.failed_fills.values() {
                 let is_uncounted = |address: &&Address| {
                     let location = state.index.get(address).map(|entry| entry.location);
-                    location.is_some_and(|it| it.container == container && it.end() <= reach)
+                    location.is_some_and(|it| it.container == container && reach.covers(&it))
                         && state.index.damage(address).is_none()
                         && counted.insert(**address)
                 };

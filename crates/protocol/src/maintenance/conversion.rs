@@ -9,13 +9,9 @@ use crate::{
     SLOTS,
     domains::Domains,
     manifest::ContainerId,
-    map::{Map, Slot, Supernode},
     state::{Entry, State},
-    survey::{Holdings, Possession},
+    survey::{Holdings, Inventory, Possession},
 };
-
-/// Blocks are not made larger while a disk has less than this much of its capacity left for backups (R13).
-const SPARE_PERCENT: u64 = 5;
 
 /// Which blocks a supernode may convert just now.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -27,15 +23,10 @@ pub enum Conversion {
 }
 
 impl Conversion {
-    pub fn with_room_on(map: &Map, supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Self {
-        let has_room = |(Slot { owner, .. }, holdings): (&Slot, &Holdings)| {
-            let capacity = map.nodes.get(&owner.node).and_then(|member| member.disks.get(&owner.disk));
-            holdings
-                .answering()
-                .zip(capacity)
-                .is_none_or(|(it, capacity)| it.spare_bytes > capacity / 100 * SPARE_PERCENT)
-        };
-        if supernode.slots.iter().zip(holdings).all(has_room) { Self::BothWays } else { Self::Shrinking }
+    /// Blocks are not made larger while a disk is nearly full, since backups need that room (R13).
+    pub fn with_room_on(holdings: &[Holdings; SLOTS]) -> Self {
+        let is_scarce = holdings.iter().filter_map(Holdings::answering).any(Inventory::is_nearly_full);
+        if is_scarce { Self::Shrinking } else { Self::BothWays }
     }
 
     fn allows(self, parity: Parity) -> bool {
@@ -73,6 +64,7 @@ impl TaskPlanner<'_> {
             return Vec::new();
         }
         let due = self.in_reach().rev().filter(|finding| self.unconverted.contains(&finding.id));
+        let due = due.filter(|finding| finding.can_be_emptied() || self.conversion == Conversion::BothWays);
         let (open, closed): (Vec<_>, Vec<_>) =
             due.filter(|finding| !self.state.inherits(finding.id)).partition(|finding| self.is_open(finding.id));
         let convert = |task| match task {
@@ -80,6 +72,7 @@ impl TaskPlanner<'_> {
             other => other,
         };
         let conversions = self.group_into_rewrites(closed).filter(|task| self.fits(task)).map(convert);
+        let conversions = conversions.take(self.most_rewrites());
         open.iter().map(|_| MaintenanceTask::Close).chain(conversions).collect()
     }
 }

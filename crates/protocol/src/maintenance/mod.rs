@@ -17,8 +17,9 @@ use crate::{
     manifest::ContainerId,
     map::{Scrub, Settings, Supernode},
     report::Spread,
+    rescue::{Lengths, Rescue},
     state::State,
-    survey::{Evacuation, Finding, Holdings, Inventory, Possession, Remnant},
+    survey::{Finding, Held, Holdings, Inventory, Limit, Possession, Shortage},
 };
 
 /// As a fraction of 2^64. Its multiples spread evenly, however many are taken.
@@ -26,10 +27,6 @@ const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// So many of a survey's rewrites go ahead of ordinary repairs while backups are about to fill a disk.
 const REWRITES_AHEAD: usize = 2;
-
-/// A rescue frees no space, since the lost blocks keep their container (R20). So it leaves this much of each disk to the
-/// backups that would heal those.
-const FREE_PERCENT_FOR_RESCUES: u8 = 15;
 
 /// How much of a node's budget some background work may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,8 +49,8 @@ pub enum MaintenanceTask {
         container: ContainerId,
         slots: Vec<u8>,
         urgency: Urgency,
-        /// Set if the container's last blocks cannot be repaired: for each slot, the offset at which to stop.
-        up_to: Option<[u32; SLOTS]>,
+        /// Set if the container's last blocks cannot be repaired: for each slot, where to stop.
+        up_to: Option<[Limit; SLOTS]>,
     },
     /// Verify files that a whole scrub pass has left out, beside the repairs and at their pace.
     OverdueScrub {
@@ -71,15 +68,11 @@ pub enum MaintenanceTask {
     Rewrite(Vec<ContainerId>),
     /// The same, and give the blocks the parity that their domains have chosen.
     Convert(Vec<ContainerId>, Conversion),
-    /// Rewrite the 8+4 blocks that end by this offset. Their 9+3 neighbours keep them from being repaired in place.
-    Evacuate {
-        container: ContainerId,
-        up_to: u32,
-    },
-    /// Rewrite the blocks of a container's [`Remnant`], each of which has only one copy left.
+    /// Rewrite the blocks that [need a rescue](crate::rescue) from these files: the unconfirmed ones, or else the others.
     Rescue {
         container: ContainerId,
-        files: [u32; SLOTS],
+        files: Lengths,
+        unconfirmed: bool,
     },
     /// Close the open container, since only closed containers are checked or rewritten.
     Close,
@@ -96,7 +89,6 @@ impl MaintenanceTask {
             Self::Fill { container, .. }
             | Self::OverdueScrub { container, .. }
             | Self::Reexamine(container)
-            | Self::Evacuate { container, .. }
             | Self::Rescue { container, .. }
             | Self::FillDamaged { container, .. } => std::slice::from_ref(container),
             Self::Rewrite(sources) | Self::Convert(sources, _) => sources,
@@ -177,8 +169,9 @@ impl TaskPlanner<'_> {
         let (mut urgent, mut repairs): (Vec<_>, Vec<_>) = self
             .repairs(&rewrites)
             .partition(|task| matches!(task, MaintenanceTask::Fill { urgency, .. } if *urgency >= Urgency::High));
-        urgent.splice(..0, self.evacuations().filter(|_| writable));
-        urgent.extend(self.rescues().filter(|_| writable));
+        let (rescues, without_room): (Vec<_>, Vec<_>) = self.rescues().partition(|(_, has_room)| *has_room);
+        let lacks_room = lacks_room || (rewrites.is_empty() && !without_room.is_empty());
+        urgent.extend(rescues.into_iter().map(|(task, _)| task).filter(|_| writable));
         let may_convert = writable && rewrites.is_empty() && (scrubbing.is_empty() || !self.scrub.requested);
         let conversions = if may_convert && !self.unconverted.is_empty() { self.conversions() } else { Vec::new() };
         // A node that keeps restarting always has files to verify. That must not keep the others from finding their rot.
@@ -226,6 +219,11 @@ impl TaskPlanner<'_> {
         self.findings.iter().filter(|finding| !finding.is_out_of_reach())
     }
 
+    /// The containers that are worth rewriting. Any other would stay beside its copy.
+    fn rewritable(&self) -> impl DoubleEndedIterator<Item = &Finding> {
+        self.findings.iter().filter(|finding| finding.can_be_emptied())
+    }
+
     /// The owners that are answering, and so can be given work.
     fn owners(&self) -> impl Iterator<Item = &Inventory> {
         self.holdings.iter().filter_map(Holdings::answering)
@@ -245,10 +243,10 @@ impl TaskPlanner<'_> {
         let container = finding.id;
         slots.retain(|slot| finding.can_fill(usize::from(*slot)));
         // An owner verifies all of its own file, even if that is among the few that go on further.
-        let own = |slot: &Holdings| Some(slot.answering()?.containers.get(&container)?.length);
-        let end = |slot: usize| own(&self.holdings[slot]).unwrap_or(0).max(finding.fillable(slot));
+        let own = |slot: &Holdings| Some(slot.answering()?.containers.get(&container)?.limit());
+        let end = |slot: usize| own(&self.holdings[slot]).unwrap_or_default().union(finding.fillable(slot));
         // An unconfirmed batch lies beyond the container's length, and a move must take that along too (R20).
-        let limit = |slot: usize| if end(slot) < finding.container.length { end(slot) } else { u32::MAX };
+        let limit = |slot: usize| if end(slot).all < finding.container.length { end(slot) } else { Limit::NONE };
         let up_to = finding.repairable().map(|_| std::array::from_fn(limit));
         match slots[..] {
             [] => None,
@@ -277,8 +275,9 @@ impl TaskPlanner<'_> {
                 _ if suspects > SLOTS - QUORUM => Urgency::High,
                 _ => Urgency::Normal,
             };
-            // A file with a gap is only mended, which leaves the disk no fuller.
-            let has_gap = |owner: &Inventory| owner.containers.get(&finding.id).is_some_and(|held| held.has_gap);
+            // A file with a gap, or with only its 8+4 blocks, is only mended, which leaves the disk no fuller.
+            let is_there = |held: &Held| held.has_gap || held.parity_four >= finding.container.length.max(1);
+            let has_gap = |owner: &Inventory| owner.containers.get(&finding.id).is_some_and(is_there);
             let room = |it: &Inventory| if has_gap(it) { it.room.compaction } else { it.room.for_repair(urgency) };
             let slots = self.owners_where(|slot, owner| match finding.owners[slot] {
                 // A task that must fail would take the turn of those that free space.
@@ -296,22 +295,20 @@ impl TaskPlanner<'_> {
         })
     }
 
-    fn evacuations(&self) -> impl Iterator<Item = MaintenanceTask> {
-        self.findings.iter().filter_map(|finding| {
-            let Evacuation { up_to, length } = finding.shortage.as_ref()?.evacuation?;
-            let task = match self.is_open(finding.id) {
-                true => MaintenanceTask::Close,
-                false => MaintenanceTask::Evacuate { container: finding.id, up_to },
-            };
-            self.owners().all(|owner| length <= owner.room.growth).then_some(task)
-        })
-    }
-
-    fn rescues(&self) -> impl Iterator<Item = MaintenanceTask> {
-        self.findings.iter().filter_map(|finding| {
-            let Remnant { files, length } = finding.shortage.as_ref()?.remnant?;
-            let has_room = |it: &Inventory| it.free_percent >= FREE_PERCENT_FOR_RESCUES && length <= it.room.growth;
-            self.owners().all(has_room).then_some(MaintenanceTask::Rescue { container: finding.id, files })
+    /// Each with whether the owners have room for it. A rescue frees no space, since the lost blocks keep their container
+    /// (R20). So it leaves room for backups, unless it is for the one batch on which their commits may hang.
+    fn rescues(&self) -> impl Iterator<Item = (MaintenanceTask, bool)> {
+        let short = self.findings.iter().filter_map(|finding| Some((finding.id, finding.shortage.as_ref()?)));
+        short.flat_map(move |(container, &Shortage { readable: files, rescue, .. })| {
+            let Rescue { remnant, unconfirmed } = rescue;
+            let due = [(unconfirmed, true), (remnant, false)].into_iter().filter(|(length, _)| *length > 0);
+            due.map(move |(length, unconfirmed)| {
+                let has_room = |it: &Inventory| length <= it.room.growth && (unconfirmed || !it.is_nearly_full());
+                match self.is_open(container) {
+                    true => (MaintenanceTask::Close, true),
+                    false => (MaintenanceTask::Rescue { container, files, unconfirmed }, self.owners().all(has_room)),
+                }
+            })
         })
     }
 

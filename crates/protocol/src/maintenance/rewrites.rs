@@ -40,7 +40,7 @@ impl TaskPlanner<'_> {
             garbage_percent(container) >= thresholds.garbage_percent || (self.erasing && container.garbage_bytes() > 0)
         };
 
-        let own = self.in_reach().rev().filter(|finding| !self.state.inherits(finding.id));
+        let own = self.rewritable().rev().filter(|finding| !self.state.inherits(finding.id));
         let (mut wasteful, tidy): (Vec<_>, Vec<_>) =
             own.partition(|finding| is_wasteful(&finding.container) || (self.erasing && self.has_void_tail(finding)));
         if self.worthwhile_percent() < AMPLE_GARBAGE_PERCENT {
@@ -123,7 +123,7 @@ impl TaskPlanner<'_> {
         if self.loss_suspected {
             allowance = MAX_CONTAINERS_AHEAD;
         }
-        self.in_reach().rev().take_while(move |finding| {
+        self.rewritable().rev().take_while(move |finding| {
             let ahead = awaiting_others.last().is_none_or(|newest| finding.id > *newest);
             let allowed = !ahead || allowance > 0;
             allowance -= usize::from(ahead && allowed);

@@ -139,6 +139,12 @@ impl SimGrid {
         self.act(|grid| grid.disks(node)[0].bytes_by_kind()).get(kind).copied().unwrap_or(0)
     }
 
+    /// How much a node's first disk holds of all that backups could put on it.
+    pub fn percent_full(&self, node: &str) -> u64 {
+        let disk = self.ask(node, &Probe::default()).expect("the node answers").disks[0];
+        100 * disk.used_bytes / disk.limit_bytes.max(1)
+    }
+
     /// The nodes that durably hold a good fragment of a block.
     pub fn holders_of(&self, address: Address) -> Vec<String> {
         self.act(|grid| inspector::holders_of(grid, &address)).unwrap_or_default().into_keys().collect()

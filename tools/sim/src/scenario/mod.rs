@@ -196,6 +196,11 @@ impl SimGrid {
         self.act(|_| nodes.map(|(_, node)| node.report().served.leader_calls).sum())
     }
 
+    /// What the grid says of these backups to `verify` and to retention.
+    pub fn check_trees(&self, roots: &[Root]) -> Vec<gridvault_client::Wholeness> {
+        self.with(async |user| Ok(user.client.check_trees(&Vec::from_iter(roots)).await))
+    }
+
     pub fn read(&self, root: &Root) -> Result<(), String> {
         self.with(async |user| Ok(user.restore(root).await.map_err(|error| error.to_string())))
     }

@@ -20,7 +20,7 @@ fn grid_of(nodes: usize, slots_per_node: u32) -> SimGrid {
     SimGrid::new(7, shape)
 }
 
-fn choose(grid: &SimGrid, parity: Parity) {
+pub fn choose(grid: &SimGrid, parity: Parity) {
     let changes = vec![DomainChange::Parity(parity)];
     grid.execute(AdminCommand::SetDomain { domain: "default".into(), number: None, changes });
 }
@@ -206,7 +206,7 @@ fn r6_blocks_with_four_parities_are_repaired_beside_lost_ones_with_three() {
     grid.forget_accepting_loss(&peers[..4]);
     grid.wait(Duration::from_secs(60));
     assert_eq!(grid.status().lost_blocks, 3);
-    grid.assert_reached("8+4 blocks that leave a container with losses");
+    grid.assert_reached("a file with only the 8+4 blocks of a container");
     grid.destroy(&peers[4..8]);
     assert_restorable(&grid, &backups);
 }
@@ -293,4 +293,19 @@ fn r13_a_full_grid_converts_only_in_the_way_that_frees_space() {
         assert_eq!(usage(&grid, Domain::SHARED).unconverted_bytes(to), 0);
         assert!(grid.restore_all().is_ok_and(|backups| backups >= stored.len() / 2));
     }
+}
+
+#[test]
+fn r13_a_conversion_pauses_while_there_is_still_room_for_backups() {
+    let mut shape = Shape { nodes: 12, disk_bytes: 2 << 20, leaf_bytes: 32 << 10, ..Shape::default() };
+    shape.settings.container_bytes = 128 << 10;
+    let grid = SimGrid::new(7, shape);
+    for number in (0..).take_while(|_| grid.percent_full(&grid.nodes()[0]) < 90) {
+        grid.back_up(&format!("backup {number}"), &grid.data(200_000));
+    }
+    choose(&grid, Parity::Four);
+    grid.wait(Duration::from_secs(120));
+    assert!(usage(&grid, Domain::SHARED).parity_four_bytes > 0);
+    assert_eq!(grid.status().obstacle, Some(Obstacle::Room));
+    grid.back_up("a twentieth more", &grid.data(grid.status().stored_bytes as usize / 20));
 }

@@ -24,7 +24,7 @@ use gridvault_protocol::{
     manifest::{ContainerId, Location, Record},
     map::Position,
     state::{Damage, State},
-    survey::{can_be_evacuated, is_in_remnant},
+    survey::Limit,
 };
 use gridvault_wire::{
     Fault, Request,
@@ -32,7 +32,7 @@ use gridvault_wire::{
 };
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
-use super::{RETRY_PAUSE, Reconciler, rewrite::with_same_parity};
+use super::{RETRY_PAUSE, Reconciler, rewrite::Priority};
 use crate::budget::hurried_once;
 
 /// How long an owner may give no sign that it is at work on a request. The work itself may take any time.
@@ -48,6 +48,7 @@ pub(super) const ALL_SLOTS: [u8; SLOTS] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11]
 /// What one slot's file of a container is to have. See [`Fill`].
 pub(super) struct Share {
     pub length: u32,
+    pub parity_four: u32,
     pub wanted: Vec<Wanted>,
     pub recoded: Recoded,
 }
@@ -108,8 +109,9 @@ impl Reconciler {
             MaintenanceTask::Reexamine(container) => return self.reexamine(state, *container, &blocks).await,
             MaintenanceTask::Rewrite(_) => self.compact(state, blocks, None).await?,
             MaintenanceTask::Convert(_, conversion) => self.compact(state, blocks, Some(*conversion)).await?,
-            MaintenanceTask::Evacuate { up_to, .. } => self.evacuate(state, blocks, *up_to).await?,
-            MaintenanceTask::Rescue { files, .. } => self.rescue_remnant(state, blocks, files).await?,
+            MaintenanceTask::Rescue { container, files, unconfirmed } => {
+                self.rescue_from_short(state, *container, blocks, files, *unconfirmed).await?;
+            }
             MaintenanceTask::Close => drop(self.sequencer.record(Record::CloseContainer).await?),
             MaintenanceTask::CheckLog(slot) => self.check_log(*slot).await?,
             MaintenanceTask::Checkpoint { thorough } => self.checkpoint(*thorough).await?,
@@ -172,7 +174,7 @@ impl Reconciler {
         blocks: &[(Address, Location)],
         slots: &[u8],
         urgency: Urgency,
-        up_to: Option<[u32; SLOTS]>,
+        up_to: Option<[Limit; SLOTS]>,
     ) -> Result<FillResult, Fault> {
         let length = state.index.containers().get(&container).map_or(0, |container| container.length);
         let wanted = |(address, from): &(Address, Location)| Wanted {
@@ -180,24 +182,31 @@ impl Reconciler {
             offset: from.offset,
             damaged: state.index.damage(address).is_some(),
         };
-        let up_to = up_to.unwrap_or([u32::MAX; SLOTS]);
+        let limits = up_to.unwrap_or([Limit::NONE; SLOTS]);
+        let asked_of = |slot: u8| (0u32..).zip(blocks).filter(move |(_, (_, at))| limits[usize::from(slot)].covers(at));
         let share = |slot: u8| {
-            let end = up_to[usize::from(slot)];
-            let wanted = blocks.iter().take_while(|(_, location)| location.end() <= end).map(wanted).collect();
-            Share { length: length.min(end), wanted, recoded: Recoded::default() }
+            let Limit { all, parity_four } = limits[usize::from(slot)];
+            let wanted = asked_of(slot).map(|(_, block)| wanted(block)).collect();
+            Share { length: length.min(all), parity_four: length.min(parity_four), wanted, recoded: Recoded::default() }
         };
         // Commits wait for the first look at a term's last batch (R10), and that waits for any other fill of its files.
         let is_unconfirmed = |(address, _): &(Address, _)| state.index.damage(address) == Some(Damage::Unconfirmed);
         let is_awaited = !self.reach.read().has_been_reexamined() && blocks.iter().any(is_unconfirmed);
         let urgency = if is_awaited { Urgency::Awaited } else { urgency };
         let check = self.reach.read().begin_check();
-        let result = self.fill(container, share, slots, urgency).await?;
+        let mut result = self.fill(container, share, slots, urgency).await?;
+        // An owner counts only the blocks that it was asked for.
+        for (slot, indexes) in result.filled.unreadable.iter_mut().filter(|(_, indexes)| !indexes.is_empty()) {
+            let asked = Vec::from_iter(asked_of(*slot).map(|(index, _)| index));
+            *indexes = indexes.iter().filter_map(|index| asked.get(*index as usize).copied()).collect();
+        }
+        let up_to = limits.map(|limit| limit.all);
         self.reach.handle(Event::Repaired(Repair { state, container, blocks, filled: &result.filled }, up_to, check));
         let lost = result.filled.losses(state, blocks);
         if !result.filled.absent.contains(&true) && lost.iter().any(|(_, at)| at.payload.stripe.is_some()) {
             // No block is called lost that can be moved out. Writers must not rely on any of them meanwhile (R10).
             self.reach.handle(Event::Lost { blocks: &lost, is_recorded: false });
-            drop(self.rescue(state, lost.clone()).await);
+            drop(self.rescue_from_stripes(state, lost.clone()).await);
         }
         // The record passes over the blocks that have moved.
         self.record_losses(lost, &result.filled).await?;
@@ -222,7 +231,7 @@ impl Reconciler {
         }
         self.reach.handle(Event::Reexamined(repair));
         // If this fails, the next look tries again.
-        drop(self.rescue(state, result.filled.unreadable_among(blocks)).await);
+        drop(self.rescue_from_stripes(state, result.filled.unreadable_among(blocks)).await);
         Ok(result.rotten_slots)
     }
 
@@ -245,37 +254,8 @@ impl Reconciler {
                 None => copies.push((address, location)),
             }
         }
-        self.rewrite(state, copies, recodings, Urgency::Normal).await
-    }
-
-    /// Those of a term's last batch may never have been whole, so they go only after the others.
-    async fn evacuate(&self, state: &State, mut blocks: Vec<(Address, Location)>, up_to: u32) -> Result<(), Fault> {
-        gridvault_protocol::mark("8+4 blocks that leave a container with losses");
-        blocks.retain(|(address, location)| can_be_evacuated(state, address, location, up_to));
-        let (sound, unconfirmed): (Vec<_>, _) =
-            blocks.into_iter().partition(|(it, _)| state.index.damage(it).is_none());
-        let blocks = if sound.is_empty() { unconfirmed } else { sound };
-        let (striped, copies): (Vec<_>, _) = blocks.into_iter().partition(|(_, at)| at.payload.stripe.is_some());
-        self.rewrite(state, copies, striped.iter().map(with_same_parity).collect(), Urgency::Critical).await
-    }
-
-    async fn rescue_remnant(
-        &self,
-        state: &State,
-        mut blocks: Vec<(Address, Location)>,
-        files: &[u32; SLOTS],
-    ) -> Result<(), Fault> {
-        blocks.retain(|(address, location)| is_in_remnant(state, address, location, files));
-        let (mut rotten, mut outcome) = (Vec::new(), Ok(()));
-        for (block, shortfall) in self.rescue(state, blocks).await? {
-            let is_away = |it: &Shard| self.reach.read().unheard().contains(&(it.slot, it.holder));
-            match shortfall.silent.iter().all(is_away) {
-                true => rotten.push(block),
-                false => outcome = Err(Fault::NotNow("a holder has stopped answering".into())),
-            }
-        }
-        // Without the record, each survey would try those again.
-        self.record_losses(rotten, &Filled::default()).await.and(outcome)
+        let priority = Priority { urgency: Urgency::Normal, leaves_room: conversion == Some(Conversion::BothWays) };
+        self.rewrite(state, copies, recodings, priority).await
     }
 
     pub(super) async fn fill(
@@ -287,14 +267,16 @@ impl Reconciler {
     ) -> Result<FillResult, Fault> {
         let absent = self.absent_owners();
         let fill = async |slot: u8| {
-            let (shard, Share { length, wanted, recoded }) = (self.chain.peers.shards[usize::from(slot)], share(slot));
+            let (shard, Share { length, parity_four, wanted, recoded }) =
+                (self.chain.peers.shards[usize::from(slot)], share(slot));
             // Commits wait until a term's last batch has been reexamined (R10), so that waits for no silent node.
             let is_awaited = wanted.iter().any(|it| it.damaged);
             let unheard = self.reach.read().unheard().to_vec().into_iter();
             let last_resorts = unheard.filter(|it| is_awaited && it.0 == slot).map(|(_, holder)| holder).collect();
             // A stripe is asked for once, and its fate is that of all its blocks.
             let (wanted, blocks_of) = distinct_fragments(&wanted);
-            let request = Fill { shard, container, length, wanted, recoded, urgency, absent, last_resorts };
+            let request =
+                Fill { shard, container, length, parity_four, wanted, recoded, urgency, absent, last_resorts };
             let mut reply = self.ask_and_remind(shard, &request, request.reminder().as_ref()).await?;
             reply.unreadable =
                 reply.unreadable.iter().filter_map(|it| blocks_of.get(*it as usize).cloned()).flatten().collect();

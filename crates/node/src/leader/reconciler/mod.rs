@@ -10,6 +10,7 @@
 mod inventory;
 mod maintenance;
 mod release;
+mod rescue;
 mod rewrite;
 mod schedule;
 
@@ -250,7 +251,7 @@ impl Reconciler {
         let thorough = state.epoch() >= requested && before.compacted.max(map.collection.compacted) < requested;
         let (settings, scrub, open) = (&map.settings, &map.scrub, has_opened && !self.chain.peers.is_broken());
         let failed_rewrites = self.backlog.lock().failed_rewrites();
-        let conversion = Conversion::with_room_on(map, supernode, holdings);
+        let conversion = Conversion::with_room_on(holdings);
         let convertible_bytes = conversion.bytes(&state, &map.domains);
         let unconverted = match open && convertible_bytes > 0 {
             true => self.find_unconverted(&state, map, conversion).await,

@@ -41,8 +41,11 @@ const MAX_ROW_BYTES: usize = 24 << 20;
 /// A block that is to be recoded, where it lies, and the parity that it is to have.
 pub type Recoding = (Address, Location, Parity);
 
-pub fn with_same_parity(&(address, location): &(Address, Location)) -> Recoding {
-    (address, location, location.payload.parity)
+#[derive(Clone, Copy)]
+pub struct Priority {
+    pub urgency: Urgency,
+    /// See [`Recoded::leaves_room`].
+    pub leaves_room: bool,
 }
 
 /// A container that is being made. The copied fragments come first in each file, and then the recoded ones.
@@ -78,12 +81,12 @@ impl Reconciler {
         state: &State,
         copies: Vec<(Address, Location)>,
         recodings: Vec<Recoding>,
-        urgency: Urgency,
+        priority: Priority,
     ) -> Result<(), Fault> {
         let mut parts = runs(&recodings, MAX_ROW_BYTES, |_, _| true).into_iter();
-        self.rewrite_part(state, copies, parts.next().unwrap_or_default(), urgency).await?;
+        self.rewrite_part(state, copies, parts.next().unwrap_or_default(), priority).await?;
         for part in parts {
-            self.rewrite_part(state, Vec::new(), part, urgency).await?;
+            self.rewrite_part(state, Vec::new(), part, priority).await?;
         }
         Ok(())
     }
@@ -93,43 +96,19 @@ impl Reconciler {
         state: &State,
         copies: Vec<(Address, Location)>,
         recodings: &[Recoding],
-        urgency: Urgency,
+        priority: Priority,
     ) -> Result<(), Fault> {
-        let turn = hurried_once(|| self.is_space_awaited(), urgency, |urgency| self.budget.turn_to_recode(urgency));
+        let turn =
+            hurried_once(|| self.is_space_awaited(), priority.urgency, |urgency| self.budget.turn_to_recode(urgency));
         let _turn = if recodings.is_empty() { None } else { Some(turn.await) };
         let into = self.chain.pins.new_container(self.chain.supernode.term);
-        let written = self.write_container(state, into, copies, recodings, urgency).await;
+        let written = self.write_container(state, into, copies, recodings, priority).await;
         let record = written.inspect_err(|_| self.chain.pins.unpin(into))?;
         // Even if this fails, the record may end up in the chain, so the container must stay pinned for now.
         self.sequencer.record(record).await.inspect_err(|_| self.chain.pins.abandon(into))?;
         self.chain.pins.unpin(into);
         gridvault_protocol::mark("a rewritten container");
         Ok(())
-    }
-
-    /// Moves out what can still be read of the stripes that repair could not rebuild. One bad sector spoils a whole
-    /// fragment, but few of the stripe's blocks depend on that sector. Returns the striped blocks that stay, and why.
-    pub(super) async fn rescue(
-        &self,
-        state: &State,
-        mut lost: Vec<(Address, Location)>,
-    ) -> Result<Vec<((Address, Location), Shortfall)>, Fault> {
-        lost.retain(|(_, location)| location.payload.stripe.is_some());
-        let (mut readable, mut unreadable) = (Vec::new(), Vec::new());
-        for stripe in lost.chunk_by(|(_, a), (_, b)| a.shares_fragments_with(b)) {
-            let locations = Vec::from_iter(stripe.iter().map(|(_, location)| *location));
-            for (block, read) in stripe.iter().zip(self.gather(&locations, Urgency::High).await?) {
-                match read {
-                    Ok(_) => readable.push(with_same_parity(block)),
-                    Err(shortfall) => unreadable.push((*block, shortfall)),
-                }
-            }
-        }
-        if !readable.is_empty() {
-            self.rewrite(state, Vec::new(), readable, Urgency::High).await?;
-            gridvault_protocol::mark("blocks that are rescued from a broken stripe");
-        }
-        Ok(unreadable)
     }
 
     /// Has all 12 owners store the container, and returns the record that puts it to use.
@@ -139,7 +118,7 @@ impl Reconciler {
         into: ContainerId,
         copies: Vec<(Address, Location)>,
         recodings: &[Recoding],
-        urgency: Urgency,
+        Priority { urgency, leaves_room }: Priority,
     ) -> Result<Record, Fault> {
         let is_copyable = copies.iter().all(|(_, from)| from.payload.stripe.is_none());
         invariant!("R11", is_copyable, "a stripe would be copied once for each of its blocks");
@@ -163,7 +142,8 @@ impl Reconciler {
         let (length, rows) = (new.length(), new.rows.map(Bytes::from));
         let share = |slot: u8| {
             let sources = recodings.iter().map(|(_, from, _)| from.container).collect();
-            Share { length, wanted: wanted.clone(), recoded: Recoded { sources, row: rows[usize::from(slot)].clone() } }
+            let recoded = Recoded { sources, leaves_room, row: rows[usize::from(slot)].clone() };
+            Share { length, parity_four: 0, wanted: wanted.clone(), recoded }
         };
         for slots in self.turns_of_owners()? {
             let fill = |urgency| self.fill(into, share, &slots, urgency);
@@ -174,7 +154,7 @@ impl Reconciler {
     }
 
     /// Reads blocks as a client's gateway would.
-    async fn gather(
+    pub(super) async fn gather(
         &self,
         locations: &[Location],
         urgency: Urgency,

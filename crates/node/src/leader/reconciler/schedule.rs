@@ -63,7 +63,7 @@ impl Kind {
             MaintenanceTask::Reexamine(_) | MaintenanceTask::FillDamaged { .. } => Self::Reexamination,
             MaintenanceTask::OverdueScrub { .. } => Self::OverdueScrub,
             MaintenanceTask::Rewrite(_) | MaintenanceTask::Convert(..) => Self::Rewrite,
-            MaintenanceTask::Evacuate { .. } => Self::Fill(Urgency::Critical),
+
             MaintenanceTask::Rescue { .. } => Self::Fill(Urgency::High),
             MaintenanceTask::Close => Self::Close,
             MaintenanceTask::CheckLog(_) => Self::CheckLog,
