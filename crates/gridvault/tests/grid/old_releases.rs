@@ -56,3 +56,9 @@ fn a_node_that_is_upgraded_alone_leaves_its_disk_in_the_old_format() {
 fn a_grid_of_c8cf75b0_opens_whole() {
     assert_opens_whole("c8cf75b0");
 }
+
+/// The release 0.2.0, with copies, their tombstones and their holds.
+#[test]
+fn a_grid_of_8b3531ea_opens_whole() {
+    assert_opens_whole("8b3531ea");
+}
