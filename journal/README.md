@@ -521,6 +521,14 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 2154 [The mirror lifted the second site's own hold](2154-the-mirror-lifted-the-second-sites-own-hold.md)
 - 2155 [Domains were paired by their names](2155-domains-were-paired-by-their-names.md)
 - 2156 [Sync judged a part of a series](2156-sync-judged-a-part-of-a-series.md)
+- 2103 [A verdict was old when its deletion landed](2103-a-verdict-was-old-when-its-deletion-landed.md)
+- 2104 [Lost blocks cost a version its place](2104-lost-blocks-cost-a-version-its-place.md)
+- 2105 [Keys that S3 had deleted displaced good ones](2105-keys-that-s3-had-deleted-displaced-good-ones.md)
+- 2106 [Dates were rewritten, and backups lost their days](2106-dates-were-rewritten.md)
+- 2107 [A version on probation could steer retention, and outlived its token](2107-probation-had-holes.md)
+- 2108 [The policy was not the one that was set](2108-the-policy-was-not-the-one-that-was-set.md)
+- 2109 [A repeated deletion fell on another domain](2109-a-repeated-deletion-fell-on-another-domain.md)
+- 2110 [A commit that was never to be applied was applied](2110-a-commit-that-was-never-to-apply-was-applied.md)
 
 ## Bugs: directories
 

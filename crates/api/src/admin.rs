@@ -267,6 +267,8 @@ pub enum AdminReply {
     WouldAbandon(AbandonCost),
     Jobs(LastNight),
     Expectations(BTreeMap<Serial, Expectation>),
+    /// For a change of a domain that has [`DomainChange::Rules`]: the same changes, with the policies that have resulted.
+    Merged(Vec<DomainChange>),
 }
 
 /// The result of [`AdminCommand::Preview`].
@@ -301,7 +303,7 @@ impl AdminReply {
             | Self::Tokens(_)
             | Self::AuditEvents(_) => true,
             Self::Domains(_) | Self::Usage(_) | Self::Ticket(_) | Self::WouldAbandon(_) => true,
-            Self::Jobs(_) | Self::Expectations(_) => true,
+            Self::Jobs(_) | Self::Expectations(_) | Self::Merged(_) => true,
             Self::Collected { epoch } => status.collection.compacted >= *epoch,
             Self::Scrubbed { pass } => status.scrubbed >= *pass,
             // A gateway that finds no quorum for some supernode may have an old map, in which the node holds nothing.

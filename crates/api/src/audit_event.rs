@@ -26,6 +26,16 @@ pub struct AuditEvent {
 }
 
 impl AuditEvent {
+    /// Has the event of a command say what has come of it, where the command alone does not.
+    pub fn with_result(mut self, reply: &crate::AdminReply) -> Self {
+        if let (Act::Ordered(AdminCommand::SetDomain { changes, .. }), crate::AdminReply::Merged(merged)) =
+            (&mut self.act, reply)
+        {
+            changes.clone_from(merged);
+        }
+        self
+    }
+
     pub fn new(id: AuditEventId, by: &Grant, act: Act) -> Self {
         Self { id, by: by.name.clone(), serial: by.serial, act }
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Error, Grant, Kind, MAX_KEY_BYTES, Result, RootRequest,
-    expiry::{Policy, TimeZone},
+    expiry::{NamedRules, Policy, TimeZone},
 };
 
 /// The most prefixes of one domain that have a policy.
@@ -90,6 +90,21 @@ pub enum DomainChange {
     /// Drops all settings, even the salts. Only a gateway sends it, for a removed domain that has no block left.
     Reset,
     Parity(Parity),
+    /// Changes only what it names of a policy. The audit log has the [`Self::Policy`] that results.
+    Rules(PolicyEdit),
+}
+
+/// See [`DomainChange::Rules`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PolicyEdit {
+    pub prefix: String,
+    /// Whether to drop all the rules that the policy has.
+    pub keep_all: bool,
+    pub rules: NamedRules,
+    /// A new policy that names none has that of its domain's, or else UTC.
+    pub timezone: Option<String>,
+    pub together: Option<bool>,
 }
 
 impl DomainSettings {
@@ -108,6 +123,7 @@ impl DomainSettings {
             DomainChange::LockFor(length) => self.lock_for = length.filter(|length| !length.is_zero()),
             DomainChange::Policy { prefix, policy: None } => drop(self.policies.remove(&prefix)),
             DomainChange::Policy { prefix, policy: Some(policy) } => self.set_policy(prefix, policy)?,
+            DomainChange::Rules(edit) => self.edit_policy(edit)?,
         }
         Ok(())
     }
@@ -143,6 +159,27 @@ impl DomainSettings {
             Some((prefix, policy)) if policy.together => format!("{prefix}*"),
             _ => name.into(),
         }
+    }
+
+    /// The change in full, given that these settings have come of it.
+    pub fn result_of(&self, change: &DomainChange) -> DomainChange {
+        let DomainChange::Rules(PolicyEdit { prefix, .. }) = change else { return change.clone() };
+        DomainChange::Policy { prefix: prefix.clone(), policy: self.policies.get(prefix).cloned() }
+    }
+
+    fn edit_policy(&mut self, PolicyEdit { prefix, keep_all, rules, timezone, together }: PolicyEdit) -> Result<()> {
+        let (old, names_a_rule) = (self.policies.get(&prefix), rules != NamedRules::default());
+        if old.is_none() && !names_a_rule && !keep_all {
+            return Err(Error::Invalid("there is no such policy yet; name a rule, such as --keep-daily 14".into()));
+        }
+        let keep = rules.over(old.filter(|_| !keep_all).map(|old| old.keep).unwrap_or_default());
+        if keep == Policy::default() && names_a_rule {
+            return Err(Error::Invalid("that would leave no rule; --keep-all lets nothing expire".into()));
+        }
+        let usual_zone = old.or(self.policies.get("")).map_or("UTC", |policy| &policy.timezone);
+        let timezone = timezone.unwrap_or(usual_zone.into());
+        let together = together.unwrap_or(old.is_some_and(|old| old.together));
+        self.set_policy(prefix, KeptPolicy { keep, timezone, together })
     }
 
     fn set_policy(&mut self, prefix: String, policy: KeptPolicy) -> Result<()> {

@@ -39,7 +39,8 @@ pub use carried::{MAX_CARRIED, write_carried};
 pub use digest::{Day, Digest, Digests};
 pub use displacement::{Displacement, MAX_DISPLACED, MAX_SUCCESSORS, VersionName};
 pub use domain::{
-    Crowding, DomainChange, DomainFigures, DomainSettings, DomainUsage, KeptPolicy, MAX_POLICIES, Parity, UsageList,
+    Crowding, DomainChange, DomainFigures, DomainSettings, DomainUsage, KeptPolicy, MAX_POLICIES, Parity, PolicyEdit,
+    UsageList,
 };
 pub use error::{Error, Result};
 pub use facts::{Completeness, Doubt, Facts, GridTime, Kind, Origin, Seal, SignedTime, VersionId, WriteOrder};

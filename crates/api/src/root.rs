@@ -298,6 +298,10 @@ pub struct RootRequest {
     /// of the log, so a message between nodes carries it separately.
     #[serde(skip)]
     pub ticket: Option<RootTicket>,
+    /// For a deletion by name, in this domain. The reply waits until no [`Displacement`] in another key can take effect
+    /// in favour of what is deleted. Only the gateway needs this.
+    #[serde(skip)]
+    pub stops_displacements_in: Option<Domain>,
 }
 
 /// See [`crate::BlockApi::ticket`].
@@ -319,6 +323,7 @@ impl RootRequest {
             held_until_ms: 0,
             amend: None,
             ticket: None,
+            stops_displacements_in: None,
         }
     }
 
@@ -326,6 +331,8 @@ impl RootRequest {
     /// of an earlier attempt, or else keeps every later one from taking effect.
     pub fn doom(&mut self) {
         self.only_if = Some(Condition::Newest(Version(u64::MAX)));
+        // A refusal for an expired receipt would not be remembered, and another attempt may have a newer receipt.
+        self.retain.iter_mut().for_each(|retention| retention.receipt.epoch = self.epoch);
     }
 
     /// Whether it deletes versions, or writes one for which S3 would hide or overlook them. A copy may hide,

@@ -7,7 +7,7 @@ use gridvault_api::{
     self as api, Amendment, Condition, Deletion, Displacement, Gateway, GridTime, Key, ListRequest, Listing, Lock,
     NewBlock, RequestId, Retention, Root, RootRequest, RootTicket, SignedTime, Until, Version, WriteIntent,
 };
-use gridvault_block::{Address, Epoch, Receipt};
+use gridvault_block::{Address, Domain, Epoch, Receipt};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -27,6 +27,7 @@ pub struct Change {
     pub held_until_ms: u64,
     pub amend: Option<Amendment>,
     pub ticket: Option<RootTicket>,
+    pub stops_displacements_in: Option<Domain>,
     /// The last blocks of the tree, if they are still to be written. See [`gridvault_api::BlockApi::commit`].
     pub blocks: Vec<NewBlock>,
 }
@@ -261,7 +262,8 @@ impl Client {
         Ok(())
     }
 
-    pub(crate) async fn send_deletion(&self, key: &Key, deletion: Change) -> Result<()> {
+    /// Sends a change that only deletes versions which it names, and so can be repeated if its outcome is unknown.
+    pub async fn send_deletion(&self, key: &Key, deletion: Change) -> Result<()> {
         let (session, change) = (Session::new(self), || deletion.clone());
         let (mut failure, mut in_doubt) = (Error::EXPIRED, false);
         for _ in 0..MAX_TRIES {
@@ -351,7 +353,18 @@ async fn write_named(
     let leaves = WriteIntent::of(change().blocks.iter().filter(|block| block.children.is_empty()));
     let attempt = |gateway: Arc<dyn Gateway>| {
         attempts += 1;
-        let Change { retain, delete, displace, only_if, lock, held_until_ms, amend, ticket, blocks } = change();
+        let Change {
+            retain,
+            delete,
+            displace,
+            only_if,
+            lock,
+            held_until_ms,
+            amend,
+            ticket,
+            stops_displacements_in,
+            blocks,
+        } = change();
         let request = RootRequest {
             id,
             epoch,
@@ -364,6 +377,7 @@ async fn write_named(
             held_until_ms,
             amend,
             ticket,
+            stops_displacements_in,
         };
         async move {
             if blocks.is_empty() {

@@ -135,7 +135,7 @@ impl PendingCommands {
                 Ok(admin_reply) => {
                     *map = changed;
                     if let Some(audit_event) = submitted.audit_event {
-                        Arc::make_mut(&mut map.access).audit_events.push(*audit_event);
+                        Arc::make_mut(&mut map.access).audit_events.push(audit_event.with_result(&admin_reply));
                     }
                     let is_a_setting = submitted.command.setting().is_some();
                     answers.push(Answered { reply, answer: Ok(admin_reply), is_a_setting });
@@ -247,7 +247,8 @@ fn apply_command(
             AdminReply::Forgotten(placement::forget(map, &health_view, node, *accept_data_loss)?)
         }
         AdminCommand::RevokeToken { serial, .. } => {
-            Arc::make_mut(&mut map.access).revoked.extend(*serial);
+            let time_ms = ClockReading::of_grid(watch.reports.values()).map_or(now_ms, ClockReading::earliest_ms);
+            serial.inspect(|serial| Arc::make_mut(&mut map.access).revoke(*serial, time_ms));
             AdminReply::Done
         }
         AdminCommand::SetPlacement { number, placement, .. } => {
@@ -256,7 +257,9 @@ fn apply_command(
         }
         AdminCommand::SetDomain { number, changes, .. } => {
             number.iter().try_for_each(|domain| map.change_domain(*domain, changes))?;
-            AdminReply::Done
+            let merged =
+                number.map(|domain| Vec::from_iter(changes.iter().map(|it| map.domains.of(domain).result_of(it))));
+            merged.filter(|merged| merged != changes).map_or(AdminReply::Done, AdminReply::Merged)
         }
         AdminCommand::ConfirmClocks { time_ms } => {
             map.time.confirm(ClockReading::of_grid(watch.reports.values()), *time_ms)?;

@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use gridvault_api::{
-    BlockApi, Deletion, Error, Grant, GridTime, Key, ListRequest, MAX_ADDRESSES, RequestId, Result, Root, RootRequest,
-    expiry::{Inquiry, Reason},
+    BlockApi, Deletion, Displacement, Error, Grant, GridTime, Key, ListRequest, MAX_ADDRESSES, RequestId, Result, Root,
+    RootRequest, expiry::Inquiry,
 };
 use gridvault_block::Domain;
 use gridvault_protocol::{invariant, map::Map, state::State};
@@ -28,8 +28,6 @@ struct Series {
     /// That of its policy.
     prefix: String,
     roots: Vec<Root>,
-    /// These are all of one key's versions in the domain, and their numbers give their order.
-    is_plain: bool,
 }
 
 /// One try at what is due in one supernode.
@@ -104,10 +102,7 @@ impl Pass {
                 || self.node.quotas.is_full(&self.map, root.domain)
         };
         for some in Vec::from_iter(self.state.roots.all_unfinished().filter(is_due)).chunks(SERIES_AT_ONCE) {
-            join_all(some.iter().map(|root| self.delete(root, Deletion::of(root))))
-                .await
-                .into_iter()
-                .collect::<Result<()>>()?;
+            join_all(some.iter().map(|root| self.give_up(root))).await.into_iter().collect::<Result<()>>()?;
         }
         Ok(())
     }
@@ -127,17 +122,16 @@ impl Pass {
         loop {
             let page = gateway.list(request.clone()).await?;
             page.roots.last().into_iter().for_each(|last| request.resume_after(last));
-            roots.extend(
-                page.roots.into_iter().filter(|root| settings.policy_of(root).is_some_and(|it| it.0 == prefix)),
-            );
+            roots.extend(page.roots.into_iter().filter(|it| it.is_delete_marker() || settings.policy_of(it).is_some()));
             if !page.more {
-                return Ok(Series { domain, prefix, roots, is_plain: false });
+                let own = settings.series(&roots).into_iter().find(|(of, _)| *of == prefix);
+                return Ok(Series { domain, prefix, roots: own.map(|(_, roots)| roots).unwrap_or_default() });
             }
         }
     }
 
     /// Deletes what the policy does not keep, once the rest has been found whole.
-    async fn thin(&self, Series { domain, prefix, mut roots, is_plain }: Series) -> Result<()> {
+    async fn thin(&self, Series { domain, prefix, mut roots }: Series) -> Result<()> {
         let (gateway, policies) = (self.gateway(domain), &self.map.domains.of(domain).policies);
         let (judge, mut inquiry) = (policies[&prefix].judge(self.time)?, Inquiry::default());
         let verdict = loop {
@@ -158,28 +152,30 @@ impl Pass {
         }
         invariant!("P3", expired.len() < roots.len(), "retention would delete a whole series of {:?}", roots[0].key);
 
-        // The series was read a while ago. Somebody may have deleted its newest version since, and want the older ones.
-        let displaces =
-            |(root, reasons): &(&Root, &Vec<Reason>)| !reasons.is_empty() && root.is_good() && !inquiry.is_unfit(root);
-        if let Some((newest, _)) = roots.iter().zip(&verdict).rfind(displaces) {
-            gateway.look_up(newest.key.clone(), Some(newest.version)).await?;
-        }
-        let oldest = verdict.iter().take_while(|reasons| is_plain && reasons.is_empty()).count();
-        for (place, root) in expired.into_iter().enumerate().skip(oldest.saturating_sub(1)) {
-            if self.node.map.current()?.domains.of(domain).policies != *policies {
-                return Err(Error::Unavailable("the policy has changed".into()));
+        let successors = inquiry.successors(&roots);
+        for doomed in expired.chunk_by(|one, next| one.key == next.key) {
+            for displacement in Displacement::all_of(doomed, &successors) {
+                // Whoever changes the policy voids the ticket afterwards, so the ticket is taken first.
+                let ticket = Some(gateway.displacement_ticket(&doomed[0].key).await?);
+                if self.node.map.current()?.domains.of(domain).policies != *policies {
+                    return Err(Error::Unavailable("the policy has changed".into()));
+                }
+                let displace = Some(displacement.into());
+                gateway.write_root(RootRequest { displace, ticket, ..self.blank(&doomed[0].key)? }).await?;
             }
-            let ends_a_run = place > 0 && place + 1 == oldest;
-            self.delete(root, if ends_a_run { Deletion::Through(root.version) } else { Deletion::of(root) }).await?;
         }
         Ok(())
     }
 
-    async fn delete(&self, root: &Root, deletion: Deletion) -> Result<()> {
+    async fn give_up(&self, unfinished: &Root) -> Result<()> {
+        let request = RootRequest { delete: Some(Deletion::of(unfinished)), ..self.blank(&unfinished.key)? };
+        self.gateway(unfinished.domain).write_root(request).await.map(drop)
+    }
+
+    fn blank(&self, key: &Key) -> Result<RootRequest> {
         let id =
             RequestId((u128::from(self.node.host.random()) << 64 | u128::from(self.node.host.random())).to_le_bytes());
-        let blank = RootRequest::blank(id, self.node.map.current()?.collection.epoch, root.key.clone());
-        self.gateway(root.domain).write_root(RootRequest { delete: Some(deletion), ..blank }).await.map(drop)
+        Ok(RootRequest::blank(id, self.node.map.current()?.collection.epoch, key.clone()))
     }
 }
 
@@ -195,9 +191,9 @@ fn losing_keys(map: &Map, state: &State, time: GridTime) -> Result<Vec<Series>> 
             let settings = map.domains.of(domain);
             for (prefix, mut roots) in settings.series(all.iter().copied()) {
                 let policy = &settings.policies[prefix];
+                roots.iter_mut().for_each(|root| map.access.disown(root));
                 if !policy.together && policy.judge(time)?.verdict(&mut roots, |_| false).iter().any(Vec::is_empty) {
-                    let is_plain = roots.len() == all.len() && !roots.iter().any(Root::is_copy);
-                    losing.push(Series { domain, prefix: prefix.into(), roots, is_plain });
+                    losing.push(Series { domain, prefix: prefix.into(), roots });
                 }
             }
         }

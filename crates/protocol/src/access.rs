@@ -16,6 +16,8 @@ pub struct Access {
     /// The latest admin commands. Each stays until the audit log in a chain is known to have it, since the most important
     /// commands come during outages, when no chain can be written.
     pub audit_events: Vec<AuditEvent>,
+    /// When each token was revoked, by the time by which probations end. Maps of format 6 and before do not say.
+    pub revoked_ms: BTreeMap<Serial, u64>,
 }
 
 impl Access {
@@ -34,9 +36,24 @@ impl Access {
         }
     }
 
+    pub fn revoke(&mut self, serial: Serial, time_ms: u64) {
+        if self.revoked.insert(serial) {
+            self.revoked_ms.insert(serial, time_ms);
+        }
+    }
+
+    /// Sets [`gridvault_api::Facts::is_disowned`] if the version was on probation when its token was revoked.
+    pub fn disown(&self, root: &mut gridvault_api::Root) {
+        root.facts.is_disowned |=
+            self.revoked_ms.get(&root.token).is_some_and(|time_ms| root.is_on_probation(*time_ms));
+    }
+
     /// Takes in the revocations of another branch of the map, and the record of its commands.
     pub fn merge(&mut self, other: &Self) {
         self.revoked.extend(&other.revoked);
+        for (serial, time_ms) in &other.revoked_ms {
+            self.revoked_ms.entry(*serial).and_modify(|ours| *ours = *time_ms.min(ours)).or_insert(*time_ms);
+        }
         let known: BTreeSet<_> = self.audit_events.iter().map(|audit_event| audit_event.id).collect();
         self.audit_events.extend(other.audit_events.iter().filter(|it| !known.contains(&it.id)).cloned());
     }

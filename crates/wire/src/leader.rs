@@ -211,13 +211,20 @@ pub struct WriteRoot {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TakeTicket {
     pub leader: Leader,
-    pub domain: Domain,
+    pub of: (Domain, TicketUse),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct VoidTickets {
     pub leader: Leader,
-    pub domain: Domain,
+    pub of: (Domain, TicketUse),
+}
+
+/// A domain has a ticket for each use, so that voiding one fails no request of the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum TicketUse {
+    Client,
+    Displacement,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -308,6 +308,7 @@ fn knows_of(map: &Map, admin_reply: &AdminReply) -> bool {
         | AdminReply::Usage(_)
         | AdminReply::Forgotten(_)
         | AdminReply::Ticket(_)
+        | AdminReply::Merged(_)
         | AdminReply::Jobs(_)
         | AdminReply::Expectations(_)
         | AdminReply::WouldAbandon(_) => false,

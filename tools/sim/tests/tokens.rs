@@ -1,5 +1,7 @@
 //! A stolen administrator's token leaves nothing behind once it is revoked, and all that it has done is on record.
 
+#[path = "tokens/displacing.rs"]
+mod displacing;
 #[path = "tokens/jobs.rs"]
 mod jobs;
 #[path = "tokens/mixed_parities.rs"]

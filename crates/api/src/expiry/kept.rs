@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Judge, Policy};
-use crate::{Completeness, DomainSettings, GridTime, KeptPolicy, Kind, Result, Root, is_under};
+use crate::{Completeness, DomainSettings, GridTime, KeptPolicy, Key, Kind, Result, Root, is_under};
 
 impl DomainSettings {
     /// The policy with the longest prefix that has the root's key, unless that keeps everything. S3's objects are left to
@@ -17,13 +17,25 @@ impl DomainSettings {
         (policy.keep != Policy::default()).then_some((prefix, policy))
     }
 
-    /// Sorts versions of this domain into series, each with its policy's prefix. It leaves out those that have no policy.
+    /// Whether a policy takes the key for one series with other keys.
+    pub fn judges_with_others(&self, key: &Key) -> bool {
+        self.policies.iter().rfind(|(prefix, _)| is_under(key.as_str(), prefix)).is_some_and(|(_, it)| it.together)
+    }
+
+    /// Sorts versions of this domain into series, each with its policy's prefix. It leaves out those that have no policy,
+    /// except the delete markers of keys that have one: they say which backups S3 has deleted.
     pub fn series<'a>(&self, roots: impl IntoIterator<Item = &'a Root>) -> Vec<(&str, Vec<Root>)> {
-        let mut all = BTreeMap::<_, Vec<Root>>::new();
+        let (mut all, mut names, mut markers) = (BTreeMap::<_, Vec<Root>>::new(), BTreeMap::new(), Vec::new());
         for root in roots {
+            markers.extend(root.is_delete_marker().then_some(root));
             if let Some((prefix, policy)) = self.policy_of(root) {
-                all.entry((prefix, (!policy.together).then_some(&root.key))).or_default().push(root.clone());
+                let name = (prefix, (!policy.together).then_some(&root.key));
+                names.insert(&root.key, name);
+                all.entry(name).or_default().push(root.clone());
             }
+        }
+        for marker in markers {
+            names.get(&marker.key).inspect(|name| all.entry(**name).or_default().push(marker.clone()));
         }
         all.into_iter().map(|((prefix, _), series)| (prefix, series)).collect()
     }
@@ -40,6 +52,7 @@ impl KeptPolicy {
             trusts_dates,
             trusts_appends,
             reads_catalogs,
+            deletes_markers: false,
         })
     }
 }

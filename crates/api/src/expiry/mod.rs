@@ -1,48 +1,34 @@
 //! Retention: which versions of a series to keep. It is a pure function of their plain fields, the time and a time zone.
+//!
+//! A doubt only ever adds to what is kept. The series is judged as it stands, and again as it would be if the doubt were
+//! justified, and a version goes only if it goes every time.
 
 mod inquiry;
 mod kept;
 mod order;
+mod rules;
 #[cfg(test)]
 mod tests;
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
 pub use jiff::tz::TimeZone;
-use jiff::{Timestamp, civil::Date};
-use serde::{Deserialize, Serialize};
 
-pub use self::inquiry::Inquiry;
-use self::order::{other_readings, sort_as_written, surely_newer};
+use self::order::{Dating, interleave, other_readings, sort_as_written, surely_newer};
+pub use self::{
+    inquiry::Inquiry,
+    rules::{NamedRules, Policy},
+};
 use crate::Root;
 
-/// For this long, a version that an `append` token wrote pushes no older one out. The token may have been stolen.
+/// For this long, a version pushes no older one out if its token may not delete. The token may have been stolen.
 pub const PROBATION: Duration = Duration::from_secs(7 * 24 * 3600);
 /// How far a version's time may be ahead of the grid's, and raise no doubt.
 const MAX_SKEW_MS: u64 = 60_000;
-
-/// A retention policy. Each rule keeps the newest backup in each of the given number of periods. Periods without a
-/// backup are not counted, so a series that has stopped keeps its backups. Weeks begin on Monday.
-///
-/// Only a *good* backup displaces a good one: the rules are applied to those alone. Any other is kept while it is the
-/// newest of a period, since it may have the only copy of some data. Not good are an incomplete or distrusted backup, a directory
-/// without files, an S3 delete marker, and an empty backup in a series of several keys: as the first version of its key,
-/// that was accepted without `--allow-empty`, so its source may have failed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Policy {
-    pub last: usize,
-    pub hourly: usize,
-    pub daily: usize,
-    pub weekly: usize,
-    pub monthly: usize,
-    pub yearly: usize,
-    /// Keeps all backups that began at most this long before the newest good one.
-    pub within: Option<Duration>,
-}
 
 /// A policy, and all else that a verdict depends on.
 #[derive(Clone, Debug)]
@@ -58,6 +44,8 @@ pub struct Judge {
     pub trusts_appends: bool,
     /// Whether the caller looks into each directory that [may be hollow](Root::may_be_hollow).
     pub reads_catalogs: bool,
+    /// Whether S3's delete markers can expire.
+    pub deletes_markers: bool,
 }
 
 /// Why a version is kept.
@@ -71,11 +59,15 @@ pub enum Reason {
     UnknownOrder,
     /// Only versions that are on [`PROBATION`] have taken its place.
     Probation,
+    /// Only versions whose token was revoked during their probation have taken its place.
+    Revoked,
     /// Only directories that may have no files have taken its place.
     Unexamined,
     Locked,
     /// Without this delete marker, its key would show a version that the marker hides.
     HidesAVersion,
+    /// It is a delete marker, which only its bucket's rules delete.
+    LeftToS3,
 }
 
 impl Reason {
@@ -87,6 +79,8 @@ impl Reason {
             Self::Probation => "newer ones on probation",
             Self::Unexamined => "newer ones may be empty",
             Self::Locked => "locked",
+            Self::Revoked => "newer ones by a revoked token",
+            Self::LeftToS3 => "left to S3",
             Self::HidesAVersion => "hides a version",
         }
     }
@@ -95,52 +89,109 @@ impl Reason {
 /// For each version of a series, why it is kept. One with no reason has expired.
 pub type Verdict = Vec<Vec<Reason>>;
 
+/// A version takes the place only of those whose grade is no higher than its own.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Grade {
+    DeleteMarker,
+    Poor,
+    Good,
+}
+
+impl Grade {
+    fn of(root: &Root, has_several_keys: bool) -> Self {
+        match root.is_good() && !(root.bytes == 0 && has_several_keys) {
+            true => Self::Good,
+            false if root.is_delete_marker() => Self::DeleteMarker,
+            false => Self::Poor,
+        }
+    }
+}
+
 /// A version as the rules see it.
 #[derive(Clone, Copy)]
 struct Backup<'a> {
     root: &'a Root,
-    date_ms: u64,
-    is_good: bool,
+    /// Its place in the verdict on the whole series.
+    index: usize,
+    grade: Grade,
     /// Whether it takes a place from older backups.
     displaces: bool,
+    /// Whether its dates are evidence against those of others.
+    is_believed: bool,
+    /// Set once it has taken a place, in any reading of the series.
+    is_successor: &'a Cell<bool>,
+}
+
+impl Root {
+    /// Whether a token that may have been stolen wrote it. See [`PROBATION`].
+    pub fn is_on_probation(&self, now_ms: u64) -> bool {
+        let age = Duration::from_millis(now_ms.saturating_sub(self.arrived_ms));
+        self.by_append && age < PROBATION || self.facts.is_disowned
+    }
 }
 
 impl Judge {
     /// Sorts a series of one domain in the order of writing, as far as that is known, and judges it. `is_unfit` names
-    /// the versions that are not good for a reason that their fields do not tell, such as lost blocks.
+    /// the versions that displace none for a reason that their fields do not tell, such as lost blocks.
     pub fn verdict(&self, series: &mut [Root], is_unfit: impl Fn(&Root) -> bool) -> Verdict {
-        sort_as_written(series);
-        let has_several_keys = series.iter().any(|root| root.key != series[0].key);
-        let all = backups(series, |root| is_good(root, has_several_keys) && !is_unfit(root));
-        let mut verdict = self.with_deleted_keys(&all);
+        self.verdict_and_successors(series, is_unfit).0
+    }
 
-        let is_unexamined = |root: &Root| !self.reads_catalogs && root.may_be_hollow();
-        let trusted = Vec::from_iter(
-            all.iter().map(|it| Backup { displaces: !self.is_on_probation(it.root) && !is_unexamined(it.root), ..*it }),
-        );
-        if trusted.iter().any(|backup| !backup.displaces) {
-            let kept = self.with_deleted_keys(&trusted).into_iter().map(|reasons| !reasons.is_empty());
-            let has_probation = series.iter().any(|root| self.is_on_probation(root));
-            spare(&mut verdict, kept.enumerate(), if has_probation { Reason::Probation } else { Reason::Unexamined });
+    /// Also says of each version whether the verdict on others rests on it.
+    fn verdict_and_successors(&self, series: &mut [Root], is_unfit: impl Fn(&Root) -> bool) -> (Verdict, Vec<bool>) {
+        sort_as_written(series);
+        let successors = vec![Cell::new(false); series.len()];
+        let all = backups(series, &successors);
+        let mut verdict = vec![Vec::new(); series.len()];
+        self.hear(&all, &is_unfit, None, &mut verdict);
+
+        let (mut believed, on_probation): (Vec<_>, Vec<_>) =
+            all.iter().copied().partition(|it| self.trusts_appends || !it.root.is_on_probation(self.now_ms));
+        if !on_probation.is_empty() {
+            let is_for_good = on_probation.iter().all(|it| it.root.facts.is_disowned);
+            let reason = Some(if is_for_good { Reason::Revoked } else { Reason::Probation });
+            // A thief chooses keys, dates and the write order, so the others are sorted and judged by themselves.
+            sort_as_written(&mut believed);
+            self.hear(&regraded(&believed), &is_unfit, reason, &mut verdict);
+            self.hear(&interleave(&believed, &on_probation), &is_unfit, reason, &mut verdict);
         }
         for (root, reasons) in series.iter().zip(&mut verdict) {
             reasons.extend(root.is_locked(self.now_ms).then_some(Reason::Locked));
+            reasons.extend((root.is_delete_marker() && !self.deletes_markers).then_some(Reason::LeftToS3));
         }
-        keep_markers(series, &mut verdict);
-        verdict
+        keep_markers(&all, &mut verdict);
+        keep_markers(&believed, &mut verdict);
+        let is_successor = |it: &Backup| it.is_successor.get() || verdict[it.index] == [Reason::UnknownOrder];
+        let successors = all.iter().map(is_successor).collect();
+        (verdict, successors)
     }
 
-    fn is_on_probation(&self, root: &Root) -> bool {
-        let age = Duration::from_millis(self.now_ms.saturating_sub(root.time_ms.max(root.arrived_ms)));
-        root.by_append && !self.trusts_appends && age < PROBATION
+    /// Adds to `verdict` what one order of the series keeps: as it is, and if those that may have no files or are unfit
+    /// displace none. `reason` takes the place of the rules' own.
+    fn hear(&self, series: &[Backup], is_unfit: &dyn Fn(&Root) -> bool, reason: Option<Reason>, verdict: &mut Verdict) {
+        let is_unexamined = |root: &Root| !self.reads_catalogs && root.may_be_hollow();
+        let mut add = |series: &[Backup], reason: Option<Reason>| {
+            for (backup, reasons) in series.iter().zip(self.with_deleted_keys(series)) {
+                if verdict[backup.index].is_empty() && !reasons.is_empty() {
+                    verdict[backup.index] = reason.map_or(reasons, |reason| vec![reason]);
+                }
+            }
+        };
+        let mut add_with_unfit = |series: &[Backup], reason| {
+            add(series, reason);
+            disarmed(series, is_unfit).inspect(|series| add(series, reason));
+        };
+        add_with_unfit(series, reason);
+        disarmed(series, &is_unexamined).inspect(|series| add_with_unfit(series, reason.or(Some(Reason::Unexamined))));
     }
 
-    /// A key that S3 has deleted is kept as others are, so that the deletion can be undone. But it must displace none of
+    /// What S3 has deleted is kept as other versions are, so that the deletion can be undone. But it must displace none of
     /// them, so they are judged again without it.
     fn with_deleted_keys(&self, series: &[Backup]) -> Verdict {
         let mut verdict = self.with_doubts(series);
-        let newest: BTreeMap<_, _> = series.iter().map(|backup| (&backup.root.key, backup.root)).collect();
-        let others = series.iter().enumerate().filter(|(_, backup)| !newest[&backup.root.key].is_delete_marker());
+        let markers = series.iter().enumerate().filter(|(_, it)| it.is_believed && it.root.is_delete_marker());
+        let last_markers = BTreeMap::from_iter(markers.map(|(place, backup)| (&backup.root.key, place)));
+        let others = series.iter().enumerate().filter(|(place, it)| last_markers.get(&it.root.key) < Some(place));
         let (places, others): (Vec<_>, Vec<_>) = others.map(|(place, backup)| (place, *backup)).unzip();
         if others.len() < series.len() {
             for (place, reasons) in places.into_iter().zip(self.with_doubts(&others)) {
@@ -155,13 +206,20 @@ impl Judge {
     /// Applies the rules, and also keeps what they would if dates were wrong.
     fn with_doubts(&self, series: &[Backup]) -> Verdict {
         let mut verdict = self.policy.apply(series, &self.zone);
-        let has_several_keys = series.iter().any(|backup| backup.root.key != series[0].root.key);
-        // The order of one key's versions is certain, so only their periods can be in doubt.
-        let policy = Policy { last: if has_several_keys { self.policy.last } else { 0 }, ..self.policy };
+        let has_several_keys = has_several_keys(series);
+        // The order of one key's versions is certain, so only their periods can be in doubt. Starts give no order at all.
+        let periods = Policy { last: 0, ..self.policy };
         let latest_ms = self.now_ms.saturating_add(MAX_SKEW_MS);
-        for places in other_readings(series, latest_ms) {
-            let kept = policy.apply(&Vec::from_iter(places.iter().map(|&place| series[place])), &self.zone);
-            spare(&mut verdict, places.into_iter().zip(kept.iter().map(|it| !it.is_empty())), Reason::DoubtfulDate);
+        // A start that is after its backup's end is as wrong as one in the future.
+        let start =
+            |it: &Root| if it.began_ms > it.time_ms.saturating_add(MAX_SKEW_MS) { u64::MAX } else { it.began_ms };
+        let dates: [(_, Dating); 2] =
+            [(if has_several_keys { self.policy } else { periods }, |root| root.time_ms), (periods, start)];
+        for (policy, date) in dates {
+            for places in other_readings(series, date, latest_ms) {
+                let kept = policy.apply(&Vec::from_iter(places.iter().map(|&place| series[place])), &self.zone);
+                spare(&mut verdict, places.into_iter().zip(kept.iter().map(|it| !it.is_empty())), Reason::DoubtfulDate);
+            }
         }
         if has_several_keys {
             let is_ahead = series.iter().map(|backup| backup.root.time_ms > latest_ms);
@@ -170,78 +228,39 @@ impl Judge {
         // A wrong date contradicts nothing if its backup records no order, or if another machine wrote the others of its
         // epoch. So each backup that may be among the newest is kept. Every rule keeps the newest.
         if has_several_keys && !self.trusts_dates {
-            let good_after = surely_newer(series, |backup| backup.displaces && backup.is_good);
-            let any_after = surely_newer(series, |backup| backup.displaces);
-            let newer = |place: usize| if series[place].is_good { good_after[place] } else { any_after[place] };
-            let may_be_newest = (0..series.len()).map(|place| (place, newer(place) < self.policy.last.max(1)));
-            spare(&mut verdict, may_be_newest, Reason::UnknownOrder);
-        }
-        verdict
-    }
-}
-
-impl Policy {
-    /// The rules alone, for a series whose oldest backup is first.
-    fn apply(&self, series: &[Backup], zone: &TimeZone) -> Verdict {
-        let instant =
-            |backup: &Backup| Timestamp::from_second((backup.date_ms / 1000) as i64).unwrap_or(Timestamp::MAX);
-        let times = Vec::from_iter(series.iter().map(|backup| zone.to_datetime(instant(backup))));
-        // `Date::MIN` is a Monday.
-        let day = |place: usize| times[place].date().duration_since(Date::MIN).as_hours() / 24;
-        let year = |place: usize| i64::from(times[place].year());
-        // An hour is named by its start, since a day may have two of one name.
-        let hour = |place: usize| {
-            let time = &times[place];
-            instant(&series[place]).as_second() - i64::from(time.minute()) * 60 - i64::from(time.second())
-        };
-        let rules: [(_, _, &dyn Fn(usize) -> i64); 6] = [
-            ("last", self.last, &|place| place as i64),
-            ("hourly", self.hourly, &hour),
-            ("daily", self.daily, &day),
-            ("weekly", self.weekly, &|place| day(place) / 7),
-            ("monthly", self.monthly, &|place| year(place) * 12 + i64::from(times[place].month())),
-            ("yearly", self.yearly, &year),
-        ];
-        let mut verdict = vec![Vec::new(); series.len()];
-        for (name, count, period) in rules.into_iter().filter(|(_, count, _)| *count > 0) {
-            let (mut with_any, mut with_good) = (BTreeSet::new(), BTreeSet::new());
-            // Backups are taken in series order, not by date, so that a wrong clock cannot expire the newest.
-            for (place, backup) in series.iter().enumerate().rev() {
-                let period = period(place);
-                let finds_a_place = |taken: &mut BTreeSet<i64>| {
-                    taken.len() < count
-                        && if backup.displaces { taken.insert(period) } else { !taken.contains(&period) }
-                };
-                let is_among_newest = finds_a_place(&mut with_any);
-                let is_kept = if backup.is_good { finds_a_place(&mut with_good) } else { is_among_newest };
-                verdict[place].extend(is_kept.then_some(Reason::Rule(name)));
-            }
-        }
-        if let Some(within) = self.within {
-            let newest_ms = series.iter().rfind(|it| it.is_good && it.displaces).map_or(0, |it| it.date_ms);
-            for (backup, reasons) in series.iter().zip(&mut verdict) {
-                let is_within = Duration::from_millis(newest_ms.saturating_sub(backup.date_ms)) <= within;
-                reasons.extend(is_within.then_some(Reason::Rule("within")));
+            for grade in BTreeSet::from_iter(series.iter().map(|backup| backup.grade)) {
+                let newer = surely_newer(series, |backup| backup.displaces && backup.grade >= grade);
+                let may_be_newest =
+                    |place: usize| series[place].grade == grade && newer[place] < self.policy.last.max(1);
+                spare(&mut verdict, (0..series.len()).map(|place| (place, may_be_newest(place))), Reason::UnknownOrder);
             }
         }
         verdict
     }
 }
 
-/// A backup is dated by its start, unless that is before the date of the one before it. It is then dated by its end, so
-/// that neither a slow backup nor a writer who has kept an old signed time takes the place of a past day's.
-fn backups<'a>(series: &'a [Root], is_good: impl Fn(&Root) -> bool) -> Vec<Backup<'a>> {
-    let mut date_ms = 0;
-    let backup = |root: &'a Root| {
-        let Root { began_ms, time_ms, .. } = root;
-        date_ms = if (date_ms..=*time_ms).contains(began_ms) { *began_ms } else { *time_ms };
-        Backup { root, date_ms, is_good: is_good(root), displaces: true }
+fn backups<'a>(series: &'a [Root], successors: &'a [Cell<bool>]) -> Vec<Backup<'a>> {
+    let backup = |(index, root)| {
+        let is_successor = &successors[index];
+        Backup { root, index, grade: Grade::Good, displaces: true, is_believed: true, is_successor }
     };
-    series.iter().map(backup).collect()
+    regraded(&Vec::from_iter(series.iter().enumerate().map(backup)))
 }
 
-fn is_good(root: &Root, has_several_keys: bool) -> bool {
-    root.is_good() && !(root.bytes == 0 && has_several_keys)
+/// With the grades that they have if they are the whole series.
+fn regraded<'a>(series: &[Backup<'a>]) -> Vec<Backup<'a>> {
+    let has_several_keys = has_several_keys(series);
+    series.iter().map(|backup| Backup { grade: Grade::of(backup.root, has_several_keys), ..*backup }).collect()
+}
+
+fn has_several_keys(series: &[Backup]) -> bool {
+    series.iter().any(|backup| backup.root.key != series[0].root.key)
+}
+
+/// The series in which those that are `doubted` displace none, unless that changes nothing.
+fn disarmed<'a>(series: &[Backup<'a>], doubted: &dyn Fn(&Root) -> bool) -> Option<Vec<Backup<'a>>> {
+    let disarm = |backup: &Backup<'a>| Backup { displaces: backup.displaces && !doubted(backup.root), ..*backup };
+    series.iter().any(|backup| backup.displaces && doubted(backup.root)).then(|| series.iter().map(disarm).collect())
 }
 
 /// Keeps the versions at these places for this reason, if it applies to them and they have no other.
@@ -254,14 +273,14 @@ fn spare(verdict: &mut Verdict, places: impl Iterator<Item = (usize, bool)>, rea
 }
 
 /// Keeps a delete marker for each key that would otherwise show a version which the marker hid.
-fn keep_markers(series: &[Root], verdict: &mut Verdict) {
+fn keep_markers(series: &[Backup], verdict: &mut Verdict) {
     let (mut settled, mut markers) = (BTreeSet::new(), BTreeMap::new());
-    for (place, root) in series.iter().enumerate().rev() {
+    for &Backup { root, index: place, .. } in series.iter().rev() {
         if verdict[place].is_empty() {
             if root.is_delete_marker() {
                 markers.entry(&root.key).or_insert(place);
             }
-        } else if settled.insert(&root.key) && !root.is_delete_marker() {
+        } else if settled.insert(&root.key) {
             markers.get(&root.key).into_iter().for_each(|&marker| verdict[marker].push(Reason::HidesAVersion));
         }
     }

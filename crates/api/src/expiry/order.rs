@@ -1,8 +1,8 @@
 //! The order in which the backups of a series were written, and where their dates contradict it.
 
-use std::collections::BTreeMap;
+use std::{borrow::Borrow, collections::BTreeMap};
 
-use super::Backup;
+use super::{Backup, Grade};
 use crate::{Root, WriteOrder};
 
 /// For each backup of a sorted series, how many of those that `count` were written after it, whatever their dates say.
@@ -28,46 +28,76 @@ fn grid_and_epoch(root: &Root) -> Option<(Option<u64>, u64)> {
     Some((root.facts.origin.as_ref().map(|origin| origin.grid), root.facts.order?.epoch.0))
 }
 
+impl Borrow<Root> for Backup<'_> {
+    fn borrow(&self) -> &Root {
+        self.root
+    }
+}
+
 /// Sorts by ever better evidence: dates, then epochs, then each machine's uptime, and last each key's versions.
-pub(super) fn sort_as_written(series: &mut [Root]) {
-    series.sort_by_key(|root| root.time_ms);
+pub(super) fn sort_as_written<T: Borrow<Root> + Clone>(series: &mut [T]) {
+    series.sort_by_key(|it| it.borrow().time_ms);
     sort_within(series, grid_and_epoch);
     sort_within(series, |root| root.facts.order.filter(|it| it.boot != 0).map(|it| (it.boot, it.uptime_ms)));
     sort_within(series, |root| Some((root.key.clone(), root.order())));
 }
 
 /// Sorts the members of each group by their ranks, among the places that the group has.
-fn sort_within<G: Ord, R: Ord + Copy>(series: &mut [Root], group_and_rank: impl Fn(&Root) -> Option<(G, R)>) {
-    let mut groups = BTreeMap::<G, (Vec<usize>, Vec<(R, Root)>)>::new();
-    for (place, root) in series.iter().enumerate() {
-        if let Some((group, rank)) = group_and_rank(root) {
-            let (places, members) = groups.entry(group).or_default();
-            places.push(place);
-            members.push((rank, root.clone()));
+fn sort_within<T: Borrow<Root> + Clone, G: Ord, R: Ord + Copy>(
+    series: &mut [T],
+    group_and_rank: impl Fn(&Root) -> Option<(G, R)>,
+) {
+    let mut groups = BTreeMap::<G, Vec<(R, usize)>>::new();
+    for (place, member) in series.iter().enumerate() {
+        if let Some((group, rank)) = group_and_rank(member.borrow()) {
+            groups.entry(group).or_default().push((rank, place));
         }
     }
-    for (places, mut members) in groups.into_values() {
+    for group in groups.into_values().filter(|group| !group.is_sorted()) {
+        let mut members = Vec::from_iter(group.iter().map(|&(rank, place)| (rank, series[place].clone())));
         members.sort_by_key(|(rank, _)| *rank);
-        places.into_iter().zip(members).for_each(|(place, (_, root))| series[place] = root);
+        group.into_iter().zip(members).for_each(|((_, place), (_, member))| series[place] = member);
     }
 }
 
-/// The places of a sorted series as they would be if a clock was wrong, and nothing says which: in the order of the
-/// dates, without the backups that may be dated too late, and without those that may be dated too early.
-pub(super) fn other_readings(series: &[Backup], latest_ms: u64) -> [Vec<usize>; 3] {
-    let times = series.iter().map(|backup| backup.root.time_ms).enumerate();
+/// Puts each of the `others` among the sorted backups that are `believed`, as late as its end or its key allows. It
+/// displaces none and is no evidence, so nothing that one of them states bears on another.
+pub(super) fn interleave<'a>(believed: &[Backup<'a>], others: &[Backup<'a>]) -> Vec<Backup<'a>> {
+    let mut earliest_from = Vec::from_iter(believed.iter().map(|backup| backup.root.time_ms));
+    for place in (1..believed.len()).rev() {
+        earliest_from[place - 1] = earliest_from[place - 1].min(earliest_from[place]);
+    }
+    let ends = BTreeMap::from_iter(believed.iter().zip(1..).map(|(it, end)| ((&it.root.key, it.root.order()), end)));
+    let mut all = Vec::from_iter(others.iter().map(|backup @ Backup { root, .. }| {
+        let by_date = earliest_from.partition_point(|time_ms| *time_ms <= root.time_ms);
+        let previous = ends.range(..(&root.key, root.order())).next_back().filter(|((key, _), _)| **key == root.key);
+        let place = by_date.max(previous.map_or(0, |(_, end)| *end));
+        (place, Backup { grade: Grade::of(root, false), displaces: false, is_believed: false, ..*backup })
+    }));
+    all.extend(believed.iter().copied().enumerate());
+    all.sort_by_key(|(place, _)| *place);
+    all.into_iter().map(|(_, backup)| backup).collect()
+}
+
+pub(super) type Dating = fn(&Root) -> u64;
+
+/// The places of a sorted series as they would be if a `date` was wrong, and nothing says which: in the order of the
+/// dates, without the backups that may be dated too late, and without those that may be dated too early. It leaves out the
+/// readings that are the series itself.
+pub(super) fn other_readings(series: &[Backup], date: Dating, latest_ms: u64) -> Vec<Vec<usize>> {
+    let dates = series.iter().map(|backup| date(backup.root)).enumerate();
     let mut by_date = Vec::from_iter(0..series.len());
-    by_date.sort_by_key(|&place| series[place].root.time_ms);
+    by_date.sort_by_key(|&place| date(series[place].root));
     let (mut not_ahead, mut next_ms) = (Vec::new(), latest_ms);
-    for (place, time_ms) in times.clone().rev() {
-        not_ahead.extend((time_ms <= next_ms).then_some(place));
-        next_ms = next_ms.min(time_ms);
+    for (place, date_ms) in dates.clone().rev() {
+        not_ahead.extend((date_ms <= next_ms).then_some(place));
+        next_ms = if series[place].is_believed { next_ms.min(date_ms) } else { next_ms };
     }
     not_ahead.reverse();
     let (mut not_behind, mut last_ms) = (Vec::new(), 0);
-    for (place, time_ms) in times.filter(|(_, time_ms)| *time_ms <= latest_ms) {
-        not_behind.extend((time_ms >= last_ms).then_some(place));
-        last_ms = last_ms.max(time_ms);
+    for (place, date_ms) in dates.filter(|(_, date_ms)| *date_ms <= latest_ms) {
+        not_behind.extend((date_ms >= last_ms).then_some(place));
+        last_ms = if series[place].is_believed { last_ms.max(date_ms) } else { last_ms };
     }
-    [by_date, not_ahead, not_behind]
+    [by_date, not_ahead, not_behind].into_iter().filter(|places| !places.iter().copied().eq(0..series.len())).collect()
 }

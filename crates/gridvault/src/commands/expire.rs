@@ -1,12 +1,12 @@
 //! `gridvault expire`: deletes the versions that a retention policy does not keep.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_api::{
-    self as api, ClockStatus, Deletion, Role, Root,
-    expiry::{Inquiry, Judge, Policy, Reason, TimeZone, Verdict},
+    self as api, ClockStatus, Role, Root,
+    expiry::{Inquiry, Judge, NamedRules, Policy, Reason, TimeZone, Verdict},
     is_under, rfc3339,
 };
 use gridvault_client::{Client, Error, Progress, Wholeness};
@@ -21,6 +21,8 @@ use crate::{connect::GridArgs, units::parse_keeping_duration};
 const DELETED_AT_ONCE: usize = 32;
 const DOMAINS_AT_ONCE: usize = 16;
 const READ_AT_ONCE: usize = 8;
+/// How often the versions are judged, if others keep deleting the successors of those that are to go.
+const MAX_VERDICTS: usize = 8;
 
 #[derive(clap::Args)]
 #[command(mut_group("Keep", |rules| rules.required(true)))]
@@ -63,9 +65,9 @@ pub struct Args {
     domain: DomainArg,
 }
 
-/// A version is kept if any rule keeps it. A complete version is never displaced by an incomplete version, by a delete
-/// marker, by a directory without files, by a version that has lost blocks or, with --together, by an empty version or a
-/// key that S3 has deleted.
+/// A version is kept if any rule keeps it. A complete version is never displaced by an incomplete or distrusted version,
+/// by a delete marker, by a directory without files, by a version that has lost blocks or, with --together, by an empty
+/// version or a key that S3 has deleted.
 #[derive(clap::Args, Default, PartialEq)]
 pub(super) struct Keep {
     /// Keep the N newest versions
@@ -92,24 +94,46 @@ pub(super) struct Keep {
 }
 
 impl Keep {
-    /// `old`, with the rules that are named here.
-    pub(super) fn over(&self, old: Policy) -> Policy {
-        Policy {
-            last: self.keep_last.unwrap_or(old.last),
-            hourly: self.keep_hourly.unwrap_or(old.hourly),
-            daily: self.keep_daily.unwrap_or(old.daily),
-            weekly: self.keep_weekly.unwrap_or(old.weekly),
-            monthly: self.keep_monthly.unwrap_or(old.monthly),
-            yearly: self.keep_yearly.unwrap_or(old.yearly),
-            within: self.keep_within.or(old.within),
+    pub(super) fn rules(&self) -> NamedRules {
+        NamedRules {
+            last: self.keep_last,
+            hourly: self.keep_hourly,
+            daily: self.keep_daily,
+            weekly: self.keep_weekly,
+            monthly: self.keep_monthly,
+            yearly: self.keep_yearly,
+            within: self.keep_within,
         }
     }
+}
+
+/// The versions of one domain, series by series, and what has been decided about them.
+struct Judged {
+    client: Client,
+    roots: Vec<Root>,
+    verdict: Verdict,
+    inquiry: Inquiry,
+}
+
+impl Judged {
+    fn decisions(&self) -> impl Iterator<Item = (&Root, &Vec<Reason>)> {
+        self.roots.iter().zip(&self.verdict)
+    }
+}
+
+/// What has come of some deletions.
+#[derive(Default)]
+struct Outcome {
+    deleted: usize,
+    /// Versions that stay since one of their successors has gone.
+    outdated: usize,
+    refusals: Vec<anyhow::Error>,
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let scope = args.domain.connect(grid).await?;
     let client = &scope.client;
-    let policy = args.keep.over(Policy::default());
+    let policy = args.keep.rules().over(Policy::default());
     ensure!(policy != Policy::default(), "this policy would keep nothing; if that is meant, use `gridvault rm`");
     let zone = args.timezone.clone().map_or_else(local_zone, Ok)?;
 
@@ -121,6 +145,50 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         return Err(denied.into());
     }
 
+    let (mut printed, mut deleted, mut domains) = (BTreeMap::new(), 0, scope.domain_names());
+    for _ in 0..MAX_VERDICTS {
+        let all = judge_all(grid, &scope, &args, policy, &zone).await?;
+        let (is_first, mut expired, mut kept) = (printed.is_empty(), 0, 0);
+        for (root, reasons) in all.iter().flat_map(Judged::decisions) {
+            *(if reasons.is_empty() { &mut expired } else { &mut kept }) += 1;
+            if printed.insert((root.key.clone(), root.version), reasons.is_empty()) != Some(reasons.is_empty()) {
+                print(decision_line(root, reasons, &mut domains, args.json).await?)?;
+            }
+        }
+        if is_first {
+            explain_extras(&all);
+        }
+        if args.dry_run {
+            note(format_args!("Would delete {} and keep {kept}; nothing was changed", count(expired, "version")));
+            return Ok(());
+        }
+        let outcome = delete(&all, args.together).await?;
+        let summary = format!("the grid has refused to delete {}", count(outcome.refusals.len(), "version"));
+        outcome.refusals.into_iter().next().map_or(Ok(()), |error| Err(error.context(summary)))?;
+        deleted += outcome.deleted;
+        if outcome.outdated == 0 {
+            let deleted = count(deleted, "version");
+            note(format_args!(
+                "Deleted {deleted} and kept {kept}. Garbage collection will free the space; `gridvault gc` does so now."
+            ));
+            return Ok(());
+        }
+        note(format_args!(
+            "Judging {} again, since newer ones may have been deleted",
+            count(outcome.outdated, "version")
+        ));
+    }
+    Err(api::Error::Unavailable("others keep deleting the versions that are to stay; run it again".into()).into())
+}
+
+async fn judge_all(
+    grid: &GridArgs,
+    scope: &Scope,
+    args: &Args,
+    policy: Policy,
+    zone: &TimeZone,
+) -> anyhow::Result<Vec<Judged>> {
+    let client = &scope.client;
     let mut roots = client.list_all(&args.prefix, true).await?;
     roots.retain(|root| !root.is_a_record());
     if let Some(other) = roots.iter().find(|root| !is_under(root.key.as_str(), &args.prefix)) {
@@ -135,30 +203,25 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     if let Some(doubt) = (ClockStatus { wall_ms, guarded_ms: now_ms, misdated_ms: None }).doubt() {
         note(format_args!("warning: {doubt}"));
     }
-    let judge =
-        Judge { policy, now_ms, reads_catalogs: true, zone, trusts_dates: args.trust_dates, trusts_appends: args.now };
+    let judge = Judge {
+        policy,
+        now_ms,
+        reads_catalogs: true,
+        deletes_markers: true,
+        zone: zone.clone(),
+        trusts_dates: args.trust_dates,
+        trusts_appends: args.now,
+    };
 
     // Each domain has its own series. Otherwise one domain's versions could displace those of another.
     roots.sort_by_key(|root| root.domain);
-    let judging = roots.chunk_by_mut(|a, b| a.domain == b.domain).map(async |roots| {
-        let client = scope.client_within(grid, roots[0].domain)?;
-        verdict(&client, &judge, roots.chunk_by_mut(|a, b| args.together || a.key == b.key).collect()).await
+    let judging = roots.chunk_by(|a, b| a.domain == b.domain).map(async |roots| {
+        let (client, mut roots) = (scope.client_within(grid, roots[0].domain)?, roots.to_vec());
+        let series = roots.chunk_by_mut(|a, b| args.together || a.key == b.key).collect();
+        let (verdict, inquiry) = verdict(&client, &judge, series).await?;
+        anyhow::Ok(Judged { client, roots, verdict, inquiry })
     });
-    let verdict = stream::iter(judging).buffered(DOMAINS_AT_ONCE).try_concat().await?;
-
-    print_verdict(&scope, roots.iter(), &verdict, args.json).await?;
-    explain_extras(&verdict);
-    let expired = Vec::from_iter(roots.iter().zip(&verdict).filter(|(_, reasons)| reasons.is_empty()).map(|it| it.0));
-    let (deleted, kept) = (count(expired.len(), "version"), roots.len() - expired.len());
-    if args.dry_run {
-        note(format_args!("Would delete {deleted} and keep {kept}; nothing was changed"));
-        return Ok(());
-    }
-    delete(client, expired).await?;
-    note(format_args!(
-        "Deleted {deleted} and kept {kept}. Garbage collection will free the space; `gridvault gc` does so now."
-    ));
-    Ok(())
+    stream::iter(judging).buffered(DOMAINS_AT_ONCE).try_collect().await
 }
 
 pub fn local_zone() -> anyhow::Result<TimeZone> {
@@ -172,13 +235,17 @@ pub fn local_zone() -> anyhow::Result<TimeZone> {
 }
 
 /// Judges the series of one domain, and returns their verdicts end to end.
-pub(super) async fn verdict(client: &Client, judge: &Judge, mut all: Vec<&mut [Root]>) -> anyhow::Result<Verdict> {
+pub(super) async fn verdict(
+    client: &Client,
+    judge: &Judge,
+    mut all: Vec<&mut [Root]>,
+) -> anyhow::Result<(Verdict, Inquiry)> {
     let mut inquiry = Inquiry::default();
     loop {
         let (verdicts, unchecked): (Vec<_>, Vec<_>) = all.iter_mut().map(|series| inquiry.judge(judge, series)).unzip();
         let found = find_unfit(client, &Vec::from_iter(unchecked.iter().flatten())).await?;
         if found.is_empty() {
-            return Ok(verdicts.concat());
+            return Ok((verdicts.concat(), inquiry));
         }
         found.into_iter().for_each(|root| inquiry.note_unfit(root));
     }
@@ -211,13 +278,13 @@ async fn find_unfit<'a>(client: &Client, roots: &[&'a Root]) -> anyhow::Result<V
 }
 
 /// Says why more is kept than the rules alone would keep.
-fn explain_extras(verdict: &Verdict) {
+fn explain_extras(all: &[Judged]) {
     let causes = [
         (
             Reason::DoubtfulDate,
             "warning: keeping",
-            "some dates lie in the future or contradict the order of writing. Check the clocks; `gridvault rm` deletes \
-             a version with a wrong date.",
+            "some dates lie in the future or contradict the order of writing. Unless backups overlap, check the \
+             clocks; `gridvault rm` deletes a version with a wrong date.",
         ),
         (
             Reason::UnknownOrder,
@@ -230,35 +297,65 @@ fn explain_extras(verdict: &Verdict) {
             "Keeping",
             "an append token wrote the newer ones less than 7 days ago. If those are known to be good, pass --now.",
         ),
+        (
+            Reason::Revoked,
+            "warning: keeping",
+            "the token that wrote the newer ones was revoked within 7 days. If those are known to be good, pass --now.",
+        ),
     ];
     for (reason, start, cause) in causes {
-        if let extras @ 1.. = verdict.iter().filter(|reasons| **reasons == [reason]).count() {
+        if let extras @ 1.. = all.iter().flat_map(|it| &it.verdict).filter(|reasons| **reasons == [reason]).count() {
             note(format_args!("{start} {} more than the policy does, since {cause}", count(extras, "version")));
         }
     }
 }
 
-/// A version that the grid refuses to delete, as when it has just been locked, does not keep the others.
-async fn delete(client: &Client, expired: Vec<&Root>) -> anyhow::Result<()> {
-    // Delete markers go last, and only if all that they hide has gone, so that no deleted object comes back.
-    let (markers, backups): (Vec<_>, Vec<_>) = expired.into_iter().partition(|root| root.is_delete_marker());
-    let mut refused = Vec::<(&Root, anyhow::Error)>::new();
-    for mut roots in [backups, markers] {
-        let staying = BTreeSet::from_iter(refused.iter().map(|(root, _)| &root.key));
-        roots.retain(|root| !staying.contains(&root.key));
-        let deletions = roots.into_iter().map(async |root| {
-            let outcome = client.delete(&root.key, Deletion::Only(root.version)).await;
-            let is_denied = matches!(outcome, Err(Error::Refused(api::Error::Denied(_))));
-            match outcome.with_context(|| format!("cannot delete {}", named(root))) {
-                Err(error) if is_denied => Ok(Some((root, error))),
-                outcome => outcome.map(|()| None),
-            }
-        });
-        let outcomes: Vec<_> = stream::iter(deletions).buffer_unordered(DELETED_AT_ONCE).try_collect().await?;
-        refused.extend(outcomes.into_iter().flatten());
+async fn delete(all: &[Judged], together: bool) -> anyhow::Result<Outcome> {
+    let mut losses = Vec::new();
+    for judged in all {
+        let mut verdict = judged.verdict.iter();
+        for series in judged.roots.chunk_by(|a, b| together || a.key == b.key) {
+            let expired = series.iter().zip(&mut verdict).filter(|(_, reasons)| reasons.is_empty());
+            let mut doomed = Vec::from_iter(expired.map(|(root, _)| root));
+            doomed.sort_by_key(|root| &root.key);
+            losses.push((&judged.client, doomed, judged.inquiry.successors(series)));
+        }
     }
-    let summary = format!("the grid has refused to delete {}", count(refused.len(), "version"));
-    refused.into_iter().next().map_or(Ok(()), |(_, error)| Err(error.context(summary)))
+    let deletions = losses.iter().flat_map(|(client, doomed, successors)| {
+        doomed.chunk_by(|a, b| a.key == b.key).map(|doomed| delete_of_key(client, doomed, successors))
+    });
+    let add = async |mut sum: Outcome, Outcome { deleted, outdated, refusals }| {
+        sum.refusals.extend(refusals);
+        Ok(Outcome { deleted: sum.deleted + deleted, outdated: sum.outdated + outdated, ..sum })
+    };
+    stream::iter(deletions).buffer_unordered(DELETED_AT_ONCE).try_fold(Outcome::default(), add).await
+}
+
+/// A version that the grid refuses to delete, as when it has just been locked, does not keep the others.
+async fn delete_of_key(client: &Client, doomed: &[&Root], successors: &[&Root]) -> anyhow::Result<Outcome> {
+    let (mut outcome, mut to_send) = (Outcome::default(), vec![doomed]);
+    while let Some(some) = to_send.pop() {
+        // A delete marker goes only if all that it hides has gone, so that no deleted object comes back.
+        if !outcome.refusals.is_empty() && some[0].is_delete_marker() {
+            continue;
+        }
+        match client.displace(some, successors).await {
+            Ok(()) => outcome.deleted += some.len(),
+            Err(Error::Refused(api::Error::Conflict)) => {
+                return Ok(Outcome { outdated: doomed.len() - outcome.deleted, ..outcome });
+            }
+            Err(Error::Refused(api::Error::Denied(_))) if some.len() > 1 => to_send.extend(some.rchunks(1)),
+            Err(error) => {
+                let is_denied = matches!(error, Error::Refused(api::Error::Denied(_)));
+                let error = anyhow::Error::from(error).context(format!("cannot delete {}", named(some[0])));
+                if !is_denied {
+                    return Err(error);
+                }
+                outcome.refusals.push(error);
+            }
+        }
+    }
+    Ok(outcome)
 }
 
 async fn is_broken(client: &Client, root: &Root, wholeness: Wholeness) -> Result<bool, Error> {

@@ -36,6 +36,7 @@ mod power_cuts;
 mod restless_trees;
 mod restoring;
 mod resuming;
+mod retention_nights;
 mod returning;
 mod roots;
 mod s3;

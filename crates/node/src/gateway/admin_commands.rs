@@ -91,10 +91,11 @@ impl AdminCommands<'_> {
                 if let Setting::Domain { changes, .. } = &setting {
                     self.make_way_for(changes).await?;
                 }
-                let binds_clients = matches!(setting, Setting::Domain { .. });
+                let changed = if let Setting::Domain { number, .. } = &setting { *number } else { None };
                 let reply = self.submit_audited(AdminCommand::Set { setting, ticket }).await?;
-                if binds_clients && !matches!(reply, AdminReply::Ticket(_)) {
+                if let Some(domain) = changed.filter(|_| !matches!(reply, AdminReply::Ticket(_))) {
                     self.until_in_force().await?;
+                    super::successors::stop_displacements(self.router, domain).await;
                 }
                 return Ok(reply);
             }
@@ -158,7 +159,7 @@ impl AdminCommands<'_> {
         if let AdminReply::Ticket(_) = reply {
             return Ok(reply);
         }
-        let audit_events = vec![audit_event];
+        let audit_events = vec![audit_event.with_result(&reply)];
         let _ = timeout(
             AUDIT_TIMEOUT,
             self.router.ask_leader_of(ADMIN_ADDRESS, |leader| StoreAuditEvents { leader, audit_events }),

@@ -48,7 +48,7 @@ use gridvault_protocol::{
     prefix::Prefix,
     state::index_bytes,
 };
-use gridvault_wire::leader::{Admit, Announce, BlockData, BlockWrite, LookUp, Query, Renew, Turn, Write};
+use gridvault_wire::leader::{Admit, Announce, BlockData, BlockWrite, LookUp, Query, Renew, TicketUse, Turn, Write};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -509,11 +509,11 @@ impl BlockApi for Gateway {
     }
 
     async fn ticket(&self, key: Key) -> Result<RootTicket> {
-        tickets::take(&self.router, self.grant.domain, &key).await
+        tickets::take(&self.router, (self.grant.domain, TicketUse::Client), &key).await
     }
 
     async fn void_tickets(&self) -> Result<()> {
-        tickets::void_all(&self.router, self.grant.domain).await
+        tickets::void_all(&self.router, (self.grant.domain, TicketUse::Client)).await
     }
 
     async fn list(&self, request: ListRequest) -> Result<Listing> {
@@ -521,8 +521,10 @@ impl BlockApi for Gateway {
             request.is_patient && self.router.map.current()?.nodes.len() > self.limits.list_all_up_to_nodes;
         // That is how `--last-known` looks a version up.
         let is_a_lookup = request.last_known && request.for_one_key;
-        let listing = list::list_page(&self.router, &self.grant, &ListRequest { is_patient, ..request }).await?;
+        let mut listing = list::list_page(&self.router, &self.grant, &ListRequest { is_patient, ..request }).await?;
         listing.roots.iter().filter(|_| is_a_lookup).for_each(|root| self.lookout().note_lookup(root));
+        let access = &self.router.map.current()?.access;
+        listing.roots.iter_mut().for_each(|root| access.disown(root));
         Ok(listing)
     }
 

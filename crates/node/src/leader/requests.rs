@@ -271,6 +271,10 @@ impl Leader {
         if !state.prefix.contains(&request.key.address()) {
             return Err(Fault::Misdirected);
         }
+        // The versions may be gone when the request is applied. It must not then fall on those of its sender's own domain.
+        if let Some(domain) = state.roots.other_domain_named(&by, &request) {
+            by = Grant::clone(&by).within(domain)?.into();
+        }
         request.ticket = ticket;
         self.sequencer.tickets.check(&mut request, by.domain, None);
         // The gateway's map may be older. R2: an earlier attempt may have come before the rule, and then keeps its answer.

@@ -180,7 +180,7 @@ struct Access6 {
 
 impl From<Access6> for Access {
     fn from(Access6 { revoked, placements, audit_events }: Access6) -> Self {
-        Self { revoked, placements, audit_events }
+        Self { revoked, placements, audit_events, ..Self::default() }
     }
 }
 

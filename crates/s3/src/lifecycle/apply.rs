@@ -108,8 +108,11 @@ impl Pass<'_> {
         }
         // An older version may be the last that can be read.
         if !due.noncurrent.is_empty() && matches!(client.check_trees(&[newest]).await[..], [Wholeness::Whole]) {
-            for root in due.noncurrent {
-                self.change(newest, Change { delete: Some(Deletion::Only(root.version)), ..Change::default() }).await?;
+            let goes = |root: &Root| due.noncurrent.binary_search_by_key(&root.order(), |it| it.order()).is_ok();
+            let successors = Vec::from_iter(versions.iter().filter(|root| !goes(root)));
+            match client.displace(&due.noncurrent, &successors).await {
+                Err(Error::Refused(api::Error::Conflict)) => return Ok(()),
+                outcome => outcome.s3()?,
             }
         }
         match due.current {

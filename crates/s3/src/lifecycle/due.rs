@@ -1,6 +1,6 @@
 //! What lifecycle rules call for in one key. It is a pure function of the versions' plain fields and the time.
 
-use gridvault_api::{Kind, Root, expiry::PROBATION};
+use gridvault_api::{Kind, Root};
 
 use super::Rule;
 
@@ -23,11 +23,9 @@ pub fn have_passed(days: Option<u32>, since_ms: u64, now_ms: u64) -> bool {
 pub fn due<'a>(rules: &[&Rule], versions: &'a [Root], now_ms: u64) -> Due<'a> {
     let has_backups = versions.iter().any(|root| matches!(root.facts.kind, Kind::Stream | Kind::Directory));
     let Some(newest) = versions.last().filter(|_| !has_backups) else { return Due::default() };
-    let is_on_probation =
-        |root: &Root| root.by_append && u128::from(now_ms.saturating_sub(root.arrived_ms)) < PROBATION.as_millis();
     let (mut noncurrent, mut trusted_newer) = (Vec::new(), 0);
     for (root, successor) in versions.iter().zip(&versions[1..]).rev() {
-        trusted_newer += u32::from(!is_on_probation(successor));
+        trusted_newer += u32::from(!successor.is_on_probation(now_ms));
         let ends_it = |rule: &&Rule| {
             trusted_newer > rule.noncurrent_kept.unwrap_or(0)
                 && have_passed(rule.noncurrent_days, successor.arrived_ms, now_ms)

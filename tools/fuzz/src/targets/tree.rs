@@ -81,7 +81,8 @@ pub fn run(input: &[u8]) {
     let root = Root { version: Version(1), address, bytes, time_ms, ..Root::blank(key) };
     let policy =
         Policy { last: 1, hourly: 1, daily: 1, weekly: 1, monthly: 1, yearly: 1, within: Some(Default::default()) };
-    Judge { policy, now_ms: 0, reads_catalogs: true, zone: TimeZone::UTC, trusts_dates: false, trusts_appends: false }
+    let (reads_catalogs, deletes_markers, zone) = (true, true, TimeZone::UTC);
+    Judge { policy, now_ms: 0, reads_catalogs, deletes_markers, zone, trusts_dates: false, trusts_appends: false }
         .verdict(&mut [root.clone()], |_| false);
     simulate(async |world| {
         let (client, start) = (client(world, Arc::new(canned)), start % bytes.max(1));

@@ -1,6 +1,7 @@
 //! Two grids on one clock, each with a network of its own, for what `sync` does between them.
 
 mod mirror;
+mod retention;
 mod story;
 mod unchecked;
 

@@ -19,7 +19,7 @@ use crate::{
 };
 
 const LENGTH: Duration = Duration::from_secs(90);
-const FAULTS: [Fault; 7] = [
+pub(super) const FAULTS: [Fault; 7] = [
     Fault::Strike(ProcessFault::Kill),
     Fault::Strike(ProcessFault::PowerOff),
     Fault::Strike(ProcessFault::Freeze),

@@ -12,22 +12,22 @@ use super::quotas::{change, put, set, tenant, write_leaf};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
-fn keep(grid: &SimGrid, tenant: &Grant, prefix: &str, keep: Policy, together: bool) {
+pub fn keep(grid: &SimGrid, tenant: &Grant, prefix: &str, keep: Policy, together: bool) {
     let policy = Some(KeptPolicy { keep, timezone: "UTC".into(), together });
     set(grid, tenant, DomainChange::Policy { prefix: prefix.into(), policy });
 }
 
-fn last(last: usize) -> Policy {
+pub fn last(last: usize) -> Policy {
     Policy { last, ..Policy::default() }
 }
 
-fn put_as(grid: &SimGrid, by: &Grant, key: &str, facts: Facts) {
+pub fn put_as(grid: &SimGrid, by: &Grant, key: &str, facts: Facts) {
     let retention = Retention { facts, ..Retention::of(write_leaf(grid, &grid.peers()[0], by).unwrap()) };
     change(grid, by, key, |request| request.retain = Some(retention)).unwrap();
 }
 
 /// What is left after the next collection.
-fn left(grid: &SimGrid, by: &Grant, shelf: Shelf) -> String {
+pub fn left(grid: &SimGrid, by: &Grant, shelf: Shelf) -> String {
     grid.carry_out(AdminCommand::Collect { audit: true });
     let request = ListRequest { all_versions: true, shelf, ..ListRequest::default() };
     let listing = grid.call_as(&grid.peers()[0], by.clone(), async |gateway| gateway.list(request).await).unwrap();
@@ -102,6 +102,25 @@ fn clocks_that_are_set_ahead_age_nothing_until_they_are_confirmed() {
     grid.execute(AdminCommand::ConfirmClocks { time_ms });
     assert_eq!(all(), ["etc:2", "etc:4"]);
     assert_eq!(left(&grid, &appender, Shelf::Unfinished), "");
+}
+
+#[test]
+fn a_token_that_is_revoked_during_its_versions_probation_never_displaces_an_older_one() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (victim, founder) = (tenant(&grid, "acme", Role::Append), Grant::founder());
+    let on_day = |day: u32| {
+        let time_ms = set_ahead(&grid, day * DAY);
+        grid.execute(AdminCommand::ConfirmClocks { time_ms });
+        grid.wait(Duration::from_secs(5));
+    };
+    ["etc"; 2].iter().for_each(|key| drop(put(&grid, &victim, key)));
+    on_day(8);
+    ["etc"; 2].iter().for_each(|key| drop(put(&grid, &victim, key)));
+    grid.execute(AdminCommand::RevokeToken { name: victim.name.clone(), serial: Some(victim.serial) });
+    keep(&grid, &victim, "", last(1), false);
+    grid.lose_and_rebuild_registry();
+    on_day(30);
+    assert_eq!(left(&grid, &founder, Shelf::Versions), "etc:2 etc:3 etc:4");
 }
 
 #[test]

@@ -64,14 +64,17 @@ pub async fn run(grid: &GridArgs, command: Command) -> anyhow::Result<()> {
         Command::Set { name, policy, dry_run: true, .. } => {
             let mut settings = find(client, &name).await?.settings;
             if !policy.is_empty() {
-                settings.change(policy.change(&settings)?)?;
+                policy.check_inherit(&settings)?;
+                settings.change(policy.change())?;
             }
             policy::preview(grid, &name, &settings, false).await?;
         }
         Command::Set { name, set, policy, .. } => {
             policy.check_prefix(grid, &name).await?;
-            let policy =
-                if policy.is_empty() { None } else { Some(policy.change(&find(client, &name).await?.settings)?) };
+            if !policy.is_empty() {
+                policy.check_inherit(&find(client, &name).await?.settings)?;
+            }
+            let policy = (!policy.is_empty()).then(|| policy.change());
             anyhow::ensure!(policy.is_some() || *set != set::Set::default(), "name a setting; see `domain set --help`");
             set.run(grid, client, &name, policy).await?;
         }

@@ -1,20 +1,26 @@
 //! The retention policies of `gridvault domain set`, and their preview.
 
+use std::time::Duration;
+
 use anyhow::{Context, ensure};
 use gridvault_api::{
-    DomainChange, DomainSettings, KeptPolicy, ListRequest,
+    DomainChange, DomainSettings, KeptPolicy, Key, ListRequest, PolicyEdit, Version,
     expiry::{Policy, TimeZone},
+    is_under,
 };
 use humantime::format_duration;
+use tokio::time::timeout;
 
 use crate::{
     commands::{
-        console::{count, note},
+        console::{count, note, shown},
         expire::{self, Keep},
         target::DomainArg,
     },
     connect::GridArgs,
 };
+
+const WAIT_FOR_KEYS: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args, Default, PartialEq)]
 #[command(next_help_heading = "Retention, which the grid applies in each epoch")]
@@ -48,34 +54,59 @@ impl PolicyArgs {
 
     /// An exemption that is mistyped would leave its keys to the domain's policy.
     pub async fn check_prefix(&self, grid: &GridArgs, name: &str) -> anyhow::Result<()> {
-        let is_odd =
-            |it: &&str| it.contains(['*', '?']) || it.starts_with('/') || it.starts_with("./") || it.trim() != *it;
-        let Some(prefix) = self.prefix.as_deref().filter(is_odd).filter(|_| !self.inherit) else { return Ok(()) };
-        let request = ListRequest { prefix: prefix.into(), limit: 1, ..ListRequest::default() };
-        let listed = DomainArg::named(name).connect(grid).await?.client.list_page(&request).await?;
+        let Some(prefix) = self.prefix.as_deref().filter(|_| !self.inherit) else { return Ok(()) };
+        let is_odd = prefix.contains(['*', '?'])
+            || prefix.starts_with('/')
+            || prefix.starts_with("./")
+            || prefix.trim() != prefix;
+        let sampling = sample_keys(grid, name, prefix);
+        // A policy may have to be stopped while no keys can be listed.
+        let keys = match is_odd {
+            true => sampling.await?,
+            false => timeout(WAIT_FOR_KEYS, sampling).await.ok().and_then(Result::ok).unwrap_or_default(),
+        };
         ensure!(
-            !listed.roots.is_empty(),
+            !is_odd || !keys.is_empty(),
             "no key begins with {prefix:?}; a prefix is no pattern, and its slashes and blanks count"
         );
+        if let Some(other) = keys.iter().find(|key| !is_under(key.as_str(), prefix)) {
+            note(format_args!(
+                "warning: this does not apply to keys such as {}: they are not under {prefix}/",
+                shown(other)
+            ));
+        }
         Ok(())
     }
 
-    /// What is not named stays as it is in `settings`, so that adding a rule never drops another.
-    pub fn change(&self, settings: &DomainSettings) -> anyhow::Result<DomainChange> {
-        let prefix = self.prefix.clone().unwrap_or_default();
-        let old = settings.policies.get(&prefix);
-        let names_a_rule = self.keep != Keep::default();
-        ensure!(
-            old.is_some() || names_a_rule || self.keep_all,
-            "there is no such policy yet; name a rule, such as --keep-daily 14"
-        );
-        let keep = self.keep.over(old.filter(|_| !self.keep_all).map(|old| old.keep).unwrap_or_default());
-        ensure!(keep != Policy::default() || !names_a_rule, "that would leave no rule; --keep-all lets nothing expire");
-        let usual_zone = old.or(settings.policies.get("")).map_or("UTC", |policy| &policy.timezone);
-        let timezone = self.timezone.as_deref().unwrap_or(usual_zone).into();
-        let together = self.together.unwrap_or(old.is_some_and(|old| old.together));
-        Ok(DomainChange::Policy { prefix, policy: (!self.inherit).then_some(KeptPolicy { keep, timezone, together }) })
+    /// It names only what is to change, so that adding a rule never drops one that somebody else is adding.
+    pub fn change(&self) -> DomainChange {
+        let (prefix, rules) = (self.prefix.clone().unwrap_or_default(), self.keep.rules());
+        let Self { keep_all, together, .. } = *self;
+        match self.inherit {
+            true => DomainChange::Policy { prefix, policy: None },
+            false => {
+                DomainChange::Rules(PolicyEdit { prefix, keep_all, rules, timezone: self.timezone.clone(), together })
+            }
+        }
     }
+
+    /// To the grid, dropping a policy that is not there is a retry. Here it is a mistyped prefix.
+    pub fn check_inherit(&self, settings: &DomainSettings) -> anyhow::Result<()> {
+        let is_known = self.prefix.as_ref().is_some_and(|prefix| settings.policies.contains_key(prefix));
+        ensure!(!self.inherit || is_known, "there is no such policy yet; `gridvault domain list` shows the policies");
+        Ok(())
+    }
+}
+
+/// Some keys that begin with `prefix`. If any such key is not under it, one of these is not.
+async fn sample_keys(grid: &GridArgs, domain: &str, prefix: &str) -> anyhow::Result<Vec<Key>> {
+    let (client, mut keys) = (DomainArg::named(domain).connect(grid).await?.client, Vec::new());
+    let past_its_folder = format!("{prefix}/{}", char::MAX).parse().ok().map(|key| (key, Version(0)));
+    for after in [None, past_its_folder] {
+        let request = ListRequest { prefix: prefix.into(), limit: 2, after, ..ListRequest::default() };
+        keys.extend(client.list_page(&request).await?.roots.into_iter().map(|root| root.key));
+    }
+    Ok(keys)
 }
 
 fn zone_name(name: &str) -> Result<String, &'static str> {
@@ -113,7 +144,7 @@ pub async fn preview(grid: &GridArgs, name: &str, settings: &DomainSettings, as_
         let time = scope.client.grid_time(&first.key).await.context("cannot learn the grid's time")?;
         for alike in settings.series(&roots).chunk_by_mut(|one, other| one.0 == other.0) {
             let judge = settings.policies[alike[0].0].judge(time)?;
-            let verdict =
+            let (verdict, _) =
                 expire::verdict(&scope.client, &judge, alike.iter_mut().map(|it| &mut it.1[..]).collect()).await?;
             expire::print_verdict(&scope, alike.iter().flat_map(|(_, series)| series), &verdict, as_json).await?;
             expired += verdict.iter().filter(|reasons| reasons.is_empty()).count();

@@ -67,6 +67,7 @@ pub fn describe(change: &DomainChange) -> String {
     match change {
         DomainChange::CopiesOf(_) => "the right to hold copies of a domain of another grid".into(),
         DomainChange::Reset => "no settings".into(),
+        DomainChange::Rules(edit) => format!("new rules for {:?}", edit.prefix),
         DomainChange::QuotaBytes(None) => "no quota".into(),
         DomainChange::QuotaBytes(Some(bytes)) => format!("a quota of {}", size(*bytes)),
         DomainChange::LockFor(None) => "no lock of its own for new versions".into(),
@@ -111,7 +112,10 @@ impl Set {
                 .with_context(|| format!("cannot change the domain {name}"))?;
         }
         if !changes.is_empty() {
-            execute(AdminCommand::SetDomain { domain: name.into(), number: None, changes: changes.clone() }).await?;
+            let reply =
+                execute(AdminCommand::SetDomain { domain: name.into(), number: None, changes: changes.clone() })
+                    .await?;
+            let changes = if let gridvault_api::AdminReply::Merged(merged) = reply { merged } else { changes };
             changes.iter().for_each(|change| note(format_args!("The domain {name} now has {}", describe(change))));
         }
         if let Some(placement) = self.placement {

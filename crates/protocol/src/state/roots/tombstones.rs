@@ -1,7 +1,7 @@
 //! The memory of deleted versions (R23). A deleted copy is not copied again, and a deleted original is the evidence on
 //! which a mirror deletes its copy. Each kind has a table of its own, so that neither pushes the other out.
 
-use gridvault_api::{BUCKET_KEYS, Key, Root, Version, VersionId};
+use gridvault_api::{BUCKET_KEYS, Deletion, Grant, Key, Root, RootRequest, Version, VersionId};
 use gridvault_block::Domain;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -52,6 +52,16 @@ impl Roots {
     /// A version that a sync back has returned, and that has been deleted again, is to be returned again.
     pub(in crate::state) fn rebury_as_original(&mut self, name: (Key, Version)) {
         self.deleted_originals.extend(self.deleted_copies.remove_with_key(&name));
+    }
+
+    /// If an administrator's request only deletes through a version of another domain, live or deleted, that domain.
+    pub fn other_domain_named(&self, by: &Grant, request: &RootRequest) -> Option<Domain> {
+        let Some(Deletion::Through(version)) = request.delete.filter(|_| request.retain.is_none()) else { return None };
+        let name = (request.key.clone(), version);
+        let buried =
+            || self.deleted_originals.get(&name).or_else(|| self.deleted_copies.get(&name)).map(|it| it.domain);
+        let domain = self.look_up(by, &request.key, Some(version)).map(|root| root.domain).or_else(buried)?;
+        (domain != by.domain && by.readable().sees(domain)).then_some(domain)
     }
 
     /// Drops the tombstones of a version that has come back as `copy`.

@@ -1,0 +1,189 @@
+//! A doubt only ever adds to what is kept, and a verdict rests on no version but its successors.
+
+use super::*;
+use crate::{DomainChange, DomainSettings, Doubt, PolicyEdit};
+
+fn within(hours: u64) -> Policy {
+    Policy { within: Some(Duration::from_secs(hours * 3600)), ..Policy::default() }
+}
+
+fn torn(hour: u64) -> Root {
+    Root { facts: Facts { doubt: Some(Doubt::KeptChanging), ..Facts::default() }, ..root(hour) }
+}
+
+fn marker(hour: u64) -> Root {
+    Root { facts: Facts::of(Kind::DeleteMarker), ..root(hour) }
+}
+
+#[test]
+fn a_server_that_is_torn_every_night_keeps_its_last_sound_version_and_stops_growing() {
+    let none = Policy::default();
+    for policy in [Policy { last: 2, ..none }, Policy { daily: 2, ..none }, within(24)] {
+        let series = [root(0)].into_iter().chain((1..100).map(|night| torn(night * 24)));
+        assert_eq!(survivors(&judge(policy, 9000), series), [0, 98 * 24, 99 * 24], "{policy:?}");
+    }
+}
+
+#[test]
+fn a_delete_marker_does_not_even_displace_a_distrusted_version() {
+    for policy in [Policy { last: 1, ..Policy::default() }, within(1)] {
+        assert_eq!(survivors(&judge(policy, 9000), [torn(0), marker(50)]), [0, 50]);
+    }
+}
+
+#[test]
+fn a_slow_backup_does_not_displace_one_that_began_later() {
+    for policy in [Policy { daily: 30, ..Policy::default() }, Policy { daily: 1, ..Policy::default() }, within(1)] {
+        let slow = Root { began_ms: root(23).time_ms, ..root(30) };
+        assert_eq!(survivors(&judge(policy, 99), [root(25), slow]), [25, 30], "{policy:?}");
+    }
+}
+
+#[test]
+fn a_start_that_is_after_its_end_ages_nothing() {
+    let misdated = Root { began_ms: root(900).time_ms, ..root(3) };
+    assert_eq!(survivors(&judge(within(24), 9000), [root(1), root(2), misdated]), [1, 2, 3]);
+}
+
+#[test]
+fn a_version_that_has_lost_blocks_keeps_its_place() {
+    let verdict = judge(Policy { last: 1, ..Policy::default() }, 9).verdict(&mut [root(0), torn(1)], Root::is_good);
+    assert_eq!(verdict, [[Reason::Rule("last")]; 2]);
+}
+
+fn edit(settings: &mut DomainSettings, rules: NamedRules) -> crate::Result<Policy> {
+    let edit = PolicyEdit { prefix: "db".into(), rules, together: Some(true), ..PolicyEdit::default() };
+    settings.change(DomainChange::Rules(edit)).map(|()| settings.policies["db"].keep)
+}
+
+#[test]
+fn keys_that_s3_has_deleted_displace_none_under_the_grids_policy_and_keep_their_markers() {
+    let mut settings = DomainSettings::default();
+    edit(&mut settings, NamedRules { last: Some(1), ..NamedRules::default() }).unwrap();
+    let of_night = |(night, root): (u64, Root)| {
+        let order = Some(WriteOrder { epoch: Epoch(root.version.0), boot: 1, uptime_ms: root.version.0 });
+        Root { key: format!("db/{night}").parse().unwrap(), bytes: 1, facts: Facts { order, ..root.facts }, ..root }
+    };
+    let roots = [(0, root(0)), (0, marker(1)), (1, root(2)), (2, root(3)), (3, root(4)), (3, marker(5))].map(of_night);
+    let judge = settings.policies["db"].judge(crate::GridTime { earliest_ms: root(9).time_ms, ..Default::default() });
+    assert_eq!(survivors(&judge.unwrap(), settings.series(&roots).remove(0).1), [1, 3, 4, 5]);
+}
+
+#[test]
+fn a_span_of_zero_is_no_rule_wherever_it_comes_from() {
+    let (mut settings, none) = (DomainSettings::default(), NamedRules::default());
+    let zero = NamedRules { within: Some(Duration::ZERO), ..none };
+    edit(&mut settings, NamedRules { within: within(90).within, ..none }).unwrap();
+    assert!(edit(&mut settings, zero).is_err(), "it would leave no rule");
+    assert_eq!(edit(&mut settings, NamedRules { daily: Some(3), ..none }), Ok(Policy { daily: 3, ..within(90) }));
+    assert_eq!(edit(&mut settings, zero), Ok(Policy { daily: 3, ..Policy::default() }));
+    assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&within(0)).unwrap()), Ok(Policy::default()));
+}
+
+struct Dice(blake3::OutputReader);
+
+impl Dice {
+    fn each(seeds: u32) -> impl Iterator<Item = (u32, Self)> {
+        (0..seeds).map(|seed| (seed, Self(blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof())))
+    }
+
+    fn roll(&mut self, sides: u64) -> u64 {
+        let mut bytes = [0; 8];
+        self.0.fill(&mut bytes);
+        u64::from_le_bytes(bytes) % sides
+    }
+
+    fn judge(&mut self) -> Judge {
+        let [last, hourly, daily, weekly] = [0; 4].map(|_| self.roll(3) as usize);
+        let span = if self.roll(3) == 0 || last + hourly + daily + weekly == 0 { 1 + self.roll(99) } else { 0 };
+        judge(Policy { last, hourly, daily, weekly, ..NamedRules::default().over(within(span)) }, 600)
+    }
+
+    /// Versions from hour `from` on. A `liar` states any start and any order.
+    fn series(&mut self, from: u64, step: u64, keys: u64, liar: bool) -> Vec<Root> {
+        let mut hour = from;
+        let version = |_| {
+            hour += 1 + self.roll(step);
+            let mut root = [torn, marker, root, root, root, root, root][self.roll(7) as usize](hour);
+            let [epoch, uptime_ms, start] = [hour / 9, hour, hour - self.roll(3).min(hour)]
+                .map(|truth| if liar { self.roll(2 * truth + 1) } else { truth });
+            root.facts.order = Some(WriteOrder { epoch: Epoch(epoch), boot: self.roll(3), uptime_ms });
+            let key = format!("ledger/{}", self.roll(keys)).parse().unwrap();
+            Root { key, bytes: self.roll(6), began_ms: super::root(start).time_ms, by_append: true, ..root }
+        };
+        (0..10).map(version).collect()
+    }
+}
+
+fn kept_despite(judge: &Judge, series: &[Root], is_unfit: impl Fn(&Root) -> bool) -> BTreeSet<Version> {
+    let mut series = series.to_vec();
+    let verdict = judge.verdict(&mut series, is_unfit);
+    series.iter().zip(verdict).filter(|(_, reasons)| !reasons.is_empty()).map(|(root, _)| root.version).collect()
+}
+
+#[test]
+fn nothing_that_a_thief_states_expires_a_backup_that_would_have_stayed() {
+    for (seed, mut dice) in Dice::each(3000) {
+        let (judge, keys) = (dice.judge(), 1 + dice.roll(2) * 5);
+        let mut series = [dice.series(0, 40, keys, false), dice.series(440, 5, keys, false)].concat();
+        series.iter_mut().for_each(|root| root.by_append = dice.roll(4) > 0);
+        let trusted = Vec::from_iter(series.iter().filter(|root| !root.is_on_probation(judge.now_ms)).cloned());
+        let would_stay = |root: &&Root| {
+            let beside = Vec::from_iter(trusted.iter().filter(|it| it != root).chain([*root]).cloned());
+            // A version on top of a marker ends its need.
+            !root.is_delete_marker() && kept_despite(&judge, &beside, |_| false).contains(&root.version)
+        };
+        let before = BTreeSet::from_iter(series.iter().filter(would_stay).map(|root| root.version));
+        series.extend(dice.series(500, 5, keys + 1, true));
+        let after = kept_despite(&judge, &series, |_| false);
+        assert!(before.is_subset(&after), "seed {seed}: {before:?}, then {after:?}");
+    }
+}
+
+#[test]
+fn the_versions_of_a_token_that_was_revoked_in_time_never_displace_any() {
+    let junk = |hour| Root { facts: Facts { is_disowned: true, ..Facts::default() }, ..root(hour) };
+    let last = judge(Policy { last: 1, ..Policy::default() }, 9000);
+    assert_eq!(survivors(&last, [root(0), root(1), junk(2), junk(3)]), [1, 2, 3]);
+    assert_eq!(survivors(&last, [root(1), junk(2), junk(3), root(4)]), [4]);
+}
+
+#[test]
+fn finding_versions_unfit_only_adds_to_what_is_kept() {
+    for (seed, mut dice) in Dice::each(2000) {
+        let (judge, keys, unfit) = (dice.judge(), 1 + dice.roll(2) * 5, dice.roll(u64::MAX));
+        let series = dice.series(200, 60, keys, seed % 4 == 0);
+        let after = kept_despite(&judge, &series, |root| unfit >> (root.version.0 % 64) & 1 == 1);
+        assert!(kept_despite(&judge, &series, |_| false).is_subset(&after), "seed {seed}");
+    }
+}
+
+#[test]
+fn r24_a_version_that_has_expired_would_expire_beside_its_successors_alone() {
+    for (seed, mut dice) in Dice::each(2000) {
+        let (judge, keys) = (Judge { trusts_dates: true, ..dice.judge() }, 1 + dice.roll(2) * 5);
+        let (mut series, mut inquiry) = (dice.series(200, 60, keys, false), Inquiry::default());
+        series.retain(|root| !root.is_delete_marker() && root.bytes > 0 && root.time_ms < judge.now_ms);
+        series.iter_mut().for_each(|root| root.began_ms = root.time_ms);
+        let (verdict, _) = inquiry.judge(&judge, &mut series);
+        let successors = Vec::from_iter(inquiry.successors(&series).into_iter().cloned());
+        for (root, _) in series.iter().zip(verdict).filter(|(_, reasons)| reasons.is_empty()) {
+            let kept = kept_despite(&judge, &[&successors[..], std::slice::from_ref(root)].concat(), |_| false);
+            assert!(!kept.contains(&root.version) && !successors.contains(root), "seed {seed}: {}", root.version);
+        }
+    }
+}
+
+#[test]
+fn no_successor_expires() {
+    for (seed, mut dice) in Dice::each(3000) {
+        let (judge, keys) = (dice.judge(), 1 + dice.roll(2) * 5);
+        let (mut series, mut inquiry) = (dice.series(200, 60, keys, true), Inquiry::default());
+        let (verdict, _) = inquiry.judge(&judge, &mut series);
+        let successors = inquiry.successors(&series);
+        assert!(
+            series.iter().zip(verdict).all(|(root, it)| !it.is_empty() || !successors.contains(&root)),
+            "seed {seed}"
+        );
+    }
+}

@@ -1,0 +1,90 @@
+//! Nights of backups under retention, with the slips that nights have. None of them costs a good version.
+
+use std::thread;
+
+use crate::harness::Grid;
+
+/// Each version, with what it restores.
+fn contents(grid: &Grid) -> String {
+    let read = |line: &serde_json::Value| {
+        let key = line["key"].as_str().unwrap();
+        let got = grid.run(&format!("get {key} --version {}", line["version"])).succeeds();
+        format!("{key}={}", String::from_utf8_lossy(&got.stdout).trim())
+    };
+    Vec::from_iter(grid.run("ls --versions --json").json_lines().iter().map(read)).join(" ")
+}
+
+#[test]
+fn nights_of_backups_under_policies_leave_what_the_rules_keep_and_every_last_good_version() {
+    let grid = Grid::up("--nodes 13");
+    grid.token("laptop", "--role append --domain default");
+    grid.run("domain set default --keep-last 2").succeeds();
+    grid.run("domain set default --prefix dated --together --keep-last 2").succeeds();
+    let victim = &grid.peers(0)[..1];
+    for night in 1..=4 {
+        let lines = [
+            format!("gridvault put sound -- echo {night}"),
+            format!("echo {night} | gridvault put piped"),
+            format!("gridvault put replaced --replace -- echo {night}"),
+            format!("gridvault put dated/{night} -- echo {night}"),
+            match night {
+                1 => "gridvault put failing -- echo whole".into(),
+                _ => format!("! sh -c 'echo half{night}; exit 1' | gridvault put failing --replace"),
+            },
+        ];
+        thread::scope(|scope| {
+            lines.iter().for_each(|line| drop(scope.spawn(|| grid.shell(line).succeeds())));
+            grid.run_as("laptop", &format!("put laptop -- echo {night}")).succeeds();
+        });
+        if night == 3 {
+            grid.kill(victim);
+            grid.run("gc").succeeds();
+            grid.start(victim);
+        }
+    }
+    grid.run("gc --audit").succeeds();
+    assert_eq!(
+        contents(&grid),
+        "dated/3=3 dated/4=4 failing=whole failing=half3 failing=half4 laptop=1 laptop=2 laptop=3 laptop=4 piped=3 \
+         piped=4 replaced=4 sound=3 sound=4"
+    );
+}
+
+#[test]
+fn expire_judges_again_if_the_version_that_it_was_to_keep_is_removed() {
+    let grid = Grid::up("--nodes 12");
+    // The verdict on so long a key overfills a pipe, so `expire` waits before it deletes.
+    let key = "k".repeat(2000);
+    grid.shell(&format!("seq 40 | xargs -P4 -I@ gridvault put {key} -- echo @")).succeeds();
+    let removal = format!("read -r verdict; gridvault rm {key} --version 40; cat >/dev/null");
+    grid.shell(&format!("{{ gridvault expire {key} --keep-last 1 && touch done; }} | {{ {removal}; }}")).succeeds();
+    assert_eq!(grid.versions(&key), [39]);
+    assert!(grid.path("done").exists());
+}
+
+#[test]
+fn rules_that_are_set_at_once_all_hold_and_zero_drops_one() {
+    let grid = Grid::up("--nodes 12");
+    let rules = ["last 1", "hourly 2", "daily 3", "weekly 4", "monthly 5", "yearly 6", "within 7h"];
+    thread::scope(|scope| {
+        rules.iter().for_each(|rule| {
+            let line = format!("domain set default --keep-{rule}");
+            let grid = &grid;
+            scope.spawn(move || grid.run(&line).succeeds());
+        })
+    });
+    let counts = Vec::from_iter(rules[..6].iter().map(|rule| format!("--keep-{rule}"))).join(" ") + " --timezone";
+    assert!(grid.run("domain set default --keep-within 0").succeeds().stderr.contains(&counts));
+    assert!(grid.run("log").succeeds().text().contains(&counts));
+    grid.run("expire db --keep-within 0").exits(1);
+}
+
+#[test]
+fn a_prefix_names_a_key_that_begins_with_it_and_is_not_under_it() {
+    let grid = Grid::up("--nodes 12");
+    for key in ["db", "db.sql", "web/1", "web/2", "web/3", "web2", "mail/1"] {
+        grid.run(&format!("put {key} -- echo data")).succeeds();
+    }
+    let said = |prefix| grid.run(&format!("domain set default --prefix {prefix} --keep-all")).succeeds().stderr;
+    assert!(said("db").contains("db.sql") && said("web").contains("web2") && !said("mail").contains("warning"));
+}
