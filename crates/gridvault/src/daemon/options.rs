@@ -82,6 +82,9 @@ impl SettingsOptions {
         if slots_per_node > most {
             tracing::warn!("slots_per_node is {slots_per_node}, which is over its limit; using {most} instead");
         }
+        if self.budget.is_some_and(|rate| rate.bytes() == 0) {
+            tracing::warn!("budget is 0, with which nothing would ever be repaired; using the default instead");
+        }
         if postpone_at_most < SHORTEST_POSTPONEMENT {
             tracing::warn!(
                 "postpone_at_most is {postpone_at_most:?}, which is under its limit; using {SHORTEST_POSTPONEMENT:?} instead"
@@ -98,7 +101,11 @@ impl SettingsOptions {
             epoch_every: self.epoch_every.map_or(usual.epoch_every, Span::duration),
             postpone_at_most: self.postpone_at_most.map_or(usual.postpone_at_most, Span::duration),
             scrub_every: self.scrub_every.map_or(usual.scrub_every, Span::duration),
-            budget_bytes_per_second: self.budget.map_or(usual.budget_bytes_per_second, Size::bytes),
+            budget_bytes_per_second: self
+                .budget
+                .map(Size::bytes)
+                .filter(|rate| *rate > 0)
+                .unwrap_or(usual.budget_bytes_per_second),
             container_bytes: self.container_size.map_or(usual.container_bytes, Size::bytes),
             checkpoint_after_bytes: self.checkpoint_after.map_or(usual.checkpoint_after_bytes, Size::bytes),
             placement: self.placement.unwrap_or(usual.placement),
@@ -112,6 +119,12 @@ mod tests {
 
     use super::*;
     use crate::daemon::coordinator::Options;
+
+    #[test]
+    fn no_budget_at_all_is_not_taken() {
+        let options: Options = toml::from_str("[settings]\nbudget = 0").unwrap();
+        assert_eq!(options.settings.settings(), Settings::default());
+    }
 
     #[test]
     fn flags_win_over_the_file_and_leave_the_rest_of_it() {
