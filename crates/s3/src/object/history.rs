@@ -38,7 +38,10 @@ impl History {
     /// A search takes memory, so it is spared for the usual object, which is its key's only version.
     pub async fn up_to(caller: &Caller, newest: &Root) -> s3s::S3Result<Self> {
         let mut history = Self::default();
-        if Description::of(newest).is_some_and(|it| it.naming == Naming::Alone) && !has_company(caller, newest).await? {
+        if Description::of(newest).is_some_and(|it| it.naming == Naming::Alone)
+            && !newest.is_copy()
+            && !has_a_copy(caller, &newest.key).await?
+        {
             history.add(newest);
             return Ok(history);
         }
@@ -93,18 +96,12 @@ impl History {
     }
 }
 
-/// Whether the key has another version. A copy replaces nothing, so one that was written alone may not be alone here.
-async fn has_company(caller: &Caller, Root { key, version, .. }: &Root) -> s3s::S3Result<bool> {
+/// Whether either of a key's first two versions is a copy. A copy replaces nothing, so a version that was written alone may
+/// have company after all.
+async fn has_a_copy(caller: &Caller, key: &Key) -> s3s::S3Result<bool> {
     let request =
         ListRequest { prefix: key.to_string(), all_versions: true, for_one_key: true, limit: 2, ..Default::default() };
-    Ok(caller
-        .client
-        .list_page(&request)
-        .await
-        .s3()?
-        .roots
-        .iter()
-        .any(|root| root.key == *key && root.version != *version))
+    Ok(caller.client.list_page(&request).await.s3()?.roots.iter().any(|root| root.key == *key && root.is_copy()))
 }
 
 /// Visits a key's versions, in the order of their numbers.
