@@ -265,6 +265,19 @@ pub async fn keep(caller: &Caller, bucket: &str, incarnation: Option<u64>) -> S3
     Err(s3_error!(ServiceUnavailable, "the bucket was deleted during this write, so its version may not be kept"))
 }
 
+/// Writes a record that `sync` has copied again, as this grid's own. Only then do its lifecycle rules act here.
+pub async fn adopt(caller: &Caller, bucket: &str) -> S3Result<()> {
+    for _ in 0..MAX_ATTEMPTS {
+        let record = caller.records_client.look_up(&names::bucket(bucket)?, None).await.if_found()?;
+        let copy = record.filter(Root::is_copy).and_then(|copy| Some((copy.version, settings_in(&copy)?)));
+        let Some((version, settings)) = copy else { return Ok(()) };
+        if replace(caller, bucket, Some(version), &settings).await? {
+            return Ok(());
+        }
+    }
+    Err(conflict())
+}
+
 pub async fn configure(caller: &Caller, bucket: &str, set: impl Fn(&mut Settings) -> S3Result<()>) -> S3Result<()> {
     caller.may(Role::Write, &format!("{bucket}/"))?;
     let change = |settings: Option<Settings>| {

@@ -113,7 +113,8 @@ pub async fn put(caller: &Caller, input: PutBucketLifecycleConfigurationInput) -
     if !postcard::to_extend(&rules, Vec::new()).is_ok_and(|bytes| bytes.len() <= MAX_BYTES) {
         return Err(s3_error!(InvalidRequest, "the rules, with their IDs and prefixes, take over {MAX_BYTES} bytes"));
     }
-    set(caller, &input.bucket, &rules).await
+    set(caller, &input.bucket, &rules).await?;
+    bucket::adopt(caller, &input.bucket).await
 }
 
 /// Takes the role `write`, since the rules delete.

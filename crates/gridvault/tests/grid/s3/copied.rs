@@ -110,3 +110,17 @@ fn a_page_of_versions_goes_on_after_a_late_copy_that_has_been_deleted() {
     );
     assert_eq!(listed, "6\t5\n");
 }
+
+#[test]
+fn rules_that_are_put_again_at_the_second_site_become_its_own() {
+    let (first, second) = (Grid::up("--nodes 12"), Grid::up("--nodes 12"));
+    std::fs::copy(second.path("grid/client.toml"), first.path("second.toml")).unwrap();
+    let put = r#"aws s3api put-bucket-lifecycle-configuration --bucket dumps --lifecycle-configuration \
+                     '{"Rules": [{"ID": "old", "Status": "Enabled", "Filter": {}, "Expiration": {"Days": 1}}]}'"#;
+    Shell::new(&first).run(&format!("aws s3 mb s3://dumps; {put}"));
+    first.run("sync --to second.toml").succeeds();
+    let is_a_copy = || second.run("ls .gridvault/s3/buckets/ --json").succeeds().text().contains("copied");
+    assert!(is_a_copy());
+    Shell::new(&second).run(put);
+    assert!(!is_a_copy());
+}
