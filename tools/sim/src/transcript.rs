@@ -331,7 +331,8 @@ impl Transcript {
         {
             return Err(unasked());
         }
-        let root = Root { annotation: Bytes::new(), held_until_ms: 0, ..root.clone() };
+        let mut root = Root { annotation: Bytes::new(), held_until_ms: 0, has_own_hold: false, ..root.clone() };
+        root.facts.is_disowned = false;
         let first = backup.root.get_or_insert_with(|| root.clone());
         first.locked_until_ms = first.locked_until_ms.max(root.locked_until_ms);
         match *first == (Root { locked_until_ms: first.locked_until_ms, ..root.clone() }) {
