@@ -258,6 +258,9 @@ pub struct NodeStatus {
     /// Where its disks keep old files in case of a loss. No erasure touches those.
     #[serde(default)]
     pub kept_files: Vec<String>,
+    /// What the node has yet to read, or to mend, for a scrub that an operator has asked for.
+    #[serde(default)]
+    pub unscrubbed_bytes: u64,
 }
 
 /// A folder whose disk is absent, has failed or hangs.

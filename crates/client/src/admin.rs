@@ -126,7 +126,9 @@ fn progress_marks(admin_reply: &AdminReply, status: &Status) -> Vec<u64> {
         // The epoch is left out, because later rounds go on even if this command's compaction is stuck.
         AdminReply::Collected { .. } => vec![collection.compacted.0, collection.garbage_bytes, status.pending_bytes],
         AdminReply::Scrubbed { .. } => {
-            vec![status.scrubbed, status.nodes.iter().map(|node| node.usage.disk_reads).sum()]
+            // Repair and compaction go first.
+            let unscrubbed = status.nodes.iter().map(|node| node.unscrubbed_bytes);
+            unscrubbed.chain([status.scrubbed, status.pending_bytes, collection.garbage_bytes]).collect()
         }
         AdminReply::Drained { node } => {
             let draining = status.nodes.iter().filter(|other| other.name == *node);

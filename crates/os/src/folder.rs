@@ -13,7 +13,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering::SeqCst},
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use gridvault_platform::{Files, Reach, Space, Stretch};
@@ -35,6 +35,8 @@ use crate::{
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// A longer read is first clipped to the file's length, so that a corrupt length cannot cause a huge allocation.
 const PLAUSIBLE_READ_BYTES: usize = 1 << 20;
+/// Two changes of a folder within this time may leave it the same time stamp.
+const CLOCK_TICK: Duration = Duration::from_millis(50);
 /// The most files that one scattered read keeps open.
 const FILES_AT_ONCE: usize = 128;
 
@@ -273,6 +275,20 @@ impl Files for Folder {
         self.list_under("", &mut files)?;
         files.sort();
         Ok(files)
+    }
+
+    fn names_in(&self, folder: &str) -> io::Result<Vec<String>> {
+        let (path, _names) = (self.path(folder)?, self.names.read());
+        match fs::read_dir(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            entries => entries?.map(|entry| Ok(format!("{folder}/{}", entry?.file_name().display()))).collect(),
+        }
+    }
+
+    fn stamp(&self, folder: &str) -> Option<u64> {
+        let changed = fs::metadata(self.root.join(folder)).ok()?.modified().ok()?;
+        let age = changed.elapsed().unwrap_or_else(|ahead| ahead.duration());
+        Some(changed.duration_since(UNIX_EPOCH).ok()?.as_nanos() as u64).filter(|_| age > CLOCK_TICK)
     }
 
     fn read(&self, name: &str, offset: u64, mut length: usize) -> io::Result<Vec<u8>> {

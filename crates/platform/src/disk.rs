@@ -49,6 +49,17 @@ pub trait Files: Send + Sync {
     /// Lists every file with its length, sorted by name.
     fn list(&self) -> io::Result<Vec<(String, u64)>>;
 
+    /// The full names of the files in one subfolder, which need not exist.
+    fn names_in(&self, folder: &str) -> io::Result<Vec<String>> {
+        let is_inside = |name: &String| name.rsplit_once('/').is_some_and(|(parent, _)| parent == folder);
+        Ok(self.list()?.into_iter().map(|(name, _)| name).filter(is_inside).collect())
+    }
+
+    /// A number that changes whenever anybody removes a file from the subfolder, or `None` if there is none to be had.
+    fn stamp(&self, _folder: &str) -> Option<u64> {
+        None
+    }
+
     /// Returns fewer than `length` bytes only at the end of the file.
     fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 

@@ -87,7 +87,16 @@ impl NodeReport {
 
     /// Whether anything but sizes and counters has changed.
     pub fn is_news_since(&self, before: &Self) -> bool {
-        let disk = |disk: &DiskReport| (disk.id, disk.mount, disk.full, disk.failed, disk.timing.stalled_for.as_secs());
+        let disk = |disk: &DiskReport| {
+            (
+                disk.id,
+                disk.mount,
+                disk.full,
+                disk.failed,
+                disk.timing.stalled_for.as_secs(),
+                disk.timing.answers_no_read,
+            )
+        };
         let same_chain = |(now, before): (&ChainReport, &ChainReport)| {
             let progress = |it: &ChainReport| it.contents.map(|it| (it.epoch, it.inherited_bytes > 0));
             let membership = |it: &ChainReport| (it.prefix, it.term, it.condition, progress(it));
@@ -142,6 +151,8 @@ pub struct Timing {
     pub stalled_for: Duration,
     /// The service time of one read, if reads are slow, and otherwise zero. See [`crate::detector::ReadMeter`].
     pub read: Duration,
+    /// Every read of the device's last check has failed. It may take writes all the same.
+    pub answers_no_read: bool,
 }
 
 /// A leader's report on its supernode.
@@ -242,6 +253,8 @@ pub struct Survey {
     pub unjoined: Vec<u8>,
     /// Slots whose owners have files that must be verified before they count (R8). The spreads include those files.
     pub unverified: Vec<u8>,
+    /// Previous owners that the spreads include for a file with rot, or for an unverified one on a distrusted disk.
+    pub doubted: Vec<(u8, Holder)>,
     /// For each slot, whether its owner has joined the term and holds, checked, all that it should.
     pub caught_up: [bool; SLOTS],
     /// Slots whose absent owners did not answer the leader. Handing such a slot back would only stall writes again.
@@ -295,6 +308,8 @@ pub struct Survey {
     pub compacted: Epoch,
     /// The last scrub pass that is complete.
     pub scrubbed: u64,
+    /// What each node has yet to read in a pass for which an operator is waiting.
+    pub unscrubbed_bytes: Vec<(NodeId, u64)>,
 }
 
 impl Survey {

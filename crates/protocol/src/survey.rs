@@ -65,6 +65,8 @@ pub struct Inventory {
     pub free_percent: u8,
     pub room: Room,
     pub containers: BTreeMap<ContainerId, Held>,
+    /// Rot on this disk has lately cost a block, so no file counts until it has been verified (R10).
+    pub is_distrusted: bool,
     /// Like [`Held::checked`], for the log and its checkpoint. `None` while the disk lacks any run of the checkpoint.
     pub log_checked: Option<u64>,
     pub log_bytes: u64,
@@ -83,6 +85,7 @@ impl Inventory {
             free_percent: 100,
             room: Room { repair: u64::MAX, growth: u64::MAX, compaction: u64::MAX },
             containers,
+            is_distrusted: false,
             log_checked: None,
             log_bytes: 0,
             checkpoint,
@@ -149,6 +152,10 @@ pub struct Held {
     pub has_gap: bool,
     /// The file has side files, and so may have zeros in the place of some fragments.
     pub has_side_files: bool,
+    /// The last check found rot, which has not been mended.
+    pub has_rot: bool,
+    /// That is because there was no room for a new file.
+    pub awaits_room: bool,
 }
 
 impl Held {
@@ -435,11 +442,12 @@ impl Finding {
             let holdings = &files.holdings[slot];
             let previous_owner_may_have_it = holdings.previous_owners.iter().any(|(_, it)| it.file(id, 0).is_some())
                 || holdings.previous_owners.len() < files.supernode.slots[slot].previous_owners.len();
+            let is_distrusted = holdings.distrusted || holdings.answering().is_some_and(|owner| owner.is_distrusted);
             match holdings.answering().and_then(|owner| owner.file(id, 0)).filter(|held| held.reaches(limit)) {
                 None => Possession::Lacks,
                 // R11: a previous owner is released only for a copy that has been verified.
-                Some(Held { checked: None, has_side_files, .. })
-                    if has_side_files || sampled || holdings.distrusted || previous_owner_may_have_it =>
+                Some(Held { checked: None, has_side_files, has_rot, .. })
+                    if has_side_files || has_rot || sampled || is_distrusted || previous_owner_may_have_it =>
                 {
                     Possession::Unproven
                 }

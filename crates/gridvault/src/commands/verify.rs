@@ -117,9 +117,20 @@ fn is_in_trouble(status: &Status) -> bool {
     status.lost_blocks > 0 || status.doubtful_blocks > 0 || status.health == Health::Unavailable
 }
 
+fn is_away(node: &NodeStatus) -> bool {
+    !node.up || node.failed_disks > 0
+}
+
+/// Lists the first few nodes that pass `test`, if any does.
+fn name_nodes(status: &Status, test: impl Fn(&NodeStatus) -> bool) -> Option<String> {
+    const MOST: usize = 12;
+    let names = Vec::from_iter(status.nodes.iter().filter(|node| test(node)).map(|node| node.name.as_str()));
+    let more = if names.len() > MOST { format!(" and {} more", names.len() - MOST) } else { String::new() };
+    (!names.is_empty()).then(|| names[..names.len().min(MOST)].join(", ") + &more)
+}
+
 /// Rot that only an absent disk could mend is not recorded as a loss. The scrub then keeps reading, and never ends.
 fn needs_an_absent_disk(status: &Status) -> bool {
-    let is_away = |node: &NodeStatus| !node.up || node.failed_disks > 0;
     // A node that has been given up is not listed.
     let is_absent = |peer: &String| status.nodes.iter().find(|node| node.name == *peer).is_none_or(is_away);
     status.supernodes.iter().any(|it| {
@@ -149,21 +160,25 @@ async fn all(scope: &Scope) -> anyhow::Result<()> {
     let admin_reply = client.execute(AdminCommand::Scrub).await.context("cannot start a scrub")?;
     loop {
         let spinner = console::spinner();
-        let (mut troubled_since, mut short_since) = (None, None);
+        let (mut troubled_since, mut short_since, mut unread) = (None, None, None);
         let waiting = client.wait_unless(&admin_reply, |status| {
             spinner.set_message(format!("scrubbing {}", console::size(status.stored_bytes)));
+            unread = name_nodes(status, |node| node.unscrubbed_bytes > 0 || is_away(node));
             let is_short = needs_an_absent_disk(status);
             match walked {
                 false => has_lasted(&mut troubled_since, is_short || is_in_trouble(status)) >= Some(TROUBLE_LASTS),
                 true => has_lasted(&mut short_since, is_short) >= Some(client.options().timeout),
             }
         });
-        let status = waiting.await.context("the scrub has not finished")?;
+        let status = waiting.await;
         drop(spinner);
+        let unfinished =
+            format!("the scrub has not finished{}", unread.map_or(String::new(), |it| format!(" on {it}")));
+        let status = status.context(unfinished.clone())?;
         let is_done = admin_reply.is_done(&status);
         if walked && !is_done {
             let why = "every backup can be read, but some data cannot be checked until nodes or disks are back";
-            return Err(Error::TimedOut(api::Error::Unavailable(why.into()))).context("the scrub has not finished");
+            return Err(Error::TimedOut(api::Error::Unavailable(why.into()))).context(unfinished);
         }
         // A scrub passes over the blocks that are known to be damaged, so it does not show that no backup needs them.
         if !is_done || is_in_trouble(&status) || !is_loss_ruled_out(client, status.clone()).await? {
@@ -171,6 +186,11 @@ async fn all(scope: &Scope) -> anyhow::Result<()> {
             walked = true;
         }
         if is_done {
+            if let Some(nodes) = name_nodes(&status, |node| is_away(node) && !node.drained) {
+                note(format_args!(
+                    "Not scrubbed, and not counted in the margin: what is down or has failed on {nodes}"
+                ));
+            }
             if is_in_trouble(&status) {
                 name_damaged_unfinished(scope).await?;
             }

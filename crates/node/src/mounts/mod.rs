@@ -60,7 +60,8 @@ impl Node {
         let mut reasons = self.absent_disks.lock().clone();
         for Peer { store, .. } in self.peers.read().iter().map(Arc::as_ref) {
             let hang = || hangs(&store.report()).then(|| "its reads or its writes hang".to_owned());
-            let reason = store.volume.failure().map(io::Error::to_string).or_else(hang);
+            let mute = || store.report().timing.answers_no_read.then(|| "it answers no read".to_owned());
+            let reason = store.volume.failure().map(io::Error::to_string).or_else(hang).or_else(mute);
             reasons.extend(reason.map(|reason| (store.disk.label(), reason)));
         }
         reasons.into_iter().map(|(folder, reason)| FailedFolder { folder, reason }).collect()

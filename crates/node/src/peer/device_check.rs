@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::join;
 use gridvault_protocol::read_ration::ReadRation;
 use gridvault_wire::Fault;
 use parking_lot::Mutex;
@@ -20,7 +21,7 @@ const PLACES: usize = 256;
 /// A roll call has a disk read once this long has passed since its last sync. Until then it waits for the next. A busy hard
 /// disk needs this long for one, and a read would cost it a seek.
 const SYNC_WAIT: Duration = Duration::from_millis(150);
-/// A sync does not show that a disk answers reads, or that its files are still there.
+/// A sync does not show that a disk answers reads.
 const BUSY_DISK_READS_EVERY: Duration = Duration::from_secs(5);
 
 pub struct DeviceCheck {
@@ -58,11 +59,16 @@ impl DeviceCheck {
         let hope = if may_sync { SYNC_WAIT.saturating_sub(self.store.idle_for()) } else { Duration::ZERO };
         tokio::select! {
             biased;
-            () = self.store.next_sync(), if may_sync => return self.store.volume.failure().is_none(),
+            works = self.syncs_and_has_its_files(), if may_sync => return works,
             () = read_begins => {}
             () = self.until_granted(is_for_one_backup, hope) => {}
         }
         self.read(asked).await
+    }
+
+    async fn syncs_and_has_its_files(&self) -> bool {
+        let ((), has_them) = join(self.store.next_sync(), self.store.run(|volume| Ok(volume.has_its_files()))).await;
+        has_them == Ok(true) && self.store.volume.failure().is_none()
     }
 
     async fn until_granted(&self, is_for_one_backup: bool, hope: Duration) {

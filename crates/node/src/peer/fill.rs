@@ -36,8 +36,9 @@ use tokio::{
 };
 
 use super::{
+    checks::Checks,
     claims::Claims,
-    containers::{Checks, check_place, container_file, own_file},
+    containers::{check_place, container_file, own_file},
     extent::{Extent, Step},
     fragments::read_fragments,
     has_reached, scrub_pass, supernode_of,
@@ -255,8 +256,8 @@ impl Image {
 struct NewFile {
     bytes: Vec<u8>,
     extent: Extent,
-    /// Set if the old file could not be read. The new one then counts only once the disk has read it back.
-    unread: bool,
+    /// Set if the old file was rotten or could not be read. The new one then counts only once the disk has read it back.
+    read_back: bool,
     /// See [`Image::files_to_keep`].
     keep: Vec<FileName>,
 }
@@ -336,6 +337,17 @@ impl Filler {
         }
         let (share, last_resorts) = (self.share_of_room(&request), request.last_resorts.clone());
         let mut image = self.store.run(move |volume| Ok(Image::from_disk(volume, request))).await?;
+        let lacks_undamaged = image.missing.iter().any(|&index| !image.wanted[index].damaged);
+        // A previous owner only verifies. The owner makes up for what it finds.
+        if !shard.is_owners(&supernode) {
+            match image.missing[..] {
+                [] => self.checks.note(&shard, container, pass),
+                _ if lacks_undamaged => self.checks.note_rot(&shard, container),
+                _ => self.checks.note_good_but_for_damaged(&shard, container, pass),
+            }
+            return Ok(Filled { was_rotten: lacks_undamaged, ..Filled::default() });
+        }
+        let known = self.checks.of_file(&shard, container);
         // The leader asks for these whether or not they fit. They must not be fetched again and again in vain.
         let is_unplanned = image.old.gap.is_some() || image.wanted.iter().any(|wanted| wanted.damaged);
         // A term's unconfirmed last batch lies beyond the container's length.
@@ -345,7 +357,7 @@ impl Filler {
             drop(self.store.reserve_for_container(bytes, &share).await?);
         }
         let was_there = image.old.for_all() >= image.asked.end && image.old.for_parity_four() >= length.max(1);
-        let was_rotten = was_there && image.missing.iter().any(|&index| !image.wanted[index].damaged);
+        let was_rotten = was_there && lacks_undamaged;
         if was_rotten {
             let (chain, disk) = (shard.prefix, self.store.disk.label());
             if image.unread {
@@ -354,7 +366,7 @@ impl Filler {
                 tracing::warn!(?chain, ?container, disk, "mending rotten fragments");
                 gridvault_protocol::mark("a rotten fragment");
             }
-            self.checks.forget(shard.prefix, container, shard.slot);
+            self.checks.note_rot(&shard, container);
         }
 
         let mut unreadable = Vec::new();
@@ -387,6 +399,16 @@ impl Filler {
             }
         }
 
+        let was_whole = known.checked.is_some() && !known.has_holes;
+        let has_rotted = |it: &Wanted| end_of(it) <= image.old.for_all() as usize && (was_whole || !it.damaged);
+        if !rewrite && !image.unread && !image.is_put_off && unreadable.iter().any(|at| has_rotted(&image.wanted[*at]))
+        {
+            // The losses that the look at a distrusted disk turns up must not begin that look again.
+            if known.checked.is_some() || !self.store.is_distrusted(pass) {
+                self.checks.void_all();
+            }
+            self.store.distrust(pass).await;
+        }
         let lacking = Vec::from_iter(unreadable.iter().map(|&index| image.wanted[index]).filter(|it| !it.damaged));
         let extent = image.extent(&lacking);
         let is_whole = unreadable.is_empty() && !image.stops_short;
@@ -401,8 +423,8 @@ impl Filler {
                 if is_whole && container_file(&self.store.volume, shard.prefix, container, shard.slot).is_none() {
                     self.checks.note(&shard, container, pass);
                 }
-                let unread = image.unread || !keep.is_empty();
-                self.install(&shard, container, NewFile { bytes: image.bytes, extent, unread, keep }, share).await?;
+                let read_back = was_rotten || image.unread || !keep.is_empty();
+                self.install(&shard, container, NewFile { bytes: image.bytes, extent, read_back, keep }, share).await?;
             }
             if is_whole {
                 for file in self.store.volume.side_files(own_file(&shard, container)) {
@@ -415,8 +437,10 @@ impl Filler {
             }
         } else if image.has_gained && !rewrite && !image.unread {
             gridvault_protocol::mark("a repair that keeps part of a container");
-            self.checks.forget(shard.prefix, container, shard.slot);
-            let new = NewFile { bytes: image.bytes, extent, unread: !keep.is_empty(), keep };
+            if !was_rotten {
+                self.checks.forget(shard.prefix, container, shard.slot);
+            }
+            let new = NewFile { bytes: image.bytes, extent, read_back: was_rotten || !keep.is_empty(), keep };
             self.install(&shard, container, new, share).await?;
         }
         if image.is_put_off {
@@ -578,7 +602,7 @@ impl Filler {
         &self,
         shard: &Shard,
         container: ContainerId,
-        NewFile { bytes, extent, unread, keep }: NewFile,
+        NewFile { bytes, extent, read_back, keep }: NewFile,
         share: impl Fn(Room) -> u64,
     ) -> Result<(), Fault> {
         if extent.parity_four > 0 {
@@ -586,13 +610,14 @@ impl Filler {
         }
         let steps = extent.steps(&self.store.volume, own_file(shard, container), bytes.len() as u32);
         let draft = self.store.draft();
-        let reservation = self.store.reserve_for_container(bytes.len(), share).await?;
+        let reservation = self.store.reserve_for_container(bytes.len(), share).await;
+        let reservation = reservation.inspect_err(|_| self.checks.note_lack_of_room(shard, container))?;
         let write = move |volume: &Volume| {
             let _reservation = reservation;
-            volume.write(draft, 0, &bytes).map(|()| volume.measure_space())
+            volume.write(draft, 0, &bytes).map(|()| volume.measure_space()).and(Ok(bytes))
         };
-        self.store.run(write).await?;
-        if unread && let Err(fault) = self.store.run(move |volume| volume.read_back(draft)).await {
+        let bytes = self.store.run(write).await?;
+        if read_back && let Err(fault) = self.store.run(move |volume| volume.read_back(draft, &bytes)).await {
             self.store.remove(draft).await?;
             return Err(fault);
         }

@@ -11,20 +11,26 @@ use gridvault_wire::{
 use tokio::time::timeout;
 
 use super::{
+    checks::{Checks, Known},
     claims::Claims,
-    containers::{Checks, Known},
     device_check::DeviceCheck,
     extent::Extent,
     read_queue::ReadQueue,
     replicas::Replicas,
+    scrub_pass,
     sweep::Sweeper,
 };
-use crate::store::{ChainFile, FileName, Store};
+use crate::{
+    Node,
+    local_map::LocalMap,
+    store::{ChainFile, FileName, Store},
+};
 
 /// How long a failed disk has to show that it still answers reads.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct InventoryReader {
+    map: Arc<LocalMap>,
     store: Arc<Store>,
     replicas: Arc<Replicas>,
     reads: Arc<ReadQueue>,
@@ -36,6 +42,7 @@ pub struct InventoryReader {
 
 impl InventoryReader {
     pub(super) fn new(
+        node: &Node,
         store: &Arc<Store>,
         replicas: &Arc<Replicas>,
         reads: &Arc<ReadQueue>,
@@ -44,6 +51,7 @@ impl InventoryReader {
         sweeper: &Arc<Sweeper>,
     ) -> Self {
         Self {
+            map: node.map.clone(),
             store: store.clone(),
             replicas: replicas.clone(),
             reads: reads.clone(),
@@ -60,6 +68,7 @@ impl InventoryReader {
         let disk = self.disk_state().await;
         let (free_percent, room) = (self.store.free_percent(), self.store.room());
         let mut inventory = Inventory { disk, spare_bytes, free_percent, room, ..Inventory::empty(mount) };
+        inventory.is_distrusted = self.store.is_distrusted(scrub_pass(&self.map));
         let known = self.checks.of(&shard);
         for chain in shard.prefix.lineage() {
             let files = self.store.volume.files_of(chain);
@@ -71,7 +80,8 @@ impl InventoryReader {
                     && slot == shard.slot
                 {
                     let (length, shared) = (length.try_into().unwrap_or(u32::MAX), chain != shard.prefix);
-                    let Known { checked, has_holes } = known.get(&id).copied().unwrap_or_default();
+                    let Known { checked, has_holes, has_rot, awaits_room } =
+                        known.get(&id).copied().unwrap_or_default();
                     let is_kept_for_others = self.sweeper.keeps_for_others(FileName::Chain(chain, file), shard.prefix);
                     let has_side_files =
                         !marks.is_empty() && !self.store.volume.side_files(FileName::Chain(chain, file)).is_empty();
@@ -84,6 +94,8 @@ impl InventoryReader {
                         has_holes,
                         has_gap: false,
                         has_side_files,
+                        has_rot,
+                        awaits_room,
                     };
                     inventory.containers.entry(id).or_insert_with(|| match marks {
                         [] => held,

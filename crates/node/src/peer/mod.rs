@@ -10,6 +10,7 @@
 
 mod catch_up;
 mod checkpoints;
+mod checks;
 mod claims;
 pub mod containers;
 mod cuts;
@@ -142,7 +143,7 @@ impl Peer {
             log_reader: LogReader::new(node, &store, &replicas, &reads),
             state_reader: StateReader::new(node, &store, &replicas, &reads, &checkpoints, &log_scrubber),
             fragment_reader: FragmentReader::new(node, &reads),
-            inventory: InventoryReader::new(&store, &replicas, &reads, &claims, &checks, &sweeper),
+            inventory: InventoryReader::new(node, &store, &replicas, &reads, &claims, &checks, &sweeper),
             quarantine_marks: QuarantineMarks::load(node, &store, &tasks),
             filler: Filler::new(node, &store, &claims, &checks, &sweeper),
             store,

@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::{
-    claims::Claims, containers::Checks, cuts::reach_of, replica::Promise, replicas::Replicas, saved_map::SavedMap,
+    checks::Checks, claims::Claims, cuts::reach_of, replica::Promise, replicas::Replicas, saved_map::SavedMap,
 };
 use crate::{
     Node,

@@ -23,7 +23,8 @@ use gridvault_wire::{
 use super::{
     MAP_TIMEOUT, STALL_TIMEOUT,
     catch_up::CatchUp,
-    containers::{Checks, check_place, own_file},
+    checks::Checks,
+    containers::{check_place, own_file},
     failovers::Failovers,
     log::log_file,
     replica::{Promise, Replica, ReplicaStatus},

@@ -42,6 +42,7 @@ impl Store {
                 volume.sync(PROBE)?;
                 volume.remove(PROBE)?;
             }
+            volume.has_its_files();
             Ok(())
         };
         // A failure is remembered by the volume.
@@ -123,7 +124,11 @@ impl Volume {
 
     /// Whether the device answers reads right now. An idle disk may have died without any operation having failed yet.
     pub fn answers_reads(&self) -> bool {
-        let answers = self.control_files(None).into_iter().any(|file| self.read_control_file(file).is_ok());
+        let mut is_short = false;
+        let answers = self.control_files(None).into_iter().any(|file| {
+            self.read_control_file(file).inspect_err(|error| is_short |= is_resource_exhaustion(error)).is_ok()
+        });
+        self.note_device_check(!answers && !is_short);
         self.has_answered_reads.store(answers, Relaxed);
         answers
     }
@@ -133,9 +138,9 @@ impl Volume {
         self.has_answered_reads.load(Relaxed)
     }
 
-    /// Whether the disk answers reads right now, and has not failed, not even in finding that out.
+    /// Whether the disk answers reads and has its files right now, and has not failed, not even in finding that out.
     pub fn works(&self) -> bool {
-        self.failure().is_none() && self.answers_reads() && self.failure().is_none()
+        self.failure().is_none() && self.answers_reads() && self.has_its_files()
     }
 
     /// The first of them is the identity, which no disk deletes. Without it the disk has been emptied, and fails.
@@ -151,21 +156,25 @@ impl Volume {
 
     /// Whether the device answers no read, and no shortage in this process explains that.
     fn seems_dead(&self) -> bool {
-        let fails = |file| self.read_control_file(file).is_err_and(|error| !is_resource_exhaustion(&error));
-        self.failure().is_none() && self.control_files(None).into_iter().all(fails)
+        self.failure().is_none() && !self.answers_reads() && self.read_counts().answers_no_read
     }
 
     /// Syncs a file that has just been written, and reads it back. A disk that fails at that again and again has
     /// failed: it would take every repair, and keep none.
-    pub fn read_back(&self, name: FileName) -> io::Result<()> {
+    pub fn read_back(&self, name: FileName, written: &[u8]) -> io::Result<()> {
         self.sync(name)?;
-        let outcome =
-            (1..TRIES).fold(self.read_from_device(name), |so_far, _| so_far.or_else(|_| self.read_from_device(name)));
+        let compare = || match self.read_from_device(name)? == written {
+            true => Ok(()),
+            false => Err(io::Error::new(io::ErrorKind::InvalidData, "other bytes come back")),
+        };
+        let outcome = (1..TRIES).fold(compare(), |so_far, _| so_far.or_else(|_| compare()));
         outcome.inspect_err(|error| {
             if !is_resource_exhaustion(error) && self.failure().is_none() {
                 gridvault_protocol::mark("a disk that cannot read what it has written");
                 let why = format!("it cannot read what it has just written: {error}");
-                self.stop(Reason::Unreadable(name), io::Error::other(why));
+                // No later read would show that a drive has stopped giving wrong bytes.
+                let is_wrong = error.kind() == io::ErrorKind::InvalidData;
+                self.stop(if is_wrong { Reason::Lasting } else { Reason::Unreadable(name) }, io::Error::other(why));
             }
         })
     }
@@ -174,12 +183,12 @@ impl Volume {
     pub(super) fn reads_again(&self, name: FileName) -> bool {
         // A remount that failed half way has deleted the file.
         let is_gone = |error: io::Error| error.kind() == io::ErrorKind::NotFound && self.answers_reads();
-        self.read_from_device(name).map_or_else(is_gone, |()| true)
+        self.read_from_device(name).map_or_else(is_gone, |_| true)
     }
 
-    fn read_from_device(&self, name: FileName) -> io::Result<()> {
+    fn read_from_device(&self, name: FileName) -> io::Result<Vec<u8>> {
         self.evict(name);
-        self.read_uncached(name).and_then(|()| self.read_all(name)).map(drop)
+        self.read_uncached(name).and_then(|()| self.read_all(name))
     }
 
     /// Returns some other files to read as a control, to tell whether the disk as a whole works. Space that has

@@ -6,6 +6,7 @@
 
 mod bad_sectors;
 mod ballast;
+mod distrust;
 mod edit;
 mod generation;
 mod identity;
@@ -20,9 +21,13 @@ mod spill;
 mod tails;
 mod timing;
 mod unreadable;
+mod vanished;
 mod volume;
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use gridvault_api::Pace;
 use gridvault_platform::{Disk, Files, Host};
@@ -74,6 +79,8 @@ pub struct Store {
     /// The value in the `generation` file. It is raised only after the file has been.
     generation: Mutex<u64>,
     timer: Timer,
+    /// See [`Self::distrust`].
+    is_distrusted: AtomicBool,
 }
 
 impl Store {
@@ -114,6 +121,7 @@ impl Store {
             long_jobs,
             generation: Mutex::new(generation),
             timer: Timer::new(),
+            is_distrusted: AtomicBool::new(false),
         });
         tasks.spawn(Journal::new(store.clone(), unreplayed).run(requests));
         Ok((store, promises))

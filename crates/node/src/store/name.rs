@@ -24,6 +24,8 @@ pub enum FileName {
     Ballast,
     /// A segment that could not be read to its end, with a serial number. It may have fragments that no container has.
     UnreadSegment(u64),
+    /// An empty file, which says that rot on this disk made a block unreadable in this scrub pass.
+    Distrusted(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -83,6 +85,7 @@ impl FileName {
                 Some(serial) => Self::UnreadSegment(serial.parse().ok()?),
                 None => Self::Journal(file.parse().ok()?),
             },
+            ["distrusted", pass] => Self::Distrusted(pass.parse().ok()?),
             ["overflow", copy] => Self::Overflow(copy.parse().ok()?),
             ["drafts", number] => Self::Draft(number.parse().ok()?),
             ["chains", chain, file] => Self::Chain(chain.strip_prefix('p')?.parse().ok()?, ChainFile::parse(file)?),
@@ -133,6 +136,7 @@ impl fmt::Display for FileName {
             Self::Generation => write!(f, "generation"),
             Self::Journal(number) => write!(f, "journal/{number}"),
             Self::UnreadSegment(serial) => write!(f, "journal/unread-{serial}"),
+            Self::Distrusted(pass) => write!(f, "distrusted/{pass}"),
             Self::Overflow(copy) => write!(f, "overflow/{copy}"),
             Self::Draft(number) => write!(f, "drafts/{number}"),
             Self::Chain(chain, ChainFile::Promise) => write!(f, "chains/p{chain}/promise"),

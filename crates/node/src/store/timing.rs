@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{FileName, Store, Volume};
+use super::{Store, Volume};
 
 /// About as large as a small commit, since that is what its time is compared with.
 const TEST_WRITE: [u8; 1024] = [0; _];
@@ -81,8 +81,8 @@ impl Store {
     }
 
     pub async fn finish_test_read(&self) {
-        // A read that fails is not slow, and is found in other ways.
-        drop(self.run(|volume| volume.read_uncached(FileName::Identity)).await);
+        // The volume remembers the outcome.
+        drop(self.run(|volume| Ok(volume.works())).await);
         self.timer.reads.lock().end_test(self.volume.read_counts(), self.timer.started.elapsed());
     }
 
@@ -178,7 +178,13 @@ impl Store {
     pub(super) fn timing(&self) -> Timing {
         let now = self.timer.started.elapsed();
         let commits = self.timer.meter.lock().timing(self.volume.work(), now);
-        let (read, hangs_for) = self.timer.reads.lock().timing(self.volume.read_counts(), now);
-        Timing { read, stalled_for: commits.stalled_for.max(hangs_for), ..commits }
+        let counts = self.volume.read_counts();
+        let (read, hangs_for) = self.timer.reads.lock().timing(counts, now);
+        Timing {
+            read,
+            answers_no_read: counts.answers_no_read,
+            stalled_for: commits.stalled_for.max(hangs_for),
+            ..commits
+        }
     }
 }

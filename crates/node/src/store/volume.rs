@@ -24,6 +24,7 @@ use super::{
     set_aside::REJOINED,
     space::is_lack_of_space,
     tails::{Tail, Tails},
+    vanished::Folders,
 };
 
 /// The longest file that is read into memory whole. Only logs, checkpoints and the journal can be longer, and they are
@@ -53,7 +54,8 @@ pub struct Counters {
 pub struct Volume {
     /// The disk's folder, for messages.
     pub(super) label: String,
-    files: Arc<dyn Files>,
+    pub(super) files: Arc<dyn Files>,
+    pub(super) folders: Folders,
     counters: Arc<Counters>,
     sizes: Mutex<Sizes>,
     /// Held while a tail is written to its file, so that no other change of that file overtakes it.
@@ -124,6 +126,7 @@ impl Volume {
         Ok(Self {
             label: String::new(),
             files,
+            folders: Folders::default(),
             counters,
             sizes: Mutex::new(sizes),
             writing_tail,
@@ -637,6 +640,7 @@ impl Volume {
 
     pub fn remove(&self, name: FileName) -> io::Result<()> {
         self.write_tail(name)?;
+        let _removing = self.folders.removing.read_recursive();
         self.change_durably(|files| files.remove(&name.to_string()))?;
         self.sizes.lock().resize(name, |_| None);
         Ok(())
@@ -645,6 +649,14 @@ impl Volume {
     /// A running count of the work that the disk has completed, in syncs and MiB written.
     pub(super) fn work(&self) -> u64 {
         self.work_bytes.load(Relaxed) / SYNC_BYTES
+    }
+
+    pub(super) fn note_device_check(&self, answers_no_read: bool) {
+        let mut counts = self.read_counts.lock();
+        if answers_no_read && !counts.answers_no_read {
+            tracing::warn!(disk = self.label, "a disk answers no read");
+        }
+        (counts.device_checks, counts.answers_no_read) = (counts.device_checks + 1, answers_no_read);
     }
 
     pub(super) fn read_counts(&self) -> ReadCounts {

@@ -140,7 +140,7 @@ impl DiskMeter {
             commit: self.commits.typical(),
             delay: self.delays.max(),
             stalled_for,
-            read: Duration::ZERO,
+            ..Timing::default()
         }
     }
 

@@ -1,7 +1,8 @@
 //! Measures how quickly a disk reads.
 //!
 //! The time of ordinary reads says little: most come from a cache, and others rightly take seconds. So a job that is
-//! late only prompts a *test read*, of one page and from the device. Test reads go on for as long as each is slow.
+//! late only prompts a *test read*, of one page and from the device. Test reads go on for as long as each is slow, or
+//! fails. A busy disk that nothing else checks gets one now and then, since its writes say nothing of its reads.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -13,12 +14,18 @@ const PAUSE_IF_SLOW: Duration = Duration::from_secs(1);
 /// A test read that is still under way after this long is judged by the time that it has taken so far.
 const OVERDUE: Duration = Duration::from_secs(120);
 
+/// A little longer than an idle disk waits between its own checks.
+const CHECK_AT_LEAST_EVERY: Duration = Duration::from_secs(65);
+
 /// Running counts of a disk's reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ReadCounts {
     /// The requests for fragments that went to the device.
     pub requests: u64,
     pub errors: u64,
+    /// How often the device has been checked, and whether every read failed the last time.
+    pub device_checks: u64,
+    pub answers_no_read: bool,
 }
 
 /// Any work on one of the disk's threads, known by when it was queued.
@@ -51,6 +58,9 @@ pub struct ReadMeter {
     errors: u64,
     /// A bad sector holds the device up for seconds. Repair mends that, and a disk that is replaced gets no repairs.
     excused_until: Duration,
+    /// The number of device checks, and when it last rose.
+    checked: (u64, Duration),
+    answers_no_read_since: Option<Duration>,
 }
 
 impl ReadMeter {
@@ -70,7 +80,8 @@ impl ReadMeter {
     pub fn is_test_due(&self, now: Duration) -> bool {
         let is_suspect =
             self.slow.is_some() || self.had_a_late_job || self.jobs.first().is_some_and(|it| is_late(*it, now));
-        is_suspect && self.test.is_none() && now >= self.next_test
+        let pause = if self.answers_no_read_since.is_some() { PAUSE_IF_SLOW } else { CHECK_AT_LEAST_EVERY };
+        self.test.is_none() && ((is_suspect && now >= self.next_test) || now >= self.checked.1 + pause)
     }
 
     pub fn begin_test(&mut self, counts: ReadCounts, now: Duration) {
@@ -84,7 +95,7 @@ impl ReadMeter {
         // A test that has shared its time with other reads seems too quick, and must not excuse the disk for ever.
         self.slow = (service > SLOW_READ).then_some((since, service.min(quickest * 5 / 4)));
         self.next_test = now + if self.slow.is_some() { PAUSE_IF_SLOW } else { PAUSE_IF_QUICK };
-        self.had_a_late_job = false;
+        (self.had_a_late_job, self.checked) = (false, (counts.device_checks, now));
     }
 
     /// [`Timing::read`](crate::report::Timing::read), and for how long a read has hung. Both are zero until the trouble
@@ -93,10 +104,17 @@ impl ReadMeter {
         if std::mem::replace(&mut self.errors, counts.errors) != counts.errors {
             self.excused_until = now + READ_ERRORS_EXPLAIN;
         }
+        if counts.device_checks != self.checked.0 {
+            self.checked = (counts.device_checks, now);
+        }
+        self.answers_no_read_since = counts.answers_no_read.then(|| self.answers_no_read_since.unwrap_or(now));
         let has_lasted = |since: Duration| now >= self.excused_until.max(since + SLOW_READS_LAST);
         let read = self.slow.filter(|(since, _)| has_lasted(*since)).map(|(_, quickest)| quickest);
         let overdue = self.test.filter(|test| has_lasted(test.began) && now >= test.began + OVERDUE);
         let read = read.or(overdue.map(|test| test.service_time(counts, now)).filter(|it| *it > SLOW_READ));
+        // A disk that answers no read is as slow as one that takes all that time for one.
+        let unanswered = self.answers_no_read_since.map(|since| now.saturating_sub(since));
+        let read = unanswered.filter(|time| *time >= SLOW_READS_LAST).or(read);
         let hangs = self.test.filter(|test| has_lasted(test.began) && test.requests == counts.requests);
         (read.unwrap_or_default(), hangs.map_or(Duration::ZERO, |test| now - test.began))
     }
@@ -119,7 +137,7 @@ mod tests {
         (0..queue).for_each(|_| _ = meter.begin_job(Duration::ZERO));
         for tick in 0..6000 {
             let now = TICK * tick;
-            let counts = ReadCounts { requests: counts.requests * u64::from(tick), errors: counts.errors };
+            let counts = ReadCounts { requests: counts.requests * u64::from(tick), ..counts };
             if test_ends.take_if(|end| *end <= now).is_some() {
                 meter.end_test(counts, now);
             }
@@ -133,7 +151,7 @@ mod tests {
         (tests, worst)
     }
 
-    const QUIET: ReadCounts = ReadCounts { requests: 0, errors: 0 };
+    const QUIET: ReadCounts = ReadCounts { requests: 0, errors: 0, device_checks: 0, answers_no_read: false };
     const FINE: [Duration; 2] = [Duration::ZERO; 2];
 
     #[test]
@@ -146,7 +164,7 @@ mod tests {
     fn an_overdue_test_read_is_slow_unless_other_reads_explain_it() {
         let mut meter = ReadMeter::default();
         meter.begin_test(ReadCounts::default(), Duration::ZERO);
-        let mut read = |requests, now| meter.timing(ReadCounts { requests, errors: 0 }, now).0;
+        let mut read = |requests, now| meter.timing(ReadCounts { requests, ..QUIET }, now).0;
         assert_eq!(read(3, OVERDUE / 2), Duration::ZERO);
         assert_eq!(read(3, OVERDUE), OVERDUE / 4);
         assert_eq!(read(10_000, OVERDUE), Duration::ZERO);

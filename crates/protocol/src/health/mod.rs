@@ -14,6 +14,7 @@
 //! in the log ([`Damage`]), or, since a record takes all 12 peers, in the map ([`FailedReads`]).
 
 mod damaged;
+mod distrust;
 mod failed_reads;
 mod quarantine;
 mod returning;
@@ -62,7 +63,7 @@ pub enum ContainerHealth {
     /// Those that end at or before this offset, and any 8+4 blocks beyond it that eight disks have. The others are
     /// *out of reach*.
     Short { reach: u32 },
-    /// None. A read has failed, and repair has yet to check the container. Rot seldom ends where a read did.
+    /// None. A read has failed here or on the same disks, and repair has yet to check the container.
     Quarantined,
 }
 
@@ -144,7 +145,7 @@ pub enum Event<'a> {
     /// The node has a new map.
     Map(&'a Map),
     /// All 12 owners have answered an inventory in this term, and these are the findings of the latest.
-    Inventory(&'a [Finding]),
+    Inventory(&'a [Finding], &'a [Holdings; SLOTS]),
     /// An inventory is about to be acted on. `latest` is the state as it is now.
     Surveyed {
         surveyed: Surveyed<'a>,
@@ -195,6 +196,8 @@ pub struct SupernodeHealth {
     /// The sets of disks that hold what is in reach.
     relied_on: BTreeSet<Spread>,
     quarantines: Quarantines,
+    /// The containers that writers must do without, because of [`distrust`].
+    doubted: BTreeSet<ContainerId>,
     suspects: BTreeSet<File>,
     damaged: Damaged,
     strays: Strays,
@@ -204,15 +207,16 @@ pub struct SupernodeHealth {
 impl SupernodeHealth {
     /// It must be told of the map before it is read.
     pub fn new(supernode: Supernode) -> Self {
-        let (short, relied_on, quarantines, suspects, damaged, strays, survey) = Default::default();
-        Self { supernode, short, relied_on, quarantines, suspects, damaged, strays, survey }
+        let (short, relied_on, quarantines, doubted, suspects, damaged, strays, survey) = Default::default();
+        Self { supernode, short, relied_on, quarantines, doubted, suspects, damaged, strays, survey }
     }
 
     /// `now` may be counted from any fixed moment.
     pub fn handle(&mut self, event: Event, now: Duration) -> Vec<Effect> {
         match event {
             Event::Map(map) => return self.quarantines.follow(map.failed_reads.of(self.supernode.prefix)),
-            Event::Inventory(findings) => {
+            Event::Inventory(findings, holdings) => {
+                self.doubted = distrust::doubted_containers(findings, holdings);
                 let reach = |finding: &Finding| finding.shortage.as_ref().map(|it| (finding.id, it.reach));
                 self.short = Some(findings.iter().filter_map(reach).collect());
                 self.relied_on =
@@ -424,6 +428,7 @@ impl SupernodeHealth {
         }
         survey.unconfirmed_blocks = self.damaged.unreadable_unconfirmed(state);
         survey.unconfirmed_spreads = unconfirmed;
+        survey.doubted = distrust::doubted_previous_owners(supernode, findings, holdings);
         // A container that lacks blocks even with all 12 owners there is not reexamined, and so is not waited for.
         let is_cut_short = |container| {
             surveyed.all_owners_answer() && surveyed.finding(container).is_some_and(|it| it.repairable().is_some())
@@ -448,6 +453,7 @@ impl SupernodeHealth {
         survey.strays = self.strays.wanted();
         survey.check_pending |= !survey.strays.is_empty() || self.has_suspects();
         (survey.has_quarantine, survey.cleared) = (!self.quarantines.is_empty(), self.quarantines.cleared());
+        survey.has_quarantine |= !self.doubted.is_empty();
         Some(survey)
     }
 

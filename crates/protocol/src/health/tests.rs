@@ -31,7 +31,7 @@ fn two_blocks(short: usize) -> (State, SupernodeHealth) {
     let mut findings = compare(&chain.state, supernode, &holdings);
     compare_blocks(&chain.state, supernode, &holdings, &mut findings);
     let mut health = SupernodeHealth::new(supernode.clone());
-    health.handle(Event::Inventory(&findings), Duration::ZERO);
+    health.handle(Event::Inventory(&findings, &holdings), Duration::ZERO);
     (chain.state, health)
 }
 
@@ -69,7 +69,7 @@ fn r6_a_ninth_file_that_has_only_the_blocks_with_three_parities_is_relied_on() {
         let (state, mut health) = (&chain.state, SupernodeHealth::new(supernode.clone()));
         let findings = &mut compare(state, supernode, holdings);
         compare_blocks(state, supernode, holdings, findings);
-        health.handle(Event::Inventory(findings), Duration::ZERO);
+        health.handle(Event::Inventory(findings, holdings), Duration::ZERO);
         assert_eq!(sound_blocks(&health, state), [true; 2]);
         assert_eq!(Vec::from_iter(health.relied_on().iter().map(disks)), [8, 9]);
         let survey = summarize(state, supernode, holdings, findings);

@@ -11,11 +11,12 @@ use std::{cmp::Reverse, collections::BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::conversion::Conversion;
+use self::scrubbing::mending_lacks_room;
+pub use self::{conversion::Conversion, scrubbing::ScrubProgress};
 use crate::{
     QUORUM, SLOTS,
     manifest::ContainerId,
-    map::{Scrub, Settings, Supernode},
+    map::{Holder, Scrub, Settings, Supernode},
     report::Spread,
     rescue::{Lengths, Rescue},
     state::State,
@@ -57,6 +58,13 @@ pub enum MaintenanceTask {
         container: ContainerId,
         slots: Vec<u8>,
     },
+    /// Have a previous owner verify a file that the margin counts. It mends nothing.
+    CheckPreviousOwner {
+        container: ContainerId,
+        slot: u8,
+        holder: Holder,
+        urgency: Urgency,
+    },
     /// Fill a container on all 12 owners, and then record which of its damaged blocks are complete after all.
     Reexamine(ContainerId),
     /// As much of a reexamination as can be done while some owners are away: fill the container on the others.
@@ -88,6 +96,7 @@ impl MaintenanceTask {
         match self {
             Self::Fill { container, .. }
             | Self::OverdueScrub { container, .. }
+            | Self::CheckPreviousOwner { container, .. }
             | Self::Reexamine(container)
             | Self::Rescue { container, .. }
             | Self::FillDamaged { container, .. } => std::slice::from_ref(container),
@@ -136,8 +145,7 @@ pub struct TaskPlanner<'a> {
 #[derive(Debug, Default)]
 pub struct MaintenanceTasks {
     pub list: Vec<MaintenanceTask>,
-    /// The latest scrub pass since whose beginning every file in reach has been checked, if there is one.
-    pub scrubbed: Option<u64>,
+    pub scrubbed: ScrubProgress,
     /// There is too little left to gain from compaction.
     pub compacted: bool,
     /// Some container is due to be compacted, though that may have to wait for other work. Or a log is due to be
@@ -283,12 +291,15 @@ impl TaskPlanner<'_> {
                 // A task that must fail would take the turn of those that free space.
                 Possession::Lacks if u64::from(finding.container.length) > room(owner) => false,
                 Possession::Lacks if urgency == Urgency::Critical => true,
+                Possession::Lacks if self.left_with_previous_owner(finding, slot).is_some_and(|it| it.1.has_rot) => {
+                    true
+                }
                 Possession::Lacks if self.supernode.slots[slot].absent_owner.is_some() => false,
                 Possession::Lacks if self.is_needed_for_another_slot(finding, slot) => false,
                 // A rewrite brings the owner its share too, and spares it a file that is about to be dropped.
                 Possession::Lacks if urgency == Urgency::Normal && rewritten.contains(&finding.id) => false,
                 Possession::Lacks => urgency == Urgency::High || !owner.is_full() || has_gap(owner),
-                Possession::Unproven => true,
+                Possession::Unproven => !mending_lacks_room(finding, owner),
                 Possession::Holds(_) => self.suspects.contains(&(finding.id, slot as u8)),
             });
             self.fill(finding, slots, urgency)
@@ -343,7 +354,7 @@ impl TaskPlanner<'_> {
                     && self.supernode.slots[slot].absent_owner.is_none()
                     && (owner.is_full() || u64::from(finding.container.length) > owner.room.repair)
             };
-            !self.owners_where(lacks_room).is_empty()
+            !self.owners_where(|slot, owner| lacks_room(slot, owner) || mending_lacks_room(finding, owner)).is_empty()
         })
     }
 

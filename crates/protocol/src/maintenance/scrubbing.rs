@@ -1,44 +1,97 @@
 //! Which files a scrub has yet to read, and when a pass is done.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{GOLDEN_RATIO, MaintenanceTask, TaskPlanner, Urgency};
 use crate::{
     SLOTS,
-    survey::{Finding, Possession},
+    map::{Holder, NodeId},
+    survey::{Finding, Held, Inventory, Possession},
 };
 
+/// How far a supernode's scrubs have got. A pass is done when each file that the margin counts has been found good in it.
+#[derive(Debug, Default)]
+pub struct ScrubProgress {
+    /// The latest pass that is done, if there is one.
+    pub done: Option<u64>,
+    /// What each node has yet to read in the present pass.
+    pub unread_bytes: BTreeMap<NodeId, u64>,
+}
+
+impl ScrubProgress {
+    fn note_unread(&mut self, holder: Holder, checked: Option<u64>, bytes: u64) {
+        self.done = self.done.min(checked);
+        *self.unread_bytes.entry(holder.node).or_default() += bytes.max(1);
+    }
+}
+
 impl TaskPlanner<'_> {
-    /// Returns the checks that are due, and [`super::MaintenanceTasks::scrubbed`].
+    /// Returns the checks that are due.
     ///
     /// The files that have waited longest go first. So a pass that the next overtakes leaves none out, and a disk
     /// that has restarted and forgotten its checks goes on where the other disks have got to. A container
     /// of which no disk remembers a check may have waited longest of all.
-    pub(super) fn scrubbing(&self) -> (Vec<MaintenanceTask>, Option<u64>) {
+    pub(super) fn scrubbing(&self) -> (Vec<MaintenanceTask>, ScrubProgress) {
         let (pass, urgency) = (self.scrub.pass, if self.scrub.requested { Urgency::Normal } else { Urgency::Low });
-        let (mut tasks, mut scrubbed) = (Vec::new(), Some(pass));
+        let (mut tasks, mut progress) = (Vec::new(), self.progress_of_logs());
         for finding in self.repairable().rev() {
+            let (container, bytes) = (finding.id, u64::from(finding.container.length));
             let checked = |slot: usize| match finding.owners[slot] {
                 Possession::Lacks => Some(pass),
                 Possession::Unproven => None,
                 Possession::Holds(checked) => checked,
             };
-            let slots = self.owners_where(|slot, _| checked(slot) < Some(pass) && finding.can_fill(slot));
-            scrubbed = slots.iter().map(|slot| checked(usize::from(*slot))).fold(scrubbed, Option::min);
+            let mut slots = self.owners_where(|slot, _| checked(slot) < Some(pass) && finding.can_fill(slot));
+            for slot in slots.iter().copied().map(usize::from) {
+                progress.note_unread(self.supernode.slots[slot].owner, checked(slot), bytes);
+            }
+            let owner = |slot: &u8| self.holdings[usize::from(*slot)].answering();
+            slots.retain(|slot| !owner(slot).is_some_and(|owner| mending_lacks_room(finding, owner)));
             let remembered = |owner: &Possession| if let Possession::Holds(checked) = owner { *checked } else { None };
             let rank = finding.owners.iter().filter_map(remembered).min();
             tasks.extend(self.fill(finding, slots, urgency).map(|task| (rank, task)));
+
+            for slot in 0..SLOTS as u8 {
+                let left = self.left_with_previous_owner(finding, slot.into());
+                let Some((holder, held)) = left.filter(|(_, held)| held.checked < Some(pass)) else { continue };
+                progress.note_unread(holder, held.checked, bytes);
+                // The move verifies the file, and a scheduled pass can wait for that.
+                let will_move = owner(&slot).is_some_and(|owner| !owner.is_full() && bytes <= owner.room.repair);
+                if !held.has_rot && (self.scrub.requested || !will_move) {
+                    tasks.push((rank, MaintenanceTask::CheckPreviousOwner { container, slot, holder, urgency }));
+                }
+            }
         }
         // If all the disks keep restarting, nobody remembers. So each term begins somewhere else.
         let first = ((self.supernode.term.0.wrapping_mul(GOLDEN_RATIO) >> 32) * tasks.len() as u64) >> 32;
         tasks.rotate_left(first as usize);
         let log_checked = |slot: u8| self.holdings[usize::from(slot)].answering().filter(|it| it.joined)?.log_checked;
         let logs = (0..SLOTS as u8).filter_map(|slot| Some((slot, log_checked(slot).filter(|it| *it < pass)?)));
-        let logs = logs.map(|(slot, checked)| (Some(checked), MaintenanceTask::CheckLog(slot)));
-        scrubbed = logs.clone().map(|(checked, _)| checked).fold(scrubbed, Option::min);
-        tasks.splice(..0, logs);
+        tasks.splice(..0, logs.map(|(slot, checked)| (Some(checked), MaintenanceTask::CheckLog(slot))));
         tasks.sort_by_key(|(rank, _)| *rank);
-        (tasks.into_iter().map(|(_, task)| task).collect(), scrubbed)
+        (tasks.into_iter().map(|(_, task)| task).collect(), progress)
+    }
+
+    /// Counts the logs that are unread, and all that the silent owners should have. A pass does without an owner only if
+    /// the coordinator has left that out of the term, and no block is out of reach.
+    fn progress_of_logs(&self) -> ScrubProgress {
+        let mut progress = ScrubProgress { done: Some(self.scrub.pass), ..ScrubProgress::default() };
+        for (slot, holdings) in self.supernode.slots.iter().zip(self.holdings) {
+            if let Some(owner) = holdings.answering().filter(|owner| owner.log_checked < Some(self.scrub.pass)) {
+                progress.note_unread(slot.owner, owner.log_checked, owner.log_bytes);
+            } else if holdings.silent && (slot.mount.is_some() || self.findings.iter().any(Finding::is_out_of_reach)) {
+                let bytes = self.findings.iter().map(|finding| u64::from(finding.container.length));
+                progress.note_unread(slot.owner, None, bytes.sum());
+            }
+        }
+        progress
+    }
+
+    /// The file that the margin counts for this slot, if it is a previous owner's.
+    pub(super) fn left_with_previous_owner(&self, finding: &Finding, slot: usize) -> Option<(Holder, Held)> {
+        let (holder, _) = finding.spread[slot].filter(|(holder, _)| *holder != self.supernode.slots[slot].owner)?;
+        let (_, inventory) = self.holdings[slot].previous_owners.iter().find(|(other, _)| *other == holder)?;
+        Some((holder, *inventory.containers.get(&finding.id)?))
     }
 
     /// Which task of a scheduled scrub is to run beside the rewrites: the first whose container they do not replace.
@@ -63,4 +116,12 @@ impl TaskPlanner<'_> {
             false => MaintenanceTask::OverdueScrub { container: finding.id, slots },
         })
     }
+}
+
+/// Whether the owner has found rot in its file, and has no room for a new one. To read it again would show nothing new.
+pub(super) fn mending_lacks_room(finding: &Finding, owner: &Inventory) -> bool {
+    owner
+        .containers
+        .get(&finding.id)
+        .is_some_and(|held| held.awaits_room && u64::from(held.length) > owner.room.compaction)
 }

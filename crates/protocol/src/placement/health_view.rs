@@ -242,6 +242,7 @@ impl HealthView {
             for (index, fragment) in (0..).zip(&mut spread) {
                 let is_unverified = survey.is_some_and(|survey| survey.unverified.contains(&index));
                 fragment.take_if(|(holder, _)| is_unverified && *holder == supernode.slots[usize::from(index)].owner);
+                fragment.take_if(|(holder, _)| survey.is_some_and(|survey| survey.doubted.contains(&(index, *holder))));
             }
             self.holding(&spread).map(|node| [node; 2]).collect()
         };

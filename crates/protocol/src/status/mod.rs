@@ -34,7 +34,7 @@ const HANGS_AFTER: Duration = Duration::from_secs(30);
 pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulletin) -> Status {
     let reports: BTreeMap<_, _> = reports.iter().filter(|(node, report)| report.is_from(**node, map)).collect();
     let mut health_view = HealthView::new(map, reports.clone());
-    health_view.mark_unresponsive(|_, disk| hangs(disk));
+    health_view.mark_unresponsive(|_, disk| is_unresponsive(disk));
     let all = || map.supernodes.values();
     let surveys = || all().map(|supernode| health_view.survey(supernode));
     let sum = |field: fn(Contents) -> u64| total(all().map(|supernode| field(contents(supernode, &health_view))));
@@ -192,6 +192,12 @@ fn node_statuses(map: &Map, health_view: &HealthView, reports: &BTreeMap<&NodeId
             held.extend(slot.holders().filter(is_needed).map(|holder| holder.node));
         }
     }
+    let mut unscrubbed = BTreeMap::<NodeId, u64>::new();
+    for survey in map.supernodes.values().filter_map(|supernode| health_view.survey(supernode)) {
+        for &(node, bytes) in &survey.unscrubbed_bytes {
+            unscrubbed.entry(node).and_modify(|sum| *sum = sum.saturating_add(bytes)).or_insert(bytes);
+        }
+    }
     let members = map.nodes.iter().filter(|(_, member)| member.membership != Membership::Forgotten);
     let statuses = members.map(|(&node, member)| {
         let report = reports.get(&node);
@@ -210,13 +216,14 @@ fn node_statuses(map: &Map, health_view: &HealthView, reports: &BTreeMap<&NodeId
             host: member.info.host.clone(),
             rack: member.info.rack.clone(),
             disks: member.disks.len().max(disks.len()) as u32,
-            failed_disks: (missing + disks.iter().filter(|disk| disk.failed || hangs(disk)).count()) as u32,
+            failed_disks: (missing + disks.iter().filter(|disk| disk.failed || is_unresponsive(disk)).count()) as u32,
             full_disks: disks.iter().filter(|disk| disk.full).count() as u32,
             slots: owned.get(&node).copied().unwrap_or(0) as u32,
             draining,
             drained: draining && !held.contains(&node) && report.is_none_or(|report| is_swept(map, report)),
             usage: report.map(|report| report.usage).unwrap_or_default(),
             mounts: disks.iter().map(|disk| disk.mount.0).collect(),
+            unscrubbed_bytes: unscrubbed.get(&node).copied().unwrap_or(0),
             slow_folders: report.map(|report| report.slow_folders.clone()).unwrap_or_default(),
             kept_files: report.map(|report| report.kept_files.clone()).unwrap_or_default(),
             failed_folders: report.map(|report| report.failed_folders.clone()).unwrap_or_default(),
@@ -227,6 +234,10 @@ fn node_statuses(map: &Map, health_view: &HealthView, reports: &BTreeMap<&NodeId
 
 fn takes_writes(disk: &DiskReport) -> bool {
     !disk.full && !hangs(disk)
+}
+
+fn is_unresponsive(disk: &DiskReport) -> bool {
+    hangs(disk) || disk.timing.answers_no_read
 }
 
 pub fn hangs(disk: &DiskReport) -> bool {

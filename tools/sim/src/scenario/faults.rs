@@ -32,6 +32,11 @@ impl SimGrid {
         self.act(|grid| nodes.iter().flat_map(|it| grid.disks(it)).for_each(|it| it.roll_back(Snapshot::default())));
     }
 
+    /// Deletes each file of these nodes that has `part` in its name. They go on running.
+    pub fn delete_files(&self, nodes: &[String], part: &str) {
+        self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|disk| disk.delete_each(part)));
+    }
+
     /// Sets the fault of each node's last disk alone.
     pub fn fault_last_disks(&self, nodes: &[String], fault: Option<DiskFault>) {
         self.act(|grid| nodes.iter().filter_map(|node| grid.disks(node).pop()).for_each(|disk| disk.set_fault(fault)));

@@ -59,6 +59,10 @@ pub enum DiskFault {
     ContainersUnreadableFrom(u64),
     /// The same for all of each file that has this in its name.
     FilesUnreadable(&'static str),
+    /// No container can be read, nor any draft of one, as when one of the drive's heads has failed.
+    BadHead,
+    /// Each read of those gives zeros.
+    LosesWrites,
     /// Each read of a file that has this in its name fails, because the machine has no memory for it.
     OutOfMemory(&'static str),
     /// The process can open no file, and has none open.
@@ -91,6 +95,8 @@ struct State {
     fault: Option<DiskFault>,
     /// The space that other programs take on the file system.
     foreign_bytes: u64,
+    /// Rises whenever a file may have been removed.
+    removals: u64,
 }
 
 impl State {
@@ -220,6 +226,13 @@ impl SimDisk {
         self.state.lock().files.values_mut().for_each(|file| file.heal(0..u64::MAX));
     }
 
+    /// Another program deletes each file that has `part` in its name.
+    pub fn delete_each(&self, part: &str) {
+        let mut state = self.state.lock();
+        state.files.retain(|name, _| !name.contains(part));
+        state.removals += 1;
+    }
+
     /// Flips one bit in each file that has `part` in its name.
     pub fn rot_each(&self, part: &str) {
         for (name, file) in self.state.lock().files.iter_mut().filter(|(name, _)| name.contains(part)) {
@@ -251,6 +264,7 @@ impl SimDisk {
     pub fn roll_back(&self, to: Snapshot) {
         tracing::info!("Roll {} back to {} files", self.label, to.0.len());
         self.state.lock().files = to.0;
+        self.state.lock().removals += 1;
         self.lose_power();
     }
 
@@ -407,6 +421,16 @@ impl Files for Mounted {
         self.inspect(|state| Ok(state.files.iter().map(|(name, file)| (name.clone(), file.length())).collect()))
     }
 
+    fn names_in(&self, folder: &str) -> io::Result<Vec<String>> {
+        // The character after `/` is `0`.
+        let inside = format!("{folder}/")..format!("{folder}0");
+        self.inspect(|state| Ok(state.files.range(inside).map(|(name, _)| name.clone()).collect()))
+    }
+
+    fn stamp(&self, _folder: &str) -> Option<u64> {
+        self.inspect(|state| Ok(state.removals)).ok()
+    }
+
     fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         if name.contains("container") {
             self.charge(1, length);
@@ -434,6 +458,8 @@ impl Files for Mounted {
                 Err(broken())
             }
             Some(DiskFault::FilesUnreadable(part)) if name.contains(part) => Err(broken()),
+            Some(DiskFault::BadHead) if has_fragments(name) || name.contains("drafts") => Err(broken()),
+            Some(DiskFault::LosesWrites) if has_fragments(name) || name.contains("drafts") => Ok(vec![0; length]),
             Some(DiskFault::OutOfMemory(part)) if name.contains(part) => Err(io::ErrorKind::OutOfMemory.into()),
             _ if state.files.get(name).is_some_and(|file| !file.is_readable(offset, length)) => Err(broken()),
             _ => Ok(state.files.get(name).ok_or(io::ErrorKind::NotFound)?.read(offset, length)),
@@ -519,6 +545,7 @@ impl Files for Mounted {
         self.charge(1, 0);
         self.change("remove", name, |state, _| {
             state.files.remove(name);
+            state.removals += 1;
             Ok(())
         })
     }

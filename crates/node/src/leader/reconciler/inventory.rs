@@ -51,7 +51,7 @@ impl Reconciler {
         let mut findings = compare(state, supernode, holdings);
         // If the owners alone have enough fragments, writers need not wait for previous owners, which may well be dead.
         if heard == SLOTS && !findings.iter().any(Finding::is_out_of_reach) {
-            self.reach.handle(Event::Inventory(&findings));
+            self.reach.handle(Event::Inventory(&findings, holdings));
         }
         let mut unheard: Vec<_> = Shard::all_of(supernode).filter(|shard| !shard.is_owners(supernode)).collect();
         if !unheard.is_empty() {
@@ -84,7 +84,7 @@ impl Reconciler {
             return None;
         }
         if heard == SLOTS {
-            self.reach.handle(Event::Inventory(&findings));
+            self.reach.handle(Event::Inventory(&findings, holdings));
         }
         Some(findings)
     }

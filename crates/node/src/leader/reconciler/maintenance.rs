@@ -83,6 +83,10 @@ fn distinct_fragments(wanted: &[Wanted]) -> (Vec<Wanted>, Vec<Range<u32>>) {
     wanted.chunk_by(|a, b| a.from.shares_fragments_with(&b.from)).map(merge).unzip()
 }
 
+fn wanted_in_place(state: &State, (address, from): &(Address, Location)) -> Wanted {
+    Wanted { from: *from, offset: from.offset, damaged: state.index.damage(address).is_some() }
+}
+
 impl Reconciler {
     /// Runs one task. `blocks` are the blocks in the task's containers. Returns the slots in which bit rot was found.
     pub(super) async fn run_task(
@@ -100,6 +104,16 @@ impl Reconciler {
                     .fill_in_place(state, *container, &blocks, slots, Urgency::Normal, None)
                     .await?
                     .rotten_slots);
+            }
+            &MaintenanceTask::CheckPreviousOwner { container, slot, holder, urgency } => {
+                let shard = Shard { holder, ..self.chain.peers.shards[usize::from(slot)] };
+                let (wanted, _) =
+                    distinct_fragments(&Vec::from_iter(blocks.iter().map(|it| wanted_in_place(state, it))));
+                let length = state.index.containers().get(&container).map_or(0, |container| container.length);
+                let (parity_four, recoded, absent, last_resorts) = Default::default();
+                let request =
+                    Fill { shard, container, length, parity_four, wanted, recoded, urgency, absent, last_resorts };
+                self.ask_and_remind(shard, &request, request.reminder().as_ref()).await?;
             }
             MaintenanceTask::FillDamaged { container, slots } => {
                 gridvault_protocol::mark("damaged blocks repaired while an owner is away");
@@ -177,11 +191,7 @@ impl Reconciler {
         up_to: Option<[Limit; SLOTS]>,
     ) -> Result<FillResult, Fault> {
         let length = state.index.containers().get(&container).map_or(0, |container| container.length);
-        let wanted = |(address, from): &(Address, Location)| Wanted {
-            from: *from,
-            offset: from.offset,
-            damaged: state.index.damage(address).is_some(),
-        };
+        let wanted = |block| wanted_in_place(state, block);
         let limits = up_to.unwrap_or([Limit::NONE; SLOTS]);
         let asked_of = |slot: u8| (0u32..).zip(blocks).filter(move |(_, (_, at))| limits[usize::from(slot)].covers(at));
         let share = |slot: u8| {

@@ -300,7 +300,10 @@ impl Reconciler {
             Conversion::Shrinking => Conversion::BothWays.bytes(&state, &map.domains),
         };
         survey.conversion_lacks_room = survey.unconverted_bytes > 0 && convertible_bytes == 0 && !survey.rewriting;
-        survey.scrubbed = tasks.scrubbed.unwrap_or_default().max(before.scrubbed);
+        // The present pass is undone again if the margin comes to count a disk that it has not read.
+        let earlier_pass = before.scrubbed.min(scrub.pass.saturating_sub(1));
+        survey.scrubbed = tasks.scrubbed.done.unwrap_or_default().max(earlier_pass);
+        survey.unscrubbed_bytes = tasks.scrubbed.unread_bytes.into_iter().filter(|_| scrub.requested).collect();
         let compacted = thorough && tasks.compacted && !unswept;
         survey.compacted = if compacted { requested } else { before.compacted.max(map.collection.compacted) };
         let needs_retry =

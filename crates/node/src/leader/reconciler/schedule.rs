@@ -47,6 +47,7 @@ pub type Lingerer<'a> = UnboundedSender<BoxFuture<'a, ()>>;
 pub enum Kind {
     Fill(Urgency),
     OverdueScrub,
+    CheckPreviousOwner,
     Reexamination,
     Rewrite,
     Close,
@@ -62,6 +63,7 @@ impl Kind {
             MaintenanceTask::Fill { urgency, .. } => Self::Fill(*urgency),
             MaintenanceTask::Reexamine(_) | MaintenanceTask::FillDamaged { .. } => Self::Reexamination,
             MaintenanceTask::OverdueScrub { .. } => Self::OverdueScrub,
+            MaintenanceTask::CheckPreviousOwner { .. } => Self::CheckPreviousOwner,
             MaintenanceTask::Rewrite(_) | MaintenanceTask::Convert(..) => Self::Rewrite,
 
             MaintenanceTask::Rescue { .. } => Self::Fill(Urgency::High),
@@ -110,8 +112,10 @@ pub fn hold_back(tasks: &mut Vec<MaintenanceTask>, lingering: &[Kind]) -> bool {
     let (due, lingers) = (tasks.len(), |task: &MaintenanceTask| lingering.contains(&Kind::of(task)));
     // After a restart, a disk can take an hour to check all its logs, and one that hangs never seals its checkpoint.
     // That is no reason for other work to wait. Nor is a scrub, or a rewrite that has gone ahead of repairs.
-    let makes_way =
-        |kind| matches!(kind, Kind::Checkpoint | Kind::CheckLog | Kind::OverdueScrub | Kind::Rewrite | SCHEDULED_SCRUB);
+    let makes_way = |kind| {
+        matches!(kind, Kind::Checkpoint | Kind::CheckLog | Kind::Rewrite)
+            || matches!(kind, Kind::OverdueScrub | Kind::CheckPreviousOwner | SCHEDULED_SCRUB)
+    };
     tasks.retain(|task| !lingers(task) || !makes_way(Kind::of(task)));
     tasks.truncate(tasks.iter().position(lingers).unwrap_or(due));
     tasks.len() < due

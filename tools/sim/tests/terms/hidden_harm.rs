@@ -1,0 +1,84 @@
+//! R10: what a node can know of harm to its disks reaches the margin and the commit check, with no scrub.
+
+use std::time::Duration;
+
+use gridvault_api::Health;
+use gridvault_sim::{DiskFault, Leg, Shape, SimGrid};
+use gridvault_wire::peer::Fill;
+
+use crate::scrubs::grid_with_a_backup;
+
+#[test]
+fn a_drive_that_answers_no_read_leaves_the_margin_and_is_named_until_it_does() {
+    for is_busy in [false, true] {
+        let (grid, peers) = grid_with_a_backup(1, 12);
+        grid.inject_disk_fault(&peers[1..2], DiskFault::Unreadable(1.0));
+        for turn in 0..150 {
+            if is_busy {
+                grid.back_up(&format!("log{turn}"), &grid.data(20));
+            }
+            grid.wait(Duration::from_millis(500));
+        }
+        let status = grid.status();
+        let named = Vec::from_iter(status.nodes.iter().filter(|it| !it.failed_folders.is_empty()).map(|it| &it.name));
+        assert_eq!((status.health, status.margin.nodes, named), (Health::Degraded, 2, vec![&peers[1]]));
+        grid.back_up("tuesday", &grid.data(20_000));
+        grid.calm();
+        assert_eq!(grid.settle().margin.nodes, 3);
+    }
+}
+
+#[test]
+fn a_drive_that_goes_on_answering_no_read_is_replaced() {
+    let (grid, peers) = grid_with_a_backup(1, 14);
+    grid.inject_disk_fault(&peers[1..2], DiskFault::Unreadable(1.0));
+    for _ in 0..3 {
+        grid.wait(Duration::from_secs(100));
+        assert!(!grid.peers().contains(&peers[1]));
+    }
+}
+
+#[test]
+fn r10_no_commit_counts_on_containers_that_were_deleted_under_their_nodes() {
+    let grid = SimGrid::new(1, Shape { nodes: 12, ..Shape::default() });
+    let content = grid.data(60_000);
+    let root = grid.back_up("monday", &content);
+    let top = crate::receipt(&grid, &grid.peers()[0], root.address);
+    grid.blackout();
+    grid.settle();
+    grid.expect_losses(true);
+    grid.delete_files(&grid.peers()[8..], "container");
+    assert!(grid.retain_again("tuesday", top).0.is_err());
+}
+
+#[test]
+fn containers_that_were_deleted_under_idle_nodes_are_rebuilt() {
+    let (grid, peers) = grid_with_a_backup(1, 12);
+    grid.wait(Duration::from_secs(5));
+    grid.delete_files(&peers[9..], "container");
+    grid.wait(Duration::from_secs(90));
+    assert_eq!(grid.true_margin(), 3);
+}
+
+#[test]
+fn r10_after_a_loss_to_rot_no_backup_builds_on_the_unread_rest_of_those_disks() {
+    for restarts in [false, true] {
+        let grid = SimGrid::new(1, Shape { nodes: 12, ..Shape::default() });
+        let [first, second] = [(); 2].map(|()| grid.data(30_000));
+        let root = grid.back_up("first", &first);
+        grid.back_up("second", &second);
+        grid.wait(Duration::from_secs(5));
+        grid.expect_losses(true);
+        let peers = grid.peers();
+        grid.spoil(&peers[1..5], "container", 0);
+        // The look at the rest has a lower urgency than the check of the container in which a read has failed.
+        grid.hold(Leg::Request, move |_, fill: Fill| !restarts && fill.urgency < gridvault_wire::peer::Urgency::High);
+        assert!(grid.read(&root).is_err());
+        grid.wait(Duration::from_secs(2));
+        if restarts {
+            grid.blackout();
+        }
+        grid.back_up("again", &second);
+        assert_eq!(grid.restore("again"), Ok(second));
+    }
+}
