@@ -27,8 +27,9 @@ impl Client {
         let (turn, others) = self.gateways.others();
         let ask = async |gateway: Arc<dyn Gateway>| timeout(OTHER_GATEWAY_TIMEOUT, gateway.view()).await.ok()?.ok();
         let (mut opinions, mut best) = (others.into_iter().map(ask).collect::<FuturesUnordered<_>>(), status);
+        let weight = |status: &Status| (!status.cannot_tell, status.nodes_up());
         while let Some(opinion) = opinions.next().await {
-            if let Some(opinion) = opinion.filter(|opinion| opinion.nodes_up() > best.nodes_up()) {
+            if let Some(opinion) = opinion.filter(|opinion| weight(opinion) > weight(&best)) {
                 self.gateways.failed(turn);
                 best = opinion;
             }

@@ -271,7 +271,7 @@ impl Active {
 
         let health_view = watch.health_view(&map);
         self.schedule.hasten_if(&map, || shared.books.take_wish_for_collection());
-        self.schedule.draft(&mut map, &health_view, watch.oldest_receipt(), now_ms);
+        self.schedule.draft(&mut map, &health_view, &watch, now_ms);
         placement::drop_salvaged_tokens(&mut map, &health_view);
         // Review losses twice: before changing terms, while their surveys still count, and after, for the new slots.
         self.losses.review(&map, &health_view);
@@ -282,7 +282,7 @@ impl Active {
         let is_blind = is_blind(&map, &health_view);
         // Another coordinator may reach the owners that this one has been unable to replace.
         let misses_alone = watch.misses_alone(&map);
-        coordinator.tenure.blind.store(is_blind || misses_alone, Ordering::Relaxed);
+        coordinator.tenure.blind.store(is_blind || misses_alone || watch.is_unheeded(), Ordering::Relaxed);
         coordinator.tenure.owes_a_command.fetch_or(self.commands.has_a_ticket_out(), Ordering::Relaxed);
         let is_blind =
             is_blind || (!health_view.disputed.is_empty() && map.slots().any(|slot| watch.is_down(slot.owner.node)));
@@ -318,7 +318,7 @@ impl Active {
         let down = Bulletin::down(&map, &health_view);
         let is_news = shared.bulletin.lock().down != down;
         *shared.bulletin.lock() = Bulletin {
-            rebuild_in: self.terms.rebuild_in(&map, &watch),
+            rebuild_in: Terms::rebuild_in(&map, &watch),
             outage: Outage::of(&map, &health_view, self.terms.has_old_copies()),
             down,
             suspected: self.losses.suspected(),

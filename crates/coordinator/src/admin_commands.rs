@@ -29,7 +29,7 @@ const MAX_WAITING: usize = 1024;
 /// How long to wait for a map to spread: several heartbeats, and well within a gateway's timeout.
 const SPREAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a refused `node forget` is retried. It may arrive just after the node was stopped or others were started,
-/// before the probes have noticed.
+/// before the probes have noticed. Likewise a command may name a node whose registration is still on its way.
 const FORGET_RETRY_FOR: Duration = Duration::from_millis(1500);
 /// How long a `supernode abandon` waits for the logs to be read, before its gateway is told to ask again.
 const ABANDON_WAITS_FOR: Duration = Duration::from_secs(2);
@@ -140,11 +140,12 @@ impl PendingCommands {
                     let is_a_setting = submitted.command.setting().is_some();
                     answers.push(Answered { reply, answer: Ok(admin_reply), is_a_setting });
                 }
-                Err(Refusal::StillUp(_) | Refusal::WouldLoseData { .. } | Refusal::NoMajority(_))
-                    if at.elapsed() < FORGET_RETRY_FOR =>
-                {
-                    self.waiting.push((at, submitted, reply))
-                }
+                Err(
+                    Refusal::StillUp(_)
+                    | Refusal::WouldLoseData { .. }
+                    | Refusal::NoMajority(_)
+                    | Refusal::NoSuchNode(_),
+                ) if at.elapsed() < FORGET_RETRY_FOR => self.waiting.push((at, submitted, reply)),
                 Err(Refusal::WouldLoseData { .. }) if device_check.is_some_and(|check| check.is_incomplete) => {
                     _ = reply.send(Err(Error::Unavailable("the other disks are checking what they hold".into())));
                 }

@@ -32,7 +32,7 @@ const OFFER_EVERY: u64 = 10;
 /// What the active coordinator tells the keeper of its lease.
 #[derive(Default)]
 pub struct Tenure {
-    /// It cannot reach enough nodes to be useful.
+    /// It cannot reach enough nodes to be useful, or they cannot reach it.
     pub blind: AtomicBool,
     /// It has given out a ticket while blind. Only it can honour that, and in an outage the command takes longer than
     /// blind coordinators leave each other. So it leaves out its first offer, but no other.

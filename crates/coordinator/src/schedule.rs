@@ -15,7 +15,10 @@ use gridvault_protocol::{
 use gridvault_wire::round::RoundId;
 use tokio::time::Instant;
 
-use crate::round::{Outcome, id_in};
+use crate::{
+    round::{Outcome, id_in},
+    watch::Watch,
+};
 
 /// How many epochs `gridvault gc` must run to free everything. A block touched in *e* is wanted in round *e + 1* and
 /// condemned in round *e + 2*. It stays condemned for two more epochs, *e + 3* and *e + 4*, and is killed on entering
@@ -47,7 +50,7 @@ struct Round {
     started: bool,
     outcome: Option<Outcome>,
     retry_at: Option<Instant>,
-    /// Since when the next epoch has been held back only by running backups that must renew their receipts.
+    /// Since when this coordinator has held the next epoch back only for backups that must renew their receipts.
     postponed_since: Option<Instant>,
 }
 
@@ -129,12 +132,16 @@ impl Schedule {
         }
     }
 
-    pub fn draft(&mut self, map: &mut Map, health_view: &HealthView, oldest_receipt: Option<Epoch>, now_ms: u64) {
-        self.draft_epoch(map, health_view, oldest_receipt, now_ms);
+    pub fn draft(&mut self, map: &mut Map, health_view: &HealthView, watch: &Watch, now_ms: u64) {
+        // A clock that was ahead has left these in the future, where no later coordinator could count from them.
+        for began_ms in [&mut map.collection.opened_ms, &mut map.scrub.started_ms] {
+            *began_ms = now_ms.min(*began_ms);
+        }
+        self.draft_epoch(map, health_view, watch, now_ms);
         self.draft_scrub(map, health_view, now_ms);
     }
 
-    fn draft_epoch(&mut self, map: &mut Map, health_view: &HealthView, oldest_receipt: Option<Epoch>, now_ms: u64) {
+    fn draft_epoch(&mut self, map: &mut Map, health_view: &HealthView, watch: &Watch, now_ms: u64) {
         // A rebuilt map may have missed the opening of an epoch.
         let entered = map.supernodes.values().filter_map(|supernode| Some(health_view.contents(supernode)?.epoch));
         map.collection.epoch = entered.fold(map.collection.epoch, Epoch::max);
@@ -171,13 +178,20 @@ impl Schedule {
             return;
         }
         let due = is_hastened || has_passed(map.settings.epoch_every, collection.opened_ms, now_ms, round.seen);
+        collection.misses_blocks = outcome == Outcome::Recounted { misses_blocks: true };
         if awaits_retention || (!due && collection.epoch >= collection.requested) {
             return;
         }
-        let is_awaited = oldest_receipt.is_some_and(|oldest| oldest < round.id.epoch);
+        let is_awaited = watch.oldest_receipt().is_some_and(|oldest| oldest < round.id.epoch);
         let timeout = map.settings.postpone_at_most.max(SHORTEST_POSTPONEMENT);
-        if !is_awaited || round.postponed_since.get_or_insert_with(Instant::now).elapsed() >= timeout {
-            (collection.epoch, collection.opened_ms) = (round.id.epoch.next(), now_ms);
+        let mut is_overdue = || {
+            let guarded_ms = watch.guarded_ms();
+            collection.postponed_ms = collection.postponed_ms.into_iter().chain(guarded_ms).min();
+            let (since_ms, time_ms) = collection.postponed_ms.zip(guarded_ms).unwrap_or_default();
+            has_passed(timeout, since_ms, time_ms, *round.postponed_since.get_or_insert_with(Instant::now))
+        };
+        if !is_awaited || is_overdue() {
+            (collection.epoch, collection.opened_ms, collection.postponed_ms) = (round.id.epoch.next(), now_ms, None);
         }
     }
 

@@ -9,6 +9,7 @@ use std::{
 use gridvault_api::RegistryFault;
 use gridvault_block::Epoch;
 use gridvault_protocol::{
+    clock::ClockReading,
     detector::{Detector, Slowness, timeouts::SEEK_AFTER},
     map::{Holder, Map, Membership, NodeId, Slot, Supernode},
     placement::{Acknowledged, Ending, HealthView},
@@ -23,6 +24,8 @@ const POSTPONEMENT_OUTLIVES_GATEWAY: Duration = Duration::from_secs(6);
 
 /// The grid is calm after this long without news. It outlasts an orphaned postponement and most failover timeouts.
 const CALM_AFTER: Duration = Duration::from_secs(8);
+/// A node that has stayed this long with one outdated map is not getting this coordinator's maps.
+const MAP_IS_OVERDUE: Duration = Duration::from_secs(5);
 const IDLE_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
@@ -34,6 +37,8 @@ pub struct Watch {
     pub acknowledged: Arc<Acknowledged>,
     /// For each node, when its last answered heartbeat was sent.
     heard: BTreeMap<NodeId, Duration>,
+    /// The nodes that lack this coordinator's map, and since when they have got no newer one.
+    behind_since: BTreeMap<NodeId, Duration>,
     /// For gateways that have died or restarted: the oldest receipt that their clients had reported, and when the
     /// gateway was lost. These still postpone the next epoch while the clients find another gateway.
     orphaned_postponements: BTreeMap<NodeId, (Epoch, Instant)>,
@@ -60,6 +65,7 @@ impl Watch {
             detector: Detector::default(),
             acknowledged: Arc::default(),
             heard: BTreeMap::new(),
+            behind_since: BTreeMap::new(),
             orphaned_postponements: BTreeMap::new(),
             objection: None,
             author,
@@ -108,6 +114,11 @@ impl Watch {
             Some(before) if !report.is_news_since(before) && report.served == before.served => {}
             Some(before) if !report.is_news_since(before) => self.used = now,
             _ => self.news = now,
+        }
+        let is_behind = map.lineage.author == self.author && crate::heartbeat::version(&report) < map.version;
+        match is_behind && self.reports.get(&node).is_some_and(|before| before.map == report.map) {
+            true => _ = self.behind_since.entry(node).or_insert(sent),
+            false => _ = self.behind_since.remove(&node),
         }
         Arc::make_mut(&mut self.acknowledged).note(&report);
         self.heard.insert(node, sent);
@@ -163,6 +174,19 @@ impl Watch {
         let is_heard = |node: NodeId| self.detector.is_heard_by_others(node, self.now());
         map.nodes.keys().copied().any(is_heard)
             && (self.lacks_an_owner(map) || map.slots().any(|slot| is_heard(slot.owner.node)))
+    }
+
+    /// Whether most of the nodes that answer this coordinator do not get its maps, or cannot bring it commands.
+    pub fn is_unheeded(&self) -> bool {
+        let timeout = self.detector.latency().stretch(MAP_IS_OVERDUE);
+        let lacks_map = |node| self.behind_since.get(node).is_some_and(|since| self.now() >= *since + timeout);
+        let unheeding = self.reports.iter().filter(|(node, report)| report.governance.cannot_call || lacks_map(*node));
+        2 * unheeding.count() > self.reports.len()
+    }
+
+    /// The grid's guarded time, by which the waits in the map are counted. `None` while too few nodes are up.
+    pub fn guarded_ms(&self) -> Option<u64> {
+        ClockReading::of_grid(self.reports.values()).map(|reading| reading.guarded_ms)
     }
 
     fn orphan_postponement(&mut self, node: NodeId) {

@@ -13,14 +13,20 @@ use gridvault_protocol::{
     roll_call::Roll,
     status::Bulletin,
 };
-use gridvault_wire::{Fault, Request};
+use gridvault_wire::{Fault, Request, control::ProbeNodes};
 use parking_lot::Mutex;
 use tokio::time::Instant;
+
+/// How often a node shows that it can call the active coordinator.
+const CALL_BACK_EVERY: Duration = Duration::from_secs(10);
+const CALL_BACK_WITHIN: Duration = Duration::from_secs(3);
 
 pub struct CoordinatorLink {
     network: Arc<dyn Network>,
     endpoints: Vec<Endpoint>,
     last_heartbeat: Mutex<Option<Heartbeat>>,
+    /// The coordinator that is being called back, and since when that has not succeeded.
+    calling: Mutex<Option<(String, Instant)>>,
     /// Why the coordinator that last answered a registration cannot govern this node.
     pub ungoverned: Mutex<Option<Ungoverned>>,
 }
@@ -36,8 +42,8 @@ struct Heartbeat {
 
 impl CoordinatorLink {
     pub fn new(network: Arc<dyn Network>, endpoints: Vec<Endpoint>) -> Self {
-        let (last_heartbeat, ungoverned) = Default::default();
-        Self { network, endpoints, last_heartbeat, ungoverned }
+        let (last_heartbeat, calling, ungoverned) = Default::default();
+        Self { network, endpoints, last_heartbeat, calling, ungoverned }
     }
 
     pub fn note_heartbeat(&self, coordinator: String, latency: Latency, bulletin: Bulletin, roll: Option<Arc<Roll>>) {
@@ -56,6 +62,24 @@ impl CoordinatorLink {
         let Heartbeat { coordinator, latency, at, .. } = heartbeat.as_ref()?;
         let until = *at + latency.stretch(SILENT);
         (Instant::now() < until).then(|| (coordinator.clone(), until))
+    }
+
+    /// Heartbeats come by the coordinator's own connections, and so do not show that commands would reach it.
+    pub async fn keep_calling_back(self: Arc<Self>) {
+        loop {
+            let (active, before) = (self.active().map(|(name, _)| name), self.calling.lock().clone());
+            let since = |name: &String| before.filter(|it| it.0 == *name).map_or_else(Instant::now, |it| it.1);
+            *self.calling.lock() = active.as_ref().map(|name| (name.clone(), since(name)));
+            let (call, timeout) = (ProbeNodes(Vec::new()), self.stretched(CALL_BACK_WITHIN));
+            let is_answered = active.is_some() && self.ask_active(&call, timeout).await.is_ok();
+            self.calling.lock().take_if(|_| is_answered);
+            tokio::time::sleep(if is_answered { CALL_BACK_EVERY } else { SILENT }).await;
+        }
+    }
+
+    pub fn cannot_call(&self) -> bool {
+        let Some(((active, _), (called, since))) = self.active().zip(self.calling.lock().clone()) else { return false };
+        active == called && since.elapsed() > self.stretched(CALL_BACK_WITHIN)
     }
 
     /// The active coordinator's news of the grid. Empty if there is no active coordinator.

@@ -152,6 +152,7 @@ impl Node {
         self.host.spawn(self.read_admission.clone().run());
         self.host.spawn(self.clone().stay_registered());
         self.host.spawn(self.clone().gossip());
+        self.host.spawn(self.coordinators.clone().keep_calling_back());
         self.host.spawn(self.quotas.clone().follow_verdicts(self.coordinators.clone()));
     }
 
@@ -259,7 +260,12 @@ impl Node {
         NodeReport {
             info: self.config.info.clone(),
             map: self.map.current().ok().map(|map| (map.grid, map.version)),
-            governance: Governance { acceptor, saved, ungoverned: self.coordinators.ungoverned.lock().clone() },
+            governance: Governance {
+                acceptor,
+                saved,
+                ungoverned: self.coordinators.ungoverned.lock().clone(),
+                cannot_call: self.coordinators.cannot_call(),
+            },
             clock: self.read_clock(),
             disks: peers.iter().map(|peer| peer.store.report()).collect(),
             failed_folders: self.failed_folders(),

@@ -132,6 +132,8 @@ pub struct Map {
     pub time: RecordedTime,
     /// The [`Collection::requested`] of the last `gridvault gc --erase`.
     pub erasure: Epoch,
+    /// For each [`Slot::absent_owner`], since when it has had a stand-in, by the guarded time.
+    pub absent_since_ms: BTreeMap<DiskId, u64>,
 }
 
 /// The record of a term that was ended with under 9 answers, because an operator had given the other disks up. Those may
@@ -320,6 +322,7 @@ impl Map {
             lineage: self.lineage.clone(),
             failed_reads: self.failed_reads.clone(),
             cuts: self.cuts.clone(),
+            absent_since_ms: self.absent_since_ms.clone(),
             abandonments: self.abandonments.clone(),
             access: self.access.clone(),
             receipt_key: self.receipt_key.clone(),
@@ -521,6 +524,10 @@ pub struct Collection {
     pub audited: Epoch,
     /// The last audit disagreed, or a round was aborted. While this is set, entering an epoch kills no blocks.
     pub audit_failed: bool,
+    /// The last round found that some root needs a block that was in an abandoned supernode (R22).
+    pub misses_blocks: bool,
+    /// Since when, by the guarded time, the next epoch has been held back only by backups that must renew their receipts.
+    pub postponed_ms: Option<u64>,
 }
 
 /// The grid-wide state of scrubbing, which reads and verifies every fragment to find bit rot.

@@ -59,6 +59,8 @@ pub struct Governance {
     pub saved: MapId,
     /// Set if a coordinator has just answered the node's registration by saying that it cannot govern the node.
     pub ungoverned: Option<Ungoverned>,
+    /// A coordinator probes the node, but has not answered the node's own calls for some seconds.
+    pub cannot_call: bool,
 }
 
 /// Another node that a node is pinging.

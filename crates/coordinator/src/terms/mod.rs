@@ -16,6 +16,7 @@
 //!
 //! A term that still works skips the fencing, and is handed over: see [`placement::hand_over`].
 
+mod absences;
 mod failover;
 mod fencing;
 
@@ -23,11 +24,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 pub use fencing::{End, NotEnded, end};
 use gridvault_protocol::{
-    map::{Holder, Map, Supernode},
+    map::{Map, Supernode},
     placement::{self, Cause, HealthView, Layout, PlannedChange},
     prefix::Prefix,
 };
-use tokio::time::Instant;
 
 use self::failover::{Due, Failover, GridSnapshot, Stage};
 use crate::watch::Watch;
@@ -45,20 +45,22 @@ fn planned_changes_at_once(nodes: usize) -> usize {
 #[derive(Default)]
 pub struct Terms {
     failovers: BTreeMap<Prefix, Failover>,
-    /// For each supernode and each of its absent owners (disks that are away and expected back): since when a
-    /// stand-in has had the absent owner's slot.
-    away_since: BTreeMap<(Prefix, Holder), Instant>,
 }
 
 impl Terms {
     /// Puts the successors of ended terms into the draft map, and drops the previous owners that are no longer needed.
     pub fn draft(&mut self, map: &mut Map, health_view: &HealthView, watch: &Watch) {
         placement::finish_handovers(map, health_view);
-        self.drop_previous_owners(map, health_view, watch);
+        let (away_for, timeout) = (absences::away_for(map, watch), map.settings.rebuild_after);
+        placement::drop_previous_owners(map, health_view, |_, absent_owner| away_for(absent_owner) >= timeout);
         placement::reinstate_previous_owners(map, health_view);
-        if !self.has_unrecorded_change() {
-            return;
+        if self.has_unrecorded_change() {
+            self.record_changes(map, health_view, watch);
         }
+        absences::record(map, watch);
+    }
+
+    fn record_changes(&mut self, map: &mut Map, health_view: &HealthView, watch: &Watch) {
         let mut layout = Layout::new(map, health_view);
         let has_old_copies = self.has_old_copies();
         let may_show_old_copies = self
@@ -107,29 +109,9 @@ impl Terms {
         self.failovers.values().any(|failover| failover.failure == Some(NotEnded::OldCopies))
     }
 
-    fn drop_previous_owners(&mut self, map: &mut Map, health_view: &HealthView, watch: &Watch) {
-        let absent_owners = map.supernodes.values().flat_map(|supernode| {
-            supernode.slots.iter().filter_map(|slot| Some((supernode.prefix, slot.absent_owner?)))
-        });
-        let since = |absent_owner| self.away_since.get(&absent_owner).copied().unwrap_or_else(Instant::now);
-        self.away_since = absent_owners.map(|absent_owner| (absent_owner, since(absent_owner))).collect();
-
-        let timeout = map.settings.rebuild_after;
-        placement::drop_previous_owners(map, health_view, |prefix, absent_owner| {
-            self.away_for(prefix, absent_owner, watch) >= timeout
-        });
-    }
-
-    fn away_for(&self, prefix: Prefix, absent_owner: Holder, watch: &Watch) -> Duration {
-        let replaced_for = self.away_since.get(&(prefix, absent_owner)).map_or(Duration::ZERO, Instant::elapsed);
-        replaced_for.max(watch.down_for(absent_owner.node))
-    }
-
     /// The longest that any stand-in may still wait for its absent owner before the slot is rebuilt.
-    pub fn rebuild_in(&self, map: &Map, watch: &Watch) -> Option<Duration> {
-        let away = map.supernodes.values().flat_map(|supernode| {
-            supernode.slots.iter().filter_map(|slot| Some(self.away_for(supernode.prefix, slot.absent_owner?, watch)))
-        });
+    pub fn rebuild_in(map: &Map, watch: &Watch) -> Option<Duration> {
+        let away = map.slots().filter_map(|slot| slot.absent_owner).map(absences::away_for(map, watch));
         Some(map.settings.rebuild_after.saturating_sub(away.min()?))
     }
 

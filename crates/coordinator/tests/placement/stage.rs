@@ -202,7 +202,7 @@ impl Script {
                 rack: text(""),
             },
             map: node.map.as_ref().map(|map| (map.grid, map.version)),
-            governance: Governance { acceptor: node.acceptor(), saved: node.acceptor().map, ungoverned: None },
+            governance: Governance { acceptor: node.acceptor(), saved: node.acceptor().map, ..Governance::default() },
             disks: vec![DiskReport {
                 id,
                 mount,

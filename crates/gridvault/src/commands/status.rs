@@ -63,6 +63,11 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     {
         console::note(format_args!("\nIn this client's configuration, {warning}"));
     }
+    if status.cannot_tell {
+        let (up, all) = (status.nodes_up(), status.nodes.len());
+        let why = format!("the gateway hears only {up} of {all} nodes and no coordinator, and may itself be cut off");
+        return Err(Error::Unavailable(why).into());
+    }
     if args.wait.is_some() && !is_at_rest(&status) {
         return Err(Error::Unavailable(format!("the grid is still {}", why_unsettled(&status))).into());
     }
@@ -102,6 +107,9 @@ fn health(health: Health) -> &'static str {
 }
 
 fn headline(status: &Status) -> String {
+    if status.cannot_tell {
+        return "unknown: most nodes are down, or the gateway is cut off".into();
+    }
     let work = match (status.settled, status.pending_bytes) {
         _ if status.ungoverned.is_some() => "but NOT GOVERNED".into(),
         (true, _) => "settled".into(),
@@ -315,7 +323,9 @@ fn rack_warning(status: &Status) -> Option<String> {
 fn advice(status: &Status) -> Option<&'static str> {
     let is_missed = |node: &NodeStatus| !node.up && !node.drained;
     let has_failed_disks = status.nodes.iter().any(|node| node.failed_disks > 0);
-    Some(if status.nodes.iter().filter(|node| !node.drained).count() < SLOTS {
+    Some(if status.cannot_tell {
+        "Ask a gateway on another machine. If the nodes are really down, bring them back, and a coordinator too."
+    } else if status.nodes.iter().filter(|node| !node.drained).count() < SLOTS {
         "Writes need 12 nodes, and fewer are left. Add nodes, or start those that were given up."
     } else if has_failed_disks && (status.lost_blocks > 0 || status.health == Health::Unavailable) {
         "Some data cannot be read, and may be on the disks that are missing or have failed. Mount them again, or copy \

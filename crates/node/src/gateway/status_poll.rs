@@ -2,6 +2,7 @@
 //!
 //! A node that does not answer this gateway in time may be only slow, or cut off from this gateway alone. So the
 //! coordinator is asked about it, and before data is called unavailable, a few other nodes are asked too.
+//! A gateway that gets no such second opinion cannot tell, and says so.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -90,11 +91,13 @@ impl StatusPoll<'_> {
 
         probes.listen(|_| TIMEOUT).await;
         let unheard: Vec<_> = members().filter(|node| !probes.reports.contains_key(node)).collect();
+        let mut has_heard_coordinator = false;
         if !unheard.is_empty() {
             match self.ask_coordinator(unheard).await {
                 Some(reports) => {
                     probes.listen(|_| Duration::ZERO).await;
                     probes.reports.extend(reports);
+                    has_heard_coordinator = true;
                 }
                 None => probes.listen(at_least(TIMEOUT)).await,
             }
@@ -104,26 +107,35 @@ impl StatusPoll<'_> {
         if status.health != Health::Unavailable || unheard.is_empty() {
             return Ok(status);
         }
-        let (indirect, ()) =
+        let ((indirect, is_witnessed), ()) =
             join(self.ask_witnesses(heard, unheard), probes.listen(at_least(UNAVAILABLE_TIMEOUT))).await;
         probes.reports.extend(indirect);
-        let last = self.summarize(&asked, probes.reports).await?;
+        let mut last = self.summarize(&asked, probes.reports).await?;
         // Probes that failed while this gateway was cut off say nothing of their nodes.
         if status.may_be_cut_off() && !last.may_be_cut_off() && last.health == Health::Unavailable {
             return Err(Error::Unavailable("this node has only just regained contact with the others".into()));
+        }
+        if last.may_be_cut_off() {
+            // The witnesses may be on the same side of a partition.
+            last.cannot_tell = !has_heard_coordinator;
+        } else if last.health == Health::Unavailable && !is_witnessed {
+            let why = "this node misses some nodes, and cannot tell whether they are down or its own link is bad";
+            return Err(Error::Unavailable(why.into()));
         }
         Ok(last)
     }
 
     /// Indirect probes: asks a few of the nodes that have answered to probe the rest. This works without a coordinator.
-    async fn ask_witnesses(&self, mut heard: Vec<NodeId>, unheard: Vec<NodeId>) -> Reports {
+    /// Also returns whether most of them did, since one may be this node itself.
+    async fn ask_witnesses(&self, mut heard: Vec<NodeId>, unheard: Vec<NodeId>) -> (Reports, bool) {
         let (request, timeout) =
             (ProbeNodes(unheard), self.router.coordinators.stretched(UNAVAILABLE_TIMEOUT).min(LONGEST_TIMEOUT));
         let count = WITNESSES.min(heard.len());
         let pick = |_| heard.swap_remove(self.host.random() as usize % heard.len());
         let witnesses: Vec<_> = (0..count).map(pick).collect();
         let answers = join_all(witnesses.into_iter().map(|node| self.router.rpc.ask(node, &request, timeout))).await;
-        answers.into_iter().flatten().flatten().collect()
+        let is_witnessed = 2 * answers.iter().flatten().count() > WITNESSES;
+        (answers.into_iter().flatten().flatten().collect(), is_witnessed)
     }
 
     /// The coordinator knows which nodes are only late, or cut off from this node alone. `None` if no coordinator

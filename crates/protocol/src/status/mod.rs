@@ -63,6 +63,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
     let is_unreported = |one: &&Supernode| health_view.contents(one).is_none() || health_view.survey(one).is_none();
     let mut status = Status {
         health,
+        cannot_tell: false,
         settled,
         writable: supernodes.iter().all(|supernode| supernode.writable),
         margin: margin(map, &health_view),
@@ -110,6 +111,10 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
         supernodes,
     };
     forecast(&mut status, map, &health_view, &plan, bulletin.rebuild_in);
+    // Those blocks are in no index, and no repair waits for them.
+    if map.collection.misses_blocks {
+        status.health = Health::Unavailable;
+    }
     status
 }
 
@@ -131,8 +136,11 @@ fn is_swept(map: &Map, report: &NodeReport) -> bool {
     report.map == Some((map.grid, map.version)) && !report.sweep_due
 }
 
-/// The coordinator that most nodes have heard from.
+/// The coordinator that most nodes have heard from, unless most cannot call it.
 fn coordinator(reports: &BTreeMap<&NodeId, &NodeReport>) -> Option<String> {
+    if 2 * reports.values().filter(|report| report.governance.cannot_call).count() > reports.len() {
+        return None;
+    }
     let names = count_by_key(reports.values().filter_map(|report| report.coordinator.as_ref()));
     names.into_iter().max_by_key(|(_, count)| *count).map(|(name, _)| name.clone())
 }

@@ -112,6 +112,7 @@ impl From<Map6> for Map {
             domains: Domains(domains.collect()),
             time: added.time.into(),
             erasure: added.erasure,
+            absent_since_ms: BTreeMap::new(),
         }
     }
 }
@@ -142,7 +143,7 @@ struct Collection6 {
 impl From<Collection6> for Collection {
     fn from(stored: Collection6) -> Self {
         let Collection6 { epoch, opened_ms, requested, compacted, audit_due, audited, audit_failed } = stored;
-        Self { epoch, opened_ms, requested, compacted, audit_due, audited, audit_failed }
+        Self { epoch, opened_ms, requested, compacted, audit_due, audited, audit_failed, ..Self::default() }
     }
 }
 

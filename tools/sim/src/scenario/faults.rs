@@ -212,6 +212,11 @@ impl SimGrid {
         self.act(|grid| grid.world.wires.bar_calls_of(machines));
     }
 
+    /// These can call others, and get their answers, but nobody can call them.
+    pub fn bar_calls_to(&self, machines: &[String]) {
+        self.act(|grid| grid.world.wires.bar_calls_to(machines));
+    }
+
     /// Every message within the grid takes between half of this many milliseconds and all of them, until
     /// [`Self::calm`].
     pub fn congest(&self, milliseconds: u64) {

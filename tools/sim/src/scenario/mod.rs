@@ -247,6 +247,11 @@ impl SimGrid {
         self.with(User::wait_until_settled)
     }
 
+    #[track_caller]
+    pub fn wait_for_status(&self, holds: impl Fn(&Status) -> bool) -> Status {
+        self.with(async |user| user.wait_until("as the scenario expects", holds).await)
+    }
+
     /// Returns in the very instant in which the grid first says so.
     #[track_caller]
     pub fn wait_until_healthy(&self) {

@@ -82,6 +82,8 @@ pub struct SimNetwork {
     observer: OnceLock<Observer>,
     /// The machines whose own calls are lost. They answer the calls of others.
     barred: Mutex<BTreeSet<String>>,
+    /// The machines that nobody can call.
+    uncallable: Mutex<BTreeSet<String>>,
     mended: Notify,
     flushed: Notify,
 }
@@ -170,6 +172,10 @@ impl SimNetwork {
         self.barred.lock().extend(machines.iter().cloned());
     }
 
+    pub fn bar_calls_to(&self, machines: &[String]) {
+        self.uncallable.lock().extend(machines.iter().cloned());
+    }
+
     pub fn let_go(&self) {
         self.holds.lock().clear();
         self.mended.notify_waiters();
@@ -189,6 +195,7 @@ impl SimNetwork {
     pub fn calm(&self) {
         self.set_message_faults(MessageFaults::default());
         self.barred.lock().clear();
+        self.uncallable.lock().clear();
         self.congest(0);
         self.cuts.lock().clear();
         self.narrowed.lock().clear();
@@ -258,7 +265,9 @@ impl Process {
                 drop(timeout(world.dice.millis(100..=60_000), world.wires.flushed.notified()).await);
             }
             let outcome = async {
-                if sender.name != receiver && world.wires.barred.lock().contains(&sender.name) {
+                let is_barred = world.wires.barred.lock().contains(&sender.name)
+                    || world.wires.uncallable.lock().contains(&receiver);
+                if sender.name != receiver && is_barred {
                     return Err(Miss::Silence);
                 }
                 sender.travel(&sender.name, &receiver).await?;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gridvault_api::{
-    AdminCommand, AdminReply, Error, Grant, NewBlock, NewToken, Pace, RequestId, Retention, Role, Root, RootRequest,
-    Token,
+    AdminCommand, AdminReply, Error, Grant, Health, NewBlock, NewToken, Pace, RequestId, Retention, Role, Root,
+    RootRequest, Status, Token,
 };
 use gridvault_block::{Block, Compressed, Receipt};
 use gridvault_protocol::{abandonment::KEEP_ORPHANS, prefix::Prefix};
@@ -54,7 +54,8 @@ fn lose(grid: &SimGrid, count: usize) -> Vec<String> {
 
 fn wait_for_the_recount(grid: &SimGrid) {
     grid.wait_for_map(|map| map.collection.epoch >= map.collection.requested);
-    grid.settle();
+    let is_healthy = |status: &Status| status.supernodes.iter().all(|it| it.health == Health::Healthy);
+    grid.wait_for_status(|status| status.settled && status.writable && is_healthy(status));
 }
 
 fn abandon(grid: &SimGrid, lost: &[String]) {
@@ -290,6 +291,17 @@ fn r22_no_token_domain_or_version_number_is_used_again_though_the_last_log_is_ol
     assert!(tenant(&grid, "newest", "initech").domain > new.domain && !is_admitted(&grid, &new));
     grid.calm();
     assert!(grid.back_up(&name, &grid.data(100)).version > second.version);
+}
+
+#[test]
+fn r22_the_status_is_unavailable_for_as_long_as_a_version_lacks_an_abandoned_block() {
+    let grid = two_supernodes(7);
+    let (broken, _) = back_up(&grid, "kept", false);
+    abandon(&grid, &lose(&grid, 6));
+    assert!(grid.read(&broken).is_err());
+    assert_eq!([grid.status().health, grid.carry_out(GC).health], [Health::Unavailable; 2]);
+    grid.delete(broken.key.as_str());
+    assert_eq!(grid.carry_out(GC).health, Health::Healthy);
 }
 
 #[test]
