@@ -328,6 +328,9 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1024 [Two waits in placement, and a folder of everybody](1024-two-waits-in-placement.md)
 - 1180 [A ticket outlasted its coordinator's turn](1180-tickets-outlast-a-blind-coordinators-turn.md)
 - 1182 [Three waits after a failover](1182-three-waits-after-a-failover.md)
+- 2260 [A coordinator that could not govern kept the lease](2260-a-coordinator-that-could-not-govern-kept-the-lease.md)
+- 2261 [Each new coordinator began the waits again](2261-each-new-coordinator-began-the-waits-again.md)
+- 2262 [A drain did not find a node that had yet to register](2262-a-drain-did-not-find-a-node-that-had-yet-to-register.md)
 
 ## Bugs: losses, and what the grid vouches for
 
@@ -383,6 +386,15 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1061 [Going round a supernode that is down](1061-going-round-a-supernode-that-is-down.md)
 - 1240 [A failed read is kept by the owners until the map has it](1240-a-failed-read-is-kept-by-the-owners.md)
 - 1363 [A commit waited for the whole repair](1363-a-commit-waited-for-the-whole-repair.md)
+- 2251 [An outage ended a scrub as done](2251-an-outage-ended-a-scrub-as-done.md)
+- 2252 [A scrub skipped full disks](2252-a-scrub-skipped-full-disks.md)
+- 2253 [A scrub never read back what it had mended](2253-a-scrub-never-read-back-what-it-had-mended.md)
+- 2254 [A stuck scrub outlasted the timeout](2254-a-stuck-scrub-outlasted-the-timeout.md)
+- 2255 [A drive that answered no read stayed in the margin](2255-a-drive-that-answered-no-read-stayed-in-the-margin.md)
+- 2256 [Backups built on the unread rest of rotten disks](2256-backups-built-on-the-unread-rest-of-rotten-disks.md)
+- 2257 [Commits counted disks whose files were deleted](2257-commits-counted-disks-whose-files-were-deleted.md)
+- 2258 [A grid with broken backups called itself healthy](2258-a-grid-with-broken-backups-called-itself-healthy.md)
+- 2259 [A gateway took its own bad link for an outage](2259-a-gateway-took-its-own-bad-link-for-an-outage.md)
 
 ## Bugs: disks and their files
 

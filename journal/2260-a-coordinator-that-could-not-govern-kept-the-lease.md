@@ -1,0 +1,13 @@
+# 2260. A coordinator that could not govern kept the lease
+
+**Found by** an independent test of the control plane. With the active coordinator's port closed to the nodes, no token could be revoked. With its large
+packets lost, one dead node stopped all backups. Two sound coordinators stood by.
+
+**Cause.** A coordinator judged itself only by its own heartbeats, which are small, and go by its own connections.
+
+**Fix.** It also offers the lease while most of the nodes that answer it cannot call it, or have stayed with one outdated map for 5 s. Each node calls it
+every 10 s, and reports once that has failed for 3 s. Both times stretch with the grid's latency. The status names no coordinator that most cannot call.
+
+A standby could have taken the lease when it kept getting commands. But every command goes to all coordinators, and a lone one would have gone unnoticed.
+
+**Tests.** The first three of `governing.rs`. **Cost.** One small call from each node to each coordinator in 10 s, beside 20 to 50 heartbeats.
