@@ -477,6 +477,7 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 2202 [One flipped bit stopped a container's repair](2202-one-bit-stopped-a-containers-repair.md)
 - 2203 [Conversion to 8+4 filled the grid](2203-conversion-filled-the-grid.md)
 - 2204 [Scattered bits cost a striped block](2204-scattered-bits-cost-a-striped-block.md)
+- 2263 [Stand-ins without room kept a term from ending](2263-stand-ins-without-room-kept-a-term-from-ending.md)
 
 ## Bugs: restores and lookups
 

@@ -492,8 +492,11 @@ impl Draft<'_> {
         let behind = (0..SLOTS).filter(is_behind).count();
         // Keep a slow owner if 3 slots are already behind, since no redundancy is left. One that is unreachable or
         // hangs is replaced regardless: it would block all writes, and it keeps what it has as a previous owner. So is
-        // one of a few that are full.
-        let is_in_the_way = self.is_unreached(index) || (report.full && !self.are_many_full());
+        // one of a few that are full, once the stand-ins have joined: they may have no room either, and a term in which
+        // four lack the log cannot end.
+        let unjoined = |survey: &Survey| survey.unjoined.iter().filter(|at| usize::from(**at) != index).count();
+        let have_joined = self.health_view.survey(self.ended).is_some_and(|it| unjoined(it) < SLOTS - QUORUM);
+        let is_in_the_way = self.is_unreached(index) || (report.full && !self.are_many_full() && have_joined);
         if behind >= SLOTS - QUORUM && !is_behind(&index) && !is_in_the_way {
             return;
         }
