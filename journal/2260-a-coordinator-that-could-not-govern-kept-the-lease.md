@@ -8,6 +8,9 @@ packets lost, one dead node stopped all backups. Two sound coordinators stood by
 **Fix.** It also offers the lease while most of the nodes that answer it cannot call it, or have stayed with one outdated map for 5 s. Each node calls it
 every 10 s, and reports once that has failed for 3 s. Both times stretch with the grid's latency. The status names no coordinator that most cannot call.
 
+That passed in the simulator, and failed on real processes: with full-size packets dropped, the fences were lost too, so there never was a new map to miss.
+So the coordinator also has one node echo 10 KiB every 5 s. If that fails, and four more nodes fail too, it offers the lease.
+
 A standby could have taken the lease when it kept getting commands. But every command goes to all coordinators, and a lone one would have gone unnoticed.
 
-**Tests.** The first three of `governing.rs`. **Cost.** One small call from each node to each coordinator in 10 s, beside 20 to 50 heartbeats.
+**Tests.** The first four of `governing.rs`. **Cost.** One small call from each node to each coordinator in 10 s, beside 20 to 50 heartbeats.

@@ -93,6 +93,7 @@ impl Active {
         shared.spawn(rebuild::rebuild_if_refused(shared.clone()));
         shared.spawn(acknowledged::keep_storing(shared.clone(), acknowledged));
         shared.spawn(usage::keep_books(shared.clone()));
+        shared.spawn(crate::own_link::keep_testing(shared.clone()));
         shared.spawn(names::keep_names(shared.clone()));
         shared.spawn(audit_log::keep_storing(shared.clone()));
         let mut active = Self {

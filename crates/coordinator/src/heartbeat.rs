@@ -24,7 +24,7 @@ use crate::shared::{Shared, TICK};
 /// How long an answer is still of use. The detector does not wait for this.
 const TIMEOUT: Duration = Duration::from_secs(8);
 /// More than a jumbo frame holds.
-const ECHO_BYTES: usize = 10 << 10;
+pub const ECHO_BYTES: usize = 10 << 10;
 
 /// Sends heartbeats to one node. A late one does not hold back the next, so a node that is far behind is still heard.
 pub async fn keep_sending(shared: &Shared, node: NodeId, outdated: &Notify) {

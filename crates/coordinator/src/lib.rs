@@ -25,6 +25,7 @@ mod heartbeat;
 mod history;
 mod lease;
 mod names;
+mod own_link;
 mod rebuild;
 mod registrations;
 mod relay;

@@ -44,6 +44,8 @@ pub struct Watch {
     orphaned_postponements: BTreeMap<NodeId, (Epoch, Instant)>,
     /// Why some member refuses this coordinator's maps (R8). It stays set even if that node goes down again.
     pub objection: Option<RegistryFault>,
+    /// See [`crate::own_link`].
+    pub has_narrow_link: bool,
     /// This coordinator's id as an author of maps.
     author: u64,
     /// The disks whose nodes are bound to this coordinator's generation.
@@ -68,6 +70,7 @@ impl Watch {
             behind_since: BTreeMap::new(),
             orphaned_postponements: BTreeMap::new(),
             objection: None,
+            has_narrow_link: false,
             author,
             bound: BTreeSet::new(),
             news: Instant::now(),
@@ -181,7 +184,7 @@ impl Watch {
         let timeout = self.detector.latency().stretch(MAP_IS_OVERDUE);
         let lacks_map = |node| self.behind_since.get(node).is_some_and(|since| self.now() >= *since + timeout);
         let unheeding = self.reports.iter().filter(|(node, report)| report.governance.cannot_call || lacks_map(*node));
-        2 * unheeding.count() > self.reports.len()
+        self.has_narrow_link || 2 * unheeding.count() > self.reports.len()
     }
 
     /// The grid's guarded time, by which the waits in the map are counted. `None` while too few nodes are up.

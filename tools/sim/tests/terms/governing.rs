@@ -53,6 +53,15 @@ fn a_coordinator_whose_maps_do_not_arrive_leaves_the_lease_to_another() {
 }
 
 #[test]
+fn a_coordinator_whose_large_packets_are_lost_leaves_the_lease_before_it_is_needed() {
+    let grid = grid_with(3, |_| {});
+    let active = grid.status().coordinator.unwrap();
+    grid.narrow(std::slice::from_ref(&active));
+    grid.wait(A_WHILE);
+    assert!(grid.status().coordinator.is_some_and(|now| now != active));
+}
+
+#[test]
 fn the_wait_before_a_repair_outlasts_its_coordinators() {
     let grid = grid_with(1, |settings| settings.rebuild_after = 3 * A_WHILE);
     let is_waiting = || grid.map().slots().any(|slot| slot.absent_owner.is_some());
