@@ -11,4 +11,8 @@ only for a pass that somebody waits for: a scheduled pass is nearly always under
 
 Marking the rot as a gap would have needed no new state. But four gaps at different offsets of one container would have called whole blocks lost.
 
+Two first attempts kept a full grid with lost blocks from ever becoming writable. One passed over every rotten file without room, also those whose rot had since been
+recorded as a loss, and which need none. The other let a mend without room fail its fill, so a reexamination never ended, and no slot moved. Such a fill now
+reports what it has found.
+
 **Test.** `rot_that_cannot_be_mended_for_lack_of_room_leaves_the_margin_and_is_not_read_again_and_again`.

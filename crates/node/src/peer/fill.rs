@@ -348,6 +348,7 @@ impl Filler {
             return Ok(Filled { was_rotten: lacks_undamaged, ..Filled::default() });
         }
         let known = self.checks.of_file(&shard, container);
+        let lacked_damaged = image.missing.iter().filter(|&&index| image.wanted[index].damaged).count();
         // The leader asks for these whether or not they fit. They must not be fetched again and again in vain.
         let is_unplanned = image.old.gap.is_some() || image.wanted.iter().any(|wanted| wanted.damaged);
         // A term's unconfirmed last batch lies beyond the container's length.
@@ -413,35 +414,47 @@ impl Filler {
         let extent = image.extent(&lacking);
         let is_whole = unreadable.is_empty() && !image.stops_short;
         let keep = if is_whole { Vec::new() } else { image.files_to_keep(own_file(&shard, container)) };
-        if lacking.is_empty() {
-            // Do not replace an unread file by one that may lack some of its fragments: the next read may succeed (R11).
-            if image.unread && (!unreadable.is_empty() || image.stops_short) {
-                return Err(Fault::NotNow("a file that cannot be read may have last copies".into()));
-            }
-            if image.changed || extent != image.old || (is_whole && image.with_bad_sectors.is_some()) {
-                // A survey that sees the new file before this fill has ended must not take it for an unverified one.
-                if is_whole && container_file(&self.store.volume, shard.prefix, container, shard.slot).is_none() {
-                    self.checks.note(&shard, container, pass);
+        let store = async {
+            if lacking.is_empty() {
+                // Do not replace an unread file by one that may lack some of its fragments: the next read may succeed (R11).
+                if image.unread && (!unreadable.is_empty() || image.stops_short) {
+                    return Err(Fault::NotNow("a file that cannot be read may have last copies".into()));
                 }
-                let read_back = was_rotten || image.unread || !keep.is_empty();
-                self.install(&shard, container, NewFile { bytes: image.bytes, extent, read_back, keep }, share).await?;
-            }
-            if is_whole {
-                for file in self.store.volume.side_files(own_file(&shard, container)) {
-                    self.store.remove(file).await?;
+                if image.changed || extent != image.old || (is_whole && image.with_bad_sectors.is_some()) {
+                    // A survey that sees the new file before this fill has ended must not take it for an unverified one.
+                    if is_whole && container_file(&self.store.volume, shard.prefix, container, shard.slot).is_none() {
+                        self.checks.note(&shard, container, pass);
+                    }
+                    let read_back = was_rotten || image.unread || !keep.is_empty();
+                    self.install(&shard, container, NewFile { bytes: image.bytes, extent, read_back, keep }, share)
+                        .await?;
                 }
+                if is_whole {
+                    for file in self.store.volume.side_files(own_file(&shard, container)) {
+                        self.store.remove(file).await?;
+                    }
+                }
+                match unreadable[..] {
+                    [] => self.checks.note(&shard, container, pass),
+                    _ => self.checks.note_with_holes(&shard, container, pass),
+                }
+            } else if image.has_gained && !rewrite && !image.unread {
+                gridvault_protocol::mark("a repair that keeps part of a container");
+                if !was_rotten {
+                    self.checks.forget(shard.prefix, container, shard.slot);
+                }
+                let new = NewFile { bytes: image.bytes, extent, read_back: was_rotten || !keep.is_empty(), keep };
+                self.install(&shard, container, new, share).await?;
             }
-            match unreadable[..] {
-                [] => self.checks.note(&shard, container, pass),
-                _ => self.checks.note_with_holes(&shard, container, pass),
+            Ok(())
+        };
+        if let Err(fault) = store.await {
+            // What the fill has found out holds even if the rot must stay, and moves and verdicts wait for that. The
+            // inventory shows the rot. But no leader may take a damaged block's fragment for stored.
+            let has_gained_damaged = unreadable.len() - lacking.len() < lacked_damaged;
+            if has_gained_damaged || !was_rotten || !self.checks.of_file(&shard, container).awaits_room {
+                return Err(fault);
             }
-        } else if image.has_gained && !rewrite && !image.unread {
-            gridvault_protocol::mark("a repair that keeps part of a container");
-            if !was_rotten {
-                self.checks.forget(shard.prefix, container, shard.slot);
-            }
-            let new = NewFile { bytes: image.bytes, extent, read_back: was_rotten || !keep.is_empty(), keep };
-            self.install(&shard, container, new, share).await?;
         }
         if image.is_put_off {
             return Err(Fault::NotNow("too few of the other owners answered".into()));

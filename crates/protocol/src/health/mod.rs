@@ -307,7 +307,7 @@ impl SupernodeHealth {
 
     pub fn of(&self, container: ContainerId) -> ContainerHealth {
         match self.reach(container) {
-            _ if self.quarantines.has(container) => ContainerHealth::Quarantined,
+            _ if self.quarantines.has(container) || self.doubted.contains(&container) => ContainerHealth::Quarantined,
             Some(reach) => ContainerHealth::Short { reach: reach.all },
             None => ContainerHealth::Sound,
         }

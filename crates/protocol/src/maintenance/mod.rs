@@ -299,8 +299,8 @@ impl TaskPlanner<'_> {
                 // A rewrite brings the owner its share too, and spares it a file that is about to be dropped.
                 Possession::Lacks if urgency == Urgency::Normal && rewritten.contains(&finding.id) => false,
                 Possession::Lacks => urgency == Urgency::High || !owner.is_full() || has_gap(owner),
-                Possession::Unproven => !mending_lacks_room(finding, owner),
-                Possession::Holds(_) => self.suspects.contains(&(finding.id, slot as u8)),
+                Possession::Unproven if !mending_lacks_room(finding, owner) => true,
+                Possession::Unproven | Possession::Holds(_) => self.suspects.contains(&(finding.id, slot as u8)),
             });
             self.fill(finding, slots, urgency)
         })
