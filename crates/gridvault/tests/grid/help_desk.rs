@@ -135,7 +135,7 @@ fn a_time_is_refused_where_the_dates_contradict_the_order_of_versions() {
         grid.run(&format!("put db -- echo {night}")).succeeds();
     }
     let said = grid.shell("gridvault get db --at '2 days ago'").exits(1).text();
-    assert!(said.contains("version 2") && said.contains("a clock was wrong"), "{said}");
+    assert!(said.contains("before version 3") && said.contains("a clock was wrong"), "{said}");
     grid.shell("gridvault get db --at '1 hour ago'").exits(1);
     assert_eq!(grid.run("get db --at now").succeeds().stdout, b"4\n");
 }
