@@ -435,6 +435,8 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 1043 [One silent name server of two stopped the grid](1043-a-silent-name-server.md)
 - 1044 [A drive from before a compaction kept its last copies only until it was used](1044-drives-from-before-a-compaction.md)
 - 1158 [A disk that had lost its identity stayed absent after one slow try](1158-a-nameless-disk-waited-too-long.md)
+- 2071 [A drive that hangs keeps its node from starting](2071-a-hung-drive-keeps-its-node-down.md)
+- 2072 [A spare from another grid ousts a node's own disks](2072-a-spare-ousts-the-nodes-own-disks.md)
 
 ## Bugs: garbage collection, growth and full grids
 
@@ -688,6 +690,9 @@ code as it is, and [docs/known-issues.md](../docs/known-issues.md) says which bu
 - 793 [The Python example restored a delete marker, and stored half an input](793-python-example-wrong-answers.md)
 - 923 [`verify` named broken backups without their domain, and uploads by a hidden key](923-verify-names-what-rm-cannot-take.md)
 - 925 [`verify` called backups broken whose drives had come back](925-verify-condemns-what-returned-drives-hold.md)
+- 2073 [A node that is kept out for its name says that it is ready](2073-a-node-that-is-kept-out-is-ready.md)
+- 2074 [A drain counts on a dead node](2074-a-drain-counts-on-a-dead-node.md)
+- 2075 [`abandon` names only 500 lost keys](2075-abandon-names-only-500-keys.md)
 
 ## Bugs: the tests themselves
 

@@ -63,10 +63,10 @@ pub struct LostRoots {
     pub versions: u64,
     /// Those of the versions that are locked or held.
     pub locked: u64,
-    /// The first [`Self::MAX_NAMED`] of the keys.
+    /// As many of the keys as fit into [`Self::MAX_NAMED_BYTES`].
     pub named: Vec<Key>,
 }
 
 impl LostRoots {
-    pub const MAX_NAMED: usize = 500;
+    pub const MAX_NAMED_BYTES: usize = 1_000_000;
 }

@@ -236,6 +236,18 @@ impl Coordinator {
     }
 
     /// Returns why this coordinator cannot govern the node, if its registry is the reason.
+    /// The node must hear of this, or it would seem to be ready while it is never let in.
+    fn refuse_a_twin(&self, report: &NodeReport) -> Result<(), Fault> {
+        let (Some(active), info) = (self.active.lock().upgrade(), &report.info) else { return Ok(()) };
+        let is_its_twin = |it: &NodeReport| it.info.name == info.name && it.info.peer_endpoint != info.peer_endpoint;
+        if report.objection(&active.map()).is_some() || !active.watch.lock().reports.values().any(is_its_twin) {
+            return Ok(());
+        }
+        let refusal = gridvault_protocol::placement::Refusal::NameInUse(info.name.clone()).to_string();
+        self.warn(refusal.clone());
+        Err(Fault::Refused(gridvault_api::Error::Invalid(refusal)))
+    }
+
     fn register(&self, report: NodeReport) -> Option<Ungoverned> {
         if report.disks.is_empty() {
             self.registrations.note_without_disks(report);
@@ -296,7 +308,11 @@ impl Service for Coordinator {
         };
         let stands_by = || Fault::NotNow(format!("coordinator {} stands by", self.config.name));
         match request.kind {
-            Register::KIND => request.serve(async |Register(report)| Ok(self.register(report))).await,
+            Register::KIND => {
+                request
+                    .serve(async |Register(report)| self.refuse_a_twin(&report).map(|()| self.register(report)))
+                    .await
+            }
             WaitingForDisks::KIND => {
                 request.serve(async |WaitingForDisks| Ok(self.registrations.without_disks())).await
             }

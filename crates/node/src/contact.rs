@@ -42,10 +42,18 @@ impl Node {
                 tracing::warn!("{}", ungoverned.advice);
             }
             // Without this warning, a wrong address, certificate or version would be reported nowhere.
-            if answers.iter().all(Result::is_err) && warned_at.is_none_or(|at| at.elapsed() > WARN_EVERY) {
+            let is_refused = answers.iter().any(|answer| matches!(answer, Err(gridvault_wire::Fault::Refused(_))));
+            *self.coordinators.is_refused.lock() = is_refused;
+            if (is_refused || answers.iter().all(Result::is_err))
+                && warned_at.is_none_or(|at| at.elapsed() > WARN_EVERY)
+            {
                 warned_at = Some(Instant::now());
-                for (coordinator, fault) in
-                    self.config.coordinators.iter().zip(answers.into_iter().flat_map(Result::err))
+                for (coordinator, fault) in self
+                    .config
+                    .coordinators
+                    .iter()
+                    .zip(answers)
+                    .filter_map(|(name, answer)| Some((name, answer.err()?)))
                 {
                     tracing::warn!(coordinator, "cannot register: {fault}");
                 }

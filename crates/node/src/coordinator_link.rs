@@ -29,6 +29,8 @@ pub struct CoordinatorLink {
     calling: Mutex<Option<(String, Instant)>>,
     /// Why the coordinator that last answered a registration cannot govern this node.
     pub ungoverned: Mutex<Option<Ungoverned>>,
+    /// Whether the last registration was refused, since another node has this one's name.
+    pub is_refused: Mutex<bool>,
 }
 
 /// What the active coordinator said when it probed this node.
@@ -42,8 +44,8 @@ struct Heartbeat {
 
 impl CoordinatorLink {
     pub fn new(network: Arc<dyn Network>, endpoints: Vec<Endpoint>) -> Self {
-        let (last_heartbeat, calling, ungoverned) = Default::default();
-        Self { network, endpoints, last_heartbeat, calling, ungoverned }
+        let (last_heartbeat, calling, ungoverned, is_refused) = Default::default();
+        Self { network, endpoints, last_heartbeat, calling, ungoverned, is_refused }
     }
 
     pub fn note_heartbeat(&self, coordinator: String, latency: Latency, bulletin: Bulletin, roll: Option<Arc<Roll>>) {

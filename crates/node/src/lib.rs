@@ -204,6 +204,11 @@ impl Node {
         self.map.current().ok()
     }
 
+    /// Whether the grid keeps this node out, since another has its name.
+    pub fn is_a_twin(&self) -> bool {
+        *self.coordinators.is_refused.lock() && self.coordinators.active().is_none()
+    }
+
     /// Accounts for the memory that this node's garbage collection rounds and checkpoints hold.
     pub fn spill_memory(&self) -> Arc<Memory> {
         self.spill_memory.clone()

@@ -96,6 +96,9 @@ impl Subject for WatchedNode {
     /// Readiness does not need a coordinator. Backups go on without one, so a load balancer must keep the node.
     fn readiness(&self) -> Result<(), &'static str> {
         let node = self.node.get().ok_or(RECOVERING)?;
+        if node.is_a_twin() {
+            return Err("another node with this one's name is running; give one of them another name");
+        }
         let why =
             if node.has_a_disk() { "the node has not yet joined a grid" } else { "the node is waiting for a disk" };
         node.map().filter(|_| node.has_a_disk()).map(drop).ok_or(why)

@@ -129,3 +129,35 @@ fn on_btrfs_the_journal_is_overwritten_in_place() {
     let Some(outcome) = Grid::up("--nodes 12").shell_with_mounts(script) else { return };
     assert_eq!(String::from_utf8_lossy(&outcome.succeeds().stdout), "C\n");
 }
+
+#[test]
+fn a_spare_from_another_grid_is_refused_and_the_nodes_own_disk_is_not() {
+    let (grid, other) = (Grid::up("--nodes 13 --disks-per-node 2"), Grid::up("--nodes 12"));
+    other.local("down").succeeds();
+    let backup = grid.back_up("monday", recipe(1, 8 * MIB));
+    for (node, disk) in grid.names("node").chunks(1).zip(["disk-1", "disk-2", "disk-1"]) {
+        let spare = grid.folder_of(&node[0]).join(disk);
+        grid.kill(node);
+        copy_folder(&other.folder_of(&node[0]).join("disk-1"), &spare);
+        grid.start(node);
+        wait_until("the node is up without the spare", || {
+            let shown = grid.status().nodes.into_iter().find(|it| it.name == node[0]).unwrap();
+            shown.up && shown.failed_folders.iter().map(|it| &*it.folder).eq(spare.to_str())
+        });
+    }
+    grid.assert_restores(&[backup]);
+}
+
+#[test]
+fn a_node_that_is_kept_out_for_its_name_says_so_and_is_not_ready() {
+    let grid = Grid::up("--nodes 13");
+    let twin = grid.processes().into_iter().find(|it| it.name == "node-13").unwrap();
+    grid.kill(&[twin.name]);
+    grid.shell(r#"sed '/^name/s/13/01/' grid/config/node-13.toml >twin.toml"#).succeeds();
+    let mut process =
+        grid.command("node run twin.toml").logging_to(fs::File::create(grid.path("log")).unwrap()).spawn();
+    wait_until("it says why", || fs::read_to_string(grid.path("log")).unwrap().contains("is already running"));
+    let answer = grid.shell(&format!("curl -s http://{}/readyz", twin.endpoints.last().unwrap())).text();
+    process.kill().and_then(|()| process.wait()).unwrap();
+    assert!(answer.contains("another name"), "{answer}");
+}

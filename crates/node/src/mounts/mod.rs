@@ -2,6 +2,7 @@
 
 mod giving_up;
 mod review;
+mod start;
 
 use std::{
     io::{self, ErrorKind},
@@ -9,15 +10,14 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
 use gridvault_api::FailedFolder;
-use gridvault_platform::{Disk, Drive};
+use gridvault_platform::Drive;
 use gridvault_protocol::{invariant, status::hangs};
 use tokio::time::Instant;
 
 use crate::{
     Node,
-    peer::Peer,
+    peer::{Peer, Recovered},
     store::{Event, FileName, Life, Reason},
 };
 
@@ -32,25 +32,6 @@ const NO_DISK_THERE: &str =
     "the folder is missing or blank; is its drive mounted? For a new drive, run `gridvault disk init` on it";
 
 impl Node {
-    /// Tries each drive once, and leaves a task to look after it. Fails if the node is running already, if it has two
-    /// copies of one disk, or if every folder holds something that cannot be used.
-    pub(crate) async fn mount_all(self: &Arc<Self>, drives: Vec<Arc<dyn Drive>>) -> io::Result<()> {
-        let mounted = join_all(drives.iter().map(|drive| self.open(&**drive))).await;
-        let mut outcomes = Vec::new();
-        for (drive, mounted) in drives.into_iter().zip(mounted) {
-            outcomes.push((self.take_in(&*drive, mounted).await, drive));
-        }
-        let errors = || outcomes.iter().filter_map(|(outcome, drive)| Some((outcome.as_ref().err()?, drive)));
-        let is_awaited = errors().any(|(error, _)| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::WouldBlock));
-        let is_hopeless = !self.has_a_disk() && !is_awaited;
-        let is_fatal = |kind| is_hopeless || matches!(kind, ErrorKind::ResourceBusy | ErrorKind::AlreadyExists);
-        if let Some((error, drive)) = errors().find(|(error, _)| is_fatal(error.kind())) {
-            return Err(io::Error::new(error.kind(), format!("cannot use the disk at {}: {error}", drive.label())));
-        }
-        outcomes.into_iter().for_each(|(outcome, drive)| self.host.spawn(self.clone().look_after(drive, outcome)));
-        Ok(())
-    }
-
     pub fn has_a_disk(&self) -> bool {
         !self.peers.read().is_empty()
     }
@@ -82,12 +63,12 @@ impl Node {
             };
             tokio::time::sleep(pause.max(REMOUNT_EVERY)).await;
             began = Instant::now();
-            outcome = self.take_in(&*drive, self.open(&*drive).await).await;
+            outcome = self.take_in(&*drive, self.mount(self.read(&*drive).await).await).await;
         }
     }
 
-    async fn open(&self, drive: &dyn Drive) -> io::Result<Arc<Peer>> {
-        self.mount(drive.open().await?, None).await
+    async fn read(&self, drive: &dyn Drive) -> io::Result<Recovered> {
+        Recovered::read(self, drive.open().await?, None).await
     }
 
     /// Makes a disk that has been mounted one of the node's peers, or notes why it stays absent.
@@ -108,10 +89,14 @@ impl Node {
             Err(error) if error.kind() == ErrorKind::NotFound => io::Error::new(error.kind(), NO_DISK_THERE),
             Err(error) => error,
         };
-        if self.absent_disks.lock().insert(drive.label(), error.to_string()) != Some(error.to_string()) {
-            tracing::error!("cannot use the disk at {}: {error}", drive.label());
-        }
+        self.note_absence(drive, &error.to_string());
         Err(error)
+    }
+
+    fn note_absence(&self, drive: &dyn Drive, why: &str) {
+        if self.absent_disks.lock().insert(drive.label(), why.into()).as_deref() != Some(why) {
+            tracing::error!("cannot use the disk at {}: {why}", drive.label());
+        }
     }
 
     async fn keep_mounted(&self, mut peer: Arc<Peer>) {
@@ -150,7 +135,7 @@ impl Node {
     async fn remount(&self, peer: &mut Arc<Peer>, give_up: Option<FileName>) {
         invariant!("R4", peer.store.volume.life().stopped().is_some(), "two mounts would change one disk's files");
         peer.unmount().await;
-        match self.mount(peer.store.disk.clone(), give_up).await {
+        match self.mount(Recovered::read(self, peer.store.disk.clone(), give_up).await).await {
             Ok(new) => {
                 let old = std::mem::replace(peer, new);
                 self.peers.write().iter_mut().filter(|it| Arc::ptr_eq(it, &old)).for_each(|it| *it = peer.clone());
@@ -164,8 +149,8 @@ impl Node {
     }
 
     /// Fails with `WouldBlock` for a disk that cannot read its identity, and may not be given a new one yet.
-    async fn mount(&self, disk: Arc<dyn Disk>, give_up: Option<FileName>) -> io::Result<Arc<Peer>> {
-        let peer = Peer::mount(self, disk.clone(), give_up).await?;
+    async fn mount(&self, recovered: io::Result<Recovered>) -> io::Result<Arc<Peer>> {
+        let peer = Peer::mount(self, recovered?).await?;
         if peer.store.volume.life().unreadable() != Some(FileName::Identity) {
             return Ok(peer);
         }
@@ -174,7 +159,7 @@ impl Node {
             let reason = "it cannot read its identity, and waits until enough other disks work";
             return Err(io::Error::new(ErrorKind::WouldBlock, reason));
         }
-        Peer::mount(self, disk, Some(FileName::Identity)).await
+        Peer::mount(self, Recovered::read(self, peer.store.disk.clone(), Some(FileName::Identity)).await?).await
     }
 
     fn has_mounted(&self, disk: &Peer) -> bool {

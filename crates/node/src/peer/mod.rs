@@ -43,7 +43,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use gridvault_platform::{Disk, Files};
-use gridvault_protocol::map::{Map, Supernode};
+use gridvault_protocol::map::{GridId, Map, Supernode};
 use gridvault_wire::{Fault, peer::Shard};
 
 use self::{
@@ -98,9 +98,18 @@ pub struct Peer {
     tasks: Tasks,
 }
 
-impl Peer {
-    /// Recovers a disk, and starts its background tasks. See [`Store::open`] for `give_up`.
-    pub async fn mount(node: &Node, disk: Arc<dyn Disk>, give_up: Option<FileName>) -> io::Result<Arc<Self>> {
+/// A disk that has been read, and has yet to tell its node anything.
+pub struct Recovered {
+    tasks: Tasks,
+    store: Arc<Store>,
+    saved_map: Arc<SavedMap>,
+    replicas: Arc<Replicas>,
+    is_older: bool,
+}
+
+impl Recovered {
+    /// See [`Store::open`] for `give_up`.
+    pub async fn read(node: &Node, disk: Arc<dyn Disk>, give_up: Option<FileName>) -> io::Result<Self> {
         let tasks = Tasks::new(node.host.clone());
         let (store, promises) = Store::open(
             &tasks,
@@ -117,12 +126,30 @@ impl Peer {
             io::Result::Ok((Arc::new(saved_map), Arc::new(replicas), volume.has_an_older_format()))
         };
         let (saved_map, replicas, is_older) = store.disk.run(load).await.inspect_err(|_| tasks.end())?;
-        let map = saved_map.latest();
-        if node.map.current().is_ok_and(|known| map.as_ref().is_some_and(|map| known.grid != map.grid)) {
-            tasks.end();
-            return Err(io::Error::other("it belongs to another grid than this node's other disks"));
+        Ok(Self { tasks, store, saved_map, replicas, is_older })
+    }
+
+    pub fn grid(&self) -> Option<GridId> {
+        self.saved_map.latest().map(|map| map.grid)
+    }
+
+    pub fn unless_foreign_to(self, grid: Option<GridId>) -> io::Result<Self> {
+        if self.grid().zip(grid).is_some_and(|(own, other)| own != other) {
+            self.tasks.end();
+            return Err(io::Error::other("it belongs to another grid than this node does"));
         }
-        node.map.recover(map.clone(), store.promised_generation().await);
+        Ok(self)
+    }
+}
+
+impl Peer {
+    /// Starts a disk's background tasks.
+    pub async fn mount(node: &Node, recovered: Recovered) -> io::Result<Arc<Self>> {
+        let promised = recovered.store.promised_generation().await;
+        let Recovered { tasks, store, saved_map, replicas, is_older } =
+            recovered.unless_foreign_to(node.map().map(|map| map.grid))?;
+        let map = saved_map.latest();
+        node.map.recover(map.clone(), promised);
 
         let cuts = Arc::new(Cuts::new(node, &store, &replicas, map.as_deref()));
         let claims = Arc::new(Claims::new(node, &cuts));

@@ -47,13 +47,14 @@ pub struct Remains {
 
 impl Remains {
     pub fn new(last: Position, state: &RootState, now_ms: u64) -> Self {
-        let (mut roots, mut key) = (LostRoots::default(), None);
+        let (mut roots, mut key, mut bytes) = (LostRoots::default(), None, 0);
         for root in state.roots().live() {
             roots.versions += 1;
             roots.locked += u64::from(root.is_locked(now_ms));
             if key.replace(&root.key) != Some(&root.key) {
                 roots.keys += 1;
-                roots.named.extend((roots.named.len() < LostRoots::MAX_NAMED).then(|| root.key.clone()));
+                bytes += root.key.as_str().len() + 2;
+                roots.named.extend((bytes <= LostRoots::MAX_NAMED_BYTES).then(|| root.key.clone()));
             }
         }
         Self { last, roots, tokens: state.tokens().clone() }

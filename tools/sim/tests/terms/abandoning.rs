@@ -504,3 +504,18 @@ fn r22_a_full_quota_keeps_no_version_from_being_healed() {
     let written = grid.call(&node, async |gateway| gateway.write(elsewhere, Pace::Prompt).await);
     assert!(matches!(written, Err(Error::Denied(_))));
 }
+
+#[test]
+fn the_preview_names_hundreds_of_keys_to_the_last() {
+    let grid = SimGrid::new(1, Shape::default());
+    let prefix = grid.supernode().prefix;
+    let keys = (0..).map(|number| format!("key-{number}"));
+    let keys = keys.filter(|key| prefix.homes().contains(&key.parse::<gridvault_api::Key>().unwrap().address().home()));
+    keys.take(600).for_each(|key| drop(grid.back_up(&key, &"data".into())));
+    grid.destroy(&grid.peers()[..6]);
+    grid.wait(Duration::from_secs(60));
+    let preview = AdminCommand::PreviewAbandon { prefix: prefix.to_string() };
+    let reply = order(&grid, &Grant::founder(), preview);
+    let Ok(AdminReply::WouldAbandon(cost)) = reply else { panic!("{reply:?}") };
+    assert_eq!(cost.roots.unwrap().named.len(), 600);
+}

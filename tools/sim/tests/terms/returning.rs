@@ -284,3 +284,21 @@ fn drives_that_are_mounted_after_their_nodes_have_started_are_opened() {
         assert_eq!(grid.restore("monday"), Ok(ledger));
     }
 }
+
+#[test]
+fn a_drive_that_hangs_as_its_node_starts_is_named_and_taken_in_later() {
+    let grid = SimGrid::new(1, Shape { nodes: 14, most_disks: 3, ..Shape::default() });
+    let (ledger, map) = (grid.data(300_000), grid.map());
+    let node = [map.nodes.values().find(|member| member.disks.len() > 1).unwrap().info.name.clone()];
+    grid.back_up("monday", &ledger);
+    grid.strike(&node, ProcessFault::Kill);
+    grid.fault_last_disks(&node, Some(DiskFault::Stalled));
+    grid.revive(&node);
+    grid.wait(Duration::from_secs(120));
+    let shown = grid.status().nodes.into_iter().find(|it| it.name == node[0]).unwrap();
+    assert!(shown.up && shown.failed_folders.len() == 1, "{shown:?}");
+    grid.fault_last_disks(&node, None);
+    grid.wait(Duration::from_secs(10));
+    assert!(grid.settle().nodes.iter().all(|node| node.up && node.failed_folders.is_empty()));
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
