@@ -23,3 +23,8 @@ Costs: mounts that come and go, such as containers', must now be excluded. A sma
 hint, and in return no longer lists its series at every supernode.
 
 **Test.** In `volumes.rs`: `a_mount_is_missed_whatever_has_become_of_its_folder`, and the three after it.
+
+**An independent test of the fix** found four gaps, which are closed. The top itself was never expected to be a mount. A
+mount with nothing but folders counted as present. Keys such as `_03-17` shared no stem, and now have one for their
+series. And when last night's key could not be looked up, an older one was offered in its place. It also found that
+`DATE-01` and `DATE-02` passed for hours, so a time of day now needs its minutes.

@@ -15,3 +15,7 @@ So a sealed version is missed if its hint is out of reach, or if its key's time 
 as `_03-17`. `--require-secret` has no such gap.
 
 **Test.** `a_plain_backup_does_not_follow_a_sealed_one_unless_that_is_meant`.
+
+**An independent test of the fix** showed both gaps. A stem for the series closes the second. The first is open: the
+client cannot tell a search that has failed from one that has found nothing, and refusing both would stop every small
+dated backup while any supernode is down. The grid's answer needs a field for that.

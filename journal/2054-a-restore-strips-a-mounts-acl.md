@@ -11,3 +11,6 @@ the group only what everybody has. A mark in the catalog was rejected: 0.2.0 wou
 job.
 
 **Test.** `a_restore_opens_no_file_system_that_the_backup_did_not_enter`.
+
+**An independent test of the fix** found that the narrowed mode was given to the very mount that it came from, if that
+was empty. Such a mount is left alone too.

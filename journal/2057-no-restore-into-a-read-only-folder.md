@@ -7,3 +7,5 @@
 **Fix.** So are those above the chosen paths, until the restore ends.
 
 **Test.** `an_ordinary_user_restores_one_file_into_a_read_only_folder_of_their_own`.
+
+**An independent test of the fix** found that a signal leaves the folder writable for its owner. That is open.

@@ -9,3 +9,6 @@
 stopped backups that use a project's `.gitignore`. Any exception that keeps nothing gets a warning.
 
 **Test.** `an_exception_reaches_into_an_excluded_folder_and_keeps_nothing_else`.
+
+**An independent test of the fix** broke its first form, which added lines such as `/home/*/*` to the list. Those also
+matched inside what other exceptions kept. Now each path inherits the verdict of the folder above it.

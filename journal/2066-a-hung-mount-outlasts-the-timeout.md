@@ -8,3 +8,6 @@ waited for ever.
 **Fix.** Those calls are watched work on another thread. A cache that does not answer when it is opened is done without.
 
 **Test.** `a_source_or_a_cache_under_a_mount_that_hangs_is_given_up`.
+
+**An independent test of the fix** found two more such waits. The secret's is mended, and that of a restore's target is
+open.

@@ -24,6 +24,8 @@ pub struct Stems {
     pub timeless: Vec<Address>,
     /// These also leave out one number.
     pub numberless: Vec<Address>,
+    /// The one of the timeless that all keys share which [differ only in their moments](Key::differs_only_in_moment).
+    pub series: Option<Address>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -78,9 +80,9 @@ static CERTAIN_DATE: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(&pattern).expect("the pattern is constant, and tested")
 });
 
-/// What may follow a date: hours, perhaps minutes and seconds, and perhaps an offset from UTC.
+/// What may follow a date: hours and minutes, perhaps seconds, and perhaps an offset from UTC.
 static TIME_OF_DAY: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = r"(?i-u)^((?:[-_.@ ](?:[01]\d|2[0-3])(?:[-_.:hm]?[0-5]\d){0,2})?(?:[-+][01]\d:?[03]0)?)(?:$|\D)";
+    let pattern = r"(?i-u)^((?:[-_./@ ](?:[01]\d|2[0-3])(?:[-_.:hm]?[0-5]\d){1,2})?(?:[-+][01]\d:?[03]0)?)(?:$|\D)";
     Regex::new(pattern).expect("the pattern is constant, and tested")
 });
 
@@ -90,7 +92,9 @@ impl Stems {
         if key.is_reserved() {
             return Self::default();
         }
-        let (key, mut stems) = (key.as_str().as_bytes(), Self::default());
+        let (moments, key) = (key.moments(), key.as_str().as_bytes());
+        let series = (!moments.is_empty()).then(|| address_without(domain, key, moments.iter()));
+        let mut stems = Self { series, ..Self::default() };
         let parts = variable_parts(key);
         let stem = |number: Option<usize>| {
             let left_out =
@@ -110,6 +114,7 @@ impl Stems {
                 if matches!(key[time.end..parts[index].1.start], [b'-' | b'_' | b'.' | b' ']));
             if follows_a_time { &mut stems.timeless } else { &mut stems.numberless }.push(stem(Some(index)));
         }
+        stems.timeless.extend(series.filter(|series| !stems.timeless.contains(series)));
         stems
     }
 }
@@ -224,7 +229,7 @@ mod tests {
     /// Returns whether that stem is a timeless one.
     fn is_found_by_time(last_night: &str, tonight: &str) -> bool {
         let all = |key: &str, host| {
-            let Stems { timeless, numberless } = stems(&key.replace('@', host));
+            let Stems { timeless, numberless, .. } = stems(&key.replace('@', host));
             [timeless, numberless].concat()
         };
         let (own, others) = (all(last_night, "17"), [all(last_night, "18"), all(tonight, "18")].concat());

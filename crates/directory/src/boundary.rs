@@ -56,3 +56,9 @@ impl Boundary {
         (glimpse.device() != self.device && (self.is_another_mount(&glimpse) || is_snapshot())).then_some(glimpse)
     }
 }
+
+/// The mount that holds `name`, without a word to its file system, which may hang or refuse. `None` before Linux 5.8.
+pub(crate) fn mount_at_a_glimpse(directory: &OwnedFd, name: &OsStr) -> Option<u64> {
+    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::STATX_DONT_SYNC;
+    Glimpse(statx(directory, name, flags, StatxFlags::empty()).ok()?).mount()
+}

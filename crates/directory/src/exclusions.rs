@@ -189,8 +189,31 @@ struct Rules {
     matcher: Gitignore,
     /// Each pattern that is not blank, and its translation.
     patterns: Vec<(Pattern, String)>,
-    /// For each translation, whether it has matched a name.
-    has_matched: HashMap<String, AtomicBool>,
+    /// For each translation, its last place among the patterns, and whether it has matched a name.
+    lines: HashMap<String, (usize, AtomicBool)>,
+    ways: exceptions::Ways,
+}
+
+impl Rules {
+    /// The place of the pattern that excludes `path`, or a folder above it that is entered only for an exception.
+    fn excluded_at(&self, path: &Path, is_directory: bool) -> Option<usize> {
+        let on_a_way = path.ancestors().skip(1).take_while(|above| *above != "" && self.ways.through(above).is_some());
+        let steps = Vec::from_iter(on_a_way).into_iter().rev().map(|above| (above, true)).chain([(path, is_directory)]);
+        steps.fold(None, |excluded_at, (path, is_directory)| {
+            let verdict = self.matcher.matched(path, is_directory);
+            let Some((line, (place, has_matched))) =
+                verdict.inner().and_then(|it| self.lines.get_key_value(it.original()))
+            else {
+                return excluded_at;
+            };
+            let is_in_vain = excluded_at.is_some_and(|at| at > *place || exceptions::named_path(line).is_none());
+            if verdict.is_whitelist() && is_in_vain {
+                return excluded_at;
+            }
+            has_matched.store(true, Relaxed);
+            excluded_at.max(Some(*place)).filter(|_| verdict.is_ignore())
+        })
+    }
 }
 
 impl Exclusions {
@@ -204,19 +227,19 @@ impl Exclusions {
             patterns.push((pattern, line));
         }
         let too_many = |error: ignore::Error| Error::Pattern("the patterns".into(), error.to_string());
-        let lines = Vec::from_iter(patterns.iter().map(|(_, line)| line.as_str()));
-        let matcher = builder.build().and_then(|as_git| exceptions::obeyed(as_git, &lines)).map_err(too_many)?;
-        let has_matched = patterns.iter().map(|(_, line)| (line.clone(), false.into())).collect();
-        Ok(Self((!patterns.is_empty()).then(|| Arc::new(Rules { matcher, patterns, has_matched }))))
+        let matcher = builder.build().map_err(too_many)?;
+        let ways = exceptions::Ways::of(patterns.iter().map(|(_, line)| line.as_str())).map_err(too_many)?;
+        let lines = patterns.iter().zip(0..).map(|((_, line), place)| (line.clone(), (place, false.into()))).collect();
+        Ok(Self((!patterns.is_empty()).then(|| Arc::new(Rules { matcher, ways, patterns, lines }))))
     }
 
+    /// Holds only for a name in a directory that is not excluded itself.
     pub(crate) fn excludes(&self, directory: &Path, name: &Path, is_directory: bool) -> bool {
         let Some(rules) = &self.0 else { return false };
-        let verdict = rules.matcher.matched(directory.join(name), is_directory);
-        if let Some(has_matched) = verdict.inner().and_then(|glob| rules.has_matched.get(glob.original())) {
-            has_matched.store(true, Relaxed);
-        }
-        verdict.is_ignore()
+        let path = directory.join(name);
+        rules
+            .excluded_at(&path, is_directory)
+            .is_some_and(|place| !is_directory || rules.ways.through(&path) < Some(place))
     }
 
     /// The patterns that have left nothing out so far, apart from those with a `!`.
@@ -232,7 +255,7 @@ impl Exclusions {
     fn unmatched(&self, exceptions: bool) -> impl Iterator<Item = &Pattern> {
         self.0.iter().flat_map(move |rules| {
             let is_unused =
-                move |line: &String| line.starts_with('!') == exceptions && !rules.has_matched[line].load(Relaxed);
+                move |line: &String| line.starts_with('!') == exceptions && !rules.lines[line].1.load(Relaxed);
             rules.patterns.iter().filter(move |(_, line)| is_unused(line)).map(|(pattern, _)| pattern)
         })
     }

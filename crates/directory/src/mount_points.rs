@@ -62,8 +62,8 @@ pub(crate) fn is_about_a_missing_one(problem: &Problem) -> bool {
 fn expected_after(backup: &Spooled) -> Result<Vec<PathBuf>> {
     let (mut names, mut expected) = (Vec::new(), Vec::new());
     let missing = backup.for_each(|entry, _, _| {
-        if entry.is_directory() && entry.depth > 0 {
-            names.truncate(usize::from(entry.depth) - 1);
+        if entry.is_directory() {
+            names.truncate(usize::from(entry.depth));
             names.push(entry.os_name().to_owned());
             expected.extend(entry.is_mount_point.then(|| PathBuf::from_iter(&names)));
         }
@@ -78,7 +78,7 @@ fn relative(problem: &Problem) -> &Path {
     problem.path.strip_prefix(".").unwrap_or(&problem.path)
 }
 
-/// Returns the mount points that have files. Records as missing those of the `expected` that are empty or not mounted,
+/// Returns the mount points that have files. Records as missing those of the `expected` that have none or are not mounted,
 /// unless they are left out on purpose.
 pub(crate) fn check(
     inventory: &mut Inventory,
@@ -92,21 +92,22 @@ pub(crate) fn check(
     }
     // A mount that has broken cannot even be looked up, and may be gone by the next backup.
     let lost = HashSet::<&Path>::from_iter(problems.iter().filter(|it| it.severity == Severity::Loss).map(relative));
-    let (mut without_files, mut just_entered) = (Vec::<(u16, PathBuf)>::new(), None::<(u16, PathBuf)>);
+    let mut without_files = Vec::<(u16, PathBuf)>::new();
     items.for_each(|path, Item { entry, seen }| {
         without_files.retain(|(depth, _)| *depth < entry.depth);
-        present.extend(just_entered.take().filter(|(depth, _)| *depth < entry.depth).map(|(_, path)| path));
         if !entry.is_directory() {
             with_files.extend(without_files.drain(..).map(|(_, path)| path));
         } else if seen.is_beyond {
             beyond.insert(path.to_owned());
-        } else if seen.is_mount_point && entry.depth > 0 {
+        } else if seen.is_mount_point {
             with_files.extend(lost.iter().any(|lost| lost.starts_with(path)).then(|| path.into()));
             without_files.push((entry.depth, path.into()));
-            present.extend(emptied.get(path).cloned());
-            just_entered = Some((entry.depth, path.into()));
+        }
+        if entry.is_directory() && emptied.contains(path) {
+            present.extend(without_files.iter().map(|(_, path)| path.clone()));
         }
     })?;
+    present.extend(with_files.iter().cloned());
     let is_left_out = |path: &Path| beyond.contains(path) || path != "" && exclusions.excludes("".as_ref(), path, true);
     let is_missing = |path: &&PathBuf| {
         path.ancestors().any(|above| lost.contains(above))

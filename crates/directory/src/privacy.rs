@@ -53,8 +53,13 @@ impl Target {
             .locate(cursor, index)
             .and_then(|(above, entry)| Ok(mount_of(above, entry.os_name().as_ref())? != mount_of(above, "".as_ref())?));
         let has_acl = |it: &OwnedFd| Handle::Open(it).attributes().0.iter().any(|it| it.name.starts_with(b"system."));
+        let marks = |it: &Entry| (without_acl(it.mode), it.user, it.group);
+        let is_the_original =
+            |it: &OwnedFd| fstat(it).is_ok_and(|stat| marks(&describe(&stat)) == marks(&entries[index]));
         is_mounted.unwrap_or(false)
-            && !cursor.open_directory(&self.catalog.path(index)).is_ok_and(|it| is_empty(&it) && !has_acl(&it))
+            && !cursor
+                .open_directory(&self.catalog.path(index))
+                .is_ok_and(|it| is_empty(&it) && !has_acl(&it) && !is_the_original(&it))
     }
 
     /// Checks the existing directories on the way from `target` to the entry `chosen`, before anything is written. One
@@ -113,6 +118,11 @@ fn is_open_to_all(directory: &Entry, wanted: u16) -> bool {
     // After its header, an ACL has 8 bytes for each user or group, of which the third holds the rights.
     let admits_all = |acl: &[u8]| acl.iter().skip(6).step_by(8).all(|&rights| u16::from(rights) & wanted == wanted);
     directory.mode & (wanted * ENTER) == wanted * ENTER && acl_of(directory).is_none_or(admits_all)
+}
+
+/// A safe mode for a directory whose ACL is not known. The group's bits may be a mask, so it keeps only what all have.
+pub(crate) fn without_acl(mode: u16) -> u16 {
+    mode & (0o7707 | (mode & 0o7) << 3)
 }
 
 fn acl_of(entry: &Entry) -> Option<&[u8]> {

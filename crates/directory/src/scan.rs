@@ -22,7 +22,7 @@ use rustix::fs::{self, AtFlags, Dir, OFlags};
 use self::levels::{Level, Listing, Unlisted, depth_first};
 use crate::{
     BackupOptions, Entry, Kind, Problem, Time,
-    boundary::{Boundary, Glimpse},
+    boundary::{Boundary, Glimpse, mount_at_a_glimpse},
     caches,
     catalog::MAX_DEPTH,
     cursor::{Cursor, open, refresh},
@@ -51,7 +51,9 @@ pub(crate) fn scan(top: &OwnedFd, options: &BackupOptions, moves: Option<&Moves>
         let stat = fs::fstat(&directory)?;
         let (attributes, failure) = Handle::Open(&directory).attributes();
         let entry = Entry { attributes, ..describe(&stat) };
-        let seen = Seen::new(&entry, &stat, mount_of(&directory, "".as_ref())?);
+        let mount = mount_of(&directory, "".as_ref())?;
+        let is_mount_point = mount_at_a_glimpse(&directory, "..".as_ref()).is_some_and(|above| above != mount);
+        let seen = Seen { is_mount_point, ..Seen::new(&entry, &stat, mount) };
         io::Result::Ok((Item { entry, seen }, failure, options.one_file_system.then(|| Boundary::of(top)).transpose()?))
     })?;
     let problems = Mutex::new(Vec::from_iter(failure.map(|why| options.missing_attributes("".as_ref(), why))));
@@ -135,8 +137,7 @@ impl Found {
     fn beyond(glimpse: &Glimpse) -> Self {
         let fs::Statx { stx_mode, stx_uid: user, stx_gid: group, stx_mtime, .. } = glimpse.0;
         let modified = Time { seconds: stx_mtime.tv_sec, nanoseconds: stx_mtime.tv_nsec };
-        // Its ACL is not read, so the group's bits may be a mask. The group keeps only what everybody has.
-        let mode = stx_mode & (0o7707 | (stx_mode & 0o7) << 3);
+        let mode = crate::privacy::without_acl(stx_mode);
         let entry = Entry { mode, user, group, modified, ..Entry::default() };
         Self { entry, seen: Seen::beyond(glimpse), covered_mount: None }
     }
@@ -219,10 +220,7 @@ impl Scan<'_> {
             let volume = || if self.options.frozen_snapshot { FROZEN } else { self.mounts.volume_of(directory) };
             let needs_proof = self.moves.is_none() && kind.keeps_true_times() && !is_btrfs_snapshot;
             let volume_group = needs_proof.then(|| self.volumes.lock().add(path, volume()));
-            // The table is read anew, since this may have been mounted during the scan.
-            let shows_backups = kind == FileSystem::Unknown
-                && path != ""
-                && Mounts::read().source_of(mount) == Some(crate::MOUNT_SOURCE);
+            let shows_backups = kind == FileSystem::Unknown && path != "" && shows_backups(mount);
             Ground { device, mount, kind, is_btrfs_snapshot, volume_group, shows_backups }
         })
     }
@@ -242,6 +240,13 @@ impl Scan<'_> {
         let stat = fs::statat(directory, name, AtFlags::SYMLINK_NOFOLLOW);
         let entry = stat.as_ref().map(describe).map_err(|&error| error);
         if excludes(entry.as_ref().is_ok_and(Entry::is_directory)) {
+            return Ok(None);
+        }
+        // Only its own user can look at such a mount.
+        if matches!(stat, Err(rustix::io::Errno::ACCESS))
+            && mount_at_a_glimpse(directory, name).is_some_and(shows_backups)
+        {
+            self.leave_empty(&path.join(name), "it is a mount of backups");
             return Ok(None);
         }
         let (mut entry, stat) = (entry?, stat?);
@@ -305,6 +310,11 @@ impl Scan<'_> {
 /// What is left out may be a mount that hangs, so this asks it nothing. `excludes` is told whether it is a directory.
 pub(crate) fn excludes_at_a_glimpse(excludes: impl Fn(bool) -> bool, directory: &OwnedFd, name: &OsStr) -> bool {
     excludes(true) && (excludes(false) || Glimpse::of(directory, name).is_ok_and(|it| it.is_some()))
+}
+
+/// The table is read anew, since this may have been mounted during the scan.
+fn shows_backups(mount: u64) -> bool {
+    Mounts::read().source_of(mount) == Some(crate::MOUNT_SOURCE)
 }
 
 type Names = Vec<Box<[u8]>>;

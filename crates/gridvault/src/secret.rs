@@ -115,10 +115,13 @@ fn text(secret: &Secret, passphrase: Option<Passphrase>) -> String {
 
 impl SecretArgs {
     /// Call this only once: the files may be pipes, and it may ask for the passphrase.
-    pub fn sealing(&self, config: &ClientConfig, in_job: bool) -> anyhow::Result<Option<Sealing>> {
+    pub async fn sealing(&self, config: &ClientConfig, grid: &GridArgs) -> anyhow::Result<Option<Sealing>> {
         let secret = match self.secret.as_ref().or(config.secret.as_ref()) {
-            _ if in_job => crate::commands::job::inputs::secret()?,
-            Some(path) => Some(self.open(path)?),
+            _ if grid.in_job => crate::commands::job::inputs::secret()?,
+            Some(path) => {
+                let (args, file) = (self.clone(), path.clone());
+                Some(crate::commands::stalls::touch(path, grid.timeout(), move || Ok(args.open(&file)?)).await?)
+            }
             None if self.passphrase_file.is_none() => None,
             None => bail!(Error::Denied("a passphrase is given, but no secret; name its file with --secret".into())),
         };
@@ -146,7 +149,7 @@ impl SecretArgs {
                 Some(path) => Some(read_passphrase(path)?),
                 None => ask(&format!("Passphrase of {}: ", path.display()))?.as_deref().map(typed).transpose()?,
             };
-            anyhow::Ok(file.open(passphrase.as_ref())?)
+            anyhow::Ok(gridvault_os::stalls::unwatched(|| file.open(passphrase.as_ref()))?)
         };
         open().map_err(|why| Error::Denied(format!("cannot use the secret in {}: {why:#}", path.display())))
     }
@@ -159,7 +162,10 @@ fn read_passphrase(path: &Path) -> anyhow::Result<Passphrase> {
 
 /// `None` if nobody is there to ask. It does not touch stdin, which may be the backup.
 fn ask(prompt: &str) -> std::io::Result<Option<String>> {
-    std::io::stderr().is_terminal().then(|| rpassword::prompt_password(prompt)).transpose()
+    std::io::stderr()
+        .is_terminal()
+        .then(|| gridvault_os::stalls::unwatched(|| rpassword::prompt_password(prompt)))
+        .transpose()
 }
 
 fn typed(text: &str) -> Result<Passphrase, BadFile> {

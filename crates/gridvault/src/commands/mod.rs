@@ -25,7 +25,7 @@ mod remove;
 mod restore;
 mod roll;
 mod sparse;
-mod stalls;
+pub mod stalls;
 mod status;
 mod steady;
 mod supernode;

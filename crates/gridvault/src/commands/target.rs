@@ -138,7 +138,7 @@ impl DomainArg {
     pub async fn connect_to_back_up(&self, grid: &GridArgs, job: Option<&Key>) -> anyhow::Result<Scope> {
         let scope = self.connect(grid).await?;
         let client = scope.client.with_own_token(scope.config.grant().map(|grant| grant.serial));
-        let sealing = match (grid.secret.sealing(&scope.config, grid.in_job), job) {
+        let sealing = match (grid.secret.sealing(&scope.config, grid).await, job) {
             (failure @ Err(_), Some(key)) => client.reporting(key, async { failure }).await?,
             (sealing, _) => sealing?,
         };

@@ -116,15 +116,15 @@ fn a_job_whose_file_is_replaced_does_not_run_twice() {
 fn no_signal_and_no_closed_output_cuts_the_last_script_short() {
     let grid = Grid::up("--nodes 12");
     let text = "run = ['put', 'db', '--', 'sh', '-c', 'touch begun; exec sleep 600']
-        after = 'echo starting; echo starting >&2; touch cleaning; until test -e go; do sleep 0.1; done; touch cleaned'";
+        after = 'touch cleaning; until test -e go; do sleep 0.1; done; seq 100000; touch cleaned'";
     fs::write(grid.path("job.toml"), text).unwrap();
     let mut job = grid.command("job job.toml").logging_to(fs::File::create(grid.path("said")).unwrap()).spawn();
     wait_until("it has begun", || grid.path("begun").exists());
-    drop(job.stdout.take());
-    send(job.id(), Signal::SIGTERM);
+    send(job.id(), Signal::SIGQUIT);
     wait_until("the last script runs", || grid.path("cleaning").exists());
     send(job.id(), Signal::SIGTERM);
     wait_until("it has heard", || fs::read_to_string(grid.path("said")).unwrap().contains("`after`"));
+    drop(job.stdout.take());
     fs::write(grid.path("go"), "").unwrap();
     assert!(!job.wait().unwrap().success() && grid.path("cleaned").exists());
 }
@@ -148,4 +148,17 @@ fn a_secret_that_cannot_be_opened_and_a_mistake_in_a_job_are_reported() {
         gridvault job d.toml || echo $?
         gridvault overdue --all | grep -w failed | grep -cE 'the secret|a mistake'"#;
     assert_prints(script, "77 77 77 1 4");
+}
+
+#[test]
+fn a_step_is_stopped_with_the_process_groups_that_it_has_made() {
+    let grid = Grid::up("--nodes 12");
+    let text = r#"before = "timeout 600 flock held sh -c 'touch begun; exec sleep 600'; true"
+        run = ["put", "db", "--", "echo", "1"]
+        after = "flock -n held touch alone""#;
+    fs::write(grid.path("job.toml"), text).unwrap();
+    let mut job = grid.command("job job.toml").spawn();
+    wait_until("it has begun", || grid.path("begun").exists());
+    send(job.id(), Signal::SIGTERM);
+    assert!(!job.wait().unwrap().success() && grid.path("alone").exists());
 }

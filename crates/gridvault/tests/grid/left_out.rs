@@ -117,8 +117,9 @@ fn a_source_or_a_cache_under_a_mount_that_hangs_is_given_up() {
         for line in 'put key nas/home/file' 'backup key nas/home --exclude tmp' 'backup key remote --exclude-from nas/list'; do
             timeout -s KILL 120 gridvault --timeout 3s $line 2>said || echo $?; grep -oP '\S+(?= has not answered)' said
         done
+        timeout -s KILL 120 gridvault --timeout 3s --secret nas/secret put key file || echo $?
         XDG_CACHE_HOME=$PWD/nas/cache timeout -s KILL 120 gridvault --timeout 15s put key file; gridvault get key"#;
-    assert_prints(script, r#"1 "nas/home/file" 1 "nas/home" 1 "nas/list" data"#);
+    assert_prints(script, r#"1 "nas/home/file" 1 "nas/home" 1 "nas/list" 1 data"#);
 }
 
 #[test]
@@ -129,6 +130,7 @@ fn a_mount_of_backups_is_left_out_unless_it_is_what_is_backed_up() {
         gridvault --secret secret mount home/old & server=$!; trap "kill $server" EXIT
         until mountpoint -q home/old; do kill -0 $server; sleep 0.1; done
         gridvault backup home home; gridvault restore home out; find out -type f
+        install -m 644 $GRIDVAULT_CONFIG user.toml; cp $(which gridvault) .; as_user ./gridvault --config user.toml backup own home
         gridvault backup copy home/old/pay; gridvault restore copy - 1/roll
         trap - EXIT; umount home/old; gridvault backup home home"#;
     assert_prints(script, "out/notes salaries");

@@ -151,7 +151,7 @@ fn a_domain_that_requires_a_secret_takes_no_plain_byte() {
 fn a_plain_backup_does_not_follow_a_sealed_one_unless_that_is_meant() {
     let script = r#"
         gridvault secret create secret; mkdir in; echo 1 >in/file
-        for nights in 'a a a' 'b/2027-01-03 b/2027-01-04 b/2027-01-05' 'c/2027-01-03_0317 c/2027-01-04_0400 c/2027-01-05_0100'; do
+        for nights in 'a a a' 'b/2027-01-03 b/2027-01-04 b/2027-01-05' 'c/2027-01-03_03-17 c/2027-01-04_04-00 c/2027-01-05_01-00'; do
             read -r first second third <<<$nights
             gridvault --secret secret put $first in/file
             gridvault put $second -- touch ran || echo $?; gridvault backup $second in || echo $?; test ! -e ran

@@ -231,13 +231,13 @@ fn a_mount_is_missed_whatever_has_become_of_its_folder() {
 fn a_mount_is_missed_under_keys_with_a_time_of_day_until_that_is_accepted_once() {
     let script = r#"
         mkdir -p srv/data; touch srv/motd
-        for form in %F %F_%H-%M-%S %F_%H%M %F_%H-%M %s; do
+        for form in %F %F_%H-%M-%S %F_%H%M %F_%H-%M %F/%H%M %s; do
             host=$((host + 1)); key() { date -ud @$((1799760600 + $1 * 80000)) +web$host/$form; }
             mount -t tmpfs none srv/data; head -c 5M /dev/urandom >srv/data/db; gridvault backup $(key 1) srv; umount srv/data
             gridvault backup $(key 2) srv || echo $?
             gridvault backup $(key 3) srv --allow-empty; gridvault backup $(key 4) srv
         done"#;
-    assert_prints(script, "1 1 1 1 1");
+    assert_prints(script, "1 1 1 1 1 1");
 }
 
 #[test]
@@ -295,4 +295,15 @@ fn while_a_supernode_is_down_backups_go_round_their_last_versions_and_hide_no_mi
     let night = format!("export GRIDVAULT_CONFIG=one.toml{script}; each night");
     let outcome = grid.shell_with_mounts(&night).unwrap().succeeds();
     assert!(outcome.stdout.is_empty(), "{}", outcome.text());
+}
+
+#[test]
+fn a_mount_is_missed_if_it_is_the_top_or_has_nothing_but_folders() {
+    let script = r#"
+        mkdir -p data srv/data; touch data/NOT_MOUNTED srv/motd
+        for folder in data srv/data; do mount -t tmpfs none $folder; echo kept >$folder/db; done
+        gridvault backup data data; gridvault backup srv srv; umount data; rm srv/data/db; mkdir srv/data/lost+found
+        for key in data srv; do gridvault backup $key $key --replace || echo $?; done
+        gridvault restore data - db --version 1; gridvault restore srv - data/db --version 1"#;
+    assert_prints(script, "1 1 kept kept");
 }

@@ -50,19 +50,19 @@ impl HintLimiter {
     }
 }
 
-fn stem_for_unfinished(timeless: &[Address]) -> Option<Address> {
-    timeless.first().map(|stem| Address(stem.0.map(|byte| !byte)))
+fn stem_for_unfinished(series: Option<Address>, timeless: &[Address]) -> Option<Address> {
+    series.or(timeless.first().copied()).map(|stem| Address(stem.0.map(|byte| !byte)))
 }
 
 /// Call this only once the root is written, so that failed backups do not displace the hint of the last good one.
 pub async fn add_hints(router: &Router, limiter: &HintLimiter, by: &Arc<Grant>, root: &Root) {
-    let Stems { timeless, numberless } = Stems::of(root.domain, &root.key);
+    let Stems { timeless, numberless, series } = Stems::of(root.domain, &root.key);
     let add = async |stem| {
         let request = |leader| AddHint { leader, by: by.clone(), stem, key: root.key.clone(), time_ms: root.time_ms };
         drop(timeout(ADD_TIMEOUT, router.retries().run(|| router.ask_leader_of(stem, request))).await);
     };
     let stems = if root.is_unfinished() {
-        Vec::from_iter(stem_for_unfinished(&timeless))
+        Vec::from_iter(stem_for_unfinished(series, &timeless))
     } else {
         timeless.into_iter().chain(numberless.into_iter().filter(|stem| limiter.allows(*stem))).collect()
     };
@@ -73,9 +73,9 @@ pub async fn add_hints(router: &Router, limiter: &HintLimiter, by: &Arc<Grant>, 
 pub async fn find(router: &Router, grant: &Grant, key: &Key) -> Result<Vec<Root>> {
     // An administrator sees every domain, but can build only on blocks of the one that it writes to.
     let by = Arc::new(grant.clone().within(grant.domain)?);
-    let Stems { timeless, numberless } = Stems::of(by.domain, key);
+    let Stems { timeless, numberless, series } = Stems::of(by.domain, key);
     let search = Search { router, by, key, deadline: Instant::now() + FIND_TIMEOUT };
-    let earlier = timeout_at(search.deadline, search.unfinished_under(stem_for_unfinished(&timeless)));
+    let earlier = timeout_at(search.deadline, search.unfinished_under(stem_for_unfinished(series, &timeless)));
     let unfinished = timeout_at(search.deadline, search.unfinished(key));
     let (own, mut bases, unfinished, earlier) =
         join4(search.newest(key), search.under_each(timeless), unfinished, earlier).await;
@@ -120,7 +120,8 @@ impl Search<'_> {
     /// The newest version of the first key under the stem that has one, apart from the key that is being written.
     async fn under(&self, stem: Address) -> Option<Root> {
         for key in self.other_keys_under(stem).await {
-            if let Ok(Some(root)) = self.newest(&key).await {
+            // An older key must not pass for the last because that one cannot be looked up.
+            if let Some(root) = self.newest(&key).await.ok()? {
                 return Some(root);
             }
         }

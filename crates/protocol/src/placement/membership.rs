@@ -231,7 +231,7 @@ pub fn drain_if_there_is_room(map: &mut Map, health_view: &HealthView, name: &st
     let mut after = map.clone();
     drain(&mut after, name)?;
     let left = after.nodes.iter().filter(|(node, it)| it.membership == Membership::Active && health_view.is_up(**node));
-    if left.count() < SLOTS && after.nodes != map.nodes {
+    if health_view.is_up(named(map, name)?) && left.count() < SLOTS && after.nodes != map.nodes {
         return Err(Refusal::TooFewLeft(name.into()));
     }
     if stranded_slots(&after, health_view) > stranded_slots(map, health_view) {

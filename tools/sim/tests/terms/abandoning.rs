@@ -512,8 +512,7 @@ fn the_preview_names_hundreds_of_keys_to_the_last() {
     let keys = (0..).map(|number| format!("key-{number}"));
     let keys = keys.filter(|key| prefix.homes().contains(&key.parse::<gridvault_api::Key>().unwrap().address().home()));
     keys.take(600).for_each(|key| drop(grid.back_up(&key, &"data".into())));
-    grid.destroy(&grid.peers()[..6]);
-    grid.wait(Duration::from_secs(60));
+    lose(&grid, 6);
     let preview = AdminCommand::PreviewAbandon { prefix: prefix.to_string() };
     let reply = order(&grid, &Grant::founder(), preview);
     let Ok(AdminReply::WouldAbandon(cost)) = reply else { panic!("{reply:?}") };

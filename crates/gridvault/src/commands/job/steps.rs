@@ -1,18 +1,15 @@
 //! Runs a job's scripts and its backup, each as a process of its own, and ends them early.
 
 use std::{
+    collections::HashSet,
     ffi::OsString,
     io,
-    os::fd::AsFd,
     process::{ExitStatus, Stdio},
     time::Duration,
 };
 
 use anyhow::{Context, anyhow, ensure};
-use rustix::{
-    event::{PollFd, PollFlags, Timespec, poll},
-    process::{Pid, Signal, kill_process_group, test_kill_process_group},
-};
+use rustix::process::{Pid, Signal, kill_process_group};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     process::{Child, ChildStderr, Command},
@@ -38,7 +35,7 @@ const LAST_WORDS_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn first_script(text: Option<&str>, stop: &mut Stop) -> anyhow::Result<()> {
     let Some(text) = text else { return Ok(()) };
-    let status = stop.wait_for(start_script(text)?).await?;
+    let status = stop.wait_for(start(&mut bash(text))?).await?;
     ensure!(status.success(), status);
     Ok(())
 }
@@ -46,7 +43,8 @@ pub async fn first_script(text: Option<&str>, stop: &mut Stop) -> anyhow::Result
 /// Nothing stops this one, since it undoes what the first has done.
 pub async fn last_script(text: Option<&str>, stop: &mut Stop) -> anyhow::Result<()> {
     let Some(text) = text else { return Ok(()) };
-    let mut script = start_script(text)?;
+    let ((mut one, stdout), (mut other, stderr)) = (relay(io::stdout())?, relay(io::stderr())?);
+    let mut script = start(bash(text).stdout(stdout).stderr(stderr))?;
     let id = script.id().unwrap_or_default();
     let status = loop {
         tokio::select! {
@@ -55,23 +53,24 @@ pub async fn last_script(text: Option<&str>, stop: &mut Stop) -> anyhow::Result<
             () = stop.signalled() => note(format_args!("Waiting for `after` to finish, as process {id}")),
         }
     };
+    let _ = timeout(LAST_WORDS_TIMEOUT, futures::future::join(one.wait(), other.wait())).await;
     ensure!(status.success(), status);
     Ok(())
 }
 
-fn start_script(text: &str) -> io::Result<Child> {
+fn bash(script: &str) -> Command {
     let mut bash = Command::new("bash");
     // Without `pipefail`, a dump that fails into `gzip` would count as a success.
-    bash.args(["-eo", "pipefail", "-c", text]).stdin(Stdio::null());
-    start(bash.stdout(unless_closed(io::stdout())).stderr(unless_closed(io::stderr())))
+    bash.args(["-eo", "pipefail", "-c", script]).stdin(Stdio::null());
+    bash
 }
 
-/// Once its terminal or its reader has gone, a script would end at its first `echo`.
-fn unless_closed(output: impl AsFd) -> Stdio {
-    match poll(&mut [PollFd::new(&output, PollFlags::empty())], Some(&Timespec::default())) {
-        Ok(1) => Stdio::null(),
-        _ => Stdio::inherit(),
-    }
+/// A way to `output` that stays open once its terminal or its reader has gone, when a script would end at its next `echo`.
+/// It outlives the job if need be, since a service that the script starts may write to it.
+fn relay(output: impl Into<Stdio>) -> io::Result<(Child, io::PipeWriter)> {
+    let ((reader, writer), mut relay) = (io::pipe()?, bash("cat || exec cat >/dev/null"));
+    in_a_new_session(relay.as_std_mut());
+    Ok((relay.stdin(reader).stdout(output).stderr(Stdio::null()).spawn()?, writer))
 }
 
 /// `inputs` are what the backup reads from its stdin, in place of its configuration and its secret.
@@ -110,6 +109,16 @@ fn start(command: &mut Command) -> io::Result<Child> {
     command.spawn()
 }
 
+/// A program such as `timeout` makes a process group of its own, but stays in its step's session.
+fn groups_in(session: i32) -> HashSet<Pid> {
+    use nix::unistd::{getpgid, getsid};
+    let group = |process: std::fs::DirEntry| {
+        let id = Some(nix::unistd::Pid::from_raw(process.file_name().to_str()?.parse().ok()?));
+        Pid::from_raw(getpgid(id).ok()?.as_raw()).filter(|_| getsid(id).is_ok_and(|it| it.as_raw() == session))
+    };
+    std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(group).collect()
+}
+
 /// What ends a step early.
 pub struct Stop {
     signals: Vec<unix::Signal>,
@@ -118,7 +127,7 @@ pub struct Stop {
 
 impl Stop {
     pub fn new(after: Option<Span>) -> io::Result<Self> {
-        let kinds = [SignalKind::interrupt(), SignalKind::terminate()].into_iter();
+        let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::quit()].into_iter();
         let signals = kinds.chain((!ignores_hangup()).then(SignalKind::hangup)).map(unix::signal);
         let deadline = after.and_then(|after| Instant::now().checked_add(after.duration()));
         Ok(Self { signals: signals.collect::<io::Result<_>>()?, deadline })
@@ -129,7 +138,7 @@ impl Stop {
     }
 
     async fn wait_for(&mut self, mut step: Child) -> anyhow::Result<ExitStatus> {
-        let group = step.id().and_then(|id| Pid::from_raw(id as i32)).context("it has no process id")?;
+        let session = step.id().context("it has no process id")? as i32;
         let deadline = self.deadline;
         let why = tokio::select! {
             biased;
@@ -138,10 +147,10 @@ impl Stop {
             () = sleep_until(deadline.unwrap_or(Instant::now())), if deadline.is_some() => "it has run into `stop_after`",
         };
         for signal in [Signal::TERM, Signal::KILL] {
-            let _ = kill_process_group(group, signal);
+            groups_in(session).into_iter().for_each(|group| _ = kill_process_group(group, signal));
             let all_have_ended = async {
                 let _ = step.wait().await;
-                while test_kill_process_group(group).is_ok() {
+                while !groups_in(session).is_empty() {
                     sleep(Duration::from_millis(50)).await;
                 }
             };
