@@ -16,6 +16,8 @@ as `_03-17`. `--require-secret` has no such gap.
 
 **Test.** `a_plain_backup_does_not_follow_a_sealed_one_unless_that_is_meant`.
 
-**An independent test of the fix** showed both gaps. A stem for the series closes the second. The first is open: the
-client cannot tell a search that has failed from one that has found nothing, and refusing both would stop every small
-dated backup while any supernode is down. The grid's answer needs a field for that.
+**An independent test of the fix** showed both gaps. A stem for the series closes the second. For the first, a backup
+that is offered nothing while a supernode is down goes by the newest night that is in reach, and exits 75 if there is
+none. That costs new dated series their plain backups during such an outage. Waiting for a whole listing would have
+stopped every small dated backup. What is left: all sealed nights are out of reach and an older plain one is not, or
+0.2.0 stored a small sealed night, which has no hint.

@@ -3,9 +3,9 @@
 use std::future::ready;
 
 use futures::TryStreamExt;
-use gridvault_api::{Key, Root};
+use gridvault_api::{self as api, Key, ListRequest, Root};
 
-use crate::{Client, Result, session::Session};
+use crate::{Client, Error, Result, session::Session};
 
 impl Client {
     /// Whether `root` is most likely a version of the same source as `key`. What looks like a time of day may be a host's
@@ -18,10 +18,18 @@ impl Client {
     /// All versions of that series in this client's own domain, the newest first. For a key with a date, every supernode
     /// is asked.
     pub async fn series(&self, key: &Key) -> Result<Vec<Root>> {
+        self.list_series(key, false).await
+    }
+
+    /// If `partial`, it leaves out the earlier nights whose supernodes are down.
+    async fn list_series(&self, key: &Key, partial: bool) -> Result<Vec<Root>> {
+        let request = ListRequest { all_versions: true, is_patient: true, partial, ..ListRequest::default() };
         let domain = Session::new(self).grid_info().await?.domain;
         let belongs = |root: &Root| ready(root.domain == domain && self.is_of_series(key, root));
         let mut series: Vec<Root> = match key.before_moment() {
-            Some(prefix) => self.list_patiently(prefix, true).try_filter(belongs).try_collect().await?,
+            Some(prefix) => {
+                self.pages(ListRequest { prefix: prefix.into(), ..request }).try_filter(belongs).try_collect().await?
+            }
             None => self.list_one(key, true).try_filter(belongs).try_collect().await?,
         };
         let is_one_key = series.iter().all(|root| root.key == *key);
@@ -35,8 +43,20 @@ impl Client {
         if key.before_moment().is_none() {
             return Ok(self.newest_own(key).await?.filter(is_sealed));
         }
-        // Every sealed version is offered as a base, but a small plain one that has followed it is not.
-        let may_be = self.bases(key).await?.iter().any(|root| is_sealed(root) && self.is_of_series(key, root));
-        Ok(if may_be { self.series(key).await?.into_iter().next().filter(is_sealed) } else { None })
+        let mut offered = self.bases(key).await?;
+        offered.retain(|root| self.is_of_series(key, root));
+        let is_outage = !Session::new(self).faults().await?.down.is_empty();
+        // Every sealed version is offered as a base, unless it is out of reach. A small plain one that has followed it is not.
+        if !(offered.iter().any(is_sealed) || is_outage && offered.is_empty()) {
+            return Ok(None);
+        }
+        match self.list_series(key, is_outage).await?.into_iter().next() {
+            None if is_outage => Err(Error::TimedOut(api::Error::Unavailable(
+                "a supernode is down, and no earlier night is in reach to show that this one needs no secret; if it needs \
+                 none, pass --unsealed"
+                    .into(),
+            ))),
+            newest => Ok(newest.filter(is_sealed)),
+        }
     }
 }

@@ -264,6 +264,7 @@ fn while_a_supernode_is_down_backups_go_round_their_last_versions_and_hide_no_mi
         prepare() {
             mkdir -p srv$1/data dir$1; touch srv$1/motd; mount -t tmpfs none srv$1/data; echo $1 >srv$1/data/db
             gridvault backup srv$1/x srv$1; umount srv$1/data
+            gridvault secret create secret$1; gridvault put db$1/2027-01-03 --secret secret$1 -- echo $1
             head -c 6M /dev/urandom | split -b 40000 - dir$1/s; gridvault backup dir$1/x dir$1 --replace; rm dir$1/s?a
             head -c 8M /dev/urandom >raw$1; qemu-img convert -O qcow2 raw$1 disk$1; disk $1
             seq -f 'write -P 7 %.0f 512' 0 61440 8000000 | qemu-io -t unsafe disk$1 >/dev/null; disk $1
@@ -271,6 +272,7 @@ fn while_a_supernode_is_down_backups_go_round_their_last_versions_and_hide_no_mi
         # Only a key whose own supernode is down may have to wait.
         is_down() { ! gridvault put $1 --timeout 5s -- echo probe; }
         night() {
+            { ! gridvault put db$1/2027-01-04 --timeout 30s -- echo $1 || echo "db$1 has dropped its secret"; } &
             { ! gridvault backup srv$1/x srv$1 --replace --timeout 30s || echo "srv$1 has hidden its mount"; } &
             { gridvault backup dir$1/x dir$1 --replace --timeout 30s || is_down dir$1/x || echo "dir$1 has waited"; } &
             disk $1 --timeout 30s || is_down disk$1/x || echo "disk$1 has waited"; wait

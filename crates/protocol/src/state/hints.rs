@@ -161,7 +161,7 @@ mod tests {
         let dates = ["2026-12-30", "2026-12-31", "2027-01-01", "2027-01-02"];
         for (night, date) in dates.into_iter().enumerate() {
             for host in 0..12_000 {
-                let Stems { timeless, numberless } = Stems::of(Domain::SHARED, &key(host, date));
+                let Stems { timeless, numberless, .. } = Stems::of(Domain::SHARED, &key(host, date));
                 let last_night = night.checked_sub(1).map(|night| key(host, dates[night]));
                 assert_eq!(hints.find(&by, timeless[0]).first(), last_night.as_ref());
                 time_ms += 1;
