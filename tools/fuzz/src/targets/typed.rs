@@ -21,7 +21,7 @@ pub fn run(input: &[u8]) {
     if one.differs_only_in_date(&other) {
         assert_eq!(one.job_name(), other.job_name());
     }
-    if one.differs_only_in_moment(&other) {
+    if one.differs_only_in_date(&other) || one.differs_only_in_moment(&other) {
         assert_eq!(one.before_moment(), other.before_moment());
     }
 }

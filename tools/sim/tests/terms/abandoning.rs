@@ -507,8 +507,7 @@ fn r22_a_full_quota_keeps_no_version_from_being_healed() {
 
 #[test]
 fn the_preview_names_hundreds_of_keys_to_the_last() {
-    let grid = SimGrid::new(1, Shape::default());
-    let prefix = grid.supernode().prefix;
+    let (grid, prefix) = (two_supernodes(7), first());
     let keys = (0..).map(|number| format!("key-{number}"));
     let keys = keys.filter(|key| prefix.homes().contains(&key.parse::<gridvault_api::Key>().unwrap().address().home()));
     keys.take(600).for_each(|key| drop(grid.back_up(&key, &"data".into())));
