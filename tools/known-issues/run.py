@@ -1,7 +1,7 @@
-"""Runs the reproductions that docs/known-issues.md links to. Start it through scripts/check/known-issues.
+"""Runs the reproductions that the README's known issues link to. Start it through scripts/check/known-issues.
 
-A script here exits with 1 while its bug is there, 0 once it is gone, and 2 if it could not set up. A scenario in the
-simulator's `known_issues` is an ignored test, which fails while its bug is there.
+A script here exits with 1 while its bug is there, 0 once it is gone, and 2 if it could not set up. A Rust test that is
+ignored as a "known issue" fails while its bug is there.
 """
 
 import json
@@ -15,38 +15,45 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-SCRIPTS, SCENARIOS = Path("tools/known-issues"), Path("tools/sim/tests/known_issues")
-SHARED_CODE = {"run.py", "grid.py", "lib.sh", "main.rs"}
-EACH_SECONDS, ALL_SECONDS = 600, 900
+SCRIPTS = Path("tools/known-issues")
+SHARED_CODE = {"run.py", "grid.py", "lib.sh"}
+EACH_SECONDS, ALL_SECONDS = 600, 1800
 # With namespaces of its own, a script takes its processes and mounts along however it ends.
 CONFINED = ["unshare", "--net", "--pid", "--fork", "--mount-proc", "--kill-child", "sh", "-c", 'ip link set lo up && "$0"; exit']
 
 
-def listed():
-    page = Path("docs/known-issues.md").read_text()
-    return [Path(link) for link in re.findall(rf"\]\(\.\./((?:{SCRIPTS}|{SCENARIOS})/[^)]+\.(?:sh|py|rs))\)", page)]
+def find_cases():
+    """Each script, and each ignored test as its file and then its name."""
+    scripts = [path for path in SCRIPTS.rglob("*.*") if path.suffix in (".sh", ".py") and path.name not in SHARED_CODE]
+    ignored = re.compile(r'#\[ignore = "[^"]*known issue.*?\bfn (\w+)', re.DOTALL)
+    sources = map(Path, subprocess.check_output(["git", "ls-files", "*.rs"], text=True).split())
+    return sorted(scripts + [path / name for path in sources for name in ignored.findall(path.read_text())])
+
+
+def file_of(case):
+    return case if case.suffix else case.parent
 
 
 def build():
-    """Returns the paths of the programs, by name. They are those of scripts/test, so that nothing is built twice."""
+    """Returns the program's path. It is that of scripts/test, so that nothing is built twice."""
     command = "cargo test --workspace --locked --quiet --no-run --message-format json-render-diagnostics".split()
     built = map(json.loads, subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout.splitlines())
-    is_wanted = lambda it: it.get("executable") and it["profile"]["test"] == (it["target"]["kind"] == ["test"])
-    return {it["target"]["name"]: it["executable"] for it in built if is_wanted(it)}
+    programs = (it for it in built if it.get("executable") and not it["profile"]["test"])
+    return next(it["executable"] for it in programs if it["target"]["name"] == "gridvault")
 
 
 def try_out(case):
     """Returns the outcome, and a line that says more."""
     seconds = min(EACH_SECONDS, deadline - time.monotonic())
-    if case.suffix == ".rs":
-        command, failure = [programs["known_issues"], "--ignored", f"{case.stem}::"], 101
+    if not case.suffix:
+        command, failure = [*"cargo nextest run --workspace --locked --run-ignored only".split(), case.name], 100
     elif subprocess.run([*CONFINED, "true"], capture_output=True).returncode == 0:
         command, failure = [*CONFINED, case.resolve()], 1
     else:
         return "not run", "it needs root"
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder, tempfile.TemporaryFile() as log:
         os.chmod(folder, 0o755)
-        env = os.environ | {"GRIDVAULT_BIN": programs["gridvault"], "TMPDIR": folder, "PYTHONDONTWRITEBYTECODE": "1"}
+        env = os.environ | {"GRIDVAULT_BIN": program, "TMPDIR": folder, "PYTHONDONTWRITEBYTECODE": "1"}
         try:
             status = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=env, timeout=seconds)
         except subprocess.TimeoutExpired:
@@ -64,15 +71,14 @@ def report(case):
     return outcome
 
 
-cases = listed()
-present = {path for top in (SCRIPTS, SCENARIOS) for path in top.rglob("*.*") if path.suffix in (".sh", ".py", ".rs")}
-if unlisted := sorted(str(path) for path in present - set(cases) if path.name not in SHARED_CODE):
-    sys.exit(f"docs/known-issues.md lacks {', '.join(unlisted)}")
+cases = find_cases()
+if unlisted := sorted({str(file_of(case)) for case in cases if f"({file_of(case)})" not in Path("README.md").read_text()}):
+    sys.exit(f"The README's known issues lack {', '.join(unlisted)}")
 names = {name.replace("_", "-") for name in sys.argv[1:]}
 if unknown := names - {case.stem.replace("_", "-") for case in cases}:
     sys.exit(f"There is no known issue named {', '.join(sorted(unknown))}")
 cases = [case for case in cases if not names or case.stem.replace("_", "-") in names]
-programs = build()
+program = build()
 deadline = time.monotonic() + ALL_SECONDS
 with ThreadPoolExecutor(max(1, os.cpu_count() // 4)) as pool:
     counts = Counter(pool.map(report, cases))
