@@ -20,7 +20,8 @@ struct Mirror<'a> {
     second: &'a Site,
     dice: &'a Dice,
     has_a_policy: bool,
-    deleted_at_source: BTreeSet<VersionId>,
+    /// What the source has had, in a past that no rollback has undone. It has deleted those of them that it lacks.
+    had: BTreeSet<VersionId>,
     /// By its policy or its operator.
     deleted_at_target: BTreeSet<VersionId>,
 }
@@ -36,8 +37,8 @@ impl Sites {
                     site.keep_last(series, dice.within(1..=3)).await;
                 }
             }
-            let (deleted_at_source, deleted_at_target) = Default::default();
-            let mut mirror = Mirror { first, second, dice, has_a_policy, deleted_at_source, deleted_at_target };
+            let (had, deleted_at_target) = Default::default();
+            let mut mirror = Mirror { first, second, dice, has_a_policy, had, deleted_at_target };
             mirror.live().await;
             mirror.check_the_end().await;
         });
@@ -51,23 +52,27 @@ impl Mirror<'_> {
         for _ in 0..STEPS {
             match dice.within(0..=19) {
                 0..=5 => self.night().await,
-                6..=8 => self.deleted_at_source.extend(delete_one(first, dice).await),
+                6..=8 => drop(delete_one(first, dice).await),
                 9 => self.deleted_at_target.extend(delete_one(second, dice).await),
                 10..=13 => drop(self.sync(dice.chance(0.8), dice.chance(0.5)).await),
                 14 => {
                     let before = ids(&first.versions().await);
                     let options = SyncOptions { deletions: true, returns: dice.chance(0.5), ..SyncOptions::default() };
                     second.sync_to(first, &options).await.expect("a sync back");
-                    assert!(ids(&first.versions().await).is_superset(&before), "a sync back has deleted an original");
+                    let after = ids(&first.versions().await);
+                    assert!(after.is_superset(&before), "a sync back has deleted an original");
+                    self.had.extend(after);
                 }
                 15..=16 => {
-                    let (here, there) = join(expire(first), expire(second)).await;
-                    self.deleted_at_source.extend(here);
+                    let ((), there) = join(first.outlast_probation(), expire(second)).await;
                     self.deleted_at_target.extend(there);
                 }
                 _ => match past.take() {
-                    Some(past) => first.roll_back(past).await,
-                    None => past = Some(first.snapshot().await),
+                    Some((past, had)) => {
+                        first.roll_back(past).await;
+                        self.had = had;
+                    }
+                    None => past = Some((first.snapshot().await, self.had.clone())),
                 },
             }
         }
@@ -77,10 +82,10 @@ impl Mirror<'_> {
     async fn night(&mut self) {
         let name = if self.dice.chance(0.5) { "db".into() } else { format!("nightly/{}", self.dice.within(0..=999)) };
         let new = self.first.add_version(&name).await;
+        self.had.insert(new.id);
         let replaces = self.dice.chance(0.3);
         for old in self.first.versions().await {
             if replaces && old.id != new.id && series_of(&old) == series_of(&new) {
-                self.deleted_at_source.insert(old.id);
                 self.first.delete(&old).await;
             }
         }
@@ -102,7 +107,7 @@ impl Mirror<'_> {
         // The requests of a sync that was killed arrive.
         sleep(Duration::from_secs(2)).await;
         let after = second.versions().await;
-        let lost = &(&ids(&before) - &ids(&after)) - &self.deleted_at_source;
+        let lost = &(&ids(&before) - &ids(&after)) - &(&self.had - &ids(&first.versions().await));
         assert!(lost.is_empty(), "nobody has deleted the originals of {lost:?}");
         for series in SERIES {
             let has = |roots: &[Root]| roots.iter().any(|root| series_of(root) == series);
