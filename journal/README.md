@@ -693,6 +693,8 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2073 [A node that is kept out for its name says that it is ready](2073-a-node-that-is-kept-out-is-ready.md)
 - 2074 [A drain counts on a dead node](2074-a-drain-counts-on-a-dead-node.md)
 - 2075 [`abandon` names only 500 lost keys](2075-abandon-names-only-500-keys.md)
+- 2160 [Stopped jobs were forgotten](2160-stopped-jobs-were-forgotten.md)
+- 2161 [A resumed backup hid that it was all new](2161-a-resumed-backup-hid-that-it-was-all-new.md)
 
 ## Bugs: the tests themselves
 

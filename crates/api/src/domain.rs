@@ -151,14 +151,9 @@ impl DomainSettings {
     }
 
     /// The keys that retention takes for one series are one job too, however they are named.
-    pub fn joint_job_name(&self, name: &str) -> String {
-        match self.policies.iter().rfind(|(prefix, _)| crate::is_under(name, prefix)) {
-            Some((prefix, policy)) if policy.together && prefix.ends_with(char::is_alphanumeric) => {
-                format!("{prefix}/*")
-            }
-            Some((prefix, policy)) if policy.together => format!("{prefix}*"),
-            _ => name.into(),
-        }
+    pub fn joint_job_name(&self, name: &str) -> Option<String> {
+        let (prefix, policy) = self.policies.iter().rfind(|(prefix, _)| crate::is_under(name, prefix))?;
+        policy.together.then(|| format!("{prefix}{}*", if prefix.ends_with(char::is_alphanumeric) { "/" } else { "" }))
     }
 
     /// The change in full, given that these settings have come of it.

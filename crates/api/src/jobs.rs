@@ -67,6 +67,9 @@ pub struct Job {
     pub key: Option<String>,
     /// What all its keys begin with.
     pub prefix: String,
+    /// Whether a policy makes one job of all keys under that prefix.
+    #[serde(default)]
+    pub is_joint: bool,
     pub every_seconds: Option<u64>,
     /// Whether it has gone for longer than that without a complete backup. It may be running or have failed as well.
     pub overdue: bool,

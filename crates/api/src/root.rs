@@ -192,6 +192,14 @@ impl Root {
         self.token == token && !self.is_copy()
     }
 
+    /// The name of its [job](crate::Job), unless a policy joins its key with others.
+    pub fn job_name(&self) -> String {
+        match (self.facts.kind, self.key.as_str().split_once('/')) {
+            (Kind::Object | Kind::NullObject, Some((bucket, _))) => format!("{bucket}/*"),
+            _ => self.key.job_name(),
+        }
+    }
+
     pub fn is_unfinished(&self) -> bool {
         self.facts.completeness == Completeness::Unfinished
     }

@@ -8,6 +8,8 @@ use parking_lot::Mutex;
 /// The counters of one put or verification, for others to watch while it runs.
 #[derive(Debug, Default)]
 pub struct Progress {
+    /// What was new in the interrupted runs that this one goes on from.
+    new_before: Counter,
     pub(crate) read: Counter,
     pub(crate) hashed: Counter,
     pub(crate) sealed: Counter,
@@ -24,6 +26,16 @@ pub struct Progress {
 }
 
 impl Progress {
+    /// Notes that the backup goes on from this unfinished root.
+    pub(crate) fn resume(&self, root: &gridvault_api::Root) {
+        self.new_before.add(root.bytes / 100 * u64::from(root.facts.new_percent.unwrap_or(0).min(100)));
+    }
+
+    /// How much of so many bytes this backup and its interrupted runs have brought to the grid.
+    pub(crate) fn new_percent_of(&self, bytes: u64) -> u8 {
+        (self.new_bytes().saturating_add(self.new_before.get()).saturating_mul(100) / bytes.max(1)).min(100) as u8
+    }
+
     /// Has the version stored as distrusted, so that it takes the place of no good one. A source calls this before it
     /// ends.
     pub fn distrust(&self, why: Doubt) {

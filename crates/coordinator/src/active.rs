@@ -273,7 +273,7 @@ impl Active {
         let health_view = watch.health_view(&map);
         self.schedule.hasten_if(&map, || shared.books.take_wish_for_collection());
         self.schedule.draft(&mut map, &health_view, &watch, now_ms);
-        placement::drop_salvaged_tokens(&mut map, &health_view);
+        placement::drop_salvaged(&mut map, &health_view);
         // Review losses twice: before changing terms, while their surveys still count, and after, for the new slots.
         self.losses.review(&map, &health_view);
         self.terms.draft(&mut map, &health_view, &watch);

@@ -16,13 +16,15 @@ use crate::{
     map::{Position, Supernode, Term},
     prefix::Prefix,
     round::{Orphans, Recounting},
-    state::{ADMIN_ADDRESS, Tokens},
+    state::{ADMIN_ADDRESS, JobChange, Tokens},
 };
 
 /// For how long blocks are kept that no root reaches after an abandonment. Disks that return and `sync` need them.
 pub const KEEP_ORPHANS: Duration = Duration::from_secs(30 * 24 * 3600);
 /// A receipt of epoch *e* can be used until *e + 1*, and what was written with it is counted by the round of *e + 2*.
 const RECEIPTS_COUNTED_AFTER: u64 = 2;
+/// What salvaged schedules and jobs may take in the map: some 20,000 of the former, or 2,000 of the latter.
+const MAX_SALVAGED_JOB_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Abandonment {
@@ -54,6 +56,18 @@ pub struct Abandonments {
     orphans_freed_in: Option<Epoch>,
     /// The tokens and domains that have been salvaged, until the new chain has them.
     pub(crate) tokens: Option<Tokens>,
+    /// The schedules and jobs that have been salvaged, likewise.
+    pub(crate) jobs: Vec<JobChange>,
+}
+
+/// The layout in the map's format 6.
+#[derive(Default, Deserialize)]
+pub(crate) struct Abandonments6(Vec<Abandonment>, Epoch, Option<Epoch>, Option<Tokens>);
+
+impl From<Abandonments6> for Abandonments {
+    fn from(Abandonments6(all, recount_through, orphans_freed_in, tokens): Abandonments6) -> Self {
+        Self { all, recount_through, orphans_freed_in, tokens, jobs: Vec::new() }
+    }
 }
 
 impl Abandonments {
@@ -73,6 +87,7 @@ impl Abandonments {
             if !self.all.iter().any(|ours| (ours.prefix, ours.term) == (theirs.prefix, theirs.term)) {
                 self.add(Abandonment { epoch, ..theirs.clone() });
                 self.tokens = other.tokens.clone().or(self.tokens.take());
+                self.jobs.clone_from(&other.jobs);
             }
         }
         self.recount_through = self.recount_through.max(other.recount_through);
@@ -90,14 +105,31 @@ impl Abandonments {
         self.all.iter().flat_map(|it| &it.lost_tokens).any(|lost| lost.contains(&token))
     }
 
-    /// The record with which `supernode`'s chain begins in `epoch`, if it is empty because it has been abandoned.
-    pub fn first_record(&self, supernode: &Supernode, epoch: Epoch) -> Option<Record> {
+    /// Keeps as many of these as there is room for, until the new chain has them.
+    pub(crate) fn salvage(&mut self, jobs: &[JobChange]) {
+        self.jobs.extend_from_slice(jobs);
+        let mut bytes = 0;
+        self.jobs.retain(|change| {
+            bytes += change.bytes();
+            bytes <= MAX_SALVAGED_JOB_BYTES
+        });
+    }
+
+    /// The records with which `supernode`'s chain begins in `epoch`, if it is empty because it has been abandoned.
+    pub fn first_records(&self, supernode: &Supernode, epoch: Epoch) -> Vec<Record> {
         let Supernode { prefix, term, start, .. } = *supernode;
         let ours = self.all.iter().rfind(|it| it.prefix.covers(prefix) && it.term.life() == term.life());
-        let Abandonment { version_floor, lost_tokens, .. } = ours.filter(|_| start == Position::default())?;
+        let Some(Abandonment { version_floor, lost_tokens, time_ms, .. }) =
+            ours.filter(|_| start == Position::default())
+        else {
+            return Vec::new();
+        };
         let tokens = lost_tokens.as_ref().filter(|_| prefix.contains(&ADMIN_ADDRESS));
         let tokens = tokens.map(|lost| Box::new(self.tokens.clone().unwrap_or_default().skipping_through(*lost.end())));
-        Some(Record::StartOver { epoch, version_floor: *version_floor, tokens })
+        let jobs = self.jobs.iter().filter(|change| prefix.contains(&change.home()));
+        let jobs =
+            jobs.map(|change| Record::Job { change: change.clone().into(), time_ms: *time_ms, audit_event: None });
+        [Record::StartOver { epoch, version_floor: *version_floor, tokens }].into_iter().chain(jobs).collect()
     }
 
     /// Whether in `epoch` some tree may lack blocks that were under `prefix`. That supernode fails every roll call (R10).

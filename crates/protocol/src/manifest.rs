@@ -180,6 +180,8 @@ pub enum Record {
     Root { request: Box<RootRequest>, stamp: Stamp, arrived_ms: u64, context: Box<RootContext> },
     /// Names a domain that has no name.
     NameDomain { name: String, domain: Domain, audit_event: Box<AuditEvent> },
+    /// Adds the jobs of versions that were written before jobs were recorded. A chain has it once.
+    RecallJobs,
 }
 
 /// All the disks that may have had fragments of a block, each with its slot.
@@ -205,6 +207,8 @@ impl Record {
 pub struct RootContext {
     /// A copy from this grid is one of its own versions, which a sync has returned.
     pub grid: u64,
+    /// The name of the key's job, if a policy joins it with other keys.
+    pub joint_job: Option<String>,
 }
 
 /// Who made a root request, and when. It is logged with the request, so that a replay needs no clock and no map.

@@ -149,7 +149,8 @@ impl<'a> Keeper<'a> {
             error = keep_alive(&aside) => return Err(error),
         };
         let (Put { key, salt, began_ms, options, .. }, client) = (self.put, &self.session.client);
-        let facts = Facts { completeness: Completeness::Unfinished, ..Facts::of(options.kind) };
+        let new_percent = Some(options.progress.new_percent_of(top.subtree.bytes));
+        let facts = Facts { completeness: Completeness::Unfinished, new_percent, ..Facts::of(options.kind) };
         let retention = Retention { facts, metadata, salt: Some(*salt), ..Retention::of(top) };
         let retain = Some(client.seal(key, *salt, *began_ms, retention));
         let _writing = self.writing.lock().await;

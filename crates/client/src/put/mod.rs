@@ -453,6 +453,7 @@ impl Put<'_> {
         let (client, ground) = (&self.session.client, survey(upload, hint).await?);
         let predecessor = ground.1.first().filter(|base| base.is_unfinished());
         *keeper.predecessor.lock() = predecessor.cloned();
+        predecessor.inspect(|root| self.options.progress.resume(root));
         let memo = match self.options.cache.clone().filter(|_| !first.is_last) {
             Some(cache) => Some(Arc::new(Memo::open(client, cache, &upload.sealer, self.key, &ground.1).await)),
             None => None,
@@ -552,7 +553,7 @@ impl Put<'_> {
         let epoch = self.session.client.gateways.epoch();
         let order = uptime.map(|read| read());
         let order = order.map(|(boot, uptime)| WriteOrder { epoch, boot, uptime_ms: uptime.as_millis() as u64 });
-        let new_percent = Some((progress.new_bytes().saturating_mul(100) / bytes.max(1)).min(100) as u8);
+        let new_percent = Some(progress.new_percent_of(bytes));
         let has_no_mounts = progress.has_no_mounts.load(Relaxed);
         Facts {
             completeness,

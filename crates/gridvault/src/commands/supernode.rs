@@ -74,6 +74,7 @@ fn describe(prefix: Prefix, cost: &AbandonCost) -> String {
     };
     lines.push(format!("- {share}"));
     lines.push("- its part of the audit log".into());
+    lines.push("- any job or --expect-every that no log has any more, and its jobs beyond some 2,000".into());
     if let Some(kept) = cost.tokens_kept {
         let yours = if cost.revokes_the_caller {
             ". Yours is lost; `gridvault token create --authority` makes another"
@@ -84,7 +85,6 @@ fn describe(prefix: Prefix, cost: &AbandonCost) -> String {
             "- any token or domain that no log has any more; {} will stay{yours}",
             count(kept as usize, "token")
         ));
-        lines.push("- every token's --expect-every; give it again with `gridvault token set`".into());
     }
     match &cost.roots {
         None => lines.push("- all keys that lie in it. No log is left to name them".into()),

@@ -24,7 +24,9 @@ impl AdminCommands<'_> {
         if failure.as_ref().is_some_and(|text| text.len() > JobReport::MAX_FAILURE_BYTES) {
             return Err(Error::Invalid(format!("a failure is told in {} bytes at most", JobReport::MAX_FAILURE_BYTES)));
         }
-        let id = JobId { name: key.job_name().into(), domain: self.grant.domain, token: self.grant.serial };
+        let name = key.job_name();
+        let name = self.router.map.current()?.domains.of(self.grant.domain).joint_job_name(&name).unwrap_or(name);
+        let id = JobId { name: name.into(), domain: self.grant.domain, token: self.grant.serial };
         let run = Run { heard_ms: time.time_ms, failure, began_ms: time.time_ms.saturating_sub(elapsed_ms) };
         self.change_job(JobChange::Add(JobPart::of_run(id, key.address(), run)), None).await
     }

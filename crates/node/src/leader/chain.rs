@@ -141,7 +141,8 @@ impl Chain {
         let link = Link { position: Position::first_of(term), previous: start };
         let mut first = Manifest { link, records: vec![Record::BeginTerm { prefix, peers, previous_acknowledged }] };
         let map = self.map.current()?;
-        first.records.extend(map.abandonments.first_record(&self.supernode, map.collection.epoch));
+        first.records.extend(map.abandonments.first_records(&self.supernode, map.collection.epoch));
+        first.records.extend((!state.roots.jobs.are_recalled).then_some(Record::RecallJobs));
         let recount = |part| {
             let index = state.index.clone();
             self.host.compute(move || index.recount(part))

@@ -306,7 +306,8 @@ impl Leader {
         let outcome = match state.roots.screen_on_arrival(&request, &stamp, state.epoch(), self.chain.peers.any_full())
         {
             Ok(()) => {
-                let context = RootContext { grid: map.grid.0 }.into();
+                let joint_job = map.domains.of(stamp.by.domain).joint_job_name(&request.key.job_name());
+                let context = RootContext { grid: map.grid.0, joint_job }.into();
                 self.sequencer
                     .record_at(pace, Record::Root { request: Box::new(request), stamp, arrived_ms, context })
                     .await?

@@ -31,7 +31,7 @@ impl Judge<'_> {
     pub fn judge<'a>(&self, parts: impl IntoIterator<Item = &'a JobPart>) -> LastNight {
         let mut by_token = BTreeMap::<_, BTreeMap<_, JobPart>>::new();
         for part in parts.into_iter().map(|part| part.as_of(self.now_ms)) {
-            let name = self.settings.of(part.id.domain).joint_job_name(&part.id.name);
+            let name = self.joint_name(&part).unwrap_or_else(|| part.id.name.to_string());
             let whole = by_token.entry(part.id.token).or_default().entry((part.id.domain, name));
             whole.and_modify(|whole| whole.absorb(&part)).or_insert(part);
         }
@@ -49,6 +49,10 @@ impl Judge<'_> {
             jobs.extend(own.into_iter().take(MAX_JOBS_OF_A_TOKEN));
         }
         LastNight { time_ms: self.now_ms, jobs }
+    }
+
+    fn joint_name(&self, part: &JobPart) -> Option<String> {
+        self.settings.of(part.id.domain).joint_job_name(&part.id.name)
     }
 
     /// A job of which nothing is known but that it has made no backup after `since_ms`.
@@ -71,7 +75,7 @@ impl Judge<'_> {
         if is_dismissed || every.is_none() && self.now_ms.abs_diff(whole.heard_ms()) > UNEXPECTED_SHOWN_MS {
             return None;
         }
-        let last = whole.backups.first().copied();
+        let (last, is_joint) = (whole.backups.first().copied(), self.joint_name(&whole).is_some());
         let run = whole.run.filter(|run| last.is_none_or(|last| !ends(last, run))).map(|run| self.unless_silent(run));
         let state = match &run {
             Some(Run { failure: Some(_), .. }) => JobState::Failed,
@@ -80,7 +84,7 @@ impl Judge<'_> {
         };
         let idle = self.idle(grant, whole.id.domain, every, last.map_or(whole.first_ms, |last| last.time_ms));
         let prefix = name.split('*').next().unwrap_or_default().into();
-        Some(Job { key: Some(name), prefix, state, last, run, flag: flag(&whole.backups), ..idle })
+        Some(Job { key: Some(name), prefix, is_joint, state, last, run, flag: flag(&whole.backups), ..idle })
     }
 
     /// A client that is killed or cut off reports no failure.

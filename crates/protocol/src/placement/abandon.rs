@@ -11,7 +11,7 @@ use crate::{
     abandonment::Abandonment,
     map::{Holder, Map, Position, Slot, Supernode, Term},
     prefix::Prefix,
-    state::{ADMIN_ADDRESS, RootState, Tokens},
+    state::{ADMIN_ADDRESS, JobChange, RootState, Tokens},
 };
 
 /// More tokens than one life can issue: all but 60,000 must have been revoked, and no map has room to list so many.
@@ -43,6 +43,7 @@ pub struct Remains {
     pub last: Position,
     pub roots: LostRoots,
     pub tokens: Tokens,
+    pub jobs: Vec<JobChange>,
 }
 
 impl Remains {
@@ -57,7 +58,7 @@ impl Remains {
                 roots.named.extend((bytes <= LostRoots::MAX_NAMED_BYTES).then(|| root.key.clone()));
             }
         }
-        Self { last, roots, tokens: state.tokens().clone() }
+        Self { last, roots, tokens: state.tokens().clone(), jobs: state.roots().jobs.as_changes() }
     }
 }
 
@@ -125,6 +126,7 @@ pub fn abandon(
         revokes_the_caller: caller.is_some_and(|caller| abandonments.have_lost(caller)),
     };
     abandonments.tokens = tokens.or(abandonments.tokens.take());
+    abandonments.salvage(remains.map_or(&[], |it| &it.jobs));
     map.supernodes.insert(old.prefix, new);
     Ok(cost)
 }
@@ -152,9 +154,14 @@ fn empty_successor(
     Ok(Supernode { prefix: old.prefix, term, start: Position::default(), leader, slots, predecessor: None })
 }
 
-/// Every change of the map carries the salvaged tokens, so they leave it once all 12 peers have them.
-pub fn drop_salvaged_tokens(map: &mut Map, health_view: &HealthView) {
+/// Every change of the map carries the salvaged tokens and jobs, so they leave it once all 12 peers have them.
+pub fn drop_salvaged(map: &mut Map, health_view: &HealthView) {
     if map.abandonments.tokens.is_some() && map.supernode_of(&ADMIN_ADDRESS).is_some_and(|it| health_view.is_open(it)) {
         Arc::make_mut(&mut map.abandonments).tokens = None;
+    }
+    let is_needed = |it: &&JobChange| !map.supernode_of(&it.home()).is_some_and(|it| health_view.is_open(it));
+    if !map.abandonments.jobs.iter().all(|it| is_needed(&it)) {
+        let needed = map.abandonments.jobs.iter().filter(is_needed).cloned().collect();
+        Arc::make_mut(&mut map.abandonments).jobs = needed;
     }
 }

@@ -23,7 +23,7 @@ mod succession;
 #[cfg(test)]
 pub(crate) mod tests;
 
-pub use abandon::{NotAbandoned, Remains, abandon, drop_salvaged_tokens, stopped_supernode};
+pub use abandon::{NotAbandoned, Remains, abandon, drop_salvaged, stopped_supernode};
 pub use acknowledged::Acknowledged;
 pub use balance::{Move, Plan, plan};
 pub use ending::{Ending, Fenced};

@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gridvault_api::{Backup, Error, Expectation, Key, Kind, Result, Root, Run, Serial};
+use gridvault_api::{Backup, Error, Expectation, Key, Result, Root, Run, Serial};
 use gridvault_block::{Address, Domain};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
@@ -13,8 +13,11 @@ use serde::{Deserialize, Serialize};
 use super::ADMIN_ADDRESS;
 use crate::{prefix::Prefix, usage::is_a_backup};
 
-/// Some 400 jobs with short keys. Beyond this, a token loses those that it has used least lately, and no other token's.
+/// Some 400 jobs with short keys. Beyond this, those that a token has used least lately become one, its [`OTHERS`].
 const TOKEN_BYTES: u64 = 128 << 10;
+const OTHERS: &str = "* (too many jobs to name)";
+/// More parts than these would not fit into the map, which carries them through an abandonment.
+const MAX_SALVAGED: usize = 4000;
 /// The newest, the one that it is compared with, and one to show that this was not the job's first.
 const BACKUPS_KEPT: usize = 3;
 /// What is dated further ahead than this was dated by wrong clocks.
@@ -55,6 +58,11 @@ pub enum JobChange {
 }
 
 impl JobChange {
+    /// About what it takes in a map.
+    pub fn bytes(&self) -> usize {
+        postcard::experimental::serialized_size(self).unwrap_or(0)
+    }
+
     /// The address whose supernode takes the change.
     pub fn home(&self) -> Address {
         if let Self::Add(part) = self { part.home } else { ADMIN_ADDRESS }
@@ -71,14 +79,12 @@ impl JobPart {
     }
 
     pub(crate) fn of_root(root: &Root) -> Self {
-        let name = match (root.facts.kind, root.key.as_str().split_once('/')) {
-            (Kind::Object | Kind::NullObject, Some((bucket, _))) => format!("{bucket}/*"),
-            _ => root.key.job_name(),
-        };
-        let (id, home) = (JobId { name: name.into(), domain: root.domain, token: root.token }, root.key.address());
+        let (id, home) =
+            (JobId { name: root.job_name().into(), domain: root.domain, token: root.token }, root.key.address());
         let Root { time_ms, version, began_ms, bytes, .. } = *root;
-        if root.is_incomplete() {
-            let failure = Some(format!("version {version} is incomplete"));
+        if root.is_incomplete() || root.facts.doubt.is_some() {
+            let why = root.facts.doubt.map_or("is incomplete".into(), |doubt| format!("is in doubt: {doubt}"));
+            let failure = Some(format!("version {version} {why}"));
             return Self::of_run(id, home, Run { heard_ms: time_ms, failure, began_ms });
         }
         let backups = vec![Backup { time_ms, version, began_ms, bytes, new_percent: root.facts.new_percent }];
@@ -110,6 +116,12 @@ impl JobPart {
         part
     }
 
+    /// Keeps what makes a job overdue or failed, but not its name.
+    fn among_others(&self) -> Self {
+        let backups = Vec::from_iter(self.backups.first().map(|last| Backup { new_percent: None, ..*last }));
+        Self { id: JobId { name: OTHERS.into(), ..self.id.clone() }, backups, dismissed_ms: 0, ..self.clone() }
+    }
+
     fn used_ms(&self) -> u64 {
         self.heard_ms().max(self.dismissed_ms)
     }
@@ -128,6 +140,8 @@ pub struct Jobs {
     token_bytes: OrdMap<Serial, u64>,
     /// Empty except in the supernode that keeps the tokens.
     pub expectations: OrdMap<Serial, Expectation>,
+    /// See [`crate::manifest::Record::RecallJobs`].
+    pub are_recalled: bool,
 }
 
 impl Jobs {
@@ -156,18 +170,45 @@ impl Jobs {
         Ok(true)
     }
 
-    pub(super) fn note_root(&mut self, root: &Root, now_ms: u64) {
+    /// `joint` is the name of the root's job, if a policy joins its key with others.
+    pub(super) fn note_root(&mut self, root: &Root, joint: Option<&str>, now_ms: u64) {
         if is_a_backup(root) && !root.is_a_record() && !root.is_delete_marker() {
-            self.add(JobPart::of_root(root), now_ms);
+            let mut part = JobPart::of_root(root);
+            part.id.name = joint.map_or(part.id.name, Arc::from);
+            self.add(part, now_ms);
         }
     }
 
+    /// Adds the jobs of those `roots` that are older than all that is recorded. Any later one has had its say.
+    pub(super) fn with_those_of<'a>(mut self, roots: impl Iterator<Item = &'a Root>) -> Self {
+        let first_ms = self.parts().map(|part| part.first_ms).min().unwrap_or(u64::MAX);
+        let mut recalled = Self::default();
+        roots.filter(|root| root.time_ms < first_ms).for_each(|root| recalled.note_root(root, None, u64::MAX));
+        for part in recalled.into_parts() {
+            if !self.parts.contains_key(&part.id) {
+                self.add(Arc::unwrap_or_clone(part), u64::MAX);
+            }
+        }
+        Self { are_recalled: true, ..self }
+    }
+
+    /// The changes that would make these jobs anew: the schedules, and then the parts that were used least lately.
+    pub fn as_changes(&self) -> Vec<JobChange> {
+        let expected = self.expectations.iter().filter(|(_, it)| it.every.is_some());
+        let expected = expected.map(|(&token, it)| JobChange::Expect { token, every: it.every, was_set_ms: 0 });
+        let mut parts = Vec::from_iter(self.parts());
+        // A job whose keys vary has parts in other supernodes too.
+        parts.sort_by_key(|part| (part.id.name.contains('*'), part.used_ms()));
+        expected.chain(parts.into_iter().take(MAX_SALVAGED).map(|part| JobChange::Add(JobPart::clone(part)))).collect()
+    }
+
     /// Drops the parts whose latest key this is, since the domain has no version of it left.
-    pub(super) fn note_removal(&mut self, key: &Key, domain: Domain) {
-        let (name, home) = (Arc::<str>::from(key.job_name()), key.address());
-        let id = |number| JobId { name: name.clone(), domain, token: Serial(number) };
-        let gone = self.parts.range(id(0)..=id(u32::MAX)).filter(|(_, part)| part.home == home);
-        Vec::from_iter(gone.map(|(id, _)| id.clone())).iter().for_each(|id| drop(self.remove(id)));
+    pub(super) fn note_removal(&mut self, key: &Key, joint: Option<&str>, domain: Domain) {
+        for name in joint.into_iter().chain([&*key.job_name()]) {
+            let (id, home) = (|number| JobId { name: name.into(), domain, token: Serial(number) }, key.address());
+            let gone = self.parts.range(id(0)..=id(u32::MAX)).filter(|(_, part)| part.home == home);
+            Vec::from_iter(gone.map(|(id, _)| id.clone())).iter().for_each(|id| drop(self.remove(id)));
+        }
     }
 
     fn add(&mut self, mut part: JobPart, now_ms: u64) {
@@ -179,10 +220,18 @@ impl Jobs {
         }
         let token = part.id.token;
         self.insert(part.into());
-        while self.token_bytes.get(&token).is_some_and(|bytes| *bytes > TOKEN_BYTES)
-            && let Some((_, _, domain, name)) = self.by_age.get_next(&(token, 0, Domain(0), "".into())).cloned()
-        {
-            self.remove(&JobId { name, domain, token });
+        while self.token_bytes.get(&token).is_some_and(|bytes| *bytes > TOKEN_BYTES) {
+            let own = || self.by_age.range((token, 0, Domain(0), "".into())..).take_while(|it| it.0 == token);
+            // An administrator has others in each domain, and in the end those must go too.
+            let Some((_, _, domain, name)) = own().find(|it| *it.3 != *OTHERS).or(own().next()).cloned() else {
+                return;
+            };
+            let gone = self.remove(&JobId { name, domain, token });
+            if let Some(gone) = gone.filter(|it| *it.id.name != *OTHERS && it.dismissed_ms < it.heard_ms()) {
+                let mut others = gone.among_others();
+                self.remove(&others.id).inspect(|earlier| others.absorb(earlier));
+                self.insert(others.into());
+            }
         }
     }
 
@@ -204,6 +253,7 @@ impl Jobs {
 
     pub(super) fn narrow(&mut self, prefix: Prefix) {
         let whole = std::mem::take(self);
+        self.are_recalled = whole.are_recalled;
         if prefix.contains(&ADMIN_ADDRESS) {
             self.expectations = whole.expectations.clone();
         }
@@ -217,17 +267,29 @@ mod tests {
     use crate::state::State;
 
     #[test]
+    fn joined_keys_push_out_no_job_and_versions_from_before_the_record_make_jobs() {
+        let root = |key: &str, time_ms| Root { time_ms, began_ms: time_ms, ..Root::blank(key.parse().unwrap()) };
+        let mut jobs = Jobs::default();
+        jobs.note_root(&root("dump", 10), None, 10);
+        (20..2000)
+            .for_each(|time_ms| jobs.note_root(&root(&format!("wal/{time_ms}"), time_ms), Some("wal/*"), time_ms));
+        let jobs = jobs.with_those_of([root("dump", 1), root("stopped", 2), root("wal/20", 20)].iter());
+        let known = Vec::from_iter(jobs.parts().map(|part| (&*part.id.name, part.heard_ms())));
+        assert_eq!(known, [("dump", 10), ("stopped", 2), ("wal/*", 1999)]);
+    }
+
+    #[test]
     fn a_flood_of_keys_pushes_out_only_its_own_and_the_rest_outlasts_checkpoints_and_splits() {
         let mut state = State::default();
         for number in 0..2000 {
             let (token, blank) = (Serial(number.min(1)), Root::blank(format!("k{number}").parse().unwrap()));
-            state.roots.jobs.note_root(&Root { token, time_ms: number.into(), ..blank }, number.into());
+            state.roots.jobs.note_root(&Root { token, time_ms: number.into(), ..blank }, None, number.into());
         }
         let expect = JobChange::Expect { token: Serial(1), every: Some(Duration::MAX), was_set_ms: 0 };
         assert_eq!(state.roots.jobs.change(&expect, 7), Ok(true));
         let jobs = state.roots.jobs.clone();
         let has = |name: &str| jobs.parts().any(|part| *part.id.name == *name);
-        assert!(has("k0") && !has("k1") && has("k1999") && jobs.token_bytes[&Serial(1)] <= TOKEN_BYTES);
+        assert!(has("k0") && !has("k1") && has("k1999") && has(OTHERS) && jobs.token_bytes[&Serial(1)] <= TOKEN_BYTES);
 
         state.take_rows().for_each(|row| state.restore(row));
         assert_eq!(state.roots.jobs, jobs);

@@ -118,6 +118,7 @@ impl State {
     fn apply_record(&mut self, record: &Record, recount: Option<Recount>) -> Outcome {
         match record {
             Record::BeginTerm { prefix, .. } => self.begin_term(*prefix, recount),
+            Record::RecallJobs => self.roots.jobs = self.roots.jobs.clone().with_those_of(self.roots.live()),
             Record::Block { address, shape, location, oldest_receipt } => {
                 return self.store(*address, shape, *location, *oldest_receipt);
             }
@@ -203,10 +204,13 @@ impl State {
             Vec::from_iter(self.roots.versions_to_delete(&stamp.by, request).filter(is_own).map(|it| it.version));
         let outcome = self.roots.apply_with(request, stamp, self.epoch(), finish);
         returned.into_iter().for_each(|version| self.roots.rebury_as_original((request.key.clone(), version)));
+        let joint = context.joint_job.as_deref();
         match (&outcome, losing) {
-            (Outcome::Rooted(Some(root)), _) if is_a_new_backup => self.roots.jobs.note_root(root, stamp.time_ms),
+            (Outcome::Rooted(Some(root)), _) if is_a_new_backup => {
+                self.roots.jobs.note_root(root, joint, stamp.time_ms)
+            }
             (_, Some(domain)) if self.roots.look_up(&Grant::retention(domain), &request.key, None).is_none() => {
-                self.roots.jobs.note_removal(&request.key, domain);
+                self.roots.jobs.note_removal(&request.key, joint, domain);
             }
             _ => {}
         }

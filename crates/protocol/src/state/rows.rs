@@ -18,6 +18,7 @@ pub enum StateRow {
     PresumedLost(Address, PossibleHolders),
     Job(Arc<JobPart>),
     Expectation(Serial, Expectation),
+    JobsAreRecalled,
 }
 
 impl State {
@@ -29,6 +30,7 @@ impl State {
         let jobs = std::mem::take(&mut self.roots.jobs);
         (self.roots.take_rows().map(|row| StateRow::Root(row.into())))
             .chain(jobs.expectations.clone().into_iter().map(|(token, it)| StateRow::Expectation(token, it)))
+            .chain(jobs.are_recalled.then_some(StateRow::JobsAreRecalled))
             .chain(jobs.into_parts().map(StateRow::Job))
             .chain(containers.map(|(id, container)| StateRow::Container(id, container)))
             .chain(damaged.map(|(address, damage)| StateRow::Damaged(address, damage)))
@@ -38,6 +40,7 @@ impl State {
     pub fn restore(&mut self, row: StateRow) {
         match row {
             StateRow::Root(row) => self.roots.restore(*row),
+            StateRow::JobsAreRecalled => self.roots.jobs.are_recalled = true,
             StateRow::Job(part) => self.roots.jobs.insert(part),
             StateRow::Expectation(token, it) => _ = self.roots.jobs.expectations.insert(token, it),
             StateRow::Container(id, container) => drop(self.index.containers.insert(id, container)),

@@ -16,7 +16,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    abandonment::Abandonments,
+    abandonment::Abandonments6,
     access::Access,
     clock::RecordedTime,
     delta::MapDelta,
@@ -75,7 +75,7 @@ struct AddedInFormat6 {
     domains: BTreeMap<Domain, DomainSettings6>,
     time: RecordedTime6,
     erasure: Epoch,
-    abandonments: Arc<Abandonments>,
+    abandonments: Abandonments6,
 }
 
 impl From<Map6> for Map {
@@ -107,7 +107,7 @@ impl From<Map6> for Map {
             loss_suspected,
             failed_reads,
             cuts,
-            abandonments: added.abandonments,
+            abandonments: Arc::new(added.abandonments.into()),
             access: Arc::new(map.access.into()),
             domains: Domains(domains.collect()),
             time: added.time.into(),

@@ -134,3 +134,17 @@ fn a_flood_of_refused_deletions_is_logged_up_to_a_limit() {
     let refused = |number| Act::Refused { key: format!("k{number}").parse().unwrap(), domain: acme.domain };
     assert_eq!(acts(&grid), Vec::from_iter((0..100).map(refused)));
 }
+
+#[test]
+fn a_job_and_its_schedule_outlast_the_abandonment_of_their_supernode() {
+    let grid = SimGrid::new(7, Shape { nodes: 19, ..Shape::default() });
+    let acme = tenant(&grid, "acme", Role::Append);
+    expect(&grid, &acme, Some(EVERY), 0).unwrap();
+    ["dump", "etc"].iter().for_each(|key| drop(put(&grid, &acme, key)));
+    grid.destroy(&grid.peers()[..6]);
+    grid.wait(EVERY);
+    grid.abandon(gridvault_protocol::prefix::Prefix::ALL).unwrap();
+    grid.wait(EVERY);
+    put(&grid, &acme, "etc");
+    assert_eq!(jobs_at(&grid, &grid.peers()[0], &Grant::founder()), "acme dump Done overdue, acme etc Done");
+}
