@@ -695,6 +695,8 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2075 [`abandon` names only 500 lost keys](2075-abandon-names-only-500-keys.md)
 - 2160 [Stopped jobs were forgotten](2160-stopped-jobs-were-forgotten.md)
 - 2161 [A resumed backup hid that it was all new](2161-a-resumed-backup-hid-that-it-was-all-new.md)
+- 2162 [One alert was missed, and one was false](2162-one-alert-was-missed-and-one-was-false.md)
+- 2163 [The page looked well when the grid was not](2163-the-page-looked-well-when-the-grid-was-not.md)
 
 ## Bugs: the tests themselves
 

@@ -127,6 +127,19 @@ tests:
             exp_annotations:
               summary: No node or coordinator can be scraped. Is the grid down, or the token revoked?
 
+  - name: a sync needs no coordinator, and does not stand in for a grid
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_ready{job="sync",instance="s"}', values: 1x10 }
+    alert_rule_test:
+      - { eval_time: 8m, alertname: GridvaultNoCoordinator, exp_alerts: [] }
+      - eval_time: 8m
+        alertname: GridvaultNotScraped
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: No node or coordinator can be scraped. Is the grid down, or the token revoked?
+
   - name: a restart passes unnoticed, and a dead node or disk is named
     interval: 1m
     input_series:

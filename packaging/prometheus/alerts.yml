@@ -45,7 +45,7 @@ groups:
     rules:
       - alert: GridvaultNoCoordinator
         # The gridvault_grid_* series vanish without an active coordinator, so this rule must not depend on them.
-        expr: count by (job) (gridvault_ready) unless on (job) gridvault_coordinator_active == 1
+        expr: count by (job) (gridvault_ready{job!~"sync.*"}) unless on (job) gridvault_coordinator_active == 1
         for: 2m
         labels: { severity: critical }
         annotations:
@@ -62,7 +62,9 @@ groups:
 
       - alert: GridvaultNotScraped
         # `absent` alone is silent while any other grid answers.
-        expr: max by (job) (up{job=~"gridvault.*"}) == 0 or absent(gridvault_ready) unless on () up{job=~"gridvault.*"}
+        expr: >-
+          max by (job) (up{job=~"gridvault.*"}) == 0
+          or absent(gridvault_ready{job!~"sync.*"}) unless on () up{job=~"gridvault.*"}
         for: 5m
         labels: { severity: critical }
         annotations:

@@ -77,6 +77,18 @@ impl Status {
         self
     }
 
+    /// The capacity that can be filled, on the nodes that are up and not drained. A node takes at most one of each block's
+    /// 12 fragments, so one that is much larger than the others stays partly empty.
+    pub fn usable_bytes(&self) -> u64 {
+        let members = self.nodes.iter().filter(|node| node.up && !node.drained);
+        let mut sizes = Vec::from_iter(members.map(|node| u128::from(node.capacity_bytes)).filter(|bytes| *bytes > 0));
+        sizes.sort_unstable_by(|a, b| b.cmp(a));
+        // Whatever the largest nodes take, the others must hold the rest of the fragments.
+        let without = |largest: usize| sizes[largest..].iter().sum::<u128>() * 12 / (12 - largest) as u128;
+        let most = (0..if sizes.len() < 12 { 1 } else { 12 }).map(without).min().unwrap_or(0);
+        most.try_into().unwrap_or(u64::MAX)
+    }
+
     pub fn nodes_up(&self) -> usize {
         self.nodes.iter().filter(|node| node.up).count()
     }

@@ -2,26 +2,37 @@
 
 import { showJobs, showRoom, showTenants, showVerdict } from './night.js';
 import { showNodes } from './nodes.js';
-import { Refusal, ask, byId, show, spotlight } from './parts.js';
+import { Refusal, ask, byId, duration, show, spotlight } from './parts.js';
 import { showPlots } from './plots.js';
 import { headline, showSummary } from './summary.js';
 import { showTree } from './tree.js';
 import { forgetVersions, openVersions } from './versions.js';
 
 const TYPING_PAUSE_MS = 120;
+// Figures count as stale once their successors are this late.
+const GRACE_MS = 10_000;
+const TENANTS_A_CLICK = 50;
 const view = new URLSearchParams(location.search).has('grid') ? 'grid' : 'night';
 const main = byId(view);
 
 let span = 'minutes';
 let choice = { find: '', skip: 0 }; // Which jobs are listed. It may also have a `group`.
 let latest; // The last answers, and when they came.
+let failure; // Why the last question has had no answer.
+let title; // What the tab says while the figures are fresh.
+let moreTenants = 0;
 let timer;
 let asked = 0; // An answer to any but the newest question is dropped.
 
 const QUESTIONS = {
   grid: () => [ask(`api/trend/${span}`)],
-  night: () => [ask('api/jobs', choice), ask('api/tenants', { find: byId('find-tenant').value }), ask('api/growth')],
+  night: () => [
+    ask('api/jobs', choice), ask('api/tenants', { find: byId('find-tenant').value, more: moreTenants }), ask('api/growth'),
+  ],
 };
+
+// Poll a large grid less often, because its status costs more.
+const pauseMs = () => 2000 + 8 * (latest?.status.nodes.length ?? 0);
 
 async function refresh() {
   clearTimeout(timer);
@@ -30,18 +41,19 @@ async function refresh() {
   if (question !== asked) return;
   if (status.reason instanceof Refusal) return showSignIn(sessionStorage.token && status.reason.message);
   if (status.value) latest = { status: status.value, answers, at: new Date() };
-  // Poll a large grid less often, because its status costs more.
-  timer = setTimeout(() => document.hidden || refresh(), 2000 + 8 * (latest?.status.nodes.length ?? 0));
+  failure = status.reason;
+  timer = setTimeout(() => document.hidden || refresh(), pauseMs());
   [byId('sign-in').hidden, byId('leave').hidden] = [true, !sessionStorage.token];
   draw();
-  showTrouble(status.reason);
 }
 
 function draw() {
   main.hidden = !latest;
-  if (!latest) return;
+  if (!latest) return showAge();
   show('source', `as of ${latest.at.toLocaleTimeString([], { hourCycle: 'h23' })}`);
   (view === 'grid' ? drawGrid : drawNight)(latest.status, ...latest.answers);
+  title = document.title;
+  showAge();
 }
 
 function drawNight(status, night, tenants, growth) {
@@ -49,7 +61,7 @@ function drawNight(status, night, tenants, growth) {
   // A grid whose backups are in trouble is not called healthy.
   document.title = [(tone !== 'good' || !trouble) && health, trouble, 'Gridvault'].filter(Boolean).join(' · ');
   showJobs(night, choice, job => openVersions(job, latest.answers[0].value.time_ms));
-  showTenants(tenants);
+  showTenants(tenants, () => { moreTenants += TENANTS_A_CLICK; refresh(); });
   showRoom(status, growth);
 }
 
@@ -72,18 +84,24 @@ function turnPage(by) {
   chooseJobs(choice.group, Math.max(0, skip + by * step));
 }
 
-// Shows that the status is stale, so that a page that has lost contact does not go on looking healthy.
-function showTrouble(error) {
-  byId('trouble').hidden = !error;
-  main.classList.toggle('stale', Boolean(error));
-  if (!error) return;
-  document.title = 'No answer · Gridvault';
-  show('trouble', `No status from ${location.host}: ${error.message}. Every node serves this page, so try another.`);
+// Goes by the age of the last answer, so that a page that has lost contact, or is hidden, does not go on looking healthy.
+function showAge() {
+  const ageMs = latest ? Date.now() - latest.at : 0;
+  const isStale = Boolean(failure) || ageMs > pauseMs() + GRACE_MS;
+  byId('trouble').hidden = !isStale;
+  main.classList.toggle('stale', isStale);
+  const age = latest && `${duration(ageMs / 1000)} old`;
+  if (latest || isStale) document.title = isStale ? `${age ? `Stale, ${age}` : 'No answer'} · Gridvault` : title;
+  if (!isStale) return;
+  // Only this part is an alert, or a screen reader would read it out every second.
+  const why = `No status from ${location.host}: ${failure?.message ?? 'it has not answered'}. Every node serves this page, so try another.`;
+  if (byId('why').textContent !== why) show('why', why);
+  show('age', age && `These figures are ${age}.`);
 }
 
 function showSignIn(refusal) {
   delete sessionStorage.token;
-  [latest, asked, document.title] = [undefined, asked + 1, 'Gridvault'];
+  [latest, failure, asked, document.title] = [undefined, undefined, asked + 1, 'Gridvault'];
   [main.hidden, byId('trouble').hidden, byId('leave').hidden, byId('sign-in').hidden] = [true, true, true, false];
   clearTimeout(timer);
   show('source');
@@ -97,7 +115,8 @@ function enter(token) {
   // A whole client.toml may have been pasted. Other characters could not be sent in a header.
   sessionStorage.token = (/token = "(.*?)"/.exec(token)?.[1] ?? token).replace(/[^!-~]/g, '');
   byId('token').value = '';
-  refresh();
+  if (sessionStorage.token) refresh();
+  else showSignIn('That is no token. Paste one that “gridvault token create” has made.');
 }
 
 // A link may carry the token after `#token=`, which a browser never sends. It is removed from the address bar at once.
@@ -136,4 +155,5 @@ document.onkeydown = event => {
 };
 document.addEventListener('visibilitychange', () => document.hidden || refresh());
 Object.assign(window, { onhashchange: start, onresize: draw, onpointermove: pointAway, onscroll: pointAway });
+setInterval(showAge, 1000);
 start();

@@ -3,7 +3,7 @@
 import {
   NEARLY_FULL, ago, bar, byId, count, duration, fact, html, moment, number, percent, pill, show, size, sum, withCode,
 } from './parts.js';
-import { advice, headline } from './summary.js';
+import { advice, headline, isFull } from './summary.js';
 
 const GROUPS = { done: 'good', running: 'data', failed: 'bad', overdue: 'bad', flagged: 'warn' };
 const FLAGS = {
@@ -14,12 +14,12 @@ const FLAGS = {
 const USABLE = 7 / 8;
 
 // Returns what the tab's title is to say, if anything is wrong.
-export function showVerdict({ value: night, reason }, { health }) {
+export function showVerdict({ value: night, reason }, status) {
   const counts = night?.counts ?? {};
   const wrong = ['overdue', 'failed', 'flagged'].filter(group => counts[group]);
   const trouble = wrong.map(group => `${number(counts[group])} ${group}`).join(', ');
-  const [tone, words] = health === 'unavailable' ? ['bad', 'Some backups cannot be read']
-    : reason ? ['warn', 'Last night is not known']
+  const [tone, words] = status.health === 'unavailable' ? ['bad', 'Some backups cannot be read']
+    : isFull(status) ? ['bad', 'The grid is full, and refuses backups'] : reason ? ['warn', 'Last night is not known']
       : trouble ? [GROUPS[wrong[0]], trouble]
         : night.expected ? ['good', 'No backup is overdue'] : ['idle', 'No backups are expected yet'];
   const more = reason ? `The jobs cannot be listed: ${reason.message}.`
@@ -66,7 +66,7 @@ export function showJobs({ value: night }, { group, find }, open) {
   const { jobs = [], matching = 0, skip = 0 } = night?.list ?? {};
   const none = !night ? 'Not known.'
     : !night.list ? 'Sign in with an administrator’s token to see clients and their keys.'
-      : find.trim() ? 'No client, tenant or key matches.' : group ? `No job is ${group}.` : 'Nothing needs attention.';
+      : find.trim() ? 'No client, tenant or key matches.' : group ? `No job is ${group}.` : 'No job needs attention.';
   const titles = ['Client', 'Key', 'State', 'Last backup', 'Details'].map(title => html('th', { scope: 'col' }, title));
   const fresh = !jobs.length ? html('p', { class: 'empty' }, none)
     : html('table', { class: 'list' }, html('thead', {}, html('tr', {}, titles)),
@@ -86,33 +86,35 @@ export function showJobs({ value: night }, { group, find }, open) {
   byId('later').setAttribute('aria-disabled', skip + jobs.length >= matching);
 }
 
-export function showTenants({ value: tenants, reason }) {
+export function showTenants({ value: tenants, reason }, showMore) {
   if (reason) return show('tenants', html('p', { class: 'empty' }, `Not known: ${reason.message}.`));
-  const most = Math.max(...tenants.largest.map(({ usage }) => usage.stored_bytes));
   const row = ({ name, usage, quota_bytes: quota }) => {
     const share = quota && (usage.stored_bytes + usage.index_bytes) / quota;
     const tone = quota === 0 || share >= 1 ? 'bad' : share >= NEARLY_FULL ? 'warn' : 'data';
     const limit = quota === null ? 'no quota' : `${percent(quota ? share : 1)} of ${size(quota)}`;
     return html('li', {},
       html('div', { class: 'fact' }, html('b', {}, name), html('b', {}, size(usage.stored_bytes))),
-      bar(usage.stored_bytes / most, tone),
+      quota !== null && bar(quota ? share : 1, tone),
       fact(`${size(usage.logical_bytes)} in ${count(usage.versions, 'version')}`, html('span', { class: `quota ${tone}` }, limit)));
   };
+  const more = html('button', { id: 'more-tenants', class: 'link', onclick: showMore }, `${number(tenants.rest)} more`);
+  const hadFocus = document.activeElement.id === more.id;
   show('tenants', tenants.largest.length ? html('ul', {}, tenants.largest.map(row)) : html('p', { class: 'empty' }, 'No tenant matches.'),
-    tenants.rest ? fact(`${number(tenants.rest)} more`, size(tenants.rest_bytes)) : []);
+    tenants.rest ? fact(more, size(tenants.rest_bytes)) : []);
+  if (hadFocus) more.focus({ preventScroll: true });
 }
 
 export function showRoom(status, { value: growth }) {
   const up = status.nodes.filter(node => node.up);
-  const [used, capacity] = [sum(up.map(node => node.used_bytes)), sum(up.map(node => node.capacity_bytes))];
+  const [used, capacity] = [sum(up.map(node => node.used_bytes)), status.usable_bytes];
   // Parity adds a third or a half. In a nearly empty grid the ratio is mostly that of its logs.
   const daily = growth && growth.bytes_a_day * Math.min(1.6, Math.max(4 / 3, used / status.compressed_bytes || 0));
   const days = Math.floor(Math.max(0, USABLE * capacity - used) / daily);
-  const [value, words] = used >= USABLE * capacity ? ['Full', 'or very nearly']
+  const [value, words] = isFull(status) || used >= USABLE * capacity ? ['Full', 'or very nearly']
     : !growth ? ['–', 'growth is not measured yet']
       : daily <= 0 ? ['Not growing', '']
         : days > 3650 ? ['Over 10 years', 'until full'] : [days ? count(days, 'day') : 'Under a day', 'until full'];
-  const isSoon = used >= NEARLY_FULL * capacity || (daily > 0 && days < 30);
+  const isSoon = isFull(status) || used >= NEARLY_FULL * capacity || (daily > 0 && days < 30);
   show('room', html('h2', {}, 'Space'),
     html('p', { class: 'figure' }, html('b', { class: isSoon && 'warn' }, value), ' ', words),
     bar(used / capacity, isSoon ? 'warn' : 'data'),

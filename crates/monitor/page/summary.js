@@ -33,7 +33,10 @@ export function showSummary(status) {
 }
 
 const UNGOVERNED = ['warn', 'Not governed', 'Every block has all its fragments, but there would be no failover or repair.'];
+const FULL = ['bad', 'Full', 'Disks lack free space, so backups are refused.'];
 const UNCHECKED = ['warn', 'Degraded', 'It is not known whether every backup can be read.'];
+
+export const isFull = ({ writable, nodes }) => !writable && nodes.some(node => node.full_disks && node.slots);
 
 // What needs doing, the most urgent first. Commands stand between backticks.
 export function advice(status) {
@@ -41,7 +44,7 @@ export function advice(status) {
   const down = status.nodes.filter(node => !node.up && !node.drained);
   const failing = status.nodes.filter(node => node.failed_disks || node.failed_folders.length);
   const folders = ({ name, failed_folders }) => ({ name: [name, ...failed_folders.map(it => it.folder)].join(' ') });
-  const full = status.nodes.filter(node => fullness(node) >= NEARLY_FULL);
+  const full = status.nodes.filter(node => node.full_disks || fullness(node) >= NEARLY_FULL);
   const drained = status.nodes.filter(node => node.drained);
   const forDisks = status.health === 'unavailable' || status.lost_blocks
     ? 'It may hold the last copies: mount it again, or copy its folder to a drive that works. Wipe nothing.'
@@ -62,10 +65,10 @@ export function advice(status) {
       'No coordinator is active, so failover and garbage collection wait. Start one.',
     down.length && `${count(down.length, 'node')} down (${some(down)}). Start ${down.length > 1 ? 'them' : 'it'} again.`,
     isFourDown
-      ? 'Data that is coded 8+4 is not lost. It is repaired after `gridvault node forget` for each node that is gone.'
+      ? 'Data that is coded 9+3, as it is by default, is lost unless one of them returns. Only 8+4 data can do without them.'
       : status.obstacle && `Repair cannot finish: ${OBSTACLES[status.obstacle]}.`,
     failing.length && `${count(failing.length, 'node')} with a missing or failed disk (${some(failing.map(folders))}). ${forDisks}`,
-    full.length && `${count(full.length, 'node')} nearly full. Add nodes, or \`gridvault expire\`.`,
+    full.length && `${count(full.length, 'node')} full, or nearly. Add nodes, or remove old backups and run \`gridvault gc\`.`,
     drained.length && `Drained, and ready to be switched off: ${some(drained)}.`,
   ].filter(Boolean);
 }
@@ -73,6 +76,7 @@ export function advice(status) {
 export function headline(status) {
   const onlyUngoverned = status.ungoverned && status.health === 'healthy';
   const isUnchecked = status.health === 'degraded' && (status.unreported_supernodes || status.doubtful_blocks);
+  if (status.health !== 'unavailable' && isFull(status)) return FULL;
   return onlyUngoverned ? UNGOVERNED : isUnchecked ? UNCHECKED : HEADLINES[status.health];
 }
 
@@ -105,7 +109,7 @@ function showHealth(status) {
 
 function showCapacity(status) {
   const up = status.nodes.filter(node => node.up);
-  const [used, capacity] = [sum(up.map(node => node.used_bytes)), sum(up.map(node => node.capacity_bytes))];
+  const [used, capacity] = [sum(up.map(node => node.used_bytes)), status.usable_bytes];
   const fullest = largest(up.map(fullness));
   show('capacity', heading('Capacity'),
     figure(percent(used / capacity), `of ${size(capacity)} used`),
@@ -126,7 +130,7 @@ function showSavings({ logical_bytes: logical, compressed_bytes: compressed, sto
 function showRepair(status) {
   const { supernodes, planned } = status;
   const atRest = supernodes.filter(one => one.health === 'healthy' && !one.moving_slots && !one.splitting).length;
-  const left = status.pending_bytes + planned.bytes;
+  const left = status.pending_bytes;
   const [moving, splitting] = [sum(supernodes.map(one => one.moving_slots)), supernodes.filter(one => one.splitting)];
   const both = (begun, planned) => number(begun) + (planned ? `, ${number(planned)} planned` : '');
   const time = status.seconds_left ? `, over ${duration(status.seconds_left)}` : '';
@@ -137,6 +141,7 @@ function showRepair(status) {
     status.repair_wait_seconds ? fact('Waits for nodes to return', duration(status.repair_wait_seconds)) : [],
     fact('Settled supernodes', `${number(atRest)} of ${number(supernodes.length)}`),
     fact('Slots to move or rebuild', both(moving, planned.moves)),
+    planned.bytes ? fact('Planned, and not yet begun', size(planned.bytes)) : [],
     fact('Splits', both(splitting.length, planned.splits)),
     fact('Rate limit per node', `${size(status.budget_bytes_per_second)}/s`));
 }

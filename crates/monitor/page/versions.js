@@ -8,14 +8,16 @@ const [MAX_PAGES, MAX_ROWS, MAX_COLUMNS] = [10, 200, 60];
 
 let asked = 0; // An answer to any but the newest question is dropped.
 
-async function fetchVersions({ domain_number: domain, prefix, key }) {
+async function fetchVersions({ domain_number: domain, prefix, key, serial, is_joint: isJoint }) {
   let [versions, more] = [[], true];
   for (let pages = 0; more && pages < MAX_PAGES; pages++) {
     const last = versions.at(-1);
     const after = last && { after_key: last.key, after_version: last.version };
-    const page = await ask('api/versions', { domain, prefix, exact: key === prefix, ...after });
+    const page = await ask('api/versions', { domain, prefix, exact: key === prefix, ...(key && !isJoint && { job: key }), ...after });
     [versions, more] = [versions.concat(page.versions), page.more];
   }
+  // Other jobs may have keys that begin alike, or the same key.
+  versions = versions.filter(version => !key || (version.of_job && (version.serial === serial || version.delete_marker)));
   return { versions: versions.sort((a, b) => b.time_ms - a.time_ms || b.version - a.version), more };
 }
 
@@ -31,6 +33,7 @@ function chart(versions) {
 function versionRow(version, now, hasOneKey) {
   const notes = [
     version.incomplete && pill('bad', 'Incomplete'),
+    version.doubt && pill('warn', `In doubt: ${version.doubt}`),
     version.delete_marker && pill('idle', 'Delete marker'),
     version.locked_until_ms > now && pill('good', `Locked until ${moment(version.locked_until_ms)}`),
     version.held_until_ms > now && pill('good', 'Held'),

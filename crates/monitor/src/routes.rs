@@ -117,7 +117,7 @@ impl Routes {
             "/api/tenants" => json(&self.service.tenants(self.backups()?, viewer()?, query(request)?).await?),
             "/api/versions" => json(&service::versions(self.backups()?, viewer()?, query(request)?).await?),
             "/api/growth" => self.growth().await,
-            "/api/status" => json(&self.status().await?.shown_to(&viewer()?)),
+            "/api/status" => json(&shown(self.status().await?.shown_to(&viewer()?))),
             "/api/trend/minutes" => self.trend(Span::Minutes).await,
             "/api/trend/hours" => self.trend(Span::Hours).await,
             "/api/trend/days" => self.trend(Span::Days).await,
@@ -157,6 +157,17 @@ impl Routes {
     async fn trend(&self, span: Span) -> Answer {
         json(&Plot::new(span, &self.subject.recall(span).await?))
     }
+}
+
+/// The status as the page gets it.
+fn shown(status: Status) -> impl Serialize {
+    #[derive(Serialize)]
+    struct Shown {
+        usable_bytes: u64,
+        #[serde(flatten)]
+        status: Status,
+    }
+    Shown { usable_bytes: status.usable_bytes(), status }
 }
 
 fn token(request: &Parts) -> Option<&str> {

@@ -41,12 +41,21 @@ pub struct Query {
     /// Words that must each be in a name or a key, in any case.
     find: String,
     skip: usize,
+    /// How many tenants are shown beyond the first few.
+    more: usize,
 }
 
 impl Query {
-    fn matcher(&self) -> impl Fn(&[&str]) -> bool {
-        let words = Vec::from_iter(self.find.split_whitespace().map(str::to_lowercase));
-        move |texts| words.iter().all(|word| texts.iter().any(|text| text.to_lowercase().contains(word)))
+    /// A word with a date also finds the job that has `*` for it, and a key finds the job that takes all keys `under` a prefix.
+    fn matcher(&self) -> impl Fn(&[&str], Option<&str>) -> bool {
+        let undated = |word: &str| word.parse().map_or(word.into(), |key: Key| key.job_name()).to_lowercase();
+        let words = Vec::from_iter(self.find.split_whitespace().map(|word| (word.to_lowercase(), undated(word))));
+        move |texts, under| {
+            words.iter().all(|(word, undated)| {
+                texts.iter().map(|text| text.to_lowercase()).any(|text| text.contains(word) || text.contains(undated))
+                    || under.is_some_and(|prefix| !prefix.is_empty() && word.starts_with(&prefix.to_lowercase()))
+            })
+        }
     }
 }
 
@@ -57,6 +66,8 @@ pub struct VersionsQuery {
     prefix: String,
     /// Whether `prefix` is a whole key.
     exact: bool,
+    /// Each version says whether it belongs to the job with this name.
+    job: Option<String>,
     after_key: Option<Key>,
     after_version: Option<Version>,
 }
@@ -89,7 +100,10 @@ impl Service {
                 Some(group) => job.is_in(group),
                 None => !query.find.trim().is_empty() || job.needs_attention(),
             };
-            let is_found = |job: &Job| matches(&[&job.token, &job.domain, job.key.as_ref().unwrap_or(&job.prefix)]);
+            let is_found = |job: &Job| {
+                let key = job.key.as_ref().unwrap_or(&job.prefix);
+                matches(&[&job.token, &job.domain, key], key.strip_suffix('*'))
+            };
             let mut jobs = Vec::from_iter(last_night.jobs.iter().filter(|job| is_in_group(job) && is_found(job)));
             let is_named = |job: &Job| job.token.eq_ignore_ascii_case(query.find.trim());
             jobs.sort_by_key(|job| (!is_named(job), job.rank()));
@@ -107,9 +121,13 @@ impl Service {
         }
         let matches = query.matcher();
         let mut found =
-            Vec::from_iter(all.iter().filter(|it| viewer.watched().sees(it.number) && matches(&[&it.name])));
-        found.sort_by_key(|it| (!it.name.eq_ignore_ascii_case(query.find.trim()), Reverse(it.usage.stored_bytes)));
-        let rest = found.split_off(TENANTS_SHOWN.min(found.len()));
+            Vec::from_iter(all.iter().filter(|it| viewer.watched().sees(it.number) && matches(&[&it.name], None)));
+        let urgency = |it: &DomainFigures| {
+            let has_used = |fifths| it.quota_bytes.is_some_and(|quota| it.usage.charged_bytes() >= quota / 5 * fifths);
+            (it.name.eq_ignore_ascii_case(query.find.trim()), has_used(5), has_used(4), it.usage.stored_bytes)
+        };
+        found.sort_by_key(|it| Reverse(urgency(it)));
+        let rest = found.split_off(TENANTS_SHOWN.saturating_add(query.more).min(found.len()));
         let rest_bytes = rest.iter().map(|domain| domain.usage.stored_bytes).fold(0, u64::saturating_add);
         Ok(json!({"largest": found, "rest": rest.len(), "rest_bytes": rest_bytes}))
     }
@@ -117,7 +135,7 @@ impl Service {
 
 pub async fn versions(backups: &dyn Backups, viewer: Grant, query: VersionsQuery) -> Result<Value> {
     viewer.require(Role::Admin, "see keys on this page")?;
-    let VersionsQuery { domain, prefix, exact, after_key, after_version } = query;
+    let VersionsQuery { domain, prefix, exact, job, after_key, after_version } = query;
     let request = ListRequest {
         prefix: prefix.clone(),
         all_versions: true,
@@ -132,6 +150,8 @@ pub async fn versions(backups: &dyn Backups, viewer: Grant, query: VersionsQuery
             "bytes": root.bytes, "new_percent": root.facts.new_percent, "incomplete": root.is_incomplete(),
             "sealed": root.facts.seal.is_some(), "delete_marker": root.is_delete_marker(),
             "locked_until_ms": root.locked_until_ms, "held_until_ms": root.held_until_ms,
+            "doubt": root.facts.doubt.map(|doubt| doubt.to_string()), "serial": root.token,
+            "of_job": job.as_ref().is_none_or(|job| root.is_delete_marker() || *job == root.job_name()),
         })
     };
     let versions = Vec::from_iter(roots.iter().filter(|root| !exact || root.key.as_str() == prefix).map(describe));

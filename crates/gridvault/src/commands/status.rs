@@ -162,10 +162,7 @@ fn render(status: &Status, all: bool) -> String {
 fn summary(status: &Status) -> Vec<Vec<String>> {
     let Status { margin, collection, nodes, .. } = status;
     let up = || nodes.iter().filter(|node| node.up);
-    let (used, capacity) = (
-        up().map(|node| node.used_bytes).fold(0, u64::saturating_add),
-        up().map(|node| node.capacity_bytes).fold(0, u64::saturating_add),
-    );
+    let (used, capacity) = (up().map(|node| node.used_bytes).fold(0, u64::saturating_add), status.usable_bytes());
     let fullest = up().map(|node| percent(node.used_bytes, node.capacity_bytes)).max().unwrap_or(0);
     let [logical, compressed, stored] = [status.logical_bytes, status.compressed_bytes, status.stored_bytes].map(size);
     let [may_lose, hosts, racks] = [(margin.nodes, "node"), (margin.hosts, "host"), (margin.racks, "rack")]

@@ -104,3 +104,11 @@ fn an_unfinished_backup_that_fills_the_quota_is_given_up_without_an_administrato
     wait_until("its space is free", || grid.run("put small -- head -c 5M /dev/urandom").code == Some(0));
     grid.assert_restores(&[kept]);
 }
+
+#[test]
+fn what_an_interrupted_run_has_sent_counts_as_new() {
+    let grid = Grid::up("--nodes 12");
+    grid.shell("head -c 130M /dev/urandom >dump; gridvault put db -- sh -c 'cat dump; exit 1'").exits(1);
+    assert!(grid.run("put db dump --json").json()["new_bytes"].as_u64() < Some(70 * MIB));
+    assert!(grid.run("ls --json").json()["new_percent"].as_u64() >= Some(95));
+}

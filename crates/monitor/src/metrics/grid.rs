@@ -40,12 +40,11 @@ fn safety(out: &mut MetricWriter, status: &Status) -> fmt::Result {
 
 #[rustfmt::skip]
 fn space(out: &mut MetricWriter, status: &Status) -> fmt::Result {
-    let capacity = status.nodes.iter().filter(|node| node.up).map(|node| node.capacity_bytes).fold(0, u64::saturating_add);
     out.gauge("gridvault_grid_blocks", "Blocks stored.", status.blocks)?;
     out.gauge("gridvault_grid_logical_bytes", "Size of all live backups, before deduplication.", status.logical_bytes)?;
     out.gauge("gridvault_grid_compressed_bytes", "Size of all blocks after deduplication and compression.", status.compressed_bytes)?;
     out.gauge("gridvault_grid_stored_bytes", "Disk space used on the nodes that are up.", status.stored_bytes)?;
-    out.gauge("gridvault_grid_capacity_bytes", "Capacity of the nodes that are up.", capacity)
+    out.gauge("gridvault_grid_capacity_bytes", "Capacity that can be filled, on the nodes that are up.", status.usable_bytes())
 }
 
 #[rustfmt::skip]

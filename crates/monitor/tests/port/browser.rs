@@ -1,8 +1,11 @@
 use std::path::Path;
 
+use serde_json::{Value, json};
+
 use crate::{
     chromium,
     described::{ADMIN_TOKEN, TOKEN, serve},
+    tab,
 };
 
 async fn open(view: &str, token: &str, picture: &str) -> String {
@@ -39,4 +42,70 @@ async fn among_12_000_clients_the_page_opens_on_those_that_need_attention() {
         page.contains("class=\"key\">&lt;img src=x&gt;") && !page.contains("<img src=\"x\""),
         "a key is shown as text"
     );
+}
+
+async fn run(script: &'static str) -> Value {
+    let address = format!("http://{}/#token={ADMIN_TOKEN}", serve().await);
+    tokio::task::spawn_blocking(move || tab::run(&address, script)).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn figures_turn_stale_by_their_age_whatever_is_clicked() {
+    let script = "
+        let isCutOff;
+        window.fetch = () => new Promise(() => isCutOff = true);
+        byId('groups').firstElementChild.click();
+        await until(() => isCutOff);
+        const now = Date.now;
+        Date.now = () => now() + 10 * 3600_000;
+        await until(() => document.title.includes('hours'));
+        dispatchEvent(new Event('resize'));
+        const said = [document.title, byId('age').textContent];
+        [Date.now, window.fetch] = [now, plainFetch];
+        byId('groups').firstElementChild.click();
+        await until(() => byId('trouble').hidden && document.title.startsWith('Degraded'));
+        return said;";
+    assert_eq!(run(script).await, json!(["Stale, 10 hours old · Gridvault", "These figures are 10 hours old."]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_grid_that_refuses_backups_for_want_of_space_is_called_full() {
+    let script = "
+        amend(status => [status.health, status.writable, status.nodes[0].full_disks] = ['healthy', false, 1]);
+        byId('groups').firstElementChild.click();
+        await until(() => document.title.startsWith('Full'));
+        return ['#verdict strong', '#fitness b', '#room b'].map(it => document.querySelector(it).textContent);";
+    assert_eq!(run(script).await, json!(["The grid is full, and refuses backups", "Full", "Full"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dated_key_finds_its_job_which_shows_only_its_own_versions() {
+    let script = "
+        byId('find').value = 'client-3007/2027-01-01/orders.sql';
+        byId('find').dispatchEvent(new Event('input'));
+        await until(() => byId('range').textContent.endsWith('of 1'));
+        byId('jobs').querySelector('button').click();
+        await until(() => byId('versions').querySelector('table'));
+        return [...byId('versions').querySelectorAll('.key')].map(it => it.textContent);";
+    assert_eq!(run(script).await, json!(["client-3007/2027-01-01/orders.sql"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_small_tenant_over_its_quota_comes_first_and_the_others_can_be_opened() {
+    let script = "
+        byId('more-tenants').click();
+        await until(() => byId('tenants').querySelectorAll('li').length === 58);
+        const first = byId('tenants').querySelector('li');
+        return [first.querySelector('b').textContent, first.querySelector('.bar i').style.width];";
+    assert_eq!(run(script).await, json!(["tenant-3", "100%"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_cannot_be_a_token_gets_a_message() {
+    let script = "
+        byId('leave').click();
+        byId('token').value = ' ключ ';
+        byId('sign-in').requestSubmit();
+        return byId('refusal').textContent;";
+    assert!(run(script).await.as_str().unwrap().starts_with("That is no token"));
 }

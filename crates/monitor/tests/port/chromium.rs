@@ -5,13 +5,17 @@ use std::{fs, os::unix::fs::MetadataExt, path::Path, process::Command};
 const QUIET: &str = "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking \
                      --disable-component-update --disable-sync --hide-scrollbars";
 
+pub fn add_options(chromium: &mut Command, profile: &Path) {
+    chromium.args(QUIET.split_whitespace()).arg(format!("--user-data-dir={}", profile.display()));
+    // As root, it will not start otherwise.
+    chromium.args((fs::metadata(profile).unwrap().uid() == 0).then_some("--no-sandbox"));
+}
+
 /// Returns the document as its scripts have left it, and leaves a picture to look at. Any script's error fails the test.
 pub fn open(address: &str, picture: &Path) -> String {
     let profile = tempfile::tempdir().unwrap();
     let mut chromium = Command::new("chromium");
-    chromium.args(QUIET.split_whitespace()).arg(format!("--user-data-dir={}", profile.path().display()));
-    // As root, it will not start otherwise.
-    chromium.args((fs::metadata(profile.path()).unwrap().uid() == 0).then_some("--no-sandbox"));
+    add_options(&mut chromium, profile.path());
     // Virtual time stands still while a request is under way.
     chromium.args(["--virtual-time-budget=1000", "--window-size=1400,1400", "--enable-logging=stderr", "--dump-dom"]);
     chromium.arg(format!("--screenshot={}", picture.display())).arg(address);

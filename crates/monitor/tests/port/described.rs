@@ -132,11 +132,13 @@ impl Subject for Described {
 
 fn job(number: u64) -> Job {
     let failure = (number % 4000 == 7).then(|| HOSTILE_NAME.to_owned());
+    let key = if number == 3007 { "*/orders.sql" } else { "etc" };
     Job {
         token: format!("client-{number}"),
         domain: format!("tenant-{}", number / 40),
         domain_number: Domain((number / 40) as _),
-        key: Some(failure.clone().unwrap_or(format!("client-{number}/etc"))),
+        key: Some(failure.clone().unwrap_or(format!("client-{number}/{key}"))),
+        prefix: format!("client-{number}/"),
         every_seconds: Some(26 * 3600),
         overdue: number % 3000 == 7,
         state: if failure.is_some() { JobState::Failed } else { JobState::Done },
@@ -169,12 +171,14 @@ impl Backups for Described {
                 name: format!("tenant-{it}"),
                 number: Domain(it as _),
                 usage: usage(it),
-                quota_bytes: None,
+                quota_bytes: (it == 3).then_some(2 * TIB),
             })
             .collect())
     }
 
     async fn list(&self, _: Grant, request: ListRequest) -> Result<Listing> {
-        Ok(Listing { roots: vec![Root::blank(request.prefix.parse()?)], ..Listing::default() })
+        let ends: &[_] = if request.for_one_key { &[""] } else { &["2027-01-01/orders.sql", "2027-01-09/crm.sql"] };
+        let roots = ends.iter().map(|end| format!("{}{end}", request.prefix).parse().map(Root::blank));
+        Ok(Listing { roots: roots.collect::<Result<_>>()?, ..Listing::default() })
     }
 }

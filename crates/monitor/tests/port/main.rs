@@ -4,3 +4,4 @@ mod browser;
 mod chromium;
 mod described;
 mod requests;
+mod tab;

@@ -109,3 +109,13 @@ async fn a_clients_token_learns_of_no_other_domain() {
     assert!(ask(port, "GET /metrics", Some(CLIENT_TOKEN)).await.1.contains("tenant-0"));
     assert_ne!(ask(port, "GET /api/jobs", Some(CLIENT_TOKEN)).await, ask(port, "GET /api/jobs", Some(TOKEN)).await);
 }
+
+#[test]
+fn capacity_leaves_out_a_drained_node_and_what_a_large_one_cannot_fill() {
+    use gridvault_api::{NodeStatus, Status};
+    let node = |capacity_bytes, drained| NodeStatus { up: true, capacity_bytes, drained, ..NodeStatus::default() };
+    let usable = |nodes: &[Vec<NodeStatus>]| Status { nodes: nodes.concat(), ..Status::default() }.usable_bytes();
+    assert_eq!(usable(&[vec![node(100, false); 13], vec![node(100, true)]]), 1300);
+    assert_eq!(usable(&[vec![node(100, false); 12], vec![node(600, false); 2]]), 1440);
+    assert_eq!(usable(&[vec![node(100, false); 11]]), 1100);
+}
