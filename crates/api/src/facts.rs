@@ -49,7 +49,7 @@ impl Facts {
     pub fn check(&self) -> Result<()> {
         let invalid = |why: &str| Err(Error::Invalid(why.into()));
         let Self { kind, completeness, has_files, seal, origin, new_percent, doubt, .. } = self;
-        if *new_percent > Some(100) {
+        if *new_percent > Some(100) && *completeness != Completeness::Unfinished {
             return invalid("no more than all of a version can be new");
         }
         if *completeness == Completeness::Incomplete && !matches!(kind, Kind::Stream | Kind::Directory) {

@@ -28,12 +28,15 @@ pub struct Progress {
 impl Progress {
     /// Notes that the backup goes on from this unfinished root.
     pub(crate) fn resume(&self, root: &gridvault_api::Root) {
-        self.new_before.add(root.bytes / 100 * u64::from(root.facts.new_percent.unwrap_or(0).min(100)));
+        self.new_before.add(root.bytes / 100 * u64::from(root.facts.new_percent.unwrap_or(0)));
     }
 
-    /// How much of so many bytes this backup and its interrupted runs have brought to the grid.
+    /// How much of so many bytes this backup and its interrupted runs have brought to the grid. It is over 100 for an
+    /// unfinished root that lacks some of what has been sent.
     pub(crate) fn new_percent_of(&self, bytes: u64) -> u8 {
-        (self.new_bytes().saturating_add(self.new_before.get()).saturating_mul(100) / bytes.max(1)).min(100) as u8
+        (self.new_bytes().saturating_add(self.new_before.get()).saturating_mul(100) / bytes.max(1))
+            .try_into()
+            .unwrap_or(u8::MAX)
     }
 
     /// Has the version stored as distrusted, so that it takes the place of no good one. A source calls this before it

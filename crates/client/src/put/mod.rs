@@ -553,7 +553,7 @@ impl Put<'_> {
         let epoch = self.session.client.gateways.epoch();
         let order = uptime.map(|read| read());
         let order = order.map(|(boot, uptime)| WriteOrder { epoch, boot, uptime_ms: uptime.as_millis() as u64 });
-        let new_percent = Some(progress.new_percent_of(bytes));
+        let new_percent = Some(progress.new_percent_of(bytes).min(100));
         let has_no_mounts = progress.has_no_mounts.load(Relaxed);
         Facts {
             completeness,

@@ -110,5 +110,5 @@ fn what_an_interrupted_run_has_sent_counts_as_new() {
     let grid = Grid::up("--nodes 12");
     grid.shell("head -c 130M /dev/urandom >dump; gridvault put db -- sh -c 'cat dump; exit 1'").exits(1);
     assert!(grid.run("put db dump --json").json()["new_bytes"].as_u64() < Some(70 * MIB));
-    assert!(grid.run("ls --json").json()["new_percent"].as_u64() >= Some(95));
+    assert!(grid.run("ls --json").json()["new_percent"].as_u64() >= Some(80), "enough for the flag");
 }

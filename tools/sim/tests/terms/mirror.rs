@@ -157,3 +157,12 @@ fn a_sync_back_returns_the_version_before_one_that_has_lost_blocks_whatever_the_
         assert!(matches!(&sync(second, first).await[..], [Synced::Copied(copy)] if copy.id == whole.id));
     });
 }
+
+#[test]
+fn a_sync_does_not_wait_for_the_names_of_domains_while_their_supernode_is_down() {
+    sites().run(async |first, _| {
+        assert!(first.client.domains_unless_down().await.unwrap().is_some());
+        first.strike(&first.peers().await[..7], ProcessFault::PowerOff);
+        assert!(first.client.domains_unless_down().await.unwrap().is_none());
+    });
+}
