@@ -546,6 +546,8 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2108 [The policy was not the one that was set](2108-the-policy-was-not-the-one-that-was-set.md)
 - 2109 [A repeated deletion fell on another domain](2109-a-repeated-deletion-fell-on-another-domain.md)
 - 2110 [A commit that was never to be applied was applied](2110-a-commit-that-was-never-to-apply-was-applied.md)
+- 2157 [Pairing by identity mixed tenants in new ways](2157-pairing-by-identity-mixed-tenants-in-new-ways.md)
+- 2158 [Sync overwrote annotations that were not its own](2158-sync-overwrote-annotations-that-were-not-its-own.md)
 
 ## Bugs: directories
 

@@ -137,7 +137,7 @@ pub enum Record {
     /// [`Self::Root`] as disk formats 5 to 9 have it.
     UntypedRoot { request: Box<UntypedRequest>, stamp: Stamp },
     /// Creates a token, if its name is free or belongs to the token with the serial number `revoked`.
-    Issue { token: Box<NewToken>, revoked: Option<Serial>, audit_event: Box<AuditEvent> },
+    Issue10 { token: Box<NewToken>, revoked: Option<Serial>, audit_event: Box<AuditEvent> },
     /// Adds admin commands that the coordinator has accepted to the audit log.
     AuditEvents(Vec<AuditEvent>),
     /// Notes a key under one of its stems, and drops its token's oldest hints beyond `quota_bytes`.
@@ -182,6 +182,8 @@ pub enum Record {
     NameDomain { name: String, domain: Domain, audit_event: Box<AuditEvent> },
     /// Adds the jobs of versions that were written before jobs were recorded. A chain has it once.
     RecallJobs,
+    /// Creates a token. If its domain is new, that gets the `number`, and not the token's own as in disk format 10.
+    Issue { token: Box<NewToken>, revoked: Option<Serial>, audit_event: Box<AuditEvent>, number: Domain },
 }
 
 /// All the disks that may have had fragments of a block, each with its slot.
@@ -196,6 +198,7 @@ impl Record {
                 | Self::Root10 { .. }
                 | Self::UntypedRoot { .. }
                 | Self::Issue { .. }
+                | Self::Issue10 { .. }
                 | Self::FreeTokens { .. }
                 | Self::NameDomain { .. }
         )

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridvault_api::{BUCKET_KEYS, Facts, GridInfo, Origin, Root, is_under};
+use gridvault_api::{Amendment, BUCKET_KEYS, Facts, GridInfo, Origin, Root, is_under};
 
 use super::{SyncOptions, listing::Listed};
 
@@ -38,7 +38,8 @@ pub(super) fn make<'a>(listed: &'a Listed, from: &GridInfo, to: &GridInfo, optio
                 let lacks_the_lock =
                     there.locked_until_ms < original.locked_until_ms && (there.is_copy() || options.returns);
                 plan.outdated.extend(
-                    (lacks_the_lock || must_amend(original, there, from, options)).then_some((original, there)),
+                    (lacks_the_lock || amendment(original, there, [from, to], options).is_some())
+                        .then_some((original, there)),
                 );
             }
             None if is_unwanted(original) => {}
@@ -68,13 +69,28 @@ pub(super) fn comes_from(root: &Root, info: &GridInfo) -> bool {
     root.facts.origin.as_ref().is_some_and(|origin| origin.grid == info.grid)
 }
 
-/// Whether a copy is to get its original's hold and annotation. They go together, since S3 describes one in the other.
-/// A hold is shortened only if a sync has set it, and only by the grid to which the version was first written.
-pub(super) fn must_amend(original: &Root, copy: &Root, from: &GridInfo, options: &SyncOptions) -> bool {
+/// How a copy is to get its original's hold and annotation. They go together, since S3 describes one in the other.
+///
+/// A hold that was set at the target is only ever lengthened, and keeps its description. Any other is shortened only by
+/// the grid to which the version was first written, which in turn takes neither from its copies.
+pub(super) fn amendment(
+    original: &Root,
+    copy: &Root,
+    [from, to]: [&GridInfo; 2],
+    options: &SyncOptions,
+) -> Option<Amendment> {
     let may_shorten = options.deletions && comes_from(copy, from) && !copy.has_own_hold;
-    copy.is_copy()
-        && (original.held_until_ms, &original.annotation) != (copy.held_until_ms, &copy.annotation)
-        && (may_shorten || original.held_until_ms >= copy.held_until_ms)
+    let annotation = if copy.has_own_hold { &copy.annotation } else { &original.annotation };
+    let is_due = copy.is_copy()
+        && !comes_from(copy, to)
+        && (original.held_until_ms, annotation) != (copy.held_until_ms, &copy.annotation)
+        && (may_shorten || original.held_until_ms >= copy.held_until_ms);
+    is_due.then(|| Amendment {
+        annotation: annotation.clone(),
+        was_held_until_ms: Some(copy.held_until_ms),
+        is_copied: true,
+        ..Amendment::hold(copy, original.held_until_ms)
+    })
 }
 
 /// The facts of a copy of `root`, which the grid `from` has.

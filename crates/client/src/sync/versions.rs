@@ -3,13 +3,13 @@
 use std::{future::ready, time::Duration};
 
 use futures::{FutureExt, StreamExt, TryFutureExt, future::try_join, stream};
-use gridvault_api::{self as api, Amendment, Lock, Retention, Root, Until};
+use gridvault_api::{self as api, Lock, Retention, Root, Until};
 use gridvault_block::Receipt;
 use tokio::{sync::mpsc, time::sleep};
 
 use super::{
     Run, Synced, each,
-    plan::{facts_of_copy, must_amend},
+    plan::{amendment, facts_of_copy},
     trees::Tree,
     unfinished::Unfinished,
 };
@@ -102,14 +102,7 @@ impl Run<'_> {
             if copy.locked_until_ms < original.locked_until_ms {
                 self.target.lock(&copy.key, copy.version, Until::At { time_ms: original.locked_until_ms }).await?;
             }
-            if must_amend(original, copy, &self.from, self.options) {
-                let amendment = Amendment::hold(copy, original.held_until_ms);
-                let amend = Some(Amendment {
-                    annotation: original.annotation.clone(),
-                    was_held_until_ms: Some(copy.held_until_ms),
-                    is_copied: true,
-                    ..amendment
-                });
+            if let amend @ Some(_) = amendment(original, copy, [&self.from, &self.to], self.options) {
                 self.target.change(&copy.key, Change { amend, ..Change::default() }).await?;
             }
             Ok(Some(Synced::Updated(copy.clone())))

@@ -48,7 +48,7 @@ fn tenants_with_one_name_stay_apart_and_a_domain_without_its_name_comes_back() {
 }
 
 #[test]
-fn a_tenant_who_gets_anothers_number_after_a_rollback_gets_none_of_its_copies() {
+fn a_tenant_who_comes_after_a_rollback_gets_none_of_a_lost_ones_copies() {
     let (first, second) = two_grids();
     let while_down = |script: &str| {
         first.local("down").succeeds();
@@ -63,10 +63,23 @@ fn a_tenant_who_gets_anothers_number_after_a_rollback_gets_none_of_its_copies() 
     add_tenant(&first, "new", "beta");
 
     let said = first.run(SYNC).exits(1).stderr;
-    assert!(said.contains("no version in common"), "{said}");
     assert_eq!(keys(&second, "default"), ["it's late"]);
     first.shell(said.split('`').find(|part| part.contains(" rm --domain default")).unwrap()).succeeds();
     assert!(keys(&second, "default").is_empty());
-    first.run(SYNC_BACK).exits(1);
-    assert_eq!([keys(&first, "beta"), keys(&second, "acme")], [["new"], ["former"]]);
+    first.run(SYNC_BACK).succeeds();
+    for grid in [&first, &second] {
+        assert_eq!([keys(grid, "beta"), keys(grid, "acme")], [["new"], ["former"]]);
+    }
+}
+
+#[test]
+fn a_sync_back_from_a_domain_of_another_name_returns_only_what_was_copied_to_it() {
+    let (first, second) = two_grids();
+    add_tenant(&first, "ours", "acme");
+    add_tenant(&second, "theirs", "vault");
+    first.run("--config second.toml domain set vault --copies-from ours.toml").succeeds();
+    first.run(SYNC).succeeds();
+    first.run("rm ours").succeeds();
+    assert!(first.run(SYNC_BACK).exits(77).stderr.contains("--copies-from"));
+    assert_eq!(keys(&first, "acme"), ["ours"]);
 }

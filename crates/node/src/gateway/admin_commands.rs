@@ -244,7 +244,7 @@ impl AdminCommands<'_> {
         standing.map(|standing| standing.usage).unwrap_or_default()
     }
 
-    /// Succeeds too if the domain is gone already. No number is used twice, so a late copy of the command does nothing.
+    /// Succeeds too if the domain is gone already. A new domain gets a new number, so a late copy of the command does nothing.
     async fn remove_domain(&self, name: String, number: Domain) -> Result<AdminReply> {
         if self.domains().await?.get(&name).is_none_or(|info| info.number != number) {
             return Ok(AdminReply::Done);

@@ -416,9 +416,12 @@ impl Leader {
         if !in_the_way.is_empty() {
             self.sequencer.record(Record::FreeTokens { revoked: in_the_way, domains: Vec::new() }).await?;
         }
+        // At random, or a grid that is rolled back would give a lost domain's identity to the next (R23). It has 28 bits,
+        // since each entry of the index holds it as a varint.
+        let number = Domain((self.host.random() >> 36) as u32);
         match self
             .sequencer
-            .record(Record::Issue { token: token.into(), revoked, audit_event: audit_event.into() })
+            .record(Record::Issue { token: token.into(), revoked, audit_event: audit_event.into(), number })
             .await?
         {
             Outcome::Issued(grant) => Ok(*grant),

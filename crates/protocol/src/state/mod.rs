@@ -143,8 +143,9 @@ impl State {
                 Err(error) => return Outcome::Refused(error),
             },
             Record::UntypedRoot { request, stamp } => return self.roots.apply_untyped(request, stamp, self.epoch()),
-            Record::Issue { token, revoked, audit_event } => {
-                let issued = self.tokens.issue(token, *revoked, audit_event.id.time_ms);
+            Record::Issue { token, revoked, audit_event, .. } | Record::Issue10 { token, revoked, audit_event } => {
+                let number = if let Record::Issue { number, .. } = record { Some(*number) } else { None };
+                let issued = self.tokens.issue(token, *revoked, audit_event.id.time_ms, number);
                 let issued = issued.inspect(|_| self.roots.audit_events.add(*audit_event.clone()));
                 return issued.map_or_else(Outcome::Refused, |grant| Outcome::Issued(grant.into()));
             }

@@ -110,7 +110,7 @@ impl Tokens {
         self.domains.values().copied().filter(|domain| !in_use.contains(domain)).collect()
     }
 
-    /// A token that is dropped stays revoked, and no serial number, and so no domain's number, is ever used again.
+    /// A token that is dropped stays revoked, and no serial number is ever used again.
     pub(super) fn free(&mut self, revoked: &[Serial], domains: &[Domain]) {
         let revoked = BTreeSet::from_iter(revoked.iter().copied());
         self.last = self.next_serials().take_while(|serial| revoked.contains(serial)).last().unwrap_or(self.last);
@@ -132,7 +132,14 @@ impl Tokens {
     }
 
     /// Creates a token. A name can be reused only if it still belongs to the token with the serial number `revoked`.
-    pub(super) fn issue(&mut self, new: &NewToken, revoked: Option<Serial>, created_ms: u64) -> Result<Grant> {
+    /// A new domain gets the `number` if that is free, and otherwise its token's.
+    pub(super) fn issue(
+        &mut self,
+        new: &NewToken,
+        revoked: Option<Serial>,
+        created_ms: u64,
+        number: Option<Domain>,
+    ) -> Result<Grant> {
         match self.named.get(&new.name) {
             Some((request, made)) if *request == new.request && made.created_ms > 0 => return Ok(made.grant.clone()),
             Some((_, other)) if Some(other.grant.serial) != revoked => {
@@ -143,12 +150,12 @@ impl Tokens {
         if !self.has_room_for(new, revoked.is_some()) {
             return Err(Self::full());
         }
-        // A new domain gets its first token's number. After a rollback, one that has been named may have that already.
         let is_free = |serial: &Serial| self.domains.values().all(|domain| domain.0 != serial.0);
         let Serial(serial) =
             self.next_serials().find(is_free).ok_or(Error::Invalid("no more tokens can be made".into()))?;
         self.last = Serial(serial);
-        let domain = new.domain.clone().map(|name| *self.domains.entry(name).or_insert(Domain(serial)));
+        let number = number.filter(|number| is_free(&Serial(number.0))).unwrap_or(Domain(serial));
+        let domain = new.domain.clone().map(|name| *self.domains.entry(name).or_insert(number));
         let grant = Grant {
             serial: self.last,
             name: new.name.clone(),
@@ -180,9 +187,9 @@ mod tests {
             room_bytes: None,
         };
         let mut tokens = Tokens::default();
-        assert!((0..10_000).any(|number| tokens.issue(&token(number, "p".repeat(2048)), None, 1).is_err()));
+        assert!((0..10_000).any(|number| tokens.issue(&token(number, "p".repeat(2048)), None, 1, None).is_err()));
         let descendant = NewToken { name: "0".into(), role: Role::Admin, ..token(10_000, String::new()) };
-        assert!(tokens.issue(&descendant, Some(Serial(1)), 1).is_ok());
+        assert!(tokens.issue(&descendant, Some(Serial(1)), 1, None).is_ok());
     }
 
     #[test]
@@ -193,7 +200,7 @@ mod tests {
         }
         let (name, prefix, domain) = ("web1".into(), String::new(), Some("beta".into()));
         let new = NewToken { request: 1, name, role: Role::Read, prefix, domain, longest_lock: None, room_bytes: None };
-        assert_eq!(tokens.issue(&new, None, 1).unwrap().domain, Domain(2));
+        assert_eq!(tokens.issue(&new, None, 1, None).unwrap().domain, Domain(2));
     }
 
     #[test]
@@ -203,12 +210,12 @@ mod tests {
             NewToken { request: 1, name, role: Role::Append, prefix, domain, longest_lock: None, room_bytes: None }
         };
         let mut tokens = Tokens::default();
-        assert!((0..10_000).any(|number| tokens.issue(&token(&number.to_string()), None, 1).is_err()));
+        assert!((0..10_000).any(|number| tokens.issue(&token(&number.to_string()), None, 1, None).is_err()));
         for (serial, name) in [(1, "0"), (2, "a new client")] {
             let (revoked, last) = ([Serial(serial)].into(), tokens.last);
-            assert_eq!(tokens.issue(&token("one more"), None, 1), Err(Tokens::full()));
+            assert_eq!(tokens.issue(&token("one more"), None, 1, None), Err(Tokens::full()));
             tokens.free(&tokens.in_the_way_of(&token(name), &revoked), &[Domain(1)]);
-            let grant = tokens.issue(&token(name), None, 1).unwrap();
+            let grant = tokens.issue(&token(name), None, 1, None).unwrap();
             assert_eq!((grant.serial.0, grant.domain), (last.0 + 1, Domain(1)));
         }
     }

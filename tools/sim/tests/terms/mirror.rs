@@ -166,3 +166,38 @@ fn a_sync_does_not_wait_for_the_names_of_domains_while_their_supernode_is_down()
         assert!(first.client.domains_unless_down().await.unwrap().is_none());
     });
 }
+
+#[test]
+fn r23_a_backup_that_follows_a_rollback_is_the_newest_copy_despite_its_number() {
+    sites().run(async |first, second| {
+        let past = first.snapshot().await;
+        join(first.add_version("db"), first.add_version("db")).await;
+        sync(first, second).await;
+        first.roll_back(past).await;
+        let newest = first.add_version("db").await;
+        sync(first, second).await;
+        assert_eq!(second.client.look_up(&key("db"), None).await.unwrap().id, newest.id);
+    });
+}
+
+#[test]
+fn a_sync_overwrites_the_annotation_neither_of_an_own_hold_nor_of_a_returned_version() {
+    sites().run(async |first, second| {
+        let annotate = async |site: &Site, note: &'static str, until_ms: u64| {
+            let amend =
+                Some(Amendment { annotation: note.into(), ..Amendment::hold(&site.versions().await[0], until_ms) });
+            site.client.change(&key("db"), Change { amend, ..Change::default() }).await.unwrap();
+        };
+        let original = first.add_version("db").await;
+        sync(first, second).await;
+        first.delete(&original).await;
+        sync(second, first).await;
+        annotate(first, "tagged", 0).await;
+        sync(second, first).await;
+        assert_eq!(first.versions().await[0].annotation, "tagged");
+
+        join(annotate(first, "legal", u64::MAX), annotate(second, "legal, and governed", u64::MAX)).await;
+        sync(first, second).await;
+        assert_eq!(second.versions().await[0].annotation, "legal, and governed");
+    });
+}

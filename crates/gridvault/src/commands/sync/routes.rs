@@ -100,7 +100,7 @@ pub struct Route {
     pub partner: String,
     pub source: Client,
     pub target: Client,
-    /// Those of the source's domain.
+    /// Those that the partner is to be given.
     salts: Vec<Salt>,
 }
 
@@ -215,7 +215,10 @@ impl<'a> Routes<'a> {
             self.clients.insert(numbers, (source, target));
         }
         let (source, target) = self.clients[&numbers].clone();
-        Ok(Route { name: shown.into(), source, target, salts: own.salts, partner: theirs.name.unwrap_or_default() })
+        // A domain of another name may hold copies of several tenants, which must not all go to one of them.
+        let is_meant = self.args.domain.as_ref().or(own.name.as_ref()) == theirs.name.as_ref();
+        let salts = if is_meant { own.salts } else { Vec::new() };
+        Ok(Route { name: shown.into(), source, target, salts, partner: theirs.name.unwrap_or_default() })
     }
 
     /// The domain of an administrator's target that is to hold the copies of `own`. It is made or named if need be.

@@ -21,6 +21,7 @@ use crate::commands::console::{count, escaped, named, note, pace, print};
 
 pub struct Tally {
     json: bool,
+    deletions: bool,
     /// The target's configuration.
     to: String,
     began: Instant,
@@ -57,6 +58,7 @@ impl Tally {
         let traffic = (routes.target.traffic.clone(), routes.target.traffic.sent_bytes());
         Self {
             json: args.json,
+            deletions: args.deletions,
             to: args.to.display().to_string(),
             began: Instant::now(),
             traffic,
@@ -119,8 +121,12 @@ impl Tally {
     /// Fails if anything was left out.
     pub fn verdict(&self) -> anyhow::Result<()> {
         let Counts { failed, kept, denied, unlisted, .. } = self.counts();
+        let held_back = match self.deletions && denied > 0 {
+            true => ", so no deletion follows. If the target is full, raise its quota, or `gridvault rm` copies there",
+            false => "",
+        };
         let failed = failed + kept;
-        let failures = format!("{} could not be synced", count(failed, "version"));
+        let failures = format!("{} could not be synced{held_back}", count(failed, "version"));
         match failed {
             _ if unlisted => Err(anyhow!("a supernode of the source is down, so its keys are left out; {failures}")),
             0 => Ok(()),

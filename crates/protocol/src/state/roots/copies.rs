@@ -22,7 +22,10 @@ pub fn as_copy<'a, I: Iterator<Item = &'a Root>>(new: Root, origin: &Origin, oth
     let placed_ms = |root: &Root| root.time_ms.min(root.arrived_ms);
     let is_newer = |other: &&Root| match other.facts.origin.as_deref() {
         Some(theirs) if theirs.grid == origin.grid => {
-            theirs.version > origin.version && placed_ms(&copy) <= other.arrived_ms.saturating_add(NUMBER_COUNTS_FOR_MS)
+            // A grid that has been rolled back gives lower numbers to newer versions, so the dates must agree.
+            theirs.version > origin.version
+                && copy.time_ms <= other.time_ms
+                && placed_ms(&copy) <= other.arrived_ms.saturating_add(NUMBER_COUNTS_FOR_MS)
         }
         _ => !other.is_marker_of_a_rule() && (placed_ms(other), other.id) > (placed_ms(&copy), copy.id),
     };
