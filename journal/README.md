@@ -548,6 +548,9 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2110 [A commit that was never to be applied was applied](2110-a-commit-that-was-never-to-apply-was-applied.md)
 - 2157 [Pairing by identity mixed tenants in new ways](2157-pairing-by-identity-mixed-tenants-in-new-ways.md)
 - 2158 [Sync overwrote annotations that were not its own](2158-sync-overwrote-annotations-that-were-not-its-own.md)
+- 2159 [The newest copy was put behind older versions](2159-the-newest-copy-was-put-behind-older-versions.md)
+- 2164 [A sync back locked originals that nobody had locked](2164-a-sync-back-locked-originals-that-nobody-had-locked.md)
+- 2165 [The mirror emptied a series that no policy named](2165-the-mirror-emptied-a-series-that-no-policy-named.md)
 
 ## Bugs: directories
 

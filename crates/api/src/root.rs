@@ -140,6 +140,8 @@ pub struct Root {
     pub held_until_ms: u64,
     /// Whether the hold was set in this grid, and not copied from another. A sync never shortens such a hold.
     pub has_own_hold: bool,
+    /// Whether the lock was set or extended after the version had arrived. Only such a lock of a copy goes back.
+    pub was_locked_later: bool,
     /// When this grid accepted the root. It differs from `time_ms` only for a copy, or if the wall clocks were behind the
     /// guarded time. Ages count from this.
     pub arrived_ms: u64,
@@ -177,6 +179,7 @@ impl Root {
             locked_until_ms: 0,
             held_until_ms: 0,
             has_own_hold: false,
+            was_locked_later: false,
             arrived_ms: 0,
             behind: None,
         }

@@ -35,6 +35,7 @@ impl Wire for Root {
             locked_until_ms: self.locked_until_ms,
             held_until_ms: self.held_until_ms,
             has_own_hold: self.has_own_hold,
+            was_locked_later: self.was_locked_later,
             arrived_ms: self.arrived_ms,
             behind: self.behind.map(|Behind { version, rank }| proto::Behind { version: version.0, rank }),
         }
@@ -64,6 +65,7 @@ impl Wire for Root {
             locked_until_ms: root.locked_until_ms,
             held_until_ms: root.held_until_ms,
             has_own_hold: root.has_own_hold,
+            was_locked_later: root.was_locked_later,
             arrived_ms: root.arrived_ms,
             behind: root.behind.map(|proto::Behind { version, rank }| Behind { version: Version(version), rank }),
         })

@@ -76,6 +76,7 @@ fn root_telling(key: Key, question: impl std::fmt::Debug) -> Root {
         began_ms: 1,
         by_append: true,
         has_own_hold: true,
+        was_locked_later: true,
         facts: facts(),
         metadata,
         domain: Domain(4),

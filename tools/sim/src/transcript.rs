@@ -332,7 +332,7 @@ impl Transcript {
             return Err(unasked());
         }
         let mut root = Root { annotation: Bytes::new(), held_until_ms: 0, has_own_hold: false, ..root.clone() };
-        root.facts.is_disowned = false;
+        (root.facts.is_disowned, root.was_locked_later) = (false, false);
         let first = backup.root.get_or_insert_with(|| root.clone());
         first.locked_until_ms = first.locked_until_ms.max(root.locked_until_ms);
         match *first == (Root { locked_until_ms: first.locked_until_ms, ..root.clone() }) {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{FutureExt, future::try_join};
-use gridvault_api::{self as api, Displacement, DomainSettings, GridInfo, Root, Shelf, VersionId};
+use gridvault_api::{self as api, Displacement, GridInfo, Root, Shelf, VersionId};
 
 use super::{
     Run, Synced, each,
@@ -14,6 +14,9 @@ use super::{
     series::Series,
 };
 use crate::{Change, Error, Result};
+
+/// One way to sort versions into series.
+type View<'a> = &'a dyn Fn(&Root) -> Series;
 
 impl Run<'_> {
     /// Those of `roots` that the source has deleted. One that had been returned to it was a copy there.
@@ -44,8 +47,13 @@ impl Run<'_> {
     /// listed again, now that the evidence is in, and nothing is deleted until all that this shows has been copied.
     pub async fn follow_deletions(&self, orphans: &[&Root], deleted: &BTreeSet<VersionId>) -> Result<()> {
         let theirs = self.source_settings().await?;
-        let views = [&DomainSettings::default(), &self.settings, &theirs];
-        let losing = orphans.iter().flat_map(|copy| views.map(|settings| Series::of(copy, settings)));
+        let views: [View; 4] = [
+            &|root| Series::OfKey(root.key.clone()),
+            &Series::guessed,
+            &|root| Series::of(root, &self.settings),
+            &|root| Series::of(root, &theirs),
+        ];
+        let losing = orphans.iter().flat_map(|copy| views.map(|view| view(copy)));
         let mut listed = self.list_whole(losing.collect()).await?;
         let ids = |roots: &[Root]| BTreeSet::from_iter(roots.iter().map(|root| root.id));
         let still_orphans = &ids(&listed.target) - &ids(&listed.source);
@@ -54,13 +62,13 @@ impl Run<'_> {
         if !self.has_copied_all(&listed) {
             return Ok(());
         }
-        let survivors = views.map(|settings| (settings, survivors(&listed, settings, &self.to)));
+        let survivors = views.map(|view| (view, survivors(&listed, view, &self.to)));
         let delete = async |copy: &Root| {
             if !deleted.contains(&copy.id) {
                 // A bucket's former record is no backup, and has no effect.
                 return Ok((!copy.key.is_reserved()).then(|| Synced::Lacking(copy.clone())));
             }
-            let needed = survivors.iter().filter_map(|(settings, all)| all.get(&Series::of(copy, settings)));
+            let needed = survivors.iter().filter_map(|(view, all)| all.get(&view(copy)));
             match needed.map(|survivors| survivors.successor_of(copy)).collect::<Option<Vec<_>>>() {
                 Some(successors) => self.delete(copy, successors).await,
                 None => Ok(Some(Synced::Last(copy.clone()))),
@@ -97,16 +105,16 @@ impl<'a> Survivors<'a> {
     }
 }
 
-fn survivors<'a>(listed: &'a Listed, settings: &DomainSettings, to: &GridInfo) -> BTreeMap<Series, Survivors<'a>> {
+fn survivors<'a>(listed: &'a Listed, view: View, to: &GridInfo) -> BTreeMap<Series, Survivors<'a>> {
     let (mut all, mut at_source) = (BTreeMap::<_, Survivors>::new(), BTreeSet::new());
     // What came from the target and is not there, the target has deleted itself.
     for root in listed.source.iter().filter(|root| !root.is_marker_of_a_rule() && !comes_from(root, to)) {
-        all.entry(Series::of(root, settings)).or_default().source_has_a_good_one |= root.is_good();
+        all.entry(view(root)).or_default().source_has_a_good_one |= root.is_good();
         at_source.insert(root.id);
     }
     let merit = |root: &&Root| (root.is_good(), at_source.contains(&root.id), root.time_ms, root.order());
     for root in &listed.target {
-        if let Some(Survivors { best_at_target: best, .. }) = all.get_mut(&Series::of(root, settings)) {
+        if let Some(Survivors { best_at_target: best, .. }) = all.get_mut(&view(root)) {
             *best = best.iter().copied().chain([root]).max_by_key(merit);
         }
     }

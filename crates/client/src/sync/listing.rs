@@ -88,8 +88,11 @@ impl Run<'_> {
             let fresh: Vec<_> = stream::iter(series).flat_map_unordered(KEYS_AT_ONCE, list).try_collect().await?;
             let joint = Vec::from_iter(series.range(Series::Under(String::new())..));
             roots.retain(|root| {
-                !series.contains(&Series::OfKey(root.key.clone()))
-                    && !joint.iter().any(|it| matches!(it, Series::Under(own) if root.key.as_str().starts_with(own)))
+                root.key.is_reserved()
+                    || !series.contains(&Series::OfKey(root.key.clone()))
+                        && !joint
+                            .iter()
+                            .any(|it| matches!(it, Series::Under(own) if root.key.as_str().starts_with(own)))
             });
             roots.extend(fresh.into_iter().filter(|root| root.domain == domain && is_chosen(root, prefix)));
             roots.sort_by(|a, b| (&a.key, a.version).cmp(&(&b.key, b.version)));

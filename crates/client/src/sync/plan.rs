@@ -35,8 +35,9 @@ pub(super) fn make<'a>(listed: &'a Listed, from: &GridInfo, to: &GridInfo, optio
         // The target refuses a copy whose id it has with other content, and so that is reported.
         match unmatched.remove(&(&original.key, original.id)).filter(|there| there.address == original.address) {
             Some(there) => {
-                let lacks_the_lock =
-                    there.locked_until_ms < original.locked_until_ms && (there.is_copy() || options.returns);
+                let takes_locks =
+                    there.is_copy() && !comes_from(there, to) || options.returns && original.was_locked_later;
+                let lacks_the_lock = there.locked_until_ms < original.locked_until_ms && takes_locks;
                 plan.outdated.extend(
                     (lacks_the_lock || amendment(original, there, [from, to], options).is_some())
                         .then_some((original, there)),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridvault_api::{DomainSettings, GridInfo, Key, Root, Version, VersionId, expiry::Inquiry};
+use gridvault_api::{DomainSettings, GridInfo, Key, Kind, Root, Version, VersionId, expiry::Inquiry};
 
 use super::{Run, listing::Listed, plan::facts_of_copy};
 use crate::{Error, Result, Wholeness};
@@ -10,7 +10,7 @@ use crate::{Error, Result, Wholeness};
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Series {
     OfKey(Key),
-    /// The keys under this prefix, which a policy takes together.
+    /// Keys that begin with this.
     Under(String),
 }
 
@@ -18,6 +18,17 @@ impl Series {
     pub fn of(root: &Root, settings: &DomainSettings) -> Self {
         match settings.policy_of(root) {
             Some((prefix, policy)) if policy.together => Self::Under(prefix.into()),
+            _ => Self::OfKey(root.key.clone()),
+        }
+    }
+
+    /// The backups whose keys are alike up to a date or a last number. Somebody may expire those together, without a policy.
+    pub fn guessed(root: &Root) -> Self {
+        let is_digit = |it: char| it.is_ascii_digit();
+        let key = root.key.as_str();
+        let stem = root.key.before_moment().or_else(|| Some(key[..key.rfind(is_digit)?].trim_end_matches(is_digit)));
+        match (stem, root.facts.kind) {
+            (Some(stem), Kind::Stream | Kind::Directory) => Self::Under(stem.into()),
             _ => Self::OfKey(root.key.clone()),
         }
     }

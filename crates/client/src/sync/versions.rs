@@ -17,8 +17,6 @@ use crate::{Change, Error, Result, session::MAX_TRIES};
 
 /// How many trees of one key are copied at once. Their roots are written one by one, so that they keep their numbers.
 const TREES_AT_ONCE: usize = 4;
-/// The clocks by which a version is locked may be this far ahead of the one by which it arrives.
-const MAX_SKEW: Duration = Duration::from_secs(600);
 
 impl Run<'_> {
     /// Copies some versions of one key, in their order. Returns the copies.
@@ -84,15 +82,11 @@ impl Run<'_> {
         Change { retain: Some(retention), lock, held_until_ms: root.held_until_ms, ..Change::default() }
     }
 
-    /// A copy's lock does not go back to the original if it has ended, or if the copy's domain gives it to every version.
+    /// A copy's lock does not go back to the original once it has ended.
     pub async fn update_all(&self, mut outdated: Vec<(&Root, &Root)>) -> Result<()> {
         if let Some((_, original)) = outdated.iter().find(|(_, there)| !there.is_copy()) {
-            let (settings, time) = try_join(self.source_settings(), self.target.grid_time(&original.key)).await?;
-            let demanded = settings.lock_for.map(|length| Until::After(length.saturating_add(MAX_SKEW)));
-            let goes_back = |copy: &Root| {
-                copy.locked_until_ms > demanded.map_or(0, |until| until.end_ms(copy.arrived_ms)).max(time.earliest_ms)
-            };
-            outdated.retain(|(here, there)| there.is_copy() || goes_back(here));
+            let now_ms = self.target.grid_time(&original.key).await?.earliest_ms;
+            outdated.retain(|(here, there)| there.is_copy() || here.locked_until_ms > now_ms);
         }
         each(&outdated, |(here, there)| self.update(here, there).boxed_local()).await
     }

@@ -186,14 +186,19 @@ async fn create(grid: &GridArgs, args: Create) -> anyhow::Result<()> {
     let client = grid.client_with(&config, Arc::default())?;
     // A restore may have nothing but this configuration, and must work whichever three nodes are down.
     config.gateways = client.discover_gateways().await.with_context(|| format!("cannot create {name}"))?;
+    let is_new = match &domain {
+        Some(domain) => {
+            !super::domain::list(&client).await.with_context(|| format!("cannot create {name}"))?.contains_key(domain)
+        }
+        None => false,
+    };
     let made = client.execute(AdminCommand::CreateToken(new)).await;
     let AdminReply::Token(token) = made.with_context(|| format!("cannot create {name}"))? else {
         bail!("the grid did not answer with a token");
     };
     let serial = Token::stated_grant(&token.id)?.serial;
     let config = ClientConfig { token: Some(token), secret: None, ..config };
-    // A domain has the number of its first token.
-    if let Some(domain) = domain.filter(|_| config.grant().is_some_and(|grant| grant.domain.0 == grant.serial.0)) {
+    if let Some(domain) = domain.filter(|_| is_new) {
         note(format_args!(
             "Made the new domain {domain}, which has no quota and keeps every version; see `domain set`"
         ));

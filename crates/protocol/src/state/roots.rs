@@ -451,6 +451,7 @@ impl Roots {
             locked_until_ms,
             held_until_ms,
             has_own_hold,
+            was_locked_later: false,
             arrived_ms: stamp.time_ms,
             behind: None,
         });
@@ -565,7 +566,7 @@ impl Roots {
         if until_ms < root.locked_until_ms {
             return Err(Error::Denied(format!("the lock lasts until {}, and cannot be shortened", root.lock_ends())));
         }
-        let root = Root { locked_until_ms: until_ms, ..root.clone() };
+        let root = Root { locked_until_ms: until_ms, was_locked_later: true, ..root.clone() };
         self.keys.get_mut(&key).into_iter().for_each(|history| history.live.insert(root.clone()));
         self.log(request, stamp, Act::Locked { key, domain: root.domain, version, until_ms });
         Ok(root)

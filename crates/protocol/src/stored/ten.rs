@@ -124,6 +124,7 @@ impl From<Root10> for Root {
             held_until_ms: old.held_until_ms,
             // Nothing says where a hold was set, so no sync may lift it.
             has_own_hold: old.held_until_ms > 0,
+            was_locked_later: false,
             arrived_ms: old.arrived_ms,
             behind: old.behind,
         }

@@ -90,10 +90,14 @@ fn r23_a_mirror_lifts_only_the_holds_that_it_has_copied() {
 #[test]
 fn a_sync_back_returns_a_lock_unless_the_second_grid_gives_it_to_every_version() {
     sites().run(async |first, second| {
-        let changes = vec![DomainChange::LockFor(Some(MONTH))];
-        second.carry_out(AdminCommand::SetDomain { domain: DEFAULT_DOMAIN.into(), number: None, changes }).await;
+        let lock_for = async |length| {
+            let changes = vec![DomainChange::LockFor(length)];
+            second.carry_out(AdminCommand::SetDomain { domain: DEFAULT_DOMAIN.into(), number: None, changes }).await;
+        };
+        lock_for(Some(MONTH)).await;
         first.back_up("db", &first.data(100)).await;
         sync(first, second).await;
+        lock_for(None).await;
         assert!(sync(second, first).await.is_empty());
 
         let locked = second.client.lock(&key("db"), Version(1), Until::After(2 * MONTH)).await.unwrap();
@@ -199,5 +203,15 @@ fn a_sync_overwrites_the_annotation_neither_of_an_own_hold_nor_of_a_returned_ver
         join(annotate(first, "legal", u64::MAX), annotate(second, "legal, and governed", u64::MAX)).await;
         sync(first, second).await;
         assert_eq!(second.versions().await[0].annotation, "legal, and governed");
+    });
+}
+
+#[test]
+fn r23_a_mirror_keeps_the_last_copy_of_numbered_keys_that_no_policy_joins() {
+    sites().run(async |first, second| {
+        let (older, _) = join(first.add_version("dump-1.sql"), first.add_version("dump-2.sql")).await;
+        sync(first, second).await;
+        join(first.delete(&older), second.delete(&second.versions().await[1])).await;
+        assert!(matches!(mirror(first, second).await[..], [Synced::Last(_)]));
     });
 }
