@@ -271,7 +271,6 @@ impl Active {
         let answers = self.commands.draft(&shared, &mut map, &watch, now_ms);
 
         let health_view = watch.health_view(&map);
-        self.schedule.hasten_if(&map, || shared.books.take_wish_for_collection());
         self.schedule.draft(&mut map, &health_view, &watch, now_ms);
         placement::drop_salvaged(&mut map, &health_view);
         // Review losses twice: before changing terms, while their surveys still count, and after, for the new slots.

@@ -33,8 +33,6 @@ const RETRY_ABORTED_AFTER: Duration = Duration::from_secs(600);
 
 pub struct Schedule {
     round: Round,
-    /// The epoch up to which none waits for its time, for a full domain's sake, and when that was decided.
-    hastened: Option<(Epoch, Instant)>,
     /// The scrub pass, and when this coordinator first saw it.
     scrub: (u64, Instant),
     /// The supernodes known to have finished that pass. A disk that restarts has its supernodes scrub again, and in a
@@ -71,20 +69,7 @@ impl Round {
 impl Schedule {
     pub fn new(map: &Map) -> Self {
         let scrub = (map.scrub.pass, Instant::now());
-        Self { round: Round::new(id_in(map)), hastened: None, scrub, scrubbed: BTreeSet::new() }
-    }
-
-    /// Lets enough epochs pass to give up unfinished backups and to kill all garbage, at most once in an epoch's usual
-    /// time. Unlike `gridvault gc` it compacts nothing, since a quota counts no dead block.
-    pub fn hasten_if(&mut self, map: &Map, is_wished: impl FnOnce() -> bool) {
-        // An unfinished backup may be given up only once the haste has begun.
-        const PROLONGED_WITHIN: Duration = Duration::from_secs(30);
-        let began = self.hastened.map(|(_, at)| at).filter(|at| at.elapsed() < map.settings.epoch_every);
-        if began.is_none_or(|at| at.elapsed() < PROLONGED_WITHIN) && is_wished() {
-            let given_up_by = map.collection.epoch.next();
-            self.hastened =
-                Some((Epoch(given_up_by.0.saturating_add(EPOCHS_TO_KILL)), began.unwrap_or_else(Instant::now)));
-        }
+        Self { round: Round::new(id_in(map)), scrub, scrubbed: BTreeSet::new() }
     }
 
     pub fn request_collection(map: &mut Map, audit: bool) -> AdminReply {
@@ -154,8 +139,6 @@ impl Schedule {
         let awaits_retention = map.collection.epoch < map.collection.requested
             && map.domains.has_policies()
             && !map.supernodes.values().all(has_retained);
-        let is_hastened = self.hastened.is_some_and(|(until, _)| map.collection.epoch < until)
-            && map.supernodes.values().all(has_retained);
 
         let (id, collection, round) = (id_in(map), &mut map.collection, &mut self.round);
         let Some(outcome) = round.outcome.filter(|_| round.id == id) else { return };
@@ -177,7 +160,7 @@ impl Schedule {
         if outcome == Outcome::Aborted {
             return;
         }
-        let due = is_hastened || has_passed(map.settings.epoch_every, collection.opened_ms, now_ms, round.seen);
+        let due = has_passed(map.settings.epoch_every, collection.opened_ms, now_ms, round.seen);
         collection.misses_blocks = outcome == Outcome::Recounted { misses_blocks: true };
         if awaits_retention || (!due && collection.epoch >= collection.requested) {
             return;

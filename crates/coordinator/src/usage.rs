@@ -47,10 +47,6 @@ struct Pages {
     /// With a number that is drawn anew when they change, and is 0 for none. Unset until every supernode has reported.
     verdicts: Option<(u64, Arc<Verdicts>)>,
     crowding: Option<Crowding>,
-    /// What the roots of each full domain took, when the verdicts were last drawn.
-    full_root_bytes: BTreeMap<Domain, u64>,
-    /// See [`Books::take_wish_for_collection`].
-    wishes_collection: bool,
 }
 
 impl Books {
@@ -60,12 +56,6 @@ impl Books {
 
     pub fn crowding(&self) -> Option<Crowding> {
         self.0.lock().crowding.clone()
-    }
-
-    /// Whether a domain has become full since the last call, or a full one has deleted something. Garbage may then be all
-    /// that keeps it from backing up.
-    pub fn take_wish_for_collection(&self) -> bool {
-        std::mem::take(&mut self.0.lock().wishes_collection)
     }
 
     fn has_heard_all(&self, map: &Map) -> bool {
@@ -145,11 +135,6 @@ async fn judge(shared: &Shared) {
     let pages = &mut *shared.books.0.lock();
     pages.crowding =
         largest.and_then(|(percent, it)| Some(Crowding { domain: pages.names.get(&it)?.clone(), percent }));
-    let root_bytes = verdicts.full.keys().map(|&domain| (domain, DomainUsage::from(totals.of(domain)).root_bytes));
-    let before = std::mem::replace(&mut pages.full_root_bytes, root_bytes.collect());
-    let has_news = pages.full_root_bytes.iter().any(|(domain, now)| before.get(domain).is_none_or(|then| now < then));
-    // To a new coordinator, every full domain would be news.
-    pages.wishes_collection |= has_news && pages.verdicts.is_some();
     if pages.verdicts.as_ref().is_none_or(|(_, last)| **last != verdicts) {
         let number = if verdicts == Verdicts::default() { 0 } else { shared.coordinator.platform.host.random() };
         pages.verdicts = Some((number, verdicts.into()));

@@ -27,17 +27,15 @@ fn a_quota_stops_one_tenant_while_others_go_on_and_a_node_dies() {
     assert!(!announces("second --role read --domain acme") && announces("typo --role read --domain acne"));
     grid.run_as("acme", "domain set acme --quota 1TiB").exits(77);
     grid.run("domain set acme --quota 20MiB").succeeds();
-    let (victim, began_in) = (&grid.peers(0)[..1], grid.status().epoch);
+    let victim = &grid.peers(0)[..1];
     grid.under_load(|load| {
         put_noise(&grid, "acme", "db", "16M").succeeds();
         grid.kill(victim);
         load.goes_on();
         assert_eq!(listed(&grid, "acme")["logical_bytes"], 16 * MIB);
         assert!(put_noise(&grid, "acme", "junk", "200M").exits(77).stderr.contains("--quota"));
-        // What the refused backup has stored is soon collected, which takes five epochs.
-        let stored_bytes = listed(&grid, "acme")["stored_bytes"].as_u64().unwrap();
-        assert!(stored_bytes < 30 * MIB && (stored_bytes >= 19 * MIB || grid.status().epoch.0 >= began_in.0 + 5));
     });
+    assert!((19 * MIB..30 * MIB).contains(&listed(&grid, "acme")["stored_bytes"].as_u64().unwrap()));
     assert_eq!(grid.run_as("acme", "get db").succeeds().stdout.len() as u64, 16 * MIB);
     grid.run_as("acme", "rm db").succeeds();
     grid.run_as("acme", "rm junk --unfinished");

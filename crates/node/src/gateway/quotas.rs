@@ -131,7 +131,7 @@ impl Gateway {
                 return Err(match account.usage.charged_bytes() >= quota_bytes {
                     true => Error::Denied(format!(
                         "the domain has used up its quota of {quota_bytes} bytes. What failed, unfinished or deleted \
-                         backups have stored counts until garbage collection frees it: usually within minutes, or at \
+                         backups have stored counts until garbage collection frees it: in about a day by default, or at \
                          once if an administrator runs `gridvault gc`. `gridvault domain set --quota` raises the quota"
                     )),
                     false => Error::Unavailable(
