@@ -11,8 +11,7 @@ without a seal for a backup.
 
 **Fix.** The gateway of `domain set` waits until every node in reach has the map, as for a revocation. The root's leader
 checks the rule too, which covers a gateway that is out of reach. Both refuse by a request that cannot succeed, so that
-a retry of a root from before the rule keeps its answer (R2). An empty delete marker passes, and so does a bucket's
-record that replaces another. To wait in the coordinator would not do, since the node that matters is one that it cannot
+a retry of a root from before the rule keeps its answer (R2). An empty delete marker passes, and so does a bucket's record. To wait in the coordinator would not do, since the node that matters is one that it cannot
 reach.
 
 **What is left.** A gateway that neither the coordinator nor the command's gateway reaches may still pass on plain

@@ -284,9 +284,9 @@ impl fmt::Display for Crowding {
 }
 
 impl RootRequest {
-    /// Whether all that it stores is a delete marker, or a bucket's settings in place of its earlier ones.
+    /// Whether all that it stores is a delete marker, or a bucket's settings.
     pub fn only_hides_or_configures(&self) -> bool {
-        let configures = self.key.configured_bucket().is_some() && self.delete.is_some();
+        let configures = self.key.configured_bucket().is_some();
         let retention = self.retain.as_ref().filter(|it| it.receipt.subtree.bytes == 0);
         retention.is_some_and(|it| configures || it.facts.kind == Kind::DeleteMarker)
     }

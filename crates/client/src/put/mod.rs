@@ -601,7 +601,11 @@ pub(crate) async fn store_leaves(
         return Err(invalid("a sealed stream can be stored only together with its root"));
     }
     let (salt, progress) = (session.salt().await?, Progress::default());
-    let upload = Upload::new(session, salt, &progress, is_small, None).await?;
+    let upload = Upload::in_any_domain(session, salt, &progress, is_small, None).await?;
+    // S3's markers and records have an empty stream, which gives nothing away.
+    if !(is_small && hint.max_bytes == 0) {
+        session.client.may_store()?;
+    }
     *upload.held.lock() = may_carry.then(Held::default);
     let storing = async {
         let top = store_tree(&upload, hint, survey(&upload, hint).await?, leaves).await?;

@@ -190,8 +190,19 @@ impl<'a> Upload<'a> {
         is_small: bool,
         reread: Option<Reread<'a>>,
     ) -> Result<Self> {
+        let upload = Self::in_any_domain(session, salt, progress, is_small, reread).await?;
+        session.client.may_store().map(|()| upload)
+    }
+
+    /// Does not ask whether the domain takes plain data.
+    pub async fn in_any_domain(
+        session: &'a Session,
+        salt: Salt,
+        progress: &'a Progress,
+        is_small: bool,
+        reread: Option<Reread<'a>>,
+    ) -> Result<Self> {
         let detour = Detour::round(session.faults().await?.down);
-        session.client.may_store()?;
         Ok(Self {
             session,
             salt,

@@ -201,6 +201,17 @@ class Names(ByHand):
             with self.refused("PreconditionFailed"):
                 self.put("a", by=small, Metadata={"note": "x" * 1900}, Headers={"If-None-Match": "*"})
 
+    def test_a_domain_that_requires_a_secret_takes_deletions_and_settings(self):
+        owner = new_token("--role", "write", "--domain", self.bucket)
+        gridvault("put", f"{self.bucket}/db", "--domain", self.bucket, data=b"plain")
+        gridvault("domain", "set", self.bucket, "--require-secret")
+        s3 = connect(owner[2])
+        self.call("put_bucket_versioning", by=s3, VersioningConfiguration={"Status": "Enabled"})
+        self.call("delete_object", "db", by=s3)
+        for body in [b"", b"plain"]:
+            with self.refused("AccessDenied"):
+                self.put("db", body, by=s3)
+
     def assert_hosts_refused(self, *hosts):
         self.assert_refused("InvalidRequest", [(line, b"", {"Host": host}) for host in hosts for line in ["PUT /a", "DELETE /a", "GET /a"]])
 

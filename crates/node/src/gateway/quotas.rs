@@ -178,8 +178,8 @@ impl Gateway {
             // The root of a stored tree passes a full quota, so roots need a limit of their own.
             Some(quota_bytes)
                 if request.retain.is_some()
-                    && !request.only_hides_or_configures()
-                    && self.account().await.usage.root_bytes > quota_bytes.max(1 << 20) =>
+                    && self.account().await.usage.root_bytes > quota_bytes.max(1 << 20)
+                    && !self.is_a_way_out(request).await? =>
             {
                 "the records of the domain's versions take more than its whole quota; delete some, or raise it with \
                  `gridvault domain set --quota`"
@@ -191,6 +191,18 @@ impl Gateway {
             _ => return Ok(()),
         };
         Err(Error::Denied(refusal.into()))
+    }
+
+    /// Whether the request hides an object, or replaces a bucket's settings. Neither can be repeated to pile up roots.
+    async fn is_a_way_out(&self, request: &RootRequest) -> Result<bool> {
+        if !request.only_hides_or_configures() {
+            return Ok(false);
+        }
+        match self.look_up(request.key.clone(), None).await {
+            Err(Error::NotFound(_)) => Ok(false),
+            Ok(newest) if request.key.is_reserved() => Ok(request.delete.is_some_and(|it| it.names(newest.version))),
+            newest => Ok(!newest?.is_delete_marker()),
+        }
     }
 
     async fn locks_long(&self, request: &RootRequest, demanded: Option<Duration>) -> Result<bool> {

@@ -54,3 +54,16 @@ fn no_rule_keeps_s3_from_hiding_a_key_or_changing_a_bucket() {
         }
     }
 }
+
+#[test]
+fn beyond_the_limit_on_roots_only_a_marker_that_hides_something_passes() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (acme, node) = (tenant(&grid, "acme", Role::Write), &grid.peers()[0]);
+    let empty = write(&grid, node, &acme, &block(&grid, &acme, 0, Vec::new())).unwrap();
+    let wordy = Retention { metadata: vec![7; 8000].into(), ..Retention::of(empty) };
+    (0..140).for_each(|_| drop(change(&grid, &acme, "dumps/db", |it| it.retain = Some(wordy.clone())).unwrap()));
+    set(&grid, &acme, DomainChange::QuotaBytes(Some(1)));
+    let marker = Retention { facts: Facts::of(Kind::DeleteMarker), ..Retention::of(empty) };
+    let hides = |key| change(&grid, &acme, key, |it| it.retain = Some(marker.clone())).is_ok();
+    assert_eq!(["dumps/absent", "dumps/db", "dumps/db"].map(hides), [false, true, false]);
+}
