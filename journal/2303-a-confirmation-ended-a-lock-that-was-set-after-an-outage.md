@@ -14,9 +14,12 @@ guarded time stays behind. The confirmation does the harm: it ages everything al
 | Each supernode redates its roots at a confirmation | A new record, and every judge of ages would have to wait for it. A root does not say when it was locked, either. |
 | Refuse the confirmation while it would age such a version | Chosen. |
 
-**Fix.** A node that has restarted, and whose clock is then set over an hour ahead, reports the span in between. `clock
+**Fix.** A node whose clock is set over an hour ahead reports the span from its start until then. `clock
 --confirm` lists the versions, and refuses if one arrived in that span or may have been locked in it. The administrator
 lengthens the locks, which count from the mended clocks, and adds `--accept-misdated`.
+
+**A wrong guess.** At first only nodes that had restarted reported it. A test of the fix formed a grid with slow clocks, and
+lost a lock in the same way. `a_new_grid_whose_clocks_are_set_ahead_says_what_it_has_misdated` covers that.
 
 **What is left.** If the clocks are mended while the nodes are down, or all nodes restart before the confirmation, that
 looks just like a second outage. A raw `ConfirmClocks` is not checked: it is the administrator's word.

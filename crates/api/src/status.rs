@@ -106,7 +106,7 @@ pub struct ClockStatus {
     pub wall_ms: u64,
     /// By the time that the nodes have seen pass.
     pub guarded_ms: u64,
-    /// The guarded times at which nodes restarted, and at which their clocks were then set far ahead. If the clocks are
+    /// The guarded times at which nodes started, and at which their clocks were then set far ahead. If the clocks are
     /// right now, all that happened in between is dated too early.
     pub misdated_ms: Option<(u64, u64)>,
 }

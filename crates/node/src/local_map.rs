@@ -71,11 +71,6 @@ impl LocalMap {
         self.wait_until(|map| self.recovered.lock().is_none_or(|(version, _)| map.version > version)).await;
     }
 
-    /// Whether a disk had a map, so that the node has been part of the grid before this start.
-    pub fn was_recovered(&self) -> bool {
-        self.recovered.lock().is_some()
-    }
-
     pub fn subscribe(&self) -> watch::Receiver<Option<Arc<Map>>> {
         self.map.subscribe()
     }

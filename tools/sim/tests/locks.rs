@@ -187,3 +187,13 @@ fn a_revocation_is_not_acknowledged_while_a_node_that_is_up_has_not_learnt_of_it
     grid.let_go();
     assert_eq!(revoke(), Ok(()));
 }
+
+#[test]
+fn a_new_grid_whose_clocks_are_set_ahead_says_what_it_has_misdated() {
+    let grid = SimGrid::new(7, Shape::default());
+    let root = lock(&grid, "ledger");
+    grid.wait(Duration::from_secs(5));
+    grid.set_clock_error(&grid.nodes(), YEAR_MS);
+    let (from_ms, until_ms) = grid.status().clock.unwrap().misdated_ms.unwrap();
+    assert!((from_ms..=until_ms).contains(&root.arrived_ms));
+}

@@ -30,9 +30,7 @@ impl Node {
     pub(crate) fn read_clock(&self) -> ClockReading {
         let mut clock = self.clock.lock();
         let record = self.map().map(|map| map.recorded_time()).unwrap_or_default();
-        let reading = clock.read(record, self.host.wall_clock_ms(), self.host.uptime_ms());
-        // Only a stop can leave both times behind.
-        ClockReading { misdated_ms: reading.misdated_ms.filter(|_| self.map.was_recovered()), ..reading }
+        clock.read(record, self.host.wall_clock_ms(), self.host.uptime_ms())
     }
 }
 
