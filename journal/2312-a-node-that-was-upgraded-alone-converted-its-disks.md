@@ -7,10 +7,13 @@ the old release then refused its disk, so it was out until the whole grid was up
 
 **Cause.** A disk's identity is rewritten at each mount, against rot, and that wrote the new format's number.
 
-**Fix.** A disk of an older format is left as it is until a newer map arrives, which only a process of this release can
-send. The identity is raised before that map is saved, and no term is joined before that. So no new record ever lies
+**Fix.** A disk of an older format is left as it is until a coordinator of this release governs its node.
+The identity is raised before a newer map is saved, and no term is joined before that. So no new record ever lies
 under the old number, which a race had allowed before.
 
-**What is left.** A coordinator that is upgraded alone, and gets the lease, still converts the registry.
+**A wrong guess.** At first any newer map counted. A test of the fix had two early nodes pass each other the old grid's map.
+
+**The registry.** A coordinator that was upgraded alone converted it in the same way. It now writes no first map while no node
+answers. An early coordinator together with an early node still converts both.
 
 **Test.** `a_node_that_is_upgraded_alone_leaves_its_disk_in_the_old_format`.

@@ -176,6 +176,11 @@ impl Active {
             return Ok(());
         }
         shared.coordinator.note_fault(None);
+        // Nodes of an earlier release give no answer, and their coordinators could not read this one's first map.
+        let is_alone = shared.watch.lock().reports.is_empty() && shared.coordinator.registrations.is_empty();
+        if is_alone && self.commands.is_empty() && self.stored.map.lineage.author != shared.author {
+            return Ok(());
+        }
 
         let (draft, answers) = self.in_doubt.take().map_or_else(|| self.draft(), |map| (map, Vec::new()));
         if draft.version != self.stored.map.version {

@@ -112,6 +112,13 @@ impl CoordinatorLink {
         }
     }
 
+    /// Returns once any coordinator has governed this node.
+    pub async fn until_governed(&self) {
+        while self.last_heartbeat.lock().is_none() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
     /// Returns once the last heartbeat has expired.
     pub async fn until_lost(&self) {
         while let Some((_, until)) = self.active() {

@@ -66,11 +66,6 @@ impl LocalMap {
         drop(timeout_at(at + NEWS_ARRIVES_WITHIN, self.newer_than(version)).await);
     }
 
-    /// Waits for a map that has come from another process, which therefore speaks this release's protocol.
-    pub async fn until_news(&self) {
-        self.wait_until(|map| self.recovered.lock().is_none_or(|(version, _)| map.version > version)).await;
-    }
-
     pub fn subscribe(&self) -> watch::Receiver<Option<Arc<Map>>> {
         self.map.subscribe()
     }

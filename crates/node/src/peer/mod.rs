@@ -54,6 +54,7 @@ use self::{
 };
 use crate::{
     Node,
+    coordinator_link::CoordinatorLink,
     local_map::LocalMap,
     store::{FileName, Store},
     tasks::Tasks,
@@ -159,7 +160,7 @@ impl Peer {
         let log_scrubber = Arc::new(LogScrubber::new(node, &store, &replicas, &checkpoints));
         let deputy = Arc::new(Deputy::new(node, &store, &replicas, &reads));
         tasks.spawn(deputy.clone().keep_forgetting());
-        let converted = convert(store.clone(), node.map.clone(), is_older).boxed().shared();
+        let converted = convert(store.clone(), node.coordinators.clone(), is_older).boxed().shared();
         let saving = saved_map.clone().keep_up_to_date(store.clone(), node.map.clone(), cuts);
         tasks.spawn(converted.clone().then(|()| saving));
         tasks.spawn(sweeper.clone().run());
@@ -192,11 +193,11 @@ impl Peer {
     }
 }
 
-/// Brings an older disk to this release's format, once the grid is known to run it. A node that was upgraded alone can
+/// Brings an older disk to this release's format, once a coordinator runs that too. A node that was upgraded alone can
 /// still go back. The disk joins no term before it has saved a newer map, which waits for this.
-async fn convert(store: Arc<Store>, map: Arc<LocalMap>, is_older: bool) {
+async fn convert(store: Arc<Store>, coordinators: Arc<CoordinatorLink>, is_older: bool) {
     if is_older {
-        map.until_news().await;
+        coordinators.until_governed().await;
         // A failure is remembered by the volume.
         drop(store.refresh().await);
     }

@@ -12,7 +12,7 @@ use super::{ChainFile, Edit, FileName, MAX_WHOLE_BYTES, Reason, Store, Volume};
 /// Raised with every change to the files that an older node would misread.
 const FORMAT: u32 = 11;
 /// The formats since this one have only added kinds of file and record. A disk in any of them is brought up to date once
-/// its node has a map from this release.
+/// a coordinator of this release governs its node.
 const OLDEST_FORMAT: u32 = 5;
 /// The files `identity` and `generation` are never longer than this.
 const MAX_IDENTITY_BYTES: u64 = 64;
