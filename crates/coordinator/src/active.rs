@@ -215,11 +215,13 @@ impl Active {
     }
 
     /// Why the nodes reject this coordinator's maps, if they do. One member's refusal is enough. Refusals in
-    /// registrations count only if they outnumber the members that answer probes.
+    /// registrations count only if they outnumber the members that answer probes. A tie counts too, unless a rebuild has
+    /// said which grid is meant.
     fn objection(&self) -> Option<RegistryFault> {
         let strangers = self.shared.coordinator.registrations.objections(&self.stored.map);
         let watch = self.shared.watch.lock();
-        let are_many = watch.knows_all(&self.stored.map) && strangers.len() > watch.reports.len();
+        let members = watch.reports.len() + usize::from(self.stored.map.lineage.rebuilt > 0);
+        let are_many = watch.knows_all(&self.stored.map) && strangers.len() >= members;
         watch.objection.or(strangers.first().copied().filter(|_| are_many))
     }
 

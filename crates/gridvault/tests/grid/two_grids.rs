@@ -142,8 +142,7 @@ fn a_monitoring_port_shows_its_grid_to_no_token_of_another_but_still_raises_the_
         }
     }
 
-    // The first grid's nodes outnumber the second's.
-    grid.kill(&["node-24".to_owned()]);
+    // The first grid's nodes are as many as the second's.
     grid.start(&old);
     wait_for_reply(&grid, "coordinator-1", "/metrics", &watcher, "\ngridvault_coordinator_needs_rebuild 1");
     wait_for_reply(&grid, "coordinator-1", "/api/trend/minutes", &watcher, "HTTP/1.1 503");
