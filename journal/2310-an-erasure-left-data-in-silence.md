@@ -13,6 +13,9 @@ epoch. By then it has also forgotten its answers to requests, which hold roots t
 that trim. Nodes report their kept files, and the command names those and all failed folders. It does not delete kept
 files, since they may be the last copies of another tenant's blocks.
 
+A test of the fix found one more place: a part that its upload's completion had left out, until the endpoint's hourly sweep. The
+command frees those, and counts the open uploads.
+
 **No cure.** A block stays while a version shares it or is a delta of it. Keys stay in the audit log, whose purpose that
 is.
 

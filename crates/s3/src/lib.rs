@@ -36,7 +36,10 @@ use s3s::{
 };
 use tokio::net::TcpListener;
 
-pub use crate::bucket::deletes_a_bucket;
+pub use crate::{
+    bucket::deletes_a_bucket,
+    names::{PARTS, UPLOADS},
+};
 use crate::{
     caller::{Callers, Secrets},
     memory::Memory,

@@ -1,9 +1,11 @@
 //! Admin commands: `gc`, `budget`, and `node drain`, `forget`, `roll` and `preview`. Once the grid has accepted an
 //! admin command, it carries it out even if this process is interrupted.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, ensure};
 use futures::TryStreamExt;
-use gridvault_api::{AdminCommand, AdminReply, Deletion, ForgetCost, Health, NodeStatus, Planned, Status};
+use gridvault_api::{AdminCommand, AdminReply, Deletion, ForgetCost, Health, NodeStatus, Planned, Root, Status};
 use gridvault_client::Client;
 
 use super::console::{self, count, note, print, size};
@@ -38,6 +40,7 @@ pub async fn gc(client: &Client, args: GcArgs) -> anyhow::Result<()> {
     let GcArgs { audit, erase, .. } = args;
     if erase {
         free_unfinished(client).await.context("cannot free the unfinished backups")?;
+        free_surplus_parts(client).await.context("cannot free the parts of S3's uploads")?;
     }
     let command = if erase { AdminCommand::Erase { audit } } else { AdminCommand::Collect { audit } };
     let admin_reply = client.execute(command).await.context("cannot start garbage collection")?;
@@ -68,6 +71,21 @@ async fn free_unfinished(client: &Client) -> anyhow::Result<()> {
     let freed = deletions.try_buffer_unordered(AT_ONCE).try_fold(0, async |sum, _| Ok(sum + 1)).await?;
     if freed > 0 {
         note(format_args!("Freed {}", count(freed, "unfinished backup")));
+    }
+    Ok(())
+}
+
+/// An S3 endpoint would sweep the parts of an upload that has ended only within an hour.
+async fn free_surplus_parts(client: &Client) -> anyhow::Result<()> {
+    let upload_of = |root: &Root| gridvault_s3::upload_of(root);
+    // An upload's record is written before its parts, so it is looked for after them.
+    let parts: Vec<_> = client.list(gridvault_s3::PARTS, true).try_collect().await?;
+    let open: BTreeSet<_> = client.list(gridvault_s3::UPLOADS, false).map_ok(|it| upload_of(&it)).try_collect().await?;
+    for part in parts.iter().filter(|part| !open.contains(&upload_of(part))) {
+        client.delete(&part.key, Deletion::of(part)).await?;
+    }
+    if !open.is_empty() {
+        note(format_args!("warning: the parts of {} are not erased", count(open.len(), "open S3 upload")));
     }
     Ok(())
 }

@@ -12,12 +12,14 @@ fn an_erasure_removes_metadata_and_tags_and_names_the_folders_that_it_has_left()
     Shell::new(&grid).run(
         "aws s3 mb s3://scans
          aws s3api put-object --bucket scans --key scan --metadata note=PATIENT-4711 --tagging note=PATIENT-4711
-         aws s3 rm s3://scans/scan",
+         aws s3 rm s3://scans/scan
+         gridvault put $'.gridvault/s3/parts/scans/scan\\001'$(printf %032d 0)/00001 -- echo surplus",
     );
     let holders = || grid.shell("grep -rl PATIENT-4711 grid/data").text();
     assert_ne!(holders(), "");
     grid.run("gc --erase").succeeds();
     assert_eq!(holders(), "");
+    assert!(grid.run("ls .gridvault/s3/parts/ --json").json_lines().is_empty());
 
     let node = ["node-03".to_owned()];
     grid.kill(&node);
