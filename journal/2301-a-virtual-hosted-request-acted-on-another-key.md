@@ -20,6 +20,8 @@ that the path names, which now keeps the host through which it was made.
 | Remember the names that each endpoint has seen | Forgotten at a restart, and different at each endpoint. |
 | The certificate, and the bucket's record | Chosen. |
 
+A test of the fix found that `endpoint.gridvault` was refused, for the name that every certificate has. That one does not count.
+
 **What is left.** Nothing in a request tells `typo.s3.example.net` from `backup.eu.example.net`. Under TLS, the default,
 the certificate settles it. With `--plain`, under a name that the certificate lacks, a request for a bucket that does
 not exist is still read in path style if its key's first folder is a bucket that was made by 0.2.0, by `put`, or through

@@ -220,8 +220,9 @@ class Names(ByHand):
         self.assert_hosts_refused(f"{self.bucket}.s3.example.net", f"my.{self.bucket}.s3.example.net")
 
     def test_a_host_under_a_known_name_of_the_endpoint_is_refused_though_it_names_no_bucket(self):
-        # Every certificate of a grid has this name.
-        self.assert_hosts_refused("typo.gridvault")
+        # A certificate of a local grid has this name.
+        self.assert_hosts_refused("typo.localhost")
+        self.assertEqual(self.send("GET /a", b"", {"Host": "endpoint.gridvault"}), "OK")
         self.bucket += "-2"
         own = {"Host": f"{self.bucket}.example.net:7413"}
         self.assertEqual([self.send(line, b"", own) for line in ["PUT ", "PUT /a", "GET /a"]], ["OK"] * 3)

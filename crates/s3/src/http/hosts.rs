@@ -36,7 +36,9 @@ pub struct PathsOnly {
 
 impl PathsOnly {
     pub fn new(certified_names: &[String]) -> Self {
-        Self { certified_names: certified_names.iter().map(|name| as_dns_compares(name)).collect() }
+        // Every certificate has that name, and no S3 client is given it.
+        let chosen = certified_names.iter().filter(|name| *name != gridvault_tls::SERVER_NAME);
+        Self { certified_names: chosen.map(|name| as_dns_compares(name)).collect() }
     }
 
     /// Refuses a host `BUCKET.REST` if there is such a bucket, or if `REST` is known as a name of the endpoint: from its
