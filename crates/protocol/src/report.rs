@@ -135,6 +135,9 @@ pub struct DiskReport {
     pub failed: bool,
     /// It has failed only because its node ran short of space or the like. It serves reads, and is about to be mounted again.
     pub remounting: bool,
+    /// It can only be read, and the map does not have it in this node. So it goes by a made-up id, to offer its fragments
+    /// of lost blocks (R20).
+    pub is_alias: bool,
     pub timing: Timing,
 }
 

@@ -82,6 +82,7 @@ pub fn node(number: u64, disks: u64) -> NodeReport {
             full: false,
             failed: false,
             remounting: false,
+            is_alias: false,
             timing: Default::default(),
         }
     };

@@ -213,6 +213,7 @@ impl Script {
                 full: false,
                 failed: false,
                 remounting: false,
+                is_alias: false,
                 timing,
             }],
             failed_folders: Vec::new(),

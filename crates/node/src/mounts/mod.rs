@@ -1,5 +1,6 @@
 //! Looks after each of a node's drives: mounts its disk, and mounts it again whenever its [`Life`] calls for that.
 
+mod alias;
 mod giving_up;
 mod review;
 mod start;
@@ -122,7 +123,7 @@ impl Node {
                 None | Some(Reason::Full) => false,
                 Some(Reason::Passing) => true,
                 Some(Reason::Unreadable(file)) => give_up.is_some() || peer.store.may_read_again(file).await,
-                Some(Reason::Lasting) => return,
+                Some(Reason::Lasting) => return self.offer_whenever_needed(&peer).await,
             };
             if is_due {
                 self.remount(&mut peer, give_up).await;

@@ -130,6 +130,12 @@ impl Recovered {
         Ok(Self { tasks, store, saved_map, replicas, is_older })
     }
 
+    /// See [`Store::alias`].
+    pub fn alias_of(node: &Node, Peer { store, saved_map, replicas, .. }: &Peer) -> Self {
+        let (tasks, store) = (Tasks::new(node.host.clone()), store.alias().into());
+        Self { tasks, store, saved_map: saved_map.clone(), replicas: replicas.clone(), is_older: false }
+    }
+
     pub fn grid(&self) -> Option<GridId> {
         self.saved_map.latest().map(|map| map.grid)
     }

@@ -64,6 +64,8 @@ const SYNC_EVERY_BYTES: u64 = 16 << 20;
 
 pub struct Store {
     pub id: DiskId,
+    /// See [`DiskReport::is_alias`].
+    pub is_alias: bool,
     pub mount: Mount,
     pub volume: Arc<Volume>,
     pub disk: Arc<dyn Disk>,
@@ -109,6 +111,7 @@ impl Store {
         let long_jobs = Arc::new(Semaphore::new(MAX_LONG_JOBS));
         let store = Arc::new(Self {
             id,
+            is_alias: false,
             mount,
             volume,
             disk,
@@ -125,6 +128,27 @@ impl Store {
         });
         tasks.spawn(Journal::new(store.clone(), unreplayed).run(requests));
         Ok((store, promises))
+    }
+
+    /// The same files of a disk that has failed for good, under another id. It is the same at each start.
+    pub fn alias(&self) -> Self {
+        Self {
+            id: DiskId(!self.id.0),
+            is_alias: true,
+            mount: Mount(self.host.random()),
+            volume: self.volume.clone(),
+            disk: self.disk.clone(),
+            limits: self.limits,
+            obstacles: self.obstacles.clone(),
+            host: self.host.clone(),
+            capacity_bytes: 0,
+            journal: self.journal.clone(),
+            jobs: Arc::default(),
+            long_jobs: self.long_jobs.clone(),
+            generation: Mutex::default(),
+            timer: Timer::new(),
+            is_distrusted: AtomicBool::new(false),
+        }
     }
 
     /// Runs blocking file operations on one of the disk's own threads.
@@ -252,6 +276,7 @@ impl Store {
             full: self.is_full(),
             failed: self.volume.failure().is_some(),
             remounting: self.volume.life().stopped() == Some(Reason::Passing) && self.volume.has_answered_reads(),
+            is_alias: self.is_alias,
             timing: self.timing(),
         }
     }

@@ -141,7 +141,7 @@ pub fn refresh(map: &mut Map, reports: &BTreeMap<NodeId, NodeReport>) -> Vec<Ref
 fn describe(map: &mut Map, node: NodeId, report: &NodeReport, up: &BTreeMap<NodeId, NodeReport>) -> Vec<Refusal> {
     let (mut member, mut arrived, mut refusals) = (map.nodes[&node].clone(), Vec::new(), Vec::new());
     member.info.clone_from(&report.info);
-    for disk in report.disks.iter().filter(|disk| !disk.failed) {
+    for disk in report.disks.iter().filter(|disk| !disk.failed || disk.is_alias) {
         if !member.disks.contains_key(&disk.id) {
             if let Some(before) = map.holder_of(disk.id) {
                 let (name, owner) = (report.info.name.clone(), map.nodes[&before.node].info.name.clone());

@@ -412,6 +412,23 @@ fn r20_a_disk_mends_a_loss_though_an_old_copy_has_taken_its_place() {
     grid.settle();
 }
 
+#[test]
+fn r20_a_drive_that_can_only_be_read_mends_a_loss_though_a_copy_has_taken_its_place() {
+    let (grid, ledger, copied) = outage_beside_an_old_copy();
+    grid.expect_losses(true);
+    grid.forget_accepting_loss(&copied);
+    grid.wait(A_MINUTE);
+    grid.inject_disk_fault(&copied, gridvault_sim::DiskFault::Failing(1.0));
+    grid.revive(&copied);
+    grid.wait(A_MINUTE);
+    grid.strike(&copied, ProcessFault::PowerOff);
+    grid.wait(A_MINUTE);
+    assert_eq!(grid.restore("monday").map(|restored| restored == ledger), Ok(true));
+    grid.assert_reached("a read-only disk that offers its fragments");
+    grid.calm();
+    grid.settle();
+}
+
 /// Five drained nodes are put back into the map because of an unconfirmed block, and die before they have been read.
 /// Returns the grid, its one backup, and those nodes.
 fn lose_five_strays() -> (SimGrid, Bytes, Vec<String>) {

@@ -35,6 +35,7 @@ fn node(number: u64, rack: u64, capacity_bytes: u64) -> NodeReport {
         full: false,
         failed: false,
         remounting: false,
+        is_alias: false,
         timing: Default::default(),
     };
     NodeReport {
