@@ -554,6 +554,9 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2159 [The newest copy was put behind older versions](2159-the-newest-copy-was-put-behind-older-versions.md)
 - 2164 [A sync back locked originals that nobody had locked](2164-a-sync-back-locked-originals-that-nobody-had-locked.md)
 - 2165 [The mirror emptied a series that no policy named](2165-the-mirror-emptied-a-series-that-no-policy-named.md)
+- 2111 [A retry was refused for another reason](2111-a-retry-was-refused-for-another-reason.md)
+- 2112 [A late deletion freed a newer unfinished root](2112-a-late-deletion-freed-a-newer-unfinished-root.md)
+- 2113 [A policy could go by each node's own zone, and `--keep-all` hid what went on](2113-a-policy-went-by-each-nodes-zone.md)
 
 ## Bugs: directories
 

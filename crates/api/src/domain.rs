@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use gridvault_block::{Domain, Salt};
+use jiff::tz::TimeZoneDatabase;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -178,7 +179,10 @@ impl DomainSettings {
     }
 
     fn set_policy(&mut self, prefix: String, policy: KeptPolicy) -> Result<()> {
-        policy.zone()?;
+        // In a machine's own database, a name such as `localtime` may mean another zone on each node.
+        if self.policies.get(&prefix).is_none_or(|old| old.timezone != policy.timezone) {
+            policy.zone_in(&TimeZoneDatabase::bundled())?;
+        }
         if prefix.len() > MAX_KEY_BYTES {
             return Err(Error::Invalid(format!("the prefix is over the limit of {MAX_KEY_BYTES} bytes")));
         }
@@ -195,7 +199,11 @@ impl DomainSettings {
 
 impl KeptPolicy {
     pub fn zone(&self) -> Result<TimeZone> {
-        let zone = TimeZone::get(&self.timezone).ok().filter(|zone| !zone.is_unknown());
+        self.zone_in(jiff::tz::db())
+    }
+
+    fn zone_in(&self, database: &TimeZoneDatabase) -> Result<TimeZone> {
+        let zone = database.get(&self.timezone).ok().filter(|zone| !zone.is_unknown());
         zone.ok_or_else(|| Error::Invalid("that time zone is unknown; name one such as Europe/Berlin".into()))
     }
 }

@@ -305,6 +305,8 @@ pub struct RootRequest {
     /// The request must then do nothing else. But an amendment that only lifts a
     /// version's hold may come with the deletion of `Only` that version, and then both happen or neither.
     pub amend: Option<Amendment>,
+    /// The answer that the grid has already decided on. No client can set this. See [`Self::doom`].
+    pub refusal: Option<Box<Error>>,
     /// A further precondition: that this ticket is still valid. It is judged before the request is logged, and is no part
     /// of the log, so a message between nodes carries it separately.
     #[serde(skip)]
@@ -333,15 +335,16 @@ impl RootRequest {
             lock: None,
             held_until_ms: 0,
             amend: None,
+            refusal: None,
             ticket: None,
             stops_displacements_in: None,
         }
     }
 
-    /// Gives it a condition that never holds. The grid answers all requests of one id alike (R2), so it then gets the answer
-    /// of an earlier attempt, or else keeps every later one from taking effect.
-    pub fn doom(&mut self) {
-        self.only_if = Some(Condition::Newest(Version(u64::MAX)));
+    /// Has the leader refuse it. The grid answers all requests of one id alike (R2), so it then gets the answer of an earlier
+    /// attempt, or else every later one is refused for the same reason.
+    pub fn doom(&mut self, why: Error) {
+        self.refusal.get_or_insert(why.into());
         // A refusal for an expired receipt would not be remembered, and another attempt may have a newer receipt.
         self.retain.iter_mut().for_each(|retention| retention.receipt.epoch = self.epoch);
     }

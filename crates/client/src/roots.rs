@@ -370,6 +370,7 @@ async fn write_named(
             epoch,
             key: key.clone(),
             retain,
+            refusal: None,
             delete,
             displace,
             only_if,

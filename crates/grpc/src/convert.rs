@@ -337,6 +337,7 @@ impl Wire for RootRequest {
             held_until_ms: request.held_until_ms,
             amend: Wire::decode(request.amend)?,
             displace: Wire::decode(request.displace)?,
+            refusal: None,
             stops_displacements_in: request.stops_displacements_in.map(Domain),
             ticket: request.ticket.map(RootTicket),
             delete: request.delete.map(|delete| match delete {

@@ -351,6 +351,7 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
                     held_until_ms: 9,
                     amend,
                     displace: only_if.map(|_| displacement.into()),
+                    refusal: None,
                     stops_displacements_in: delete.map(|_| Domain(4)),
                 };
                 same!(write_root(request));

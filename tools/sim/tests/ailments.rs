@@ -219,8 +219,13 @@ fn nodes_with_a_slow_disk(grid: &SimGrid) -> Vec<String> {
 
 #[test]
 fn a_disk_that_is_slow_to_read_or_hangs_is_replaced_and_named_until_it_is_well() {
-    for (ailing, milliseconds) in [(0, 500), (5, 500), (5, 2_500), (0, 100_000), (5, 100_000)] {
-        let grid = SimGrid::new(7, Shape { hardware: Some(Hardware::HARD_DISK), ..Shape::default() });
+    let usual = [(0, 500), (5, 500), (5, 2_500), (0, 100_000), (5, 100_000)].map(|case| (case, false));
+    for ((ailing, milliseconds), waits_a_day) in usual.into_iter().chain([((0, 100_000), true), ((5, 100_000), true)]) {
+        let mut shape = Shape { hardware: Some(Hardware::HARD_DISK), ..Shape::default() };
+        if waits_a_day {
+            shape.settings.rebuild_after = 24 * 60 * MINUTE;
+        }
+        let (grid, may_be_rebuilt) = (SimGrid::new(7, shape), milliseconds == 100_000 && !waits_a_day);
         let (ailing, ledger) = (&grid.peers()[ailing..=ailing], grid.data(100_000));
         grid.back_up("monday", &ledger);
         grid.settle();
@@ -235,10 +240,10 @@ fn a_disk_that_is_slow_to_read_or_hangs_is_replaced_and_named_until_it_is_well()
         }
 
         grid.calm();
-        // A device that hung has yet to finish the reads that it began. Its slot has been rebuilt by then.
+        // A device that hung has yet to finish the reads that it began. Unless the grid waits, its slot is rebuilt by then.
         let is_back_a_minute_later = |_| {
             grid.wait(MINUTE);
-            (grid.peers().contains(&ailing[0]) || milliseconds == 100_000) && nodes_with_a_slow_disk(&grid).is_empty()
+            (grid.peers().contains(&ailing[0]) || may_be_rebuilt) && nodes_with_a_slow_disk(&grid).is_empty()
         };
         assert!((0..60).any(is_back_a_minute_later), "{case}");
     }

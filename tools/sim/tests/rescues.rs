@@ -137,6 +137,28 @@ fn a_rescue_keeps_what_the_old_leader_acknowledged_after_the_handover_was_record
     }
 }
 
+/// The new term keeps seven disks. But the last batch is the old term's, and of its six, three are old copies.
+#[test]
+fn r5_a_majority_of_the_new_term_alone_does_not_end_the_old_one() {
+    let scene = Scene::new();
+    let Scene { grid, peers, .. } = &scene;
+    let past = grid.snapshot(&peers[9..]);
+    grid.hold_maps(|_, map| is_handing_over(map));
+    scene.begin(Change::Move);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    let (late, term) = (grid.data(1_000), grid.supernode().term);
+    grid.back_up("late", &late);
+    grid.strike(&peers[..6], ProcessFault::PowerOff);
+    grid.roll_back(past);
+    grid.let_go();
+    grid.revive(&[&peers[9..], &grid.coordinators()].concat());
+    grid.wait(Duration::from_secs(120));
+    assert!(is_handing_over(&grid.map()) && grid.supernode().term == term);
+    grid.calm();
+    scene.assert_whole();
+    assert_eq!(grid.restore("late"), Ok(late));
+}
+
 #[test]
 fn a_rescue_keeps_what_the_new_term_has_acknowledged() {
     for change in CHANGES {

@@ -533,7 +533,7 @@ impl Put<'_> {
                 // No attempt can have taken effect, so a new request cannot create a second version. If the receipt
                 // has been renewed meanwhile, only the request has expired.
                 Err(Error::Refused(api::Error::Expired)) if receipt.epoch > asked_in => {}
-                // An earlier attempt met a lost block, which is back. The grid remembers its refusal as a conflict.
+                // An earlier attempt had an expired receipt. The grid remembers its refusal as a conflict.
                 Err(Error::Refused(api::Error::Conflict)) => {}
                 Err(lost @ Error::Refused(api::Error::Lost(_))) => return Err(lost),
                 Err(error) if error.is_expired() => upload.receipt_table.discard(&[receipt]),

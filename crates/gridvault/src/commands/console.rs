@@ -87,7 +87,12 @@ pub fn escaped(text: &str) -> String {
 }
 
 pub fn named(root: &Root) -> String {
-    format!("{} version {}{}", shown(&root.key), root.version, if root.is_incomplete() { " (incomplete)" } else { "" })
+    let flaw = match (root.is_incomplete(), root.facts.doubt) {
+        (true, _) => " (incomplete)",
+        (false, Some(_)) => " (distrusted)",
+        (false, None) => "",
+    };
+    format!("{} version {}{flaw}", shown(&root.key), root.version)
 }
 
 /// A progress bar. It is drawn only on a terminal, and is erased when dropped.

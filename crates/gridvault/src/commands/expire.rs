@@ -57,7 +57,7 @@ pub struct Args {
     // no journal entry.
     #[arg(long, short = 'n')]
     dry_run: bool,
-    /// Print one JSON object a line, with key, version, domain, time, began, keep, reasons and incomplete
+    /// Print one JSON object a line, with key, version, domain, time, began, keep, reasons, incomplete and distrusted
     // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
     #[arg(long)]
     json: bool,
@@ -384,6 +384,7 @@ async fn decision_line(
         let line = json!({
             "key": root.key, "version": root.version, "domain": domain, "time": time, "keep": keep, "reasons": reasons,
             "incomplete": root.is_incomplete(), "began": rfc3339(root.began_ms),
+            "distrusted": root.facts.doubt.map(|why| why.to_string()),
         });
         return Ok(line.to_string());
     }

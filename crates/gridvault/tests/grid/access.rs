@@ -56,6 +56,7 @@ fn retention(name: &str, receipt: Receipt) -> RootRequest {
     let (id, retain) = (RequestId(rand::random()), Some(Retention::of(receipt)));
     RootRequest {
         displace: None,
+        refusal: None,
         stops_displacements_in: None,
         id,
         epoch: receipt.epoch,

@@ -88,3 +88,12 @@ fn a_prefix_names_a_key_that_begins_with_it_and_is_not_under_it() {
     let said = |prefix| grid.run(&format!("domain set default --prefix {prefix} --keep-all")).succeeds().stderr;
     assert!(said("db").contains("db.sql") && said("web").contains("web2") && !said("mail").contains("warning"));
 }
+
+#[test]
+fn keep_all_names_the_policies_that_go_on_and_no_policy_goes_by_a_machines_own_zone() {
+    let grid = Grid::up("--nodes 12");
+    grid.run("domain set default --prefix logs --keep-last 1").succeeds();
+    assert!(grid.run("domain set default --keep-all").succeeds().stderr.contains(r#"--prefix "logs""#));
+    assert!(!grid.run("domain set default --prefix db --keep-all").succeeds().stderr.contains("warning"));
+    grid.shell("! gridvault domain set default --keep-daily 1 --timezone localtime").succeeds();
+}

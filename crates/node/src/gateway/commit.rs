@@ -48,7 +48,11 @@ impl Gateway {
             || !carried.is_empty() && self.router.map.current().is_ok_and(|it| it.collection.epoch.honours(oldest));
         let root = match checked {
             Ok(()) => self.send_root(&request, is_awaited).await,
-            Err(Error::Expired) if !may_retry() => self.refuse(&request, Error::NeverApplied, is_awaited).await,
+            // An attempt with renewed receipts would take a remembered expiry for a reason to try again, for ever.
+            Err(Error::Expired) if !may_retry() => {
+                let answer = self.refuse(&request, Error::Conflict, is_awaited).await;
+                answer.map_err(|error| if error == Error::Conflict { Error::NeverApplied } else { error })
+            }
             Err(denied @ Error::Denied(_)) => self.refuse(&request, denied, is_awaited).await,
             Err(lost @ Error::Lost(_)) => {
                 gridvault_protocol::mark("a commit that is refused for a lost block");
@@ -103,8 +107,8 @@ impl Gateway {
     /// so it is sent one that cannot succeed.
     async fn refuse(&self, request: &RootRequest, why: Error, is_awaited: IsAwaited<'_>) -> Result<Option<Root>> {
         let mut doomed = request.clone();
-        doomed.doom();
-        self.send_root(&doomed, is_awaited).await.map_err(|error| if error == Error::Conflict { why } else { error })
+        doomed.doom(why);
+        self.send_root(&doomed, is_awaited).await
     }
 
     async fn send_root(&self, request: &RootRequest, is_awaited: IsAwaited<'_>) -> Result<Option<Root>> {

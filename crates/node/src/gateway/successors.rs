@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gridvault_api::{Grant, Key, Result, Root, RootRequest, RootTicket, Version, VersionName};
+use gridvault_api::{Error, Grant, Key, Kind, Result, Root, RootRequest, RootTicket, Version, VersionName};
 use gridvault_block::Domain;
 use gridvault_wire::leader::{LookUp, TicketUse};
 use tokio::time::timeout;
@@ -27,7 +27,12 @@ impl Gateway {
     /// The domain in which the request may take a successor away from a deletion in another key. Since stopping those takes
     /// a call to every leader, it is done only in the series that the grid judges together, and for whoever asks.
     pub(super) fn domain_to_stop(&self, request: &RootRequest) -> Result<Option<Domain>> {
-        if request.displace.is_some() || !request.displaces_versions() {
+        // S3 frees its own objects with a ticket, or as it writes another. Those are in no policy's series.
+        let frees_objects = match &request.retain {
+            Some(retention) => matches!(retention.facts.kind, Kind::Object | Kind::NullObject),
+            None => request.ticket.is_some(),
+        };
+        if request.displace.is_some() || frees_objects || !request.displaces_versions() {
             return Ok(None);
         }
         let domain = request.stops_displacements_in.unwrap_or(self.grant.domain);
@@ -50,7 +55,7 @@ impl Gateway {
         let lookups = Vec::from_iter(successors.iter().map(|(key, name)| self.stands(key, *name, successors)));
         if !stream::iter(lookups).buffer_unordered(LOOKUPS_AT_ONCE).try_all(std::future::ready).await? {
             gridvault_protocol::mark("a deletion whose successor in another key is gone");
-            request.doom();
+            request.doom(Error::Conflict);
         }
         Ok(())
     }

@@ -278,9 +278,8 @@ impl Leader {
         request.ticket = ticket;
         self.sequencer.tickets.check(&mut request, by.domain, None);
         // The gateway's map may be older. R2: an earlier attempt may have come before the rule, and then keeps its answer.
-        let is_plain = map.domains.of(by.domain).refuses_as_plain(&request);
-        if is_plain {
-            request.doom();
+        if map.domains.of(by.domain).refuses_as_plain(&request) {
+            request.doom(Error::needs_secret());
         }
         let deleted_bytes = state.roots.versions_to_delete(&by, &request).next().map_or(0, |root| root.bytes);
         let locked_at = |time_ms| state.roots.first_locked(&by, &request, time_ms);
@@ -320,7 +319,7 @@ impl Leader {
             (Outcome::Refused(Error::Denied(why)), Some(excuse)) => {
                 Err(Error::Denied(format!("{why}: {excuse}")).into())
             }
-            (Outcome::Refused(Error::Conflict), _) if is_plain => Err(Error::needs_secret().into()),
+
             (Outcome::Refused(error), _) => Err(error.into()),
             _ => Err(Error::Expired.into()),
         }

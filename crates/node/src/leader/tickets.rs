@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use gridvault_api::{RootRequest, RootTicket};
+use gridvault_api::{Error, RootRequest, RootTicket};
 use gridvault_block::Domain;
 use gridvault_protocol::map::Position;
 use gridvault_wire::{
@@ -40,7 +40,7 @@ impl Tickets {
             valid.honoured_in = batch.unwrap_or(valid.honoured_in);
         } else {
             gridvault_protocol::mark("a root request whose ticket is void");
-            request.doom();
+            request.doom(Error::Conflict);
         }
     }
 }

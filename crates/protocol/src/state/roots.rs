@@ -70,11 +70,14 @@ pub struct Roots {
     pub sizes: KeySizes,
     pub audit_events: AuditEvents,
     pub hints: Hints,
-    /// The keys that had versions once. No listing walks them. This table and the next three are stored only as rows.
+    /// The keys that had versions once. No listing walks them. This table and the next four are stored only as rows.
     #[serde(skip)]
     emptied: OrdMap<Key, History>,
     #[serde(skip)]
     unfinished: OrdMap<(Key, Version), Root>,
+    /// The highest number that an unfinished root has got. None is given twice, so a late deletion frees no newer one.
+    #[serde(skip)]
+    last_unfinished: Version,
     #[serde(skip)]
     deleted_copies: Tombstones,
     #[serde(skip)]
@@ -394,6 +397,9 @@ impl Roots {
     /// Applies a request atomically: either all of it, or none.
     fn decide(&mut self, request: &RootRequest, stamp: &Stamp, finish: impl Fn(Root) -> Root) -> Result<Option<Root>> {
         let (key, by) = (&request.key, &*stamp.by);
+        if let Some(why) = &request.refusal {
+            return Err(Error::clone(why));
+        }
         if request.only_if.is_some_and(|condition| !condition.holds(|version| self.look_up(by, key, version))) {
             return Err(Error::Conflict);
         }

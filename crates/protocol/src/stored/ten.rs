@@ -131,7 +131,11 @@ impl From<Root10> for Root {
     }
 }
 
+/// Marks an unfinished root that is to get the number which this format gave: one above those that its key has.
+pub(crate) const NUMBERED_BY_KEY: Version = Version(0);
+
 /// Makes the root of a [`Request10`] what a checkpoint has for it. `role` is its writer's.
 pub(crate) fn fill_in(root: Root, role: Role) -> Root {
-    Root { has_own_hold: root.held_until_ms > 0, by_append: role == Role::Append, ..root }
+    let version = if root.is_unfinished() { NUMBERED_BY_KEY } else { root.version };
+    Root { version, has_own_hold: root.held_until_ms > 0, by_append: role == Role::Append, ..root }
 }

@@ -197,6 +197,7 @@ impl Caller {
         let retain = retain.map(|receipt| Retention::from_marks(receipt, tag.into()));
         RootRequest {
             displace: None,
+            refusal: None,
             stops_displacements_in: None,
             id,
             epoch: self.load.epoch().max(Epoch::FIRST),

@@ -230,6 +230,7 @@ impl Enemy<'_> {
                     held_until_ms: 0,
                     amend: None,
                     displace: None,
+                    refusal: None,
                     stops_displacements_in: None,
                     ticket: None,
                 };

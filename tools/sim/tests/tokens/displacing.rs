@@ -123,11 +123,12 @@ fn r2_a_request_that_is_doomed_with_a_stale_receipt_is_not_applied_with_a_fresh_
         retain: Some(Retention::of(receipt)),
         ..RootRequest::blank(RequestId([1; 16]), grid.epoch(), "db".parse().unwrap())
     });
-    refused.doom();
+    let why = Error::Denied("the domain is full".into());
+    refused.doom(why.clone());
     for request in [refused, late] {
         let (supernode, by) = (grid.supernode(), founder.clone().into());
         let write = WriteRoot { leader: supernode.leader().unwrap().1, by, request, ticket: None };
-        assert!(grid.ask(&grid.peers()[0], &write).is_err());
+        assert_eq!(grid.ask(&grid.peers()[0], &write), Err(why.clone().into()));
     }
     assert_eq!(left(&grid, &founder, Shelf::Versions), "");
 }

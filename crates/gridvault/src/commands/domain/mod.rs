@@ -64,7 +64,7 @@ pub async fn run(grid: &GridArgs, command: Command) -> anyhow::Result<()> {
         Command::Set { name, policy, dry_run: true, .. } => {
             let mut settings = find(client, &name).await?.settings;
             if !policy.is_empty() {
-                policy.check_inherit(&settings)?;
+                policy.check_against(&settings)?;
                 settings.change(policy.change())?;
             }
             policy::preview(grid, &name, &settings, false).await?;
@@ -72,7 +72,7 @@ pub async fn run(grid: &GridArgs, command: Command) -> anyhow::Result<()> {
         Command::Set { name, set, policy, .. } => {
             policy.check_prefix(grid, &name).await?;
             if !policy.is_empty() {
-                policy.check_inherit(&find(client, &name).await?.settings)?;
+                policy.check_against(&find(client, &name).await?.settings)?;
             }
             let policy = (!policy.is_empty()).then(|| policy.change());
             anyhow::ensure!(policy.is_some() || *set != set::Set::default(), "name a setting; see `domain set --help`");

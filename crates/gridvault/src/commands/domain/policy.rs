@@ -90,8 +90,15 @@ impl PolicyArgs {
         }
     }
 
-    /// To the grid, dropping a policy that is not there is a retry. Here it is a mistyped prefix.
-    pub fn check_inherit(&self, settings: &DomainSettings) -> anyhow::Result<()> {
+    /// Says what the change would not do, although its words may suggest it.
+    pub fn check_against(&self, settings: &DomainSettings) -> anyhow::Result<()> {
+        let own = self.prefix.as_deref().unwrap_or_default();
+        for (prefix, policy) in settings.policies.iter().filter(|(prefix, _)| *prefix != own && is_under(prefix, own)) {
+            if self.keep_all && policy.keep != Policy::default() {
+                note(format_args!("warning: this policy goes on deleting: {}", describe(prefix, policy)));
+            }
+        }
+        // To the grid, dropping a policy that is not there is a retry. Here it is a mistyped prefix.
         let is_known = self.prefix.as_ref().is_some_and(|prefix| settings.policies.contains_key(prefix));
         ensure!(!self.inherit || is_known, "there is no such policy yet; `gridvault domain list` shows the policies");
         Ok(())

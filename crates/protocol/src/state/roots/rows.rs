@@ -38,6 +38,7 @@ enum Row {
     Answer(Name, Answered),
     Unfinished(Root),
     DeletedOriginal((Key, Version), Tombstone),
+    LastUnfinished(Version),
 }
 
 impl Roots {
@@ -52,9 +53,10 @@ impl Roots {
         let frozen = take(&mut self.frozen_changes).into_iter().map(|(id, change)| Row::FrozenChange(id, change));
         let answers = take(&mut self.requests).into_answers().map(|(id, answered)| Row::Answer(id, answered));
         let unfinished = take(&mut self.unfinished).into_iter().map(|(_, root)| Row::Unfinished(root));
+        let last = Some(take(&mut self.last_unfinished)).filter(|last| last.0 > 0).map(Row::LastUnfinished);
         let copies = take(&mut self.deleted_copies).into_iter().map(|(name, it)| Row::DeletedCopy(name, it));
         let originals = take(&mut self.deleted_originals).into_iter().map(|(name, it)| Row::DeletedOriginal(name, it));
-        let roots = keys.chain(unfinished).chain(copies).chain(originals);
+        let roots = keys.chain(unfinished).chain(copies).chain(originals).chain(last);
         roots.chain(changes).chain(frozen).chain(answers).chain(self.hints.take().map(Row::Hint)).map(RootRow)
     }
 
@@ -78,6 +80,7 @@ impl Roots {
             Row::Answer10(id, answered) => self.requests.insert(id, answered.migrated()),
             Row::Unfinished10(root) => self.restore(RootRow(Row::Unfinished(root.into()))),
             Row::Hint(hint) => self.hints.insert(hint),
+            Row::LastUnfinished(last) => self.last_unfinished = last,
             Row::Unfinished(root) => {
                 self.count_usage(&root, 1);
                 self.unfinished.insert((root.key.clone(), root.version), root);

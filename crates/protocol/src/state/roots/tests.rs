@@ -131,3 +131,17 @@ fn whatever_a_token_writes_that_may_not_delete_is_on_probation() {
     let roles = [Role::Append, Role::Copy, Role::Write, Role::Admin];
     assert_eq!(roles.map(|role| ledger.send(role, |_| {}).unwrap().unwrap().by_append), [true, true, false, false]);
 }
+
+#[test]
+fn r2_a_late_deletion_frees_no_newer_unfinished_root() {
+    let (mut ledger, []) = Ledger::with_versions();
+    let half =
+        |request: &mut RootRequest| request.retain.as_mut().unwrap().facts.completeness = Completeness::Unfinished;
+    let seen = ledger.send(Role::Write, half).unwrap().unwrap();
+    ledger.send(Role::Write, |_| {}).unwrap();
+    let roots = &mut ledger.0.state.roots;
+    roots.take_rows().for_each(|row| roots.restore(row));
+    let newer = ledger.send(Role::Write, half).unwrap().unwrap();
+    ledger.send(Role::Write, |request| (request.retain, request.delete) = (None, Some(Deletion::of(&seen)))).unwrap();
+    assert_eq!(ledger.ids_on(Shelf::Unfinished), [newer.id]);
+}

@@ -4,6 +4,7 @@
 use gridvault_api::{Grant, Key, Result, Role, Root, Version};
 
 use super::Roots;
+use crate::stored::ten::NUMBERED_BY_KEY;
 
 impl Roots {
     fn unfinished_of(&self, key: &Key) -> impl DoubleEndedIterator<Item = &Root> {
@@ -14,7 +15,11 @@ impl Roots {
     pub(super) fn keep_unfinished(&mut self, new: Root) -> Root {
         let last = self.unfinished_of(&new.key).next_back().map_or(0, |root| root.version.0);
         self.drop_predecessor_of(&new);
-        let root = Root { version: Version(last.saturating_add(1)), ..new };
+        let mut root = Root { version: Version(last.saturating_add(1)), ..new.clone() };
+        if new.version != NUMBERED_BY_KEY {
+            root.version = root.version.max(Version(self.last_unfinished.0.saturating_add(1)));
+            self.last_unfinished = root.version;
+        }
         self.unfinished.insert((root.key.clone(), root.version), root.clone());
         self.count(&root, 1);
         self.note_change(&root, 1);
