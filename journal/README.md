@@ -557,6 +557,9 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2111 [A retry was refused for another reason](2111-a-retry-was-refused-for-another-reason.md)
 - 2112 [A late deletion freed a newer unfinished root](2112-a-late-deletion-freed-a-newer-unfinished-root.md)
 - 2113 [A policy could go by each node's own zone, and `--keep-all` hid what went on](2113-a-policy-went-by-each-nodes-zone.md)
+- 2114 [Nights without a mount displaced every torn backup](2114-empty-nights-displaced-torn-backups.md)
+- 2115 [A revocation did not reach the copies](2115-a-revocation-did-not-reach-the-copies.md)
+- 2116 [A thief's version started a lifecycle rule's days](2116-a-thiefs-version-started-a-lifecycle-rules-days.md)
 
 ## Bugs: directories
 

@@ -19,7 +19,7 @@ impl Day {
 /// Describes a set of versions. The sums wrap around.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
-    /// The sum of the ids, and of a hash of each hold and annotation.
+    /// The sum of the ids, and of a hash of each hold, annotation and disowned version.
     pub versions: u128,
     /// The sum of the ids of the deleted copies.
     pub deleted: u128,
@@ -35,7 +35,7 @@ impl Digest {
         Self { versions: 0, deleted: u128::from_le_bytes(id.0), locks: 0, first_lock_ms: u64::MAX, last_lock_ms: 0 }
     }
 
-    pub fn of(root: &Root) -> Self {
+    pub fn of(root: &Root, is_disowned: bool) -> Self {
         let hash = |until_ms: u64, note: &[u8]| match (until_ms, note) {
             (0, []) => 0,
             _ => {
@@ -44,7 +44,9 @@ impl Digest {
             }
         };
         Self {
-            versions: u128::from_le_bytes(root.id.0).wrapping_add(hash(root.held_until_ms, &root.annotation)),
+            versions: u128::from_le_bytes(root.id.0)
+                .wrapping_add(hash(root.held_until_ms, &root.annotation))
+                .wrapping_add(if is_disowned { hash(1, b"disowned") } else { 0 }),
             deleted: 0,
             locks: hash(root.locked_until_ms, &[]),
             first_lock_ms: root.locked_until_ms,

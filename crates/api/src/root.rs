@@ -390,13 +390,23 @@ pub struct Amendment {
     /// It passes on what another grid has. If it would shorten a version's [own hold](Root::has_own_hold), the reply is
     /// [`Error::Conflict`].
     pub is_copied: bool,
+    /// Sets [`Facts::is_disowned`] in a copy, for good.
+    pub disowns: bool,
 }
 
 impl Amendment {
     /// Sets the hold on a version, or with 0 lifts it, and keeps its annotation.
     pub fn hold(root: &Root, held_until_ms: u64) -> Self {
         let (was, annotation) = (root.annotation.clone(), root.annotation.clone());
-        Self { version: root.version, was, was_held_until_ms: None, annotation, held_until_ms, is_copied: false }
+        Self {
+            version: root.version,
+            was,
+            was_held_until_ms: None,
+            annotation,
+            held_until_ms,
+            is_copied: false,
+            disowns: false,
+        }
     }
 }
 

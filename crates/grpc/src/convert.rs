@@ -277,12 +277,14 @@ impl Wire for Amendment {
     type Message = proto::Amendment;
 
     fn encode(self) -> proto::Amendment {
-        let Self { version: Version(version), was, was_held_until_ms, annotation, held_until_ms, is_copied } = self;
-        proto::Amendment { version, was, was_held_until_ms, annotation, held_until_ms, is_copied }
+        let Self { version: Version(version), was, was_held_until_ms, annotation, held_until_ms, is_copied, disowns } =
+            self;
+        proto::Amendment { version, was, was_held_until_ms, annotation, held_until_ms, is_copied, disowns }
     }
 
     fn decode(message: proto::Amendment) -> Result<Self> {
-        let proto::Amendment { version, was, was_held_until_ms, annotation, held_until_ms, is_copied } = message;
+        let proto::Amendment { version, was, was_held_until_ms, annotation, held_until_ms, is_copied, disowns } =
+            message;
         Ok(Self {
             version: Version(version),
             was,
@@ -290,6 +292,7 @@ impl Wire for Amendment {
             annotation: Bytes::copy_from_slice(&annotation),
             held_until_ms,
             is_copied,
+            disowns,
         })
     }
 }

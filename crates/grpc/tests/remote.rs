@@ -202,7 +202,7 @@ impl BlockApi for Mirror {
 
     async fn list(&self, request: ListRequest) -> Result<Listing> {
         let root = root_telling("k".parse()?, request);
-        let digest = gridvault_api::Digest { deleted: 1, first_lock_ms: 2, ..gridvault_api::Digest::of(&root) };
+        let digest = gridvault_api::Digest { deleted: 1, first_lock_ms: 2, ..gridvault_api::Digest::of(&root, false) };
         Ok(Listing { roots: vec![root], more: true, digests: [(gridvault_api::Day(3), digest)].into_iter().collect() })
     }
 }
@@ -328,6 +328,7 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
                     was_held_until_ms: Some(0),
                     annotation: "b".into(),
                     held_until_ms: 3,
+                    disowns: true,
                     is_copied: true,
                 };
                 let amend = only_if.is_none().then_some(amendment);

@@ -40,7 +40,7 @@ impl Question for List {
 
     fn answer(&self, roots: &Roots, _: &Tokens, access: &Access) -> Result<Self::Reply> {
         access.admits(&self.by)?;
-        Ok(roots.list(&self.by, &self.request, self.max_bytes as usize))
+        Ok(roots.list(&self.by, &self.request, self.max_bytes as usize, access))
     }
 }
 

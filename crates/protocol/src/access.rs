@@ -42,10 +42,13 @@ impl Access {
         }
     }
 
-    /// Sets [`gridvault_api::Facts::is_disowned`] if the version was on probation when its token was revoked.
+    /// Whether the version was on probation when its token was revoked.
+    pub fn disowns(&self, root: &gridvault_api::Root) -> bool {
+        self.revoked_ms.get(&root.token).is_some_and(|time_ms| root.is_on_probation(*time_ms))
+    }
+
     pub fn disown(&self, root: &mut gridvault_api::Root) {
-        root.facts.is_disowned |=
-            self.revoked_ms.get(&root.token).is_some_and(|time_ms| root.is_on_probation(*time_ms));
+        root.facts.is_disowned |= self.disowns(root);
     }
 
     /// Takes in the revocations of another branch of the map, and the record of its commands.

@@ -23,7 +23,7 @@ pub use self::{
     inquiry::Inquiry,
     rules::{NamedRules, Policy},
 };
-use crate::Root;
+use crate::{Doubt, Root};
 
 /// For this long, a version pushes no older one out if its token may not delete. The token may have been stolen.
 pub const PROBATION: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -89,21 +89,37 @@ impl Reason {
 /// For each version of a series, why it is kept. One with no reason has expired.
 pub type Verdict = Vec<Vec<Reason>>;
 
-/// A version takes the place only of those whose grade is no higher than its own.
+/// A version's flaws, as a set of bits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Grade {
-    DeleteMarker,
-    Poor,
-    Good,
-}
+struct Grade(u8);
 
 impl Grade {
+    const GOOD: Self = Self(0);
+    const DISTRUSTED: u8 = 1;
+    const INCOMPLETE: u8 = 2;
+    const MAY_LACK_A_MOUNT: u8 = 4 | Self::DISTRUSTED;
+    const LACKS_A_MOUNT: u8 = 8 | Self::MAY_LACK_A_MOUNT | Self::INCOMPLETE;
+    const EMPTY: u8 = 16 | Self::LACKS_A_MOUNT;
+    const DELETE_MARKER: u8 = 32 | Self::EMPTY;
+
     fn of(root: &Root, has_several_keys: bool) -> Self {
-        match root.is_good() && !(root.bytes == 0 && has_several_keys) {
-            true => Self::Good,
-            false if root.is_delete_marker() => Self::DeleteMarker,
-            false => Self::Poor,
-        }
+        let doubt = match root.facts.doubt {
+            None => 0,
+            Some(Doubt::Other | Doubt::KeptChanging | Doubt::UntrustedPipe) => Self::DISTRUSTED,
+            Some(Doubt::MountUnchecked) => Self::MAY_LACK_A_MOUNT,
+            Some(Doubt::MountMissing) => Self::LACKS_A_MOUNT,
+        };
+        let flaws = [
+            (root.is_incomplete(), Self::INCOMPLETE),
+            (root.facts.has_files == Some(false) || root.bytes == 0 && has_several_keys, Self::EMPTY),
+            (root.is_delete_marker(), Self::DELETE_MARKER),
+        ];
+        Self(flaws.into_iter().filter(|(has_it, _)| *has_it).fold(doubt, |all, (_, flaw)| all | flaw))
+    }
+
+    /// A version takes the place only of those that have each of its flaws.
+    fn may_displace(self, other: Self) -> bool {
+        self.0 & other.0 == self.0
     }
 }
 
@@ -229,7 +245,7 @@ impl Judge {
         // epoch. So each backup that may be among the newest is kept. Every rule keeps the newest.
         if has_several_keys && !self.trusts_dates {
             for grade in BTreeSet::from_iter(series.iter().map(|backup| backup.grade)) {
-                let newer = surely_newer(series, |backup| backup.displaces && backup.grade >= grade);
+                let newer = surely_newer(series, |backup| backup.displaces && backup.grade.may_displace(grade));
                 let may_be_newest =
                     |place: usize| series[place].grade == grade && newer[place] < self.policy.last.max(1);
                 spare(&mut verdict, (0..series.len()).map(|place| (place, may_be_newest(place))), Reason::UnknownOrder);
@@ -242,7 +258,7 @@ impl Judge {
 fn backups<'a>(series: &'a [Root], successors: &'a [Cell<bool>]) -> Vec<Backup<'a>> {
     let backup = |(index, root)| {
         let is_successor = &successors[index];
-        Backup { root, index, grade: Grade::Good, displaces: true, is_believed: true, is_successor }
+        Backup { root, index, grade: Grade::GOOD, displaces: true, is_believed: true, is_successor }
     };
     regraded(&Vec::from_iter(series.iter().enumerate().map(backup)))
 }

@@ -10,8 +10,8 @@ use super::{Backup, Grade, Reason, Verdict};
 /// A retention policy. Each rule keeps the newest backup in each of the given number of periods. Periods without a
 /// backup are not counted, so a series that has stopped keeps its backups. Weeks begin on Monday.
 ///
-/// Only a *good* backup displaces a good one: the rules are applied to those alone. Any other is kept while it is the
-/// newest of a period, since it may have the only copy of some data. See [`crate::Root::is_good`]. Nor is an empty backup
+/// Only a *good* backup displaces a good one: the rules are applied to those alone. Any other gives way only to one that
+/// has no flaw beyond its own, since it may have the only copy of some data. An empty backup is not
 /// good in a series of several keys: as the first version of its key, it was accepted without `--allow-empty`, so its
 /// source may have failed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,7 +85,8 @@ impl Policy {
         let mut verdict = vec![Vec::new(); series.len()];
         let grades = BTreeSet::from_iter(series.iter().map(|backup| backup.grade));
         // Backups are taken in series order, not by date, so that a wrong clock cannot expire the newest.
-        let rivals = |grade: Grade| series.iter().enumerate().rev().filter(move |(_, backup)| backup.grade >= grade);
+        let rivals =
+            |grade: Grade| series.iter().enumerate().rev().filter(move |(_, backup)| backup.grade.may_displace(grade));
         for (name, count, period) in rules {
             for &grade in &grades {
                 let mut taken = BTreeSet::new();

@@ -39,8 +39,10 @@ pub(super) fn make<'a>(listed: &'a Listed, from: &GridInfo, to: &GridInfo, optio
                     there.is_copy() && !comes_from(there, to) || options.returns && original.was_locked_later;
                 let lacks_the_lock = there.locked_until_ms < original.locked_until_ms && takes_locks;
                 plan.outdated.extend(
-                    (lacks_the_lock || amendment(original, there, [from, to], options).is_some())
-                        .then_some((original, there)),
+                    (lacks_the_lock
+                        || must_disown(original, there)
+                        || amendment(original, there, [from, to], options).is_some())
+                    .then_some((original, there)),
                 );
             }
             None if is_unwanted(original) => {}
@@ -92,6 +94,11 @@ pub(super) fn amendment(
         is_copied: true,
         ..Amendment::hold(copy, original.held_until_ms)
     })
+}
+
+/// Whether the original's token has been revoked, during its probation, since it was copied.
+pub(super) fn must_disown(original: &Root, copy: &Root) -> bool {
+    copy.is_copy() && original.facts.is_disowned && !copy.facts.is_disowned
 }
 
 /// The facts of a copy of `root`, which the grid `from` has.

@@ -3,13 +3,13 @@
 use std::{future::ready, time::Duration};
 
 use futures::{FutureExt, StreamExt, TryFutureExt, future::try_join, stream};
-use gridvault_api::{self as api, Lock, Retention, Root, Until};
+use gridvault_api::{self as api, Amendment, Lock, Retention, Root, Until};
 use gridvault_block::Receipt;
 use tokio::{sync::mpsc, time::sleep};
 
 use super::{
     Run, Synced, each,
-    plan::{amendment, facts_of_copy},
+    plan::{amendment, facts_of_copy, must_disown},
     trees::Tree,
     unfinished::Unfinished,
 };
@@ -93,6 +93,11 @@ impl Run<'_> {
 
     async fn update(&self, original: &Root, copy: &Root) -> Result<()> {
         let updating = async {
+            if must_disown(original, copy) {
+                let (same, was_held_until_ms) = (Amendment::hold(copy, copy.held_until_ms), Some(copy.held_until_ms));
+                let amend = Some(Amendment { was_held_until_ms, is_copied: true, disowns: true, ..same });
+                self.target.change(&copy.key, Change { amend, ..Change::default() }).await?;
+            }
             if copy.locked_until_ms < original.locked_until_ms {
                 self.target.lock(&copy.key, copy.version, Until::At { time_ms: original.locked_until_ms }).await?;
             }

@@ -95,6 +95,7 @@ async fn try_everything(
     let lock = |version| Some(Lock { version, until: Until::At { time_ms: 1 } });
     let amend = Some(Amendment {
         is_copied: false,
+        disowns: false,
         version: first,
         was_held_until_ms: None,
         was: Bytes::new(),

@@ -2,6 +2,8 @@
 
 use std::thread;
 
+use gridvault_api::BlockApi;
+
 use crate::harness::Grid;
 
 /// Each version, with what it restores.
@@ -96,4 +98,22 @@ fn keep_all_names_the_policies_that_go_on_and_no_policy_goes_by_a_machines_own_z
     assert!(grid.run("domain set default --keep-all").succeeds().stderr.contains(r#"--prefix "logs""#));
     assert!(!grid.run("domain set default --prefix db --keep-all").succeeds().stderr.contains("warning"));
     grid.shell("! gridvault domain set default --keep-daily 1 --timezone localtime").succeeds();
+}
+
+#[test]
+fn a_revocation_reaches_the_copies_that_were_made_before_it() {
+    let (first, second) = (Grid::up("--nodes 12"), Grid::up("--nodes 12"));
+    let sync = format!("sync --to {}", second.path("grid/client.toml").display());
+    first.token("web", "--role append --domain default");
+    first.run_as("web", "put db -- echo junk").succeeds();
+    first.run(&sync).succeeds();
+    let is_disowned = || {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let copy = runtime.block_on(async { second.gateway().look_up("db".parse().unwrap(), None).await });
+        copy.unwrap().facts.is_disowned
+    };
+    assert!(!is_disowned());
+    first.run("token revoke web").succeeds();
+    first.run(&sync).succeeds();
+    assert!(is_disowned());
 }

@@ -215,8 +215,15 @@ mod tests {
     fn r19_an_amendment_weighs_no_less_than_it_adds_to_the_manifest() {
         let annotation = bytes::Bytes::from(vec![7; MAX_METADATA_BYTES]);
         let (version, was) = (Version(1), annotation.clone());
-        let amend =
-            Some(Amendment { version, was, was_held_until_ms: None, annotation, held_until_ms: 0, is_copied: false });
+        let amend = Some(Amendment {
+            version,
+            was,
+            was_held_until_ms: None,
+            annotation,
+            held_until_ms: 0,
+            is_copied: false,
+            disowns: false,
+        });
         let key = "k".repeat(MAX_KEY_BYTES).parse().unwrap();
         let request = RootRequest { amend, ..RootRequest::blank(RequestId([0; 16]), Epoch(1), key) };
         let record = Record::Root {

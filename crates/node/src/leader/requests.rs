@@ -333,9 +333,15 @@ impl Leader {
 
     /// Lists for a gateway that has had the share's term confirmed (R7). After `None` it sends a `List` instead.
     pub fn list_confirmed(&self, by: &Grant, request: &ListRequest, share: Share) -> Option<Listing> {
-        self.map.current().ok()?.access.admits(by).ok()?;
+        let access = &self.map.current().ok()?.access;
+        access.admits(by).ok()?;
         let state = self.chain.snapshot().filter(|_| self.chain.supernode.term == share.term)?.state;
-        Some(state.roots.list(by, &ListRequest { limit: share.limit, ..request.clone() }, share.max_bytes as usize))
+        Some(state.roots.list(
+            by,
+            &ListRequest { limit: share.limit, ..request.clone() },
+            share.max_bytes as usize,
+            access,
+        ))
     }
 
     // Hints.

@@ -39,6 +39,7 @@ use self::{
 };
 use super::{AuditEvents, Hints, KeySizes, Outcome, Requests, filtered, root_bytes};
 use crate::{
+    access::Access,
     manifest::Stamp,
     prefix::Prefix,
     stored::untyped::{self, UntypedRequest},
@@ -185,10 +186,12 @@ impl Roots {
         }
     }
 
-    pub fn list(&self, by: &Grant, request: &ListRequest, max_bytes: usize) -> Listing {
+    pub fn list(&self, by: &Grant, request: &ListRequest, max_bytes: usize, access: &Access) -> Listing {
         let roots = match request.shelf {
             Shelf::Versions => return self.list_versions(by, request, max_bytes),
-            Shelf::Digests => return Listing { digests: self.digests(by, &request.prefix), ..Listing::default() },
+            Shelf::Digests => {
+                return Listing { digests: self.digests(by, &request.prefix, access), ..Listing::default() };
+            }
             Shelf::Unfinished => listed(&self.unfinished, by, request, |root| root.domain, |root, _| root.clone()),
             Shelf::DeletedCopies => listed(&self.deleted_copies, by, request, |it| it.domain, Tombstone::listed),
             Shelf::DeletedOriginals => listed(&self.deleted_originals, by, request, |it| it.domain, Tombstone::listed),
@@ -196,11 +199,14 @@ impl Roots {
         Listing::page_of(&roots, request.page_size(), max_bytes)
     }
 
-    fn digests(&self, by: &Grant, prefix: &str) -> Digests {
+    fn digests(&self, by: &Grant, prefix: &str, access: &Access) -> Digests {
         let counts = |key: &Key| is_under(key.as_str(), prefix) && !key.is_reserved() && by.covers(key.as_str());
         let keys = self.keys.range::<_, str>((Bound::Included(prefix), Bound::Unbounded));
         let keys = keys.take_while(|(key, _)| key.as_str().starts_with(prefix)).filter(|(key, _)| counts(key));
-        let live = keys.flat_map(|(_, history)| history.seen_by(by)).map(|root| (root.began_ms, Digest::of(root)));
+        let live = keys.flat_map(|(_, history)| history.seen_by(by));
+        // The revocation of a sync's token says nothing of the originals.
+        let is_disowned = |root: &Root| root.facts.is_disowned || !root.is_copy() && access.disowns(root);
+        let live = live.map(|root| (root.began_ms, Digest::of(root, is_disowned(root))));
         let deleted = self.deleted_copies.iter().filter(|((key, _), it)| by.readable().sees(it.domain) && counts(key));
         let deleted = deleted.map(|(_, tombstone)| (tombstone.began_ms, Digest::of_deleted(tombstone.id)));
         live.chain(deleted).map(|(began_ms, digest)| (Day::of(began_ms), digest)).collect()
@@ -579,7 +585,7 @@ impl Roots {
     }
 
     fn amend(&mut self, request: &RootRequest, stamp: &Stamp, amendment: &Amendment) -> Result<Root> {
-        let (key, Amendment { version, was, was_held_until_ms, annotation, held_until_ms, is_copied }) =
+        let (key, Amendment { version, was, was_held_until_ms, annotation, held_until_ms, is_copied, disowns }) =
             (request.key.clone(), amendment.clone());
         let old = self.look_up(&stamp.by, &key, Some(version)).filter(|root| root.annotation == was);
         let old = old.filter(|root| was_held_until_ms.is_none_or(|was| was == root.held_until_ms));
@@ -591,7 +597,8 @@ impl Roots {
             _ => {}
         }
         let has_own_hold = if is_copied { old.has_own_hold } else { held_until_ms > 0 };
-        let root = Root { annotation, held_until_ms, has_own_hold, ..old.clone() };
+        let mut root = Root { annotation, held_until_ms, has_own_hold, ..old.clone() };
+        root.facts.is_disowned |= disowns && old.is_copy();
         self.keys.get_mut(&key).into_iter().for_each(|history| history.live.insert(root.clone()));
         self.count(&old, -1);
         self.count(&root, 1);

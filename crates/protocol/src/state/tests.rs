@@ -225,6 +225,7 @@ fn a_held_version_stays_until_an_amendment_that_has_seen_the_hold_lifts_it() {
             annotation: now.into(),
             held_until_ms,
             is_copied: false,
+            disowns: false,
         })
     };
     assert!(send(2, amendment("", "held", u64::MAX), None));
@@ -457,7 +458,7 @@ fn the_versions_before_one_are_listed_even_if_it_is_gone() {
     for (version, expected) in [(9, &[5, 6][..]), (6, &[3, 5]), (4, &[2, 3]), (2, &[1]), (1, &[])] {
         let older_than = Some(Version(version));
         let request = ListRequest { prefix: "a".into(), older_than, limit: 2, ..ListRequest::default() };
-        let page = chain.state.roots.list(&Grant::founder(), &request, usize::MAX);
+        let page = chain.state.roots.list(&Grant::founder(), &request, usize::MAX, &Default::default());
         assert_eq!(Vec::from_iter(page.roots.iter().map(|root| root.version.0)), expected);
     }
 }
@@ -474,7 +475,7 @@ fn pages_of_a_listing_name_each_root_once() {
             let mut request = ListRequest { prefix: "b/".into(), all_versions, limit, ..ListRequest::default() };
             let mut listed = Vec::new();
             loop {
-                let page = chain.state.roots.list(&Grant::founder(), &request, usize::MAX);
+                let page = chain.state.roots.list(&Grant::founder(), &request, usize::MAX, &Default::default());
                 listed.extend(page.roots.iter().map(|root| format!("{}@{}", root.key, root.version)));
                 request.after = page.roots.last().map(|root| (root.key.clone(), root.version));
                 if !page.more {
@@ -501,7 +502,9 @@ fn a_listing_names_a_key_once_for_each_domain_whatever_is_written_between_its_pa
     for ((domain, delete), pages_before) in changes.flat_map(|change| [(change, 1), (change, 2)]) {
         let (mut chain, mut request) = (before.clone(), ListRequest { limit: 1, ..ListRequest::default() });
         let mut listed = Vec::new();
-        while let Some(root) = chain.state.roots.list(&Grant::founder(), &request, usize::MAX).roots.pop() {
+        while let Some(root) =
+            chain.state.roots.list(&Grant::founder(), &request, usize::MAX, &Default::default()).roots.pop()
+        {
             listed.push(root.domain.0);
             request.resume_after(&root);
             if listed.len() == pages_before {

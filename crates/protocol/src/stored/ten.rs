@@ -58,7 +58,7 @@ pub(super) struct Amendment10 {
 
 impl From<Amendment10> for Amendment {
     fn from(Amendment10 { version, was, was_held_until_ms, annotation, held_until_ms }: Amendment10) -> Self {
-        Self { version, was, was_held_until_ms, annotation, held_until_ms, is_copied: false }
+        Self { version, was, was_held_until_ms, annotation, held_until_ms, is_copied: false, disowns: false }
     }
 }
 

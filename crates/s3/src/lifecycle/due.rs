@@ -23,12 +23,13 @@ pub fn have_passed(days: Option<u32>, since_ms: u64, now_ms: u64) -> bool {
 pub fn due<'a>(rules: &[&Rule], versions: &'a [Root], now_ms: u64) -> Due<'a> {
     let has_backups = versions.iter().any(|root| matches!(root.facts.kind, Kind::Stream | Kind::Directory));
     let Some(newest) = versions.last().filter(|_| !has_backups) else { return Due::default() };
-    let (mut noncurrent, mut trusted_newer) = (Vec::new(), 0);
+    let (mut noncurrent, mut trusted_newer, mut since_ms) = (Vec::new(), 0, 0);
     for (root, successor) in versions.iter().zip(&versions[1..]).rev() {
-        trusted_newer += u32::from(!successor.is_on_probation(now_ms));
+        if !successor.is_on_probation(now_ms) {
+            (trusted_newer, since_ms) = (trusted_newer + 1, successor.arrived_ms);
+        }
         let ends_it = |rule: &&Rule| {
-            trusted_newer > rule.noncurrent_kept.unwrap_or(0)
-                && have_passed(rule.noncurrent_days, successor.arrived_ms, now_ms)
+            trusted_newer > rule.noncurrent_kept.unwrap_or(0) && have_passed(rule.noncurrent_days, since_ms, now_ms)
         };
         noncurrent.extend((rules.iter().any(ends_it) && !root.is_locked(now_ms)).then_some(root));
     }
@@ -78,6 +79,14 @@ mod tests {
             let rule = Rule { noncurrent_days: Some(1), noncurrent_kept, ..Rule::default() };
             assert_eq!([first_day - 1, first_day].map(|day| going(&rule, &versions, day)), [vec![], vec![1]]);
         }
+    }
+
+    #[test]
+    fn a_revoked_tokens_version_does_not_start_the_days_of_the_one_before_it() {
+        let mut versions = [1, 10, 90].map(|day| version(day, Kind::Object));
+        versions[1].facts.is_disowned = true;
+        let rule = Rule { noncurrent_days: Some(30), ..Rule::default() };
+        assert_eq!([120, 121].map(|day| going(&rule, &versions, day)), [vec![], vec![1, 10]]);
     }
 
     #[test]

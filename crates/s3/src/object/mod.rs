@@ -145,6 +145,7 @@ impl Object {
         let foreign = Some(self.root.held_until_ms).filter(|&until| until > self.description.holds.until_ms());
         let amendment = Amendment {
             is_copied: false,
+            disowns: false,
             version: *version,
             was: annotation.clone(),
             was_held_until_ms: Some(self.root.held_until_ms),

@@ -100,6 +100,7 @@ pub fn examine(state: &State) {
         &gridvault_api::Grant::founder(),
         &ListRequest { all_versions: true, ..ListRequest::default() },
         usize::MAX,
+        &Default::default(),
     );
     state.index.range(..).for_each(|(address, _)| _ = state.offer(Domain::SHARED, &address));
     let (supernode, holdings) = (super::map::any_supernode(), Default::default());

@@ -299,6 +299,7 @@ impl Enemy<'_> {
                     annotation: vec![0; metadata.count()].into(),
                     held_until_ms: held_until.get(),
                     is_copied: held_until.0 % 2 == 0,
+                    disowns: held_until.0 % 3 == 0,
                 });
                 let blank = RootRequest::blank(RequestId([held_until.0; 16]), self.held(Held(0)).epoch, key(name));
                 gateway.write_root(RootRequest { amend, ..blank }).await?;

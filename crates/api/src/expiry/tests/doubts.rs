@@ -25,6 +25,26 @@ fn a_server_that_is_torn_every_night_keeps_its_last_sound_version_and_stops_grow
 }
 
 #[test]
+fn a_worse_night_does_not_displace_a_backup_that_is_merely_torn_or_incomplete() {
+    let with = |completeness, doubt, has_files| Facts { completeness, doubt, has_files, ..Facts::of(Kind::Directory) };
+    let torn = with(Completeness::Complete, Some(Doubt::KeptChanging), Some(true));
+    let incomplete = with(Completeness::Incomplete, None, Some(true));
+    let unchecked = with(Completeness::Complete, Some(Doubt::MountUnchecked), Some(true));
+    let unmounted = with(Completeness::Incomplete, Some(Doubt::MountMissing), Some(true));
+    let hollow = with(Completeness::Complete, None, Some(false));
+    let displaces = |new: &Facts, old: &Facts| {
+        let series = [(old, 0), (new, 1)].map(|(facts, hour)| Root { facts: facts.clone(), ..root(hour) });
+        survivors(&judge(Policy { last: 1, ..Policy::default() }, 9), series) == [1]
+    };
+    for worse in [&unmounted, &hollow] {
+        for better in [&torn, &incomplete, &unchecked] {
+            assert!(!displaces(worse, better) && displaces(better, worse), "{worse:?} and {better:?}");
+        }
+    }
+    assert!(!displaces(&incomplete, &torn) && !displaces(&unchecked, &torn) && !displaces(&hollow, &unmounted));
+}
+
+#[test]
 fn a_delete_marker_does_not_even_displace_a_distrusted_version() {
     for policy in [Policy { last: 1, ..Policy::default() }, within(1)] {
         assert_eq!(survivors(&judge(policy, 9000), [torn(0), marker(50)]), [0, 50]);

@@ -48,7 +48,14 @@ impl Ledger {
 
     fn ids_on(&self, shelf: Shelf) -> Vec<VersionId> {
         let request = ListRequest { all_versions: true, shelf, ..ListRequest::default() };
-        self.0.state.roots.list(&Grant::founder(), &request, usize::MAX).roots.iter().map(|root| root.id).collect()
+        self.0
+            .state
+            .roots
+            .list(&Grant::founder(), &request, usize::MAX, &Default::default())
+            .roots
+            .iter()
+            .map(|root| root.id)
+            .collect()
     }
 }
 
