@@ -29,3 +29,8 @@ deletion, which are one hop apart. Voiding waits 3 s at most, so that `rm` works
 other tests whose names begin with `r24_`.
 
 **Cost.** `rm` and `domain set` call every leader once, as a listing does. A key's expired versions now go in one request.
+A deletion in a joint series looks up
+each successor: `expire --together` that kept about 1,000 keys took 8.4 s for 304 deletions, and that of 0.2.0 0.36 s for 280.
+
+**A fault of the first version.** An independent test ran `rm` on other keys in a loop. Each voided the tickets, one conflict ended a
+pass, and `gc` ended with the policy half applied. A deletion now tries up to 32 tickets.

@@ -10,6 +10,9 @@
 **Fix.** The series is judged without the finding, and again with the unfit versions displacing none. A version goes only if it
 goes both times. Letting unfit versions displace one another lost: nobody knows which of them a returning disk will mend.
 
+At first `expire` also called a directory unfit whose root says that it has no files, so those piled up.
+`a_tree_without_files_is_never_the_one_to_keep` caught that.
+
 **Tests.** `a_version_that_has_lost_blocks_keeps_its_place`, and `finding_versions_unfit_only_adds_to_what_is_kept` on 2,000 seeds.
 
 **Cost.** Broken versions stay until enough whole ones have followed them.

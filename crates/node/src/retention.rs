@@ -20,6 +20,7 @@ const UNFINISHED_LASTS_MS: u64 = 7 * 24 * 3_600_000;
 const SERIES_AT_ONCE: usize = 32;
 /// After this many failed passes in a grid in which nothing changes, the rest waits for the next epoch.
 const MAX_PASSES: usize = 4;
+const MAX_TICKETS: usize = 32;
 const PAUSE: Duration = Duration::from_secs(2);
 
 /// Versions that are judged together.
@@ -155,16 +156,32 @@ impl Pass {
         let successors = inquiry.successors(&roots);
         for doomed in expired.chunk_by(|one, next| one.key == next.key) {
             for displacement in Displacement::all_of(doomed, &successors) {
-                // Whoever changes the policy voids the ticket afterwards, so the ticket is taken first.
-                let ticket = Some(gateway.displacement_ticket(&doomed[0].key).await?);
-                if self.node.map.current()?.domains.of(domain).policies != *policies {
-                    return Err(Error::Unavailable("the policy has changed".into()));
-                }
-                let displace = Some(displacement.into());
-                gateway.write_root(RootRequest { displace, ticket, ..self.blank(&doomed[0].key)? }).await?;
+                self.displace(&gateway, doomed[0], displacement).await?;
             }
         }
         Ok(())
+    }
+
+    /// A conflict may only mean that an `rm` of some other key has voided the ticket. Each try checks the successors anew.
+    async fn displace(
+        &self,
+        gateway: &Gateway,
+        Root { key, domain, .. }: &Root,
+        displacement: Displacement,
+    ) -> Result<()> {
+        for _ in 0..MAX_TICKETS {
+            // Whoever changes the policy voids the ticket afterwards, so the ticket is taken first.
+            let ticket = Some(gateway.displacement_ticket(key).await?);
+            if self.node.map.current()?.domains.of(*domain).policies != self.map.domains.of(*domain).policies {
+                return Err(Error::Unavailable("the policy has changed".into()));
+            }
+            let displace = Some(displacement.clone().into());
+            match gateway.write_root(RootRequest { displace, ticket, ..self.blank(key)? }).await {
+                Err(Error::Conflict) => {}
+                outcome => return outcome.map(drop),
+            }
+        }
+        Err(Error::Conflict)
     }
 
     async fn give_up(&self, unfinished: &Root) -> Result<()> {

@@ -53,6 +53,7 @@ impl KeptPolicy {
             trusts_appends,
             reads_catalogs,
             deletes_markers: false,
+            together: self.together,
         })
     }
 }

@@ -46,6 +46,8 @@ pub struct Judge {
     pub reads_catalogs: bool,
     /// Whether S3's delete markers can expire.
     pub deletes_markers: bool,
+    /// Whether the series is that of all keys under a prefix, however few those are.
+    pub together: bool,
 }
 
 /// Why a version is kept.
@@ -94,7 +96,6 @@ pub type Verdict = Vec<Vec<Reason>>;
 struct Grade(u8);
 
 impl Grade {
-    const GOOD: Self = Self(0);
     const DISTRUSTED: u8 = 1;
     const INCOMPLETE: u8 = 2;
     const MAY_LACK_A_MOUNT: u8 = 4 | Self::DISTRUSTED;
@@ -102,7 +103,7 @@ impl Grade {
     const EMPTY: u8 = 16 | Self::LACKS_A_MOUNT;
     const DELETE_MARKER: u8 = 32 | Self::EMPTY;
 
-    fn of(root: &Root, has_several_keys: bool) -> Self {
+    fn of(root: &Root, together: bool) -> Self {
         let doubt = match root.facts.doubt {
             None => 0,
             Some(Doubt::Other | Doubt::KeptChanging | Doubt::UntrustedPipe) => Self::DISTRUSTED,
@@ -111,7 +112,7 @@ impl Grade {
         };
         let flaws = [
             (root.is_incomplete(), Self::INCOMPLETE),
-            (root.facts.has_files == Some(false) || root.bytes == 0 && has_several_keys, Self::EMPTY),
+            (root.facts.has_files == Some(false) || root.bytes == 0 && together, Self::EMPTY),
             (root.is_delete_marker(), Self::DELETE_MARKER),
         ];
         Self(flaws.into_iter().filter(|(has_it, _)| *has_it).fold(doubt, |all, (_, flaw)| all | flaw))
@@ -157,7 +158,7 @@ impl Judge {
     fn verdict_and_successors(&self, series: &mut [Root], is_unfit: impl Fn(&Root) -> bool) -> (Verdict, Vec<bool>) {
         sort_as_written(series);
         let successors = vec![Cell::new(false); series.len()];
-        let all = backups(series, &successors);
+        let all = backups(series, &successors, self.together);
         let mut verdict = vec![Vec::new(); series.len()];
         self.hear(&all, &is_unfit, None, &mut verdict);
 
@@ -168,7 +169,7 @@ impl Judge {
             let reason = Some(if is_for_good { Reason::Revoked } else { Reason::Probation });
             // A thief chooses keys, dates and the write order, so the others are sorted and judged by themselves.
             sort_as_written(&mut believed);
-            self.hear(&regraded(&believed), &is_unfit, reason, &mut verdict);
+            self.hear(&believed, &is_unfit, reason, &mut verdict);
             self.hear(&interleave(&believed, &on_probation), &is_unfit, reason, &mut verdict);
         }
         for (root, reasons) in series.iter().zip(&mut verdict) {
@@ -255,18 +256,12 @@ impl Judge {
     }
 }
 
-fn backups<'a>(series: &'a [Root], successors: &'a [Cell<bool>]) -> Vec<Backup<'a>> {
+fn backups<'a>(series: &'a [Root], successors: &'a [Cell<bool>], together: bool) -> Vec<Backup<'a>> {
     let backup = |(index, root)| {
         let is_successor = &successors[index];
-        Backup { root, index, grade: Grade::GOOD, displaces: true, is_believed: true, is_successor }
+        Backup { root, index, grade: Grade::of(root, together), displaces: true, is_believed: true, is_successor }
     };
-    regraded(&Vec::from_iter(series.iter().enumerate().map(backup)))
-}
-
-/// With the grades that they have if they are the whole series.
-fn regraded<'a>(series: &[Backup<'a>]) -> Vec<Backup<'a>> {
-    let has_several_keys = has_several_keys(series);
-    series.iter().map(|backup| Backup { grade: Grade::of(backup.root, has_several_keys), ..*backup }).collect()
+    series.iter().enumerate().map(backup).collect()
 }
 
 fn has_several_keys(series: &[Backup]) -> bool {

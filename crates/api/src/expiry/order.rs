@@ -2,7 +2,7 @@
 
 use std::{borrow::Borrow, collections::BTreeMap};
 
-use super::{Backup, Grade};
+use super::Backup;
 use crate::{Root, WriteOrder};
 
 /// For each backup of a sorted series, how many of those that `count` were written after it, whatever their dates say.
@@ -72,7 +72,7 @@ pub(super) fn interleave<'a>(believed: &[Backup<'a>], others: &[Backup<'a>]) -> 
         let by_date = earliest_from.partition_point(|time_ms| *time_ms <= root.time_ms);
         let previous = ends.range(..(&root.key, root.order())).next_back().filter(|((key, _), _)| **key == root.key);
         let place = by_date.max(previous.map_or(0, |(_, end)| *end));
-        (place, Backup { grade: Grade::of(root, false), displaces: false, is_believed: false, ..*backup })
+        (place, Backup { displaces: false, is_believed: false, ..*backup })
     }));
     all.extend(believed.iter().copied().enumerate());
     all.sort_by_key(|(place, _)| *place);

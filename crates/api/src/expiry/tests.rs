@@ -21,7 +21,7 @@ fn kept_if_marked(policy: Policy, hours: impl IntoIterator<Item = u64>, mark: Fa
     let facts = |hour| if marked.contains(&hour) { mark.clone() } else { Default::default() };
     let series: Vec<_> = hours.into_iter().map(|hour| Root { facts: facts(hour), ..root(hour) }).collect();
     let successors = vec![Cell::new(false); series.len()];
-    let judged = series.iter().zip(policy.apply(&backups(&series, &successors), &TimeZone::UTC));
+    let judged = series.iter().zip(policy.apply(&backups(&series, &successors, false), &TimeZone::UTC));
     judged.filter(|(_, reasons)| !reasons.is_empty()).map(|(root, _)| root.version.0).collect()
 }
 
@@ -32,6 +32,7 @@ fn judge(policy: Policy, hour: u64) -> Judge {
         now_ms,
         reads_catalogs: true,
         deletes_markers: true,
+        together: false,
         zone: TimeZone::UTC,
         trusts_dates: false,
         trusts_appends: false,

@@ -208,6 +208,7 @@ async fn judge_all(
         now_ms,
         reads_catalogs: true,
         deletes_markers: true,
+        together: args.together,
         zone: zone.clone(),
         trusts_dates: args.trust_dates,
         trusts_appends: args.now,
@@ -269,7 +270,10 @@ pub(super) async fn print_verdict(
 async fn find_unfit<'a>(client: &Client, roots: &[&'a Root]) -> anyhow::Result<Vec<&'a Root>> {
     let check = async |(&root, wholeness): (&&'a Root, Wholeness)| {
         let is_unfit = async {
-            anyhow::Ok(is_broken(client, root, wholeness).await? || gridvault_directory::is_hollow(client, root).await?)
+            anyhow::Ok(
+                is_broken(client, root, wholeness).await?
+                    || root.may_be_hollow() && gridvault_directory::is_hollow(client, root).await?,
+            )
         };
         is_unfit.await.map(|it| it.then_some(root)).with_context(|| format!("cannot read {}", named(root)))
     };
@@ -283,8 +287,8 @@ fn explain_extras(all: &[Judged]) {
         (
             Reason::DoubtfulDate,
             "warning: keeping",
-            "some dates lie in the future or contradict the order of writing. Unless backups overlap, check the \
-             clocks; `gridvault rm` deletes a version with a wrong date.",
+            "some dates lie in the future or contradict the order of writing. Check the clocks, unless backups \
+             overlap; `gridvault rm` deletes a version with a wrong date.",
         ),
         (
             Reason::UnknownOrder,

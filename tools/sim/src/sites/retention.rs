@@ -250,6 +250,7 @@ impl Run<'_> {
                 trusts_appends: false,
                 reads_catalogs: true,
                 deletes_markers: true,
+                together: series.ends_with('/'),
             };
             let mut inquiry = Inquiry::default();
             let (verdict, _) = inquiry.judge(&judge, &mut roots);

@@ -53,6 +53,26 @@ fn r24_removing_a_spoilt_night_beside_a_policy_leaves_the_good_one() {
 }
 
 #[test]
+fn removing_another_key_does_not_cost_a_policy_its_pass() {
+    let grid = SimGrid::new(7, Shape::default());
+    let acme = tenant(&grid, "acme", Role::Write);
+    let [old, _] = ["db"; 2].map(|key| put(&grid, &acme, key));
+    keep(&grid, &acme, "db", last(1), false);
+    grid.hold(Leg::Request, |_, write: WriteRoot| write.by.serial == Serial::RETENTION);
+    grid.execute(AdminCommand::Collect { audit: false });
+    grid.wait(Duration::from_secs(2));
+    let removal =
+        |it: &mut RootRequest| (it.delete, it.stops_displacements_in) = (Some(Deletion::of(&old)), Some(acme.domain));
+    change(&grid, &acme, "other", removal).unwrap();
+    grid.let_go();
+    // Less than the pause before another pass, of which an epoch has only a few.
+    grid.wait(Duration::from_secs(1));
+    grid.assert_reached("a root request whose ticket is void");
+    let found = grid.call_as(&grid.peers()[0], acme, async |it| it.look_up(old.key, Some(old.version)).await);
+    assert!(matches!(found, Err(Error::NotFound(_))));
+}
+
+#[test]
 fn a_policy_that_has_been_changed_deletes_nothing_more() {
     assert_eq!(beside_a_policy(["db", "db"], |grid, by| keep(grid, by, "db", last(2), false)), "db:1 db:2");
 }

@@ -45,6 +45,12 @@ fn a_worse_night_does_not_displace_a_backup_that_is_merely_torn_or_incomplete() 
 }
 
 #[test]
+fn an_empty_version_is_no_better_once_its_series_has_thinned_to_one_key() {
+    let judge = Judge { together: true, ..judge(Policy { last: 1, ..Policy::default() }, 9) };
+    assert_eq!(survivors(&judge, [Root { bytes: 1, ..root(0) }, root(1)]), [0, 1]);
+}
+
+#[test]
 fn a_delete_marker_does_not_even_displace_a_distrusted_version() {
     for policy in [Policy { last: 1, ..Policy::default() }, within(1)] {
         assert_eq!(survivors(&judge(policy, 9000), [torn(0), marker(50)]), [0, 50]);
@@ -116,7 +122,10 @@ impl Dice {
     fn judge(&mut self) -> Judge {
         let [last, hourly, daily, weekly] = [0; 4].map(|_| self.roll(3) as usize);
         let span = if self.roll(3) == 0 || last + hourly + daily + weekly == 0 { 1 + self.roll(99) } else { 0 };
-        judge(Policy { last, hourly, daily, weekly, ..NamedRules::default().over(within(span)) }, 600)
+        Judge {
+            together: true,
+            ..judge(Policy { last, hourly, daily, weekly, ..NamedRules::default().over(within(span)) }, 600)
+        }
     }
 
     /// Versions from hour `from` on. A `liar` states any start and any order.
