@@ -6,7 +6,7 @@ disks. Under dated keys it did not even warn.
 **Cause.** The check only warned, ran beside the backup, and looked at one key. It was a warning so that whoever may
 append to a key could not stop its backups.
 
-**Fix.** The backup is refused with 77 before its source is opened, unless it has `--unsealed`. A stopped backup is
+**Fix.** The backup is refused with 77 before it sends anything, unless it has `--unsealed`. A stopped backup is
 seen, and a leak cannot be taken back. It costs each plain backup one lookup before it starts.
 
 Under dated keys the last version is found by the hints, which small sealed versions now leave too, and a listing

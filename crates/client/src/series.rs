@@ -37,8 +37,14 @@ impl Client {
         Ok(series)
     }
 
+    pub(crate) async fn refuse_to_follow_a_sealed_version(&self, key: &Key) -> Result<()> {
+        let Some(Root { key, version, .. }) = self.sealed_predecessor(key).await? else { return Ok(()) };
+        let why = "is sealed, but this backup has no --secret; if plain text is meant, pass --unsealed";
+        Err(Error::Refused(api::Error::Denied(format!("{:?} version {version} {why}", key.as_str()))))
+    }
+
     /// The newest version of that series, if it is sealed.
-    pub async fn sealed_predecessor(&self, key: &Key) -> Result<Option<Root>> {
+    async fn sealed_predecessor(&self, key: &Key) -> Result<Option<Root>> {
         let is_sealed = |root: &Root| root.facts.seal.is_some();
         if key.before_moment().is_none() {
             return Ok(self.newest_own(key).await?.filter(is_sealed));

@@ -45,10 +45,14 @@ impl Expected {
         for root in earlier.iter().filter(|root| !root.facts.has_no_mounts) {
             // Nothing shows who wrote a plain version, but it can only add a doubt.
             let reader = if root.facts.seal.is_none() { &client.with_sealing(None) } else { client };
-            self.paths.extend(match previous.filter(|it| it.root.address == root.address) {
-                Some(previous) => expected_after(&previous.catalog)?,
-                None => expected_after(&Spooled::fetch(reader, root).await?)?,
-            });
+            let paths = match previous.filter(|it| it.root.address == root.address) {
+                Some(previous) => expected_after(&previous.catalog),
+                None => Spooled::fetch(reader, root).await.and_then(|catalog| expected_after(&catalog)),
+            };
+            // Nobody could ever restore a file from a catalog that makes no sense.
+            if !matches!(paths, Err(crate::Error::Malformed(_))) {
+                self.paths.extend(paths?);
+            }
         }
         Ok(())
     }

@@ -8,14 +8,14 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use gridvault_api::{Error, Key};
-use gridvault_client::{Client, Sealing};
+use gridvault_api::Error;
+use gridvault_client::Sealing;
 use gridvault_grpc::ClientConfig;
 use gridvault_seal::{BadFile, Passphrase, Secret, SecretFile};
 use gridvault_tls::{read_small, write_new_secret, write_secret};
 
 use crate::{
-    commands::console::{named, note, print},
+    commands::console::{note, print},
     connect::GridArgs,
 };
 
@@ -36,7 +36,7 @@ pub struct SecretArgs {
     // Off by default, since a grid could then pass off whatever it likes. Set it to read backups that are older than the
     // secret (journal 1201).
     #[arg(long, global = true)]
-    unsealed: bool,
+    pub unsealed: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -127,18 +127,6 @@ impl SecretArgs {
         };
         let token = config.grant().map(|grant| grant.serial);
         Ok(secret.map(|secret| Sealing { secret: Arc::new(secret), token, reads_unsealed: self.unsealed }))
-    }
-
-    /// Fails if a plain backup would follow a sealed one, unless that is said to be meant.
-    pub async fn refuse_if_forgotten(&self, client: &Client, key: &Key) -> anyhow::Result<()> {
-        if client.secret().is_none()
-            && !self.unsealed
-            && let Some(last) = client.sealed_predecessor(key).await?
-        {
-            let why = "is sealed, but this backup has no --secret; if plain text is meant, pass --unsealed";
-            bail!(Error::Denied(format!("{} {why}", named(&last))));
-        }
-        Ok(())
     }
 
     fn open(&self, path: &Path) -> Result<Secret, Error> {

@@ -116,6 +116,10 @@ pub struct PutOptions {
     /// Off by default, since an empty stream is valid, as an S3 object for one. Set it for backups, as the command line
     /// does, so that a failed source displaces no good version (journal 069). The gain was not measured.
     pub refuse_empty: bool,
+    /// Fail before anything is sent if this client has no secret, and the version before this one is sealed.
+    ///
+    /// Off by default, since it costs a lookup (journal 2051). Set it for backups.
+    pub refuse_forgotten_secret: bool,
     /// A retention lock: nobody can delete the new version before this time.
     ///
     /// Off by default, since nobody can lift a lock. Set it for backups that must outlast a stolen token (journal 026).
@@ -299,6 +303,9 @@ impl Client {
             Some(_) => return Err(invalid("that version is of another domain; name that with --domain")),
             None => choose_salt(&session, options.hint(key)).await?,
         };
+        if options.refuse_forgotten_secret && options.heal.is_none() && self.secret().is_none() {
+            self.refuse_to_follow_a_sealed_version(key).boxed().await?;
+        }
         let progress = &options.progress;
         let first = input.first(self).await?;
         let put = Put { session: &session, salt, key, began_ms, reread, options: &options };

@@ -149,12 +149,6 @@ impl VersionArgs {
             };
             allowed.with_context(|| format!("cannot store {}", shown(key)))?;
         }
-        if let Some(key) = self.job(key) {
-            grid.secret
-                .refuse_if_forgotten(client, key)
-                .await
-                .with_context(|| format!("cannot store {}", shown(key)))?;
-        }
         // Old data must not become the newest version: `get` would return it, and `expire` would keep it for today's.
         let mut heal = None;
         if let Some(version) = self.healed(key) {
@@ -172,6 +166,7 @@ impl VersionArgs {
             uptime: Some(gridvault_os::uptime),
             replace: self.replace,
             refuse_empty: !self.allow_empty,
+            refuse_forgotten_secret: !grid.secret.unsealed,
             lock: self.lock_for.map(Until::After),
             base: self.base.clone(),
             base_version: self.base_version.map(Version),

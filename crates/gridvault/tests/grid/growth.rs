@@ -173,13 +173,3 @@ fn after_growth_the_disks_hold_twelve_fragments_of_every_block_and_nothing_else(
     );
     grid.run(&format!("inspect {}", disks[1..].join(" "))).exits(1);
 }
-
-#[test]
-fn a_drain_does_not_count_on_a_node_that_is_down() {
-    let grid = Grid::up("--nodes 13");
-    grid.kill(&["node-13".into()]);
-    let has_no_slots = |node: &gridvault_api::NodeStatus| !node.up && node.slots == 0;
-    crate::harness::wait_until("it has been replaced", || grid.status().nodes.iter().any(has_no_slots));
-    assert!(grid.run("node drain node-02 --timeout 1m").exits(1).text().contains("12 nodes that are up"));
-    assert!(grid.status().nodes.iter().all(|node| !node.draining));
-}

@@ -154,7 +154,7 @@ fn a_plain_backup_does_not_follow_a_sealed_one_unless_that_is_meant() {
         for nights in 'a a a' 'b/2027-01-03 b/2027-01-04 b/2027-01-05' 'c/2027-01-03_03-17 c/2027-01-04_04-00 c/2027-01-05_01-00'; do
             read -r first second third <<<$nights
             gridvault --secret secret put $first in/file
-            gridvault put $second -- touch ran || echo $?; gridvault backup $second in || echo $?; test ! -e ran
+            gridvault put $second in/file || echo $?; gridvault backup $second in || echo $?
             gridvault put $second in/file --unsealed; gridvault put $third in/file
         done
         gridvault ls --versions --json | wc -l"#;

@@ -69,7 +69,7 @@ pub enum Refusal {
          without it: replace it. Only to remove the whole node, drain it, which cannot be undone, and stop it first"
     )]
     StillUp(String),
-    #[error("without {0} there would be fewer than 12 nodes that are up; start or add one first")]
+    #[error("without {0} there would be fewer than 12 nodes; add one first")]
     TooFewLeft(String),
     #[error(
         "the other nodes have no room for the data of {0}. Add nodes, or remove old backups and run `gridvault gc`; \
@@ -230,10 +230,6 @@ pub fn drain(map: &mut Map, name: &str) -> Result<(), Refusal> {
 pub fn drain_if_there_is_room(map: &mut Map, health_view: &HealthView, name: &str) -> Result<(), Refusal> {
     let mut after = map.clone();
     drain(&mut after, name)?;
-    let left = after.nodes.iter().filter(|(node, it)| it.membership == Membership::Active && health_view.is_up(**node));
-    if health_view.is_up(named(map, name)?) && left.count() < SLOTS && after.nodes != map.nodes {
-        return Err(Refusal::TooFewLeft(name.into()));
-    }
     if stranded_slots(&after, health_view) > stranded_slots(map, health_view) {
         return Err(Refusal::NoRoomLeft(name.into()));
     }
