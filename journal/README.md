@@ -130,6 +130,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 1842 [What limits one put](1842-what-limits-one-put.md)
 - 1980 [The figures of 0.2.0](1980-the-figures-of-0.2.0.md)
 - 1981 [Performance, as measured before 0.2.0](1981-performance-before-0.2.0.md)
+- 2076 [What the fixes since 0.2.0 cost](2076-what-the-fixes-since-0.2.0-cost.md)
 
 ## Scale
 

@@ -1,0 +1,23 @@
+# 2076. What the fixes since 0.2.0 cost
+
+8b3531ea and 5a80c611 took turns, three times each, on an otherwise idle machine of 32 cores (AMD EPYC). Each run had a
+fresh local grid of 16 nodes. Eight clients each backed up a directory under dated keys: a file of 400 MiB and 100 MiB in
+files of 20 kB, all random. For the later night, 25 MiB of each large file were overwritten. One restored tree was
+compared with its source. The table has the median, and the worst run.
+
+| | 8b3531ea | 5a80c611 |
+|---|---|---|
+| First night, s | 5.14 (5.35) | 5.05 (5.06) |
+| Later night, s | 0.86 (0.91) | 0.87 (0.92) |
+| Restore, s | 5.64 (9.13) | 5.79 (5.81) |
+| `put` of 20 kB, one key, ms | 24 (24) | **31 (34)** |
+| The same under dated keys, ms | 25 (26) | **33 (34)** |
+| `bench night`, later nights, MB/s | 4,662 (4,438) | 4,752 (4,543) |
+| The clients' CPU in those, s/GB | 0.87 (0.87) | 0.85 (0.89) |
+| The grid's CPU in those, s/GB | 1.12 (1.14) | 1.14 (1.16) |
+| Device reads a MiB in those | 0.23 (0.27) | 0.23 (0.26) |
+
+Only the small `put` differs by more than the runs do, by 7 to 8 ms. It now looks its key up before it sends anything
+([2051](2051-a-forgotten-secret-stores-plain-text.md)), and opens its input on another thread
+([2066](2066-a-hung-mount-outlasts-the-timeout.md)). The shares of those two were not measured. Nor were later fixes, or
+240 processes.
