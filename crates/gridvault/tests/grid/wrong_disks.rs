@@ -153,7 +153,7 @@ fn a_node_that_is_kept_out_for_its_name_says_so_and_is_not_ready() {
     let grid = Grid::up("--nodes 13");
     let twin = grid.processes().into_iter().find(|it| it.name == "node-13").unwrap();
     grid.kill(&[twin.name]);
-    grid.shell(r#"sed '/^name/s/13/01/' grid/config/node-13.toml >twin.toml"#).succeeds();
+    grid.shell(r#"sed '/^name/s/13/01/; /^peer_listen/s/1:/2:/' grid/config/node-13.toml >twin.toml"#).succeeds();
     let mut process =
         grid.command("node run twin.toml").logging_to(fs::File::create(grid.path("log")).unwrap()).spawn();
     wait_until("it says why", || fs::read_to_string(grid.path("log")).unwrap().contains("is already running"));
