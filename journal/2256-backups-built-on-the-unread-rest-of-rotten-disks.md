@@ -20,3 +20,7 @@ up do not begin it again: only one in a file that counted as checked does.
 
 **Cost.** None in a healthy grid. After such a loss, backups send again what lies unchecked on those disks, and so they do after those disks restart,
 within two passes. **What remains:** the night before anything has read the rot, and a commit in the moment between a failed read and repair's verdict on it.
+
+**Previous owners.** An independent test of this fix filled the four disks, so that they had stand-ins. Only owners' fills found a loss, so nobody was distrusted, and
+one such disk among the four was enough. Now each previous owner is asked, once in a term, to verify each container in which a read has failed or a block is lost. It
+cannot tell what its rot has cost, and so distrusts itself for any. The test is `r10_nor_does_one_build_on_the_unread_rest_of_previous_owners`.

@@ -137,3 +137,19 @@ fn progress_marks(admin_reply: &AdminReply, status: &Status) -> Vec<u64> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_scrub_makes_progress_by_what_it_has_left_to_read_and_not_by_any_read() {
+        let marks = |disk_reads, unscrubbed_bytes| {
+            let usage = api::Usage { disk_reads, ..Default::default() };
+            let nodes = vec![api::NodeStatus { usage, unscrubbed_bytes, ..Default::default() }];
+            progress_marks(&AdminReply::Scrubbed { pass: 1 }, &Status { nodes, ..Status::default() })
+        };
+        assert_eq!(marks(1, 500), marks(2, 500));
+        assert_ne!(marks(1, 500), marks(1, 400));
+    }
+}

@@ -65,8 +65,9 @@ impl Checks {
     }
 
     pub fn note_rot(&self, shard: &Shard, container: ContainerId) {
+        let has_holes = self.of_file(shard, container).has_holes;
         self.forget(shard.prefix, container, shard.slot);
-        self.insert(shard, container, Known { has_rot: true, ..Known::default() }, None);
+        self.insert(shard, container, Known { has_rot: true, has_holes, ..Known::default() }, None);
     }
 
     pub fn note_lack_of_room(&self, shard: &Shard, container: ContainerId) {

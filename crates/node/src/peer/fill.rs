@@ -36,7 +36,7 @@ use tokio::{
 };
 
 use super::{
-    checks::Checks,
+    checks::{Checks, Known},
     claims::Claims,
     containers::{check_place, container_file, own_file},
     extent::{Extent, Step},
@@ -338,8 +338,13 @@ impl Filler {
         let (share, last_resorts) = (self.share_of_room(&request), request.last_resorts.clone());
         let mut image = self.store.run(move |volume| Ok(Image::from_disk(volume, request))).await?;
         let lacks_undamaged = image.missing.iter().any(|&index| !image.wanted[index].damaged);
-        // A previous owner only verifies. The owner makes up for what it finds.
+        let known = self.checks.of_file(&shard, container);
         if !shard.is_owners(&supernode) {
+            // A previous owner only verifies, and so cannot tell whether its rot has cost a block.
+            let has_rotted = |it: Wanted| it.from.end() <= image.old.for_all() && !(it.damaged && known.has_holes);
+            if !image.unread && image.missing.iter().any(|&index| has_rotted(image.wanted[index])) {
+                self.distrust(known, pass).await;
+            }
             match image.missing[..] {
                 [] => self.checks.note(&shard, container, pass),
                 _ if lacks_undamaged => self.checks.note_rot(&shard, container),
@@ -347,7 +352,6 @@ impl Filler {
             }
             return Ok(Filled { was_rotten: lacks_undamaged, ..Filled::default() });
         }
-        let known = self.checks.of_file(&shard, container);
         let lacked_damaged = image.missing.iter().filter(|&&index| image.wanted[index].damaged).count();
         // The leader asks for these whether or not they fit. They must not be fetched again and again in vain.
         let is_unplanned = image.old.gap.is_some() || image.wanted.iter().any(|wanted| wanted.damaged);
@@ -404,11 +408,7 @@ impl Filler {
         let has_rotted = |it: &Wanted| end_of(it) <= image.old.for_all() as usize && (was_whole || !it.damaged);
         if !rewrite && !image.unread && !image.is_put_off && unreadable.iter().any(|at| has_rotted(&image.wanted[*at]))
         {
-            // The losses that the look at a distrusted disk turns up must not begin that look again.
-            if known.checked.is_some() || !self.store.is_distrusted(pass) {
-                self.checks.void_all();
-            }
-            self.store.distrust(pass).await;
+            self.distrust(known, pass).await;
         }
         let lacking = Vec::from_iter(unreadable.iter().map(|&index| image.wanted[index]).filter(|it| !it.damaged));
         let extent = image.extent(&lacking);
@@ -466,6 +466,15 @@ impl Filler {
             silent: image.silent,
             consulted,
         })
+    }
+
+    /// R10: has all of the disk's files verified again, because of rot in one of which this was `known`.
+    async fn distrust(&self, known: Known, pass: u64) {
+        // What the look at a distrusted disk turns up must not begin that look again.
+        if known.checked.is_some() || !self.store.is_distrusted(pass) {
+            self.checks.void_all();
+        }
+        self.store.distrust(pass).await;
     }
 
     /// Waits for a turn and for the budget, however long that takes, unless the term ends. A rewrite needs all 12

@@ -3,12 +3,14 @@
 
 use std::collections::BTreeSet;
 
+use super::Surveyed;
 use crate::{
     QUORUM, SLOTS,
+    maintenance::{MaintenanceTask, Urgency},
     manifest::ContainerId,
     map::{Holder, Supernode},
     report::Spread,
-    survey::{Finding, Holdings},
+    survey::{DiskState, Finding, Holdings},
 };
 
 /// The disks of `spread` whose files do not count.
@@ -40,4 +42,42 @@ pub(super) fn doubted_previous_owners(
     let doubted = findings.iter().flat_map(|finding| doubted_in(finding.id, finding.spread, holdings));
     let is_previous = |(slot, holder): &(u8, Holder)| supernode.slots[usize::from(*slot)].owner != *holder;
     BTreeSet::from_iter(doubted.filter(is_previous)).into_iter().collect()
+}
+
+/// A disk learns of its rot only by verifying the file, and repair asks only owners. So in each term, previous owners are
+/// asked once about each container in which a read has failed or a block is lost.
+#[derive(Default)]
+pub(super) struct PreviousOwners {
+    answered: BTreeSet<(ContainerId, u8, Holder)>,
+}
+
+impl PreviousOwners {
+    pub fn checks_due(&mut self, harmed: &BTreeSet<ContainerId>, surveyed: Surveyed) -> Vec<MaintenanceTask> {
+        self.answered.retain(|(container, ..)| harmed.contains(container));
+        let mut tasks = Vec::new();
+        for (slot, holdings) in (0..).zip(surveyed.holdings).take_while(|_| !harmed.is_empty()) {
+            for &(holder, ref disk) in &holdings.previous_owners {
+                if disk.is_distrusted
+                    || disk.disk != DiskState::Working
+                    || surveyed.supernode.slots[usize::from(slot)].is_stray(holder)
+                {
+                    continue;
+                }
+                let is_due =
+                    |id: &&_| disk.containers.contains_key(*id) && !self.answered.contains(&(**id, slot, holder));
+                let check = |&container| MaintenanceTask::CheckPreviousOwner {
+                    container,
+                    slot,
+                    holder,
+                    urgency: Urgency::High,
+                };
+                tasks.extend(harmed.iter().filter(is_due).map(check));
+            }
+        }
+        tasks
+    }
+
+    pub fn note_answer(&mut self, container: ContainerId, slot: u8, holder: Holder) {
+        self.answered.insert((container, slot, holder));
+    }
 }

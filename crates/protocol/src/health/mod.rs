@@ -159,6 +159,8 @@ pub enum Event<'a> {
     ReadFailed(&'a State, &'a [FailedRead]),
     /// A fill has ended, at these offsets of the slots' files. The check was begun before the owners were asked.
     Repaired(Repair<'a>, [u32; SLOTS], Check),
+    /// A previous owner has verified its file of this container and slot.
+    CheckedPreviousOwner(File, Holder),
     /// Repair could not get these blocks, and says whether the log has recorded them as lost.
     Lost {
         blocks: &'a [(Address, Location)],
@@ -198,6 +200,7 @@ pub struct SupernodeHealth {
     quarantines: Quarantines,
     /// The containers that writers must do without, because of [`distrust`].
     doubted: BTreeSet<ContainerId>,
+    previous_owners: distrust::PreviousOwners,
     suspects: BTreeSet<File>,
     damaged: Damaged,
     strays: Strays,
@@ -207,8 +210,9 @@ pub struct SupernodeHealth {
 impl SupernodeHealth {
     /// It must be told of the map before it is read.
     pub fn new(supernode: Supernode) -> Self {
-        let (short, relied_on, quarantines, doubted, suspects, damaged, strays, survey) = Default::default();
-        Self { supernode, short, relied_on, quarantines, doubted, suspects, damaged, strays, survey }
+        let (doubted, previous_owners) = Default::default();
+        let (short, relied_on, quarantines, suspects, damaged, strays, survey) = Default::default();
+        Self { supernode, short, relied_on, quarantines, doubted, previous_owners, suspects, damaged, strays, survey }
     }
 
     /// `now` may be counted from any fixed moment.
@@ -250,6 +254,7 @@ impl SupernodeHealth {
                     self.strays.note_consulted(previous_owner, (container, slot));
                 }
             }
+            Event::CheckedPreviousOwner((id, slot), holder) => self.previous_owners.note_answer(id, slot, holder),
             Event::Looked(look, took) => self.damaged.note_look(look, took, now),
         }
         Vec::new()
@@ -291,6 +296,15 @@ impl SupernodeHealth {
     /// Takes out of `tasks` the fills that have just failed, since each has a rotten disk read a whole file.
     pub fn put_off_failed_fills(&mut self, tasks: &mut Vec<MaintenanceTask>, now: Duration) {
         self.quarantines.put_off_fills(tasks, now);
+    }
+
+    /// Adds the checks of [`distrust::PreviousOwners`] to `tasks`, ahead of all but the reexaminations.
+    pub fn add_checks_of_previous_owners(&mut self, tasks: &mut Vec<MaintenanceTask>, surveyed: Surveyed) {
+        let lost = surveyed.state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost);
+        let quarantined = self.quarantines.unverified().map(|(container, _)| container);
+        let harmed = lost.map(|(_, _, entry)| entry.location.container).chain(quarantined).collect();
+        let at = tasks.iter().take_while(|task| matches!(task, MaintenanceTask::Reexamine(_))).count();
+        tasks.splice(at..at, self.previous_owners.checks_due(&harmed, surveyed));
     }
 
     /// Notes that a disk which the map does not name has a file with damaged blocks. Returns whether it is wanted.

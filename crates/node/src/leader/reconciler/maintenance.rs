@@ -114,6 +114,7 @@ impl Reconciler {
                 let request =
                     Fill { shard, container, length, parity_four, wanted, recoded, urgency, absent, last_resorts };
                 self.ask_and_remind(shard, &request, request.reminder().as_ref()).await?;
+                self.reach.handle(Event::CheckedPreviousOwner((container, slot), holder));
             }
             MaintenanceTask::FillDamaged { container, slots } => {
                 gridvault_protocol::mark("damaged blocks repaired while an owner is away");

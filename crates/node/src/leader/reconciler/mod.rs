@@ -281,6 +281,7 @@ impl Reconciler {
         };
         let mut tasks = planner.tasks();
         self.reach.write().put_off_failed_fills(&mut tasks.list, self.reach.now());
+        self.reach.write().add_checks_of_previous_owners(&mut tasks.list, surveyed);
         let wants_checkpoint = planner.wants_checkpoint();
 
         let unswept = self.prompt_sweeps(&state, supernode, holdings).await;
