@@ -49,6 +49,8 @@ pub enum Kind {
     Skew,
     /// Kill or freeze the active coordinator
     Coordinator,
+    /// The active coordinator cannot be called, or its link to the nodes loses full-size packets
+    Unheeded,
     /// Kill all coordinators
     Headless,
     /// Kill or freeze two of the three etcd members
@@ -75,7 +77,8 @@ impl Kind {
     /// Its victims count among the three nodes that may be down.
     pub fn downs_nodes(self) -> bool {
         use Kind::*;
-        !self.comes_alone() && !matches!(self, Clock | Skew | Coordinator | Headless | Quorum | Add | Drain | Blackout)
+        !self.comes_alone()
+            && !matches!(self, Clock | Skew | Coordinator | Unheeded | Headless | Quorum | Add | Drain | Blackout)
     }
 
     /// It has a course of its own, and is no part of a bout.
@@ -96,7 +99,7 @@ impl Kind {
     pub fn lack(self, abilities: &Abilities) -> Option<&'static str> {
         use Kind::*;
         match self {
-            Isolate | Partition | OneWay | Partial | Estrange | Loss | Delay if !abilities.network => {
+            Isolate | Partition | OneWay | Partial | Estrange | Loss | Delay | Unheeded if !abilities.network => {
                 Some("root and nftables")
             }
             Full if !abilities.mounts => Some("root"),
@@ -116,7 +119,7 @@ impl Injury {
     pub fn inflict(&self, grid: &mut Grid, dice: &mut StdRng) -> Result<String> {
         use Kind::*;
         match self.kind {
-            Isolate | Partition | OneWay | Partial | Estrange | Loss => return self.cut(grid, dice),
+            Isolate | Partition | OneWay | Partial | Estrange | Loss | Unheeded => return self.cut(grid, dice),
             Coordinator | Quorum if dice.random() => {
                 return self.signal(grid, Signal::SIGSTOP).map(|()| "frozen".into());
             }
@@ -150,7 +153,9 @@ impl Injury {
     pub fn heal(&self, grid: &mut Grid) -> Result<()> {
         use Kind::*;
         match self.kind {
-            Isolate | Partition | OneWay | Partial | Estrange | Loss => return network::unblock(&self.table()),
+            Isolate | Partition | OneWay | Partial | Estrange | Loss | Unheeded => {
+                return network::unblock(&self.table());
+            }
             Drain => return Ok(()),
             Old => self.kill(grid)?,
             _ => self.signal(grid, Signal::SIGCONT)?,
@@ -203,7 +208,13 @@ impl Injury {
             (Kind::Partition, _) => {
                 (format!("with {}", names(grid, &side[self.victims.len()..])), between(&near, &far))
             }
-            (Kind::OneWay, 0) => ("cannot be called".into(), vec![format!("ip daddr {near} tcp dport {INNER_PORTS}")]),
+            (Kind::Unheeded, 1..) => {
+                let large = between(&near, &set(&nodes)).into_iter().map(|it| it + " meta length > 1400");
+                ("loses large packets".into(), large.collect())
+            }
+            (Kind::OneWay | Kind::Unheeded, 0) => {
+                ("cannot be called".into(), vec![format!("ip daddr {near} tcp dport {INNER_PORTS}")])
+            }
             (Kind::OneWay, 1) => ("cannot call".into(), vec![format!("ip saddr {near} tcp dport {INNER_PORTS}")]),
             (Kind::OneWay, _) => ("is not heard".into(), vec![format!("ip saddr {near} ip daddr {far}")]),
             (Kind::Estrange, _) => (String::new(), between(&near, &set(&nodes))),

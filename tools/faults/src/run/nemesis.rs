@@ -155,7 +155,7 @@ impl Nemesis<'_> {
         Ok(match kind {
             Kind::Clock => nodes.sample(&mut self.dice, 8).copied().chain(coordinators).collect(),
             Kind::Skew => nodes.sample(&mut self.dice, 4).copied().collect(),
-            Kind::Coordinator => {
+            Kind::Coordinator | Kind::Unheeded => {
                 let active = self.status().and_then(|status| status.coordinator);
                 let is_active = |&index: &usize| Some(&self.grid.processes[index].name) == active.as_ref();
                 vec![coordinators.iter().copied().find(is_active).unwrap_or(coordinators[0])]

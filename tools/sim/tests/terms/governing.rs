@@ -5,7 +5,7 @@ use std::time::Duration;
 use gridvault_api::AdminCommand;
 use gridvault_protocol::map::Settings;
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
-use gridvault_wire::control::Register;
+use gridvault_wire::control::{Echo, Fence, Register};
 
 const A_WHILE: Duration = Duration::from_secs(20);
 
@@ -59,6 +59,20 @@ fn a_coordinator_whose_large_packets_are_lost_leaves_the_lease_before_it_is_need
     grid.narrow(std::slice::from_ref(&active));
     grid.wait(A_WHILE);
     assert!(grid.status().coordinator.is_some_and(|now| now != active));
+}
+
+#[test]
+fn so_does_one_that_loses_them_to_enough_nodes_to_hold_up_a_failover() {
+    let grid = grid_with(3, |_| {});
+    let (author, peers) = (grid.map().lineage.author, grid.peers());
+    let [for_echoes, for_fences] = [(); 2].map(|()| peers[1..6].to_vec());
+    grid.hold(Leg::Request, move |to, _: Echo| for_echoes.iter().any(|it| it == to));
+    grid.hold(Leg::Request, move |to, _: Fence| for_fences.iter().any(|it| it == to));
+    grid.wait(2 * A_WHILE);
+    assert_eq!(grid.map().lineage.author, author);
+    grid.strike(&peers[6..7], ProcessFault::Kill);
+    grid.wait(A_WHILE);
+    assert_ne!(grid.map().lineage.author, author);
 }
 
 #[test]
