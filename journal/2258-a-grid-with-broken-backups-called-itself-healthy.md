@@ -11,3 +11,5 @@
 while they had broken versions. They now wait for a settled one whose supernodes are all healthy.
 
 **Cost.** After the last broken version is healed or removed, the status changes only with the next round, or with `gc`.
+
+An independent test of this fix found that `node roll` then refused to begin. It now goes by the supernodes' health.

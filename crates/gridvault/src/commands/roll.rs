@@ -81,6 +81,24 @@ fn obstacle(status: &Status, restarted: Option<&NodeStatus>) -> Option<String> {
         return Some("no coordinator is active, and a restarted node cannot rejoin without one".into());
     }
     // A restarted node must have its slots back first, or the next restart could take down its stand-ins.
-    let is_whole = status.health == Health::Healthy && status.supernodes.iter().all(|one| one.moving_slots == 0);
+    // Versions that lack abandoned blocks make the grid unavailable, and a restart no riskier.
+    let is_whole = status.supernodes.iter().all(|one| one.health == Health::Healthy && one.moving_slots == 0);
     (!is_whole).then(|| "the grid has not recovered".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use gridvault_api::SupernodeStatus;
+
+    use super::*;
+
+    #[test]
+    fn a_roll_waits_for_supernodes_and_not_for_versions_that_lack_abandoned_blocks() {
+        let waits = |health| {
+            let (supernodes, coordinator) = (vec![SupernodeStatus { health, ..Default::default() }], Some("c1".into()));
+            obstacle(&Status { health: Health::Unavailable, supernodes, coordinator, ..Status::default() }, None)
+                .is_some()
+        };
+        assert_eq!([Health::Healthy, Health::Degraded].map(waits), [false, true]);
+    }
 }
