@@ -7,3 +7,7 @@ loses its slots, gets them back after its probation, and is judged slow again.
 
 Counting failed reads made that seed pass, but only brought the verdicts down from 35 to 7. Three attempts at a scenario did not reproduce the
 fault. The change was left out, and the bug is open.
+
+**Later.** `known_issues/slow_bad_sectors.rs` reproduces it: with sectors that take 0.3 s to fail, about 11 terms end in each 200 s. A second attempt left out of the
+meter each commit that followed a failed read. About 10 terms still ended, so that was left out too. To excuse slow commits for two minutes after any read error
+would keep dying drives, and not to read known bad sectors again would miss errors that pass. Neither was tried.

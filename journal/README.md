@@ -399,6 +399,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2257 [Commits counted disks whose files were deleted](2257-commits-counted-disks-whose-files-were-deleted.md)
 - 2258 [A grid with broken backups called itself healthy](2258-a-grid-with-broken-backups-called-itself-healthy.md)
 - 2259 [A gateway took its own bad link for an outage](2259-a-gateway-took-its-own-bad-link-for-an-outage.md)
+- 2264 [A commit waited for the whole repair of a pointer block](2264-a-commit-waited-for-the-whole-repair-of-a-pointer-block.md)
 
 ## Bugs: disks and their files
 
@@ -441,6 +442,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 1158 [A disk that had lost its identity stayed absent after one slow try](1158-a-nameless-disk-waited-too-long.md)
 - 2071 [A drive that hangs keeps its node from starting](2071-a-hung-drive-keeps-its-node-down.md)
 - 2072 [A spare from another grid ousts a node's own disks](2072-a-spare-ousts-the-nodes-own-disks.md)
+- 2265 [A very slow disk passed for well for two minutes](2265-a-very-slow-disk-passed-for-well-for-two-minutes.md)
 
 ## Bugs: garbage collection, growth and full grids
 

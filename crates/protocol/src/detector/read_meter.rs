@@ -11,9 +11,6 @@ use super::timeouts::{READ_ERRORS_EXPLAIN, SLOW_READ, SLOW_READS_LAST};
 /// The pause after a test read that was quick, and after one that was slow.
 const PAUSE_IF_QUICK: Duration = Duration::from_secs(10);
 const PAUSE_IF_SLOW: Duration = Duration::from_secs(1);
-/// A test read that is still under way after this long is judged by the time that it has taken so far.
-const OVERDUE: Duration = Duration::from_secs(120);
-
 /// A little longer than an idle disk waits between its own checks.
 const CHECK_AT_LEAST_EVERY: Duration = Duration::from_secs(65);
 
@@ -110,12 +107,13 @@ impl ReadMeter {
         self.answers_no_read_since = counts.answers_no_read.then(|| self.answers_no_read_since.unwrap_or(now));
         let has_lasted = |since: Duration| now >= self.excused_until.max(since + SLOW_READS_LAST);
         let read = self.slow.filter(|(since, _)| has_lasted(*since)).map(|(_, quickest)| quickest);
-        let overdue = self.test.filter(|test| has_lasted(test.began) && now >= test.began + OVERDUE);
+        // A test read that is still under way is judged by the time that it has taken so far.
+        let overdue = self.test.filter(|test| has_lasted(test.began));
         let read = read.or(overdue.map(|test| test.service_time(counts, now)).filter(|it| *it > SLOW_READ));
         // A disk that answers no read is as slow as one that takes all that time for one.
         let unanswered = self.answers_no_read_since.map(|since| now.saturating_sub(since));
         let read = unanswered.filter(|time| *time >= SLOW_READS_LAST).or(read);
-        let hangs = self.test.filter(|test| has_lasted(test.began) && test.requests == counts.requests);
+        let hangs = overdue.filter(|test| test.requests == counts.requests);
         (read.unwrap_or_default(), hangs.map_or(Duration::ZERO, |test| now - test.began))
     }
 }
@@ -165,9 +163,9 @@ mod tests {
         let mut meter = ReadMeter::default();
         meter.begin_test(ReadCounts::default(), Duration::ZERO);
         let mut read = |requests, now| meter.timing(ReadCounts { requests, ..QUIET }, now).0;
-        assert_eq!(read(3, OVERDUE / 2), Duration::ZERO);
-        assert_eq!(read(3, OVERDUE), OVERDUE / 4);
-        assert_eq!(read(10_000, OVERDUE), Duration::ZERO);
+        assert_eq!(read(3, SLOW_READS_LAST / 2), Duration::ZERO);
+        assert_eq!(read(3, SLOW_READS_LAST), SLOW_READS_LAST / 4);
+        assert_eq!(read(10_000, SLOW_READS_LAST), Duration::ZERO);
     }
 
     #[test]

@@ -19,7 +19,7 @@ use crate::{
     map::{Holder, Scrub, Settings, Supernode},
     report::Spread,
     rescue::{Lengths, Rescue},
-    state::State,
+    state::{Damage, State},
     survey::{Finding, Held, Holdings, Inventory, Limit, Possession, Shortage},
 };
 
@@ -193,10 +193,14 @@ impl TaskPlanner<'_> {
             repairs.splice(..0, rewrites.drain(..rewrites.len().min(REWRITES_AHEAD)));
         }
         let reexaminations = self.reexaminations(writable).filter(|_| self.reexamine).collect();
-        // Commits wait for unconfirmed blocks, and repairs can take hours.
-        let [first, second] = match self.unconfirmed.is_empty() {
-            false => [reexaminations, urgent],
-            true => [urgent, reexaminations],
+        // Commits wait for unconfirmed blocks, and repairs can take hours. Those without data are in no spread.
+        let mut damaged = self.state.index.damaged();
+        let is_awaited = !self.unconfirmed.is_empty()
+            || damaged
+                .any(|(_, damage, it)| damage == Damage::Unconfirmed && it.location.payload.fragments_needed() == 0);
+        let [first, second] = match is_awaited {
+            true => [reexaminations, urgent],
+            false => [urgent, reexaminations],
         };
         let logs = self.owners_where(|_, owner| owner.joined && owner.log_checked.is_none());
         // An owner that is still fetching the last checkpoint could not seal the next.
@@ -205,7 +209,7 @@ impl TaskPlanner<'_> {
         let mut lists = [first, second, logs, repairs, scrub, rewrites, conversions, scrubbing];
         // Backups wait for an overdue checkpoint, so it goes before every repair.
         if self.checkpoint_overdue {
-            lists[usize::from(!self.unconfirmed.is_empty())..3].rotate_right(1);
+            lists[usize::from(is_awaited)..3].rotate_right(1);
         }
         MaintenanceTasks {
             awaits_close: self.open && !writable && lists.iter().flatten().any(|task| *task == MaintenanceTask::Close),

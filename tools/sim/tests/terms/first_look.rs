@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use gridvault_api::AdminCommand;
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::{Fill, TakeInventory};
 
@@ -47,4 +48,17 @@ fn an_owner_that_dies_before_its_first_inventory_holds_up_no_repair() {
     grid.let_go();
     grid.wait(Duration::from_secs(30));
     assert_eq!(grid.slots_with_a_fragment_of(leaf), 11);
+}
+
+#[test]
+fn a_commit_waits_for_no_repair_whichever_of_its_batches_three_deaths_interrupt() {
+    for seed in 0..8 {
+        let grid = SimGrid::new(seed, Shape::default());
+        grid.back_up("monday", &grid.data(200_000));
+        grid.execute(AdminCommand::SetBudget { bytes_per_second: 100 });
+        let backup = grid.begin_back_up("tuesday", &grid.data(200_000), Duration::ZERO);
+        grid.wait(Duration::from_millis(50 + 30 * seed));
+        grid.strike(&grid.peers()[..3], ProcessFault::Kill);
+        grid.finish(backup).unwrap();
+    }
 }

@@ -82,3 +82,26 @@ fn r10_after_a_loss_to_rot_no_backup_builds_on_the_unread_rest_of_those_disks() 
         assert_eq!(grid.restore("again"), Ok(second));
     }
 }
+
+#[test]
+fn r10_nor_does_one_build_on_the_unread_rest_of_previous_owners() {
+    for full in [1, 3] {
+        let grid = SimGrid::new(1, Shape::default());
+        let [first, second] = [(); 2].map(|()| grid.data(30_000));
+        let root = grid.back_up("first", &first);
+        grid.back_up("second", &second);
+        grid.wait(Duration::from_secs(5));
+        grid.expect_losses(true);
+        let peers = grid.peers();
+        grid.inject_disk_fault(&peers[1..=full], DiskFault::KeptFull);
+        grid.wait_for_map(|map| map.slots().filter(|slot| slot.absent_owner.is_some()).count() == full);
+        grid.wait(Duration::from_secs(5));
+        grid.spoil(&peers[1..5], "container", 0);
+        assert!(grid.read(&root).is_err());
+        grid.hold(Leg::Request, |_, fill: Fill| fill.urgency < gridvault_wire::peer::Urgency::High);
+        grid.wait(Duration::from_secs(2));
+        assert_eq!(grid.times_reached("a distrusted disk"), 4);
+        grid.back_up("again", &second);
+        assert_eq!(grid.restore("again"), Ok(second));
+    }
+}
