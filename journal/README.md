@@ -500,6 +500,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2053 [A mount passes off a plain version](2053-a-mount-passes-off-a-plain-version.md)
 - 2062 [`--at` picks another version](2062-at-picks-another-version.md)
 - 2070 [A mount hides what lies under a key of two domains](2070-a-mount-and-an-ambiguous-key.md)
+- 2166 [A dead gateway made every tree unknown](2166-a-dead-gateway-made-every-tree-unknown.md)
 
 ## Bugs: streams, virtual disks and retention
 

@@ -85,7 +85,14 @@ impl Client {
 
     /// Returns `tops` with the grid's answer about them.
     async fn check_group<'a>(&self, tops: &'a [Address]) -> (&'a [Address], Result<api::Result<()>>) {
-        let check = |gateway: Arc<dyn Gateway>| async move { Ok(gateway.check(tops.to_vec(), &|| true).await) };
+        let check = |gateway: Arc<dyn Gateway>| async move {
+            let answer = gateway.check(tops.to_vec(), &|| true).await;
+            // The failure of a gateway that is down is no answer, and the next one is asked.
+            if answer.as_ref().is_err_and(api::Error::is_retryable) {
+                gateway.hello().await?;
+            }
+            Ok(answer)
+        };
         (tops, Session::new(self).check(None, check).await)
     }
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join;
-use gridvault_api::{AdminCommand, Amendment, DEFAULT_DOMAIN, DomainChange, Until, Version};
-use gridvault_client::{Change, SyncOptions, Synced};
+use gridvault_api::{AdminCommand, Amendment, DEFAULT_DOMAIN, DomainChange, Role, Until, Version};
+use gridvault_client::{Change, SyncOptions, Synced, Wholeness};
 use gridvault_sim::{ProcessFault, Site, Sites};
 use tokio::time::sleep;
 
@@ -213,5 +213,17 @@ fn r23_a_mirror_keeps_the_last_copy_of_numbered_keys_that_no_policy_joins() {
         sync(first, second).await;
         join(first.delete(&older), second.delete(&second.versions().await[1])).await;
         assert!(matches!(mirror(first, second).await[..], [Synced::Last(_)]));
+    });
+}
+
+#[test]
+fn a_check_of_trees_goes_round_gateways_that_are_down() {
+    sites().run(async |first, _| {
+        let root = first.add_version("db").await;
+        first.strike(&first.peers().await[..3], ProcessFault::PowerOff);
+        sleep(Duration::from_secs(60)).await;
+        for _ in 0..40 {
+            assert_eq!(first.client_as(Role::Read).check_trees(&[&root]).await, [Wholeness::Whole]);
+        }
     });
 }
