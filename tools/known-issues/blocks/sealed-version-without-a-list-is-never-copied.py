@@ -18,7 +18,7 @@ first.rot(container, offset + 8, range(3 if CONTROL else 4))
 first.show("verify")
 first.unreadable(*secret) and cannot("the rot has hit a leaf")
 say(first.summary())
-for attempt in range(2):
+for _attempt in range(2):
     first.show("sync", "--to", second.config, "--timeout", "20s")
 second.sums = first.sums
 verdict(second.unreadable(*secret), f"the second grid has {len(second.must('ls').splitlines())} of 1 versions")
