@@ -201,14 +201,14 @@ impl Volume {
     /// The marks of one `kind` that a container's `file` has, each with its offset, in order.
     pub fn marks(&self, file: FileName, kind: fn(ContainerId, u8, u32) -> ChainFile) -> Vec<(FileName, u32)> {
         let FileName::Chain(chain, ChainFile::Container(id, slot)) = file else { return Vec::new() };
-        let mark = |offset| FileName::Chain(chain, kind(id, slot, offset));
+        let mark_at = |offset| FileName::Chain(chain, kind(id, slot, offset));
         let with_offset = |(&name, _)| match name {
             FileName::Chain(_, ChainFile::Gap(.., at) | ChainFile::End(.., at) | ChainFile::ParityFour(.., at)) => {
                 Some((name, at))
             }
             _ => None,
         };
-        self.sizes.lock().lengths.range(mark(0)..=mark(u32::MAX)).filter_map(with_offset).collect()
+        self.sizes.lock().lengths.range(mark_at(0)..=mark_at(u32::MAX)).filter_map(with_offset).collect()
     }
 
     /// The name for one more side file of a container's `file`.

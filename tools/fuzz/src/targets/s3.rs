@@ -35,6 +35,7 @@ static ENDPOINT: LazyLock<(Runtime, SocketAddr)> = LazyLock::new(|| {
         let (host, listener) = (OsHost::current(), TcpListener::bind("127.0.0.1:0").await.unwrap());
         let client = Client::new(host, vec!["any".into()], |_| Ok(Arc::new(Agreeable)), Options::default());
         let endpoint = gridvault_s3::Endpoint {
+            certified_names: Default::default(),
             token_key: KEY,
             connect: Box::new(move |_| client.clone()),
             grid: Default::default(),
