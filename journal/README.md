@@ -566,6 +566,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2116 [A thief's version started a lifecycle rule's days](2116-a-thiefs-version-started-a-lifecycle-rules-days.md)
 - 2117 [Retention in random runs, and at size](2117-retention-in-random-runs-and-at-size.md)
 - 2118 [An empty version became good once its series had one key](2118-an-empty-version-became-good.md)
+- 2266 [A resumed night can send a fifth more](2266-a-resumed-night-can-send-a-fifth-more.md)
 
 ## Bugs: directories
 
