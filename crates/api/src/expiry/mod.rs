@@ -257,9 +257,11 @@ impl Judge {
 }
 
 fn backups<'a>(series: &'a [Root], successors: &'a [Cell<bool>], together: bool) -> Vec<Backup<'a>> {
-    let backup = |(index, root)| {
+    let backup = |(index, root): (usize, &'a Root)| {
         let is_successor = &successors[index];
-        Backup { root, index, grade: Grade::of(root, together), displaces: true, is_believed: true, is_successor }
+        // A root does not say which mount it lacks, so an older one that lacks another may have the only copy of this one's.
+        let displaces = !matches!(root.facts.doubt, Some(Doubt::MountMissing | Doubt::MountUnchecked));
+        Backup { root, index, grade: Grade::of(root, together), displaces, is_believed: true, is_successor }
     };
     series.iter().enumerate().map(backup).collect()
 }

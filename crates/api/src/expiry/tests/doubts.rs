@@ -38,10 +38,12 @@ fn a_worse_night_does_not_displace_a_backup_that_is_merely_torn_or_incomplete() 
     };
     for worse in [&unmounted, &hollow] {
         for better in [&torn, &incomplete, &unchecked] {
-            assert!(!displaces(worse, better) && displaces(better, worse), "{worse:?} and {better:?}");
+            assert!(!displaces(worse, better), "{worse:?} and {better:?}");
+            assert_eq!(displaces(better, worse), *better != unchecked, "{worse:?} and {better:?}");
         }
     }
     assert!(!displaces(&incomplete, &torn) && !displaces(&unchecked, &torn) && !displaces(&hollow, &unmounted));
+    assert!(!displaces(&unmounted, &unmounted), "the two may lack different mounts");
 }
 
 #[test]
