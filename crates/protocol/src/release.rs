@@ -1,7 +1,7 @@
 //! Decides whether a disk may delete one of its container files. A disk deletes a file only when the leader of every
 //! supernode that may use it agrees (R11), and the last copies of damaged blocks are never deleted (R20).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     SLOTS,
@@ -38,9 +38,12 @@ pub struct Releaser<'a> {
     /// This leader has a survey without losses, and has just heard that enough of the disks in it still work. Not
     /// knowing of a loss is not enough for any disk but an owner to delete a file.
     pub has_ruled_out_losses: bool,
-    /// The previous owners, by slot, that are [`redundant`], and whose slot's owner has just been heard to work.
-    pub redundant: &'a [(u8, Holder)],
+    /// The files that are [`redundant`], and whose slot's owner has just been heard to work.
+    pub redundant: &'a BTreeSet<HeldFile>,
 }
+
+/// One disk's file of a container, with its slot.
+pub type HeldFile = (Holder, ContainerId, u8);
 
 impl Releaser<'_> {
     pub fn decide(&self, holder: Holder, container: ContainerId, slot: u8) -> ReleaseDecision {
@@ -49,7 +52,8 @@ impl Releaser<'_> {
             return ReleaseDecision::Keep;
         }
         let is_in_use = self.state.index.containers().contains_key(&container);
-        if is_in_use && self.redundant.contains(&(slot, holder)) && holders.previous_owners.contains(&holder) {
+        if is_in_use && self.redundant.contains(&(holder, container, slot)) && holders.previous_owners.contains(&holder)
+        {
             return ReleaseDecision::Delete;
         }
         // A container that is no longer in use has been rewritten, and so may still have fragments of a lost block.
@@ -74,29 +78,71 @@ impl Releaser<'_> {
     }
 }
 
-/// Those of the `superseded` owners whose files can do nothing for a lost block: the slot's owner has a verified fragment
-/// of every block, the lost ones included. Strays are left out, since their files may be from before a rewrite (R20).
+/// A second copy of a lost block's fragment is worth its room, unless that is scarce.
+fn is_crowded(disk: &Inventory) -> bool {
+    disk.free_percent < 50
+}
+
+/// The containers that have blocks which are damaged or out of reach. A rescue may have moved others out of them, so any
+/// byte of their files may be of use.
+fn troubled(Surveyed { state, findings, .. }: Surveyed) -> BTreeSet<ContainerId> {
+    let short = findings.iter().filter(|finding| finding.is_out_of_reach()).map(|finding| finding.id);
+    short.chain(state.index.damaged().map(|(.., entry)| entry.location.container)).collect()
+}
+
+/// The files that a slot's owner is to *take over* from crowded previous owners: to copy with all their garbage and their
+/// corrupt fragments, so that they become [`redundant`].
+pub fn to_take_over(surveyed: Surveyed) -> BTreeSet<HeldFile> {
+    let (troubled, mut files) = (troubled(surveyed), BTreeSet::new());
+    for (slot, holdings) in (0..).zip(surveyed.holdings) {
+        for (holder, disk) in holdings.previous_owners.iter().filter(|(_, disk)| is_crowded(disk)) {
+            files.extend(troubled.iter().filter(|id| disk.containers.contains_key(id)).map(|id| (*holder, *id, slot)));
+        }
+    }
+    files
+}
+
+/// Those files of the `superseded` owners that can do nothing for a lost block. Strays are left out, since their files may
+/// be from before a rewrite (R20). For any other file, one of these is enough:
+///
+/// - The slot's owner has a verified fragment of every block of the supernode, the lost ones included.
+/// - The owner has verified all that the file has, and none of that is damaged or out of reach.
+/// - The owner has `taken_over` every byte of it.
 pub fn redundant(
-    Surveyed { state, supernode, holdings, .. }: Surveyed,
+    surveyed: Surveyed,
     superseded: &[(u8, Holder)],
-) -> Vec<(u8, Holder)> {
-    let lacks_nothing = |owner: &Inventory| {
-        let has_up_to = |id: &ContainerId, end: u32| {
-            let is_whole = |it: &Held| it.checked.is_some() && !it.has_holes && !it.has_gap && !it.has_side_files;
-            owner.containers.get(id).is_some_and(|held| is_whole(held) && held.length >= end)
-        };
-        state.index.containers().iter().all(|(id, container)| has_up_to(id, container.length))
-            && state.index.damaged().all(|(_, _, entry)| has_up_to(&entry.location.container, entry.location.end()))
+    taken_over: &BTreeSet<HeldFile>,
+) -> BTreeSet<HeldFile> {
+    let (Surveyed { state, supernode, holdings, .. }, troubled) = (surveyed, troubled(surveyed));
+    let mut ends = BTreeMap::from_iter(state.index.containers().iter().map(|(id, container)| (*id, container.length)));
+    for (_, _, entry) in state.index.damaged() {
+        ends.entry(entry.location.container).and_modify(|end| *end = entry.location.end().max(*end));
+    }
+    let is_whole = |it: &Held| it.checked.is_some() && !it.has_holes && !it.has_gap && !it.has_side_files;
+    let ends_in_reach = |id: ContainerId, file: &Held| {
+        let undamaged = surveyed.finding(id).filter(|finding| finding.sound_blocks == finding.container.blocks);
+        undamaged.and_then(|it| it.shortage.as_ref()).is_some_and(|it| it.reach.union(file.limit()) == it.reach)
     };
-    let is_redundant = |&(slot, holder): &(u8, Holder)| {
+    let mut files = BTreeSet::new();
+    for &(slot, holder) in superseded {
         let (holders, holdings) = (&supernode.slots[usize::from(slot)], &holdings[usize::from(slot)]);
-        // A second copy of a lost block's fragment is worth its room, unless that is scarce.
-        holdings.previous_owners.iter().any(|(it, disk)| *it == holder && disk.free_percent < 50)
-            && !holders.strays.contains(&holder.disk)
-            && !holdings.distrusted
-            && holdings.answering().is_some_and(lacks_nothing)
-    };
-    superseded.iter().copied().filter(is_redundant).collect()
+        let disk = holdings.previous_owners.iter().find(|(it, disk)| *it == holder && is_crowded(disk));
+        let owner = holdings.answering().filter(|_| !holders.strays.contains(&holder.disk) && !holdings.distrusted);
+        let (Some((_, disk)), Some(owner)) = (disk, owner) else { continue };
+        let has_all =
+            |(id, end): (&_, &u32)| owner.containers.get(id).is_some_and(|it| is_whole(it) && it.length >= *end);
+        let lacks_nothing = ends.iter().all(has_all);
+        for (&id, old) in disk.containers.iter().filter(|(id, _)| ends.contains_key(id)) {
+            let Some(new) = owner.containers.get(&id) else { continue };
+            let is_covered = new.checked.is_some() && new.reaches(old.limit()) && !old.has_gap && !old.has_side_files;
+            let is_redundant = lacks_nothing
+                || (!troubled.contains(&id) && has_all((&id, &ends[&id])))
+                || (is_covered && is_whole(new) && ends_in_reach(id, old))
+                || (is_covered && taken_over.contains(&(holder, id, slot)));
+            files.extend(is_redundant.then_some((holder, id, slot)));
+        }
+    }
+    files
 }
 
 #[cfg(test)]
@@ -127,7 +173,7 @@ mod tests {
             damaged,
             has_lost_blocks,
             has_ruled_out_losses,
-            redundant: &[],
+            redundant: &BTreeSet::new(),
         };
 
         assert_eq!([live, emptied, pinned, later].map(|id| releaser.decide(owner, id, 1)), [Keep, Delete, Keep, Keep]);
@@ -144,7 +190,8 @@ mod tests {
         let holders = [owner, previous_owner, dropped];
         assert_eq!(holders.map(|holder| releaser.decide(holder, emptied, 0)), [Delete, Delete, AskAgain]);
         assert_eq!(holders.map(|holder| after_a_loss.decide(holder, emptied, 1)), [Delete, Keep, LastCopy]);
-        let handed_over = Releaser { redundant: &[(1, previous_owner)], ..after_a_loss };
+        let handed_over =
+            Releaser { redundant: &[(previous_owner, live, 1), (previous_owner, emptied, 1)].into(), ..after_a_loss };
         assert_eq!(holders.map(|holder| handed_over.decide(holder, live, 1)), [Keep, Delete, LastCopy]);
         assert_eq!(handed_over.decide(previous_owner, live, 0), Keep);
         assert_eq!(handed_over.decide(previous_owner, emptied, 1), Keep, "it may have an older coding");

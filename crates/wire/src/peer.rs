@@ -333,6 +333,8 @@ pub struct FragmentsRead {
     pub places: Vec<Option<Range<u32>>>,
     /// The indexes of the fragments that could not be read, for a reason that may pass. Their places are empty.
     pub unread: Vec<u32>,
+    /// Some read has failed, so zeros may stand for bad sectors.
+    pub has_errors: bool,
     /// The disk takes no writes. So what it lacks may still be in a journal that it could not replay.
     pub has_failed: bool,
     /// The disk has lately answered some client's read with [`Fault::Queued`](crate::Fault::Queued).
@@ -387,6 +389,8 @@ pub struct Fill {
     pub absent: [bool; SLOTS],
     /// Previous owners that are asked only for what cannot be decoded.
     pub last_resorts: Vec<Holder>,
+    /// Previous owners whose files are to be copied whole, with their garbage and their corrupt fragments.
+    pub takes_over: Vec<Holder>,
 }
 
 impl Fill {
@@ -440,6 +444,8 @@ pub struct Filled {
     pub silent: BTreeSet<Holder>,
     /// The previous owners of the owner's slot that have answered for every fragment that the owner still lacks.
     pub consulted: BTreeSet<Holder>,
+    /// Those of [`Fill::takes_over`] that have no byte which the owner lacks, up to the end of its file.
+    pub taken_over: Vec<Holder>,
 }
 
 /// Makes an owner fetch any missing runs of its checkpoint, and verify the checkpoint and its log. If they are corrupt,

@@ -1,7 +1,7 @@
 //! R13: scenarios in which the grid's own data fills its disks. A full grid can always free space, comes to rest, and
 //! says what it lacks.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use gridvault_api::{AdminCommand, Health, NewBlock, Obstacle, Pace, Placement, Status};
@@ -469,7 +469,6 @@ fn r20_new_nodes_make_a_full_grid_writable_though_it_has_lost_blocks_and_no_last
 }
 
 #[test]
-#[ignore = "a known issue: journal 543"]
 fn r20_disks_with_rot_give_up_all_files_but_those_with_lost_blocks() {
     let mut shape = small_disks(12);
     shape.settings.rebuild_after = 2 * A_WHILE;
@@ -508,4 +507,33 @@ fn r20_disks_with_rot_give_up_all_files_but_those_with_lost_blocks() {
     grid.wait(A_WHILE);
     assert_eq!(grid.restore("first"), Ok(first));
     assert!(backups.into_iter().all(|(name, content)| grid.restore(&name) == Ok(content)));
+}
+
+#[test]
+fn r20_files_with_corrupt_fragments_move_whole_so_that_a_full_grid_grows() {
+    for seed in 1..=2 {
+        let grid = SimGrid::new(seed, small_disks(12));
+        grid.expect_losses(true);
+        fill(&grid, |_| false);
+        grid.blackout();
+        grid.wait(A_WHILE);
+        grid.flip(&grid.nodes()[1..5], 100);
+        grid.execute(AdminCommand::Scrub);
+        grid.wait(A_WHILE);
+        assert!(grid.status().lost_blocks > 0);
+        let files_on = |nodes: &[String]| {
+            let files = nodes.iter().flat_map(|node| grid.contents(node, "chains"));
+            BTreeSet::from_iter(files.filter(|(path, _)| path.contains("container")).map(|(_, bytes)| bytes))
+        };
+        let taken = || grid.nodes().iter().map(|node| grid.bytes_of(node, "container")).sum::<u64>();
+        let (rotten, before) = (files_on(&grid.nodes()[1..5]), taken());
+
+        (0..6).for_each(|_| grid.add_node());
+        grid.wait(4 * A_WHILE);
+        assert!(taken() <= before, "seed {seed}: {before} bytes have become {}", taken());
+        let backup = grid.try_back_up("afterwards", &grid.data(200_000));
+        let used = Vec::from_iter(grid.status().nodes.into_iter().map(|node| (node.used_bytes, node.slots)));
+        assert!(backup.is_ok(), "seed {seed}: the grid is still full: {used:?}");
+        assert_eq!(rotten.difference(&files_on(&grid.nodes())).filter(|it| it.len() > 100).count(), 0, "seed {seed}");
+    }
 }

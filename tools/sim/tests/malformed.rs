@@ -124,8 +124,18 @@ async fn a_peer_refuses_places_that_no_container_has() {
     for (slot, offset) in [(0, u32::MAX), (12, 0)] {
         let shard = Shard { holder, prefix: Prefix::ALL, term: Term(1), slot };
         let (urgency, (wanted, recoded, absent, last_resorts)) = (Urgency::Normal, Default::default());
-        let mut fill =
-            Fill { shard, container, length: offset, parity_four: 0, wanted, recoded, urgency, absent, last_resorts };
+        let mut fill = Fill {
+            shard,
+            container,
+            length: offset,
+            parity_four: 0,
+            wanted,
+            recoded,
+            urgency,
+            absent,
+            last_resorts,
+            takes_over: Vec::new(),
+        };
         assert!(matches!(ask(&*network, "node", &fill, TIMEOUT).await, Err(Fault::Malformed(_))));
         (fill.length, fill.recoded.row) = (3, "four".into());
         assert!(matches!(ask(&*network, "node", &fill, TIMEOUT).await, Err(Fault::Malformed(_))));

@@ -185,12 +185,27 @@ impl BlockReader {
         urgency: Urgency,
     ) -> Option<Vec<Option<Bytes>>> {
         let spans = locations.iter().map(|location| FragmentSpan::of(shard.prefix, shard.slot, location)).collect();
-        let spans = tokio::select! {
+        Some(self.copy_spans_patiently(shard.holder, spans, urgency).await?.into_fragments().collect())
+    }
+
+    /// Exactly what a stretch of a holder's file has. `None` if any of it cannot be read.
+    pub async fn copy_verbatim(&self, holder: Holder, span: FragmentSpan, urgency: Urgency) -> Option<Bytes> {
+        let read = self.copy_spans_patiently(holder, vec![span], urgency).await;
+        let bytes = read.filter(|read| !read.has_errors && !read.has_failed)?.into_fragments().next()??;
+        (bytes.len() == span.length as usize).then_some(bytes)
+    }
+
+    async fn copy_spans_patiently(
+        &self,
+        holder: Holder,
+        spans: Vec<FragmentSpan>,
+        urgency: Urgency,
+    ) -> Option<FragmentsRead> {
+        tokio::select! {
             biased;
-            spans = self.copy(shard.holder, spans, urgency) => spans.ok(),
-            _ = self.rpc.until_silent(shard.holder.node) => None,
-        };
-        spans.filter(|spans| spans.unread.is_empty()).map(|spans| spans.into_fragments().collect())
+            spans = self.copy(holder, spans, urgency) => spans.ok().filter(|spans| spans.unread.is_empty()),
+            _ = self.rpc.until_silent(holder.node) => None,
+        }
     }
 
     async fn copy(&self, holder: Holder, spans: Vec<FragmentSpan>, urgency: Urgency) -> Result<FragmentsRead, Fault> {

@@ -43,6 +43,7 @@ use super::{
     fragments::read_fragments,
     has_reached, scrub_pass, supernode_of,
     sweep::Sweeper,
+    take_over::{adopt, unverified_spans},
 };
 use crate::{
     Node,
@@ -336,6 +337,7 @@ impl Filler {
             return Err(Fault::NotNow("the disk's last room is for backups".into()));
         }
         let (share, last_resorts) = (self.share_of_room(&request), request.last_resorts.clone());
+        let takes_over = request.takes_over.clone();
         let mut image = self.store.run(move |volume| Ok(Image::from_disk(volume, request))).await?;
         let lacks_undamaged = image.missing.iter().any(|&index| !image.wanted[index].damaged);
         let known = self.checks.of_file(&shard, container);
@@ -411,6 +413,11 @@ impl Filler {
             self.distrust(known, pass).await;
         }
         let lacking = Vec::from_iter(unreadable.iter().map(|&index| image.wanted[index]).filter(|it| !it.damaged));
+        let mut taken_over = Vec::new();
+        for holder in takes_over.into_iter().filter(|it| lacking.is_empty() && consulted.contains(it)) {
+            let taking = self.take_over(&mut image, &unreadable, Shard { holder, ..shard }, container, urgency);
+            taken_over.extend(self.within_term(&shard, taking).await?.map(|()| holder));
+        }
         let extent = image.extent(&lacking);
         let is_whole = unreadable.is_empty() && !image.stops_short;
         let keep = if is_whole { Vec::new() } else { image.files_to_keep(own_file(&shard, container)) };
@@ -465,6 +472,7 @@ impl Filler {
             in_doubt: image.in_doubt,
             silent: image.silent,
             consulted,
+            taken_over,
         })
     }
 
@@ -573,6 +581,28 @@ impl Filler {
             lacking.extend(image.take(&step, fragments));
         }
         true
+    }
+
+    /// Copies what a previous owner's file has where the image has no verified fragment. `None` unless that was all of it.
+    async fn take_over(
+        &self,
+        image: &mut Image,
+        unreadable: &[usize],
+        from: Shard,
+        container: ContainerId,
+        urgency: Urgency,
+    ) -> Option<()> {
+        let unreadable = BTreeSet::from_iter(unreadable);
+        let verified = image.wanted.iter().enumerate().filter(|(index, _)| !unreadable.contains(index));
+        let places =
+            verified.map(|(_, it)| it.offset as usize..it.offset as usize + it.from.payload.fragment_bytes() as usize);
+        for span in unverified_spans(from, container, places, image.bytes.len(), self.step_bytes) {
+            self.progress.note_step();
+            let theirs = self.block_reader.copy_verbatim(from.holder, span, urgency).await?;
+            image.changed |= adopt(&mut image.bytes[span.offset as usize..][..theirs.len()], &theirs)?;
+        }
+        gridvault_protocol::mark("a file that is taken over whole");
+        Some(())
     }
 
     /// Rebuilds fragments by erasure decoding, and returns the indexes that cannot be decoded. Returns `None` if so

@@ -68,9 +68,7 @@ fn groups(wanted: &Stretches) -> impl Iterator<Item = (Range<u64>, &[(usize, Ran
 
 /// A fragment that is certainly harmed fails its checksum. One that the disk fails to read for any other reason comes
 /// back empty too, so that its file is looked into, but is listed as unread: it may well be there (R11).
-///
-/// Also returns whether some read has failed.
-fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> (FragmentsRead, bool) {
+fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> FragmentsRead {
     let files = by_file(volume, spans);
     let all_groups = || files.iter().flat_map(|(_, wanted)| groups(wanted));
     let length = |stretch: &Range<u64>| (stretch.end - stretch.start) as usize;
@@ -119,10 +117,15 @@ fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> (Fragmen
     }
     let has_errors = has_errors | add_earlier_copies(volume, &files, &mut places, &mut bytes);
     let has_failed = volume.failure().is_some();
-    (
-        FragmentsRead { places, unread, has_failed, has_a_queue: false, gateway_is_free: false, bytes: bytes.into() },
+    FragmentsRead {
+        places,
+        unread,
         has_errors,
-    )
+        has_failed,
+        has_a_queue: false,
+        gateway_is_free: false,
+        bytes: bytes.into(),
+    }
 }
 
 /// A fill leaves zeros for the sectors that it could not read, and keeps the earlier file ([`Volume::side_files`]). So each
@@ -183,7 +186,7 @@ fn read_again(volume: &Volume, file: FileName, range: &Range<u64>, may_be_sound:
 /// Reads one slot's fragment at each location, without verifying it.
 pub(crate) fn read_fragments(volume: &Volume, prefix: Prefix, slot: u8, locations: &[Location]) -> Vec<Option<Bytes>> {
     let spans: Vec<_> = locations.iter().map(|location| FragmentSpan::of(prefix, slot, location)).collect();
-    read_spans(volume, &spans, Reach::Exact).0.into_fragments().collect()
+    read_spans(volume, &spans, Reach::Exact).into_fragments().collect()
 }
 
 fn total_bytes(spans: &[FragmentSpan]) -> usize {
@@ -246,8 +249,8 @@ impl FragmentReader {
         }
         let salvaged = self.salvaged.clone();
         let read = move |volume: &Volume| {
-            let (read, has_errors) = read_spans(volume, &spans, reach);
-            if let Some(period) = period.filter(|_| has_errors && read.unread.is_empty() && !read.has_failed) {
+            let read = read_spans(volume, &spans, reach);
+            if let Some(period) = period.filter(|_| read.has_errors && read.unread.is_empty() && !read.has_failed) {
                 salvaged.note(period, &spans, read.clone());
             }
             Ok(read)

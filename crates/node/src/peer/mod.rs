@@ -36,6 +36,7 @@ mod saved_map;
 mod self_survey;
 mod state_reader;
 mod sweep;
+mod take_over;
 mod terms;
 mod trim;
 

@@ -46,6 +46,7 @@ impl SalvagedFragments {
         Some(FragmentsRead {
             places,
             unread: Vec::new(),
+            has_errors: true,
             has_failed: false,
             has_a_queue: false,
             gateway_is_free: false,

@@ -7,11 +7,12 @@ use std::{
 
 use gridvault_block::Address;
 
-use super::{Repair, Surveyed};
+use super::{File, Filled, Repair, Surveyed};
 use crate::{
     SLOTS,
     manifest::{ContainerId, Location, Record},
     map::{Holder, Map, Supernode},
+    release::HeldFile,
     report::PossibleLoss,
     state::{Damage, State},
     survey::{never_complete, slots_too_many},
@@ -40,6 +41,8 @@ pub(super) struct Damaged {
     /// The previous owners from which a slot's owner has taken what they have of a container with damaged blocks, each
     /// with the offset up to which it has.
     copied: BTreeMap<(ContainerId, u8, Holder), u32>,
+    /// See [`Filled::taken_over`].
+    taken_over: BTreeMap<File, Vec<Holder>>,
     /// What [`never_complete`] made of the last survey.
     never_complete: BTreeSet<Address>,
     /// When the last look of each kind ended, and how long the later one took.
@@ -77,6 +80,7 @@ impl Damaged {
         }
         self.never_complete = never_complete(state, supernode, holdings);
         self.missed.retain(|container, _| state.index.containers().contains_key(container));
+        self.taken_over.retain(|(container, _), _| state.index.containers().contains_key(container));
         self.copied.retain(|(container, ..), _| state.index.containers().contains_key(container));
 
         let has_changed = std::mem::replace(&mut self.blocks, state.index.damaged().count()) != self.blocks;
@@ -139,6 +143,17 @@ impl Damaged {
                 *end = up_to[usize::from(slot)].max(*end);
             }
         }
+    }
+
+    pub fn note_taken_over(&mut self, container: ContainerId, filled: &Filled) {
+        filled.unreadable.keys().for_each(|slot| drop(self.taken_over.remove(&(container, *slot))));
+        for &(slot, holder) in &filled.taken_over {
+            self.taken_over.entry((container, slot)).or_default().push(holder);
+        }
+    }
+
+    pub fn taken_over(&self) -> BTreeSet<HeldFile> {
+        self.taken_over.iter().flat_map(|(&(id, slot), from)| from.iter().map(move |it| (*it, id, slot))).collect()
     }
 
     pub fn copied(&self) -> &BTreeMap<(ContainerId, u8, Holder), u32> {

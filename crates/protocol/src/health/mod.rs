@@ -42,6 +42,7 @@ use crate::{
     maintenance::MaintenanceTask,
     manifest::{ContainerId, Location, Record},
     map::{Holder, Map, Mount, Supernode},
+    release::HeldFile,
     report::{Spread, Survey},
     state::{Damage, Entry, Offer, State},
     survey::{
@@ -90,7 +91,7 @@ impl Surveyed<'_> {
         self.holdings.iter().all(|slot| slot.answering().is_some())
     }
 
-    fn finding(&self, container: ContainerId) -> Option<&Finding> {
+    pub(crate) fn finding(&self, container: ContainerId) -> Option<&Finding> {
         let index = self.findings.binary_search_by(|finding| container.cmp(&finding.id)).ok()?;
         Some(&self.findings[index])
     }
@@ -107,6 +108,8 @@ pub struct Filled {
     pub silent: BTreeSet<Holder>,
     /// The previous owners that have answered for all that their slot's owner still lacks.
     pub consulted: BTreeSet<(u8, Holder)>,
+    /// Those whose files that owner has [taken over](crate::release::to_take_over).
+    pub taken_over: BTreeSet<(u8, Holder)>,
 }
 
 impl Filled {
@@ -279,6 +282,7 @@ impl SupernodeHealth {
 
     fn note_repair(&mut self, repair: Repair, up_to: [u32; SLOTS], check: Check, now: Duration) -> Vec<Effect> {
         let Repair { state, container, blocks, filled } = repair;
+        self.damaged.note_taken_over(container, filled);
         if filled.losses(state, blocks).is_empty() {
             self.suspects.retain(|(it, slot)| *it != container || !filled.unreadable.contains_key(slot));
             self.quarantines.note_verified(container, filled.unreadable.keys().copied(), check);
@@ -469,6 +473,11 @@ impl SupernodeHealth {
         (survey.has_quarantine, survey.cleared) = (!self.quarantines.is_empty(), self.quarantines.cleared());
         survey.has_quarantine |= !self.doubted.is_empty();
         Some(survey)
+    }
+
+    /// The previous owners' files of which the last fill of their slot's owner has found it to have every byte.
+    pub fn taken_over(&self) -> BTreeSet<HeldFile> {
+        self.damaged.taken_over()
     }
 
     /// Whether some file is known to need checking.

@@ -396,7 +396,10 @@ impl Planner<'_> {
     /// A container with a lost block outlasts a split, and both children then take all of it along when they move (R20).
     fn would_waste_scarce_room(&self, prefix: Prefix) -> bool {
         has_lost_blocks(&self.supernodes[&prefix], self.health_view)
-            && self.layout.counted().any(|(_, disk)| disk.fullness_with(0) >= super::succession::NEARLY_FULL)
+            && self
+                .layout
+                .counted()
+                .any(|(_, disk)| disk.bytes >= super::succession::NEARLY_FULL * (disk.bytes + disk.room))
     }
 
     /// A last resort: splits supernodes whose slots are too wide for any move to relieve an overloaded disk.

@@ -526,8 +526,7 @@ impl Draft<'_> {
             // While an owner is expected back, its slot is not rebuilt, and no other slot of the supernode moves.
             // A disk that other programs have filled may have room again soon. One that the grid has filled will not.
             let taken = report.used_bytes.saturating_add(report.headroom_bytes) as f64;
-            let stays_full = (taken >= NEARLY_FULL * report.capacity_bytes as f64 || self.are_many_full())
-                && !self.health_view.may_have_lost_blocks(self.map, self.ended);
+            let stays_full = taken >= NEARLY_FULL * report.capacity_bytes as f64 || self.are_many_full();
             self.stand_in(index, to, slow || !(is_stranded || stays_full));
         }
     }

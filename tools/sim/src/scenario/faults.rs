@@ -247,6 +247,13 @@ impl SimGrid {
         self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|it| it.rot_each_under_cache(part)));
     }
 
+    /// Flips the lowest bit at `offset` in each container of these nodes.
+    pub fn flip(&self, nodes: &[String], offset: u64) {
+        self.act(|grid| {
+            nodes.iter().flat_map(|node| grid.disks(node)).for_each(|it| it.flip_each("container", offset))
+        });
+    }
+
     /// Flips one bit in each temporary file.
     pub fn rot_drafts(&self, nodes: &[String]) {
         self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|disk| disk.rot_each("drafts")));

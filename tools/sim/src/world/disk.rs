@@ -248,6 +248,15 @@ impl SimDisk {
         }
     }
 
+    /// Flips the lowest bit at `offset` in each file that has `part` in its name, and is long enough.
+    pub fn flip_each(&self, part: &str, offset: u64) {
+        for (_, file) in
+            self.state.lock().files.iter_mut().filter(|(name, it)| name.contains(part) && offset < it.length())
+        {
+            file.flip(offset, 1);
+        }
+    }
+
     /// Flips one bit in the last byte of each file that has `part` in its name.
     pub fn rot_end_of_each(&self, part: &str) {
         for (_, file) in self.state.lock().files.iter_mut().filter(|(name, _)| name.contains(part)) {

@@ -276,7 +276,7 @@ impl Reconciler {
         slots: &[u8],
         urgency: Urgency,
     ) -> Result<FillResult, Fault> {
-        let absent = self.absent_owners();
+        let (absent, supernode) = (self.absent_owners(), self.chain.in_map().ok());
         let fill = async |slot: u8| {
             let (shard, Share { length, parity_four, wanted, recoded }) =
                 (self.chain.peers.shards[usize::from(slot)], share(slot));
@@ -284,10 +284,23 @@ impl Reconciler {
             let is_awaited = wanted.iter().any(|it| it.damaged);
             let unheard = self.reach.read().unheard().to_vec().into_iter();
             let last_resorts = unheard.filter(|it| is_awaited && it.0 == slot).map(|(_, holder)| holder).collect();
+            let previous_owners = supernode.iter().flat_map(|it| it.slots[usize::from(slot)].previous_owners.clone());
+            let takes_over =
+                previous_owners.filter(|it| self.to_take_over.lock().contains(&(*it, container, slot))).collect();
             // A stripe is asked for once, and its fate is that of all its blocks.
             let (wanted, blocks_of) = distinct_fragments(&wanted);
-            let request =
-                Fill { shard, container, length, parity_four, wanted, recoded, urgency, absent, last_resorts };
+            let request = Fill {
+                shard,
+                container,
+                length,
+                parity_four,
+                wanted,
+                recoded,
+                urgency,
+                absent,
+                last_resorts,
+                takes_over,
+            };
             let mut reply = self.ask_and_remind(shard, &request, request.reminder().as_ref()).await?;
             reply.unreadable =
                 reply.unreadable.iter().filter_map(|it| blocks_of.get(*it as usize).cloned()).flatten().collect();
@@ -299,6 +312,7 @@ impl Reconciler {
             filled.unreadable.insert(*slot, reply.unreadable);
             filled.silent.extend(reply.silent);
             filled.consulted.extend(reply.consulted.into_iter().map(|previous_owner| (*slot, previous_owner)));
+            filled.taken_over.extend(reply.taken_over.into_iter().map(|previous_owner| (*slot, previous_owner)));
             result.in_doubt |= reply.in_doubt;
             result.rotten_slots.extend(reply.was_rotten.then_some(*slot));
         }

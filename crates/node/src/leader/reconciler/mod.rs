@@ -32,8 +32,8 @@ use gridvault_protocol::{
     limits::Limits,
     maintenance::{Conversion, MaintenanceTask, TaskPlanner},
     manifest::ContainerId,
-    map::{Holder, Map, Position, Supernode},
-    release::redundant,
+    map::{Map, Position, Supernode},
+    release::{HeldFile, redundant, to_take_over},
     report::Survey,
     state::State,
     survey::{Finding, Holdings, NEARLY_FULL_PERCENT},
@@ -93,7 +93,9 @@ pub struct Reconciler {
     /// Whether the last survey saw all 12 owners with this term's log, and with all of the checkpoint before the log.
     logs_whole: AtomicBool,
     /// See [`redundant`]. As of the last survey, which counted so many damaged blocks.
-    redundant: Mutex<(Vec<(u8, Holder)>, usize)>,
+    redundant: Mutex<(BTreeSet<HeldFile>, usize)>,
+    /// See [`to_take_over`]. As of the last survey.
+    to_take_over: Mutex<BTreeSet<HeldFile>>,
     has_checkpointed: AtomicBool,
     /// The epoch of the last checkpoint of this term that kept no older run.
     rewritten_in: Mutex<gridvault_block::Epoch>,
@@ -120,6 +122,7 @@ impl Reconciler {
             backlog: Mutex::default(),
             logs_whole: AtomicBool::new(false),
             redundant: Mutex::default(),
+            to_take_over: Mutex::default(),
             has_checkpointed: AtomicBool::new(false),
             rewritten_in: Mutex::default(),
             is_nearly_full: AtomicBool::new(false),
@@ -286,10 +289,14 @@ impl Reconciler {
 
         let unswept = self.prompt_sweeps(&state, supernode, holdings).await;
         let mut survey = self.reach.read().summarize(surveyed, unconfirmed);
+        *self.to_take_over.lock() = if survey.lost_blocks > 0 { to_take_over(surveyed) } else { BTreeSet::new() };
         let is_sure =
             !survey.superseded.is_empty() && suspects.is_empty() && self.reach.read().has_examined_all_losses(surveyed);
         *self.redundant.lock() = match is_sure {
-            true => (redundant(surveyed, &survey.superseded), state.index.damaged().count()),
+            true => (
+                redundant(surveyed, &survey.superseded, &self.reach.read().taken_over()),
+                state.index.damaged().count(),
+            ),
             false => Default::default(),
         };
         survey.awaits_checkpoint = wants_checkpoint && !self.has_checkpointed.load(Relaxed);

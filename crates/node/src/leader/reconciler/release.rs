@@ -11,7 +11,7 @@ use gridvault_protocol::{
     QUORUM, SLOTS, invariant,
     manifest::ContainerId,
     map::{Holder, Mount, Slot, Supernode},
-    release::{ReleaseDecision, Releaser},
+    release::{HeldFile, ReleaseDecision, Releaser},
     report::{Spread, Survey},
     state::{Damage, State},
     survey::Holdings,
@@ -55,9 +55,8 @@ impl Reconciler {
                 Some(it) => it.owner.disk != holder.disk && !snapshot.state.index.containers().contains_key(&id),
                 None => false,
             };
-            let redundant = self.redundant_owners(survey, &snapshot.state);
             (!has_lost_blocks(survey, &snapshot.state) && files.iter().any(is_spare))
-                || files.iter().any(|(_, slot)| redundant.contains(&(*slot, holder)))
+                || !self.redundant_among(holder, &files, survey, &snapshot.state).is_empty()
         };
         let working = match self.last_survey().filter(hangs_on_it) {
             Some(survey) => self.check_disks(&supernode, &survey).await,
@@ -71,8 +70,8 @@ impl Reconciler {
             within(OPENING_TIMEOUT, "the leader", self.chain.snapshot_where(|_| true)).await?;
         let survey = self.last_survey().unwrap_or_default();
         let is_in_reach = |spread: &Spread| spread.iter().flatten().filter(|it| working.contains(it)).count() >= QUORUM;
-        let mut redundant = self.redundant_owners(&survey, &state);
-        redundant.retain(|(slot, _)| owner_works[usize::from(*slot)]);
+        let mut redundant = self.redundant_among(holder, &files, &survey, &state);
+        redundant.retain(|(.., slot)| owner_works[usize::from(*slot)]);
         let releaser = Releaser {
             redundant: &redundant,
             supernode: &supernode,
@@ -89,7 +88,7 @@ impl Reconciler {
         let decisions: Vec<_> = files.iter().map(|&(id, slot)| releaser.decide(holder, id, slot)).collect();
         for (&(id, slot), _) in files.iter().zip(&decisions).filter(|(_, it)| **it == ReleaseDecision::Delete) {
             let is_needed = |it: &Slot| {
-                it.owner.disk == holder.disk || (it.names(holder.disk) && !redundant.contains(&(slot, holder)))
+                it.owner.disk == holder.disk || (it.names(holder.disk) && !redundant.contains(&(holder, id, slot)))
             };
             let is_holder = supernode.slots.get(usize::from(slot)).is_some_and(is_needed);
             let is_in_use = pinned.contains(&id) || (is_holder && state.index.containers().contains_key(&id));
@@ -118,14 +117,24 @@ impl Reconciler {
         })
     }
 
-    /// The previous owners that the last survey found redundant, unless some doubt has come up since.
-    fn redundant_owners(&self, survey: &Survey, state: &State) -> Vec<(u8, Holder)> {
-        let (owners, damaged) = &*self.redundant.lock();
+    /// Those of a disk's `files` that the last survey found redundant, unless some doubt has come up since.
+    fn redundant_among(
+        &self,
+        holder: Holder,
+        files: &[(ContainerId, u8)],
+        survey: &Survey,
+        state: &State,
+    ) -> BTreeSet<HeldFile> {
+        let (redundant, damaged) = &*self.redundant.lock();
         let is_stale = survey.check_pending
             || survey.has_quarantine
-            || owners.is_empty()
+            || redundant.is_empty()
             || state.index.damaged().count() != *damaged;
-        if is_stale { Vec::new() } else { owners.clone() }
+        files
+            .iter()
+            .map(|&(id, slot)| (holder, id, slot))
+            .filter(|file| !is_stale && redundant.contains(file))
+            .collect()
     }
 
     /// Returns which of the disks that `survey` counts on, and of the owners, work right now.
@@ -160,8 +169,8 @@ impl Reconciler {
             let needed = |id: &ContainerId| pinned.contains(id) || state.index.containers().contains_key(id);
             let spare: Vec<_> = inventory.containers.iter().filter(|(id, _)| !needed(id)).collect();
             unswept |= shard.is_owners(supernode) && spare.iter().any(|(_, held)| !held.shared);
-            let is_redundant = self.redundant.lock().0.contains(&(shard.slot, shard.holder));
-            if !spare.is_empty() || (is_redundant && !inventory.containers.is_empty()) {
+            let is_redundant = |id: &ContainerId| self.redundant.lock().0.contains(&(shard.holder, *id, shard.slot));
+            if !spare.is_empty() || inventory.containers.keys().any(is_redundant) {
                 sweeps.push(async move { self.rpc.ask(shard.holder.node, &Sweep(shard), RETRY_PAUSE).await });
             }
         }
