@@ -203,8 +203,13 @@ impl<'a> Homes<'a> {
         self.unshared_leaves = if shared.is_empty() { self.unshared_leaves + leaves.len() } else { 0 };
         chosen.extend(missing.iter().map(|leaf| (leaf.hash(), (leaf.home(), Lookup::Missing))));
         let distance = (SPILL_DISTANCE * self.chunking().mean_segment_bytes()).min(self.stream_bytes / SPILL_SHARE);
-        let is_far = far_from(distance, leaves.iter().filter(|leaf| shared.contains(&leaf.own.hash())));
-        if shared.is_empty() || leaves.iter().filter(&is_far).count() >= fewest {
+        // Another client with the same small stream may have written only a part of its bundle so far.
+        let is_half_written = self.upload.is_small
+            && !self.followed.is_empty()
+            && hits.iter().all(|hit| hit.address.home() == heads[0].home());
+        let is_far =
+            far_from(distance, leaves.iter().filter(|leaf| !is_half_written && shared.contains(&leaf.own.hash())));
+        if shared.is_empty() || is_half_written || leaves.iter().filter(&is_far).count() >= fewest {
             self.last_bundle = heads.last().map(Address::home);
             for (bundle, head) in bundles.iter().zip(heads) {
                 let far = bundle.iter().filter(&is_far);

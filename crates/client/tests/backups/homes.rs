@@ -92,3 +92,18 @@ async fn a_small_update_of_clones_is_stored_once_or_twice_if_their_streams_are_s
         assert!(new.iter().all(|leaf| new.iter().filter(|other| *other == leaf).count() <= most_copies), "{leaves}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_small_stream_completes_the_bundle_that_another_client_is_writing() {
+    let (grid, data) = (grouped(), noise("small", 17 * LEAF_BYTES));
+    let (_, homes) = back_up(&grid, "first", &MemoryCache::default(), &data).await;
+    {
+        let state = &mut *grid.state();
+        let mut leaves =
+            Vec::from_iter(state.blocks.iter().filter(|(_, it)| it.0.children.is_empty()).map(|(it, _)| *it));
+        leaves.sort_by_key(|leaf| leaf.hash());
+        state.blocks.retain(|address, _| leaves[..8].contains(address));
+        state.roots.clear();
+    }
+    assert_eq!(back_up(&grid, "second", &MemoryCache::default(), &data).await.1, homes);
+}
