@@ -100,6 +100,11 @@ impl Packer {
         self.unpack(false, data, bases)?.decode(contents)
     }
 
+    /// Whether a leaf has this `content`. That takes only the addresses of its `bases`.
+    pub fn is_content_of(&self, data: &Bytes, bases: &[Child], content: &[u8]) -> bool {
+        self.unpack(false, data, bases).is_ok_and(|leaf| leaf.id == first(&self.name(content).hash().0))
+    }
+
     /// What a delta copies from its `bases`. Each copy lies within its base, and within the delta.
     pub fn copies(&self, data: &Bytes, bases: &[Child]) -> Result<Vec<Copied>, BadLeaf> {
         let Unpacked { rest, content_bytes, .. } = self.unpack(false, data, bases)?;

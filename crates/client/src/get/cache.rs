@@ -76,6 +76,10 @@ impl BlockCache {
 }
 
 impl Hits {
+    pub fn add(&mut self, blocks: Vec<(Address, Block)>) {
+        self.0.extend(blocks);
+    }
+
     pub fn misses(&self, wanted: &[Wanted]) -> Vec<Wanted> {
         wanted.iter().copied().filter(|(address, _)| !self.0.contains_key(address)).collect()
     }

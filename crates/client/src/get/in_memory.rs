@@ -32,7 +32,14 @@ impl Client {
 impl TreeReader {
     /// Returns `range` of the stream, clipped to its length. The caller must bound the range.
     pub async fn get_in_memory(&self, range: Range<u64>) -> Result<Vec<u8>> {
-        let Self { client, top, salt, cache } = self;
+        match self.read_level_by_level(range.clone()).await {
+            Err(Error::Broken(_)) if self.substitutes.is_some() => self.get(range).read_to_end().await,
+            read => read,
+        }
+    }
+
+    async fn read_level_by_level(&self, range: Range<u64>) -> Result<Vec<u8>> {
+        let Self { client, top, salt, cache, .. } = self;
         let client = client.as_ref().map_err(Clone::clone)?;
         let range = range.start.min(top.range().end)..range.end.min(top.range().end);
         if range.is_empty() {

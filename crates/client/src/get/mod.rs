@@ -12,6 +12,7 @@ mod in_memory;
 mod packed;
 pub(crate) mod queue;
 mod sharing;
+mod substitutes;
 mod verify;
 
 use std::{ops::Range, sync::Arc};
@@ -28,6 +29,7 @@ use self::{
     cache::{BlockCache, Hits},
     deltas_ahead::DeltasAhead,
     fetch::{Fetched, fetch_given, wanted},
+    substitutes::Substitutes,
     verify::Visited,
 };
 use crate::{
@@ -69,11 +71,19 @@ pub struct TreeReader {
     top: Part,
     salt: Salt,
     cache: Arc<BlockCache>,
+    substitutes: Option<Arc<Substitutes>>,
 }
 
 impl Client {
     pub fn open(&self, root: &Root) -> TreeReader {
-        TreeReader { client: self.like_writer_of(root), top: Part::top(root), salt: root.salt, cache: Arc::default() }
+        let substitutes = Substitutes::for_version(root).map(Arc::new);
+        TreeReader {
+            client: self.like_writer_of(root),
+            top: Part::top(root),
+            salt: root.salt,
+            cache: Arc::default(),
+            substitutes,
+        }
     }
 
     /// For one range. See [`TreeReader::get`].
@@ -98,9 +108,14 @@ impl TreeReader {
         Self { top: Part::top(stored), ..self }
     }
 
+    /// A reader that fails unless the version itself has all that is read.
+    pub(crate) fn strict(self) -> Self {
+        Self { substitutes: None, ..self }
+    }
+
     /// Given `visited`, leaves out the subtrees that it has come to before.
     fn download(&self, range: Range<u64>, visited: Option<Arc<Visited>>) -> Download {
-        let Self { client, top, salt, cache } = self.clone();
+        let Self { client, top, salt, cache, substitutes } = self.clone();
         let range = range.start.min(top.range().end)..range.end.min(top.range().end);
         let left_bytes = range.end.saturating_sub(range.start);
         let (jobs, receiver) = mpsc::channel(JOBS);
@@ -112,7 +127,7 @@ impl TreeReader {
                 return Download { jobs: receiver, awaited, ready: Vec::new().into_iter(), left_bytes: u64::MAX };
             }
         };
-        let restore = Restore { session: Arc::new(Session::new(&client)), cache, range, visited };
+        let restore = Restore { session: Arc::new(Session::new(&client)), cache, substitutes, range, visited };
         client.host.spawn(async move {
             tokio::select! {
                 biased;
@@ -173,6 +188,7 @@ fn cut_short() -> Error {
 struct Restore {
     session: Arc<Session>,
     cache: Arc<BlockCache>,
+    substitutes: Option<Arc<Substitutes>>,
     range: Range<u64>,
     visited: Option<Arc<Visited>>,
 }
@@ -261,11 +277,15 @@ impl Restore {
                 let Ok(permit) = batches.reserve().await else { break };
                 let (session, leaves) = (sessions[0].clone(), std::mem::take(&mut batch));
                 sessions.rotate_left(1);
-                let hits = Arc::new(self.cache.hits(&wanted(&leaves)));
+                let (mut hits, substitutes) = (self.cache.hits(&wanted(&leaves)), self.substitutes.clone());
                 let mut fetching = self.start(async move {
                     let deltas = deltas.await?;
-                    let fetched = fetch_given(&session, &hits.misses(&wanted(&leaves)), &deltas).await?;
-                    Ok((leaves, hits, fetched, session))
+                    let mut fetched = fetch_given(&session, &hits.misses(&wanted(&leaves)), &deltas).await;
+                    if let (Err(Error::Broken(_)), Some(substitutes)) = (&fetched, substitutes) {
+                        hits.add(substitutes.read_deltas(&session, &leaves).boxed().await?);
+                        fetched = fetch_given(&session, &hits.misses(&wanted(&leaves)), &[]).await;
+                    }
+                    Ok((leaves, Arc::new(hits), fetched?, session))
                 });
                 if is_probe {
                     fetching = std::future::ready(fetching.await).boxed();

@@ -121,7 +121,7 @@ impl Client {
 
     async fn verify_stream(&self, root: &Root, progress: &Progress) -> Result<()> {
         let (visited, mut left_bytes) = (Arc::<Visited>::default(), root.bytes);
-        let mut jobs = self.open(root).download(0..root.bytes, Some(visited.clone())).jobs;
+        let mut jobs = self.open(root).strict().download(0..root.bytes, Some(visited.clone())).jobs;
         let mut count = |read_bytes: u64| {
             let bytes = read_bytes + visited.take_repeated_bytes();
             progress.done.add(bytes);

@@ -239,7 +239,8 @@ pub(super) async fn check(client: &Client, root: &Root, stored: &Receipt) -> Res
 }
 
 async fn have_same_data(client: &Client, root: &Root, other: &Root) -> Result<bool> {
-    let (mut first, mut second) = (client.get(root, 0..root.bytes), client.open(root).over(other).get(0..other.bytes));
+    let (mut first, mut second) =
+        (client.open(root).strict().get(0..root.bytes), client.open(root).strict().over(other).get(0..other.bytes));
     let mut ahead = Bytes::new();
     while let Some(mut piece) = first.next().await? {
         while !piece.is_empty() {

@@ -410,3 +410,27 @@ async fn a_later_backup_heals_the_lists_over_deltas() {
         assert!(is_whole());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_delta_that_has_lost_its_base_is_read_from_any_version_with_the_same_content() {
+    for mut machine in Machine::of_each_kind().await {
+        machine.night(1).await;
+        machine.keep_last(1);
+        let (broken, content, lost) = (machine.newest(), machine.data.clone(), bases(&machine.grid));
+        {
+            let state = &mut *machine.grid.state();
+            lost.iter().take(5).for_each(|base| drop(state.blocks.remove(base)));
+            (state.suspects_a_loss, state.tells_of_a_loss) = (true, true);
+        }
+        // Most of these leaves have the same sizes and places, and none has the same content.
+        machine.data.iter_mut().step_by(500).for_each(|byte| *byte ^= 1);
+        machine.back_up().await;
+        assert!(machine.client.get_bytes(&broken).await.is_err());
+
+        machine.data = [&noise("a new beginning", 20 * LEAF_BYTES)[..], &content].concat();
+        machine.back_up().await;
+        machine.night(2).await;
+        assert!(machine.client.get_bytes(&broken).await.unwrap() == content);
+        assert!(machine.client.verify(&broken, &Default::default()).await.is_err(), "it is not whole by itself");
+    }
+}
