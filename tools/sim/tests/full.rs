@@ -517,7 +517,7 @@ fn r20_files_with_corrupt_fragments_move_whole_so_that_a_full_grid_grows() {
         fill(&grid, |_| false);
         grid.blackout();
         grid.wait(A_WHILE);
-        grid.flip(&grid.nodes()[1..5], 100);
+        grid.flip(&grid.nodes()[1..5], "container", 100);
         grid.execute(AdminCommand::Scrub);
         grid.wait(A_WHILE);
         assert!(grid.status().lost_blocks > 0);

@@ -30,15 +30,22 @@ impl Store {
         );
     }
 
-    /// Durably keeps the files of `prefix` and its ancestors, whose logs end in `term`. A disk without room goes on without
-    /// them, since its supernode may need it to serve at all.
+    /// Durably keeps the files of `prefix` and its ancestors, whose logs end in `term`. Fails if there is no room for that,
+    /// so that the disk does not join.
     pub async fn keep_before_rejoining(&self, prefix: Prefix, term: Term) -> Result<(), Fault> {
         let keep = move |volume: &Volume| {
             let folder = format!("{REJOINED}p{prefix}-{}", term.0);
             let identity = format!("{folder}/{}", FileName::Identity);
-            let warn_of_no_room = || tracing::warn!(disk = volume.label, folder, "there is no room to keep old files");
+            let no_room = || {
+                tracing::warn!(
+                    disk = volume.label,
+                    folder,
+                    "the disk cannot rejoin: it has no room to keep what may be last copies"
+                );
+                Ok(false)
+            };
             if volume.rejoined.lock().contains(&identity) {
-                return Ok(());
+                return Ok(true);
             }
             let files_of =
                 |chain| volume.files_of(chain).into_iter().map(move |(file, _)| FileName::Chain(chain, file));
@@ -46,8 +53,7 @@ impl Store {
             let copied = names.iter().filter(|name| !volume.can_link(**name)).filter_map(|name| volume.length(*name));
             volume.measure_space();
             if volume.is_overflowing() || copied.sum::<u64>() >= volume.free_bytes_beyond(LEFT_BY_CONTAINERS) {
-                warn_of_no_room();
-                return Ok(());
+                return no_room();
             }
             tracing::info!(disk = volume.label, folder, "a supernode's old files are kept until a loss is ruled out");
             gridvault_protocol::mark("old files that are kept by a disk that joins again");
@@ -63,12 +69,15 @@ impl Store {
             })?;
             match kept {
                 Ok(()) => _ = volume.rejoined.lock().insert(identity),
-                Err(error) if is_lack_of_space(&error) => warn_of_no_room(),
+                Err(error) if is_lack_of_space(&error) => return no_room(),
                 Err(error) => return Err(error),
             }
-            Ok(())
+            Ok(true)
         };
-        self.run(keep).await
+        self.run(keep)
+            .await?
+            .then_some(())
+            .ok_or_else(|| Fault::NotNow("the disk has no room to keep its old files".into()))
     }
 
     /// See [`gridvault_api::NodeStatus::kept_files`].

@@ -247,11 +247,9 @@ impl SimGrid {
         self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|it| it.rot_each_under_cache(part)));
     }
 
-    /// Flips the lowest bit at `offset` in each container of these nodes.
-    pub fn flip(&self, nodes: &[String], offset: u64) {
-        self.act(|grid| {
-            nodes.iter().flat_map(|node| grid.disks(node)).for_each(|it| it.flip_each("container", offset))
-        });
+    /// Flips the lowest bit at `offset` in each file of these nodes that has `part` in its name.
+    pub fn flip(&self, nodes: &[String], part: &str, offset: u64) {
+        self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|it| it.flip_each(part, offset)));
     }
 
     /// Flips one bit in each temporary file.

@@ -567,3 +567,31 @@ fn r20_a_block_is_still_called_lost_once_the_disks_that_have_come_back_have_not_
     let outcome = read(&grid, &gateway, block.address);
     assert!(matches!(outcome, Err(Error::Lost(_))), "{outcome:?}");
 }
+
+#[test]
+fn r20_an_old_disk_without_room_for_its_old_log_joins_only_once_it_has_some() {
+    let mut shape = Shape { nodes: 13, disk_bytes: 8 << 20, ..Shape::default() };
+    shape.settings.rebuild_after = Duration::from_secs(2);
+    let grid = SimGrid::new(1, shape);
+    grid.back_up("sunday", &grid.data(60_000));
+    grid.back_up("monday", &grid.data(20_000));
+    grid.wait(A_MINUTE);
+    let (old, dead) = (grid.peers()[1..2].to_vec(), grid.peers()[2..6].to_vec());
+    grid.strike(&old, ProcessFault::PowerOff);
+    let log = grid.contents(&old[0], "chains/p/log").pop_first().unwrap().1;
+    grid.settle();
+    grid.delete("sunday");
+    grid.carry_out(AdminCommand::Collect { audit: false });
+    grid.expect_losses(true);
+    grid.destroy(&dead);
+    grid.forget_accepting_loss(&dead);
+    grid.inject_disk_fault(&old, gridvault_sim::DiskFault::Crowded(150_000));
+    grid.revive(&old);
+    (0..3).for_each(|_| grid.add_node());
+    let has_its_log = || grid.contents(&old[0], "").values().any(|file| *file == log);
+    grid.wait(2 * A_MINUTE);
+    assert!(has_its_log());
+    grid.calm();
+    grid.wait(2 * A_MINUTE);
+    assert!(has_its_log() && grid.peers().contains(&old[0]) && grid.status().writable);
+}

@@ -237,3 +237,15 @@ fn r11_the_fragments_behind_a_sector_that_stays_bad_come_back() {
     grid.destroy(three);
     assert_eq!(grid.restore("tuesday"), Ok(ledger));
 }
+
+#[test]
+fn r11_a_journal_with_damage_that_gives_no_read_error_is_kept_too() {
+    let (grid, peers) = grid_of(12);
+    let blocks = Vec::from_iter((0..4).map(|_| write_last_batch(&grid)));
+    grid.lose_all_unsynced(&peers[1..5]);
+    grid.flip(&peers[1..5], "journal/", 20);
+    grid.revive(&peers[1..5]);
+    grid.wait(4 * A_WHILE);
+    assert_eq!(Vec::from_iter(blocks[1..].iter().map(|block| grid.holders_of(*block).len())), [12; 3]);
+    grid.assert_reached(KEPT);
+}

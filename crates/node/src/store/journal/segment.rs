@@ -136,12 +136,26 @@ impl Committed {
         self.ends.iter().filter(is_cut_short).map(|(segment, _)| *segment).collect()
     }
 
+    /// Those, and the segments that go on behind bit rot, or behind the zeros of a copy that an operator has made.
+    fn unread(&self, volume: &Volume, limits: &Limits) -> Vec<FileName> {
+        let mut unread = self.cut_short(volume);
+        for &(segment, end) in &self.ends {
+            if volume.length(segment) != Some(end)
+                && !unread.contains(&segment)
+                && has_a_group_after(volume, segment, end, limits)
+            {
+                unread.push(segment);
+            }
+        }
+        unread
+    }
+
     /// Syncs the `touched` files, and empties the journal. A segment that has not been read to its end is kept (R11).
-    fn retire(&self, volume: &Volume, touched: &BTreeSet<FileName>) -> io::Result<()> {
+    fn retire(&self, volume: &Volume, touched: &BTreeSet<FileName>, limits: &Limits) -> io::Result<()> {
         invariant!("R4", volume.overlay().is_empty(), "a journal would be emptied while its edits are only in memory");
-        let cut_short = self.cut_short(volume);
+        let unread = self.unread(volume, limits);
         flush(volume, touched, &[])?;
-        self.ends.iter().try_for_each(|&(segment, _)| match cut_short.contains(&segment) {
+        self.ends.iter().try_for_each(|&(segment, _)| match unread.contains(&segment) {
             true => unread::keep(volume, segment),
             false => delete(volume, segment),
         })
@@ -188,13 +202,19 @@ impl Committed {
     }
 }
 
+fn has_a_group_after(volume: &Volume, segment: FileName, end: u64, limits: &Limits) -> bool {
+    let mut frames = read_frames(volume, segment, volume.length(segment).unwrap_or(0), limits);
+    let mut found = std::iter::from_fn(|| frames.search().transpose());
+    found.any(|frame| frame.map_or(true, |(offset, entry)| offset >= end && matches!(entry, Entry::End)))
+}
+
 fn segments_of(volume: &Volume) -> Vec<FileName> {
     volume.names().into_iter().filter(|name| matches!(name, FileName::Journal(_))).collect()
 }
 
 /// The segments that a replay would keep as unread.
 pub(super) fn unread_in_journal(volume: &Volume, limits: &Limits) -> io::Result<Vec<FileName>> {
-    Ok(Committed::of(volume, limits)?.cut_short(volume))
+    Ok(Committed::of(volume, limits)?.unread(volume, limits))
 }
 
 /// Whether bad sectors hide commits from a replay, or whether the last direct write is torn.
@@ -267,7 +287,7 @@ pub fn catch_up(volume: &Volume, touched: &BTreeSet<FileName>, limits: &Limits) 
     let committed = Committed::of(volume, limits)?;
     committed.for_each_edit(volume, limits, rewrite)?;
     volume.write_overlay()?;
-    committed.retire(volume, touched)?;
+    committed.retire(volume, touched, limits)?;
     overflow::clear(volume)
 }
 
@@ -305,7 +325,7 @@ pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
     touched.extend(
         last_bypassed.iter().map(|direct_write| direct_write.name).filter(|name| volume.length(*name).is_some()),
     );
-    committed.retire(volume, &touched)?;
+    committed.retire(volume, &touched, limits)?;
     // Even if it seems empty, which after a failed sync it may be only in the page cache.
     overflow::clear(volume)
 }
