@@ -10,7 +10,7 @@
 its share, since many leaders convert at once. One survey is followed by no more conversions than rewrites, whose copies stay until the next.
 
 A rescue now stops at the same mark, where it stopped at 15% ([1901](1901-rescuing-what-four-disks-leave-of-a-stripe.md)). That room was meant for healing, but
-a healing backup must store those very blocks again. While a rescue waits, the status says that room is lacking.
+a healing backup must store those very blocks again.
 
 **Test.** `r13_a_conversion_pauses_while_there_is_still_room_for_backups`.
 

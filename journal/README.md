@@ -443,6 +443,8 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2071 [A drive that hangs keeps its node from starting](2071-a-hung-drive-keeps-its-node-down.md)
 - 2072 [A spare from another grid ousts a node's own disks](2072-a-spare-ousts-the-nodes-own-disks.md)
 - 2265 [A very slow disk passed for well for two minutes](2265-a-very-slow-disk-passed-for-well-for-two-minutes.md)
+- 2208 [A journal with silent damage was deleted](2208-a-journal-with-silent-damage-was-deleted.md)
+- 2209 [An old disk without room dropped the log that locates its last copies](2209-a-full-old-disk-dropped-its-log.md)
 
 ## Bugs: garbage collection, growth and full grids
 
@@ -486,6 +488,10 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2203 [Conversion to 8+4 filled the grid](2203-conversion-filled-the-grid.md)
 - 2204 [Scattered bits cost a striped block](2204-scattered-bits-cost-a-striped-block.md)
 - 2263 [Stand-ins without room kept a term from ending](2263-stand-ins-without-room-kept-a-term-from-ending.md)
+- 2205 [A full grid with rot stayed full after it had grown](2205-files-with-lost-blocks-move-whole.md)
+- 2206 [A lost base broke versions whose data the grid had again](2206-a-lost-base-broke-versions-for-good.md)
+- 2207 [A small stream was stored twice by clients that wrote it at once](2207-a-half-written-bundle-was-stored-twice.md)
+- 2211 [Rescues from rotten stripes filled the grid](2211-rescues-from-rotten-stripes-filled-the-grid.md)
 
 ## Bugs: restores and lookups
 

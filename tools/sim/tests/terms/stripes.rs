@@ -199,3 +199,27 @@ fn a_rescue_spoils_nothing_for_four_disks_that_return() {
     grid.collect();
     assert_eq!(grid.restore("kept"), Ok(content));
 }
+
+#[test]
+fn r13_a_rescue_leaves_the_last_room_to_backups_and_goes_on_once_there_is_more() {
+    [3, 4].into_iter().for_each(rescue_with_little_room);
+}
+
+/// If the fourth peer is not lost, it has a bad sector.
+fn rescue_with_little_room(lost: usize) {
+    let (grid, _) = striped(Shape { nodes: 12 + lost, disk_bytes: 8 << 20, ..Shape::default() });
+    let peers = grid.peers();
+    grid.expect_losses(true);
+    grid.inject_disk_fault(&peers[4..5], gridvault_sim::DiskFault::Crowded(5 << 18));
+    grid.spoil(&peers[3..4], "container", 0);
+    grid.destroy(&peers[..lost]);
+    grid.forget_accepting_loss(&peers[..lost]);
+    grid.wait(2 * MINUTE);
+    let waiting = grid.status();
+    assert!(waiting.writable && !grid.has_reached("blocks that are rescued from a broken stripe"));
+    grid.calm();
+    grid.wait(2 * MINUTE);
+    assert!(grid.status().lost_blocks < waiting.lost_blocks);
+    grid.destroy(&peers[6..9]);
+    assert!(grid.restore("other").is_ok());
+}

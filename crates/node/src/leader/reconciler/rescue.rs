@@ -20,7 +20,7 @@ impl Reconciler {
     /// fragment, but few of the stripe's blocks depend on that sector.
     pub(super) async fn rescue_from_stripes(&self, state: &State, mut blocks: Vec<Block>) -> Result<(), Fault> {
         blocks.retain(|(_, location)| location.payload.stripe.is_some());
-        self.rescue(state, blocks, false).await.map(drop)
+        self.rescue(state, blocks, |some_stay| some_stay).await.map(drop)
     }
 
     /// Records the blocks that turn out rotten, or each survey would try them again.
@@ -37,7 +37,7 @@ impl Reconciler {
             damage.is_some() == unconfirmed && files.needs_rescue(location, damage)
         });
         let (mut rotten, mut outcome) = (Vec::new(), Ok(()));
-        for (block, shortfall) in self.rescue(state, blocks, !unconfirmed).await? {
+        for (block, shortfall) in self.rescue(state, blocks, |_| !unconfirmed).await? {
             let is_away = |it: &Shard| self.reach.read().unheard().contains(&(it.slot, it.holder));
             match shortfall.silent.iter().all(is_away) {
                 true => rotten.push(block),
@@ -57,12 +57,13 @@ impl Reconciler {
         Err(Fault::NotNow(format!("{} blocks could not be read", rotten.len())))
     }
 
-    /// Returns the blocks that stay, and why.
+    /// Returns the blocks that stay, and why. Those keep their container, so that the rescue takes its room for good.
+    /// `leaves_room` is told whether there are any.
     async fn rescue(
         &self,
         state: &State,
         blocks: Vec<Block>,
-        leaves_room: bool,
+        leaves_room: impl Fn(bool) -> bool,
     ) -> Result<Vec<(Block, Shortfall)>, Fault> {
         let (mut readable, mut unreadable, urgency) = (Vec::new(), Vec::new(), Urgency::High);
         for stripe in blocks.chunk_by(|(_, a), (_, b)| a.shares_fragments_with(b)) {
@@ -75,7 +76,13 @@ impl Reconciler {
             }
         }
         if !readable.is_empty() {
-            self.rewrite(state, Vec::new(), readable, Priority { urgency, leaves_room }).await?;
+            self.rewrite(
+                state,
+                Vec::new(),
+                readable,
+                Priority { urgency, leaves_room: leaves_room(!unreadable.is_empty()) },
+            )
+            .await?;
             gridvault_protocol::mark("blocks that are rescued from a broken stripe");
         }
         Ok(unreadable)
