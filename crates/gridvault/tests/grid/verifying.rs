@@ -4,7 +4,7 @@ use std::{thread, time::Duration};
 
 use gridvault_api::Health;
 
-use crate::harness::{Grid, MIB, Signal, copy_folder, recipe, send, wait_until};
+use crate::harness::{Backup, Grid, MIB, Signal, copy_folder, recipe, send, wait_until};
 
 #[test]
 fn a_backup_that_cannot_be_read_in_time_is_not_called_broken() {
@@ -168,8 +168,8 @@ fn verify_of_a_key_waits_for_drives_that_have_come_back() {
     });
 }
 
-#[test]
-fn a_backup_that_can_still_be_read_from_a_lost_stripe_is_rescued_or_named() {
+/// A grid that has lost four peers of a stripe of small backups. It rescues those within the `budget`, if one is given.
+fn grid_with_a_lost_stripe(budget: Option<&str>) -> (Grid, Vec<Backup>) {
     let grid = Grid::up("--nodes 16 --slots-per-node 1");
     // Every supernode must get garbage, so that compaction makes a stripe of its small backups.
     grid.run("domain set default --placement exact").succeeds();
@@ -178,6 +178,9 @@ fn a_backup_that_can_still_be_read_from_a_lost_stripe_is_rescued_or_named() {
     let backups = Vec::from_iter((10..34).map(|n| grid.back_up(&format!("small/{n}"), recipe(n, 12_000))));
     grid.run("rm garbage").succeeds();
     grid.run("gc").succeeds();
+    if let Some(budget) = budget {
+        grid.run(&format!("budget {budget}")).succeeds();
+    }
     let four = &grid.peers_of_the_fullest_supernode()[8..];
     grid.kill(four);
     for node in four {
@@ -186,6 +189,23 @@ fn a_backup_that_can_still_be_read_from_a_lost_stripe_is_rescued_or_named() {
     }
     wait_until("the loss is known", || grid.status().lost_blocks > 0 && grid.status().writable);
 
+    (grid, backups)
+}
+
+#[test]
+fn a_backup_that_can_still_be_read_from_a_lost_stripe_is_named_until_it_is_rescued() {
+    let (grid, backups) = grid_with_a_lost_stripe(Some("1"));
+    let verify = |backup: &Backup| grid.run(&format!("verify {}", backup.key));
+    let readable = backups.iter().find(|it| verify(it).text().contains("can still be read")).expect("none is named");
+    verify(readable).exits(1);
+    grid.assert_restores(std::slice::from_ref(readable));
+    grid.run("budget 100MiB").succeeds();
+    wait_until("the rescue has made it whole", || verify(readable).code == Some(0));
+}
+
+#[test]
+fn a_backup_that_can_still_be_read_from_a_lost_stripe_is_rescued_or_named() {
+    let (grid, backups) = grid_with_a_lost_stripe(None);
     let named = String::from_utf8(grid.run("verify").exits(1).stdout).unwrap();
     for backup in &backups {
         match named.lines().find(|line| line.starts_with(&backup.key)) {

@@ -198,7 +198,11 @@ impl SimGrid {
 
     /// What the grid says of these backups to `verify` and to retention.
     pub fn check_trees(&self, roots: &[Root]) -> Vec<gridvault_client::Wholeness> {
-        self.with(async |user| Ok(user.client.check_trees(&Vec::from_iter(roots)).await))
+        self.with(async |user| {
+            // A check is not retried, so the new client must first find a gateway that is up.
+            user.client.status().await.map_err(|error| error.to_string())?;
+            Ok(user.client.check_trees(&Vec::from_iter(roots)).await)
+        })
     }
 
     pub fn read(&self, root: &Root) -> Result<(), String> {

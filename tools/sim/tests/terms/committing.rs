@@ -21,7 +21,7 @@ const MEDIUM: usize = 7000;
 /// A grid of two supernodes, of which the first is to fail.
 pub struct Halves {
     pub grid: SimGrid,
-    first: Prefix,
+    pub first: Prefix,
     /// The first's peers that the second can spare.
     pub victims: Vec<String>,
     /// A peer of the second.

@@ -106,12 +106,20 @@ fn r10_a_fault_in_one_supernode_costs_a_backup_only_the_deltas_that_need_it() {
             assert_eq!(grid.read(&root), Ok(()));
             root.facts.has_deltas
         };
-        // A stream's deltas share a home, and their bases lie in both supernodes.
-        let mut streams = Vec::from_iter(halves.names().take(6).map(|name| (name, grid.data(150_000).to_vec())));
-        for stream in &mut streams {
-            put(stream);
+        // A stream's deltas share the home of its first leaf, and their bases lie in both supernodes. Some stream must have
+        // that home in the supernode that stays whole, or no delta could be kept.
+        let (mut streams, mut has_a_safe_home) = (Vec::new(), false);
+        for name in halves.names() {
+            let mut stream = (name, grid.data(150_000).to_vec());
+            put(&stream);
+            let root = grid.call(&halves.gateway, async |gateway| gateway.look_up(key(&stream.0), None).await).unwrap();
+            has_a_safe_home |= !halves.first.contains(&grid.first_leaf(&root));
             stream.1.iter_mut().step_by(3001).for_each(|byte| *byte ^= 1);
-            assert!(put(stream));
+            assert!(put(&stream));
+            streams.push(stream);
+            if streams.len() >= 6 && has_a_safe_home {
+                break;
+            }
         }
         grid.strike(&victims[..4], ProcessFault::Kill);
         grid.wait(Duration::from_secs(30));

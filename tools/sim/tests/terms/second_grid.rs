@@ -204,24 +204,50 @@ fn a_version_with_lost_blocks_is_named_and_a_sync_back_mends_what_was_copied() {
     });
 }
 
+/// Copies small backups that lie in one stripe, and loses four of its peers. They are rescued at so many bytes a second.
+async fn lose_a_stripe(first: &Site, second: &Site, bytes_per_second: u64) -> Vec<gridvault_api::Root> {
+    let (old, mut roots) = (first.back_up("old", &first.data(20_000)).await, Vec::new());
+    for n in 0..30 {
+        roots.push(first.back_up(&format!("small/{n}"), &first.data(2_000)).await);
+    }
+    first.client.delete(&old.key, Deletion::of(&old)).await.unwrap();
+    first.collect().await;
+    sync(first, second).await;
+    first.client.execute(AdminCommand::SetBudget { bytes_per_second }).await.unwrap();
+    let lost = &first.peers().await[8..];
+    first.strike(lost, ProcessFault::PowerOff);
+    for node in lost {
+        sleep(Duration::from_secs(5)).await;
+        first.client.execute(AdminCommand::Forget { node: node.clone(), accept_data_loss: true }).await.unwrap();
+    }
+    roots
+}
+
+#[test]
+fn a_sync_back_that_races_with_the_rescue_of_a_lost_stripe_leaves_every_version_whole() {
+    for (bytes_per_second, seconds) in [(1 << 30, 0), (1 << 30, 60), (2_000, 1), (2_000, 10), (500, 30)] {
+        sites().run(async |first, second| {
+            let roots = lose_a_stripe(first, second, bytes_per_second).await;
+            sleep(Duration::from_secs(seconds)).await;
+            sync(second, first).await;
+            sleep(Duration::from_secs(120)).await;
+            assert_eq!(first.client.check_trees(&Vec::from_iter(&roots)).await, vec![Wholeness::Whole; roots.len()]);
+            first.strike(&first.peers().await[..3], ProcessFault::PowerOff);
+            for root in roots {
+                assert_eq!(
+                    first.restore(root.key.as_str()).await.unwrap(),
+                    second.restore(root.key.as_str()).await.unwrap()
+                );
+            }
+        });
+    }
+}
+
 #[test]
 fn a_sync_back_mends_a_version_that_can_still_be_read_from_a_lost_stripe() {
     sites().run(async |first, second| {
-        let (old, mut roots) = (first.back_up("old", &first.data(20_000)).await, Vec::new());
-        for n in 0..30 {
-            roots.push(first.back_up(&format!("small/{n}"), &first.data(2_000)).await);
-        }
-        first.client.delete(&old.key, Deletion::of(&old)).await.unwrap();
-        first.collect().await;
-        sync(first, second).await;
         // Otherwise repair would rescue those versions first.
-        first.client.execute(AdminCommand::SetBudget { bytes_per_second: 1 }).await.unwrap();
-        let lost = &first.peers().await[8..];
-        first.strike(lost, ProcessFault::PowerOff);
-        for node in lost {
-            sleep(Duration::from_secs(5)).await;
-            first.client.execute(AdminCommand::Forget { node: node.clone(), accept_data_loss: true }).await.unwrap();
-        }
+        let roots = lose_a_stripe(first, second, 1).await;
         sleep(Duration::from_secs(60)).await;
         let mut readable = Vec::new();
         for root in &roots {

@@ -284,8 +284,7 @@ fn r13_a_full_grid_converts_only_in_the_way_that_frees_space() {
             assert_eq!(status.obstacle, Some(Obstacle::Room));
             stored.iter().step_by(2).for_each(|name| grid.delete(name));
         } else {
-            // On disks this small, the stale index entries keep the grid full until a collection drops them.
-            assert!(status.settled && status.stored_bytes < full.stored_bytes, "{status:?}");
+            assert!(status.writable && status.settled && status.stored_bytes < full.stored_bytes, "{status:?}");
             assert_eq!(usage(&grid, Domain::SHARED).unconverted_bytes(to), 0);
         }
         grid.collect();
