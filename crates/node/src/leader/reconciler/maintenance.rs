@@ -111,8 +111,18 @@ impl Reconciler {
                     distinct_fragments(&Vec::from_iter(blocks.iter().map(|it| wanted_in_place(state, it))));
                 let length = state.index.containers().get(&container).map_or(0, |container| container.length);
                 let (parity_four, recoded, absent, last_resorts) = Default::default();
-                let request =
-                    Fill { shard, container, length, parity_four, wanted, recoded, urgency, absent, last_resorts };
+                let request = Fill {
+                    shard,
+                    container,
+                    length,
+                    parity_four,
+                    wanted,
+                    recoded,
+                    urgency,
+                    absent,
+                    last_resorts,
+                    takes_over: Vec::new(),
+                };
                 self.ask_and_remind(shard, &request, request.reminder().as_ref()).await?;
                 self.reach.handle(Event::CheckedPreviousOwner((container, slot), holder));
             }
