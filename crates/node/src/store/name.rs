@@ -111,12 +111,12 @@ impl ChainFile {
             }
             [kind @ ("gap" | "end" | "four"), term, number, slot, offset] => {
                 let id = ContainerId { term: Term(term.parse().ok()?), number: number.parse().ok()? };
-                let mark = match kind {
+                let file = match kind {
                     "gap" => Self::Gap,
                     "end" => Self::End,
                     _ => Self::ParityFour,
                 };
-                mark(id, slot.parse().ok()?, offset.parse().ok()?)
+                file(id, slot.parse().ok()?, offset.parse().ok()?)
             }
             ["unread", term, number, slot, serial] => {
                 let id = ContainerId { term: Term(term.parse().ok()?), number: number.parse().ok()? };
