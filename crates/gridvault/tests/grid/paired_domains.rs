@@ -11,6 +11,12 @@ fn add_tenant(grid: &Grid, tenant: &str, domain: &str) {
     grid.run(&format!("--config {tenant}.toml put {tenant} -- echo {tenant}")).succeeds();
 }
 
+fn while_down(grid: &Grid, script: &str) {
+    grid.local("down").succeeds();
+    grid.shell(script).succeeds();
+    grid.local("up").succeeds();
+}
+
 fn keys(grid: &Grid, domain: &str) -> Vec<serde_json::Value> {
     grid.run(&format!("ls --json --domain {domain}")).json_lines().iter().map(|line| line["key"].clone()).collect()
 }
@@ -50,16 +56,11 @@ fn tenants_with_one_name_stay_apart_and_a_domain_without_its_name_comes_back() {
 #[test]
 fn a_tenant_who_comes_after_a_rollback_gets_none_of_a_lost_ones_copies() {
     let (first, second) = two_grids();
-    let while_down = |script: &str| {
-        first.local("down").succeeds();
-        first.shell(script).succeeds();
-        first.local("up").succeeds();
-    };
-    while_down("cp -a grid/data snapshot");
+    while_down(&first, "cp -a grid/data snapshot");
     add_tenant(&first, "former", "acme");
     first.shell("gridvault put \"it's late\" -- echo late").succeeds();
     first.run(SYNC).succeeds();
-    while_down("rm -r grid/data; mv snapshot grid/data");
+    while_down(&first, "rm -r grid/data; mv snapshot grid/data");
     add_tenant(&first, "new", "beta");
 
     let said = first.run(SYNC).exits(1).stderr;
@@ -82,4 +83,21 @@ fn a_sync_back_from_a_domain_of_another_name_returns_only_what_was_copied_to_it(
     first.run("rm ours").succeeds();
     assert!(first.run(SYNC_BACK).exits(77).stderr.contains("--copies-from"));
     assert_eq!(keys(&first, "acme"), ["ours"]);
+}
+
+#[test]
+fn a_domain_with_a_lost_ones_number_and_another_name_is_not_paired_with_its_copies() {
+    let (first, second) = two_grids();
+    while_down(&first, "cp -a grid/data snapshot");
+    add_tenant(&first, "former", "acme");
+    first.run(SYNC).succeeds();
+    while_down(&first, "rm -r grid/data; mv snapshot grid/data");
+    // This gives beta the lost number, as 0.2.0 did unasked.
+    first.run("--config second.toml token create former --role read --domain acme --out there.toml").succeeds();
+    first.run("domain set beta --copies-from there.toml").succeeds();
+    add_tenant(&first, "new", "beta");
+    for line in [SYNC, SYNC_BACK] {
+        assert!(first.run(line).exits(1).stderr.contains("no version in common"));
+    }
+    assert_eq!([keys(&first, "beta"), keys(&second, "acme")], [["new"], ["former"]]);
 }

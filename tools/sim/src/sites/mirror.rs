@@ -22,6 +22,9 @@ struct Mirror<'a> {
     has_a_policy: bool,
     /// What the source has had, in a past that no rollback has undone. It has deleted those of them that it lacks.
     had: BTreeSet<VersionId>,
+    /// What has been deleted there by name. Without a policy, nothing else may go.
+    removed: BTreeSet<VersionId>,
+    source_has_a_policy: bool,
     /// By its policy or its operator.
     deleted_at_target: BTreeSet<VersionId>,
 }
@@ -31,14 +34,15 @@ impl Sites {
     pub fn mirror_at_random(seed: u64) {
         let dice = &Dice::new(seed);
         Self::new(seed, Shape::default()).run(async |first, second| {
-            let has_a_policy = dice.chance(0.5);
-            for (site, _) in [(first, dice.chance(0.5)), (second, has_a_policy)].iter().filter(|it| it.1) {
+            let (has_a_policy, source_has_a_policy) = (dice.chance(0.5), dice.chance(0.5));
+            for (site, _) in [(first, source_has_a_policy), (second, has_a_policy)].iter().filter(|it| it.1) {
                 for series in SERIES {
                     site.keep_last(series, dice.within(1..=3)).await;
                 }
             }
-            let (had, deleted_at_target) = Default::default();
-            let mut mirror = Mirror { first, second, dice, has_a_policy, had, deleted_at_target };
+            let (had, removed, deleted_at_target) = Default::default();
+            let mut mirror =
+                Mirror { first, second, dice, has_a_policy, had, removed, source_has_a_policy, deleted_at_target };
             mirror.live().await;
             mirror.check_the_end().await;
         });
@@ -52,7 +56,7 @@ impl Mirror<'_> {
         for _ in 0..STEPS {
             match dice.within(0..=19) {
                 0..=5 => self.night().await,
-                6..=8 => drop(delete_one(first, dice).await),
+                6..=8 => self.removed.extend(delete_one(first, dice).await),
                 9 => self.deleted_at_target.extend(delete_one(second, dice).await),
                 10..=13 => drop(self.sync(dice.chance(0.8), dice.chance(0.5)).await),
                 14 => {
@@ -86,6 +90,7 @@ impl Mirror<'_> {
         let replaces = self.dice.chance(0.3);
         for old in self.first.versions().await {
             if replaces && old.id != new.id && series_of(&old) == series_of(&new) {
+                self.removed.insert(old.id);
                 self.first.delete(&old).await;
             }
         }
@@ -107,7 +112,9 @@ impl Mirror<'_> {
         // The requests of a sync that was killed arrive.
         sleep(Duration::from_secs(2)).await;
         let after = second.versions().await;
-        let lost = &(&ids(&before) - &ids(&after)) - &(&self.had - &ids(&first.versions().await));
+        let gone = &self.had - &ids(&first.versions().await);
+        assert!(self.source_has_a_policy || gone.is_subset(&self.removed), "the source has lost some of {gone:?}");
+        let lost = &(&ids(&before) - &ids(&after)) - &gone;
         assert!(lost.is_empty(), "nobody has deleted the originals of {lost:?}");
         for series in SERIES {
             let has = |roots: &[Root]| roots.iter().any(|root| series_of(root) == series);
