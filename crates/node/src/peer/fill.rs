@@ -696,9 +696,7 @@ impl Filler {
         if steps.len() > 1 || !keep.is_empty() {
             _no_sweep = Some(self.claims.hold_off_deletions().await);
         }
-        for old in keep {
-            self.keep_as_unread(shard, container, old).await?;
-        }
+        self.keep_as_unread(file, keep).await?;
         for step in steps {
             match step {
                 Step::Add(mark) => {
@@ -713,17 +711,29 @@ impl Filler {
         Ok(())
     }
 
-    /// Gives `old` a second name, which outlasts its replacement.
-    async fn keep_as_unread(&self, shard: &Shard, container: ContainerId, old: FileName) -> Result<(), Fault> {
-        let kept = self.store.volume.next_side_file(own_file(shard, container));
-        let draft = self.store.draft();
-        match self.store.run(move |volume| volume.link(old, draft)).await {
-            Ok(()) => {
-                gridvault_protocol::mark("a file that is kept for what could not be read");
-                self.store.install(draft, kept).await
+    /// Makes all of the `old` files side files of `own`, or none, so that fills which fail pile nothing up.
+    async fn keep_as_unread(&self, own: FileName, old: Vec<FileName>) -> Result<(), Fault> {
+        // A link may fail for a passing reason, and a child of a split needs all that it inherits in one fill.
+        const TRIES: usize = 8;
+        let mut drafts = Vec::new();
+        for old in old {
+            let draft = self.store.draft();
+            drafts.push(draft);
+            let link = move |volume: &Volume| {
+                (1..TRIES).fold(volume.link(old, draft), |so_far, _| so_far.or_else(|_| volume.link(old, draft)))
+            };
+            if let Err(fault) = self.store.run(link).await {
+                for draft in drafts {
+                    self.store.remove(draft).await?;
+                }
+                return Err(fault);
             }
-            Err(fault) => self.store.remove(draft).await.and(Err(fault)),
         }
+        for draft in drafts {
+            gridvault_protocol::mark("a file that is kept for what could not be read");
+            self.store.install(draft, self.store.volume.next_side_file(own)).await?;
+        }
+        Ok(())
     }
 }
 
