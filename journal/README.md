@@ -575,6 +575,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2266 [A resumed night can send a fifth more](2266-a-resumed-night-can-send-a-fifth-more.md)
 - 2119 [A second missing mount displaced the backups that had it](2119-a-second-missing-mount-displaced-the-backups.md)
 - 2120 [A child of a split never took over its side files](2120-a-child-never-took-over-its-side-files.md)
+- 2167 [A sync back brought a third grid's backups along](2167-a-sync-back-brought-a-third-grids-backups-along.md)
 
 ## Bugs: directories
 

@@ -101,3 +101,15 @@ fn a_domain_with_a_lost_ones_number_and_another_name_is_not_paired_with_its_copi
     }
     assert_eq!([keys(&first, "beta"), keys(&second, "acme")], [["new"], ["former"]]);
 }
+
+#[test]
+fn a_sync_back_brings_no_third_grids_backups_along() {
+    let ((first, second), third) = (two_grids(), Grid::up("--nodes 12"));
+    for (grid, key) in [(&first, "ours"), (&third, "theirs")] {
+        grid.run(&format!("put {key} -- echo {key}")).succeeds();
+        grid.run(&format!("sync --to {}", second.path("grid/client.toml").display())).succeeds();
+    }
+    first.run("rm ours").succeeds();
+    assert!(first.run(SYNC_BACK).exits(77).stderr.contains("--copies-from"));
+    assert_eq!(keys(&first, "default"), ["ours"]);
+}

@@ -217,7 +217,11 @@ impl<'a> Routes<'a> {
         let (source, target) = self.clients[&numbers].clone();
         // A domain of another name may hold copies of several tenants, which must not all go to one of them.
         let is_meant = self.args.domain.as_ref().or(own.name.as_ref()) == theirs.name.as_ref();
-        let salts = if is_meant { own.salts } else { Vec::new() };
+        let mut salts = if is_meant { own.salts } else { Vec::new() };
+        // Nor does a sync back bring along what third grids have copied to the source.
+        if salts.contains(&theirs.salts[0]) {
+            salts.truncate(1);
+        }
         Ok(Route { name: shown.into(), source, target, salts, partner: theirs.name.unwrap_or_default() })
     }
 
