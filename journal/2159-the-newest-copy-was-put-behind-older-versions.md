@@ -15,5 +15,8 @@ an older one follows it.
 for the newer. A sync back has always gone by dates in that way. To carry the source's order would not place a version
 that the source has lost.
 
+The second case still shows on real processes, though its unit test passes. Most likely that is because the future is
+measured from the copy's arrival, which stays as far ahead as the guarded time.
+
 **The tests.** `r23_a_backup_that_follows_a_rollback_is_the_newest_copy_despite_its_number` and
 `a_version_from_the_future_puts_no_copy_behind_those_that_followed_it`.
