@@ -90,6 +90,11 @@ fn r24_a_successor_in_another_key_must_be_there_unhidden_and_the_callers_own() {
     for gone in [&removed, &hidden, &foreign] {
         assert_eq!(displace(&acme, &[gone]), Err(Error::Conflict), "{}", gone.key);
     }
+    grid.assert_reached("a deletion whose successor in another key is gone");
+    let own = put(&grid, &acme, "db/1");
+    remove(&grid, &acme, "db/1", own.version.0);
+    assert_eq!(displace(&acme, &[&own]), Err(Error::Conflict));
+    grid.assert_reached("a deletion whose successor is gone");
     assert!(matches!(displace(&acme, &[&old]), Err(Error::Invalid(_))));
     let lesser = [Grant { prefix: "db/1".into(), ..acme.clone() }, Grant { role: Role::Append, ..acme.clone() }];
     assert!(lesser.iter().all(|by| matches!(displace(by, &[&hidden]), Err(Error::Denied(_)))));
