@@ -335,6 +335,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2260 [A coordinator that could not govern kept the lease](2260-a-coordinator-that-could-not-govern-kept-the-lease.md)
 - 2261 [Each new coordinator began the waits again](2261-each-new-coordinator-began-the-waits-again.md)
 - 2262 [A drain did not find a node that had yet to register](2262-a-drain-did-not-find-a-node-that-had-yet-to-register.md)
+- 2267 [A node that could call nobody was made a stand-in](2267-a-node-that-could-call-nobody-was-made-a-stand-in.md)
 
 ## Bugs: losses, and what the grid vouches for
 
