@@ -1,5 +1,5 @@
 #!/bin/bash
-# A restore in place after `backup -x` shuts the group out of an empty mount. And after a user's restore was interrupted
+# After a user's restore was interrupted
 # with Ctrl-C and run again, their read-only folder stays writable. CONTROL=1 has no -x, and no interruption.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/lib.sh"
