@@ -14,3 +14,6 @@ with a loose end lost: most power cuts leave one, with nothing acknowledged in i
 **Left.** If the damage covers the end of the very last group, that group still passes for torn. So the guide still has the operator keep the old file.
 
 **Cost.** A mount reads a segment with a loose end once more.
+
+**A fault of the fix.** Its first form searched a segment to its stated length, so
+`files_of_absurd_lengths_are_read_as_far_as_they_are_whole` never ended. The search now stops where no segment reaches.

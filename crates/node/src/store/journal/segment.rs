@@ -203,7 +203,9 @@ impl Committed {
 }
 
 fn has_a_group_after(volume: &Volume, segment: FileName, end: u64, limits: &Limits) -> bool {
-    let mut frames = read_frames(volume, segment, volume.length(segment).unwrap_or(0), limits);
+    // No segment is written that far, and a file's length may be damaged too.
+    let furthest = end + limits.segment_bytes + 2 * super::MAX_GROUP_BYTES as u64;
+    let mut frames = read_frames(volume, segment, volume.length(segment).unwrap_or(0).min(furthest), limits);
     let mut found = std::iter::from_fn(|| frames.search().transpose());
     found.any(|frame| frame.map_or(true, |(offset, entry)| offset >= end && matches!(entry, Entry::End)))
 }
