@@ -81,13 +81,14 @@ async fn the_api_neither_guesses_a_domain_nor_lets_a_tenant_choose_one() {
         versions.push(root.version.0);
         request.after = Some((root.key, root.version));
     }
-    assert_eq!(versions, [1, 4, 3]);
+    let domain_of = async |config| grid.gateway_as(config).hello().await.unwrap().domain;
+    let (red, blue) = (domain_of("red.toml").await, domain_of("blue.toml").await);
+    assert_eq!(versions, if red < blue { [1, 4, 3] } else { [1, 3, 4] });
 
     let within = |config: &str, domain| {
         let pass = ClientConfig::read(&grid.path(config)).unwrap().credentials().unwrap();
         Retrying(Remote::new(&grid.endpoint(), &pass.within(domain), Default::default()).unwrap())
     };
-    let blue = grid.gateway_as("blue.toml").hello().await.unwrap().domain;
     assert_eq!(within("grid/client.toml", blue).look_up(ledger(), None).await.unwrap().version.0, 3);
     for domain in [blue, Domain::SHARED] {
         assert!(matches!(within("red.toml", domain).look_up(ledger(), None).await, Err(Error::Denied(_))));
