@@ -209,6 +209,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2317 [The ways out were too narrow and too wide](2317-the-ways-out-were-too-narrow-and-too-wide.md)
 - 2318 [Two grids of one size raised no alert](2318-two-grids-of-one-size-raised-no-alert.md)
 - 2319 [A read-only drive mended nothing](2319-a-read-only-drive-mended-nothing.md)
+- 2320 [A read left its gateway at the end of a crowd](2320-a-read-left-its-gateway-at-the-end-of-a-crowd.md)
 - 1282 [Usage is counted, and not stored](1282-usage-is-counted-not-stored.md)
 - 1283 [Quotas, and locks that could fill the grid](1283-quotas.md)
 - 1284 [The grid applies retention policies](1284-retention-in-the-grid.md)

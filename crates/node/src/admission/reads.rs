@@ -35,7 +35,7 @@ const CROWDED_FOR: Duration = Duration::from_secs(300);
 /// How long a read waits at a gateway that is not crowded, before it is sent to another.
 const SEND_ON_AFTER: Duration = Duration::from_secs(6);
 /// Other gateways are free in the last seconds of any crowd. So that counts only once the disks have had no queue for so long.
-const DISKS_QUIET_FOR: Duration = SEND_ON_AFTER;
+const DISKS_QUIET_FOR: Duration = SEND_ON_AFTER.saturating_mul(2);
 /// The sizes of a window, in blocks. An idle gateway has the first, which is about one read of a restore.
 const FIRST_WINDOW: usize = 128;
 const SMALLEST_WINDOW: usize = LARGE_READ_BLOCKS;
