@@ -28,7 +28,10 @@ fn listed(grid: &Grid, flags: &str) -> Vec<String> {
 #[test]
 fn a_key_that_several_domains_have_is_listed_for_each_and_never_guessed() {
     let grid = grid_with_one_key_in_three_domains();
-    assert_eq!(listed(&grid, ""), ["default 1", "red 4", "blue 3"]);
+    let mut newest = listed(&grid, "");
+    // The other domains come in the order of their numbers, which are random.
+    newest[1..].sort();
+    assert_eq!(newest, ["default 1", "blue 3", "red 4"]);
     assert!(grid.run("ls").succeeds().text().contains("(domain blue)"));
     for command in ["get", "rm", "verify", "files", "release", "lock --for 1h"] {
         for version in ["", "--version 1"] {
