@@ -54,6 +54,7 @@ def try_out(case):
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder, tempfile.TemporaryFile() as log:
         os.chmod(folder, 0o755)
         env = os.environ | {"GRIDVAULT_BIN": program, "TMPDIR": folder, "PYTHONDONTWRITEBYTECODE": "1"}
+        env["PATH"] = f"{Path(program).parent}:{env['PATH']}"
         try:
             status = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=env, timeout=seconds)
         except subprocess.TimeoutExpired:
