@@ -5,4 +5,6 @@
 **Cause.** Two nodes could make no calls. The first was found stuck after 6 s, and the second stood in for it, which cost 6 s more. Only a node that had already been stuck was
 kept on probation for missing all its pings.
 
-**Fix.** A node that has missed all of three or more others for 2 s is on probation too. It keeps its slots, and gets others only as a last resort. The test is unchanged.
+**Open.** Probation for any node that had missed all of three or more others for 2 s cured it, and was undone. When three
+nodes were cut off together, it put all the sound ones on probation, as `each_trouble_gets_its_verdict` showed. A cure must
+not count the nodes that are cut off. The test is unchanged, and is an expected failure.

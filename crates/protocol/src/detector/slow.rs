@@ -20,8 +20,8 @@ use std::{
 use super::{
     Detector, MIN_WITNESSES, Node,
     timeouts::{
-        CUT_OFF, DISPUTED, FORGIVEN_AFTER, LATE, PROBATION, REPLACE_EVERY, SLOW_HEARTBEAT, SLOW_READ, SLOW_SYNC,
-        SLOWEST_SYNC, STALLED, STUCK,
+        CUT_OFF, FORGIVEN_AFTER, LATE, PROBATION, REPLACE_EVERY, SLOW_HEARTBEAT, SLOW_READ, SLOW_SYNC, SLOWEST_SYNC,
+        STALLED, STUCK,
     },
 };
 use crate::{
@@ -170,10 +170,8 @@ impl Detector {
         } else {
             self.next_turn = None;
         }
-        // A node that can call nobody would be stuck as soon as it had to fetch a log.
-        let calls_nobody = self.disks.keys().copied().filter(|it| self.misses_all(it.node, DISPUTED) >= MIN_WITNESSES);
-        let stays_stuck = self.disks_where(|disk| disk.was_stuck).filter(|it| self.misses_all(it.node, LATE) > 0);
-        let cannot_call: BTreeSet<_> = stays_stuck.chain(calls_nobody).collect();
+        let cannot_call: BTreeSet<_> =
+            self.disks_where(|disk| disk.was_stuck).filter(|it| self.misses_all(it.node, LATE) > 0).collect();
         for (holder, disk) in &mut self.disks {
             let verdict = disks.get(holder).filter(|_| disk.is_slow || new.contains(&holder.node));
             if verdict.is_some() || self.cut_off.contains(&holder.node) || cannot_call.contains(holder) {
