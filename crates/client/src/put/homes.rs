@@ -9,6 +9,7 @@
 //!    the grid is asked for them at their own homes too, since they may be the heads of other clients' bundles.
 //! 3. The homes of the hits are asked for all the wave's leaves, and so are the homes that had some of the last wave.
 //! 4. Data that lies near a leaf that was found is probably shared too. Its leaves *spill*: they go by their own hash.
+//!    In a short stream, or if another client has announced a head, a leaf at its own bundle's home makes none spill.
 //! 5. The rest of each bundle goes to the home of its head.
 //!
 //! A few new leaves are most likely an update that other machines have too, so they go by their own hashes. They make a
@@ -20,6 +21,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    iter::zip,
     sync::atomic::Ordering::Relaxed,
 };
 
@@ -102,7 +104,11 @@ impl<'a> Homes<'a> {
     /// Chooses a home for each of a wave's leaves that has none.
     pub async fn place(&mut self, blocks: &mut [Pending], is_last: bool) -> Result<()> {
         self.stream_bytes = blocks.iter().map(|it| it.child.subtree.bytes).fold(self.stream_bytes, u64::saturating_add);
-        let is_short = is_last && self.stream_bytes <= SHORT_SEGMENTS * self.chunking().mean_segment_bytes();
+        let is_short = is_last && self.is_short_so_far();
+        if is_short {
+            // So that it is cut as by a client that has found the rest stored.
+            self.unshared_leaves = 0;
+        }
         blocks.iter_mut().for_each(|block| block.is_own &= is_short);
         let (mut chosen, mut leaves, mut offset) = (Choices::new(), Vec::new(), 0u64);
         for Pending { child, data, lookup, is_own, .. } in blocks.iter() {
@@ -170,6 +176,10 @@ impl<'a> Homes<'a> {
         self.upload.session.client.options.chunking
     }
 
+    fn is_short_so_far(&self) -> bool {
+        self.stream_bytes <= SHORT_SEGMENTS * self.chunking().mean_segment_bytes()
+    }
+
     fn is_private(&self) -> bool {
         self.unshared_leaves >= PRIVATE_AFTER * self.chunking().mean_children()
     }
@@ -182,9 +192,17 @@ impl<'a> Homes<'a> {
         fewest: usize,
         chosen: &mut Choices,
     ) -> Result<Vec<Receipt>> {
-        let bundles = self.cut_into_bundles(leaves);
-        let ((heads, announced), mut answers) = try_join(self.announce_heads(&bundles), self.probe(&bundles)).await?;
-        answers.extend(announced);
+        let mut answers = Answers::new();
+        let (bundles, heads) = loop {
+            let bundles = self.cut_into_bundles(leaves);
+            let (heads, probed) = try_join(self.announce_heads(&bundles, &mut answers), self.probe(&bundles)).await?;
+            answers = probed.into_iter().chain(answers).collect();
+            if !self.is_private() || answers.values().all(|it| matches!(it, Answer::Missing | Answer::Stalled)) {
+                break (bundles, heads);
+            }
+            // Another client has this data after all, and may have cut it by its content.
+            self.unshared_leaves = 0;
+        };
         // A small stream waits for nobody. Another client with the same data chooses the same home.
         answers.retain(|_, answer| !self.upload.is_small || *answer != Answer::Expected);
         let mut hits = self.follow(leaves, answers.values().filter_map(Answer::receipt).copied().collect()).await?;
@@ -199,17 +217,20 @@ impl<'a> Homes<'a> {
         let is_bundled = |hit: &Address| chosen.get(&hit.hash()).is_some_and(|(own, _)| *own != hit.home());
         self.followed = hits.iter().map(|hit| hit.address).filter(is_bundled).map(|hit| hit.home()).collect();
 
-        let shared = BTreeSet::from_iter(hits.iter().map(|hit| &hit.address).chain(&expected).map(Address::hash));
+        let mut shared = BTreeSet::from_iter(hits.iter().map(|hit| &hit.address).chain(&expected).map(Address::hash));
         self.unshared_leaves = if shared.is_empty() { self.unshared_leaves + leaves.len() } else { 0 };
         chosen.extend(missing.iter().map(|leaf| (leaf.hash(), (leaf.home(), Lookup::Missing))));
         let distance = (SPILL_DISTANCE * self.chunking().mean_segment_bytes()).min(self.stream_bytes / SPILL_SHARE);
-        // Another client with the same small stream may have written only a part of its bundle so far.
-        let is_half_written = self.upload.is_small
-            && !self.followed.is_empty()
-            && hits.iter().all(|hit| hit.address.home() == heads[0].home());
-        let is_far =
-            far_from(distance, leaves.iter().filter(|leaf| !is_half_written && shared.contains(&leaf.own.hash())));
-        if shared.is_empty() || is_half_written || leaves.iter().filter(&is_far).count() >= fewest {
+        // Another client with the same data may be writing these very bundles. To spill beside them would store leaves twice.
+        let seen = BTreeSet::from_iter(hits.iter().map(|hit| hit.address).chain(expected.iter().copied()));
+        let may_have_a_twin = self.is_short_so_far() || heads.iter().any(|head| expected.contains(head));
+        for (bundle, head) in zip(&bundles, &heads).filter(|_| may_have_a_twin) {
+            for leaf in bundle.iter().filter(|leaf| seen.contains(&leaf.own.at(head.home()))) {
+                shared.remove(&leaf.own.hash());
+            }
+        }
+        let is_far = far_from(distance, leaves.iter().filter(|leaf| shared.contains(&leaf.own.hash())));
+        if shared.is_empty() || leaves.iter().filter(&is_far).count() >= fewest {
             self.last_bundle = heads.last().map(Address::home);
             for (bundle, head) in bundles.iter().zip(heads) {
                 let far = bundle.iter().filter(&is_far);
@@ -241,16 +262,16 @@ impl<'a> Homes<'a> {
         bundles
     }
 
-    /// Announces a head for each bundle: its least hash whose home is not stalled. Returns the heads, and all answers.
-    async fn announce_heads(&self, bundles: &[&[Homeless]]) -> Result<(Vec<Address>, Answers)> {
-        let (bundles, mut answers) = (Vec::from_iter(bundles.iter().copied().map(by_hash)), Answers::new());
+    /// Announces a head for each bundle: its least hash whose home is not stalled. Returns the heads.
+    async fn announce_heads(&self, bundles: &[&[Homeless]], answers: &mut Answers) -> Result<Vec<Address>> {
+        let bundles = Vec::from_iter(bundles.iter().copied().map(by_hash));
         loop {
             let is_usable = |leaf: &&Address| answers.get(*leaf) != Some(&Answer::Stalled);
             let head = |leaves: &Vec<Address>| *leaves.iter().take(MAX_HEADS).find(is_usable).unwrap_or(&leaves[0]);
             let heads = Vec::from_iter(bundles.iter().map(head));
             let unasked = Vec::from_iter(heads.iter().filter(|head| !answers.contains_key(head)).copied());
             if unasked.is_empty() {
-                return Ok((heads, answers));
+                return Ok(heads);
             }
             answers.extend(self.upload.announce(&unasked).await?);
         }

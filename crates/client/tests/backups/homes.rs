@@ -1,11 +1,16 @@
 //! Tests of where a few new leaves go: those of a small stream, and the sparse changes of a later night.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use gridvault_block::Home;
 use gridvault_client::{Chunking, MemoryCache, Options, PutOptions, Stored};
+use tokio::time::Instant;
 
-use crate::{grid::Grid, noise};
+use crate::{
+    grid::{Fault, Grid},
+    noise,
+};
 
 const LEAF_BYTES: usize = 256;
 
@@ -106,4 +111,51 @@ async fn a_small_stream_completes_the_bundle_that_another_client_is_writing() {
         state.roots.clear();
     }
     assert_eq!(back_up(&grid, "second", &MemoryCache::default(), &data).await.1, homes);
+}
+
+/// How many copies are stored of a stream of so many leaves, which eight clients write at about the same time.
+async fn copies_of_twins(seed: u64, leaves: usize, longest_call_ms: u64) -> f64 {
+    let draw = move |what: String| {
+        let number = u64::from_le_bytes(noise(&format!("{seed} {what}"), 8).try_into().unwrap());
+        Duration::from_millis(number % longest_call_ms)
+    };
+    let (grid, data) = (grouped(), noise(&format!("twins {seed}"), leaves * LEAF_BYTES));
+    let mut cleared = Instant::now();
+    grid.fail(move |state, _, call| {
+        if cleared.elapsed() > Duration::from_secs(2) {
+            (state.announced, cleared) = (BTreeSet::new(), Instant::now());
+        }
+        Fault::DelayRequest(draw(format!("call {}", state.calls.len())) / if call == "write" { 1 } else { 8 })
+    });
+    // As in the defaults, a wave has three bundles. Most of those take several writes, as on a new connection.
+    let options = Options {
+        chunking: Chunking::new(LEAF_BYTES, 64),
+        window_bytes: 1152 * LEAF_BYTES,
+        write_bytes: 64 * LEAF_BYTES,
+        ..Options::default()
+    };
+    let twin = async |number: u64| {
+        tokio::time::sleep(draw(format!("start {number}"))).await;
+        let (client, key) = (grid.client_number(number).with_options(options), format!("twin {number}"));
+        let stored = client.put_bytes(&key.parse().unwrap(), data.clone(), PutOptions::default()).await.unwrap();
+        assert!(client.get_bytes(&stored.root).await.unwrap() == data);
+    };
+    join_all((0..8).map(twin)).await;
+    let state = grid.state();
+    state.leaves().count() as f64 / BTreeSet::from_iter(state.leaves().map(|leaf| leaf.hash())).len() as f64
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_write_one_short_stream_at_once_choose_the_same_homes_however_slow_the_grid() {
+    for (seed, leaves) in (0..24).zip([17, 100, 256, 450].into_iter().cycle()) {
+        for longest_call_ms in [30, 300, 3000] {
+            assert_eq!(copies_of_twins(seed, leaves, longest_call_ms).await, 1.0, "seed {seed}, {longest_call_ms} ms");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: a client that is first with a long stream cuts it unlike those that follow"]
+async fn a_slow_grid_stores_a_long_stream_of_several_clients_about_once() {
+    assert!(copies_of_twins(0, 2000, 3000).await < 1.1);
 }
