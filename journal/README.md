@@ -494,6 +494,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2206 [A lost base broke versions whose data the grid had again](2206-a-lost-base-broke-versions-for-good.md)
 - 2207 [A small stream was stored twice by clients that wrote it at once](2207-a-half-written-bundle-was-stored-twice.md)
 - 2650 [Clients that wrote one stream at once chose different homes](2650-twins-chose-different-homes.md)
+- 2651 [Two kinds of pattern left files out](2651-two-patterns-left-files-out.md)
 - 2211 [Rescues from rotten stripes filled the grid](2211-rescues-from-rotten-stripes-filled-the-grid.md)
 
 ## Bugs: restores and lookups

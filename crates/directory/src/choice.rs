@@ -131,8 +131,9 @@ fn by_characters(glob: &Glob) -> Result<Regex, regex::Error> {
         Some(digits) => Vec::from_iter(u8::from_str_radix(&String::from_utf8_lossy(digits.as_bytes()), 16)),
         None => escape[0].to_vec(),
     };
-    let by_bytes = glob.regex().trim_start_matches("(?-u)").as_bytes();
-    let text = bytes::Regex::new(r"\\\\|\\x([89a-f][0-9a-f])")?.replace_all(by_bytes, unescape);
+    // To the library, a `**` that is only a part of a name is two of `*`.
+    let by_bytes = glob.regex().trim_start_matches("(?-u)").replace("[^/]*[^/]*", ".*");
+    let text = bytes::Regex::new(r"\\\\|\\x([89a-f][0-9a-f])")?.replace_all(by_bytes.as_bytes(), unescape);
     Regex::new(&format!("(?s){}", String::from_utf8_lossy(&text)))
 }
 

@@ -187,6 +187,8 @@ pub struct Exclusions(Option<Arc<Rules>>);
 #[derive(Debug)]
 struct Rules {
     matcher: Gitignore,
+    /// The same without the exceptions for any depth, which reach into no excluded folder.
+    matcher_if_excluded: Gitignore,
     /// Each pattern that is not blank, and its translation.
     patterns: Vec<(Pattern, String)>,
     /// For each translation, its last place among the patterns, and whether it has matched a name.
@@ -199,15 +201,13 @@ impl Rules {
     fn excluded_at(&self, path: &Path, is_directory: bool) -> Option<usize> {
         let on_a_way = path.ancestors().skip(1).take_while(|above| *above != "" && self.ways.through(above).is_some());
         let steps = Vec::from_iter(on_a_way).into_iter().rev().map(|above| (above, true)).chain([(path, is_directory)]);
-        steps.fold(None, |excluded_at, (path, is_directory)| {
-            let verdict = self.matcher.matched(path, is_directory);
-            let Some((line, (place, has_matched))) =
-                verdict.inner().and_then(|it| self.lines.get_key_value(it.original()))
-            else {
+        steps.fold(None, |excluded_at: Option<usize>, (path, is_directory)| {
+            let matcher = if excluded_at.is_some() { &self.matcher_if_excluded } else { &self.matcher };
+            let verdict = matcher.matched(path, is_directory);
+            let Some((place, has_matched)) = verdict.inner().and_then(|it| self.lines.get(it.original())) else {
                 return excluded_at;
             };
-            let is_in_vain = excluded_at.is_some_and(|at| at > *place || exceptions::named_path(line).is_none());
-            if verdict.is_whitelist() && is_in_vain {
+            if verdict.is_whitelist() && excluded_at > Some(*place) {
                 return excluded_at;
             }
             has_matched.store(true, Relaxed);
@@ -228,9 +228,17 @@ impl Exclusions {
         }
         let too_many = |error: ignore::Error| Error::Pattern("the patterns".into(), error.to_string());
         let matcher = builder.build().map_err(too_many)?;
+        let mut builder = GitignoreBuilder::new(".");
+        for (_, line) in patterns.iter().filter(|(_, it)| !it.starts_with('!') || exceptions::named_path(it).is_some())
+        {
+            builder.add_line(None, line).map_err(too_many)?;
+        }
+        let matcher_if_excluded = builder.build().map_err(too_many)?;
         let ways = exceptions::Ways::of(patterns.iter().map(|(_, line)| line.as_str())).map_err(too_many)?;
         let lines = patterns.iter().zip(0..).map(|((_, line), place)| (line.clone(), (place, false.into()))).collect();
-        Ok(Self((!patterns.is_empty()).then(|| Arc::new(Rules { matcher, ways, patterns, lines }))))
+        Ok(Self(
+            (!patterns.is_empty()).then(|| Arc::new(Rules { matcher, matcher_if_excluded, ways, patterns, lines })),
+        ))
     }
 
     /// Holds only for a name in a directory that is not excluded itself.

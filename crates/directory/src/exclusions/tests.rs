@@ -105,6 +105,8 @@ fn an_exception_reaches_into_an_excluded_folder_and_keeps_nothing_else() {
         ("cache/ !cache/**/a/", "cache/a/junk cache/a/keep.db notes"),
         ("cache/ !*/cache/keep.db", "b/cache/keep.db notes"),
         ("cache/ !*.db !cache/junk", "cache/junk notes"),
+        ("cache/ !cache/keep.db !*.db", "cache/keep.db notes"),
+        ("cache/ !cache/a/ !a/", "cache/a/junk cache/a/keep.db notes"),
         ("* !b/cache/keep.db", "b/cache/keep.db"),
         ("!cache/keep.db cache/", "notes"),
         ("cache/ !cache/keep.db *.db", "notes"),

@@ -147,3 +147,11 @@ fn an_ordinary_user_restores_one_file_into_a_read_only_folder_of_their_own() {
         as_user ./gridvault --config user.toml restore tree in sealed/file; cat in/sealed/file; stat -c %a in/sealed"#;
     crate::odd_files::assert_prints(script, "kept 555");
 }
+
+#[test]
+fn two_stars_cross_slashes_also_inside_a_name() {
+    let script = r#"
+        mkdir -p in/alice/work/old; touch in/{a,alice/{b,work/{c,old/d}}}.odt in/alice/work/e.txt; gridvault backup tree in
+        gridvault restore tree out 'alice/**.odt'; find out -type f -printf '%f\n' | sort"#;
+    crate::odd_files::assert_prints(script, "b.odt c.odt d.odt");
+}
