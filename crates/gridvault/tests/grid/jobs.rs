@@ -152,13 +152,38 @@ fn a_secret_that_cannot_be_opened_and_a_mistake_in_a_job_are_reported() {
 
 #[test]
 fn a_step_is_stopped_with_the_process_groups_that_it_has_made() {
+    assert_is_stopped_under("timeout 600");
+}
+
+#[test]
+fn a_step_is_stopped_with_the_sessions_that_it_has_begun() {
+    assert_is_stopped_under("setsid --fork --wait");
+}
+
+fn assert_is_stopped_under(wrapper: &str) {
     let grid = Grid::up("--nodes 12");
-    let text = r#"before = "timeout 600 flock held sh -c 'touch begun; exec sleep 600'; true"
+    let text = format!(
+        r#"before = "{wrapper} flock held sh -c 'touch begun; exec sleep 600'; true"
         run = ["put", "db", "--", "echo", "1"]
-        after = "flock -n held touch alone""#;
+        after = "flock -n held touch alone""#
+    );
     fs::write(grid.path("job.toml"), text).unwrap();
     let mut job = grid.command("job job.toml").spawn();
     wait_until("it has begun", || grid.path("begun").exists());
     send(job.id(), Signal::SIGTERM);
     assert!(!job.wait().unwrap().success() && grid.path("alone").exists());
+}
+
+#[test]
+fn the_last_script_outlives_a_job_that_is_killed() {
+    let grid = Grid::up("--nodes 12");
+    let text = "run = ['put', 'db', '--', 'echo', '1']
+        after = 'touch cleaning; until test -e go; do sleep 0.1; done; touch cleaned'";
+    fs::write(grid.path("job.toml"), text).unwrap();
+    let mut job = grid.command("job job.toml").spawn();
+    wait_until("the last script runs", || grid.path("cleaning").exists());
+    send(job.id(), Signal::SIGKILL);
+    job.wait().unwrap();
+    fs::write(grid.path("go"), "").unwrap();
+    wait_until("it has finished", || grid.path("cleaned").exists());
 }

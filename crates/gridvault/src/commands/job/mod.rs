@@ -5,6 +5,7 @@
 
 mod claim;
 pub mod inputs;
+mod offspring;
 mod steps;
 
 use std::{

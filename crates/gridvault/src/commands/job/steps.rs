@@ -1,7 +1,6 @@
 //! Runs a job's scripts and its backup, each as a process of its own, and ends them early.
 
 use std::{
-    collections::HashSet,
     ffi::OsString,
     io,
     process::{ExitStatus, Stdio},
@@ -9,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, ensure};
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Signal, kill_process_group};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     process::{Child, ChildStderr, Command},
@@ -17,6 +16,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
+use super::offspring::Offspring;
 use crate::{
     commands::{
         console::note,
@@ -44,7 +44,7 @@ pub async fn first_script(text: Option<&str>, stop: &mut Stop) -> anyhow::Result
 pub async fn last_script(text: Option<&str>, stop: &mut Stop) -> anyhow::Result<()> {
     let Some(text) = text else { return Ok(()) };
     let ((mut one, stdout), (mut other, stderr)) = (relay(io::stdout())?, relay(io::stderr())?);
-    let mut script = start(bash(text).stdout(stdout).stderr(stderr))?;
+    let mut script = lasting_bash(text).stdout(stdout).stderr(stderr).spawn()?;
     let id = script.id().unwrap_or_default();
     let status = loop {
         tokio::select! {
@@ -65,11 +65,17 @@ fn bash(script: &str) -> Command {
     bash
 }
 
+/// A script that runs on even if the job is killed.
+fn lasting_bash(script: &str) -> Command {
+    let mut bash = bash(script);
+    in_a_new_session(bash.as_std_mut());
+    bash
+}
+
 /// A way to `output` that stays open once its terminal or its reader has gone, when a script would end at its next `echo`.
 /// It outlives the job if need be, since a service that the script starts may write to it.
 fn relay(output: impl Into<Stdio>) -> io::Result<(Child, io::PipeWriter)> {
-    let ((reader, writer), mut relay) = (io::pipe()?, bash("cat || exec cat >/dev/null"));
-    in_a_new_session(relay.as_std_mut());
+    let ((reader, writer), mut relay) = (io::pipe()?, lasting_bash("cat || exec cat >/dev/null"));
     Ok((relay.stdin(reader).stdout(output).stderr(Stdio::null()).spawn()?, writer))
 }
 
@@ -109,16 +115,6 @@ fn start(command: &mut Command) -> io::Result<Child> {
     command.spawn()
 }
 
-/// A program such as `timeout` makes a process group of its own, but stays in its step's session.
-fn groups_in(session: i32) -> HashSet<Pid> {
-    use nix::unistd::{getpgid, getsid};
-    let group = |process: std::fs::DirEntry| {
-        let id = Some(nix::unistd::Pid::from_raw(process.file_name().to_str()?.parse().ok()?));
-        Pid::from_raw(getpgid(id).ok()?.as_raw()).filter(|_| getsid(id).is_ok_and(|it| it.as_raw() == session))
-    };
-    std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(group).collect()
-}
-
 /// What ends a step early.
 pub struct Stop {
     signals: Vec<unix::Signal>,
@@ -138,7 +134,7 @@ impl Stop {
     }
 
     async fn wait_for(&mut self, mut step: Child) -> anyhow::Result<ExitStatus> {
-        let session = step.id().context("it has no process id")? as i32;
+        let mut offspring = Offspring::of(step.id().context("it has no process id")? as i32);
         let deadline = self.deadline;
         let why = tokio::select! {
             biased;
@@ -147,10 +143,10 @@ impl Stop {
             () = sleep_until(deadline.unwrap_or(Instant::now())), if deadline.is_some() => "it has run into `stop_after`",
         };
         for signal in [Signal::TERM, Signal::KILL] {
-            groups_in(session).into_iter().for_each(|group| _ = kill_process_group(group, signal));
+            offspring.groups().into_iter().for_each(|group| _ = kill_process_group(group, signal));
             let all_have_ended = async {
                 let _ = step.wait().await;
-                while !groups_in(session).is_empty() {
+                while !offspring.groups().is_empty() {
                     sleep(Duration::from_millis(50)).await;
                 }
             };
