@@ -137,6 +137,11 @@ impl Key {
         name
     }
 
+    /// The key's whole dates, as it spells them.
+    pub fn dates(&self) -> Vec<&str> {
+        self.whole_dates().into_iter().map(|date| &self.as_str()[date]).collect()
+    }
+
     /// Like [`Self::differs_only_in_time`], but only whole dates count. Use it where a wrong guess would do harm.
     pub fn differs_only_in_date(&self, other: &Self) -> bool {
         let stem = |key: &Self| address_without(Domain::SHARED, key.as_str().as_bytes(), key.whole_dates().iter());
@@ -144,7 +149,7 @@ impl Key {
     }
 
     /// Whether the keys are equal but for their dates, times of day and seconds since 1970. Unlike
-    /// [`Self::differs_only_in_time`], it takes no word for a time: `home/jan` and `home/may` may be two people's.
+    /// [`Self::differs_only_in_time`], it takes no word alone for a time: `home/jan` and `home/may` may be two people's.
     pub fn differs_only_in_moment(&self, other: &Self) -> bool {
         let stem = |key: &Self| address_without(Domain::SHARED, key.as_str().as_bytes(), key.moments().iter());
         stem(self) == stem(other)

@@ -1,6 +1,9 @@
 //! Finds the backups that a new one follows: the versions of its key, and those of earlier nights under other keys.
 
-use std::future::ready;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::ready,
+};
 
 use futures::TryStreamExt;
 use gridvault_api::{self as api, Key, ListRequest, Root};
@@ -34,7 +37,21 @@ impl Client {
         };
         let is_one_key = series.iter().all(|root| root.key == *key);
         series.sort_by_key(|root| std::cmp::Reverse(((!is_one_key).then_some(root.time_ms), root.order())));
-        Ok(series)
+        Ok(without_neighbours(key, series))
+    }
+
+    /// Whether versions of that series may be those of two sources, so that only its listing tells which comes before `key`.
+    pub fn may_be_of_neighbours(key: &Key, versions: &[Root]) -> bool {
+        let (own, others): (Vec<_>, Vec<_>) = versions.iter().partition(|root| root.key.differs_only_in_date(key));
+        others.iter().any(|other| !own.is_empty() || !has_same_letters(&other.key, key))
+    }
+
+    /// The newest of a `series`. If its key may name another source, also the newest that has `key`'s own time on that date.
+    pub fn latest<'a>(key: &Key, mut series: impl Iterator<Item = &'a Root>) -> Vec<&'a Root> {
+        let Some(newest) = series.next() else { return Vec::new() };
+        let is_own = |root: &&Root| root.key.differs_only_in_date(key);
+        let own = if is_own(&newest) { None } else { series.find(is_own) };
+        [newest].into_iter().chain(own.filter(|own| own.key.dates() == newest.key.dates())).collect()
     }
 
     pub(crate) async fn refuse_to_follow_a_sealed_version(&self, key: &Key) -> Result<()> {
@@ -53,16 +70,37 @@ impl Client {
         offered.retain(|root| self.is_of_series(key, root));
         let is_outage = !Session::new(self).faults().await?.down.is_empty();
         // Every sealed version is offered as a base, unless it is out of reach. A small plain one that has followed it is not.
-        if !(offered.iter().any(is_sealed) || is_outage && offered.is_empty()) {
+        let has_other_words = |root: &Root| !root.key.differs_only_in_date(key) && !has_same_letters(&root.key, key);
+        // Nor is one whose hint a key with other words has taken.
+        if !(offered.iter().any(|root| is_sealed(root) || has_other_words(root)) || is_outage && offered.is_empty()) {
             return Ok(None);
         }
-        match self.list_series(key, is_outage).await?.into_iter().next() {
-            None if is_outage => Err(Error::TimedOut(api::Error::Unavailable(
+        match &self.list_series(key, is_outage).await?[..] {
+            [] if is_outage => Err(Error::TimedOut(api::Error::Unavailable(
                 "a supernode is down, and no earlier night is in reach to show that this one needs no secret; if it needs \
                  none, pass --unsealed"
                     .into(),
             ))),
-            newest => Ok(newest.filter(is_sealed)),
+            series => Ok(Self::latest(key, series.iter()).into_iter().find(|root| is_sealed(root)).cloned()),
         }
     }
+}
+
+/// Leaves out the sources that run beside `key`'s. `vm/DATE/1002` is one to `vm/DATE/1001` once they share two dates, since
+/// on one it may be a run by hand. `home/may/DATE` is one to `home/jan/DATE` at once, since no date has two names.
+fn without_neighbours(key: &Key, mut series: Vec<Root>) -> Vec<Root> {
+    let (own, others): (Vec<_>, Vec<_>) = series.iter().map(|it| &it.key).partition(|it| it.differs_only_in_date(key));
+    let own_dates = BTreeSet::from_iter(own.into_iter().chain([key]).map(Key::dates).filter(|it| !it.is_empty()));
+    let mut shared = BTreeMap::<String, BTreeSet<Key>>::new();
+    for other in others.into_iter().filter(|other| own_dates.contains(&other.dates())) {
+        shared.entry(other.job_name()).or_default().insert(other.clone());
+    }
+    shared.retain(|_, keys| keys.len() > 1 || keys.iter().any(|other| !has_same_letters(other, key)));
+    series.retain(|root| !shared.contains_key(&root.key.job_name()));
+    series
+}
+
+fn has_same_letters(one: &Key, other: &Key) -> bool {
+    let [one, other] = [one, other].map(|key| key.as_str().bytes().filter(u8::is_ascii_alphabetic));
+    one.eq(other)
 }

@@ -3,7 +3,7 @@
 use std::{ffi::OsStr, io, os::fd::OwnedFd};
 
 use gridvault_os::is_btrfs_snapshot;
-use rustix::fs::{AtFlags, FileType, OFlags, Statx, StatxFlags, makedev, statx};
+use rustix::fs::{AtFlags, FileType, OFlags, Statx, StatxAttributes, StatxFlags, makedev, statx};
 
 use crate::cursor::open;
 
@@ -59,6 +59,14 @@ impl Boundary {
 
 /// The mount that holds `name`, without a word to its file system, which may hang or refuse. `None` before Linux 5.8.
 pub(crate) fn mount_at_a_glimpse(directory: &OwnedFd, name: &OsStr) -> Option<u64> {
+    Glimpse(ask_the_kernel(directory, name)?).mount()
+}
+
+pub(crate) fn is_mounted_file(directory: &OwnedFd, name: &OsStr) -> bool {
+    ask_the_kernel(directory, name).is_some_and(|about| about.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+}
+
+fn ask_the_kernel(directory: &OwnedFd, name: &OsStr) -> Option<Statx> {
     let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::STATX_DONT_SYNC;
-    Glimpse(statx(directory, name, flags, StatxFlags::empty()).ok()?).mount()
+    statx(directory, name, flags, StatxFlags::empty()).ok()
 }

@@ -286,7 +286,7 @@ impl Inventory {
                 _ => continue,
             };
             replaced_depth = depth.filter(|_| !entry.is_directory());
-            let is_mount_point = entry.is_directory() && (was_mounted || is_mounted);
+            let is_mount_point = seen.is_mount_point || entry.is_directory() && (was_mounted || is_mounted);
             self.items.push(&Item { entry, seen: Seen { is_former, is_mount_point, ..seen } });
         }
         self.problems.append(&mut later.problems);

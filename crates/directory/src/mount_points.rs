@@ -14,7 +14,7 @@ use gridvault_api::{Doubt, Key, Root};
 use gridvault_client::Client;
 
 use crate::{
-    Exclusions, Problem, Result, Severity, inventory::Inventory, is_directory, items::Item, reuse::Previous,
+    BackupOptions, Problem, Result, Severity, inventory::Inventory, is_directory, items::Item, reuse::Previous,
     spooled::Spooled,
 };
 
@@ -34,12 +34,14 @@ impl Expected {
     pub async fn add(&mut self, client: &Client, key: &Key, bases: &[Root], previous: Option<&Previous>) -> Result<()> {
         let is_checked = |root: &Root| root.facts.doubt != Some(Doubt::MountUnchecked);
         let offered = bases.iter().filter(|root| is_directory(root) && client.is_of_series(key, root));
-        let earlier = match offered.max_by_key(|root| root.time_ms) {
-            Some(newest) if is_checked(newest) => vec![newest.clone()],
-            None if key.before_moment().is_none() => Vec::new(),
+        let mut series = Vec::from_iter(offered.cloned());
+        let earlier = match series.iter().max_by_key(|root| root.time_ms) {
+            Some(newest) if is_checked(newest) && !Client::may_be_of_neighbours(key, &series) => vec![newest],
             _ => {
-                let mut series = client.series(key).await?.into_iter().filter(is_directory).peekable();
-                Vec::from_iter(series.next_if(|newest| !is_checked(newest)).into_iter().chain(series.find(is_checked)))
+                series = client.series(key).await?;
+                series.retain(is_directory);
+                let checked = Client::latest(key, series.iter().filter(|root| is_checked(root)));
+                Vec::from_iter(series.first().filter(|newest| !is_checked(newest)).into_iter().chain(checked))
             }
         };
         for root in earlier.iter().filter(|root| !root.facts.has_no_mounts) {
@@ -69,8 +71,9 @@ fn expected_after(backup: &Spooled) -> Result<Vec<PathBuf>> {
         if entry.is_directory() {
             names.truncate(usize::from(entry.depth));
             names.push(entry.os_name().to_owned());
-            expected.extend(entry.is_mount_point.then(|| PathBuf::from_iter(&names)));
         }
+        let above = || PathBuf::from_iter(names.iter().take(entry.depth.into()));
+        expected.extend(entry.is_mount_point.then(|| above().join(entry.os_name())));
         Ok(())
     })?;
     let missing = missing.into_iter().filter(is_about_a_missing_one);
@@ -87,7 +90,7 @@ fn relative(problem: &Problem) -> &Path {
 pub(crate) fn check(
     inventory: &mut Inventory,
     expected: &Expected,
-    exclusions: &Exclusions,
+    BackupOptions { exclusions, one_file_system, .. }: &BackupOptions,
 ) -> io::Result<HashSet<PathBuf>> {
     let Inventory { items, problems, emptied, .. } = inventory;
     let (mut with_files, mut present, mut beyond) = (HashSet::new(), HashSet::<PathBuf>::new(), HashSet::new());
@@ -97,10 +100,14 @@ pub(crate) fn check(
     // A mount that has broken cannot even be looked up, and may be gone by the next backup.
     let lost = HashSet::<&Path>::from_iter(problems.iter().filter(|it| it.severity == Severity::Loss).map(relative));
     let mut without_files = Vec::<(u16, PathBuf)>::new();
+    // Whoever keeps to one file system misses no mount whose folder has gone with it.
+    let mut given_up = HashSet::<&Path>::from_iter(expected.paths.iter().filter(|_| *one_file_system).map(|it| &**it));
     items.for_each(|path, Item { entry, seen }| {
+        given_up.remove(path);
         without_files.retain(|(depth, _)| *depth < entry.depth);
         if !entry.is_directory() {
             with_files.extend(without_files.drain(..).map(|(_, path)| path));
+            with_files.extend(seen.is_mount_point.then(|| path.into()));
         } else if seen.is_beyond {
             beyond.insert(path.to_owned());
         } else if seen.is_mount_point {
@@ -115,7 +122,7 @@ pub(crate) fn check(
     let is_left_out = |path: &Path| beyond.contains(path) || path != "" && exclusions.excludes("".as_ref(), path, true);
     let is_missing = |path: &&PathBuf| {
         path.ancestors().any(|above| lost.contains(above))
-            || !present.contains(*path) && !path.ancestors().any(is_left_out)
+            || !present.contains(*path) && !given_up.contains(path.as_path()) && !path.ancestors().any(is_left_out)
     };
     let missing = expected.paths.iter().filter(is_missing).map(|path| Problem::new(Severity::Gap, path, MISSING));
     problems.extend(Vec::from_iter(missing));

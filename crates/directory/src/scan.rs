@@ -22,7 +22,7 @@ use rustix::fs::{self, AtFlags, Dir, OFlags};
 use self::levels::{Level, Listing, Unlisted, depth_first};
 use crate::{
     BackupOptions, Entry, Kind, Problem, Time,
-    boundary::{Boundary, Glimpse, mount_at_a_glimpse},
+    boundary::{Boundary, Glimpse, is_mounted_file, mount_at_a_glimpse},
     caches,
     catalog::MAX_DEPTH,
     cursor::{Cursor, open, refresh},
@@ -277,7 +277,7 @@ impl Scan<'_> {
         let own_mount = if entry.is_directory() { mount_of(directory, name.as_ref())? } else { mount };
         let is_new = self.moves.is_some_and(|moves| !moves.meet(directory, name, &stat));
         let is_untraceable = is_untraceable(directory, name, &entry);
-        let is_mount_point = own_mount != mount;
+        let is_mount_point = own_mount != mount || entry.file().is_some() && is_mounted_file(directory, name);
         Ok(Some(Found {
             seen: Seen {
                 is_new,

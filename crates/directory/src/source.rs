@@ -75,7 +75,7 @@ impl Source {
         let stamps = Stamps::after_scan(inventory.has_a_fresh_stamp);
         self.read(&mut inventory, Some(&stamps), first_round)?;
         let mut inventory = self.follow_changes(inventory)?;
-        let with_files = mount_points::check(&mut inventory, mount_points, &self.options.exclusions)?;
+        let with_files = mount_points::check(&mut inventory, mount_points, &self.options)?;
         self.finish(inventory, &with_files, mount_points.unknown.as_deref())
     }
 

@@ -228,6 +228,41 @@ fn a_mount_is_missed_whatever_has_become_of_its_folder() {
 }
 
 #[test]
+fn a_mount_is_missed_after_a_put_to_its_key_and_if_it_is_one_file() {
+    let script = r#"
+        mkdir -p srv/data etc; touch srv/motd etc/hosts; mount -t tmpfs none srv/data; echo kept | tee srv/data/db >hosts
+        gridvault backup srv srv; gridvault put srv hosts; umount srv/data; gridvault backup srv srv || echo $?
+        mount --bind hosts etc/hosts; gridvault backup etc etc; gridvault backup etc etc; umount etc/hosts
+        gridvault backup etc etc --replace || echo $?; gridvault restore etc - hosts --version 2"#;
+    assert_prints(script, "1 1 kept");
+}
+
+#[test]
+fn a_backup_of_one_file_system_misses_no_mount_whose_folder_has_gone() {
+    let script = r#"
+        mkdir -p srv/{config,pod}; touch srv/config/file; mount --bind srv/config srv/pod; gridvault backup srv srv -x
+        umount srv/pod; gridvault backup srv srv -x || echo $?; rmdir srv/pod; gridvault backup srv srv -x"#;
+    assert_prints(script, "1");
+}
+
+#[test]
+fn a_neighbour_whose_name_looks_like_a_time_hides_no_missing_mount_and_no_forgotten_secret() {
+    let script = r#"
+        mkdir -p one/share other; echo 1 | tee one/file >other/file; gridvault secret create secret
+        for pair in 'home/jan/DATE home/may/DATE' 'uid/DATE/1001 uid/DATE/1002'; do
+            night() { read -r one other <<<${pair//DATE/2027-01-0$1}; }
+            mount -t tmpfs none one/share; touch one/share/ledger
+            for day in 1 2 3; do
+                night $day; gridvault backup $one one; gridvault --secret secret put db/$one one/file
+                gridvault backup $other other $(test $day != 1 || echo --allow-empty)
+                gridvault put db/$other other/file $(test $day != 1 || echo --unsealed)
+            done
+            night 4; umount one/share; gridvault backup $one one || echo $?; gridvault put db/$one one/file || echo $?
+        done"#;
+    assert_prints(script, "1 77 1 77");
+}
+
+#[test]
 fn a_mount_is_missed_under_keys_with_a_time_of_day_until_that_is_accepted_once() {
     let script = r#"
         mkdir -p srv/data; touch srv/motd
