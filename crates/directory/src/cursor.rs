@@ -26,6 +26,7 @@ impl<'a> Cursor<'a> {
 
     /// Opens the directory at `path`. The descriptor is `O_PATH`, so it can only be used to open names in it.
     pub fn enter(&mut self, path: &Path) -> io::Result<BorrowedFd<'_>> {
+        gridvault_os::stalls::step();
         if self.last.as_ref().is_none_or(|(last, _)| last.as_os_str() != path.as_os_str()) {
             let further =
                 self.last.take().and_then(|(last, directory)| Some((path.strip_prefix(last).ok()?, directory)));

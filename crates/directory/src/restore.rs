@@ -16,6 +16,7 @@ use std::{
 
 use gridvault_api::Root;
 use gridvault_client::Client;
+use gridvault_os::stalls::{unwatched, watched};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::{
@@ -62,7 +63,10 @@ pub async fn restore(
 ) -> Result<Restored> {
     let Choice { mut catalog, chosen: ranges, missing } = Browser::open(client, root).await?.choose(paths).await?;
     let (client, root, target) = (client.clone(), root.clone(), target.to_owned());
-    blocking(move || {
+    // The thread runs on if this future is dropped, but only until the process ends.
+    let when_dropped = ReadOnly::default();
+    let read_only = when_dropped.clone();
+    let restoring = move || {
         let chosen = ranges.iter().cloned().flatten();
         let mut ways = Vec::from_iter(ranges.iter().map(|range| range.start));
         ways.dedup_by_key(|index| catalog.parent(*index));
@@ -86,7 +90,7 @@ pub async fn restore(
             destination.refuse_strangers(&target, chosen.clone())?;
         }
         ways.iter().try_for_each(|&index| destination.keep_private(&target, index))?;
-        destination.restore(&client, &root, &ranges)?;
+        destination.restore(&client, &root, &ranges, &read_only)?;
         let mut problems = destination.problems.into_inner();
         let torn = chosen.clone().filter(|&index| destination.catalog.entries()[index].is_torn);
         let why = "it kept changing while it was backed up, so it may be a mixture";
@@ -94,8 +98,8 @@ pub async fn restore(
         problems.sort_by(|a, b| a.path.cmp(&b.path));
         let unmade = destination.failed.into_inner();
         Ok(Restored { files: chosen.filter(|index| *index > 0 && !unmade.contains(index)).count(), problems, missing })
-    })
-    .await
+    };
+    blocking(|| watched("", restoring)).await
 }
 
 /// What lies above the chosen path is not being restored, so it is never replaced.
@@ -133,29 +137,46 @@ fn make_writable(directory: &OwnedFd) -> Option<Mode> {
 }
 
 /// Gives directories back the modes that they had before [`make_writable`], however the restore ends.
-struct ReadOnly<'a> {
-    target: &'a Target,
-    modes: Vec<(usize, Mode)>,
+#[derive(Clone, Default)]
+struct ReadOnly(Arc<Mutex<Vec<Reopened>>>);
+
+struct Reopened {
+    top: Arc<OwnedFd>,
+    path: PathBuf,
+    mode: Mode,
 }
 
-impl Drop for ReadOnly<'_> {
+impl ReadOnly {
+    fn close(&self) -> Vec<Problem> {
+        let close = |Reopened { top, path, mode }| {
+            let closed = Cursor::new(&top).open_directory(&path).and_then(|directory| Ok(fchmod(directory, mode)?));
+            closed.err().map(|why| Problem::loss(&path, why))
+        };
+        let reopened = std::mem::take(&mut *self.0.lock());
+        reopened.into_iter().filter_map(close).collect()
+    }
+}
+
+impl Drop for ReadOnly {
     fn drop(&mut self) {
-        let mut cursor = Cursor::new(&self.target.top);
-        for &(index, mode) in &self.modes {
-            let directory = cursor.open_directory(&self.target.catalog.path(index));
-            self.target.note(index, directory.and_then(|directory| Ok(fchmod(directory, mode)?)));
-        }
+        self.close();
     }
 }
 
 impl Target {
-    fn restore(&self, client: &Client, root: &Root, chosen: &[Range<usize>]) -> Result<()> {
+    fn restore(&self, client: &Client, root: &Root, chosen: &[Range<usize>], read_only: &ReadOnly) -> Result<()> {
         let (entries, mut cursor) = (self.catalog.entries(), Cursor::new(&self.top));
         let (mut directories, mut files, mut others, mut links) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         // Create the missing parents of the chosen paths. Those that exist are left as they are.
         let above = BTreeSet::from_iter(chosen.iter().flat_map(|range| self.catalog.ancestors(range.start).skip(1)));
         let chosen = chosen.iter().cloned().flatten();
-        let mut read_only = Vec::new();
+        let top = Arc::new(self.top.try_clone()?);
+        let reopen = |index, directory: &OwnedFd| {
+            let reopened = |mode| Reopened { top: top.clone(), path: self.catalog.path(index), mode };
+            let reopened = make_writable(directory).map(reopened);
+            read_only.0.lock().extend(reopened);
+        };
+        cursor.open_directory("".as_ref()).iter().for_each(|directory| reopen(0, directory));
         for &index in &above {
             let is_absent =
                 cursor.enter(&self.catalog.path(index)).is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
@@ -163,11 +184,10 @@ impl Target {
                 directories.push(index);
             } else {
                 let directory = cursor.open_directory(&self.catalog.path(index));
-                read_only.extend(directory.as_ref().ok().and_then(make_writable).map(|mode| (index, mode)));
+                directory.iter().for_each(|directory| reopen(index, directory));
                 self.will_write_in(directory);
             }
         }
-        let read_only = ReadOnly { target: self, modes: read_only };
         let mut by_directory = Vec::from_iter(chosen.clone().filter(|&index| index > 0));
         by_directory.sort_by_key(|&index| self.catalog.parent(index));
         let mut firsts = HashMap::new();
@@ -187,8 +207,10 @@ impl Target {
         let levels = directories.chunk_by(|&a, &b| entries[a].depth == entries[b].depth);
         let threads = crate::threads()?;
         let in_parallel = |level: &[usize], step: fn(&Self, &mut Cursor, usize) -> io::Result<()>| {
-            let step = |cursor: &mut Cursor, &index: &usize| self.note(index, step(self, cursor, index));
-            threads.install(|| level.par_iter().for_each_init(|| Cursor::new(&self.top), step));
+            let step = |cursor: &mut Cursor, &index: &usize| {
+                self.note(index, watched(self.catalog.path(index), || step(self, cursor, index)))
+            };
+            unwatched(|| threads.install(|| level.par_iter().for_each_init(|| Cursor::new(&self.top), step)));
         };
         levels.clone().for_each(|level| in_parallel(level, Self::make_directory));
         // If this restore is interrupted, the next finds these directories there, and leaves them as they are.
@@ -198,7 +220,7 @@ impl Target {
                     .apply(&Entry { mode: entries[index].mode | 0o700, ..entries[index].clone() });
             }
         }
-        write_files(self, client, root, files)?;
+        unwatched(|| write_files(self, client, root, files))?;
         if !links.is_empty() {
             // A link may replace a file, so its data must be durable first.
             self.sync()?;
@@ -212,12 +234,13 @@ impl Target {
                 outcome => self.note(index, outcome.map(drop)),
             }
         }
-        write_files(self, client, root, copies)?;
+        unwatched(|| write_files(self, client, root, copies))?;
         for names in by_directory.chunk_by(|&a, &b| self.catalog.parent(a) == self.catalog.parent(b)) {
             self.note_merged_names(&mut cursor, names);
         }
         levels.rev().for_each(|level| in_parallel(level, Self::finish_directory));
-        drop(read_only);
+        let unclosed = read_only.close();
+        self.problems.lock().extend(unclosed);
         Ok(self.sync()?)
     }
 

@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, atomic::AtomicU64},
 };
 
-use gridvault_os::FileSystem;
+use gridvault_os::{FileSystem, stalls::unwatched};
 use parking_lot::Mutex;
 use rustix::{
     fs::{AtFlags, CWD, Mode, OFlags, fstat, fsync, linkat, renameat, statat, sync, syncfs, unlinkat},
@@ -56,14 +56,14 @@ impl Target {
         self.file_systems.lock().entry(device).or_insert(directory);
     }
 
-    /// Makes all that has been written durable.
+    /// Makes all that has been written durable. A sync shows no progress, and may rightly take any time.
     pub fn sync(&self) -> io::Result<()> {
         for directory in self.file_systems.lock().values() {
             match directory {
                 Some(directory) => {
-                    syncfs(directory).map_err(|why| io::Error::other(format!("cannot sync it: {why}")))?
+                    unwatched(|| syncfs(directory)).map_err(|why| io::Error::other(format!("cannot sync it: {why}")))?
                 }
-                None => sync(),
+                None => unwatched(sync),
             }
         }
         Ok(())
@@ -85,7 +85,7 @@ pub(crate) fn replace_file(
     let must_sync = statat(directory, name, AtFlags::SYMLINK_NOFOLLOW).is_ok() || !FileSystem::of(directory).is_local();
     let fill = |empty| {
         let complete = fill(empty)?;
-        match must_sync.then(|| fsync(&complete)) {
+        match must_sync.then(|| unwatched(|| fsync(&complete))) {
             // `EINVAL` is the answer of a file system that cannot sync.
             None | Some(Ok(()) | Err(Errno::INVAL)) => Ok(complete),
             Some(Err(error)) => Err(io::Error::from(error)),

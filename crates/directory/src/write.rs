@@ -14,6 +14,7 @@ use std::{
 use bytes::{Buf, Bytes};
 use gridvault_api::Root;
 use gridvault_client::{Client, TreeReader};
+use gridvault_os::stalls::{step, unwatched, watched};
 use parking_lot::Mutex;
 use tokio::runtime::Handle as Runtime;
 
@@ -53,7 +54,8 @@ pub(crate) fn write_files(target: &Target, client: &Client, root: &Root, indexes
                 let mut cursor = Cursor::new(&target.top);
                 for Batch { files, mut data } in std::iter::from_fn(|| batches.lock().recv().ok()) {
                     for &(index, file) in files {
-                        target.note(index, write_file(target, &mut cursor, index, file, &mut data));
+                        let write = || write_file(target, &mut cursor, index, file, &mut data);
+                        target.note(index, watched(target.catalog.path(index), write));
                     }
                 }
             })?;
@@ -108,6 +110,7 @@ fn write_file(target: &Target, cursor: &mut Cursor, index: usize, file: &File, d
             while start < end {
                 let piece = data.take(end - start)?;
                 output.write_all_at(&piece, start)?;
+                step();
                 start += piece.len() as u64;
                 target.written.fetch_add(piece.len() as u64, Relaxed);
             }
@@ -115,7 +118,7 @@ fn write_file(target: &Target, cursor: &mut Cursor, index: usize, file: &File, d
         if !file.holes.is_empty() {
             output.set_len(file.bytes)?;
         }
-        gridvault_os::check_written(&output)?;
+        unwatched(|| gridvault_os::check_written(&output))?;
         let output = output.into();
         target.apply(index, Handle::Open(&output));
         Ok(output)
@@ -137,7 +140,9 @@ impl Feed {
             match self.ready.next() {
                 Some(piece) => self.piece = piece,
                 None => {
-                    self.ready = self.pieces.recv().map_err(|_| io::Error::other("the download failed"))?.into_iter()
+                    self.ready = unwatched(|| self.pieces.recv())
+                        .map_err(|_| io::Error::other("the download failed"))?
+                        .into_iter()
                 }
             }
         }

@@ -13,12 +13,13 @@ use std::{
     },
     path::{Path, PathBuf},
     str::FromStr,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, bail, ensure};
 use gridvault_api::Key;
 use gridvault_client::Download;
+use gridvault_os::stalls::watched;
 use nix::{
     fcntl::{PosixFadviseAdvice, posix_fadvise},
     libc::{O_EXCL, O_TMPFILE},
@@ -28,15 +29,13 @@ use rustix::{
     io::Errno,
 };
 use tempfile::TempPath;
-use tokio::{
-    runtime::Handle,
-    signal::unix::{SignalKind, signal},
-    task::spawn_blocking,
-};
+use tokio::{runtime::Handle, task::spawn_blocking};
 
 use super::{
     console::{self, named, note, pace},
+    signals::interruption,
     sparse::{Destination, SparseWriter},
+    stalls::{touch, unless_stalled},
     target::{DomainArg, LastKnownArg, VersionArg},
 };
 use crate::{connect::GridArgs, stdio};
@@ -78,7 +77,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let bytes = range.end - range.start;
     let download = client.get(&root, range);
     let restored = match args.file.filter(|path| !NAMES_OF_STDOUT.iter().any(|name| path == *name)) {
-        Some(path) => to_file(download, bytes, &path).await,
+        Some(path) => to_file(download, bytes, &path, client.options().timeout).await,
         None => copy(download, bytes, stdio::stdout()?, Destination::Stream).await.map(drop),
     };
     restored.with_context(|| format!("cannot restore {}", named(&root)))?;
@@ -87,9 +86,10 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn to_file(download: Download, bytes: u64, path: &Path) -> anyhow::Result<()> {
+async fn to_file(download: Download, bytes: u64, path: &Path, timeout: Duration) -> anyhow::Result<()> {
     let cannot_write = || format!("cannot write {}", path.display());
-    let old = fs::metadata(path).ok();
+    let owned = path.to_owned();
+    let old = touch(path, timeout, || Ok(fs::metadata(owned).ok())).await?;
     if old.as_ref().is_some_and(|old| old.file_type().is_block_device()) {
         return to_device(download, bytes, path).await.with_context(cannot_write);
     }
@@ -103,19 +103,15 @@ async fn to_file(download: Download, bytes: u64, path: &Path) -> anyhow::Result<
     let target = absolute(path).with_context(cannot_write)?;
     let target = if old.is_some() { follow_links(target).with_context(cannot_write)? } else { target };
     let folder = target.parent().with_context(cannot_write)?;
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    // Catching the hangup would undo `nohup`, which has it ignored.
-    let mut hangup = (!ignores_hangup()).then(|| signal(SignalKind::hangup())).transpose()?;
+    let interruption = interruption()?;
     let (file, partial) = partial_file(folder, old.is_some()).with_context(cannot_write)?;
     if let Some(old) = &old {
         take_over_access(&file, &target, old);
     }
     let file = tokio::select! {
-        file = copy(download, bytes, file, Destination::NewFile) => file?,
+        file = unless_stalled(path, timeout, copy(download, bytes, file, Destination::NewFile)) => file?,
         // Returning removes the partial file, if it has a name.
-        _ = interrupt.recv() => bail!("interrupted"),
-        _ = terminate.recv() => bail!("terminated"),
-        Some(()) = async { hangup.as_mut()?.recv().await } => bail!("hung up"),
+        why = interruption => return Err(why),
     };
     // Sync before the rename, or a power cut could leave the new name without its data.
     file.sync_all().with_context(cannot_write)?;
@@ -209,13 +205,6 @@ fn take_over_access(file: &File, path: &Path, old: &Metadata) {
     let _ = fchown(file, Some(old.uid()), None);
 }
 
-/// Whether this process was started with SIGHUP ignored. The kernel's mask has that signal in its lowest bit.
-pub fn ignores_hangup() -> bool {
-    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let mask = status.lines().find_map(|line| u128::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
-    mask.is_none_or(|mask| mask & 1 == 1)
-}
-
 async fn copy(mut download: Download, bytes: u64, file: File, destination: Destination) -> anyhow::Result<File> {
     console::widen_pipe(&file);
     let runtime = Handle::current();
@@ -223,7 +212,7 @@ async fn copy(mut download: Download, bytes: u64, file: File, destination: Desti
     let copying = spawn_blocking(move || {
         let (mut writer, mut flushed) = (SparseWriter::new(file, destination), 0);
         while let Some(pieces) = runtime.block_on(download.next_pieces())? {
-            writer.write(&pieces).context("cannot write it out")?;
+            watched("", || writer.write(&pieces)).context("cannot write it out")?;
             let written = writer.position;
             bar.set_position(written);
             if destination != Destination::Stream && written - flushed >= FLUSH_EVERY_BYTES {

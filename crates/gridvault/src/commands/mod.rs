@@ -24,6 +24,7 @@ mod release;
 mod remove;
 mod restore;
 mod roll;
+pub mod signals;
 mod sparse;
 pub mod stalls;
 mod status;

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use gridvault_client::walk::Walk;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::{console::note, get::ignores_hangup, target::DomainArg};
+use super::{console::note, signals::ignores_hangup, target::DomainArg};
 use crate::connect::GridArgs;
 
 #[derive(clap::Args)]

@@ -20,6 +20,8 @@ use gridvault_directory::{Browser, Privileges, content};
 use super::{
     backup::{report, report_missing},
     console::{self, count, named, note, pace},
+    signals::interruption,
+    stalls::unless_stalled,
     target::{DomainArg, LastKnownArg, VersionArg},
 };
 use crate::{connect::GridArgs, stdio};
@@ -81,6 +83,12 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         None => Privileges::Refuse,
     };
     let restoring = gridvault_directory::restore(client, &root, &args.dir, &paths, privileges, written.clone());
+    let restoring = async {
+        tokio::select! {
+            why = interruption()? => Err(why),
+            restored = unless_stalled(&args.dir, client.options().timeout, restoring) => restored,
+        }
+    };
     let restored = console::showing(bar, |bar| bar.set_position(written.load(Relaxed)), restoring)
         .await
         .with_context(|| format!("cannot restore {} to {}", named(&root), args.dir.display()))?;

@@ -1,4 +1,4 @@
-//! Names a source that does not answer, and gives up on it after `--timeout`.
+//! Names a source or a target that does not answer, and gives up on it after `--timeout`.
 
 use std::{
     path::{Path, PathBuf},
@@ -10,7 +10,7 @@ use super::console::note;
 /// How long a read takes before it is named. It is named again each time that its wait has doubled.
 const NAMED_AFTER: Duration = Duration::from_secs(10);
 
-/// Does `work`, which reads the file or the directory at `top`.
+/// Does `work`, which reads or writes the file or the directory at `top`.
 pub async fn unless_stalled<T, E: Into<anyhow::Error>>(
     top: &Path,
     timeout: Duration,

@@ -155,3 +155,26 @@ fn two_stars_cross_slashes_also_inside_a_name() {
         gridvault restore tree out 'alice/**.odt'; find out -type f -printf '%f\n' | sort"#;
     crate::odd_files::assert_prints(script, "b.odt c.odt d.odt");
 }
+
+#[test]
+fn an_interrupted_restore_leaves_read_only_folders_read_only() {
+    let script = r#"
+        mkdir -p in/sealed; head -c 20M /dev/urandom >in/sealed/file; chmod 555 in in/sealed; chown -R 1234:1234 in
+        gridvault backup tree in; install -m 644 $GRIDVAULT_CONFIG user.toml; cp $(which gridvault) .
+        setpriv --reuid 1234 --regid 1234 --clear-groups ./gridvault --config user.toml restore tree in sealed/file --limit 50KiB &
+        until ls -l /proc/$!/fd | grep 'sealed/' >&2; do kill -0 $!; sleep 0.1; done
+        kill $!; wait $! || echo $?; stat -c %a in in/sealed"#;
+    crate::odd_files::assert_prints(script, "1 555 555");
+}
+
+#[test]
+fn a_restore_into_a_mount_that_hangs_is_given_up() {
+    let script = r#"
+        mkdir nas remote in; echo 1 >in/file; gridvault backup tree in; gridvault put file in/file
+        bindfs -f -o attr_timeout=0 remote nas & server=$!; trap "kill -9 $server" EXIT
+        until mountpoint -q nas; do kill -0 $server; sleep 0.1; done; kill -STOP $server
+        for line in 'restore tree nas/out' 'get file nas/file'; do
+            timeout -s KILL 120 gridvault --timeout 10s $line 2>said || echo $?; grep -oP '\S+(?= has not answered)' said
+        done"#;
+    crate::odd_files::assert_prints(script, r#"1 "nas/out" 1 "nas/file""#);
+}

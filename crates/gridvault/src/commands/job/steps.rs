@@ -20,8 +20,8 @@ use super::offspring::Offspring;
 use crate::{
     commands::{
         console::note,
-        get::ignores_hangup,
         producer::{end_with_this_thread, in_a_new_session},
+        signals::ignores_hangup,
     },
     exit::Passed,
     units::Span,
