@@ -43,7 +43,6 @@ pub struct Export {
 /// What the handshake has settled.
 struct About {
     bytes: u64,
-    is_read_only: bool,
     min_read_bytes: u64,
     max_read_bytes: u64,
     has_allocation: bool,
@@ -64,11 +63,6 @@ impl Export {
             Err(error) => drop(connected.send(Err(error))),
         })?;
         Ok(Self { commands, about: about.await.map_err(io::Error::other)??, read_bytes: AtomicU64::new(0) })
-    }
-
-    /// Whether the server says that the export cannot be written.
-    pub fn is_read_only(&self) -> bool {
-        self.about.is_read_only
     }
 
     /// How much data has been asked of the server.
@@ -145,7 +139,6 @@ fn handshake(uri: &str, bitmap: Option<String>, timeout: Duration) -> io::Result
     let (min_read_bytes, max_read_bytes) = connection.block_sizes()?;
     let about = About {
         bytes: connection.size()?,
-        is_read_only: connection.is_read_only()?,
         min_read_bytes: min_read_bytes.max(1),
         max_read_bytes: if max_read_bytes == 0 { DEFAULT_MAX_READ_BYTES } else { max_read_bytes },
         has_allocation: connection.has_context(ALLOCATION_CONTEXT)?,

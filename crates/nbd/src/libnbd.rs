@@ -56,7 +56,6 @@ functions! {
     nbd_set_uri_allow_local_file(Raw, bool) -> c_int;
     nbd_add_meta_context(Raw, *const c_char) -> c_int;
     nbd_can_meta_context(Raw, *const c_char) -> c_int;
-    nbd_is_read_only(Raw) -> c_int;
     nbd_get_size(Raw) -> i64;
     nbd_get_block_size(Raw, c_int) -> i64;
     nbd_poll(Raw, c_int) -> c_int;
@@ -127,10 +126,6 @@ impl<T> Connection<T> {
 
     pub fn has_context(&self, context: &str) -> io::Result<bool> {
         Ok(self.check(unsafe { (self.lib.nbd_can_meta_context)(self.raw, CString::new(context)?.as_ptr()) })? == 1)
-    }
-
-    pub fn is_read_only(&self) -> io::Result<bool> {
-        Ok(self.check(unsafe { (self.lib.nbd_is_read_only)(self.raw) })? == 1)
     }
 
     pub fn size(&self) -> io::Result<u64> {

@@ -75,12 +75,9 @@ impl ExportArgs {
 
 async fn put_whole(client: &Client, key: &Key, uri: &str, mut options: PutOptions) -> anyhow::Result<StoredDisk> {
     let export = Arc::new(connect(client, uri, None).await?);
-    let mut disk: Arc<dyn Disk> = export.clone();
-    if !export.is_read_only() {
-        let twice = Arc::new(ReadTwice::new(disk));
-        options.last_check = Some(twice.clone());
-        disk = twice;
-    }
+    // An export that is read-only may show a device that is in use.
+    let disk = Arc::new(ReadTwice::new(export.clone()));
+    options.last_check = Some(disk.clone());
     let (bar, progress) = (console::bar(Some(export.bytes())), options.progress.clone());
     let stored = console::showing(bar, |bar| show(bar, &progress), client.put_disk(key, &*disk, options)).await?;
     Ok(StoredDisk { stored, read_bytes: export.read_bytes(), trouble: None })

@@ -290,13 +290,13 @@ fn a_hook_that_fails_fails_the_backup() {
 }
 
 #[test]
-fn an_export_that_can_be_written_is_read_twice_and_is_not_stored_if_it_changes() {
+fn an_export_is_read_twice_and_is_not_stored_if_it_changes() {
     let grid = Grid::up("");
     create_disk(&grid, 64 * MIB, 64 * MIB);
     let put = || grid.run(&format!("put vm --nbd {URI} --replace --json"));
-    for (flags, readings) in [("-r", 1), ("", 2)] {
+    for flags in ["-r", ""] {
         let _server = Server::start(&grid, flags);
-        assert_eq!(number(&put().json(), "read_bytes") / (64 * MIB), readings);
+        assert_eq!(number(&put().json(), "read_bytes") / (64 * MIB), 2);
     }
     let server = Server::start(&grid, "--shared 2");
     let mut writer = process::Command::new("qemu-io");
