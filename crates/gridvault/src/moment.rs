@@ -28,6 +28,12 @@ pub fn parse_moment(text: &str) -> Result<u64, String> {
 
 fn parse(text: &str, now: &ZonedDateTime) -> Result<Timestamp, String> {
     let text = Vec::from_iter(text.split_whitespace()).join(" ");
+    if ["%FT%H-%M", "%F %H-%M", "%Y%m%dT%H-%M"].iter().any(|format| strtime::parse(format, text.to_uppercase()).is_ok())
+    {
+        return Err(
+            "what follows the hour may be minutes or an offset; write the time with a colon, as in 03:17".into()
+        );
+    }
     let with_offset = |format| strtime::parse(format, &text).and_then(|it| it.to_timestamp()).ok();
     let exact = text.parse().ok().or(parse_as_in_mail(&text)?);
     if let Some(exact) = exact.or_else(|| ["@%s", "%F %T%.f %z", "%F %T%.f %:z"].into_iter().find_map(with_offset)) {
@@ -127,6 +133,8 @@ mod tests {
             ("2026-03-29 02:30", "twice or never"),
             ("9 Jan 2027 14:30 CET", "its offset"),
             ("Sat, 9 Jan 2027 14:30:00 CST", "its offset"),
+            ("2027-01-09T03-17", "with a colon"),
+            ("2027-01-09 03-05", "with a colon"),
             ("3M ago", "minutes or months"),
             ("1m ago", "months"),
             ("27-01-12", "expected"),

@@ -377,10 +377,7 @@ fn open(path: Option<&Path>) -> anyhow::Result<File> {
     match path.filter(|path| *path != "-") {
         Some(path) => {
             anyhow::ensure!(!path.is_dir(), "{} is a directory; `gridvault backup` stores those", path.display());
-            // A named pipe waits for its writer, and for no file system.
-            let is_pipe = path.metadata().is_ok_and(|about| about.file_type().is_fifo());
-            let file = if is_pipe { gridvault_os::stalls::unwatched(|| File::open(path)) } else { File::open(path) };
-            file.with_context(|| format!("cannot open {}", path.display()))
+            File::open(path).with_context(|| format!("cannot open {}", path.display()))
         }
         None => stdio::stdin().context("cannot read the input"),
     }

@@ -1,9 +1,12 @@
 //! Names a source or a target that does not answer, and gives up on it after `--timeout`.
 
 use std::{
+    os::unix::fs::FileTypeExt,
     path::{Path, PathBuf},
     time::Duration,
 };
+
+use gridvault_os::stalls::{unwatched, watched};
 
 use super::console::note;
 
@@ -43,5 +46,9 @@ pub async fn touch<T: Send + 'static>(
     timeout: Duration,
     work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
 ) -> anyhow::Result<T> {
-    unless_stalled(path, timeout, tokio::task::spawn_blocking(|| gridvault_os::stalls::watched("", work))).await?
+    let own_path = path.to_owned();
+    // A pipe waits for its other end, and for no file system.
+    let work =
+        move || if own_path.metadata().is_ok_and(|it| it.file_type().is_fifo()) { unwatched(work) } else { work() };
+    unless_stalled(path, timeout, tokio::task::spawn_blocking(|| watched("", work))).await?
 }

@@ -135,3 +135,12 @@ fn a_mount_of_backups_is_left_out_unless_it_is_what_is_backed_up() {
         trap - EXIT; umount home/old; gridvault backup home home"#;
     assert_prints(script, "out/notes salaries");
 }
+
+#[test]
+fn a_list_and_a_secret_may_come_from_commands_that_outlast_the_timeout() {
+    let script = r#"
+        mkdir in; touch in/{kept,junk}; gridvault secret create secret
+        gridvault --timeout 10s backup one in --exclude-from <(sleep 13; echo junk) & first=$!
+        gridvault --timeout 10s backup two in --secret <(sleep 13; cat secret); wait $first; gridvault files one | wc -l"#;
+    assert_prints(script, "1");
+}
