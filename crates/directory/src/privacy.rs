@@ -6,7 +6,7 @@
 use std::{fs, io, os::fd::OwnedFd, os::unix::fs::MetadataExt, path::Path};
 
 use rustix::{
-    fs::{Dir, Mode, fchmod, fstat},
+    fs::{Dir, Mode, Stat, fchmod, fstat},
     process::geteuid,
 };
 
@@ -79,14 +79,10 @@ impl Target {
                 // It is going to be made, with its original's mode.
                 Err(_) => break,
             };
-            let (attributes, failure) = directory.as_ref().map(|it| Handle::Open(it).attributes()).unwrap_or_default();
-            let stat = Cursor::new(&self.top).stat(&path)?;
-            let existing = Entry { attributes, ..describe(&stat) };
+            let existing = with_acl(&Cursor::new(&self.top).stat(&path)?, directory.as_ref());
             if existing.mode & ENTER == 0 {
                 break;
             }
-            // An ACL that cannot be read may let in anybody who has the group's rights, so it matches no original's.
-            let existing = Entry { group: if failure.is_some() { u32::MAX } else { existing.group }, ..existing };
             if lets_in_no_more(&existing, &self.catalog.entries()[index]) {
                 continue;
             }
@@ -104,6 +100,17 @@ impl Target {
         }
         Ok(())
     }
+}
+
+fn with_acl(stat: &Stat, directory: Option<&OwnedFd>) -> Entry {
+    let (attributes, failure) = directory.map(|it| Handle::Open(it).attributes()).unwrap_or_default();
+    // An ACL that cannot be read may let in anybody who has the group's rights, so it matches no original's.
+    Entry { attributes, group: if failure.is_some() { u32::MAX } else { stat.st_gid }, ..describe(stat) }
+}
+
+/// Whether a directory's mode, group or ACL lets in users whom its `original` kept out.
+pub(crate) fn lets_in_more(directory: &OwnedFd, original: &Entry) -> io::Result<bool> {
+    Ok(!lets_in_no_more(&with_acl(&fstat(directory)?, Some(directory)), original))
 }
 
 fn lets_in_no_more(existing: &Entry, original: &Entry) -> bool {

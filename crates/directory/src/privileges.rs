@@ -5,7 +5,10 @@
 
 use std::collections::HashSet;
 
-use rustix::process::geteuid;
+use rustix::{
+    process::geteuid,
+    thread::{CapabilitySet, capabilities},
+};
 
 use crate::{Catalog, Entry, Error, Kind, Result, metadata::SET_ID};
 
@@ -46,7 +49,11 @@ fn is_privileged(entry: &Entry) -> bool {
     let is_set_id = entry.file().is_some() && entry.mode & SET_ID != 0;
     is_device(entry)
         || entry.attributes.iter().any(|attribute| attribute.name == CAPABILITIES)
-        || is_set_id && (geteuid().is_root() || geteuid().as_raw() == entry.user)
+        || is_set_id && (may_give_files_away() || geteuid().as_raw() == entry.user)
+}
+
+fn may_give_files_away() -> bool {
+    geteuid().is_root() || !capabilities(None).is_ok_and(|own| !own.effective.contains(CapabilitySet::CHOWN))
 }
 
 fn disarm(entry: &mut Entry) {

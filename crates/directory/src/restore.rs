@@ -32,6 +32,7 @@ use crate::{
     Browser, Catalog, Choice, Entry, Error, Kind, Privileges, Problem, Result, Time, blocking,
     cursor::{Cursor, open, open_top},
     metadata::{Handle, in_proc},
+    privacy::lets_in_more,
     scan::names_in,
     target::{Target, replace},
     write::write_files,
@@ -288,7 +289,11 @@ impl Target {
                 let allowed = if index == 0 { Mode::all() } else { Mode::from_raw_mode((entry.mode | 0o7000).into()) };
                 let owner = (index > 0).then(|| Uid::from_raw_unchecked(entry.user));
                 let _ = owner.filter(|_| entry.user != u32::MAX).map(|owner| fchown(&there, Some(owner), None));
-                let _ = fchmod(&there, Mode::from_raw_mode(fstat(&there)?.st_mode) & allowed | Mode::RWXU);
+                let mode = Mode::from_raw_mode(fstat(&there)?.st_mode) & allowed | Mode::RWXU;
+                let _ = fchmod(&there, mode);
+                if index > 0 && lets_in_more(&there, entry)? {
+                    let _ = fchmod(&there, mode - Mode::RWXG - Mode::RWXO);
+                }
                 Ok(())
             }
             Err(Errno::NOTDIR | Errno::LOOP) => {

@@ -178,3 +178,24 @@ fn a_restore_into_a_mount_that_hangs_is_given_up() {
         done"#;
     crate::odd_files::assert_prints(script, r#"1 "nas/out" 1 "nas/file""#);
 }
+
+#[test]
+fn a_folders_old_group_and_acl_let_nobody_in_during_a_restore() {
+    let script = r#"
+        mkdir -p {in,out}/{group,acl}; echo pay | tee in/{group,acl}/file >&2; chmod 750 {in,out}/*; chmod 755 in out
+        head -c 100M /dev/urandom >in/large; chgrp 1234 out/group; setfacl -m u:1234:rx out/acl; gridvault backup tree in
+        gridvault restore tree out --limit 2MiB &
+        until test -e out/group/file -a -e out/acl/file; do kill -0 $!; sleep 0.1; done; kill -9 $!
+        for folder in group acl; do as_user cat out/$folder/file || echo closed; done"#;
+    crate::odd_files::assert_prints(script, "closed closed");
+}
+
+#[test]
+fn a_user_who_may_set_owners_makes_no_set_id_program_of_another_token() {
+    let script = r#"
+        mkdir in; install -m 4755 /bin/true in/tool; gridvault token create host --role append --out host.toml
+        gridvault --config host.toml backup tree in; rights=+chown,+fowner,+dac_override; cp $(which gridvault) .
+        setpriv --reuid 1234 --regid 1234 --clear-groups --inh-caps $rights --ambient-caps $rights \
+            ./gridvault restore tree out 2>said || grep -c -e --set-id said; test ! -e out/tool"#;
+    crate::odd_files::assert_prints(script, "1");
+}
