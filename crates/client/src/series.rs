@@ -11,11 +11,16 @@ use gridvault_api::{self as api, Key, ListRequest, Root};
 use crate::{Client, Error, Result, session::Session};
 
 impl Client {
-    /// Whether `root` is most likely a version of the same source as `key`. What looks like a time of day may be a host's
-    /// number, so it counts only among this token's own keys.
-    pub fn is_of_series(&self, key: &Key, root: &Root) -> bool {
-        let is_own = self.own_token.is_none_or(|token| root.is_written_by(token));
-        !root.is_unfinished() && (root.key.differs_only_in_date(key) || is_own && root.key.differs_only_in_moment(key))
+    /// Those of `roots` that are most likely versions of the same source as `key`. What looks like a time of day may be a
+    /// host's number. So another token's keys count only if this one has none, as when it has replaced that, and not on this date.
+    pub fn series_among(&self, key: &Key, mut roots: Vec<Root>) -> Vec<Root> {
+        roots.retain(|root| may_be_of_series(key, root));
+        let is_own = |root: &Root| {
+            root.key.differs_only_in_date(key) || self.own_token.is_none_or(|token| root.is_written_by(token))
+        };
+        let (has_own, dates) = (roots.iter().any(is_own), key.dates());
+        roots.retain(|root| if has_own { is_own(root) } else { dates.is_empty() || root.key.dates() != dates });
+        roots
     }
 
     /// All versions of that series in this client's own domain, the newest first. For a key with a date, every supernode
@@ -28,13 +33,14 @@ impl Client {
     async fn list_series(&self, key: &Key, partial: bool) -> Result<Vec<Root>> {
         let request = ListRequest { all_versions: true, is_patient: true, partial, ..ListRequest::default() };
         let domain = Session::new(self).grid_info().await?.domain;
-        let belongs = |root: &Root| ready(root.domain == domain && self.is_of_series(key, root));
-        let mut series: Vec<Root> = match key.before_moment() {
+        let belongs = |root: &Root| ready(root.domain == domain && may_be_of_series(key, root));
+        let listed: Vec<Root> = match key.before_moment() {
             Some(prefix) => {
                 self.pages(ListRequest { prefix: prefix.into(), ..request }).try_filter(belongs).try_collect().await?
             }
             None => self.list_one(key, true).try_filter(belongs).try_collect().await?,
         };
+        let mut series = self.series_among(key, listed);
         let is_one_key = series.iter().all(|root| root.key == *key);
         series.sort_by_key(|root| std::cmp::Reverse(((!is_one_key).then_some(root.time_ms), root.order())));
         Ok(without_neighbours(key, series))
@@ -54,6 +60,16 @@ impl Client {
         [newest].into_iter().chain(own.filter(|own| own.key.dates() == newest.key.dates())).collect()
     }
 
+    /// Whether a backup of `key` takes the place of an unfinished one of `earlier`. If their times differ, those may be
+    /// machines' numbers: on one date, or if `key`'s comes on other dates too.
+    pub(crate) async fn follows(&self, key: &Key, earlier: &Key) -> Result<bool> {
+        if earlier.differs_only_in_date(key) || key.dates().is_empty() {
+            return Ok(true);
+        }
+        let has_that_time = |root: &Root| root.key != *key && root.key.differs_only_in_date(key);
+        Ok(earlier.dates() != key.dates() && !self.series(key).await?.iter().any(has_that_time))
+    }
+
     pub(crate) async fn refuse_to_follow_a_sealed_version(&self, key: &Key) -> Result<()> {
         let Some(Root { key, version, .. }) = self.sealed_predecessor(key).await? else { return Ok(()) };
         let why = "is sealed, but this backup has no --secret; if plain text is meant, pass --unsealed";
@@ -66,8 +82,7 @@ impl Client {
         if key.before_moment().is_none() {
             return Ok(self.newest_own(key).await?.filter(is_sealed));
         }
-        let mut offered = self.bases(key).await?;
-        offered.retain(|root| self.is_of_series(key, root));
+        let offered = self.series_among(key, self.bases(key).await?);
         let is_outage = !Session::new(self).faults().await?.down.is_empty();
         // Every sealed version is offered as a base, unless it is out of reach. A small plain one that has followed it is not.
         let has_other_words = |root: &Root| !root.key.differs_only_in_date(key) && !has_same_letters(&root.key, key);
@@ -84,6 +99,10 @@ impl Client {
             series => Ok(Self::latest(key, series.iter()).into_iter().find(|root| is_sealed(root)).cloned()),
         }
     }
+}
+
+fn may_be_of_series(key: &Key, root: &Root) -> bool {
+    !root.is_unfinished() && (root.key.differs_only_in_date(key) || root.key.differs_only_in_moment(key))
 }
 
 /// Leaves out the sources that run beside `key`'s. `vm/DATE/1002` is one to `vm/DATE/1001` once they share two dates, since

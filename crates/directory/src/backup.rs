@@ -10,11 +10,12 @@ use gridvault_os::stalls::watched;
 
 use crate::{
     Error, Exclusions, OwnStore, Problem, Result, Severity, blocking,
+    boundary::steps_to_mount_point,
     cursor::open_top,
     inventory::Inventory,
     is_directory,
     mend::mend,
-    mount_points::Expected,
+    mount_points::{Expected, check_above},
     pieces,
     reuse::{Previous, Reused, reuse},
     scan::scan,
@@ -236,7 +237,15 @@ impl Backup<'_> {
         let (previous, reused) =
             base.map_or_else(Default::default, |(root, trust, reused)| (Some((root, trust)), reused));
         let earlier_trust = previous.map(|(_, trust)| trust.clone());
-        let (trust, scanned) = blocking(move || Ok((Trust::new(&scanned, earlier_trust.as_ref())?, scanned))).await?;
+        let top = self.top.clone();
+        let look = move || {
+            Ok((Trust::new(&scanned, earlier_trust.as_ref())?, watched("", || steps_to_mount_point(&top)), scanned))
+        };
+        let (trust, above, mut scanned) = blocking(look).await?;
+        let missing = check_above(mount_points, above);
+        let trust =
+            trust.with_mount_above(if missing.is_some() { mount_points.above } else { above.filter(|it| *it > 0) });
+        scanned.problems.extend(missing);
         let so_far = Arc::new(SoFar {
             metadata: trust.while_unfinished(previous.map(|(_, trust)| trust)).into_metadata().into(),
             items: scanned.items.clone(),

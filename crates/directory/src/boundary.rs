@@ -70,3 +70,11 @@ fn ask_the_kernel(directory: &OwnedFd, name: &OsStr) -> Option<Statx> {
     let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::STATX_DONT_SYNC;
     statx(directory, name, flags, StatxFlags::empty()).ok()
 }
+
+/// How many folders above `top` the point of its mount lies. `None` for the mount of `/`.
+pub(crate) fn steps_to_mount_point(top: &OwnedFd) -> Option<u64> {
+    let own =
+        mount_at_a_glimpse(top, ".".as_ref()).filter(|own| Some(*own) != mount_at_a_glimpse(top, "/".as_ref()))?;
+    let mut above = (0..).map_while(|steps| Some((steps, mount_at_a_glimpse(top, "../".repeat(steps + 1).as_ref())?)));
+    above.find(|(_, mount)| *mount != own).map(|(steps, _)| steps as u64)
+}

@@ -15,16 +15,19 @@ use gridvault_client::Client;
 
 use crate::{
     BackupOptions, Problem, Result, Severity, inventory::Inventory, is_directory, items::Item, reuse::Previous,
-    spooled::Spooled,
+    spooled::Spooled, trust::Trust,
 };
 
 /// Part of the format, since later backups recognise a missing mount by it.
 const MISSING: &str = "a mount point that had files has none; if that is meant, pass --allow-empty";
+const MISSING_ABOVE: &str = "the mount that held this directory is missing; if that is meant, pass --allow-empty";
 
 /// The mount points at which a backup expects files.
 #[derive(Clone, Default)]
 pub(crate) struct Expected {
     paths: BTreeSet<PathBuf>,
+    /// How many folders above the top the mount point that holds it lies, unless that is `/` or the top itself.
+    pub above: Option<u64>,
     /// Why there may be others.
     pub unknown: Option<String>,
 }
@@ -33,8 +36,7 @@ impl Expected {
     /// Adds what the versions before a new one of `key` expect. `bases` are those that the grid has offered.
     pub async fn add(&mut self, client: &Client, key: &Key, bases: &[Root], previous: Option<&Previous>) -> Result<()> {
         let is_checked = |root: &Root| root.facts.doubt != Some(Doubt::MountUnchecked);
-        let offered = bases.iter().filter(|root| is_directory(root) && client.is_of_series(key, root));
-        let mut series = Vec::from_iter(offered.cloned());
+        let mut series = client.series_among(key, bases.iter().filter(|root| is_directory(root)).cloned().collect());
         let earlier = match series.iter().max_by_key(|root| root.time_ms) {
             Some(newest) if is_checked(newest) && !Client::may_be_of_neighbours(key, &series) => vec![newest],
             _ => {
@@ -44,6 +46,7 @@ impl Expected {
                 Vec::from_iter(series.first().filter(|newest| !is_checked(newest)).into_iter().chain(checked))
             }
         };
+        self.above = earlier.iter().filter_map(|root| Trust::stated(client, root)?.mount_above()).min();
         for root in earlier.iter().filter(|root| !root.facts.has_no_mounts) {
             // Nothing shows who wrote a plain version, but it can only add a doubt.
             let reader = if root.facts.seal.is_none() { &client.with_sealing(None) } else { client };
@@ -61,7 +64,13 @@ impl Expected {
 }
 
 pub(crate) fn is_about_a_missing_one(problem: &Problem) -> bool {
-    problem.what == MISSING
+    problem.what == MISSING || problem.what == MISSING_ABOVE
+}
+
+/// If the mount that holds the top has failed, a login or a service may have made that folder again.
+pub(crate) fn check_above(expected: &Expected, found: Option<u64>) -> Option<Problem> {
+    let is_missing = expected.above.is_some_and(|expected| found.is_none_or(|found| found > expected));
+    is_missing.then(|| Problem::new(Severity::Gap, "".as_ref(), MISSING_ABOVE))
 }
 
 /// The paths at which the backup after this one expects mounted files.
@@ -76,7 +85,7 @@ fn expected_after(backup: &Spooled) -> Result<Vec<PathBuf>> {
         expected.extend(entry.is_mount_point.then(|| above().join(entry.os_name())));
         Ok(())
     })?;
-    let missing = missing.into_iter().filter(is_about_a_missing_one);
+    let missing = missing.into_iter().filter(|problem| problem.what == MISSING);
     expected.extend(missing.map(|problem| relative(&problem).to_owned()));
     Ok(expected)
 }

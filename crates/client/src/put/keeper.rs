@@ -119,7 +119,11 @@ impl<'a> Keeper<'a> {
     pub async fn free_predecessor(&self) {
         let is_due = |old: &Root| old.key != *self.put.key && old.key.differs_only_in_moment(self.put.key);
         let Some(old) = self.predecessor.lock().clone().filter(is_due) else { return };
-        let free = || self.session.client.delete(&old.key, Deletion::of(&old));
+        let client = &self.session.client;
+        let free = async || match client.follows(self.put.key, &old.key).await? {
+            true => client.delete(&old.key, Deletion::of(&old)).await,
+            false => Ok(()),
+        };
         _ = timeout(PARTING_TIMEOUT, self.freed.get_or_try_init(free)).await;
     }
 

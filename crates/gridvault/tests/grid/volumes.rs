@@ -263,6 +263,28 @@ fn a_neighbour_whose_name_looks_like_a_time_hides_no_missing_mount_and_no_forgot
 }
 
 #[test]
+fn a_mount_above_the_top_is_missed_until_it_is_back_or_that_is_accepted() {
+    let script = r#"
+        mkdir -p disk/alice home/alice; echo thesis >disk/alice/file; touch home/alice/.bashrc
+        night() { gridvault backup alice home/alice --replace "$@" && echo 0 || echo $?; }
+        mount --bind disk home; night; umount home; night; night; gridvault restore alice - file --version 1
+        mount --bind disk home; night; umount home; night --allow-empty; night"#;
+    assert_prints(script, "0 1 1 thesis 0 0 0");
+}
+
+#[test]
+fn a_new_token_misses_the_old_ones_mount_and_secret_under_keys_with_a_time_of_day() {
+    let script = r#"
+        for name in old new; do gridvault token create $name --role append --out $name.toml; done; gridvault secret create secret
+        mkdir -p srv/data; echo 1 >srv/motd; mount -t tmpfs none srv/data; touch srv/data/db
+        gridvault --config old.toml backup srv/2027-01-03_031702 srv; umount srv/data
+        gridvault --config new.toml backup srv/2027-01-04_031804 srv || echo $?
+        gridvault --config old.toml --secret secret put db/1799760600 srv/motd
+        gridvault --config new.toml put db/1799847000 srv/motd || echo $?"#;
+    assert_prints(script, "1 77");
+}
+
+#[test]
 fn a_mount_is_missed_under_keys_with_a_time_of_day_until_that_is_accepted_once() {
     let script = r#"
         mkdir -p srv/data; touch srv/motd
