@@ -17,6 +17,10 @@ until it has one of its own. A new host whose number looks like a time may so ne
 **A mount above the top,** as `/home` is for `/home/alice`, was never expected. The root's metadata now says how far up it lies, in a group of volumes that 0.2.0 ignores. To
 record only that the top is not on `/` would miss a mount within another.
 
+**A new disk passed for the old one** under `--exclude lost+found`, since all that it held was left out. That now excuses a mount only if every name in it would be.
+
+**Both checks ignored `--base`, and went blind once the two nights that the hints name were removed.** They now look at the named key, and a gateway lists the series in that case.
+
 **A `put` to the key** left no directory among the offered bases, which was taken for a first night. The key's versions are now listed then.
 
 **A file that is mounted by itself** was not marked. The scan now asks the kernel, which costs each file one more system call.

@@ -70,8 +70,12 @@ impl Client {
         Ok(earlier.dates() != key.dates() && !self.series(key).await?.iter().any(has_that_time))
     }
 
-    pub(crate) async fn refuse_to_follow_a_sealed_version(&self, key: &Key) -> Result<()> {
-        let Some(Root { key, version, .. }) = self.sealed_predecessor(key).await? else { return Ok(()) };
+    pub(crate) async fn refuse_to_follow_a_sealed_version(&self, key: &Key, base: Option<&Key>) -> Result<()> {
+        let mut sealed = self.sealed_predecessor(key).await?;
+        if let Some(base) = base.filter(|_| sealed.is_none()) {
+            sealed = self.newest_own(base).await?.filter(|root| root.facts.seal.is_some());
+        }
+        let Some(Root { key, version, .. }) = sealed else { return Ok(()) };
         let why = "is sealed, but this backup has no --secret; if plain text is meant, pass --unsealed";
         Err(Error::Refused(api::Error::Denied(format!("{:?} version {version} {why}", key.as_str()))))
     }

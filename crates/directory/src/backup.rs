@@ -178,7 +178,7 @@ impl Backup<'_> {
         let mut expected = Expected::default();
         if self.options.put.refuse_empty {
             let at_hand = previous.as_ref().ok().and_then(Option::as_ref);
-            let added = expected.add(&reads.client, self.key, &bases, at_hand).await;
+            let added = expected.add(&reads.client, self.key, self.options.put.base.as_ref(), &bases, at_hand).await;
             expected.unknown = added.err().map(|why| why.to_string());
         }
         Ok((previous, expected))

@@ -43,7 +43,7 @@ pub(crate) struct Inventory {
     pub began: SystemTime,
     /// Those whose stamps count.
     pub volumes: Volumes,
-    /// The directories that hold something, of which all is left out.
+    /// The directories that hold something, and of which anything would be left out.
     pub emptied: HashSet<PathBuf>,
     pub problems: Vec<Problem>,
 }

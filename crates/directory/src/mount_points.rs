@@ -33,14 +33,25 @@ pub(crate) struct Expected {
 }
 
 impl Expected {
-    /// Adds what the versions before a new one of `key` expect. `bases` are those that the grid has offered.
-    pub async fn add(&mut self, client: &Client, key: &Key, bases: &[Root], previous: Option<&Previous>) -> Result<()> {
+    /// Adds what the versions before a new one of `key` expect. `bases` are those that the grid has offered. If there
+    /// are no such versions, those of the base that the user has `named` count.
+    pub async fn add(
+        &mut self,
+        client: &Client,
+        key: &Key,
+        named: Option<&Key>,
+        bases: &[Root],
+        previous: Option<&Previous>,
+    ) -> Result<()> {
         let is_checked = |root: &Root| root.facts.doubt != Some(Doubt::MountUnchecked);
         let mut series = client.series_among(key, bases.iter().filter(|root| is_directory(root)).cloned().collect());
         let earlier = match series.iter().max_by_key(|root| root.time_ms) {
             Some(newest) if is_checked(newest) && !Client::may_be_of_neighbours(key, &series) => vec![newest],
             _ => {
                 series = client.series(key).await?;
+                if let Some(named) = named.filter(|_| series.is_empty()) {
+                    series = client.series(named).await?;
+                }
                 series.retain(is_directory);
                 let checked = Client::latest(key, series.iter().filter(|root| is_checked(root)));
                 Vec::from_iter(series.first().filter(|newest| !is_checked(newest)).into_iter().chain(checked))

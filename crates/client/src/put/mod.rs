@@ -304,7 +304,7 @@ impl Client {
             None => choose_salt(&session, options.hint(key)).await?,
         };
         if options.refuse_forgotten_secret && options.heal.is_none() && self.secret().is_none() {
-            self.refuse_to_follow_a_sealed_version(key).boxed().await?;
+            self.refuse_to_follow_a_sealed_version(key, options.base.as_ref()).boxed().await?;
         }
         let progress = &options.progress;
         let first = input.first(self).await?;

@@ -112,3 +112,13 @@ fn what_an_interrupted_run_has_sent_counts_as_new() {
     assert!(grid.run("put db dump --json").json()["new_bytes"].as_u64() < Some(70 * MIB));
     assert!(grid.run("ls --json").json()["new_percent"].as_u64() >= Some(80), "enough for the flag");
 }
+
+#[test]
+fn a_neighbour_whose_number_looks_like_a_time_frees_no_unfinished_backup() {
+    let grid = Grid::up("");
+    grid.shell("gridvault put vm/2027-01-03/1001 -- sh -c 'head -c 130M /dev/urandom; exit 1'").exits(1);
+    for day in [3, 4] {
+        grid.shell(&format!("gridvault put vm/2027-01-0{day}/1002 -- head -c 30M /dev/urandom")).succeeds();
+        assert_eq!(grid.run("ls --unfinished --json").json()["key"], "vm/2027-01-03/1001");
+    }
+}

@@ -285,6 +285,26 @@ fn a_new_token_misses_the_old_ones_mount_and_secret_under_keys_with_a_time_of_da
 }
 
 #[test]
+fn a_mount_that_has_only_an_excluded_name_left_is_missed() {
+    let script = r#"
+        mkdir -p srv/data; touch srv/motd; mount -t tmpfs none srv/data; mkdir srv/data/lost+found; touch srv/data/db
+        gridvault backup srv srv; rm srv/data/db; gridvault backup srv srv --exclude lost+found || echo $?
+        gridvault backup srv srv --exclude 'data/*'"#;
+    assert_prints(script, "1");
+}
+
+#[test]
+fn a_mount_and_a_secret_are_missed_after_a_named_base_and_after_removed_nights() {
+    let script = r#"
+        mkdir -p srv/data; echo 1 >srv/motd; mount -t tmpfs none srv/data; touch srv/data/db; gridvault secret create secret
+        gridvault backup srv/old srv; umount srv/data; gridvault backup srv/new srv --base srv/old || echo $?
+        gridvault --secret secret put db/old srv/motd; gridvault put db/new srv/motd --base db/old || echo $?
+        for day in 1 2 3 4; do gridvault --secret secret put db/2027-01-0$day srv/motd; done
+        gridvault rm db/2027-01-04; gridvault rm db/2027-01-03; gridvault put db/2027-01-05 srv/motd || echo $?"#;
+    assert_prints(script, "1 77 77");
+}
+
+#[test]
 fn a_mount_is_missed_under_keys_with_a_time_of_day_until_that_is_accepted_once() {
     let script = r#"
         mkdir -p srv/data; touch srv/motd

@@ -14,7 +14,7 @@ use gridvault_wire::leader::{AddHint, FindHints, List, LookUp};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::router::Router;
+use super::{list::list_page, router::Router};
 
 /// How long a root's reply waits for its hints: about one failover. A leader that is only busy still adds the hint.
 const ADD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -74,7 +74,7 @@ pub async fn find(router: &Router, grant: &Grant, key: &Key) -> Result<Vec<Root>
     // An administrator sees every domain, but can build only on blocks of the one that it writes to.
     let by = Arc::new(grant.clone().within(grant.domain)?);
     let Stems { timeless, numberless, series } = Stems::of(by.domain, key);
-    let search = Search { router, by, key, deadline: Instant::now() + FIND_TIMEOUT };
+    let search = Search { router, by, key, series, deadline: Instant::now() + FIND_TIMEOUT };
     let earlier = timeout_at(search.deadline, search.unfinished_under(stem_for_unfinished(series, &timeless)));
     let unfinished = timeout_at(search.deadline, search.unfinished(key));
     let (own, mut bases, unfinished, earlier) =
@@ -96,6 +96,7 @@ struct Search<'a> {
     router: &'a Router,
     by: Arc<Grant>,
     key: &'a Key,
+    series: Option<Address>,
     deadline: Instant,
 }
 
@@ -119,13 +120,30 @@ impl Search<'_> {
 
     /// The newest version of the first key under the stem that has one, apart from the key that is being written.
     async fn under(&self, stem: Address) -> Option<Root> {
-        for key in self.other_keys_under(stem).await {
+        let keys = self.other_keys_under(stem).await;
+        for key in &keys {
             // An older key must not pass for the last because that one cannot be looked up.
-            if let Some(root) = self.newest(&key).await.ok()? {
+            if let Some(root) = self.newest(key).await.ok()? {
                 return Some(root);
             }
         }
-        None
+        if keys.len() > 1 && Some(stem) == self.series { self.last_of_series().await } else { None }
+    }
+
+    /// For when the nights that the hints name have all been deleted. It asks every supernode.
+    async fn last_of_series(&self) -> Option<Root> {
+        let prefix = self.key.before_moment()?.into();
+        let mut request = ListRequest { prefix, partial: true, is_patient: true, ..Default::default() };
+        let mut last = None;
+        loop {
+            let page = list_page(self.router, &self.by, &request).await.ok()?;
+            let has_more = page.roots.last().filter(|_| page.more).map(|root| request.resume_after(root)).is_some();
+            let series = page.roots.into_iter().filter(|root| root.key.differs_only_in_moment(self.key));
+            last = series.chain(last).max_by_key(|root| root.time_ms);
+            if !has_more {
+                return last;
+            }
+        }
     }
 
     async fn other_keys_under(&self, stem: Address) -> Vec<Key> {
