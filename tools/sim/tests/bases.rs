@@ -77,6 +77,10 @@ fn failed_small_and_deleted_backups_do_not_hide_the_last_good_one() {
     grid.delete("db/2027-01-06");
     assert_eq!(bases(&grid, "db/2027-01-07"), ["db/2027-01-01"]);
     grid.delete("db/2027-01-01");
+    assert_eq!(bases(&grid, "db/2027-01-07"), ["db/2027-01-05T12"]);
+    for day in 2..6 {
+        grid.delete(&format!("db/2027-01-0{day}T12"));
+    }
     assert_eq!(bases(&grid, "db/2027-01-07"), [""; 0]);
 }
 
