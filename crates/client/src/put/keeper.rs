@@ -42,6 +42,8 @@ const FIRST_AFTER_SEGMENTS: u64 = 16;
 /// Each later one is due once this part of all that was sent is not kept yet, or else after [`LONGEST_GAP`].
 const UNKEPT_ONE_IN: u64 = 16;
 const LONGEST_GAP: Duration = Duration::from_secs(240);
+/// One is also due once nothing has been written for this long, since a backup that stands still is likely to be stopped.
+const STANDSTILL: Duration = Duration::from_secs(3);
 /// After a root the keeper rests this many times as long as the source took to make its trailer.
 const REST_FACTOR: u32 = 4;
 /// How long a backup that has ended waits for a last root, or for the deletion of its predecessor.
@@ -87,11 +89,16 @@ impl<'a> Keeper<'a> {
 
     pub async fn run(&self) -> Infallible {
         let (mut kept_bytes, mut kept_at) = (0, Instant::now());
+        let (mut seen_bytes, mut moved_at) = (0, Instant::now());
         while self.upload.frontier.lock().is_some() {
             sleep(LOOK_EVERY).await;
             let (written_bytes, began) = (self.upload.written_bytes.get(), Instant::now());
             let (unkept_bytes, is_late) = (written_bytes - kept_bytes, kept_at.elapsed() >= LONGEST_GAP);
-            if !self.has_sent_enough() || unkept_bytes <= if is_late { 0 } else { written_bytes / UNKEPT_ONE_IN } {
+            if written_bytes > seen_bytes {
+                (seen_bytes, moved_at) = (written_bytes, began);
+            }
+            let keeps_all = is_late || moved_at.elapsed() >= STANDSTILL;
+            if !self.has_sent_enough() || unkept_bytes <= if keeps_all { 0 } else { written_bytes / UNKEPT_ONE_IN } {
                 continue;
             }
             if is_late

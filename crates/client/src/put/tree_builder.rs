@@ -88,6 +88,7 @@ impl<'a> TreeBuilder<'a> {
                 // A crowd of slow sources would otherwise leave the grid idle for ten seconds, and then all send at once.
                 Some(_) if is_first && new_leaves == wave.blocks.len() => timeout(LINGER, runs.recv()).await,
                 Some(_) if new_leaves >= options.chunking.mean_children() => timeout(IDLE, runs.recv()).await,
+                Some(_) if self.hides_deltas(&wave) => timeout(IDLE, runs.recv()).await,
                 // However long the source is idle, leaves wait until there are enough for a bundle.
                 Some(_) => Ok(runs.recv().await),
             };
@@ -102,6 +103,14 @@ impl<'a> TreeBuilder<'a> {
             wave.share.merge(run.share);
         }
         (Some(wave), false)
+    }
+
+    /// Deltas are stored before their wave is passed on, and no unfinished root can keep them until then.
+    fn hides_deltas(&self, wave: &Run) -> bool {
+        let mut heights = wave.blocks.iter().map(|block| block.child.subtree.height);
+        self.upload.frontier.lock().is_some()
+            && self.upload.home_of_deltas.lock().is_some()
+            && heights.any(|height| height.is_leaf() && height.has_deltas())
     }
 
     fn push(&mut self, block: Pending) {
