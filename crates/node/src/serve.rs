@@ -155,8 +155,10 @@ impl Service for Node {
 
 impl Node {
     async fn read_fragments(&self, request: ReadFragments) -> Result<FragmentsRead, Fault> {
+        let began = tokio::time::Instant::now();
         let read = self.peer(request.holder)?.fragment_reader.read_fragments(request).await?;
-        Ok(FragmentsRead { gateway_is_free: self.read_admission.is_free(), ..read })
+        let took_ms = began.elapsed().as_millis().try_into().unwrap_or(u32::MAX);
+        Ok(FragmentsRead { gateway_is_free: self.read_admission.is_free(), took_ms, ..read })
     }
 
     fn answer_probe(

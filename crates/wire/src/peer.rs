@@ -341,6 +341,8 @@ pub struct FragmentsRead {
     pub has_a_queue: bool,
     /// At the gateway of the disk's node, no read has lately waited long.
     pub gateway_is_free: bool,
+    /// How long a client's read has taken at the disk.
+    pub took_ms: u32,
     #[serde(with = "gridvault_block::zero_copy")]
     pub bytes: Bytes,
 }

@@ -6,7 +6,8 @@
 //! - Small reads have a queue and a window of their own, so they do not wait for a crowd of restores.
 //! - An unused seat and a read that stands still leave the window, so they hold up the others for a moment at most.
 //! - A read that waits long is sent to another gateway, since this one may be what is slow. In a crowd that takes evidence
-//!   that most other gateways are free, which their nodes add to the fragments that they send.
+//!   that most other gateways are free, which their nodes add to the fragments that they send, and that the disks are
+//!   not what is slow.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -34,8 +35,6 @@ const CROWD: usize = 3;
 const CROWDED_FOR: Duration = Duration::from_secs(300);
 /// How long a read waits at a gateway that is not crowded, before it is sent to another.
 const SEND_ON_AFTER: Duration = Duration::from_secs(6);
-/// Other gateways are free in the last seconds of any crowd. So that counts only once the disks have had no queue for so long.
-const DISKS_QUIET_FOR: Duration = SEND_ON_AFTER.saturating_mul(2);
 /// The sizes of a window, in blocks. An idle gateway has the first, which is about one read of a restore.
 const FIRST_WINDOW: usize = 128;
 const SMALLEST_WINDOW: usize = LARGE_READ_BLOCKS;
@@ -92,7 +91,7 @@ pub struct Reads {
     queued_at: Option<Instant>,
     /// After a long wait, the gateway counts as busy for twice as long. In a crowd, one with few clients finishes early.
     busy_until: Option<Instant>,
-    /// When the last read to succeed began, if it found most other gateways free.
+    /// When the last read to succeed began, if it found most other gateways free, and might have been quicker at one.
     others_free_at: Option<Instant>,
     last_success: Option<Instant>,
     /// When a read last failed, unless one has succeeded since.
@@ -126,16 +125,11 @@ impl ReadAdmission {
     /// other, and is served. In a crowd it stays, unless the others were still free when it had already waited long.
     fn sends_on(&self, read: &ReadClaim) -> bool {
         let state = &mut *self.state.lock();
-        let queued_at = state.last_queued();
-        let is_crowded = state.crowded_at.max(queued_at).is_some_and(|at| at.elapsed() < CROWDED_FOR);
+        let is_crowded = state.crowded_at.max(state.last_queued()).is_some_and(|at| at.elapsed() < CROWDED_FOR);
         let Some(waiter) = state.queue.kept_place(read.class(), read) else { return false };
         let waited = waiter.since.map_or(SEND_ON_AFTER, |since| since.elapsed());
         state.busy_until = state.busy_until.max(Some(Instant::now() + CROWDED_FOR.min(2 * waited)));
-        let free_at = if is_crowded {
-            state.others_free_at.filter(|at| queued_at.is_none_or(|queued| *at >= queued + DISKS_QUIET_FOR))
-        } else {
-            Some(Instant::now())
-        };
+        let free_at = if is_crowded { state.others_free_at } else { Some(Instant::now()) };
         waiter.since.take_if(|since| free_at >= Some(*since + SEND_ON_AFTER)).is_some()
     }
 
@@ -183,7 +177,10 @@ impl ReadPermit<'_> {
             None => {
                 (state.last_success, state.failed_since_success) = (now, None);
                 let began = state.queue.admitted.get(&self.number).map(|read| read.since);
-                state.others_free_at = began.filter(|_| self.progress.found_most_gateways_free());
+                // Other gateways are free at the end of any crowd. But they would wait for the same disks.
+                let could_be_quicker = |began: &Instant| began.elapsed() > 2 * self.progress.time_at_a_disk();
+                let evidence = began.filter(could_be_quicker).or(state.others_free_at);
+                state.others_free_at = evidence.filter(|_| self.progress.found_most_gateways_free());
             }
             Some(Error::Unavailable(_)) => state.failed_since_success = now,
             Some(_) => {}
@@ -332,6 +329,26 @@ mod tests {
             for stream in (1..=streams).cycle().take(20) {
                 running.progress.note();
                 answers.push(admission.ask(claim(1, stream, 100)).await);
+            }
+            answers.retain(|answer| *answer != Ok(AdmitOutcome::Queued));
+            assert_eq!(answers.len(), refusals, "{answers:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_last_of_a_crowd_leave_for_free_gateways_only_if_the_disks_are_not_what_is_slow() {
+        for (at_a_disk, refusals) in [(ANSWER_EVERY, 0), (ANSWER_EVERY / 10, 1)] {
+            let admission = ReadAdmission::default();
+            let running = admission.begin(claim(1, 0, MOST_COST)).await.unwrap();
+            running.progress.note_queue();
+            let mut answers = Vec::new();
+            for _ in 0..30 {
+                running.progress.note();
+                let other = admission.begin(claim(1, 2, 1)).await.unwrap();
+                answers.push(admission.ask(claim(1, 1, 100)).await);
+                other.progress.note_gateway(true);
+                other.progress.note_time_at_a_disk(at_a_disk);
+                other.finish(None);
             }
             answers.retain(|answer| *answer != Ok(AdmitOutcome::Queued));
             assert_eq!(answers.len(), refusals, "{answers:?}");

@@ -57,6 +57,8 @@ pub struct Progress {
     queued: Mutex<Option<Instant>>,
     /// The replies from nodes whose own gateways are free, less those from the others.
     free_gateways: Mutex<isize>,
+    /// The longest that a disk has taken over one of the read's requests, its queue included.
+    at_a_disk: Mutex<Duration>,
 }
 
 impl Progress {
@@ -74,6 +76,15 @@ impl Progress {
 
     pub fn note_gateway(&self, is_free: bool) {
         *self.free_gateways.lock() += if is_free { 1 } else { -1 };
+    }
+
+    pub fn note_time_at_a_disk(&self, time: Duration) {
+        let mut longest = self.at_a_disk.lock();
+        *longest = time.max(*longest);
+    }
+
+    pub fn time_at_a_disk(&self) -> Duration {
+        *self.at_a_disk.lock()
     }
 
     pub fn found_most_gateways_free(&self) -> bool {
@@ -216,13 +227,17 @@ impl BlockReader {
     /// Asks for a client's fragments until their turn comes, or the holder stands still.
     async fn read(&self, mut request: ReadFragments, progress: &Progress) -> Result<FragmentsRead, Fault> {
         let (node, mut moved) = (request.holder.node, Instant::now());
+        let began = moved;
         loop {
             let asked = Instant::now();
             let answer = self.rpc.download_patiently(node, &request, LONGEST_STANDSTILL, || progress.note()).await;
             if matches!(answer, Err(Fault::Queued { .. }) | Ok(FragmentsRead { has_a_queue: true, .. })) {
                 progress.note_queue();
             }
-            answer.iter().for_each(|read| progress.note_gateway(read.gateway_is_free && !read.has_a_queue));
+            if let Ok(read) = &answer {
+                progress.note_gateway(read.gateway_is_free && !read.has_a_queue);
+                progress.note_time_at_a_disk(asked - began + Duration::from_millis(read.took_ms.into()));
+            }
             match answer {
                 Err(Fault::Queued { has_moved: true }) => {
                     moved = Instant::now();

@@ -124,6 +124,7 @@ fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> Fragment
         has_failed,
         has_a_queue: false,
         gateway_is_free: false,
+        took_ms: 0,
         bytes: bytes.into(),
     }
 }

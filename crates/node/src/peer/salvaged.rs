@@ -50,6 +50,7 @@ impl SalvagedFragments {
             has_failed: false,
             has_a_queue: false,
             gateway_is_free: false,
+            took_ms: 0,
             bytes: bytes.into(),
         })
     }
