@@ -1,6 +1,6 @@
 # 2350. Small backups in a failover on hard disks
 
-**Open.** [158](158-overload-tests-fail-with-other-seeds.md) again: two mends were tried, and neither is merged.
+[158](158-overload-tests-fail-with-other-seeds.md) again. The story goes on in [2601](2601-small-backups-waited-for-more-than-a-failover.md).
 
 **How it showed.** In the overload tests, on hard disks at four times the load. At 5a80c611 the slowest small backup took 8.21 s after a late
 kill, where 7.97 were allowed. On a later commit a late freeze missed instead, with 8.16 s for 8.11.

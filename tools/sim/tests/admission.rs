@@ -8,13 +8,16 @@ use std::{
     time::Duration,
 };
 
-use gridvault_api::{AdminCommand, AdmitOutcome, Answer, Grant, NewBlock, Pace, Role, Serial, WriteIntent};
+use gridvault_api::{
+    AdminCommand, AdmitOutcome, Answer, Deletion, Grant, NewBlock, Pace, RequestId, Role, RootRequest, Serial,
+    WriteIntent,
+};
 use gridvault_block::{Block, Compressed, Salt};
 use gridvault_protocol::limits::Limits;
 use gridvault_sim::{DiskFault, Hardware, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
     control::Fence,
-    leader::Write,
+    leader::{Write, WriteRoot},
     peer::{Append, Checkpointing, Join},
 };
 
@@ -149,6 +152,25 @@ fn after_a_failover_small_backups_go_ahead_of_the_large_writes_that_have_waited_
     grid.back_up("small", &grid.data(100));
     assert!(!large.is_finished());
     grid.finish(large).unwrap();
+}
+
+#[test]
+fn a_root_that_has_waited_long_at_its_leader_is_still_kept_through_a_failover() {
+    let grid = SimGrid::new(6, Shape::default());
+    let (peers, root) = (grid.peers(), grid.back_up("old", &grid.data(100)));
+    let blank = RootRequest::blank(RequestId([7; 16]), grid.epoch(), root.key.clone());
+    let request = RootRequest { delete: Some(Deletion::of(&root)), ..blank };
+    grid.delete("old");
+    grid.hold(Leg::Request, |_, _: WriteRoot| true);
+    let writing = grid.begin_root_at(&peers[1], request);
+    grid.wait(Duration::from_secs(2));
+    grid.strike(&peers[5..6], ProcessFault::Kill);
+    grid.let_go();
+    grid.hold(Leg::Reply, |_, _: Fence| true);
+    grid.wait(Duration::from_millis(1500));
+    grid.let_go();
+    let outcome = grid.finish(writing);
+    assert!(!outcome.as_ref().is_err_and(gridvault_api::Error::is_retryable), "{outcome:?}");
 }
 
 #[test]

@@ -12,7 +12,7 @@ use machines::{FAULT_AFTER, LATE_FAULT_AFTER, Machines, READING_TIME, freeze, is
 
 /// The tests that hold on any hardware.
 macro_rules! tests_on {
-    ($hardware:expr $(, late_freeze: #[$late_freeze:meta])?) => {
+    ($hardware:expr) => {
         static MACHINES: Machines = Machines::new(1, module_path!(), $hardware);
 
         #[test]
@@ -51,7 +51,6 @@ macro_rules! tests_on {
         }
 
         #[test]
-        $(#[$late_freeze])?
         fn a_node_that_freezes_among_large_writes_adds_little() {
             MACHINES.a_failure_adds_little_at_any_load("frozen late", LATE_FAULT_AFTER, freeze);
         }
@@ -84,7 +83,7 @@ mod short_of_cpu {
 mod hard_disks {
     use super::*;
 
-    tests_on!(Hardware::HARD_DISK, late_freeze: #[ignore = "known issue: fn a_node_that_freezes_among_large_writes"]);
+    tests_on!(Hardware::HARD_DISK);
 
     /// Each disk serves some two hundred supernodes, and the killed node's terms all end at once.
     #[test]

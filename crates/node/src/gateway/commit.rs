@@ -7,7 +7,13 @@ use gridvault_api::{Error, IsAwaited, NewBlock, Result, Retention, Root, RootReq
 use gridvault_block::{Address, Receipt};
 use gridvault_wire::leader::WriteRoot;
 
-use super::{Gateway, bases, check::SMALL_BLOCKS, check_root_request, router::supernode_of, scatter::has_successor};
+use super::{
+    Gateway, bases,
+    check::SMALL_BLOCKS,
+    check_root_request,
+    router::supernode_of,
+    scatter::{has_only_waited_its_turn, has_successor},
+};
 
 impl Gateway {
     /// Writes `blocks`, of which there may be none, and then applies the request.
@@ -125,8 +131,10 @@ impl Gateway {
                     return Err(Error::Unavailable("a leader did not answer".into()));
                 }
                 Err(error) => {
-                    // The failover is over. A client that began again elsewhere would write the carried blocks again.
-                    if has_successor(&self.router, supernode) {
+                    // A client that began again elsewhere would write the carried blocks again.
+                    if has_successor(&self.router, supernode)
+                        || has_only_waited_its_turn(&self.router, supernode, &retries)
+                    {
                         retries.start_afresh();
                     }
                     retries.pause(error).await?;

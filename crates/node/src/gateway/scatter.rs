@@ -58,12 +58,7 @@ pub async fn scatter_noting<'a, T: Clone, A, R: Request<Reply = Vec<A>>>(
             Ok(_) => return Err(Fault::Malformed("it does not answer each question".into()).into()),
             Err(Error::Unavailable(_)) if has_successor(router, supernode) && retries.start_afresh() => {}
             Err(error) => {
-                // A first attempt may have waited its turn for longer than retries last. That is no reason to have the
-                // client send everything again, unless this gateway may be cut off, and so have a stale map.
-                if retries.is_first()
-                    && !is_leader_unreachable(router, supernode)
-                    && router.coordinators.active().is_some()
-                {
+                if has_only_waited_its_turn(router, supernode, &retries) {
                     retries.start_afresh();
                 }
                 retries.pause(error).await?;
@@ -107,6 +102,12 @@ pub async fn scatter_noting<'a, T: Clone, A, R: Request<Reply = Vec<A>>>(
 pub fn has_successor(router: &Router, asked: &Supernode) -> bool {
     let is_new = |now: &Supernode| now.term != asked.term && !is_leader_unreachable(router, now);
     router.map.current().is_ok_and(|newest| newest.supernodes.get(&asked.prefix).is_none_or(is_new))
+}
+
+/// A first attempt may have waited its turn for longer than retries last. That is no reason to have the client send
+/// everything again, unless this gateway may be cut off, and so have a stale map.
+pub fn has_only_waited_its_turn(router: &Router, asked: &Supernode, retries: &Retries) -> bool {
+    retries.is_first() && !is_leader_unreachable(router, asked) && router.coordinators.active().is_some()
 }
 
 fn is_leader_unreachable(router: &Router, supernode: &Supernode) -> bool {

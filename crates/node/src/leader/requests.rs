@@ -6,6 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use gridvault_api::{
     Act, AdminCommand, Answer, AuditEvent, Error, Grant, Issued, Key, ListRequest, Listing, Lock, Pace, Role, Root,
     Serial, Until,
@@ -265,7 +266,12 @@ impl Leader {
         &self,
         WriteRoot { mut request, mut by, ticket, .. }: WriteRoot,
     ) -> Result<Option<Root>, Fault> {
-        let (map, state) = self.ready_for_writers().await?;
+        // A root that waits for its term to open has the clocks read meanwhile, or it would miss the first batch.
+        let (map, state) = tokio::select! {
+            biased;
+            ready = self.ready_for_writers() => ready?,
+            never = self.clock.dates().then(|_| std::future::pending()) => never,
+        };
         // Check the token again: a gateway that is cut off from the coordinator may not know of a revocation.
         map.access.admits(&by)?;
         if !state.prefix.contains(&request.key.address()) {

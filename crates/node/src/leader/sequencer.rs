@@ -48,6 +48,18 @@ struct Taken {
     reply: oneshot::Sender<Result<Vec<Outcome>, Fault>>,
 }
 
+impl Taken {
+    fn has_any_of(&self, blocks: &BTreeSet<Address>) -> bool {
+        self.items.iter().filter_map(|item| item.block).any(|(address, _)| blocks.contains(&address))
+    }
+
+    fn answer(self, outcomes: &[Outcome], unsound: &BTreeSet<Address>) {
+        let own = self.items.iter().map(|item| outcomes[item.record].clone()).collect();
+        let answer = if self.has_any_of(unsound) { Err(raced()) } else { Ok(own) };
+        drop(self.reply.send(answer));
+    }
+}
+
 /// The length of the log on the leader's own disk, and who has written it in this term.
 #[derive(Default)]
 struct Backlog {
@@ -184,14 +196,13 @@ impl Sequencer {
             let outcomes = self.commit(&mut state, batch, pace).await?;
             let is_touched = |item: &&Added| matches!(outcomes[item.record], Outcome::Touched(_));
             let stored = taken.iter().flat_map(|taken| &taken.items).filter(is_touched).filter_map(|item| item.block);
-            let stored = stored.collect();
+            let stored = Vec::from_iter(stored.filter(|(address, _)| !self.reach.is_sound(&state, address)));
+            // Healing takes another batch, for which only the writers of those blocks need to wait.
+            let to_heal = BTreeSet::from_iter(stored.iter().map(|(address, _)| *address));
+            let (healing, done): (Vec<_>, Vec<_>) = taken.into_iter().partition(|it| it.has_any_of(&to_heal));
+            done.into_iter().for_each(|it| it.answer(&outcomes, &to_heal));
             let unsound = self.heal(&mut state, stored).await?;
-            for Taken { items, reply } in taken {
-                let own = items.iter().map(|item| outcomes[item.record].clone()).collect();
-                let has_raced =
-                    items.iter().filter_map(|item| item.block).any(|(address, _)| unsound.contains(&address));
-                drop(reply.send(if has_raced { Err(raced()) } else { Ok(own) }));
-            }
+            healing.into_iter().for_each(|it| it.answer(&outcomes, &unsound));
         }
     }
 
@@ -208,9 +219,8 @@ impl Sequencer {
     async fn heal(
         &self,
         state: &mut Arc<State>,
-        mut stored: Vec<(Address, Option<Location>)>,
+        stored: Vec<(Address, Option<Location>)>,
     ) -> Result<BTreeSet<Address>, Fault> {
-        stored.retain(|(address, _)| !self.reach.is_sound(state, address));
         let mut unsound = BTreeSet::from_iter(stored.iter().map(|(address, _)| *address));
         // A batch stores one copy of a block, however many uploads name it.
         let copies = Vec::from_iter(stored.into_iter().filter_map(|(address, copy)| Some((address, copy?))));

@@ -13,12 +13,14 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-/// No write gives way for longer than this, and no failover counts for longer: the next term may be read-only, or
-/// without the disk.
-const LONGEST_WAIT: Duration = Duration::from_secs(2);
+/// The end of a failover is awaited for no longer than this: the next term may be read-only, or without the disk.
+const LONGEST_FAILOVER: Duration = Duration::from_secs(2);
 /// The small backups get this many times as long as the failover took, which on quick disks is next to nothing.
 const GRACE_FACTOR: f64 = 1.5;
-const LONGEST_GRACE: Duration = Duration::from_secs(1);
+/// The three writes of a small backup take about this long on hard disks that have been busy.
+const LONGEST_GRACE: Duration = Duration::from_secs(2);
+/// No write gives way for longer. Most begin to wait at the fence, so with less they would all cut the grace short.
+const LONGEST_WAIT: Duration = LONGEST_FAILOVER.saturating_add(LONGEST_GRACE);
 
 #[derive(Default)]
 pub struct Failovers(watch::Sender<State>);
@@ -60,7 +62,7 @@ impl Failovers {
 
 impl State {
     fn ends(&self) -> Option<Instant> {
-        self.fenced.values().map(|since| *since + LONGEST_WAIT).chain(self.grace_ends).max()
+        self.fenced.values().map(|since| *since + LONGEST_FAILOVER).chain(self.grace_ends).max()
     }
 }
 
@@ -91,6 +93,15 @@ mod tests {
             }
         };
         assert_eq!(wait_ms(batches).await, 50);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_that_has_waited_through_a_slow_failover_waits_through_its_grace_too() {
+        let batch = async |failovers: &Failovers| {
+            sleep(Duration::from_millis(1900)).await;
+            failovers.note_batch(Prefix::default());
+        };
+        assert_eq!(wait_ms(batch).await, 1900 + LONGEST_GRACE.as_millis());
     }
 
     #[tokio::test(start_paused = true)]

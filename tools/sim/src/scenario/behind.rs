@@ -65,6 +65,12 @@ impl SimGrid {
         self.act(|_| tokio::spawn(async move { gateway.read(addresses).await }))
     }
 
+    #[expect(clippy::disallowed_methods, reason = "a scenario's own task belongs to no process")]
+    pub fn begin_root_at(&self, node: &str, request: api::RootRequest) -> JoinHandle<api::Result<Option<Root>>> {
+        let (_, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
+        self.act(|_| tokio::spawn(async move { gateway.write_root(request).await }))
+    }
+
     /// One request to a node's peer port.
     pub fn ask<R: Request>(&self, node: &str, request: &R) -> Result<R::Reply, Fault> {
         self.with(async |user| Ok(ask(&*user.process.platform().network, node, request, TIMEOUT).await))
