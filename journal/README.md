@@ -586,6 +586,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2600 [A stalled backup did not keep what it had sent](2600-a-stalled-backup-did-not-keep-what-it-had-sent.md)
 - 2602 [A read leaves only a gateway that is itself slow](2602-a-read-leaves-only-a-gateway-that-is-itself-slow.md)
 - 2601 [Small backups waited for more than a failover](2601-small-backups-waited-for-more-than-a-failover.md)
+- 2604 [Scenarios that failed once](2604-scenarios-that-failed-once.md)
 - 2350 [Small backups in a failover on hard disks](2350-small-backups-in-a-failover-on-hard-disks.md)
 - 2119 [A second missing mount displaced the backups that had it](2119-a-second-missing-mount-displaced-the-backups.md)
 - 2120 [A child of a split never took over its side files](2120-a-child-never-took-over-its-side-files.md)

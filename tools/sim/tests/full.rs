@@ -110,7 +110,8 @@ fn r13_other_repairs_leave_room_for_containers_with_no_fragment_to_spare() {
 fn r13_a_full_grid_that_has_no_room_to_check_its_last_batches_can_still_free_space() {
     for seed in 1..=2 {
         let grid = SimGrid::new(seed, large_containers(15));
-        let backups = fill(&grid, |status| fullest_percent(status) >= 72);
+        // By chance one disk may be that full with 7 MB in the grid, and 12 disks have room for so much.
+        let backups = fill(&grid, |status| fullest_percent(status) >= 72 && status.logical_bytes > 7_000_000);
         let blocks = Vec::from_iter((0..20).map(|_| leaf(grid.data(90))));
         drop(grid.call(&grid.nodes()[0], async |gateway| gateway.write(blocks, Pace::Prompt).await));
         // No leader is left that saw its last batch acknowledged, and other repairs go first.
@@ -124,7 +125,8 @@ fn r13_a_full_grid_that_has_no_room_to_check_its_last_batches_can_still_free_spa
         let copied = grid.bytes_replied::<CopyFragments>();
         grid.wait(A_WHILE);
         assert_eq!(grid.bytes_replied::<CopyFragments>() - copied, 0, "fragments are fetched that have no room");
-        assert_eq!(grid.status().obstacle, Some(Obstacle::Room));
+        let status = grid.status();
+        assert_eq!(status.obstacle, Some(Obstacle::Room), "{status:?}");
         assert_deleting_frees_space(&grid, &backups, 3);
     }
 }

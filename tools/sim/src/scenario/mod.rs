@@ -44,7 +44,9 @@ impl SimGrid {
         // Off by default, since a log is long; set it to study a failed scenario. Nothing was measured, and there is no
         // journal entry.
         let log = std::env::var("GRIDVAULT_SIM_LOG").ok().and_then(|level| level.parse().ok());
-        let grid = Self { rig: Rig::new(seed, shape, log.unwrap_or(LevelFilter::OFF)) };
+        // Off by default, so that a scenario replays. Set it to see whether one passes only by luck (journal 2604).
+        let shift = std::env::var("GRIDVAULT_SIM_SHIFT").map_or(0, |it| it.parse().expect("the shift is a number"));
+        let grid = Self { rig: Rig::new(seed.wrapping_add(shift), shape, log.unwrap_or(LevelFilter::OFF)) };
         grid.settle();
         grid
     }
