@@ -13,31 +13,47 @@ def stopped(status: Entry) -> list[str]:
     return [each["prefix"] for each in status["supernodes"] if each["stopped"]]
 
 
+def is_calm(status: Entry) -> bool:
+    """Nothing is on its way between disks, so each supernode's blocks are on its peers, unless they are lost."""
+    return bool(status["settled"] or status["obstacle"] == "fragments")
+
+
 def listed(calls: Calls, **entry: object) -> set[Name]:
     return {(key, version) for key, version, _ in calls.insist(calls.ls, "", **entry)["listed"]}
 
 
-def destroy_and_abandon(calls: Calls, rng: random.Random) -> None:
+def named_keys(_: int, out: bytes) -> Entry:
+    """The keys that `supernode abandon` says are lost."""
+    return {"keys": [line.strip() for line in out.decode().splitlines() if line.startswith("    ")]}
+
+
+def destroy_and_abandon(calls: Calls, rng: random.Random, at_once: bool) -> bool:
+    """Returns whether a supernode has stopped. If the peers die in turn, stand-ins may replace the first of them in time."""
     grid = calls.grid
     while len(grid.nodes) < 19:
         grid.add_node()
-    status = calls.wait_for("healthy", lambda status: status["health"] == "healthy")
-    assert status, "the grid is not healthy"
-    status = calls.wait_for("calm", lambda status: status["settled"], 20) or status
+    status = calls.wait_for("writable", lambda status: status["writable"] and len(status["nodes"]) >= 19)
+    assert status, "the grid is not writable"
+    status = calls.wait_for("calm", is_calm) or status
     supernode = rng.choice([status["supernodes"][0], rng.choice(status["supernodes"])])  # The first has the tokens.
     six = rng.sample(supernode["peers"], 6)
-    grid.kill(*six[:5])  # At once, or stand-ins may replace the first of them.
+    exposed = [each["prefix"] for each in status["supernodes"] if len({*six} & {*each["peers"]}) > 3]
+    calls.record.add(op="destroyed", exposed=exposed if is_calm(status) else [""], at_once=at_once)
+    if at_once:
+        grid.kill(*six[:5])
     for name in six[:5]:
         grid.remove_node(name)
     calls.wait_for("missed", lambda status: not any(n["up"] and n["name"] in six[:5] for n in status["nodes"]), 30)
     calls.run("abandon", "supernode", "abandon", supernode["prefix"], "--accept-data-loss", timeout=20, early=True)
     grid.remove_node(six[5])
     calls.run("admin", "gc", timeout=5)  # It leaves a round waiting.
-    for prefix in stopped(calls.wait_for("stopped", stopped) or status):
-        calls.insist(calls.run, "abandon", "supernode", "abandon", prefix, "--accept-data-loss")
+    seen = calls.wait_for("stopped", stopped) if at_once else calls.wait_for("perhaps stopped", stopped, 30)
+    for prefix in stopped(seen or status):
+        calls.insist(calls.run, "abandon", "supernode", "abandon", prefix, "--accept-data-loss", after=named_keys)
     for name in six:
         calls.run("admin", "node", "forget", name, "--accept-data-loss")
     calls.wait_for("writable", lambda status: status["writable"])
+    return bool(seen)
 
 
 def abandon(calls: Calls, rng: random.Random) -> None:
@@ -58,7 +74,9 @@ def abandon(calls: Calls, rng: random.Random) -> None:
         with ThreadPoolExecutor(8) as pool:
             load = pool.map(nights, list(hosts)[:8])
             try:
-                destroy_and_abandon(calls, rng)
+                assert calls.wait_for("healthy", lambda status: status["health"] == "healthy"), "it is not healthy"
+                if not destroy_and_abandon(calls, rng, at_once=rng.random() < 0.5):
+                    destroy_and_abandon(calls, rng, at_once=True)
             finally:
                 over.set()
             list(load)

@@ -1,5 +1,6 @@
 """The judge's part for the features of a service: which entries test each promise, and what breaks it."""
 
+import re
 from collections.abc import Callable
 from itertools import pairwise
 
@@ -157,20 +158,33 @@ def resuming(entries: list[Entry]) -> Promises:
     }
 
 
-def abandonment(entries: list[Entry]) -> Promises:
+def abandonment(entries: list[Entry], history: History) -> Promises:
     act = [e for e in entries if e["phase"] == "abandon"]
     steps = [e for what in ("stopped", "writable", "whole again") for e in of(act, "wait", what=what)]
     steps += of(act, "abandon", early=None) + of(act, "put", "get", afterwards=True)
     written = min((e["start"] for e in of(act, "put", afterwards=True)), default=NEVER)
+    lost_keys = {key for e in of(act, "abandon", early=None) for key in e["keys"]}
+    exposed = tuple(prefix for e in of(act, "destroyed") for prefix in e["exposed"])
+
+    def is_lost_needlessly(read: Entry) -> bool:
+        """Its error names no block of a supernode that has lost over three peers."""
+        homes = re.findall(r"\bblock ([0-9a-f]{4})", read["stderr"])
+        return not any(f"{int(home, 16):016b}".startswith(exposed) for home in homes)
+
     return {
+        "abandon-losses": (of(act, "get", "restore", exit=1), is_lost_needlessly),
         "abandon-refused": (of(act, "abandon", early=True), lambda e: e["exit"] == 0),
         "abandon-goes-on": (steps, lambda e: not e["met"] if e["op"] == "wait" else gave_up(e, entries[0])),
         "abandon-listing": (
             of(act, "ls", exit=0, after_the_loss=True),
-            lambda e: any(
-                (read["exit"] == 3) == any([read["key"], read["version"]] == row[:2] for row in e["listed"])
-                for read in of(act, "get")
-                if read["start"] >= e["end"] and read["exit"] != 75
+            lambda e: (
+                history.wrong_listing(e, lost_keys)
+                or history.surplus_versions(e)
+                or any(
+                    (read["exit"] == 3) == any([read["key"], read["version"]] == row[:2] for row in e["listed"])
+                    for read in of(act, "get")
+                    if read["start"] >= e["end"] and read["exit"] != 75
+                )
             ),
         ),
         "abandon-notice": (
@@ -186,5 +200,5 @@ def feature_promises(entries: list[Entry], history: History, excused: Test) -> P
         | copies(entries, history, excused)
         | tenants(entries, history)
         | resuming(entries)
-        | abandonment(entries)
+        | abandonment(entries, history)
     )

@@ -61,8 +61,8 @@ pub async fn destroy_nodes(user: &User, roots: &[Root]) -> Check {
         let (at_first, short) = (map()?, stopped);
         sleep(A_WHILE).await;
         let stopped = without_majority(&*map()?, &lost_disks);
-        // Of the two terms of a handover only one can have the last batch, and a majority of that one is enough.
-        let may_go_on = |prefix| terms_of(&at_first.supernodes[prefix]).any(|slots| !is_short(slots, &lost_disks));
+        // A handover's new term may have opened before the map says so. It then needs nothing of the old one.
+        let may_go_on = |prefix| !is_short(&at_first.supernodes[prefix].slots, &lost_disks);
         if !short.iter().filter(|it| stopped.contains(it) || !may_go_on(&it.0)).eq(&stopped) {
             return Err(format!("R5: one of {short:?} has gone on without a majority"));
         }

@@ -134,3 +134,27 @@ fn a_full_grid_loses_nothing_and_takes_writes_again_after_rm_and_gc() {
     grid.assert_restores(&backups);
     assert!(grid.status().nodes.iter().all(|node| node.used_bytes <= node.capacity_bytes));
 }
+
+/// A simulated link takes as much room as a copy, so only real disks can show this.
+#[test]
+fn r22_full_disks_set_the_files_of_an_abandoned_supernode_aside_and_do_not_fail() {
+    let grid = Grid::up("--nodes 24 --slots-per-node 1 --node-capacity 32MiB");
+    grid.run("domain set default --placement exact").succeeds();
+    let refused = grid.command("put too-much --timeout 10s").feed(recipe(11, 2048 * MIB).stream()).exits(75);
+    assert!(refused.stderr.contains("full"), "{}", refused.stderr);
+    let peers = grid.peers(0);
+    let (lost, left) = peers.split_at(6);
+    grid.kill(lost);
+    wait_until("it is abandoned", || {
+        grid.run("supernode abandon 0 --accept-data-loss --timeout 5s");
+        !grid.status().abandoned.is_empty()
+    });
+    let has_set_aside = |node: &String| {
+        !grid
+            .shell(&format!("find {} -path '*/set-aside/*/identity'", grid.folder_of(node).display()))
+            .stdout
+            .is_empty()
+    };
+    wait_until("the other six have set their files aside", || left.iter().all(has_set_aside));
+    assert!(grid.status().nodes.iter().all(|node| node.failed_folders.is_empty()));
+}

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gridvault_api::AdminCommand;
-use gridvault_sim::{ProcessFault, Shape, SimGrid};
+use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
+use gridvault_wire::peer::{Append, Join};
 
 pub const A_WHILE: Duration = Duration::from_secs(20);
 
@@ -174,4 +175,36 @@ fn r5_a_sixth_node_is_given_up_once_its_drive_has_turned_up_in_another() {
     grid.back_up("with seven", &grid.data(20_000));
     grid.revive(&peers[..5]);
     assert_nothing_is_lost(&grid, &backups);
+}
+
+/// The two terms share 11 disks. Five of those go, and the twelfth of one term, so that only the other has a majority.
+#[test]
+fn r5_a_handover_whose_new_term_has_not_opened_needs_a_majority_of_both_terms() {
+    for (is_closed, loses_the_old) in [(false, false), (false, true), (true, false), (true, true)] {
+        let grid = grid_of(20, 0);
+        let (backups, old) = (back_up_more(&grid, 1), grid.peers());
+        match is_closed {
+            true => grid.hold(Leg::Request, |_, _: Join| true),
+            false => grid.hold(Leg::Request, |_, _: Append| true),
+        };
+        grid.execute(AdminCommand::Drain { node: old[5].clone() });
+        grid.wait_for_map(|map| map.supernodes.values().any(|it| it.predecessor.is_some()));
+        grid.wait(Duration::from_millis(200));
+        let (new, before) = (grid.peers(), grid.supernode());
+        let (short, other) = if loses_the_old { (&old, &new) } else { (&new, &old) };
+        let (shared, own): (Vec<_>, Vec<_>) = short.iter().cloned().partition(|node| other.contains(node));
+        assert!(own.len() == 1 && before.predecessor.is_some());
+        let lost = [&shared[6..], &own].concat();
+        grid.expect_losses(true);
+        grid.strike(&lost, ProcessFault::PowerOff);
+        grid.let_go();
+        grid.wait(A_WHILE);
+        let forget = |node: &String| AdminCommand::Forget { node: node.clone(), accept_data_loss: true };
+        let forgotten = lost.iter().filter(|node| grid.try_execute(forget(node)).is_ok()).count();
+        grid.wait(A_WHILE);
+        let case = (is_closed, loses_the_old);
+        assert_eq!((forgotten, grid.supernode().term, grid.status().writable), (5, before.term, false), "{case:?}");
+        grid.revive(&lost);
+        assert_nothing_is_lost(&grid, &backups);
+    }
 }

@@ -123,6 +123,11 @@ fn r11_no_file_is_replaced_while_four_disks_cannot_append_to_theirs() {
 
 #[test]
 fn r11_four_disks_that_can_never_append_again_serve_restores_and_are_rebuilt_on_added_nodes() {
+    // With one given up, the other eight can end the term.
+    [4, 1].into_iter().for_each(give_up_disks_that_can_never_append);
+}
+
+fn give_up_disks_that_can_never_append(count: usize) {
     let (grid, peers, ledger) = grid_with_a_backup();
     (0..64).for_each(|sector| grid.spoil(&peers[1..5], "/log", 512 * sector));
     drop(grid.try_back_up("tuesday", &grid.data(100)));
@@ -133,8 +138,7 @@ fn r11_four_disks_that_can_never_append_again_serve_restores_and_are_rebuilt_on_
 
     (0..4).for_each(|_| grid.add_node());
     grid.wait(A_WHILE);
-    // With one given up, the other eight can end the term.
-    grid.forget_accepting_loss(&peers[1..2]);
+    grid.forget_accepting_loss(&peers[1..=count]);
     grid.wait(10 * A_WHILE);
     assert_works(&grid, ledger, "with four more nodes");
 }
