@@ -6,7 +6,7 @@
 checked against the other, so a failed mount and a forgotten secret went unnoticed, and the other tree was refused every night.
 
 To prefer a version that differs only in its date lost: a timer's random minute comes again, and the check would go by a night of weeks ago. Instead, keys that
-share two dates are two sources, and so are keys with different words that share one. Until then both are checked. On the first night nothing can tell
+share two dates are two sources, and so are keys with different words that share one. Otherwise both the newest and the newest with the same time are checked, so whoever gives a mount up may have to say so again when a time recurs. On the first night nothing can tell
 1002 from two minutes past ten, so that takes `--allow-empty` or `--unsealed` once.
 
 Such a neighbour also freed what an interrupted backup had stored. That is now kept if the dates are equal, or if the new key's number comes on other dates too.

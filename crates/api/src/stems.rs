@@ -137,9 +137,14 @@ impl Key {
         name
     }
 
-    /// The key's whole dates, as it spells them.
+    /// The key's whole dates, as it spells them, without their times of day.
     pub fn dates(&self) -> Vec<&str> {
-        self.whole_dates().into_iter().map(|date| &self.as_str()[date]).collect()
+        let day = |span: Range<usize>| {
+            let date = &self.as_str()[span];
+            let last = date.as_bytes().windows(2).position(|two| matches!(two, [b'0'..=b'9', b't' | b'T']));
+            last.map_or(date, |last| &date[..=last])
+        };
+        self.whole_dates().into_iter().map(day).collect()
     }
 
     /// Like [`Self::differs_only_in_time`], but only whole dates count. Use it where a wrong guess would do harm.

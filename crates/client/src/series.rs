@@ -52,12 +52,12 @@ impl Client {
         others.iter().any(|other| !own.is_empty() || !has_same_letters(&other.key, key))
     }
 
-    /// The newest of a `series`. If its key may name another source, also the newest that has `key`'s own time on that date.
+    /// The newest of a `series`. If its key may name another source, also the newest that has `key`'s own time.
     pub fn latest<'a>(key: &Key, mut series: impl Iterator<Item = &'a Root>) -> Vec<&'a Root> {
         let Some(newest) = series.next() else { return Vec::new() };
         let is_own = |root: &&Root| root.key.differs_only_in_date(key);
         let own = if is_own(&newest) { None } else { series.find(is_own) };
-        [newest].into_iter().chain(own.filter(|own| own.key.dates() == newest.key.dates())).collect()
+        [newest].into_iter().chain(own).collect()
     }
 
     /// Whether a backup of `key` takes the place of an unfinished one of `earlier`. If their times differ, those may be

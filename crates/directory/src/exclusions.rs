@@ -250,6 +250,16 @@ impl Exclusions {
             .is_some_and(|place| !is_directory || rules.ways.through(&path) < Some(place))
     }
 
+    /// Whether nothing that `directory` could hold would be kept.
+    pub(crate) fn excludes_all_in(&self, directory: &Path) -> bool {
+        let has_exceptions = |rules: &Arc<Rules>| match directory == "" {
+            true => rules.lines.keys().any(|line| line.starts_with('!')),
+            false => rules.ways.through(directory).is_some(),
+        };
+        // No file has this name, so only a pattern for all names matches it.
+        self.excludes(directory, "\0".as_ref(), false) && !self.0.as_ref().is_some_and(has_exceptions)
+    }
+
     /// The patterns that have left nothing out so far, apart from those with a `!`.
     pub fn unused(&self) -> impl Iterator<Item = &Pattern> {
         self.unmatched(false)

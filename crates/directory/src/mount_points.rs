@@ -51,19 +51,22 @@ impl Expected {
                 series = client.series(key).await?;
                 if let Some(named) = named.filter(|_| series.is_empty()) {
                     series = client.series(named).await?;
+                    // Another machine has other mounts.
+                    series.retain(|root| Trust::of(client, root).is_some());
                 }
                 series.retain(is_directory);
                 let checked = Client::latest(key, series.iter().filter(|root| is_checked(root)));
                 Vec::from_iter(series.first().filter(|newest| !is_checked(newest)).into_iter().chain(checked))
             }
         };
-        self.above = earlier.iter().filter_map(|root| Trust::stated(client, root)?.mount_above()).min();
+        // Nothing shows who wrote a plain version, but it can only add a doubt.
+        let plain = client.with_sealing(None);
+        let reader = |root: &Root| if root.facts.seal.is_none() { &plain } else { client };
+        self.above = earlier.iter().filter_map(|root| Trust::stated(reader(root), root)?.mount_above()).min();
         for root in earlier.iter().filter(|root| !root.facts.has_no_mounts) {
-            // Nothing shows who wrote a plain version, but it can only add a doubt.
-            let reader = if root.facts.seal.is_none() { &client.with_sealing(None) } else { client };
             let paths = match previous.filter(|it| it.root.address == root.address) {
                 Some(previous) => expected_after(&previous.catalog),
-                None => Spooled::fetch(reader, root).await.and_then(|catalog| expected_after(&catalog)),
+                None => Spooled::fetch(reader(root), root).await.and_then(|catalog| expected_after(&catalog)),
             };
             // Nobody could ever restore a file from a catalog that makes no sense.
             if !matches!(paths, Err(crate::Error::Malformed(_))) {

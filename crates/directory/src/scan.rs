@@ -169,8 +169,7 @@ impl Scan<'_> {
         }
         watched(path, || look_again(&directory, &mut absent, look))?;
         listing.insert(absent.into_iter().filter_map(|(name, outcome)| settle(name, outcome)).collect())?;
-        // No file has this name, so only a pattern for all names matches it. One for `lost+found` must not hide a new disk.
-        if !names.is_empty() && listing.is_empty() && self.options.exclusions.excludes(path, "\0".as_ref(), false) {
+        if !names.is_empty() && listing.is_empty() && self.options.exclusions.excludes_all_in(path) {
             self.emptied.lock().insert(path.into());
         }
         Ok(listing)

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use gridvault_client::walk::Walk;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::{console::note, signals::ignores_hangup, target::DomainArg};
+use super::{console::note, signals::unless_ignored, target::DomainArg};
 use crate::connect::GridArgs;
 
 #[derive(clap::Args)]
@@ -28,7 +28,7 @@ pub async fn run(grid: &GridArgs, Args { dir, prefix, domain }: Args) -> anyhow:
     // A wrong token or prefix is told now, and not as an I/O error later.
     Walk::new(&scope.client, prefix.clone(), "", 1).partial().next().await.with_context(cannot_mount)?;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let mut hangup = (!ignores_hangup()).then(|| signal(SignalKind::hangup())).transpose()?;
+    let mut hangup = unless_ignored(SignalKind::hangup())?;
     let end = async {
         note(format_args!("Mounted at {}; Ctrl-C unmounts it", dir.display()));
         tokio::select! {

@@ -249,7 +249,7 @@ fn a_backup_of_one_file_system_misses_no_mount_whose_folder_has_gone() {
 fn a_neighbour_whose_name_looks_like_a_time_hides_no_missing_mount_and_no_forgotten_secret() {
     let script = r#"
         mkdir -p one/share other; echo 1 | tee one/file >other/file; gridvault secret create secret
-        for pair in 'home/jan/DATE home/may/DATE' 'uid/DATE/1001 uid/DATE/1002'; do
+        for pair in 'home/jan/DATE home/may/DATE' 'uid/DATE/1001 uid/DATE/1002' 'jan/DATET03:00 may/DATET04:10'; do
             night() { read -r one other <<<${pair//DATE/2027-01-0$1}; }
             mount -t tmpfs none one/share; touch one/share/ledger
             for day in 1 2 3; do
@@ -259,7 +259,7 @@ fn a_neighbour_whose_name_looks_like_a_time_hides_no_missing_mount_and_no_forgot
             done
             night 4; umount one/share; gridvault backup $one one || echo $?; gridvault put db/$one one/file || echo $?
         done"#;
-    assert_prints(script, "1 77 1 77");
+    assert_prints(script, "1 77 1 77 1 77");
 }
 
 #[test]
@@ -268,8 +268,10 @@ fn a_mount_above_the_top_is_missed_until_it_is_back_or_that_is_accepted() {
         mkdir -p disk/alice home/alice; echo thesis >disk/alice/file; touch home/alice/.bashrc
         night() { gridvault backup alice home/alice --replace "$@" && echo 0 || echo $?; }
         mount --bind disk home; night; umount home; night; night; gridvault restore alice - file --version 1
-        mount --bind disk home; night; umount home; night --allow-empty; night"#;
-    assert_prints(script, "0 1 1 thesis 0 0 0");
+        mount --bind disk home; night; umount home; night --allow-empty; night
+        for name in old new; do gridvault secret create $name; done
+        mount --bind disk home; night; umount home; night --secret old"#;
+    assert_prints(script, "0 1 1 thesis 0 0 0 0 1");
 }
 
 #[test]
@@ -289,8 +291,9 @@ fn a_mount_that_has_only_an_excluded_name_left_is_missed() {
     let script = r#"
         mkdir -p srv/data; touch srv/motd; mount -t tmpfs none srv/data; mkdir srv/data/lost+found; touch srv/data/db
         gridvault backup srv srv; rm srv/data/db; gridvault backup srv srv --exclude lost+found || echo $?
+        gridvault backup srv srv --exclude 'data/*' --exclude '!data/db' || echo $?
         gridvault backup srv srv --exclude 'data/*'"#;
-    assert_prints(script, "1");
+    assert_prints(script, "1 1");
 }
 
 #[test]
@@ -298,6 +301,7 @@ fn a_mount_and_a_secret_are_missed_after_a_named_base_and_after_removed_nights()
     let script = r#"
         mkdir -p srv/data; echo 1 >srv/motd; mount -t tmpfs none srv/data; touch srv/data/db; gridvault secret create secret
         gridvault backup srv/old srv; umount srv/data; gridvault backup srv/new srv --base srv/old || echo $?
+        unshare --uts sh -c 'echo clone >/proc/sys/kernel/hostname; gridvault backup srv/clone srv --base srv/old'
         gridvault --secret secret put db/old srv/motd; gridvault put db/new srv/motd --base db/old || echo $?
         for day in 1 2 3 4; do gridvault --secret secret put db/2027-01-0$day srv/motd; done
         gridvault rm db/2027-01-04; gridvault rm db/2027-01-03; gridvault put db/2027-01-05 srv/motd || echo $?"#;

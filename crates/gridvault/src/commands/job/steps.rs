@@ -21,7 +21,7 @@ use crate::{
     commands::{
         console::note,
         producer::{end_with_this_thread, in_a_new_session},
-        signals::ignores_hangup,
+        signals::unless_ignored,
     },
     exit::Passed,
     units::Span,
@@ -124,7 +124,7 @@ pub struct Stop {
 impl Stop {
     pub fn new(after: Option<Span>) -> io::Result<Self> {
         let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::quit()].into_iter();
-        let signals = kinds.chain((!ignores_hangup()).then(SignalKind::hangup)).map(unix::signal);
+        let signals = kinds.map(unix::signal).chain(unless_ignored(SignalKind::hangup()).transpose());
         let deadline = after.and_then(|after| Instant::now().checked_add(after.duration()));
         Ok(Self { signals: signals.collect::<io::Result<_>>()?, deadline })
     }
