@@ -501,6 +501,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2655 [What a client cannot know of its source](2655-what-a-client-cannot-know-of-its-source.md)
 - 2656 [Three inputs were misread](2656-three-inputs-were-misread.md)
 - 2657 [A restore let strangers in](2657-a-restore-let-strangers-in.md)
+- 2658 [A client went by `--require-secret` after it was lifted](2658-a-lifted-rule-was-still-obeyed.md)
 - 2211 [Rescues from rotten stripes filled the grid](2211-rescues-from-rotten-stripes-filled-the-grid.md)
 
 ## Bugs: restores and lookups

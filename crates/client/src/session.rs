@@ -337,7 +337,8 @@ impl Session {
 
     /// A client that makes many small backups asks only now and then, unless some supernode was down.
     pub async fn faults(&self) -> Result<Faults> {
-        if self.client.gateways.faults(Duration::from_secs(1)).is_none_or(|faults| !faults.down.is_empty()) {
+        let is_a_hindrance = |it: Faults| !it.down.is_empty() || it.requires_secret && self.client.secret().is_none();
+        if self.client.gateways.faults(Duration::from_secs(1)).is_none_or(is_a_hindrance) {
             self.grid_info().await?;
         }
         Ok(self.client.gateways.faults(Duration::MAX).unwrap_or_default())

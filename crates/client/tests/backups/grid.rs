@@ -44,6 +44,7 @@ pub struct State {
     pub commands: Vec<AdminCommand>,
     pub asked: Vec<Address>,
     pub is_grouped: bool,
+    pub requires_secret: bool,
     /// Announcements are answered as stalled for the homes before this one.
     pub stalled_below: Home,
     /// No write gets a turn.
@@ -249,7 +250,7 @@ impl BlockApi for Door {
         self.serve("hello", |state| {
             let placement = if state.is_grouped { Placement::Grouped } else { Placement::Exact };
             Ok(GridInfo {
-                requires_secret: false,
+                requires_secret: state.requires_secret,
                 domain: Domain::SHARED,
                 grid: 7,
                 other_salts: Vec::new(),

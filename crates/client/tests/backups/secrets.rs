@@ -225,3 +225,13 @@ async fn any_later_backup_of_a_key_heals_the_lists_of_its_earlier_versions() {
     let state = grid.state();
     assert!(state.under([root.address]).iter().all(|block| state.blocks.contains_key(block)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn plain_data_is_taken_as_soon_as_no_secret_is_required() {
+    let grid = Grid::default();
+    let client = grid.client();
+    for requires_secret in [true, false] {
+        grid.state().requires_secret = requires_secret;
+        assert_eq!(crate::put(&client, b"plain").await.is_err(), requires_secret);
+    }
+}
