@@ -179,6 +179,7 @@ impl Active {
         // Nodes of an earlier release give no answer, and their coordinators could not read this one's first map.
         let is_alone = shared.watch.lock().reports.is_empty() && shared.coordinator.registrations.is_empty();
         if is_alone && self.commands.is_empty() && self.stored.map.lineage.author != shared.author {
+            shared.coordinator.tenure.blind.store(true, Ordering::Relaxed);
             return Ok(());
         }
 

@@ -33,6 +33,19 @@ fn a_coordinator_that_no_node_can_call_leaves_the_lease_to_another() {
 }
 
 #[test]
+fn so_does_one_that_has_reached_no_node_since_it_got_the_lease() {
+    let grid = grid_with(3, |_| {});
+    let coordinators = grid.coordinators();
+    grid.strike(&coordinators, ProcessFault::Kill);
+    grid.cut(&coordinators[..1], &grid.nodes());
+    grid.revive(&coordinators[..1]);
+    grid.wait(A_WHILE);
+    grid.revive(&coordinators);
+    grid.wait(A_WHILE);
+    assert!(grid.status().coordinator.is_some());
+}
+
+#[test]
 fn the_status_names_no_coordinator_that_no_node_can_call() {
     let grid = grid_with(1, |_| {});
     grid.bar_calls_to(&grid.coordinators());
