@@ -9,7 +9,8 @@ use crate::{Crowding, DEFAULT_DOMAIN, Grant, rfc3339};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub health: Health,
-    /// The gateway hears at most half of the nodes, and no coordinator. All else is only how the grid looks from there.
+    /// The gateway hears at most half of the nodes, and either no coordinator, or so few that the others could serve
+    /// every read. All else is only how the grid looks from there.
     #[serde(default)]
     pub cannot_tell: bool,
     /// No repair, split, move or compaction was due when the leaders last looked.

@@ -18,7 +18,7 @@ export function showVerdict({ value: night, reason }, status) {
   const counts = night?.counts ?? {};
   const wrong = ['overdue', 'failed', 'flagged'].filter(group => counts[group]);
   const trouble = wrong.map(group => `${number(counts[group])} ${group}`).join(', ');
-  const [tone, words] = status.health === 'unavailable' ? ['bad', 'Some backups cannot be read']
+  const [tone, words] = status.health === 'unavailable' ? ['bad', `Some backups cannot be read${status.cannot_tell ? ' from here' : ''}`]
     : isFull(status) ? ['bad', 'The grid is full, and refuses backups'] : reason ? ['warn', 'Last night is not known']
       : trouble ? [GROUPS[wrong[0]], trouble]
         : night.expected ? ['good', 'No backup is overdue'] : ['idle', 'No backups are expected yet'];

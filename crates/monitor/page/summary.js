@@ -76,6 +76,7 @@ export function advice(status) {
 export function headline(status) {
   const onlyUngoverned = status.ungoverned && status.health === 'healthy';
   const isUnchecked = status.health === 'degraded' && (status.unreported_supernodes || status.doubtful_blocks);
+  if (status.cannot_tell) return ['bad', 'Unknown', 'Most nodes are down, or this machine is cut off from them.'];
   if (status.health !== 'unavailable' && isFull(status)) return FULL;
   return onlyUngoverned ? UNGOVERNED : isUnchecked ? UNCHECKED : HEADLINES[status.health];
 }

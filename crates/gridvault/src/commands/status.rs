@@ -65,7 +65,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     }
     if status.cannot_tell {
         let (up, all) = (status.nodes_up(), status.nodes.len());
-        let why = format!("the gateway hears only {up} of {all} nodes and no coordinator, and may itself be cut off");
+        let why = format!("the gateway hears only {up} of {all} nodes, and may itself be cut off");
         return Err(Error::Unavailable(why).into());
     }
     if args.wait.is_some() && !is_at_rest(&status) {
@@ -321,7 +321,7 @@ fn advice(status: &Status) -> Option<&'static str> {
     let is_missed = |node: &NodeStatus| !node.up && !node.drained;
     let has_failed_disks = status.nodes.iter().any(|node| node.failed_disks > 0);
     Some(if status.cannot_tell {
-        "Ask a gateway on another machine. If the nodes are really down, bring them back, and a coordinator too."
+        "Ask a gateway on another machine. If the nodes are really down, bring them back, and any coordinator too."
     } else if status.nodes.iter().filter(|node| !node.drained).count() < SLOTS {
         "Writes need 12 nodes, and fewer are left. Add nodes, or start those that were given up."
     } else if has_failed_disks && (status.lost_blocks > 0 || status.health == Health::Unavailable) {

@@ -117,7 +117,7 @@ impl StatusPoll<'_> {
         }
         if last.may_be_cut_off() {
             // The witnesses may be on the same side of a partition.
-            last.cannot_tell = !has_heard_coordinator;
+            last.cannot_tell |= !has_heard_coordinator;
         } else if last.health == Health::Unavailable && !is_witnessed {
             let why = "this node misses some nodes, and cannot tell whether they are down or its own link is bad";
             return Err(Error::Unavailable(why.into()));

@@ -20,7 +20,7 @@ use self::{
     safety::{doubtful_blocks, health, lost_blocks, margin},
 };
 use crate::{
-    SLOTS,
+    QUORUM, SLOTS,
     clock::ClockReading,
     map::{Holder, Map, Membership, NodeId, Supernode},
     placement::{HealthView, plan, stopped_supernode},
@@ -115,6 +115,14 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
     if map.collection.misses_blocks {
         status.health = Health::Unavailable;
     }
+    // The nodes that are missed may be on the other side of a partition, where restores go on without a coordinator.
+    let missed = |one: &Supernode| {
+        one.slots
+            .iter()
+            .filter(|slot| !health_view.is_gone(map, slot.owner) && !health_view.is_up(slot.owner.node))
+            .count()
+    };
+    status.cannot_tell = status.may_be_cut_off() && all().all(|one| missed(one) >= QUORUM);
     status
 }
 

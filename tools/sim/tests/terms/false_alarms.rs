@@ -1,5 +1,7 @@
 //! A gateway does not take its own trouble in reaching nodes for their loss.
 
+use std::time::Duration;
+
 use gridvault_api::Health;
 use gridvault_sim::Leg;
 use gridvault_wire::control::ProbeNodes;
@@ -25,4 +27,16 @@ fn a_gateway_that_hears_at_most_half_of_the_nodes_cannot_tell_unless_a_coordinat
     grid.settle();
     grid.isolate(&peers[6..]);
     assert!(!cannot_tell() && !grid.status().cannot_tell);
+}
+
+#[test]
+fn three_nodes_that_are_cut_off_with_the_coordinator_do_not_call_the_grid_unavailable() {
+    let (grid, peers) = grid_with_a_backup(1, 12);
+    let ledger = grid.data(3000);
+    grid.back_up("ledger", &ledger);
+    grid.settle();
+    grid.cut(&[&peers[9..], &grid.coordinators()[..]].concat(), &peers[..9]);
+    grid.wait(Duration::from_secs(10));
+    assert!(grid.call(&peers[11], async |gateway| gateway.view().await).unwrap().cannot_tell);
+    assert_eq!((grid.status().health, grid.restore("ledger")), (Health::Degraded, Ok(ledger)));
 }
