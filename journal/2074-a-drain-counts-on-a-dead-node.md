@@ -5,7 +5,11 @@ could neither end nor be undone.
 
 **Cause.** It counted members, up or not.
 
-**Open.** Demanding twelve other nodes that are up cured it, and was undone. It also refused a drain that only has to
-wait for a node's restart, which `a_drain_that_runs_out_of_room_says_so` relies on. A cure must tell those apart,
-perhaps by whether the absent node's data has been rebuilt. `tools/known-issues/operator/drain-counts-on-a-dead-node.sh`
-shows it.
+**A first cure** had the coordinator demand twelve other nodes that are up. `a_drain_that_runs_out_of_room_says_so`
+relies on its taking a drain that only has to wait for a restart. To count a node as dead after `rebuild_after` would
+miss one that has just died, and every one after a change of coordinator.
+
+**Fix.** `node drain` looks at the status first. It refuses unless twelve other nodes are up with a working disk, and names
+those to bring back. If a node dies during a drain, the status gives `nodes` as the obstacle, as before.
+
+**Test.** `a_drain_that_needs_a_node_which_is_down_is_refused_until_that_is_back`.

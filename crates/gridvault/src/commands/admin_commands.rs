@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use futures::TryStreamExt;
 use gridvault_api::{AdminCommand, AdminReply, Deletion, ForgetCost, Health, NodeStatus, Planned, Root, Status};
 use gridvault_client::Client;
+use gridvault_protocol::SLOTS;
 
 use super::console::{self, count, note, print, size};
 use crate::units::parse_size;
@@ -183,6 +184,7 @@ impl NodeAdmin {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         match self {
             Self::Drain { name, no_wait } => {
+                refuse_a_drain_that_needs_absent_nodes(&client.status().await?, &name)?;
                 let admin_reply = execute_by_name(client, AdminCommand::Drain { node: name.clone() }).await?;
                 if no_wait {
                     note(format_args!("Draining {name}; `gridvault status` shows when it is drained"));
@@ -220,6 +222,20 @@ impl NodeAdmin {
         }
         Ok(())
     }
+}
+
+/// The coordinator counts the members, up or not. Only the operator knows whether one will return, and no drain can be
+/// taken back.
+fn refuse_a_drain_that_needs_absent_nodes(status: &Status, name: &str) -> anyhow::Result<()> {
+    let staying = || status.nodes.iter().filter(|node| !node.draining);
+    let (working, absent): (Vec<_>, Vec<_>) =
+        staying().filter(|node| node.name != name).partition(|node| node.up && node.failed_disks < node.disks);
+    ensure!(
+        staying().all(|node| node.name != name) || working.len() >= SLOTS || working.len() + absent.len() < SLOTS,
+        "without {name}, fewer than {SLOTS} nodes would be up with a working disk; first bring back {}, or add nodes",
+        Vec::from_iter(absent.iter().map(|node| node.name.as_str())).join(", ")
+    );
+    Ok(())
 }
 
 async fn forget(client: &Client, name: String, accept_data_loss: bool) -> anyhow::Result<()> {

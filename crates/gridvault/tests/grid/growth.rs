@@ -145,6 +145,18 @@ fn a_node_that_was_given_up_is_not_called_drained_while_its_data_is_missed() {
 }
 
 #[test]
+fn a_drain_that_needs_a_node_which_is_down_is_refused_until_that_is_back() {
+    let grid = Grid::up("--nodes 13");
+    let dead = &grid.names("node")[..1];
+    grid.kill(dead);
+    assert!(grid.run("node drain node-02 --no-wait").exits(1).stderr.contains("bring back node-01"));
+    assert!(grid.status().nodes.iter().all(|node| !node.draining));
+    grid.start(dead);
+    grid.settle();
+    grid.run("node drain node-02").succeeds();
+}
+
+#[test]
 fn a_rolling_restart_does_not_begin_without_a_coordinator() {
     let grid = Grid::up("");
     grid.kill(&grid.names("coordinator"));
