@@ -117,6 +117,8 @@ pub struct Node {
     /// For the folder of each other disk, why that is not mounted.
     absent_disks: Mutex<BTreeMap<String, String>>,
     disk_mounted: Notify,
+    /// The grids of the disks that were refused as foreign.
+    refused_grids: Mutex<Vec<gridvault_protocol::map::GridId>>,
     counters: Arc<Counters>,
     spill_memory: Arc<Memory>,
 
@@ -165,6 +167,7 @@ impl Node {
             budget: Arc::new(Budget::new(map.subscribe())),
             peers: RwLock::default(),
             absent_disks: Mutex::default(),
+            refused_grids: Mutex::default(),
             disk_mounted: Notify::new(),
             counters: Arc::default(),
             spill_memory: Arc::default(),

@@ -2,7 +2,10 @@
 
 use std::{
     convert::Infallible,
+    env,
+    os::unix::process::CommandExt,
     path::PathBuf,
+    process::Command,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -144,7 +147,15 @@ async fn serve(options: Options, security: Security) -> anyhow::Result<()> {
     tokio::select! {
         outcome = gridvault_grpc::serve(clients, node.gate(security.token_key()), security.gateway_acceptor()?) => Ok(outcome?),
         () = network.serve(peers, info.peer_endpoint, node.clone()) => Ok(()),
+        () = node.until_misled() => start_again(),
     }
+}
+
+/// The process keeps its id, so this works with any supervisor, and with none.
+fn start_again() -> anyhow::Result<()> {
+    tracing::warn!("the disk that was refused as another grid's is this node's own, so the node starts again");
+    let error = Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec();
+    Err(error).context("cannot start the node again")
 }
 
 /// A caller would take a second or more to give up on a port that is open and silent.

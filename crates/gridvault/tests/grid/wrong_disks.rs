@@ -149,6 +149,36 @@ fn a_spare_from_another_grid_is_refused_and_the_nodes_own_disk_is_not() {
 }
 
 #[test]
+fn a_spare_from_another_grid_keeps_no_node_down_if_its_own_drive_or_the_coordinator_is_late() {
+    let (grid, other) = (Grid::up("--nodes 13 --disks-per-node 2"), Grid::up("--nodes 12"));
+    other.local("down").succeeds();
+    let (node, coordinators) = (&grid.names("node")[..1], grid.names("coordinator"));
+    let [own, spare, aside] = ["disk-1", "disk-2", "aside"].map(|disk| grid.folder_of(&node[0]).join(disk));
+    grid.kill(node);
+    copy_folder(&other.folder_of(&node[0]).join("disk-1"), &spare);
+    for is_drive_late in [true, false] {
+        grid.kill(&coordinators);
+        if is_drive_late {
+            fs::rename(&own, &aside).unwrap();
+        }
+        let log = fs::File::create(grid.path("log")).unwrap();
+        let mut process = grid.command("node run grid/config/node-01.toml").logging_to(log).spawn();
+        let await_line = |part| wait_until(part, || fs::read_to_string(grid.path("log")).unwrap().contains(part));
+        if is_drive_late {
+            await_line("the node is listening");
+            fs::rename(&aside, &own).unwrap();
+        }
+        await_line("another grid");
+        grid.start(&coordinators);
+        wait_until("the node is up without the spare", || {
+            let shown = grid.status().nodes.into_iter().find(|it| it.name == node[0]).unwrap();
+            shown.up && shown.failed_folders.iter().map(|it| &*it.folder).eq(spare.to_str())
+        });
+        process.kill().and_then(|()| process.wait()).unwrap();
+    }
+}
+
+#[test]
 fn a_node_that_is_kept_out_for_its_name_says_so_and_is_not_ready() {
     let grid = Grid::up("--nodes 13");
     let twin = grid.processes().into_iter().find(|it| it.name == "node-13").unwrap();

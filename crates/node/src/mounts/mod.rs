@@ -2,6 +2,7 @@
 
 mod alias;
 mod giving_up;
+mod own_grid;
 mod review;
 mod start;
 
@@ -151,7 +152,7 @@ impl Node {
 
     /// Fails with `WouldBlock` for a disk that cannot read its identity, and may not be given a new one yet.
     async fn mount(&self, recovered: io::Result<Recovered>) -> io::Result<Arc<Peer>> {
-        let peer = Peer::mount(self, recovered?).await?;
+        let peer = Peer::mount(self, self.unless_foreign(recovered?, self.map().map(|map| map.grid))?).await?;
         if peer.store.volume.life().unreadable() != Some(FileName::Identity) {
             return Ok(peer);
         }

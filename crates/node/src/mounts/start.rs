@@ -11,19 +11,17 @@ use futures::{
     future::{BoxFuture, MaybeDone, join_all, maybe_done},
 };
 use gridvault_platform::Drive;
-use gridvault_protocol::map::GridId;
-use gridvault_wire::control::SavedMap;
 
 use crate::{Node, peer::Recovered};
 
-/// Once some disk has been read, the node waits at least this long for the others. It takes a slower one in later.
+/// Once some drive has been tried, the node waits at least this long for the others. It takes a slower one in later.
 const PATIENCE: Duration = Duration::from_secs(20);
 
 type Recovery = MaybeDone<BoxFuture<'static, io::Result<Recovered>>>;
 
 impl Node {
     /// Tries each drive once, and leaves a task to look after it. Fails if the node is running already, if it has two
-    /// copies of one disk, if it cannot tell its grid, or if every folder holds something that cannot be used.
+    /// copies of one disk, or if every folder holds something that cannot be used.
     pub(crate) async fn mount_all(self: &Arc<Self>, drives: Vec<Arc<dyn Drive>>) -> io::Result<()> {
         let (mut done, mut late) = (Vec::new(), Vec::new());
         for (recovery, drive) in self.recover_all(&drives).await.into_iter().zip(drives) {
@@ -33,9 +31,9 @@ impl Node {
                 MaybeDone::Gone => {}
             }
         }
-        let grid = self.choose_grid(done.iter().filter_map(|(it, _)| it.as_ref().ok()?.grid()).collect()).await?;
+        let grid = self.choose_grid(done.iter().filter_map(|(it, _)| it.as_ref().ok()?.grid()).collect()).await;
         let mount = async |(recovered, drive): (io::Result<Recovered>, Arc<dyn Drive>)| {
-            (self.mount(recovered.and_then(|it| it.unless_foreign_to(grid))).await, drive)
+            (self.mount(recovered.and_then(|it| self.unless_foreign(it, grid))).await, drive)
         };
         let mut outcomes = Vec::new();
         for (mounted, drive) in join_all(done.into_iter().map(mount)).await {
@@ -43,7 +41,7 @@ impl Node {
         }
         let errors = || outcomes.iter().filter_map(|(outcome, drive)| Some((outcome.as_ref().err()?, drive)));
         let is_awaited = errors().any(|(error, _)| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::WouldBlock));
-        let is_hopeless = !self.has_a_disk() && !is_awaited;
+        let is_hopeless = !self.has_a_disk() && !is_awaited && late.is_empty();
         let is_fatal = |kind| is_hopeless || matches!(kind, ErrorKind::ResourceBusy | ErrorKind::AlreadyExists);
         if let Some((error, drive)) = errors().find(|(error, _)| is_fatal(error.kind())) {
             return Err(io::Error::new(error.kind(), format!("cannot use the disk at {}: {error}", drive.label())));
@@ -76,22 +74,14 @@ impl Node {
             if has_one {
                 break;
             }
-            has_one = recoveries.iter().any(|it| matches!(it, MaybeDone::Done(Ok(disk)) if disk.grid().is_some()));
+            let grids = Vec::from_iter(recoveries.iter().filter_map(|it| match it {
+                MaybeDone::Done(Ok(disk)) => disk.grid(),
+                _ => None,
+            }));
+            has_one = recoveries.iter().any(|it| matches!(it, MaybeDone::Done(_)));
+            // Otherwise a node whose own disk is slow to read would take a spare's grid at every start.
+            has_one &= grids.is_empty() || self.coordinators_grid().await.is_none_or(|grid| grids.contains(&grid));
         }
         recoveries
-    }
-
-    /// A spare may have been in another grid, and the disks do not tell which of them is the spare.
-    async fn choose_grid(&self, grids: Vec<GridId>) -> io::Result<Option<GridId>> {
-        if grids.iter().all(|grid| *grid == grids[0]) {
-            return Ok(grids.first().copied());
-        }
-        match self.coordinators.ask_active(&SavedMap { asker: self.map.acceptor() }, PATIENCE).await {
-            Ok(Some(map)) => Ok(Some(map.grid)),
-            _ => Err(io::Error::other(
-                "its disks belong to several grids, and no coordinator says which is its own; start one, or take out \
-                 the drive that has been in another grid",
-            )),
-        }
     }
 }

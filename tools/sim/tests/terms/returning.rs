@@ -302,3 +302,15 @@ fn a_drive_that_hangs_as_its_node_starts_is_named_and_taken_in_later() {
     assert!(grid.settle().nodes.iter().all(|node| node.up && node.failed_folders.is_empty()));
     assert_eq!(grid.restore("monday"), Ok(ledger));
 }
+
+#[test]
+fn a_drive_that_hangs_keeps_no_node_down_whose_other_disks_are_new() {
+    let grid = SimGrid::new(1, Shape { nodes: 14, most_disks: 3, ..Shape::default() });
+    let node = [grid.map().nodes.values().find(|member| member.disks.len() > 1).unwrap().info.name.clone()];
+    grid.wipe(&node);
+    grid.fault_last_disks(&node, Some(DiskFault::Stalled));
+    grid.revive(&node);
+    grid.wait(Duration::from_secs(120));
+    let shown = grid.status().nodes.into_iter().find(|it| it.name == node[0]).unwrap();
+    assert!(shown.up && shown.failed_folders.len() == 1, "{shown:?}");
+}
