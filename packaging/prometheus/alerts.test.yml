@@ -23,6 +23,31 @@ tests:
             exp_annotations:
               summary: Backups cannot be stored. The grid is full, or too few nodes are up.
 
+  - name: an old loss hides neither a new one, nor an outage, nor a repair that does not end
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_grid_health{job="g",state="unavailable"}', values: 0x60 1x400 }
+      - { series: 'gridvault_grid_lost_blocks{job="g"}', values: 0x60 5x99 7x300 }
+      - { series: 'gridvault_grid_supernodes{job="g",state="unavailable"}', values: 0x60 1x199 2x200 }
+      - { series: 'gridvault_grid_supernodes{job="g",state="degraded"}', values: 0x300 3x160 }
+    alert_rule_test:
+      - { eval_time: 70m, alertname: GridvaultMoreDataUnavailable, exp_alerts: [] }
+      - { eval_time: 150m, alertname: GridvaultMoreDataUnavailable, exp_alerts: [] }
+      - eval_time: 165m
+        alertname: GridvaultMoreDataUnavailable
+        exp_alerts: &more
+          - exp_labels: { job: g, severity: critical }
+            exp_annotations:
+              summary: More data is out of reach than half an hour ago.
+      - { eval_time: 250m, alertname: GridvaultMoreDataUnavailable, exp_alerts: [] }
+      - { eval_time: 265m, alertname: GridvaultMoreDataUnavailable, exp_alerts: *more }
+      - eval_time: 365m
+        alertname: GridvaultDegraded
+        exp_alerts:
+          - exp_labels: { job: g, severity: warning }
+            exp_annotations:
+              summary: Some blocks have lacked fragments for an hour.
+
   - name: only the margin in nodes counts, since a grid in one rack never has one in racks
     interval: 1m
     input_series:

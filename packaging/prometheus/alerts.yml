@@ -12,6 +12,20 @@ groups:
         annotations:
           summary: Some backups cannot be read. Bring back the nodes that are down.
 
+      - alert: GridvaultMoreDataUnavailable
+        # A loss can keep the alert above firing for weeks, as when a broken version is locked.
+        expr: >-
+          (
+            max by (job) (gridvault_grid_lost_blocks)
+              > max by (job) (max_over_time(gridvault_grid_lost_blocks[30m] offset 30m))
+            or max by (job) (gridvault_grid_supernodes{state="unavailable"})
+              > max by (job) (max_over_time(gridvault_grid_supernodes{state="unavailable"}[30m] offset 30m))
+          ) and on (job) gridvault_grid_health{state="unavailable"} offset 30m == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: More data is out of reach than half an hour ago.
+
       - alert: GridvaultMarginLow
         expr: min by (job) (gridvault_grid_margin{of="nodes"}) <= 1
         for: 2m
@@ -20,7 +34,9 @@ groups:
           summary: The grid can survive the loss of only {{ $value }} more nodes.
 
       - alert: GridvaultDegraded
-        expr: max by (job) (gridvault_grid_health{state="degraded"}) == 1
+        expr: >-
+          max by (job) (gridvault_grid_health{state="degraded"}) == 1
+          or max by (job) (gridvault_grid_supernodes{state="degraded"}) > 0
         for: 1h
         labels: { severity: warning }
         annotations:
