@@ -150,7 +150,7 @@ impl Nemesis<'_> {
         self.wait_until_healthy()
     }
 
-    fn announce(&self, what: &str) -> Time {
+    pub fn announce(&self, what: &str) -> Time {
         eprintln!("{:6.1} s  {what}", seconds(now() - self.start));
         now()
     }

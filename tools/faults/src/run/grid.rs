@@ -86,6 +86,8 @@ pub struct Grid {
     pub folder: PathBuf,
     /// How many nodes it was formed with.
     pub first_nodes: usize,
+    /// For the coordinators that are started from now on.
+    pub further_settings: &'static str,
     program: PathBuf,
     authority: Authority,
     /// The first administrator's, once the grid has been formed.
@@ -98,7 +100,16 @@ impl Grid {
         let home = folder.join("authority");
         let authority = if Authority::exists(&home) { Authority::open(&home) } else { Authority::create(&home) }?;
         let (folder, program) = (folder.into(), program.into());
-        let mut grid = Self { processes: Vec::new(), abilities, folder, first_nodes, program, authority, token: None };
+        let mut grid = Self {
+            processes: Vec::new(),
+            abilities,
+            folder,
+            first_nodes,
+            further_settings: "",
+            program,
+            authority,
+            token: None,
+        };
         for (role, count) in [(Role::Etcd, 3), (Role::Coordinator, 3), (Role::Node, first_nodes), (Role::Endpoint, 2)] {
             for _ in 0..count {
                 grid.add(role)?;
@@ -245,8 +256,9 @@ impl Grid {
             ),
             Role::Coordinator => format!(
                 "coordinator run --credentials {own} \
-                 --name {name} --listen {address}:7410 --form-at {} {SETTINGS} {}",
+                 --name {name} --listen {address}:7410 --form-at {} {SETTINGS} {} {}",
                 self.first_nodes,
+                self.further_settings,
                 each(Role::Etcd, |etcd| format!("--etcd {}:2379", etcd.address)).join(" ")
             ),
             Role::Endpoint => {

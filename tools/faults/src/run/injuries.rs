@@ -51,6 +51,8 @@ pub enum Kind {
     Coordinator,
     /// The active coordinator cannot be called, or its link to the nodes loses full-size packets
     Unheeded,
+    /// A node dies, and the coordinators' clocks are briefly ahead. Then etcd keeps stalling, and they keep restarting
+    Stutter,
     /// Kill all coordinators
     Headless,
     /// Kill or freeze two of the three etcd members
@@ -83,7 +85,10 @@ impl Kind {
 
     /// It has a course of its own, and is no part of a bout.
     pub fn comes_alone(self) -> bool {
-        matches!(self, Self::Eleven | Self::OldRegistry | Self::LostRegistry | Self::GiveUp | Self::Swap)
+        matches!(
+            self,
+            Self::Eleven | Self::OldRegistry | Self::LostRegistry | Self::GiveUp | Self::Swap | Self::Stutter
+        )
     }
 
     /// Without a coordinator nobody takes the place of a node that fails.
@@ -103,7 +108,7 @@ impl Kind {
                 Some("root and nftables")
             }
             Full if !abilities.mounts => Some("root"),
-            Clock | Skew if abilities.faketime.is_none() => Some("root and libfaketime"),
+            Clock | Skew | Stutter if abilities.faketime.is_none() => Some("root and libfaketime"),
             _ => None,
         }
     }
@@ -125,7 +130,7 @@ impl Injury {
             }
             Freeze => self.signal(grid, Signal::SIGSTOP)?,
             Kill | Restart | Empty | Decay | Coordinator | Headless | Quorum | Eleven | Blackout => self.kill(grid)?,
-            OldRegistry | LostRegistry | GiveUp | Swap => self.kill(grid)?,
+            OldRegistry | LostRegistry | GiveUp | Swap | Stutter => self.kill(grid)?,
             Old | Rot | Full | Delay | Clock | Skew | Add | Drain => {}
         }
         for &victim in &self.victims {

@@ -7,6 +7,7 @@ mod injuries;
 mod nemesis;
 mod network;
 mod sandbox;
+mod stutter;
 
 use std::{
     env,

@@ -59,6 +59,7 @@ impl Nemesis<'_> {
                         Kind::Eleven => self.leave_eleven()?,
                         Kind::GiveUp => self.give_up()?,
                         Kind::Swap => self.swap()?,
+                        Kind::Stutter => self.stutter()?,
                         _ => self.spoil_registry(kind)?,
                     };
             }
