@@ -596,6 +596,13 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2119 [A second missing mount displaced the backups that had it](2119-a-second-missing-mount-displaced-the-backups.md)
 - 2120 [A child of a split never took over its side files](2120-a-child-never-took-over-its-side-files.md)
 - 2167 [A sync back brought a third grid's backups along](2167-a-sync-back-brought-a-third-grids-backups-along.md)
+- 2450 [One tenant's copies displaced another's](2450-one-tenants-copies-displaced-anothers.md)
+- 2451 [A follower emptied a key after a failover](2451-a-follower-emptied-a-key-after-a-failover.md)
+- 2452 [Wrong clocks changed the order of copies](2452-wrong-clocks-changed-the-order-of-copies.md)
+- 2453 [A copy landed in a removed domain](2453-a-copy-landed-in-a-removed-domain.md)
+- 2454 [A rolled-back site named no lost version](2454-a-rolled-back-site-named-no-lost-version.md)
+- 2455 [A full mirror frees no room by itself](2455-a-full-mirror-frees-no-room-by-itself.md)
+- 2456 [A mirror knew only good and bad copies](2456-a-mirror-knew-only-good-and-bad-copies.md)
 
 ## Bugs: directories
 

@@ -47,8 +47,8 @@ pub use facts::{Completeness, Doubt, Facts, GridTime, Kind, Origin, Seal, Signed
 pub use jobs::{Backup, Expectation, Flag, Group, Job, JobReport, JobState, LastNight, Run};
 pub use root::{
     Amendment, BUCKET_KEYS, Behind, Condition, Deletion, Key, LAST_TIME_MS, ListRequest, Listing, Lock, MAX_KEY_BYTES,
-    MAX_LISTED, MAX_LISTING_BYTES, MAX_METADATA_BYTES, RESERVED_KEYS, RequestId, Retention, Root, RootRequest,
-    RootTicket, Shelf, Until, Version, is_under, rfc3339,
+    MAX_LISTED, MAX_LISTING_BYTES, MAX_METADATA_BYTES, Neighbours, RESERVED_KEYS, RequestId, Retention, Root,
+    RootRequest, RootTicket, Shelf, Until, Version, is_under, rfc3339,
 };
 pub use status::{
     ClockStatus, CollectionStatus, FailedFolder, Health, Margin, NodeStatus, Obstacle, Planned, RegistryFault, Status,

@@ -461,6 +461,16 @@ pub struct Retention {
     pub salt: Option<Salt>,
     /// Only a copy may come with one.
     pub annotation: Bytes,
+    /// It counts only for a copy.
+    pub neighbours: Neighbours,
+}
+
+/// The versions of this grid between which a copy stands in its source. They place it, whatever the dates say.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Neighbours {
+    /// Each is 0 if there is none.
+    pub older: Version,
+    pub newer: Version,
 }
 
 impl Retention {
@@ -473,6 +483,7 @@ impl Retention {
             began: None,
             salt: None,
             annotation: Bytes::new(),
+            neighbours: Neighbours::default(),
         }
     }
 

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use gridvault_api::{
-    Behind, Completeness, Day, Digest, Displacement, Doubt, Error, Facts, GridTime, Key, Kind, Origin, Result,
-    Retention, Root, Seal, Serial, SignedTime, Version, VersionId, VersionName, WriteOrder, marks,
+    Behind, Completeness, Day, Digest, Displacement, Doubt, Error, Facts, GridTime, Key, Kind, Neighbours, Origin,
+    Result, Retention, Root, Seal, Serial, SignedTime, Version, VersionId, VersionName, WriteOrder, marks,
 };
 use gridvault_block::{Domain, Epoch};
 
@@ -84,6 +84,8 @@ impl Wire for Retention {
             began: self.began.encode(),
             salt: self.salt.encode(),
             annotation: self.annotation,
+            older_neighbour: self.neighbours.older.0,
+            newer_neighbour: self.neighbours.newer.0,
         }
     }
 
@@ -98,6 +100,10 @@ impl Wire for Retention {
             began: Wire::decode(retention.began)?,
             salt: Wire::decode(retention.salt)?,
             annotation: Bytes::copy_from_slice(&retention.annotation),
+            neighbours: Neighbours {
+                older: Version(retention.older_neighbour),
+                newer: Version(retention.newer_neighbour),
+            },
         })
     }
 }

@@ -313,6 +313,7 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
             began,
             salt: Some(Salt([6; 16])),
             annotation: "tags".into(),
+            neighbours: gridvault_api::Neighbours { older: Version(7), newer: Version(8) },
         };
         for retain in [None, Some(Retention::of(receipt(addresses[2]))), Some(typed)] {
             let annotated = Condition::Annotated { newest: Version(4), version: Version(3), hash: [5; 32] };

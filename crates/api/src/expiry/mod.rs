@@ -65,6 +65,8 @@ pub enum Reason {
     Revoked,
     /// Only directories that may have no files have taken its place.
     Unexamined,
+    /// Only copies of another domain have taken its place.
+    OtherSource,
     Locked,
     /// Without this delete marker, its key would show a version that the marker hides.
     HidesAVersion,
@@ -80,6 +82,7 @@ impl Reason {
             Self::UnknownOrder => "unknown order",
             Self::Probation => "newer ones on probation",
             Self::Unexamined => "newer ones may be empty",
+            Self::OtherSource => "newer ones of another source",
             Self::Locked => "locked",
             Self::Revoked => "newer ones by a revoked token",
             Self::LeftToS3 => "left to S3",
@@ -93,7 +96,7 @@ pub type Verdict = Vec<Vec<Reason>>;
 
 /// A version's flaws, as a set of bits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Grade(u8);
+pub struct Grade(u8);
 
 impl Grade {
     const DISTRUSTED: u8 = 1;
@@ -103,7 +106,7 @@ impl Grade {
     const EMPTY: u8 = 16 | Self::LACKS_A_MOUNT;
     const DELETE_MARKER: u8 = 32 | Self::EMPTY;
 
-    fn of(root: &Root, together: bool) -> Self {
+    pub fn of(root: &Root, together: bool) -> Self {
         let doubt = match root.facts.doubt {
             None => 0,
             Some(Doubt::Other | Doubt::KeptChanging | Doubt::UntrustedPipe) => Self::DISTRUSTED,
@@ -119,7 +122,7 @@ impl Grade {
     }
 
     /// A version takes the place only of those that have each of its flaws.
-    fn may_displace(self, other: Self) -> bool {
+    pub fn may_displace(self, other: Self) -> bool {
         self.0 & other.0 == self.0
     }
 }
@@ -160,17 +163,9 @@ impl Judge {
         let successors = vec![Cell::new(false); series.len()];
         let all = backups(series, &successors, self.together);
         let mut verdict = vec![Vec::new(); series.len()];
-        self.hear(&all, &is_unfit, None, &mut verdict);
-
-        let (mut believed, on_probation): (Vec<_>, Vec<_>) =
-            all.iter().copied().partition(|it| self.trusts_appends || !it.root.is_on_probation(self.now_ms));
-        if !on_probation.is_empty() {
-            let is_for_good = on_probation.iter().all(|it| it.root.facts.is_disowned);
-            let reason = Some(if is_for_good { Reason::Revoked } else { Reason::Probation });
-            // A thief chooses keys, dates and the write order, so the others are sorted and judged by themselves.
-            sort_as_written(&mut believed);
-            self.hear(&believed, &is_unfit, reason, &mut verdict);
-            self.hear(&interleave(&believed, &on_probation), &is_unfit, reason, &mut verdict);
+        let believed = self.hear_with_probation(&all, &is_unfit, None, &mut verdict);
+        for of_one_source in by_source(&all) {
+            self.hear_with_probation(&of_one_source, &is_unfit, Some(Reason::OtherSource), &mut verdict);
         }
         for (root, reasons) in series.iter().zip(&mut verdict) {
             reasons.extend(root.is_locked(self.now_ms).then_some(Reason::Locked));
@@ -181,6 +176,28 @@ impl Judge {
         let is_successor = |it: &Backup| it.is_successor.get() || verdict[it.index] == [Reason::UnknownOrder];
         let successors = all.iter().map(is_successor).collect();
         (verdict, successors)
+    }
+
+    /// Adds to `verdict` what the series keeps, with and without those that are on probation. Returns the others.
+    fn hear_with_probation<'a>(
+        &self,
+        series: &[Backup<'a>],
+        is_unfit: &dyn Fn(&Root) -> bool,
+        reason: Option<Reason>,
+        verdict: &mut Verdict,
+    ) -> Vec<Backup<'a>> {
+        self.hear(series, is_unfit, reason, verdict);
+        let (mut believed, on_probation): (Vec<_>, Vec<_>) =
+            series.iter().copied().partition(|it| self.trusts_appends || !it.root.is_on_probation(self.now_ms));
+        if !on_probation.is_empty() {
+            let is_for_good = on_probation.iter().all(|it| it.root.facts.is_disowned);
+            let reason = Some(if is_for_good { Reason::Revoked } else { Reason::Probation });
+            // A thief chooses keys, dates and the write order, so the others are sorted and judged by themselves.
+            sort_as_written(&mut believed);
+            self.hear(&believed, is_unfit, reason, verdict);
+            self.hear(&interleave(&believed, &on_probation), is_unfit, reason, verdict);
+        }
+        believed
     }
 
     /// Adds to `verdict` what one order of the series keeps: as it is, and if those that may have no files or are unfit
@@ -264,6 +281,14 @@ fn backups<'a>(series: &'a [Root], successors: &'a [Cell<bool>], together: bool)
         Backup { root, index, grade: Grade::of(root, together), displaces, is_believed: true, is_successor }
     };
     series.iter().enumerate().map(backup).collect()
+}
+
+/// If a series has copies of several domains, which their salts tell apart: for each, the series without the others.
+fn by_source<'a>(series: &[Backup<'a>]) -> Vec<Vec<Backup<'a>>> {
+    let source = |backup: &Backup| backup.root.is_copy().then_some(backup.root.salt.0);
+    let sources = BTreeSet::from_iter(series.iter().filter_map(source));
+    let only = |one| series.iter().filter(|it| source(it).is_none_or(|own| own == one)).copied().collect();
+    if sources.len() > 1 { sources.into_iter().map(only).collect() } else { Vec::new() }
 }
 
 fn has_several_keys(series: &[Backup]) -> bool {

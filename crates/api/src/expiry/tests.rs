@@ -265,3 +265,15 @@ fn no_flood_of_appended_versions_expires_what_would_have_stayed() {
         assert!(before.iter().all(|version| after.contains(version)), "seed {seed}: {before:?}, then {after:?}");
     }
 }
+
+#[test]
+fn a_copy_is_displaced_by_no_copy_of_another_domain() {
+    let copy = |(hour, source)| {
+        let origin = crate::Origin { grid: 1, id: Default::default(), version: Version(1), began_ms: 0, time_ms: 0 };
+        let facts = Facts { origin: Some(origin.into()), ..Facts::default() };
+        Root { facts, salt: gridvault_block::Salt([source; 16]), ..root(hour) }
+    };
+    let (judge, copies) = (judge(Policy { last: 1, ..Policy::default() }, 9), [(1, 1), (2, 1), (3, 2), (4, 2)]);
+    assert_eq!(survivors(&judge, copies.map(copy)), [2, 4]);
+    assert_eq!(survivors(&judge, copies.map(copy).into_iter().chain([root(5)])), [5]);
+}

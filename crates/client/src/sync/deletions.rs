@@ -5,12 +5,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{FutureExt, future::try_join};
-use gridvault_api::{self as api, Displacement, GridInfo, Root, Shelf, VersionId};
+use gridvault_api::{self as api, Displacement, GridInfo, Root, Shelf, VersionId, expiry::Grade};
 
 use super::{
     Run, Synced, each,
     listing::{Listed, tombstones},
-    plan::comes_from,
     series::Series,
 };
 use crate::{Change, Error, Result};
@@ -62,7 +61,7 @@ impl Run<'_> {
         if !self.has_copied_all(&listed) {
             return Ok(());
         }
-        let survivors = views.map(|view| (view, survivors(&listed, view, &self.to)));
+        let survivors = views.map(|view| (view, survivors(&listed, view, &self.from)));
         let delete = async |copy: &Root| {
             if !deleted.contains(&copy.id) {
                 // A bucket's former record is no backup, and has no effect.
@@ -95,27 +94,36 @@ impl Run<'_> {
 /// What stays of a series that is not empty at the source.
 #[derive(Default)]
 struct Survivors<'a> {
-    source_has_a_good_one: bool,
-    best_at_target: Option<&'a Root>,
+    at_source: BTreeSet<Grade>,
+    /// The best of each grade.
+    at_target: BTreeMap<Grade, &'a Root>,
 }
 
 impl<'a> Survivors<'a> {
+    /// It is as good as `copy`, unless the source has none that is.
     fn successor_of(&self, copy: &Root) -> Option<&'a Root> {
-        self.best_at_target.filter(|best| best.is_good() || !copy.is_good() || !self.source_has_a_good_one)
+        let is_as_good = |other: &Grade| other.may_displace(grade(copy));
+        let any_will_do = !self.at_source.iter().any(is_as_good);
+        self.at_target.iter().find(|(other, _)| any_will_do || is_as_good(other)).map(|(_, root)| *root)
     }
 }
 
-fn survivors<'a>(listed: &'a Listed, view: View, to: &GridInfo) -> BTreeMap<Series, Survivors<'a>> {
+fn grade(root: &Root) -> Grade {
+    Grade::of(root, true)
+}
+
+fn survivors<'a>(listed: &'a Listed, view: View, from: &GridInfo) -> BTreeMap<Series, Survivors<'a>> {
     let (mut all, mut at_source) = (BTreeMap::<_, Survivors>::new(), BTreeSet::new());
-    // What came from the target and is not there, the target has deleted itself.
-    for root in listed.source.iter().filter(|root| !root.is_marker_of_a_rule() && !comes_from(root, to)) {
-        all.entry(view(root)).or_default().source_has_a_good_one |= root.is_good();
+    for root in listed.source.iter().filter(|root| !root.is_marker_of_a_rule()) {
+        all.entry(view(root)).or_default().at_source.insert(grade(root));
         at_source.insert(root.id);
     }
-    let merit = |root: &&Root| (root.is_good(), at_source.contains(&root.id), root.time_ms, root.order());
-    for root in &listed.target {
-        if let Some(Survivors { best_at_target: best, .. }) = all.get_mut(&view(root)) {
-            *best = best.iter().copied().chain([root]).max_by_key(merit);
+    let merit = |root: &&Root| (at_source.contains(&root.id), root.time_ms, root.order());
+    // The copies of another domain stand for none of this one's.
+    for root in listed.target.iter().filter(|root| !root.is_copy() || from.has_salt(root.salt)) {
+        if let Some(survivors) = all.get_mut(&view(root)) {
+            let best = survivors.at_target.entry(grade(root)).or_insert(root);
+            *best = std::cmp::max_by_key(*best, root, merit);
         }
     }
     all

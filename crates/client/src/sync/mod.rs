@@ -3,13 +3,14 @@
 //! `listing` asks both grids what they have, and `plan` decides what to do about it. `versions` writes the roots, once
 //! `trees` has copied the blocks that the target lacks, and meanwhile `unfinished` keeps those from garbage collection.
 //! `source` reads from a grid that may have lost a supernode, and `mend` finds the versions that the target has lost
-//! blocks of. `series` leaves out what the target's policies would delete, and `deletions` comes last. No state outlives
-//! a run, other than in the two grids.
+//! blocks of. `series` leaves out what the target's policies would delete, `order` places each copy, and `deletions`
+//! comes last. No state outlives a run, other than in the two grids.
 
 mod deletions;
 mod domains;
 mod listing;
 mod mend;
+mod order;
 mod plan;
 mod series;
 mod source;
@@ -118,6 +119,8 @@ pub enum Synced {
     Lacking(Root),
     /// This copy's original has been deleted. It stays, since the target has deleted those that would take its place.
     Last(Root),
+    /// This copy's original has been deleted. It stays, since the target has refused a version, perhaps for lack of room.
+    Waiting(Root),
     /// Nothing could be done for this version. The others are not affected.
     Failed(Root, Error),
     /// Some supernode of the source is down, so its keys are unknown.
@@ -141,6 +144,8 @@ struct Run<'a> {
     resumed: BTreeSet<Key>,
     /// Some version has failed, or was deleted before it could be copied.
     has_left_out: Cell<bool>,
+    /// The target has refused one as it does if its quota is used up.
+    may_be_full: Cell<bool>,
 }
 
 impl Client {
@@ -170,6 +175,7 @@ impl Client {
             settings,
             resumed,
             has_left_out: Cell::default(),
+            may_be_full: Cell::default(),
         };
         tokio::select! {
             biased;
@@ -198,6 +204,9 @@ impl Run<'_> {
         if !orphans.is_empty() && self.has_copied_all(&listed) {
             drop(listed);
             self.follow_deletions(&orphans, &deleted).await?;
+        } else if self.may_be_full.get() {
+            let waiting = orphans.into_iter().filter(|copy| deleted.contains(&copy.id) && !copy.key.is_reserved());
+            waiting.for_each(|copy| (self.report)(Synced::Waiting(copy.clone())));
         }
         Ok(())
     }
@@ -236,6 +245,9 @@ impl Run<'_> {
             Err(error @ (Error::TimedOut(_) | Error::InDoubt(_))) => return Err(error),
             Err(error) => {
                 self.has_left_out.set(true);
+                if let Error::Refused(api::Error::Denied(_)) = error {
+                    self.may_be_full.set(true);
+                }
                 (self.report)(Synced::Failed(root.clone(), error));
             }
         }

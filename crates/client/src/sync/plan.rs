@@ -1,6 +1,6 @@
 //! What a sync has to do, as a pure function of what the two grids have.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridvault_api::{Amendment, BUCKET_KEYS, Facts, GridInfo, Origin, Root, is_under};
 
@@ -53,8 +53,12 @@ pub(super) fn make<'a>(listed: &'a Listed, from: &GridInfo, to: &GridInfo, optio
     plan.missing.retain(|root| !root.is_marker_of_a_rule());
     plan.missing.sort_by_key(|root| (!root.key.is_reserved(), &root.key, root.order()));
     if options.deletions && listed.is_complete {
-        // The target's domain may also hold copies of other domains of the same grid. Their salts tell them apart.
-        plan.orphans.extend(unmatched.into_values().filter(|copy| comes_from(copy, from) && from.has_salt(copy.salt)));
+        // The target's domain may also hold copies of other domains of the same grid. Their salts tell them apart. If
+        // it holds none, any salt will do: a source that was rolled back may have lost one.
+        let domains = to.salts().filter_map(|salt| from.salt_of_grid().domain_with(salt));
+        let is_alone = BTreeSet::from_iter(domains) == BTreeSet::from([from.domain]);
+        let is_ours = |copy: &&Root| comes_from(copy, from) && (is_alone || from.has_salt(copy.salt));
+        plan.orphans.extend(unmatched.into_values().filter(is_ours));
     }
     plan
 }

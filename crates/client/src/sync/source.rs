@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
-use gridvault_api::StoredBlock;
+use gridvault_api::{Key, StoredBlock};
 use gridvault_block::Home;
 use tokio::{
     sync::watch,
@@ -52,9 +52,22 @@ impl Source {
 
     /// Waits for a call that needs every supernode. `None` if it is given up.
     pub async fn unless_down<T>(&self, call: impl Future<Output = Result<T>>) -> Result<Option<T>> {
+        self.unless_given_up(|_| true, call).await
+    }
+
+    /// The same for a call that needs only the supernode of `key`.
+    pub async fn unless_key_is_down<T>(&self, key: &Key, call: impl Future<Output = Result<T>>) -> Result<Option<T>> {
+        self.unless_given_up(|homes| homes.contains(&key.address().home()), call).await
+    }
+
+    async fn unless_given_up<T>(
+        &self,
+        needed: impl Fn(&RangeInclusive<Home>) -> bool,
+        call: impl Future<Output = Result<T>>,
+    ) -> Result<Option<T>> {
         tokio::select! {
             biased;
-            () = self.until_given_up(|_| true) => Ok(None),
+            () = self.until_given_up(needed) => Ok(None),
             outcome = call => if let Err(Error::TimedOut(_)) = outcome { Ok(None) } else { outcome.map(Some) },
         }
     }

@@ -3,7 +3,7 @@
 use std::{future::ready, time::Duration};
 
 use futures::{FutureExt, StreamExt, TryFutureExt, future::try_join, stream};
-use gridvault_api::{self as api, Amendment, Lock, Retention, Root, Until};
+use gridvault_api::{self as api, Amendment, Lock, Neighbours, Retention, Root, Until};
 use gridvault_block::Receipt;
 use tokio::{sync::mpsc, time::sleep};
 
@@ -30,16 +30,18 @@ impl Run<'_> {
         let copying = stream::iter(0..versions.len()).map(copy).buffered(TREES_AT_ONCE);
         let copying = copying.map(move |tree| drop(copied.send(tree))).collect::<()>().map(Ok);
         let committing = async {
-            let mut copies = Vec::new();
+            let (mut copies, mut order) = (Vec::new(), self.order_of(versions).await?);
             while let Some((stored, tree)) = to_commit.recv().await {
                 let _writing = unfinished.writing.lock().await;
-                let outcome = match ready(stored).and_then(|_| patiently(|| self.commit(&tree))).await {
+                let neighbours = order.neighbours_of(tree.root);
+                let outcome = match ready(stored).and_then(|_| patiently(|| self.commit(&tree, neighbours))).await {
                     Err(Error::Broken(_)) if self.has_just_gone(tree.root).await => {
                         self.has_left_out.set(true);
                         Ok(None)
                     }
                     outcome => outcome.inspect(|copy| copies.push(copy.clone())).map(|copy| Some(Synced::Copied(copy))),
                 };
+                copies.last().into_iter().for_each(|copy| order.note_at_target(copy));
                 tree.advance(u64::MAX);
                 self.settle(tree.root, outcome)?;
             }
@@ -53,11 +55,11 @@ impl Run<'_> {
     }
 
     /// The target knows a copy by its id, so a request whose outcome is unknown can simply be followed by another.
-    async fn commit(&self, tree: &Tree<'_>) -> Result<Root> {
+    async fn commit(&self, tree: &Tree<'_>, neighbours: Neighbours) -> Result<Root> {
         let mut failure = Error::EXPIRED;
         for _ in 0..MAX_TRIES {
             let receipt = tree.copy().await?;
-            match self.target.change(&tree.root.key, self.copy_of(tree.root, receipt)).await {
+            match self.target.change(&tree.root.key, self.copy_of(tree.root, receipt, neighbours)).await {
                 Ok(Some(copy)) => return Ok(copy),
                 Ok(None) | Err(Error::Refused(api::Error::Conflict)) => {}
                 Err(Error::InDoubt(why)) if !why.is_retryable() => failure = Error::Refused(why),
@@ -69,12 +71,13 @@ impl Run<'_> {
         Err(failure)
     }
 
-    fn copy_of(&self, root: &Root, receipt: Receipt) -> Change {
+    fn copy_of(&self, root: &Root, receipt: Receipt, neighbours: Neighbours) -> Change {
         let retention = Retention {
             facts: facts_of_copy(root, &self.from),
             metadata: root.metadata.clone(),
             annotation: root.annotation.clone(),
             salt: Some(root.salt),
+            neighbours,
             ..Retention::of(receipt)
         };
         let lock = Lock { version: None, until: Until::At { time_ms: root.locked_until_ms } };

@@ -1,6 +1,9 @@
 //! Which domain of the second grid an administrator's `sync` copies a domain into.
 
-use crate::{harness::Grid, second_site::two_grids};
+use crate::{
+    harness::{Grid, wait_until},
+    second_site::two_grids,
+};
 
 const SYNC: &str = "sync --to second.toml --deletions";
 const SYNC_BACK: &str = "--config second.toml sync --to first.toml";
@@ -112,4 +115,46 @@ fn a_sync_back_brings_no_third_grids_backups_along() {
     first.run("rm ours").succeeds();
     assert!(first.run(SYNC_BACK).exits(77).stderr.contains("--copies-from"));
     assert_eq!(keys(&first, "default"), ["ours"]);
+}
+
+#[test]
+fn a_site_that_is_rolled_back_to_before_it_took_copies_names_what_it_has_lost() {
+    let (first, second) = two_grids();
+    while_down(&second, "cp -a grid/data snapshot");
+    first.run("put db -- echo monday").succeeds();
+    first.run(SYNC).succeeds();
+    second.run("put db -- echo tuesday").succeeds();
+    first.run(SYNC_BACK).succeeds();
+    while_down(&second, "rm -r grid/data; mv snapshot grid/data");
+    assert!(first.run(&format!("{SYNC_BACK} --deletions")).exits(1).stderr.contains("no record of deleting"));
+}
+
+#[test]
+fn a_mirror_over_its_quota_keeps_its_copies_and_names_those_that_would_make_room() {
+    let (first, second) = two_grids();
+    first.run("put monday -- head -c 4M /dev/urandom").succeeds();
+    first.run(SYNC).succeeds();
+    second.run("domain set default --quota 2MiB").succeeds();
+    wait_until("the quota is in force", || {
+        second.shell("head -c 9 /dev/urandom | gridvault put probe || true").succeeds().stderr.contains("not allowed")
+    });
+    first.run("put tuesday -- head -c 1M /dev/urandom").succeeds();
+    first.run("rm monday").succeeds();
+    let said = first.run(SYNC).exits(77).stderr;
+    second.run("get monday").succeeds();
+    first.shell(said.split('`').find(|part| part.contains(" rm --domain default")).unwrap()).succeeds();
+    second.run("gc").succeeds();
+    wait_until("the mirror has room", || {
+        first.shell(&format!("gridvault {SYNC} || true")).succeeds().stderr.contains("Copied 1 version")
+    });
+}
+
+#[test]
+fn no_administrators_backup_or_copy_lands_in_a_domain_that_is_removed_meanwhile() {
+    let grid = Grid::up("--nodes 12");
+    add_tenant(&grid, "former", "acme");
+    let script = "head -c 40M /dev/zero; gridvault domain rm acme >&2";
+    let said = grid.shell(&format!("gridvault put --domain acme db -- sh -c '{script}'")).exits(77).stderr;
+    assert!(said.contains("has been removed"), "{said}");
+    assert!(grid.run("ls --json").json_lines().is_empty());
 }

@@ -439,7 +439,9 @@ impl Roots {
             return Ok(Some(there));
         }
         self.delete(request, stamp)?;
-        let Some(Retention { receipt, facts, metadata, began, annotation, salt: _ }) = request.retain.clone() else {
+        let Some(Retention { receipt, facts, metadata, began, annotation, neighbours, salt: _ }) =
+            request.retain.clone()
+        else {
             return Ok(None);
         };
         let last = self.keys.get(key).or_else(|| self.emptied.get(key)).map_or(self.floor, |history| history.last);
@@ -473,7 +475,7 @@ impl Roots {
         self.drop_predecessor_of(&root);
         let history = self.history_to_fill(&mut root.key);
         if let Some(origin) = root.facts.origin.clone() {
-            root = copies::as_copy(root, &origin, || history.of_domain(receipt.domain));
+            root = copies::as_copy(root, &origin, neighbours, || history.of_domain(receipt.domain));
         }
         history.last = root.version;
         history.live.insert(root.clone());

@@ -42,7 +42,7 @@ struct Retention10 {
 
 impl From<Retention10> for Retention {
     fn from(Retention10 { receipt, facts, metadata, began, salt, annotation }: Retention10) -> Self {
-        Self { receipt, facts: facts.into(), metadata, began, salt, annotation }
+        Self { receipt, facts: facts.into(), metadata, began, salt, annotation, neighbours: Default::default() }
     }
 }
 

@@ -1,5 +1,7 @@
 //! What lifecycle rules call for in one key. It is a pure function of the versions' plain fields and the time.
 
+use std::collections::BTreeSet;
+
 use gridvault_api::{Kind, Root};
 
 use super::Rule;
@@ -24,14 +26,18 @@ pub fn due<'a>(rules: &[&Rule], versions: &'a [Root], now_ms: u64) -> Due<'a> {
     let has_backups = versions.iter().any(|root| matches!(root.facts.kind, Kind::Stream | Kind::Directory));
     let Some(newest) = versions.last().filter(|_| !has_backups) else { return Due::default() };
     let (mut noncurrent, mut trusted_newer, mut since_ms) = (Vec::new(), 0, 0);
+    // The last copy of one domain gives way to none of another. `None` stands for this grid's own versions.
+    let (source, mut newer_sources) = (|root: &Root| root.is_copy().then_some(root.salt.0), BTreeSet::new());
     for (root, successor) in versions.iter().zip(&versions[1..]).rev() {
+        newer_sources.insert(source(successor));
+        let is_last = root.is_copy() && !newer_sources.contains(&None) && !newer_sources.contains(&source(root));
         if !successor.is_on_probation(now_ms) {
             (trusted_newer, since_ms) = (trusted_newer + 1, successor.arrived_ms);
         }
         let ends_it = |rule: &&Rule| {
             trusted_newer > rule.noncurrent_kept.unwrap_or(0) && have_passed(rule.noncurrent_days, since_ms, now_ms)
         };
-        noncurrent.extend((rules.iter().any(ends_it) && !root.is_locked(now_ms)).then_some(root));
+        noncurrent.extend((rules.iter().any(ends_it) && !is_last && !root.is_locked(now_ms)).then_some(root));
     }
     noncurrent.reverse();
     let has_expired = rules.iter().any(|rule| have_passed(rule.expiry_days, newest.arrived_ms, now_ms));
@@ -95,6 +101,14 @@ mod tests {
         assert_eq!(going(&rule, &versions, 999), [1]);
         versions[0].facts.origin = Some(postcard::from_bytes(&[0; 64]).unwrap());
         assert!(going(&rule, &versions, 999).is_empty());
+    }
+
+    #[test]
+    fn the_last_copy_of_a_domain_outlasts_those_of_another() {
+        let mut versions = [1, 2, 3].map(|day| version(day, Kind::Object));
+        versions.iter_mut().for_each(|it| it.facts.origin = Some(postcard::from_bytes(&[0; 64]).unwrap()));
+        versions[2].salt.0[0] ^= 1;
+        assert_eq!(going(&Rule { noncurrent_days: Some(1), ..Rule::default() }, &versions, 999), [1]);
     }
 
     #[test]

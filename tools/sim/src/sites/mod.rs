@@ -184,6 +184,10 @@ impl Site {
         self.grid.world.skip_to(self.grid.world.wall_clock_ms() + 24 * 3600 * 1000);
     }
 
+    pub fn set_clocks_ahead(&self, milliseconds: i64) {
+        self.grid.machines().iter().for_each(|name| self.grid.process(name).set_clock_error(milliseconds));
+    }
+
     /// Lets so much time pass that no version is on probation any more, and has the policies applied.
     pub async fn outlast_probation(&self) {
         self.grid.world.skip_to(self.grid.world.wall_clock_ms() + PROBATION.as_millis() as u64);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join;
-use gridvault_api::{AdminCommand, Amendment, DEFAULT_DOMAIN, DomainChange, Role, Until, Version};
-use gridvault_client::{Change, SyncOptions, Synced, Wholeness};
+use gridvault_api::{AdminCommand, Amendment, DEFAULT_DOMAIN, DomainChange, Doubt, Role, Until, Version};
+use gridvault_client::{Change, PutOptions, SyncOptions, Synced, Wholeness};
 use gridvault_sim::{ProcessFault, Site, Sites};
 use tokio::time::sleep;
 
@@ -225,5 +225,54 @@ fn a_check_of_trees_goes_round_gateways_that_are_down() {
         for _ in 0..40 {
             assert_eq!(first.client_as(Role::Read).check_trees(&[&root]).await, [Wholeness::Whole]);
         }
+    });
+}
+
+#[test]
+fn r23_a_follower_keeps_the_last_copy_of_a_key_whose_other_version_it_does_not_return() {
+    sites().run(async |first, second| {
+        let monday = first.add_version("db").await;
+        sync(first, second).await;
+        let tuesday = second.add_version("db").await;
+        sync(second, first).await;
+        join(first.delete(&monday), second.delete(&tuesday)).await;
+        let following = SyncOptions { deletions: true, returns: false, ..SyncOptions::default() };
+        assert!(matches!(first.sync_to(second, &following).await.unwrap()[..], [Synced::Last(_)]));
+    });
+}
+
+#[test]
+fn r23_a_mirror_gives_up_no_copy_for_a_worse_one_while_the_source_has_one_as_good() {
+    sites().run(async |first, second| {
+        for doubt in [Doubt::KeptChanging, Doubt::KeptChanging, Doubt::MountMissing] {
+            let options = PutOptions::default();
+            options.progress.distrust(doubt);
+            first.client.put_bytes(&key("db"), first.data(100), options).await.unwrap();
+        }
+        sync(first, second).await;
+        join(first.delete(&first.versions().await[0]), second.delete(&second.versions().await[1])).await;
+        assert!(matches!(mirror(first, second).await[..], [Synced::Last(_)]));
+    });
+}
+
+#[test]
+fn r23_copies_keep_their_order_though_the_clocks_were_set_back() {
+    sites().run(async |first, second| {
+        first.set_clocks_ahead(3_600_000);
+        let monday = first.add_version("db").await;
+        first.set_clocks_ahead(0);
+        let tuesday = first.add_version("db").await;
+        assert!(tuesday.time_ms < monday.time_ms);
+        sync(first, second).await;
+        second.delete(&second.versions().await[0]).await;
+        first.sync_to(second, &SyncOptions { again: true, ..SyncOptions::default() }).await.unwrap();
+        assert_eq!(second.client.look_up(&key("db"), None).await.unwrap().id, tuesday.id);
+
+        // By the time of the sync back, Monday's date is no longer in the future.
+        sleep(Duration::from_secs(60)).await;
+        let wednesday = second.add_version("db").await;
+        [first, second].into_iter().for_each(Site::skip_to_tomorrow);
+        sync(second, first).await;
+        assert_eq!(first.client.look_up(&key("db"), None).await.unwrap().id, wednesday.id);
     });
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::anyhow;
-use gridvault_api::{DEFAULT_DOMAIN, Error};
+use gridvault_api::{DEFAULT_DOMAIN, Error, Root};
 use gridvault_client::Synced;
 use gridvault_grpc::Traffic;
 use parking_lot::Mutex;
@@ -41,6 +41,8 @@ pub struct Counts {
     locked: usize,
     /// Copies that a mirror keeps, though the source lacks their originals.
     kept: usize,
+    /// Copies that a mirror is to delete once it has taken all others.
+    waiting: usize,
     pub failed: usize,
     #[serde(skip)]
     denied: usize,
@@ -82,15 +84,20 @@ impl Tally {
             Synced::Deleted(root) => ("deleted", &mut counts.deleted, root, None),
             Synced::Locked(root) => ("locked", &mut counts.locked, root, None),
             Synced::Lacking(root) => {
-                let version = root.version.to_string();
-                let words =
-                    ["--config", &self.to, "rm", "--domain", partner, "--version", &version, "--", root.key.as_str()];
                 let why = format!(
                     "the source lacks it, and has no record of deleting it, so the copy is kept. A sync back returns it, \
-                     and `gridvault {}` removes it",
-                    escaped(&shlex::try_join(words).unwrap_or_default())
+                     and `{}` removes it",
+                    self.removal(partner, root)
                 );
                 ("kept", &mut counts.kept, root, Some(why))
+            }
+            Synced::Waiting(root) => {
+                let why = format!(
+                    "the source has deleted it, but the copy is kept until all else is copied. If the target needs its \
+                     room for that, `{}` removes it",
+                    self.removal(partner, root)
+                );
+                ("waiting", &mut counts.waiting, root, Some(why))
             }
             Synced::Last(root) => {
                 let why = "the source has deleted it, but the target has deleted the copies that would take its place, \
@@ -116,6 +123,13 @@ impl Tally {
                 "bytes": root.bytes, "error": error,
             })));
         }
+    }
+
+    /// The command that removes a copy from the target's `domain`.
+    fn removal(&self, domain: &str, copy: &Root) -> String {
+        let version = copy.version.to_string();
+        let words = ["--config", &self.to, "rm", "--domain", domain, "--version", &version, "--", copy.key.as_str()];
+        format!("gridvault {}", escaped(&shlex::try_join(words).unwrap_or_default()))
     }
 
     /// Fails if anything was left out.

@@ -1,6 +1,6 @@
 //! Copies of other grids' versions: the number that one gets, and its place among its key's versions.
 
-use gridvault_api::{Behind, Origin, Root, Version};
+use gridvault_api::{Behind, Neighbours, Origin, Root, Version};
 
 /// A copy keeps no higher number, so that none can use up its key's numbers.
 const MAX_KEPT_NUMBER: Version = Version(1 << 52);
@@ -9,7 +9,13 @@ const MAX_KEPT_NUMBER: Version = Version(1 << 52);
 const NUMBER_COUNTS_FOR_MS: u64 = 10 * 60 * 1000;
 
 /// Turns a new root into the copy of `origin`. `others` are the versions of its key in its domain.
-pub fn as_copy<'a, I: Iterator<Item = &'a Root>>(new: Root, origin: &Origin, others: impl Fn() -> I) -> Root {
+pub fn as_copy<'a, I: Iterator<Item = &'a Root>>(
+    new: Root,
+    origin: &Origin,
+    neighbours: Neighbours,
+    others: impl Fn() -> I,
+) -> Root {
+    let now_ms = new.time_ms;
     let copy = Root {
         version: if origin.version <= MAX_KEPT_NUMBER { origin.version.max(new.version) } else { new.version },
         id: origin.id,
@@ -20,7 +26,7 @@ pub fn as_copy<'a, I: Iterator<Item = &'a Root>>(new: Root, origin: &Origin, oth
     };
     // A date in the future would put every later copy behind its own.
     let placed_ms = |root: &Root| root.time_ms.min(root.arrived_ms);
-    let is_newer = |other: &&Root| match other.facts.origin.as_deref() {
+    let seems_newer = |other: &Root| match other.facts.origin.as_deref() {
         Some(theirs) if theirs.grid == origin.grid => {
             // A grid that has been rolled back gives lower numbers to newer versions, so the dates must agree.
             theirs.version > origin.version
@@ -30,9 +36,15 @@ pub fn as_copy<'a, I: Iterator<Item = &'a Root>>(new: Root, origin: &Origin, oth
         _ => !other.is_marker_of_a_rule() && (placed_ms(other), other.id) > (placed_ms(&copy), copy.id),
     };
     // An original's arrival is as wrong as its date. That shows if an older version follows one from the future.
-    let last_older = others().filter(|other| !is_newer(other) && !other.is_marker_of_a_rule()).map(Root::order).max();
-    let is_misdated = |other: &Root| placed_ms(other) > copy.arrived_ms && Some(other.order()) < last_older;
-    let behind = others().filter(|other| is_newer(other) && !is_misdated(other)).map(Root::order).min().map(|next| {
+    let last_older =
+        others().filter(|other| !seems_newer(other) && !other.is_marker_of_a_rule()).map(Root::order).max();
+    let is_misdated = |other: &Root| placed_ms(other) > now_ms && Some(other.order()) < last_older;
+    let [older, newer] = [neighbours.older, neighbours.newer].map(|number| others().find(|it| it.version == number));
+    let is_newer = |other: &&Root| {
+        newer.is_some_and(|newer| other.order() >= newer.order())
+            || Some(other.order()) > older.map(Root::order) && seems_newer(other) && !is_misdated(other)
+    };
+    let behind = others().filter(is_newer).map(Root::order).min().map(|next| {
         let previous = others().map(Root::order).filter(|it| *it < next && it.0.version == next.0.version).max();
         let rank = placed_ms(&copy).max(previous.map_or(0, |it| it.0.rank));
         Behind { version: next.0.version, rank: rank.min(next.0.rank.saturating_sub(1)) }
@@ -44,17 +56,31 @@ pub fn as_copy<'a, I: Iterator<Item = &'a Root>>(new: Root, origin: &Origin, oth
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_version_from_the_future_puts_no_copy_behind_those_that_followed_it() {
-        let root = |number, time_ms| Root {
+    /// The version behind which a copy of time 30 goes at time 50, if versions 1, 2 and so on have these dates.
+    fn behind(dates: &[u64], [older, newer]: [u64; 2]) -> Option<u64> {
+        let root = |(number, &time_ms)| Root {
             version: Version(number),
             time_ms,
-            arrived_ms: time_ms,
+            // The guarded time never goes back.
+            arrived_ms: dates.iter().take(number as usize).fold(time_ms, |latest, it| latest.max(*it)),
             ..Root::blank("db".parse().unwrap())
         };
         let origin = Origin { grid: 1, id: Default::default(), version: Version(1), began_ms: 30, time_ms: 30 };
-        let behind = |others: [Root; 2]| as_copy(root(3, 50), &origin, || others.iter()).behind.map(|it| it.version.0);
-        assert_eq!(behind([root(1, 999), root(2, 20)]), None);
-        assert_eq!(behind([root(1, 40), root(2, 0)]), Some(1));
+        let neighbours = Neighbours { older: Version(older), newer: Version(newer) };
+        let others = Vec::from_iter((1..).zip(dates).map(root));
+        as_copy(root((9, &50)), &origin, neighbours, || others.iter()).behind.map(|it| it.version.0)
+    }
+
+    #[test]
+    fn a_version_from_the_future_puts_no_copy_behind_those_that_followed_it() {
+        assert_eq!(behind(&[999, 20], [0, 0]), None);
+        assert_eq!(behind(&[40, 0], [0, 0]), Some(1));
+    }
+
+    #[test]
+    fn dates_place_a_copy_only_between_its_neighbours() {
+        assert_eq!(behind(&[40, 20], [2, 0]), None);
+        assert_eq!(behind(&[10, 20], [0, 2]), Some(2));
+        assert_eq!(behind(&[45, 20, 40, 10], [1, 4]), Some(3));
     }
 }
