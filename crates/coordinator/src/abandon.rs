@@ -3,14 +3,18 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use gridvault_api::{AdminReply, Error, Serial};
+use gridvault_api::{AdminReply, Error, Grant, Serial};
 use gridvault_protocol::{
     map::{Holder, Map, Slot, Term},
     placement::{self, NotAbandoned, Remains},
     prefix::Prefix,
+    state::JobChange,
 };
-use gridvault_wire::{Fault, ask, peer::Salvage};
-use tokio::{sync::watch, time::Instant};
+use gridvault_wire::{Fault, ask, jobs::ChangeJob, peer::Salvage};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 use crate::{admin_commands::Answer, schedule::Schedule, shared::Shared, watch::Watch};
 
@@ -18,6 +22,7 @@ use crate::{admin_commands::Answer, schedule::Schedule, shared::Shared, watch::W
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
 /// For how long what the disks have said serves the retries of a command.
 const FINDINGS_LAST: Duration = Duration::from_secs(10);
+const JOBS_AT_ONCE: usize = 64;
 
 type Findings = Result<Option<Arc<Remains>>, Error>;
 
@@ -69,6 +74,10 @@ impl Salvaging {
             Ok(cost) => {
                 tracing::warn!(prefix = ?old.0, missing = ?cost.missing, "abandoning a supernode");
                 gridvault_protocol::mark("an abandoned supernode");
+                let kept = next.abandonments.salvaged_jobs().saturating_sub(map.abandonments.salvaged_jobs());
+                if let Some(remains) = remains.filter(|remains| remains.jobs.len() > kept) {
+                    shared.spawn(hand_over(shared.clone(), old.1, remains.jobs[kept..].to_vec()));
+                }
                 *map = next;
                 Some(Ok(Schedule::request_collection(map, false)))
             }
@@ -87,6 +96,27 @@ impl Salvaging {
         shared.spawn(async move { _ = done.send(Some((longest_log(&task_shared, of).await, Instant::now()))) });
         self.0 = Some(Reading { of, findings });
         None
+    }
+}
+
+/// Gives the jobs for which the map has no room to the supernode that has begun after the `old` term.
+async fn hand_over(shared: Arc<Shared>, old: Term, jobs: Vec<JobChange>) {
+    for some in jobs.chunks(JOBS_AT_ONCE) {
+        while join_all(some.iter().map(|change| send_job(&shared, old, change))).await.contains(&None) {
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+}
+
+/// `None` if it is to be sent again, which does no harm.
+async fn send_job(shared: &Shared, old: Term, change: &JobChange) -> Option<()> {
+    let map = shared.map();
+    let (node, leader) = map.supernode_of(&change.home()).filter(|it| it.term.life() > old.life())?.leader()?;
+    let request = ChangeJob { leader, by: Grant::authority().into(), change: change.clone(), audit_event: None };
+    match shared.unless_down(node, ask(shared.network(), map.endpoint(node)?, &request, READ_TIMEOUT)).await {
+        // An administrator may have set another schedule meanwhile.
+        Ok(()) | Err(Fault::Refused(Error::Invalid(_))) => Some(()),
+        Err(_) => None,
     }
 }
 

@@ -16,8 +16,8 @@ use crate::{prefix::Prefix, usage::is_a_backup};
 /// Some 400 jobs with short keys. Beyond this, those that a token has used least lately become one, its [`OTHERS`].
 const TOKEN_BYTES: u64 = 128 << 10;
 const OTHERS: &str = "* (too many jobs to name)";
-/// More parts than these would not fit into the map, which carries them through an abandonment.
-const MAX_SALVAGED: usize = 4000;
+/// Some 200,000 parts. An abandonment fetches them in one message, beside the tokens.
+const MAX_SALVAGED_BYTES: usize = 24 << 20;
 /// The newest, the one that it is compared with, and one to show that this was not the job's first.
 const BACKUPS_KEPT: usize = 3;
 /// What is dated further ahead than this was dated by wrong clocks.
@@ -199,7 +199,12 @@ impl Jobs {
         let mut parts = Vec::from_iter(self.parts());
         // A job whose keys vary has parts in other supernodes too.
         parts.sort_by_key(|part| (part.id.name.contains('*'), part.used_ms()));
-        expected.chain(parts.into_iter().take(MAX_SALVAGED).map(|part| JobChange::Add(JobPart::clone(part)))).collect()
+        let mut bytes = 0;
+        let fits = |change: &JobChange| {
+            bytes += change.bytes();
+            bytes <= MAX_SALVAGED_BYTES
+        };
+        expected.chain(parts.into_iter().map(|part| JobChange::Add(JobPart::clone(part)))).take_while(fits).collect()
     }
 
     /// Drops the parts whose latest key this is, since the domain has no version of it left.

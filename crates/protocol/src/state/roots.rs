@@ -226,6 +226,7 @@ impl Roots {
         let keys = self.keys.range::<_, str>((Bound::Included(first), Bound::Unbounded));
         let roots = keys
             .take_while(|(key, _)| key.as_str().starts_with(&request.prefix))
+            .take_while(|(key, _)| !request.for_one_key || key.as_str() == request.prefix)
             .filter(|(key, _)| by.covers(key.as_str()))
             .flat_map(|(key, history)| {
                 let newest = (!request.all_versions).then(|| history.newest_of_each_domain(by));

@@ -148,3 +148,17 @@ fn a_job_and_its_schedule_outlast_the_abandonment_of_their_supernode() {
     put(&grid, &acme, "etc");
     assert_eq!(jobs_at(&grid, &grid.peers()[0], &Grant::founder()), "acme dump Done overdue, acme etc Done");
 }
+
+#[test]
+fn more_jobs_than_the_map_has_room_for_outlast_an_abandonment() {
+    let grid = SimGrid::new(7, Shape { nodes: 19, ..Shape::default() });
+    for number in 0..8 {
+        let client = tenant(&grid, &format!("client-{number}"), Role::Append);
+        (1500..1530).for_each(|length| drop(put(&grid, &client, &"k".repeat(length))));
+    }
+    grid.destroy(&grid.peers()[..6]);
+    grid.wait(EVERY);
+    grid.abandon(gridvault_protocol::prefix::Prefix::ALL).unwrap();
+    grid.wait(EVERY);
+    assert_eq!(jobs_at(&grid, &grid.peers()[0], &Grant::founder()).matches("k Done").count(), 240);
+}
