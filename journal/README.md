@@ -603,6 +603,12 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2454 [A rolled-back site named no lost version](2454-a-rolled-back-site-named-no-lost-version.md)
 - 2455 [A full mirror frees no room by itself](2455-a-full-mirror-frees-no-room-by-itself.md)
 - 2456 [A mirror knew only good and bad copies](2456-a-mirror-knew-only-good-and-bad-copies.md)
+- 2457 [A sync listed far more than it needed](2457-a-sync-listed-far-more-than-it-needed.md)
+- 2458 [A version's own data did not bring it back](2458-a-versions-own-data-did-not-bring-it-back.md)
+- 2459 [Sync could not copy a version without its list](2459-sync-could-not-copy-a-version-without-its-list.md)
+- 2460 [A held copy missed its original's legal hold](2460-a-held-copy-missed-its-originals-legal-hold.md)
+- 2461 [An abandonment kept only some jobs](2461-an-abandonment-kept-only-some-jobs.md)
+- 2462 [Why a directory's overwritten bytes cannot be healed](2462-why-a-directorys-overwritten-bytes-cannot-be-healed.md)
 
 ## Bugs: directories
 

@@ -28,6 +28,8 @@ pub const MAX_LISTING_BYTES: usize = 512 << 10;
 pub const RESERVED_KEYS: &str = ".gridvault/";
 /// The reserved keys that hold the settings of S3 buckets. The rest of such a key is the bucket's name.
 pub const BUCKET_KEYS: &str = ".gridvault/s3/buckets/";
+/// See [`Root::spare_key`].
+const SPARE_OF: &str = "/.spare-of/";
 
 /// The name of a backup: 1 to [`MAX_KEY_BYTES`] bytes of UTF-8, without NUL.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -205,6 +207,18 @@ impl Root {
 
     pub fn is_unfinished(&self) -> bool {
         self.facts.completeness == Completeness::Unfinished
+    }
+
+    /// The key of this version's *spare*: an unfinished root with the same content, from which a restore takes the deltas
+    /// that have lost a base.
+    pub fn spare_key(&self) -> Result<Key, Error> {
+        format!("{}{SPARE_OF}{}", self.key, self.version).try_into()
+    }
+
+    /// If this is a spare, the version for as long as which it is kept.
+    pub fn spare_of(&self) -> Option<(Key, Version)> {
+        let (key, number) = self.key.as_str().rsplit_once(SPARE_OF).filter(|_| self.is_unfinished())?;
+        Some((key.parse().ok()?, Version(number.parse().ok()?)))
     }
 
     /// A delete marker that a lifecycle rule has made. It speaks only of the versions that this grid had then.

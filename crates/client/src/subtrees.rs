@@ -93,6 +93,25 @@ pub(crate) async fn leaves_within(
     }
 }
 
+/// The data of `list`, unless one of its `leaves` is lost, or they give another list.
+pub(crate) async fn remake_list(
+    session: &Session,
+    salt: Salt,
+    leaves: &[Child],
+    list: Child,
+) -> Result<Option<bytes::Bytes>> {
+    let (sealer, mut ids) = (session.client.sealer(salt), Vec::new());
+    for leaves in leaves.chunks(session.client.options.chunking.mean_children()) {
+        let wanted = Vec::from_iter(leaves.iter().map(|leaf| (leaf.address, Some(leaf.subtree.bytes))));
+        match read(session, salt, &wanted).await {
+            Err(Error::Broken(_)) => return Ok(None),
+            blocks => ids.extend(blocks?.iter().map(|it| Some(sealer.id(&it.data)))),
+        }
+    }
+    let (made, data) = sealer.list(ids.into_iter());
+    Ok((made.address.hash() == list.address.hash()).then_some(data))
+}
+
 /// The ids in each of `lists`. The session must leave packed leaves as they are.
 pub(crate) async fn read_lists(session: &Session, salt: Salt, lists: &[Child]) -> Result<Vec<Vec<Option<LeafId>>>> {
     let (packer, mut all) = (session.client.packer(salt), Vec::new());

@@ -99,6 +99,7 @@ impl Pass {
     async fn give_up_unfinished(&self) -> Result<()> {
         let is_due = |root: &&Root| {
             self.time.earliest_ms.saturating_sub(root.arrived_ms) > UNFINISHED_LASTS_MS
+                || root.spare_of().is_some()
                 || self.is_full
                 || self.node.quotas.is_full(&self.map, root.domain)
         };
@@ -185,6 +186,12 @@ impl Pass {
     }
 
     async fn give_up(&self, unfinished: &Root) -> Result<()> {
+        if let Some((key, version)) = unfinished.spare_of() {
+            match self.gateway(unfinished.domain).look_up(key, Some(version)).await {
+                Err(Error::NotFound(_)) => {}
+                still_needed => return still_needed.map(drop),
+            }
+        }
         let request = RootRequest { delete: Some(Deletion::of(unfinished)), ..self.blank(&unfinished.key)? };
         self.gateway(unfinished.domain).write_root(request).await.map(drop)
     }

@@ -39,6 +39,7 @@ use tokio::net::TcpListener;
 pub use crate::{
     bucket::deletes_a_bucket,
     names::{PARTS, UPLOADS},
+    object::merged_annotation,
 };
 use crate::{
     caller::{Callers, Secrets},

@@ -113,6 +113,11 @@ impl TreeReader {
         Self { substitutes: None, ..self }
     }
 
+    /// A reader of `root` that takes substitutes only from `spare`.
+    pub(crate) fn with_spare(self, root: &Root, spare: Root) -> Self {
+        Self { substitutes: Some(Substitutes::only_from(root, spare).into()), ..self }
+    }
+
     /// Given `visited`, leaves out the subtrees that it has come to before.
     fn download(&self, range: Range<u64>, visited: Option<Arc<Visited>>) -> Download {
         let Self { client, top, salt, cache, substitutes } = self.clone();

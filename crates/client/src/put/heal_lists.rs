@@ -9,8 +9,9 @@ use gridvault_block::Child;
 
 use super::{upload::Upload, writer::NewLeaf};
 use crate::{
-    Error, Part, Result,
+    Part, Result,
     get::fetch::{read, wanted},
+    subtrees::remake_list,
     tree::split_list,
 };
 
@@ -49,17 +50,9 @@ impl Upload<'_> {
         if leaves.iter().any(may_be_down) || !self.missing(whole).await?.is_empty() {
             return Ok(());
         }
-        let mut ids = Vec::new();
-        for leaves in leaves.chunks(self.session.client.options.chunking.mean_children()) {
-            let wanted = Vec::from_iter(leaves.iter().map(|leaf| (leaf.address, Some(leaf.subtree.bytes))));
-            match read(self.session, self.salt, &wanted).await {
-                Err(Error::Broken(_)) => return Ok(()),
-                blocks => ids.extend(blocks?.iter().map(|it| Some(self.sealer.id(&it.data)))),
-            }
-        }
-        match self.sealer.list(ids.into_iter()) {
-            (made, _) if made.address.hash() != list.address.hash() => Ok(()),
-            (_, data) => self.write_leaves(vec![NewLeaf { address: list.address, data, share: None }]).await,
+        match remake_list(self.session, self.salt, leaves, list).await? {
+            Some(data) => self.write_leaves(vec![NewLeaf { address: list.address, data, share: None }]).await,
+            None => Ok(()),
         }
     }
 }

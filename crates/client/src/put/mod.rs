@@ -37,6 +37,7 @@ mod detour;
 mod frontier;
 mod heal;
 mod heal_lists;
+mod healed;
 mod homes;
 mod keeper;
 mod leaves;
@@ -508,7 +509,7 @@ impl Put<'_> {
         let mut receipt =
             if carried.is_some() { upload.receipt_or_blank(top) } else { upload.top_receipt(top).await? };
         if let Some(root) = &self.options.heal {
-            return heal::check(&self.session.client, root, &receipt).await.map(|()| root.clone());
+            return self.check_healed(root, upload, top).boxed().await.map(|()| root.clone());
         }
         let lock = self.options.lock.map(|until| Lock { version: None, until });
         let facts = self.facts(receipt.subtree.bytes);

@@ -20,6 +20,8 @@ pub(super) struct Listed {
     pub target: Vec<Root>,
     /// Copies that the target has deleted.
     pub deleted: BTreeSet<VersionId>,
+    /// Whether the source, and the target, have versions on days that were not listed.
+    have_more: [bool; 2],
 }
 
 impl Run<'_> {
@@ -38,7 +40,9 @@ impl Run<'_> {
             source.iter().filter(|(day, originals)| !target.get(day).is_some_and(|it| it.covers(originals)));
         let emptied = target.iter().filter(|(day, _)| self.options.deletions && !source.contains_key(day));
         // No days at all would stand for every day.
-        self.list(differing.chain(emptied).map(|(day, _)| *day).chain([Day(u16::MAX)]).collect()).await
+        let days = BTreeSet::from_iter(differing.chain(emptied).map(|(day, _)| *day).chain([Day(u16::MAX)]));
+        let have_more = [&source, &target].map(|digests| digests.keys().any(|day| !days.contains(day)));
+        Ok(Listed { have_more, ..self.list(days).await? })
     }
 
     /// Lists the versions that began on these days, or without any on all.
@@ -55,17 +59,19 @@ impl Run<'_> {
         let ((source, is_complete), target) =
             try_join(at_source, versions(self.target, self.to.domain, request.clone())).await?;
         let deleted = self.deleted_at_target(&source, &target).await?;
-        Ok(Listed { source, is_complete, target, deleted })
+        Ok(Listed { source, is_complete, target, deleted, have_more: [false; 2] })
     }
 
     /// Lists the differences, and all versions of these series and of those in which a policy must judge a missing version.
     pub async fn list_whole(&self, mut series: BTreeSet<Series>) -> Result<Listed> {
         let mut listed = self.list_differences().await?;
+        // A deletion must also know of a version whose day has begun since the digests were taken.
+        listed.have_more = listed.have_more.map(|has_more| has_more || !series.is_empty());
         let judged = self.plan(&listed).missing.into_iter().filter(|root| self.settings.policy_of(root).is_some());
         series.extend(judged.map(|root| Series::of(root, &self.settings)));
         // Buckets' records are always listed in full.
         series.retain(|series| !matches!(series, Series::OfKey(key) if key.is_reserved()));
-        if !series.is_empty() {
+        if !series.is_empty() && listed.have_more.contains(&true) {
             let are_few = listed.is_complete && series.len() <= MAX_SERIES_APART;
             if !are_few || self.source.unless_down(self.widen(&mut listed, &series)).await?.is_none() {
                 listed = self.list(BTreeSet::new()).await?;
@@ -80,7 +86,10 @@ impl Run<'_> {
     /// Puts new listings of these series in the place of what `listed` has of them.
     async fn widen(&self, listed: &mut Listed, series: &BTreeSet<Series>) -> Result<()> {
         let prefix = &self.options.prefix;
-        let widen = async |client: &Client, domain: Domain, roots: &mut Vec<Root>| {
+        let widen = async |client: &Client, domain: Domain, roots: &mut Vec<Root>, has_more: bool| {
+            if !has_more {
+                return Ok(());
+            }
             let list = |series: &Series| match series {
                 Series::OfKey(key) => client.list_one(key, true).boxed(),
                 Series::Under(own) => client.list(max_by_key(own, prefix, |it| it.len()), true).boxed(),
@@ -99,8 +108,8 @@ impl Run<'_> {
             roots.dedup_by(|a, b| (&a.key, a.version) == (&b.key, b.version));
             Ok::<_, Error>(())
         };
-        let at_source = widen(&self.source.client, self.from.domain, &mut listed.source);
-        try_join(at_source, widen(self.target, self.to.domain, &mut listed.target)).await?;
+        let at_source = widen(&self.source.client, self.from.domain, &mut listed.source, listed.have_more[0]);
+        try_join(at_source, widen(self.target, self.to.domain, &mut listed.target, listed.have_more[1])).await?;
         listed.deleted = self.deleted_at_target(&listed.source, &listed.target).await?;
         Ok(())
     }

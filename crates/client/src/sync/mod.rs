@@ -55,6 +55,8 @@ pub struct SyncOptions {
     /// Whether a bucket's record would delete the bucket that the target's newest record describes. It is then copied only
     /// with `deletions`.
     pub is_deletion: fn(&Root, Option<&Root>) -> bool,
+    /// Given an original, and its copy that has a hold of its own, the annotation that the copy is to have.
+    pub merged_annotation: fn(&Root, &Root) -> bytes::Bytes,
     /// The prefix of the target's token. One for a part of a bucket cannot write the bucket's record.
     pub target_prefix: String,
     /// The limit that the connections have been given, if any. It only sizes the calls.
@@ -71,6 +73,7 @@ impl Default for SyncOptions {
             again: false,
             returns: true,
             is_deletion: |_, _| false,
+            merged_annotation: |_, copy| copy.annotation.clone(),
             target_prefix: String::new(),
             bytes_per_second: None,
             progress,

@@ -87,7 +87,8 @@ pub(super) fn amendment(
     options: &SyncOptions,
 ) -> Option<Amendment> {
     let may_shorten = options.deletions && comes_from(copy, from) && !copy.has_own_hold;
-    let annotation = if copy.has_own_hold { &copy.annotation } else { &original.annotation };
+    let annotation =
+        if copy.has_own_hold { &(options.merged_annotation)(original, copy) } else { &original.annotation };
     let is_due = copy.is_copy()
         && !comes_from(copy, to)
         && (original.held_until_ms, annotation) != (copy.held_until_ms, &copy.annotation)

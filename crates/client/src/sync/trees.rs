@@ -18,6 +18,8 @@ use crate::{
     Error, Result,
     put::{BlockRef, ReceiptTable},
     session::{MAX_TRIES, Session, check_answer_count},
+    subtrees::remake_list,
+    tree::split_list,
 };
 
 /// How often one set of children may have to be fetched, because receipts expire or other versions fail to bring them.
@@ -143,8 +145,13 @@ impl<'a> Tree<'a> {
     async fn store(&self, blocks: Vec<(Address, StoredBlock)>) -> Result<()> {
         let described = Vec::from_iter(blocks.iter().flat_map(|(_, block)| &block.children).copied());
         let children = Vec::from_iter(described.iter().map(|child| self.run.receipts.optional_ref(child.address)));
+        let copy_children = || self.receipts(&children, Some(&described)).boxed_local();
         for _ in 0..MAX_TRIES {
-            let mut receipts = self.receipts(&children, Some(&described)).boxed_local().await?.into_iter();
+            let receipts = match copy_children().await {
+                Err(Error::Broken(_)) if self.remake_lists(&blocks).boxed_local().await? => copy_children().await,
+                outcome => outcome,
+            };
+            let mut receipts = receipts?.into_iter();
             let mut new = Vec::from_iter(blocks.iter().map(|(address, block)| NewBlock {
                 address: *address,
                 children: receipts.by_ref().take(block.children.len()).collect(),
@@ -156,6 +163,31 @@ impl<'a> Tree<'a> {
             }
         }
         Err(Error::EXPIRED)
+    }
+
+    /// Makes those lists of `parents` anew that the source has lost, since no restore needs them. Says whether there were any.
+    async fn remake_lists(&self, parents: &[(Address, StoredBlock)]) -> Result<bool> {
+        let mut has_made_one = false;
+        for (leaves, list) in parents.iter().map(|(_, parent)| split_list(&parent.children)) {
+            let Some(list) = list.filter(|list| self.run.receipts.receipt(&list.address).is_none()) else { continue };
+            let Err(lost @ Error::Broken(_)) = self.read(vec![(list.address, 0)]).await else { continue };
+            let writer =
+                self.source.client.with_sealing(self.root.facts.seal.as_ref().and(self.source.client.sealing.clone()));
+            if writer.unseal(self.root).is_err() {
+                let why = "a sealed list of its leaves cannot be read. No restore needs that, but a copy does: run `sync` \
+                           once with the tenant's --secret, or back the same data up again";
+                return Err(Error::Broken(why.into()));
+            }
+            let data = remake_list(&Session::new(&writer), self.root.salt, leaves, list).await?.ok_or(lost)?;
+            self.write(&mut [NewBlock {
+                address: list.address,
+                children: Vec::new(),
+                compressed: Compressed::packed(data),
+            }])
+            .await?;
+            has_made_one = true;
+        }
+        Ok(has_made_one)
     }
 
     async fn write(&self, mut blocks: &mut [NewBlock]) -> Result<()> {

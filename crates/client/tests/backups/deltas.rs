@@ -434,3 +434,22 @@ async fn a_delta_that_has_lost_its_base_is_read_from_any_version_with_the_same_c
         assert!(machine.client.verify(&broken, &Default::default()).await.is_err(), "it is not whole by itself");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_substitute_is_found_however_many_versions_have_followed_it() {
+    for mut machine in Machine::of_each_kind().await {
+        machine.night(1).await;
+        let (broken, content, lost) = (machine.newest(), machine.data.clone(), bases(&machine.grid));
+        {
+            let state = &mut *machine.grid.state();
+            lost.iter().take(5).for_each(|base| drop(state.blocks.remove(base)));
+            (state.suspects_a_loss, state.tells_of_a_loss) = (true, true);
+        }
+        machine.back_up().await;
+        for night in 0..20 {
+            machine.data = noise(&format!("night {night}"), 4 * LEAF_BYTES).to_vec();
+            machine.back_up().await;
+        }
+        assert!(machine.client.get_bytes(&broken).await.unwrap() == content);
+    }
+}

@@ -68,8 +68,17 @@ pub async fn gc(client: &Client, args: GcArgs) -> anyhow::Result<()> {
 /// An unfinished backup keeps the blocks that it shares with a deleted version.
 async fn free_unfinished(client: &Client) -> anyhow::Result<()> {
     const AT_ONCE: usize = 32;
-    let deletions = client.list_unfinished("").map_ok(async |root| client.delete(&root.key, Deletion::of(&root)).await);
-    let freed = deletions.try_buffer_unordered(AT_ONCE).try_fold(0, async |sum, _| Ok(sum + 1)).await?;
+    let deletions = client.list_unfinished("").map_ok(async |root| {
+        if let Some((key, version)) = root.spare_of() {
+            match client.look_up(&key, Some(version)).await {
+                Err(gridvault_client::Error::Refused(gridvault_api::Error::NotFound(_))) => {}
+                Ok(other) if other.domain != root.domain => {}
+                still_needed => return still_needed.map(|_| 0),
+            }
+        }
+        client.delete(&root.key, Deletion::of(&root)).await.map(|()| 1)
+    });
+    let freed = deletions.try_buffer_unordered(AT_ONCE).try_fold(0, async |sum, one| Ok(sum + one)).await?;
     if freed > 0 {
         note(format_args!("Freed {}", count(freed, "unfinished backup")));
     }

@@ -1,6 +1,7 @@
 //! The promises, tested on real processes through the real command line.
 
 mod access;
+mod alerts;
 mod bad_input;
 mod benchmarks;
 mod caches;
@@ -25,6 +26,7 @@ mod interface;
 mod jobs;
 mod last_night;
 mod left_out;
+mod lost_bases_and_lists;
 mod monitoring;
 mod new_disks;
 mod nights;
@@ -33,6 +35,7 @@ mod old_releases;
 mod packaging;
 mod paired_domains;
 mod power_cuts;
+mod prometheus;
 mod restless_trees;
 mod restoring;
 mod resuming;

@@ -5,76 +5,17 @@ use std::{
     io::{Read, Write},
     net::TcpStream,
     path::Path,
-    process::{Child, Command, Stdio},
 };
 
 use nix::sys::signal::Signal;
-use serde_json::Value;
 
-use crate::harness::{Grid, MIB, copy_folder, logged_address, recipe, wait_until, wipe};
+use crate::{
+    harness::{Grid, MIB, copy_folder, recipe, wait_until, wipe},
+    prometheus::{ALERTS, Prometheus, client},
+};
 
 #[path = "../../../monitor/tests/port/chromium.rs"]
 mod chromium;
-
-const ALERTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/prometheus/alerts.yml");
-
-/// Makes a token, and returns the configuration that holds it.
-fn client(grid: &Grid, flags: &str) -> toml::Table {
-    String::from_utf8(grid.run(&format!("token create {flags}")).succeeds().stdout).unwrap().parse().unwrap()
-}
-
-fn monitors(grid: &Grid) -> Vec<String> {
-    grid.processes().into_iter().filter_map(|mut process| process.endpoints.pop()).collect()
-}
-
-struct Prometheus {
-    process: Child,
-    address: String,
-}
-
-impl Prometheus {
-    fn watch(grid: &Grid) -> Self {
-        let client = client(grid, "prometheus --role watch");
-        fs::write(grid.path("authority.pem"), client["authority"].as_str().unwrap()).unwrap();
-        let config = serde_json::json!({
-            "global": { "scrape_interval": "1s", "evaluation_interval": "1s" },
-            "rule_files": [ALERTS],
-            "scrape_configs": [{
-                "job_name": "gridvault",
-                "scheme": "https",
-                "tls_config": { "ca_file": "authority.pem", "server_name": "gridvault" },
-                "authorization": { "credentials": client["token"] },
-                "static_configs": [{ "targets": monitors(grid) }],
-            }],
-        });
-        fs::write(grid.path("prometheus.yml"), config.to_string()).unwrap();
-        let mut command = Command::new("setpriv");
-        command.args(["--pdeathsig=KILL", "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=series"]);
-        command.arg("--web.listen-address=127.0.0.1:0").current_dir(grid.path(""));
-        let process = command.stdout(Stdio::null()).stderr(fs::File::create(grid.path("prometheus.log")).unwrap());
-        Self {
-            process: process.spawn().unwrap(),
-            address: logged_address(&grid.path("prometheus.log"), "Listening on"),
-        }
-    }
-
-    /// Waits until the expression gives a series.
-    #[track_caller]
-    fn sees(&self, expression: &str) {
-        wait_until(expression, || {
-            let mut query = Command::new("promtool");
-            query.args(["query", "instant", "--format=json", &format!("http://{}", self.address), expression]);
-            serde_json::from_slice::<Vec<Value>>(&query.output().unwrap().stdout).is_ok_and(|found| !found.is_empty())
-        });
-    }
-}
-
-impl Drop for Prometheus {
-    fn drop(&mut self) {
-        _ = self.process.kill();
-        _ = self.process.wait();
-    }
-}
 
 #[test]
 fn prometheus_sees_the_backups_and_raises_an_alert_for_a_dead_node() {

@@ -14,7 +14,7 @@ fn add_tenant(grid: &Grid, tenant: &str, domain: &str) {
     grid.run(&format!("--config {tenant}.toml put {tenant} -- echo {tenant}")).succeeds();
 }
 
-fn while_down(grid: &Grid, script: &str) {
+pub fn while_down(grid: &Grid, script: &str) {
     grid.local("down").succeeds();
     grid.shell(script).succeeds();
     grid.local("up").succeeds();

@@ -6,6 +6,7 @@ mod copied;
 mod erased;
 mod lifecycle;
 mod logged;
+mod mirrored_at_random;
 mod overtaken;
 
 use std::{

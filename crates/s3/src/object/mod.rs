@@ -24,6 +24,7 @@ use crate::{
     errors::{InS3Terms, MAX_ATTEMPTS, conflict},
     names,
     record::Record,
+    retention::Holds,
 };
 
 /// The version id of the object that writes replace while versioning is not enabled.
@@ -50,6 +51,18 @@ impl From<Root> for Object {
         }
         Self { description, root, is_among_versions: false }
     }
+}
+
+/// The annotation for a copy that has a hold of its own: its original's tags, and the holds of both.
+pub fn merged_annotation(original: &Root, copy: &Root) -> bytes::Bytes {
+    let [theirs, ours] = [original, copy].map(|root| Object::from(root.clone()).description);
+    let holds = Holds {
+        governed_until_ms: ours.holds.governed_until_ms.max(theirs.holds.governed_until_ms),
+        legal: ours.holds.legal.max(theirs.holds.legal),
+    };
+    let is_ours_to_change = copy.annotation.is_empty() || Annotation::of(copy).is_some();
+    let is_due = is_ours_to_change && (&theirs.tags, holds) != (&ours.tags, ours.holds);
+    Annotation { tags: theirs.tags, holds }.encode().ok().filter(|_| is_due).unwrap_or(copy.annotation.clone())
 }
 
 impl Object {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join;
-use gridvault_api::{AdminCommand, Amendment, DEFAULT_DOMAIN, DomainChange, Doubt, Role, Until, Version};
+use gridvault_api::{AdminCommand, Amendment, DEFAULT_DOMAIN, DomainChange, Doubt, ListRequest, Role, Until, Version};
 use gridvault_client::{Change, PutOptions, SyncOptions, Synced, Wholeness};
 use gridvault_sim::{ProcessFault, Site, Sites};
 use tokio::time::sleep;
@@ -274,5 +274,14 @@ fn r23_copies_keep_their_order_though_the_clocks_were_set_back() {
         [first, second].into_iter().for_each(Site::skip_to_tomorrow);
         sync(second, first).await;
         assert_eq!(first.client.look_up(&key("db"), None).await.unwrap().id, wednesday.id);
+    });
+}
+
+#[test]
+fn a_listing_of_one_key_brings_no_longer_keys_along() {
+    sites().run(async |first, _| {
+        let (root, _) = join(first.add_version("db1"), first.add_version("db10")).await;
+        let request = ListRequest { prefix: "db1".into(), for_one_key: true, ..ListRequest::default() };
+        assert_eq!(first.client.list_page(&request).await.unwrap().roots, [root]);
     });
 }

@@ -58,13 +58,14 @@ pub struct Args {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let mut routes = Routes::new(grid, &args).context("cannot sync")?;
+    let mut routes = Routes::new(grid, &args).await.context("cannot sync")?;
     let options = SyncOptions {
         prefix: routes.narrowed(args.prefix.clone().unwrap_or_default()).context("cannot sync")?,
         deletions: args.deletions,
         again: args.again,
         returns: !args.follow,
         is_deletion: gridvault_s3::deletes_a_bucket,
+        merged_annotation: gridvault_s3::merged_annotation,
         target_prefix: routes.target.prefix(),
         bytes_per_second: routes.bytes_per_second(),
         progress: Arc::default(),

@@ -6,7 +6,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use futures::{FutureExt, TryFutureExt, future::try_join};
 use gridvault_api::{AdminCommand, DomainChange, DomainInfo, Error, GridInfo, ListRequest, NewToken, Role};
 use gridvault_block::{Domain, Salt};
-use gridvault_client::Client;
+use gridvault_client::{Client, Sealing};
 use gridvault_grpc::{ClientConfig, Traffic};
 use tokio::time::{sleep, timeout};
 
@@ -89,6 +89,8 @@ pub struct Routes<'a> {
     pub source: End,
     pub target: End,
     args: &'a Args,
+    /// With it, a sealed list that the source has lost can be made again.
+    sealing: Option<Sealing>,
     /// A client for each end, by the numbers of the domains that the two act in.
     clients: BTreeMap<[Domain; 2], (Client, Client)>,
 }
@@ -105,7 +107,7 @@ pub struct Route {
 }
 
 impl<'a> Routes<'a> {
-    pub fn new(grid: &'a GridArgs, args: &'a Args) -> anyhow::Result<Self> {
+    pub async fn new(grid: &'a GridArgs, args: &'a Args) -> anyhow::Result<Self> {
         let config = ClientConfig::read(&args.to).with_context(|| format!("cannot read {}", args.to.display()))?;
         let (source, target) = (End::new(grid, grid.config()?)?, End::new(grid, config)?);
         // The grid would refuse too, but only once a tree has been sent, or there is something to delete.
@@ -113,7 +115,9 @@ impl<'a> Routes<'a> {
             let act = if args.deletions { "follow deletions" } else { "store copies, which takes the role copy" };
             grant.require(Role::Admin, act)?;
         }
-        Ok(Self { grid, source, target, args, clients: BTreeMap::new() })
+        // A secret that only the configuration names may ask for a passphrase, and is hardly ever needed.
+        let sealing = grid.secret.sealing(&ClientConfig { secret: None, ..source.config.clone() }, grid).await?;
+        Ok(Self { grid, source, target, args, sealing, clients: BTreeMap::new() })
     }
 
     /// The lower of the two ends' limits.
@@ -212,7 +216,7 @@ impl<'a> Routes<'a> {
                  grid was put back from a snapshot. If they are one tenant's, sync with a token of either domain",
                 theirs.name.unwrap_or_default()
             );
-            self.clients.insert(numbers, (source, target));
+            self.clients.insert(numbers, (source.with_sealing(self.sealing.clone()), target));
         }
         let (source, target) = self.clients[&numbers].clone();
         // A domain of another name may hold copies of several tenants, which must not all go to one of them.

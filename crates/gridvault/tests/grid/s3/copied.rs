@@ -3,7 +3,7 @@
 use super::Shell;
 use crate::{harness::Grid, second_site::two_grids};
 
-fn python(grid: &Grid, script: &str) {
+pub fn python(grid: &Grid, script: &str) {
     let start = "import boto3, os; s3 = boto3.client('s3', endpoint_url=os.environ['AWS_ENDPOINT_URL'])";
     let script = Vec::from_iter(script.lines().map(str::trim)).join("\n");
     Shell::new(grid).with("AWS_EC2_METADATA_DISABLED", "true").run(&format!("python3 - <<'E'\n{start}\n{script}\nE"));
@@ -80,6 +80,30 @@ fn no_write_at_the_second_site_frees_the_copied_versions_of_a_bucket_with_versio
 
     first.run("sync remade --to second.toml --deletions").succeeds();
     python(&second, "assert 'Status' not in s3.get_bucket_versioning(Bucket='remade')");
+}
+
+#[test]
+fn a_copy_with_a_retention_of_its_own_keeps_that_and_gets_its_originals_legal_hold_and_tags() {
+    let (first, second) = two_grids();
+    let on_object = |grid, code: &str| python(grid, &format!("it = dict(Bucket='books', Key='db'); {code}"));
+    on_object(&first, "s3.create_bucket(Bucket='books', ObjectLockEnabledForBucket=True); s3.put_object(**it)");
+    first.run("sync --to second.toml").succeeds();
+    on_object(
+        &second,
+        "s3.put_object_retention(**it, Retention=dict(Mode='GOVERNANCE', RetainUntilDate='2999-01-01'))",
+    );
+    on_object(
+        &first,
+        "s3.put_object_legal_hold(**it, LegalHold=dict(Status='ON'))
+         s3.put_object_tagging(**it, Tagging=dict(TagSet=[dict(Key='case', Value='17')]))",
+    );
+    first.run("sync --to second.toml").succeeds();
+    on_object(
+        &second,
+        "head = s3.head_object(**it); assert s3.get_object_tagging(**it)['TagSet']
+         assert (head['ObjectLockLegalHoldStatus'], head['ObjectLockRetainUntilDate'].year) == ('ON', 2999)",
+    );
+    assert!(!first.run("sync --to second.toml").succeeds().stderr.contains("updated"));
 }
 
 #[test]
