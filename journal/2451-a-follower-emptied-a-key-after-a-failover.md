@@ -11,3 +11,4 @@
 version, both copies now stay until one is removed.
 
 **The test.** `r23_a_follower_keeps_the_last_copy_of_a_key_whose_other_version_it_does_not_return`.
+It replaces one that had demanded this very deletion, against the rule that a mirror empties no series.

@@ -64,7 +64,7 @@ fn alerts_fire_for_a_sync_that_falls_behind_or_stops() {
 }
 
 #[test]
-fn alerts_fire_as_disks_nodes_and_the_coordinator_fail() {
+fn alerts_fire_as_more_and_more_nodes_fail() {
     let grid = Grid::up("--nodes 12 --slots-per-node 1 --rebuild-after 1s --epoch-every 3s");
     let (prometheus, nodes) = (Prometheus::start(&[&grid], None, &hasty_rules()), grid.names("node"));
     grid.back_up("db", recipe(0, 4 * MIB));
@@ -75,17 +75,10 @@ fn alerts_fire_as_disks_nodes_and_the_coordinator_fail() {
     );
     grid.kill(&nodes[2..7]);
     assert_fire(&prometheus, "DataUnavailable BackupsUnknown");
-
-    let coordinator = grid.names("coordinator");
-    grid.kill(&coordinator);
-    assert_fire(&prometheus, "NoCoordinator");
-    wipe(&grid.folder_of(&coordinator[0]));
-    grid.start(&coordinator);
-    assert_fire(&prometheus, "RegistryNeedsRebuild NotReady");
 }
 
 #[test]
-fn alerts_fire_for_a_disk_that_is_not_mounted() {
+fn alerts_fire_for_a_disk_that_is_not_mounted_and_a_coordinator_that_is_lost() {
     let grid = Grid::up("--nodes 12 --slots-per-node 1 --disks-per-node 2");
     let (prometheus, node) = (Prometheus::start(&[&grid], None, &hasty_rules()), ["node-05".to_owned()]);
     grid.kill(&node);
@@ -94,6 +87,13 @@ fn alerts_fire_for_a_disk_that_is_not_mounted() {
     let _node =
         Running(grid.command("node run grid/config/node-05.toml").logging_to(std::process::Stdio::null()).spawn());
     assert_fire(&prometheus, "DiskFailed DiskMissing");
+
+    let coordinator = grid.names("coordinator");
+    grid.kill(&coordinator);
+    assert_fire(&prometheus, "NoCoordinator");
+    wipe(&grid.folder_of(&coordinator[0]));
+    grid.start(&coordinator);
+    assert_fire(&prometheus, "RegistryNeedsRebuild NotReady");
 }
 
 #[test]

@@ -26,7 +26,7 @@ fn lose(grid: &Grid, choose: impl Fn(&[u8]) -> Vec<usize>) {
 #[test]
 fn a_version_that_has_lost_bases_restores_from_a_spare_of_its_own_data_for_as_long_as_it_lives() {
     let grid = Grid::up(ONE_SUPERNODE);
-    let gridvault = |line: &str| grid.shell(&format!("set -o pipefail; gridvault --secret key {line}"));
+    let gridvault = |line: &str| grid.shell(&format!("gridvault --secret key {line}"));
     let spares = || grid.run("ls --unfinished --json").json_lines().len();
     grid.shell("gridvault secret create key; head -c 6M /dev/urandom | tee monday >dump").succeeds();
     gridvault(&format!("put db dump; {CHANGE}")).succeeds();

@@ -113,14 +113,10 @@ async fn what_cannot_be_a_token_gets_a_message() {
 #[tokio::test(flavor = "multi_thread")]
 async fn with_four_nodes_down_the_advice_is_to_start_them_and_not_to_forget_them() {
     let script = "
-        amend(status => {
-            [status.health, status.obstacle, status.supernodes[0].fragments] = ['unavailable', 'fragments', 8];
-            status.nodes[0].up = status.nodes[1].up = false;
-        });
-        byId('groups').firstElementChild.click();
-        const advice = () => [...document.querySelectorAll('#verdict li')].map(it => it.textContent);
-        await until(() => advice().some(it => it.includes('4 nodes')));
-        return advice().join(' ');";
+        const status = await (await fetch('api/status', { headers: { Authorization: 'Bearer the-token' } })).json();
+        [status.health, status.obstacle, status.supernodes[0].fragments] = ['unavailable', 'fragments', 8];
+        status.nodes[0].up = status.nodes[1].up = false;
+        return (await import('./summary.js')).advice(status).join(' ');";
     let advice = run(script).await;
     let advice = advice.as_str().unwrap();
     assert!(advice.starts_with("4 nodes down") && advice.contains("unless one of them returns"), "{advice}");

@@ -30,6 +30,7 @@ use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::copies::Placing;
 pub use self::rows::RootRow;
 use self::{
     names::NameChanges,
@@ -376,11 +377,11 @@ impl Roots {
     }
 
     pub(super) fn apply(&mut self, request: &RootRequest, stamp: &Stamp, epoch: Epoch) -> Outcome {
-        self.apply_with(request, stamp, epoch, identity)
+        self.apply_with(request, stamp, epoch, Placing::Current, identity)
     }
 
     pub(super) fn apply_untyped(&mut self, request: &UntypedRequest, stamp: &Stamp, epoch: Epoch) -> Outcome {
-        self.apply_with(&request.clone().into(), stamp, epoch, untyped::fill_in)
+        self.apply_with(&request.clone().into(), stamp, epoch, Placing::OfFormatTen, untyped::fill_in)
     }
 
     /// `finish` has the last word on a new root.
@@ -389,20 +390,27 @@ impl Roots {
         request: &RootRequest,
         stamp: &Stamp,
         epoch: Epoch,
+        placing: Placing,
         finish: impl Fn(Root) -> Root,
     ) -> Outcome {
         if let Some(outcome) = self.retry_or_expired(request, &stamp.by, epoch) {
             return outcome;
         }
         let deletes = self.versions_to_delete(&stamp.by, request).next().is_some();
-        let answer = self.decide(request, stamp, finish);
+        let answer = self.decide(request, stamp, placing, finish);
         let changed = answer.as_ref().is_ok_and(|root| root.is_some() || deletes);
         self.requests.remember(request, &stamp.by, changed, answer.clone());
         answer.map_or_else(Outcome::Refused, Outcome::Rooted)
     }
 
     /// Applies a request atomically: either all of it, or none.
-    fn decide(&mut self, request: &RootRequest, stamp: &Stamp, finish: impl Fn(Root) -> Root) -> Result<Option<Root>> {
+    fn decide(
+        &mut self,
+        request: &RootRequest,
+        stamp: &Stamp,
+        placing: Placing,
+        finish: impl Fn(Root) -> Root,
+    ) -> Result<Option<Root>> {
         let (key, by) = (&request.key, &*stamp.by);
         if let Some(why) = &request.refusal {
             return Err(Error::clone(why));
@@ -476,7 +484,7 @@ impl Roots {
         self.drop_predecessor_of(&root);
         let history = self.history_to_fill(&mut root.key);
         if let Some(origin) = root.facts.origin.clone() {
-            root = copies::as_copy(root, &origin, neighbours, || history.of_domain(receipt.domain));
+            root = copies::as_copy(root, &origin, neighbours, placing, || history.of_domain(receipt.domain));
         }
         history.last = root.version;
         history.live.insert(root.clone());

@@ -238,6 +238,9 @@ fn r23_a_follower_keeps_the_last_copy_of_a_key_whose_other_version_it_does_not_r
         join(first.delete(&monday), second.delete(&tuesday)).await;
         let following = SyncOptions { deletions: true, returns: false, ..SyncOptions::default() };
         assert!(matches!(first.sync_to(second, &following).await.unwrap()[..], [Synced::Last(_)]));
+        first.delete(&first.versions().await[0]).await;
+        first.sync_to(second, &following).await.unwrap();
+        assert_eq!(second.versions().await, []);
     });
 }
 

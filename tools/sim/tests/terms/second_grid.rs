@@ -328,7 +328,7 @@ fn r23_no_deletion_follows_while_a_newer_version_cannot_be_copied() {
         first.back_up("tuesday", &first.data(100_000)).await;
         first.client.remove(&key("monday"), None).await.unwrap();
         let reports = first.sync_to(second, &SyncOptions { deletions: true, ..SyncOptions::default() }).await.unwrap();
-        assert!(matches!(reports[..], [Synced::Failed(..)]), "{reports:?}");
+        assert!(matches!(reports[..], [Synced::Failed(..), Synced::Waiting(_)]), "{reports:?}");
         second.restore("monday").await.unwrap();
     });
 }
@@ -351,19 +351,5 @@ fn a_day_that_both_grids_have_is_not_listed_until_one_of_its_locks_changes() {
 
         first.client.lock(&key("7"), Version(1), Until::After(month)).await.unwrap();
         assert!(matches!(sync(first, second).await[..], [Synced::Updated(_)]));
-    });
-}
-
-#[test]
-fn a_deletion_follows_although_the_target_has_deleted_its_own_newer_version() {
-    sites().run(async |first, second| {
-        let older = first.back_up("db", &first.data(10)).await;
-        let newer = second.back_up("db", &first.data(10)).await;
-        join(sync(first, second), sync(second, first)).await;
-        first.client.delete(&older.key, Deletion::of(&older)).await.unwrap();
-        second.client.delete(&newer.key, Deletion::of(&newer)).await.unwrap();
-        let options = SyncOptions { deletions: true, returns: false, ..SyncOptions::default() };
-        first.sync_to(second, &options).await.unwrap();
-        assert_eq!(second.versions().await, []);
     });
 }

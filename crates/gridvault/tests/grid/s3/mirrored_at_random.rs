@@ -63,7 +63,8 @@ impl Mirror {
             match self.dice.random_range(..20u32) {
                 0..=4 => {
                     first.run(&format!("token create t{step} --role read --domain {domain}")).succeeds();
-                    let number = first.run(&format!("domain show {domain} --json")).json()["number"].clone();
+                    let domains = first.run("domain list --json").json_lines();
+                    let number = &domains.iter().find(|it| it["name"] == domain).unwrap()["number"];
                     first.run(&format!("put --domain {domain} t-{number}/db -- echo {step}")).succeeds();
                 }
                 5..=6 => self.use_the_bucket(),

@@ -125,6 +125,38 @@ fn r23_a_copied_amendment_lifts_only_a_hold_that_was_copied() {
     assert!(!ledger.hold(&copy, 0, false).unwrap().has_own_hold);
 }
 
+/// Replays a record of format 10 that writes a version at this time. `origin` has a copy's first number and date.
+fn replay_of_ten(chain: &mut Chain, time_ms: u64, origin: Option<(u64, u64)>) -> Root {
+    let RootRequest { id, epoch, key, retain, .. } = chain.retention("ledger", time_ms as u32);
+    let origin = origin.map(|(number, time_ms)| Origin {
+        grid: 7,
+        id: VersionId(id.0),
+        version: Version(number),
+        began_ms: 0,
+        time_ms,
+    });
+    // Each zero is a field that is absent or empty, or a first variant.
+    let fields = (id, epoch, key, Some((retain.unwrap().receipt, [0u8; 6], origin, [0u8; 5])), [0u8; 5]);
+    let request = postcard::from_bytes(&postcard::to_allocvec(&fields).unwrap()).unwrap();
+    let stamp = Stamp { by: Grant::founder().into(), salt: Default::default(), time_ms, agreed_ms: Some(time_ms) };
+    match chain.append([crate::manifest::Record::Root10 { request, stamp, arrived_ms: time_ms }]).remove(0) {
+        Outcome::Rooted(Some(root)) => root,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn r3_a_log_of_format_ten_gives_its_copies_the_places_that_they_had() {
+    let after_wrong_clocks = [(999, None), (20, None), (50, Some((1, 30)))];
+    let after_a_rollback = [(20, Some((2, 10))), (50, Some((1, 30)))];
+    for (log, behind) in [(&after_wrong_clocks[..], 1), (&after_a_rollback, 2)] {
+        let mut chain = Chain::new();
+        let mut roots =
+            Vec::from_iter(log.iter().map(|(time_ms, origin)| replay_of_ten(&mut chain, *time_ms, *origin)));
+        assert_eq!(roots.pop().unwrap().behind.map(|it| it.version), Some(Version(behind)));
+    }
+}
+
 #[test]
 fn a_copy_keeps_its_dates_although_they_are_after_its_arrival() {
     let (mut ledger, []) = Ledger::with_versions();
