@@ -10,6 +10,9 @@ use crate::{
     second_site::two_grids,
 };
 
+/// A coordinator waits 3 s for jobs that cannot be listed.
+const INTERVAL: &str = "5s";
+
 /// The packaged rules, with seconds for their minutes, hours and days.
 fn hasty_rules() -> String {
     let rules = fs::read_to_string(ALERTS).unwrap();
@@ -44,7 +47,8 @@ impl Drop for Running {
 fn no_alert_is_even_pending_on_two_healthy_grids_and_their_sync() {
     let (first, second) = two_grids();
     let (_follower, address) = follow(&first);
-    let prometheus = Prometheus::start(&[&first, &second], Some(&address), &fs::read_to_string(ALERTS).unwrap());
+    let prometheus =
+        Prometheus::start(&[&first, &second], Some(&address), &fs::read_to_string(ALERTS).unwrap(), INTERVAL);
     first.token("acme", "--role append --domain acme --expect-every 26h");
     first.run("domain set acme --quota 1GiB").succeeds();
     first.run_as("acme", "put db -- seq 99999").succeeds();
@@ -56,7 +60,7 @@ fn no_alert_is_even_pending_on_two_healthy_grids_and_their_sync() {
 fn alerts_fire_for_a_sync_that_falls_behind_or_stops() {
     let (first, second) = two_grids();
     let (follower, address) = follow(&first);
-    let prometheus = Prometheus::start(&[&first, &second], Some(&address), &hasty_rules());
+    let prometheus = Prometheus::start(&[&first, &second], Some(&address), &hasty_rules(), INTERVAL);
     second.kill_all();
     assert_fire(&prometheus, "NotScraped SyncBehind");
     drop(follower);
@@ -66,7 +70,7 @@ fn alerts_fire_for_a_sync_that_falls_behind_or_stops() {
 #[test]
 fn alerts_fire_as_more_and_more_nodes_fail() {
     let grid = Grid::up("--nodes 12 --slots-per-node 1 --rebuild-after 1s --epoch-every 3s");
-    let (prometheus, nodes) = (Prometheus::start(&[&grid], None, &hasty_rules()), grid.names("node"));
+    let (prometheus, nodes) = (Prometheus::start(&[&grid], None, &hasty_rules(), INTERVAL), grid.names("node"));
     grid.back_up("db", recipe(0, 4 * MIB));
     grid.kill(&nodes[..2]);
     assert_fire(
@@ -80,7 +84,7 @@ fn alerts_fire_as_more_and_more_nodes_fail() {
 #[test]
 fn alerts_fire_for_a_disk_that_is_not_mounted_and_a_coordinator_that_is_lost() {
     let grid = Grid::up("--nodes 12 --slots-per-node 1 --disks-per-node 2");
-    let (prometheus, node) = (Prometheus::start(&[&grid], None, &hasty_rules()), ["node-05".to_owned()]);
+    let (prometheus, node) = (Prometheus::start(&[&grid], None, &hasty_rules(), INTERVAL), ["node-05".to_owned()]);
     grid.kill(&node);
     wipe(&grid.folder_of(&node[0]).join("disk-2"));
     // `local` would make the blank folder a disk.
@@ -99,7 +103,7 @@ fn alerts_fire_for_a_disk_that_is_not_mounted_and_a_coordinator_that_is_lost() {
 #[test]
 fn alerts_fire_for_a_tenant_in_trouble_and_a_grid_that_fills() {
     let grid = Grid::up("--nodes 12 --slots-per-node 1 --node-capacity 24MiB");
-    let prometheus = Prometheus::start(&[&grid], None, &hasty_rules());
+    let prometheus = Prometheus::start(&[&grid], None, &hasty_rules(), INTERVAL);
     grid.token("acme", "--role append --domain acme --expect-every 1s");
     for (source, code) in [("head -c 1M /dev/urandom", 0), ("seq 9", 0), ("false", 1)] {
         grid.run_as("acme", &format!("put db -- {source}")).exits(code);

@@ -28,11 +28,11 @@ pub struct Prometheus {
 
 impl Prometheus {
     pub fn watch(grid: &Grid) -> Self {
-        Self::start(&[grid], None, &fs::read_to_string(ALERTS).unwrap())
+        Self::start(&[grid], None, &fs::read_to_string(ALERTS).unwrap(), "1s")
     }
 
-    /// Uses the packaged configuration, with a job for each grid, and scrapes each second.
-    pub fn start(grids: &[&Grid], sync: Option<&str>, rules: &str) -> Self {
+    /// Uses the packaged configuration, with a job for each grid. A scrape times out after one `interval`.
+    pub fn start(grids: &[&Grid], sync: Option<&str>, rules: &str, interval: &str) -> Self {
         let (head, rest) = PACKAGED.split_once("  # One job").unwrap();
         let (job, of_sync) =
             rest.split_once('\n').unwrap().1.split_once("  # Only where gridvault-sync.service runs.\n").unwrap();
@@ -42,7 +42,7 @@ impl Prometheus {
             let client = client(grid, "prometheus --role watch");
             fs::write(grid.path("gridvault-authority.pem"), client["authority"].as_str().unwrap()).unwrap();
             fs::write(grid.path("gridvault-token"), client["token"].as_str().unwrap()).unwrap();
-            let job = job.split_once("      - targets").unwrap().0.replace("15s", "1s");
+            let job = job.split_once("      - targets").unwrap().0.replace("15s", interval);
             let job = job.replace("/etc/prometheus", grid.path("").to_str().unwrap());
             config += &job.replace("job_name: gridvault", &format!("job_name: {name}"));
             config += &format!("      - targets: {:?}\n", monitors(grid));

@@ -125,7 +125,7 @@ impl State {
             Record::Touch { address, oldest_receipt } => return self.touch(*address, *oldest_receipt),
             Record::CloseContainer => self.index.close(),
             Record::Root { request, stamp, arrived_ms, context } => {
-                return self.apply_root(request, stamp, *arrived_ms, context, roots::Placing::Current, |root| root);
+                return self.apply_root(request, stamp, *arrived_ms, context, roots::Rules::Current, |root| root);
             }
             Record::Root10 { request, stamp, arrived_ms } => {
                 let fill_in = |root| crate::stored::ten::fill_in(root, stamp.by.role);
@@ -134,7 +134,7 @@ impl State {
                     stamp,
                     *arrived_ms,
                     &RootContext::default(),
-                    roots::Placing::OfFormatTen,
+                    roots::Rules::OfFormatTen,
                     fill_in,
                 );
             }
@@ -193,7 +193,7 @@ impl State {
         stamp: &Stamp,
         arrived_ms: u64,
         context: &RootContext,
-        placing: roots::Placing,
+        rules: roots::Rules,
         fill_in: impl Fn(Root) -> Root,
     ) -> Outcome {
         let is_a_new_backup = request.retain.is_some() && self.roots.requests.answer(request, &stamp.by).is_none();
@@ -205,7 +205,7 @@ impl State {
         let is_own = |root: &&Root| root.facts.origin.as_ref().is_some_and(|origin| origin.grid == context.grid);
         let returned =
             Vec::from_iter(self.roots.versions_to_delete(&stamp.by, request).filter(is_own).map(|it| it.version));
-        let outcome = self.roots.apply_with(request, stamp, self.epoch(), placing, finish);
+        let outcome = self.roots.apply_with(request, stamp, self.epoch(), rules, finish);
         returned.into_iter().for_each(|version| self.roots.rebury_as_original((request.key.clone(), version)));
         let joint = context.joint_job.as_deref();
         match (&outcome, losing) {

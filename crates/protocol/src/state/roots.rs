@@ -30,7 +30,7 @@ use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::copies::Placing;
+pub(super) use self::copies::Rules;
 pub use self::rows::RootRow;
 use self::{
     names::NameChanges,
@@ -377,11 +377,11 @@ impl Roots {
     }
 
     pub(super) fn apply(&mut self, request: &RootRequest, stamp: &Stamp, epoch: Epoch) -> Outcome {
-        self.apply_with(request, stamp, epoch, Placing::Current, identity)
+        self.apply_with(request, stamp, epoch, Rules::Current, identity)
     }
 
     pub(super) fn apply_untyped(&mut self, request: &UntypedRequest, stamp: &Stamp, epoch: Epoch) -> Outcome {
-        self.apply_with(&request.clone().into(), stamp, epoch, Placing::OfFormatTen, untyped::fill_in)
+        self.apply_with(&request.clone().into(), stamp, epoch, Rules::OfFormatTen, untyped::fill_in)
     }
 
     /// `finish` has the last word on a new root.
@@ -390,14 +390,14 @@ impl Roots {
         request: &RootRequest,
         stamp: &Stamp,
         epoch: Epoch,
-        placing: Placing,
+        rules: Rules,
         finish: impl Fn(Root) -> Root,
     ) -> Outcome {
         if let Some(outcome) = self.retry_or_expired(request, &stamp.by, epoch) {
             return outcome;
         }
         let deletes = self.versions_to_delete(&stamp.by, request).next().is_some();
-        let answer = self.decide(request, stamp, placing, finish);
+        let answer = self.decide(request, stamp, rules, finish);
         let changed = answer.as_ref().is_ok_and(|root| root.is_some() || deletes);
         self.requests.remember(request, &stamp.by, changed, answer.clone());
         answer.map_or_else(Outcome::Refused, Outcome::Rooted)
@@ -408,7 +408,7 @@ impl Roots {
         &mut self,
         request: &RootRequest,
         stamp: &Stamp,
-        placing: Placing,
+        rules: Rules,
         finish: impl Fn(Root) -> Root,
     ) -> Result<Option<Root>> {
         let (key, by) = (&request.key, &*stamp.by);
@@ -434,7 +434,7 @@ impl Roots {
         }
         let locked_until_ms = request.lock.map_or(Ok(0), |lock| end_of(lock.until, stamp))?;
         if let Some(version) = request.lock.and_then(|lock| lock.version) {
-            return self.extend_lock(request, stamp, version, locked_until_ms).map(Some);
+            return self.extend_lock(request, stamp, version, locked_until_ms, rules).map(Some);
         }
         let held_until_ms = match request.held_until_ms {
             0 => 0,
@@ -484,7 +484,7 @@ impl Roots {
         self.drop_predecessor_of(&root);
         let history = self.history_to_fill(&mut root.key);
         if let Some(origin) = root.facts.origin.clone() {
-            root = copies::as_copy(root, &origin, neighbours, placing, || history.of_domain(receipt.domain));
+            root = copies::as_copy(root, &origin, neighbours, rules, || history.of_domain(receipt.domain));
         }
         history.last = root.version;
         history.live.insert(root.clone());
@@ -581,7 +581,14 @@ impl Roots {
         self.delete(request, stamp)
     }
 
-    fn extend_lock(&mut self, request: &RootRequest, stamp: &Stamp, version: Version, until_ms: u64) -> Result<Root> {
+    fn extend_lock(
+        &mut self,
+        request: &RootRequest,
+        stamp: &Stamp,
+        version: Version,
+        until_ms: u64,
+        rules: Rules,
+    ) -> Result<Root> {
         let key = request.key.clone();
         let root = self.look_up(&stamp.by, &key, Some(version));
         let root = root.ok_or_else(|| Error::NotFound(format!("there is no version {version} of {key}")))?;
@@ -589,7 +596,7 @@ impl Roots {
         if until_ms < root.locked_until_ms {
             return Err(Error::Denied(format!("the lock lasts until {}, and cannot be shortened", root.lock_ends())));
         }
-        let root = Root { locked_until_ms: until_ms, was_locked_later: true, ..root.clone() };
+        let root = Root { locked_until_ms: until_ms, was_locked_later: rules == Rules::Current, ..root.clone() };
         self.keys.get_mut(&key).into_iter().for_each(|history| history.live.insert(root.clone()));
         self.log(request, stamp, Act::Locked { key, domain: root.domain, version, until_ms });
         Ok(root)

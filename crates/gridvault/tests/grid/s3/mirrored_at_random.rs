@@ -64,7 +64,7 @@ impl Mirror {
                 0..=4 => {
                     first.run(&format!("token create t{step} --role read --domain {domain}")).succeeds();
                     let domains = first.run("domain list --json").json_lines();
-                    let number = &domains.iter().find(|it| it["name"] == domain).unwrap()["number"];
+                    let number = &domains.iter().find(|it| it["domain"] == domain).unwrap()["number"];
                     first.run(&format!("put --domain {domain} t-{number}/db -- echo {step}")).succeeds();
                 }
                 5..=6 => self.use_the_bucket(),

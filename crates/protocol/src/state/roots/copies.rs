@@ -8,10 +8,10 @@ const MAX_KEPT_NUMBER: Version = Version(1 << 52);
 /// allows for clocks that differ, and bounds the harm of a false number.
 const NUMBER_COUNTS_FOR_MS: u64 = 10 * 60 * 1000;
 
-/// By which rule a copy is placed. The outcomes of later requests depend on its place, so a log must be replayed by the
-/// rule under which it was written.
+/// A log must be replayed by the rules under which it was written. Above all, the outcomes of later requests depend on
+/// where a copy is placed.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Placing {
+pub enum Rules {
     Current,
     OfFormatTen,
 }
@@ -21,7 +21,7 @@ pub fn as_copy<'a, I: Iterator<Item = &'a Root>>(
     new: Root,
     origin: &Origin,
     neighbours: Neighbours,
-    placing: Placing,
+    rules: Rules,
     others: impl Fn() -> I,
 ) -> Root {
     let now_ms = new.time_ms;
@@ -39,7 +39,7 @@ pub fn as_copy<'a, I: Iterator<Item = &'a Root>>(
         Some(theirs) if theirs.grid == origin.grid => {
             // A grid that has been rolled back gives lower numbers to newer versions, so the dates must agree.
             theirs.version > origin.version
-                && (copy.time_ms <= other.time_ms || placing == Placing::OfFormatTen)
+                && (copy.time_ms <= other.time_ms || rules == Rules::OfFormatTen)
                 && placed_ms(&copy) <= other.arrived_ms.saturating_add(NUMBER_COUNTS_FOR_MS)
         }
         _ => !other.is_marker_of_a_rule() && (placed_ms(other), other.id) > (placed_ms(&copy), copy.id),
@@ -48,7 +48,7 @@ pub fn as_copy<'a, I: Iterator<Item = &'a Root>>(
     let last_older =
         others().filter(|other| !seems_newer(other) && !other.is_marker_of_a_rule()).map(Root::order).max();
     let is_misdated =
-        |other: &Root| placing == Placing::Current && placed_ms(other) > now_ms && Some(other.order()) < last_older;
+        |other: &Root| rules == Rules::Current && placed_ms(other) > now_ms && Some(other.order()) < last_older;
     let [older, newer] = [neighbours.older, neighbours.newer].map(|number| others().find(|it| it.version == number));
     let is_newer = |other: &&Root| {
         newer.is_some_and(|newer| other.order() >= newer.order())
@@ -78,7 +78,7 @@ mod tests {
         let origin = Origin { grid: 1, id: Default::default(), version: Version(1), began_ms: 30, time_ms: 30 };
         let neighbours = Neighbours { older: Version(older), newer: Version(newer) };
         let others = Vec::from_iter((1..).zip(dates).map(root));
-        as_copy(root((9, &50)), &origin, neighbours, Placing::Current, || others.iter()).behind.map(|it| it.version.0)
+        as_copy(root((9, &50)), &origin, neighbours, Rules::Current, || others.iter()).behind.map(|it| it.version.0)
     }
 
     #[test]

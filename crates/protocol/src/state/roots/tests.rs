@@ -137,6 +137,10 @@ fn replay_of_ten(chain: &mut Chain, time_ms: u64, origin: Option<(u64, u64)>) ->
     });
     // Each zero is a field that is absent or empty, or a first variant.
     let fields = (id, epoch, key, Some((retain.unwrap().receipt, [0u8; 6], origin, [0u8; 5])), [0u8; 5]);
+    replay_fields(chain, fields, time_ms)
+}
+
+fn replay_fields(chain: &mut Chain, fields: impl Serialize, time_ms: u64) -> Root {
     let request = postcard::from_bytes(&postcard::to_allocvec(&fields).unwrap()).unwrap();
     let stamp = Stamp { by: Grant::founder().into(), salt: Default::default(), time_ms, agreed_ms: Some(time_ms) };
     match chain.append([crate::manifest::Record::Root10 { request, stamp, arrived_ms: time_ms }]).remove(0) {
@@ -155,6 +159,16 @@ fn r3_a_log_of_format_ten_gives_its_copies_the_places_that_they_had() {
             Vec::from_iter(log.iter().map(|(time_ms, origin)| replay_of_ten(&mut chain, *time_ms, *origin)));
         assert_eq!(roots.pop().unwrap().behind.map(|it| it.version), Some(Version(behind)));
     }
+}
+
+#[test]
+fn r3_a_log_of_format_ten_says_no_more_of_a_lock_than_its_checkpoint_does() {
+    let mut chain = Chain::new();
+    let Root { key, version, .. } = replay_of_ten(&mut chain, 1, Some((1, 1)));
+    let lock = gridvault_api::Lock { version: Some(version), until: Until::At { time_ms: 9 } };
+    let fields = ([9u8; 16], chain.state.epoch(), key, [0u8; 3], Some(lock), [0u8; 2]);
+    let locked = replay_fields(&mut chain, fields, 2);
+    assert_eq!((locked.locked_until_ms, locked.was_locked_later), (9, false));
 }
 
 #[test]
