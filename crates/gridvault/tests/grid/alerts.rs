@@ -24,7 +24,7 @@ fn hasty_rules() -> String {
 #[track_caller]
 fn assert_fire(prometheus: &Prometheus, names: &str) {
     for name in names.split(' ') {
-        prometheus.sees(&format!(r#"last_over_time(ALERTS{{alertname="Gridvault{name}", alertstate="firing"}}[1m])"#));
+        prometheus.sees(&format!(r#"ALERTS{{alertname="Gridvault{name}", alertstate="firing", job!=""}}"#));
     }
 }
 

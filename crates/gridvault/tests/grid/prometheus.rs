@@ -36,7 +36,7 @@ impl Prometheus {
         let (head, rest) = PACKAGED.split_once("  # One job").unwrap();
         let (job, of_sync) =
             rest.split_once('\n').unwrap().1.split_once("  # Only where gridvault-sync.service runs.\n").unwrap();
-        let mut config = "global: { scrape_interval: 1s, evaluation_interval: 1s }\n".to_owned();
+        let mut config = "global: { evaluation_interval: 1s }\n".to_owned();
         config += &head.replace("/usr/share/gridvault/", "");
         for (grid, name) in grids.iter().zip(["gridvault", "gridvault-second"]) {
             let client = client(grid, "prometheus --role watch");

@@ -22,7 +22,8 @@ async fn mirror(source: &Site, target: &Site) -> Vec<Synced> {
 #[test]
 fn r23_a_mirror_loses_only_what_its_source_has_deleted() {
     let seeds = std::env::var("GRIDVAULT_SITES_SEEDS").map_or(6, |count| count.parse().unwrap());
-    for seed in 0..seeds {
+    let first = std::env::var("GRIDVAULT_SITES_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
+    for seed in (first..).take(seeds) {
         println!("seed {seed}");
         Sites::mirror_at_random(seed);
     }

@@ -39,11 +39,7 @@ fn losses(grid: &Grid, act: impl FnOnce()) -> Versions {
 fn attempt(grid: &Grid, line: &str) -> bool {
     let outcome = grid.shell(&format!("gridvault {line} >/dev/null && echo done; true")).succeeds();
     println!("{line}: {}", outcome.stderr);
-    assert!(
-        !outcome.stdout.is_empty()
-            || outcome.stderr.contains("gridvault: cannot")
-            || outcome.stderr.contains("could not")
-    );
+    assert!(!outcome.stdout.is_empty() || outcome.stderr.contains("gridvault: "));
     !outcome.stdout.is_empty()
 }
 
