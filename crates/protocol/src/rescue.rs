@@ -3,7 +3,8 @@
 //! | Such a block | Why repair cannot |
 //! |---|---|
 //! | Is striped, and lies wholly in files that are too few to decode: the *remnant* | Its stripe cannot be coded again. |
-//! | Is unconfirmed, and coded 8+4 | Only a container that is not short is reexamined. |
+//! | Is unconfirmed, and coded 8+4 | Its batch lies beyond what the owners can fill. |
+//! | Is recorded as lost, and can be read again | Likewise, perhaps. Each reexamination tries it. |
 
 use gridvault_api::Parity;
 

@@ -312,7 +312,7 @@ pub struct Finding {
     /// Set if some of those blocks have too few fragments on working disks.
     pub shortage: Option<Shortage>,
     /// The log calls some of the container's other blocks lost.
-    has_lost_blocks: bool,
+    pub(crate) has_lost_blocks: bool,
     /// The container is among the newest, which a new mount must verify (R8).
     sampled: bool,
 }

@@ -38,6 +38,8 @@ pub enum Look {
 pub(super) struct Damaged {
     /// For each container that has been reexamined since its last loss, the disks that some owner could not reach then.
     missed: BTreeMap<ContainerId, BTreeSet<Holder>>,
+    /// The same for containers that were short at the last look, so that only the leader asked for their lost blocks.
+    missed_by_leader: BTreeMap<ContainerId, BTreeSet<Holder>>,
     /// The previous owners from which a slot's owner has taken what they have of a container with damaged blocks, each
     /// with the offset up to which it has.
     copied: BTreeMap<(ContainerId, u8, Holder), u32>,
@@ -80,11 +82,13 @@ impl Damaged {
         }
         self.never_complete = never_complete(state, supernode, holdings);
         self.missed.retain(|container, _| state.index.containers().contains_key(container));
+        self.missed_by_leader.retain(|container, _| state.index.containers().contains_key(container));
         self.taken_over.retain(|(container, _), _| state.index.containers().contains_key(container));
         self.copied.retain(|(container, ..), _| state.index.containers().contains_key(container));
 
         let has_changed = std::mem::replace(&mut self.blocks, state.index.damaged().count()) != self.blocks;
-        let has_heard_all = surveyed.all_owners_answer() && self.missed.values().all(BTreeSet::is_empty);
+        let mut missed = self.missed.values().chain(self.missed_by_leader.values());
+        let has_heard_all = surveyed.all_owners_answer() && missed.all(BTreeSet::is_empty);
         // Read errors may have passed, and a scrub is how an operator asks for another look.
         let is_new_scrub = std::mem::replace(&mut self.scrub_pass, scrub_pass) != scrub_pass;
         if has_changed || is_new_scrub || !has_heard_all || self.reexamined.is_none() {
@@ -130,10 +134,20 @@ impl Damaged {
 
     pub fn note_losses(&mut self, containers: &BTreeSet<ContainerId>) {
         self.missed.retain(|container, _| !containers.contains(container));
+        self.missed_by_leader.retain(|container, _| !containers.contains(container));
     }
 
     pub fn note_reexamined(&mut self, container: ContainerId, missed: BTreeSet<Holder>) {
         self.missed.insert(container, missed);
+        self.missed_by_leader.remove(&container);
+    }
+
+    pub fn note_read_again(&mut self, container: ContainerId, missed: BTreeSet<Holder>) {
+        self.missed_by_leader.insert(container, missed);
+    }
+
+    fn last_missed(&self, container: ContainerId) -> Option<&BTreeSet<Holder>> {
+        self.missed_by_leader.get(&container).or(self.missed.get(&container))
     }
 
     pub fn note_copies(&mut self, Repair { state, container, blocks, filled }: Repair, up_to: [u32; SLOTS]) {
@@ -175,7 +189,7 @@ impl Damaged {
     pub fn possible_losses(&self, state: &State, supernode: &Supernode) -> Vec<PossibleLoss> {
         let mut blocks = BTreeMap::<_, u64>::new();
         for entry in state.index.losses() {
-            *blocks.entry(self.missed.get(&entry.location.container)).or_default() += 1;
+            *blocks.entry(self.last_missed(entry.location.container)).or_default() += 1;
         }
         let possible_loss =
             |(missed, blocks)| PossibleLoss { blocks, slots_needed: 1, unheard: unheard(missed, supernode) };
@@ -183,7 +197,7 @@ impl Damaged {
     }
 
     pub fn unheard_about(&self, container: ContainerId, supernode: &Supernode) -> Vec<(u8, Holder)> {
-        unheard(self.missed.get(&container), supernode)
+        unheard(self.last_missed(container), supernode)
     }
 
     /// A damaged block is whole again once all 12 owners have been seen to hold it. An unconfirmed block that cannot

@@ -171,6 +171,8 @@ pub enum Event<'a> {
     },
     /// The log has what [`SupernodeHealth::records_after`] made of this repair.
     Reexamined(Repair<'a>),
+    /// The lost blocks of a short container have been asked for again, and these holders did not answer.
+    ReadAgain(ContainerId, BTreeSet<Holder>),
     /// Every container with damaged blocks has been tried, which took so long.
     Looked(Look, Duration),
 }
@@ -258,6 +260,7 @@ impl SupernodeHealth {
                 }
             }
             Event::CheckedPreviousOwner((id, slot), holder) => self.previous_owners.note_answer(id, slot, holder),
+            Event::ReadAgain(container, silent) => self.damaged.note_read_again(container, silent),
             Event::Looked(look, took) => self.damaged.note_look(look, took, now),
         }
         Vec::new()
@@ -307,7 +310,7 @@ impl SupernodeHealth {
         let lost = surveyed.state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost);
         let quarantined = self.quarantines.unverified().map(|(container, _)| container);
         let harmed = lost.map(|(_, _, entry)| entry.location.container).chain(quarantined).collect();
-        let at = tasks.iter().take_while(|task| matches!(task, MaintenanceTask::Reexamine(_))).count();
+        let at = tasks.iter().take_while(|task| matches!(task, MaintenanceTask::Reexamine { .. })).count();
         tasks.splice(at..at, self.previous_owners.checks_due(&harmed, surveyed));
     }
 

@@ -66,7 +66,11 @@ pub enum MaintenanceTask {
         urgency: Urgency,
     },
     /// Fill a container on all 12 owners, and then record which of its damaged blocks are complete after all.
-    Reexamine(ContainerId),
+    Reexamine {
+        container: ContainerId,
+        /// No owner can fill all of it. So its lost blocks are only read, and rescued if they come.
+        is_short: bool,
+    },
     /// As much of a reexamination as can be done while some owners are away: fill the container on the others.
     FillDamaged {
         container: ContainerId,
@@ -97,7 +101,7 @@ impl MaintenanceTask {
             Self::Fill { container, .. }
             | Self::OverdueScrub { container, .. }
             | Self::CheckPreviousOwner { container, .. }
-            | Self::Reexamine(container)
+            | Self::Reexamine { container, .. }
             | Self::Rescue { container, .. }
             | Self::FillDamaged { container, .. } => std::slice::from_ref(container),
             Self::Rewrite(sources) | Self::Convert(sources, _) => sources,
@@ -365,16 +369,22 @@ impl TaskPlanner<'_> {
     fn reexaminations(&self, writable: bool) -> impl Iterator<Item = MaintenanceTask> {
         let mut containers: BTreeSet<_> =
             self.state.index.damaged().map(|(_, _, entry)| entry.location.container).collect();
+        let mut short = Vec::new();
         for finding in self.findings.iter().filter(|finding| finding.repairable().is_some()) {
             containers.remove(&finding.id);
+            short.extend((writable && finding.has_lost_blocks).then_some(finding.id));
         }
         let slots = self.owners_where(|_, _| true);
-        containers.into_iter().filter_map(move |container| match slots.len() {
+        let others = containers.into_iter().filter_map(move |container| match slots.len() {
             _ if self.is_open(container) => Some(MaintenanceTask::Close),
             // With all 12 owners there, the term is about to open or to be replaced.
-            SLOTS => writable.then_some(MaintenanceTask::Reexamine(container)),
+            SLOTS => writable.then_some(MaintenanceTask::Reexamine { container, is_short: false }),
             _ => Some(MaintenanceTask::FillDamaged { container, slots: slots.clone() }),
-        })
+        });
+        others.chain(short.into_iter().map(|container| match self.is_open(container) {
+            true => MaintenanceTask::Close,
+            false => MaintenanceTask::Reexamine { container, is_short: true },
+        }))
     }
 
     pub fn wants_checkpoint(&self) -> bool {

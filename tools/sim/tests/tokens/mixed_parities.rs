@@ -186,3 +186,21 @@ fn r6_a_bad_sector_on_a_fifth_disk_costs_only_the_blocks_that_depend_on_it_and_r
         assert_eq!(mixed.readable_without(&old[5..9]), mixed.ours.len() - 1);
     }
 }
+
+#[test]
+fn r20_returning_disks_mend_a_lost_block_of_a_container_that_stays_short() {
+    let mixed @ Mixed { grid, theirs, .. } = &Mixed::small(7, 20);
+    let old = grid.peers();
+    mixed.lose(&old[..4]);
+    grid.wait(MINUTE);
+    grid.flip(&old[4..5], "container", 3072);
+    let new = Vec::from_iter(grid.peers().into_iter().filter(|node| !old.contains(node)));
+    mixed.lose(&new);
+    grid.wait(MINUTE);
+    assert_eq!(grid.status().lost_blocks, theirs.len() as u64 + 1);
+    grid.revive(&new);
+    grid.wait(2 * MINUTE);
+    let status = grid.status();
+    assert_eq!((status.lost_blocks, status.doubtful_blocks), (theirs.len() as u64, 0));
+    mixed.assert_ours_are_whole();
+}

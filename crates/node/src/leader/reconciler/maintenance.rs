@@ -131,7 +131,10 @@ impl Reconciler {
                 let filled = self.fill_in_place(state, *container, &blocks, slots, Urgency::High, None).await?;
                 return Ok(filled.rotten_slots);
             }
-            MaintenanceTask::Reexamine(container) => return self.reexamine(state, *container, &blocks).await,
+            MaintenanceTask::Reexamine { container, is_short: true } => {
+                self.rescue_lost(state, *container, blocks).await
+            }
+            MaintenanceTask::Reexamine { container, .. } => return self.reexamine(state, *container, &blocks).await,
             MaintenanceTask::Rewrite(_) => self.compact(state, blocks, None).await?,
             MaintenanceTask::Convert(_, conversion) => self.compact(state, blocks, Some(*conversion)).await?,
             MaintenanceTask::Rescue { container, files, unconfirmed } => {

@@ -192,7 +192,7 @@ impl Reconciler {
         news: impl Future<Output = ()>,
         lingerer: &Lingerer<'a>,
     ) -> Result<(), Fault> {
-        let reexaminations = tasks.iter().filter(|task| matches!(task, MaintenanceTask::Reexamine(_))).count();
+        let reexaminations = tasks.iter().filter(|task| matches!(task, MaintenanceTask::Reexamine { .. })).count();
         let began = Instant::now();
         let done = tokio::select! {
             biased;

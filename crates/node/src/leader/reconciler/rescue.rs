@@ -2,11 +2,11 @@
 
 use gridvault_block::Address;
 use gridvault_protocol::{
-    health::{Filled, Repair},
+    health::{Event, Filled, Repair},
     maintenance::Urgency,
     manifest::{ContainerId, Location},
     rescue::Lengths,
-    state::State,
+    state::{Damage, State},
 };
 use gridvault_wire::{Fault, peer::Shard};
 
@@ -55,6 +55,16 @@ impl Reconciler {
             self.sequencer.record(record).await?;
         }
         Err(Fault::NotNow(format!("{} blocks could not be read", rotten.len())))
+    }
+
+    /// Tries the lost blocks of a short container again, since a disk may have come back. If there is no room for them, the
+    /// next look tries again: commits wait for this one to end.
+    pub(super) async fn rescue_lost(&self, state: &State, container: ContainerId, mut blocks: Vec<Block>) {
+        blocks.retain(|(address, _)| state.index.damage(address) == Some(Damage::Lost));
+        if let Ok(staying) = self.rescue(state, blocks, |_| true).await {
+            let silent = staying.iter().flat_map(|(_, shortfall)| &shortfall.silent).map(|shard| shard.holder);
+            self.reach.handle(Event::ReadAgain(container, silent.collect()));
+        }
     }
 
     /// Returns the blocks that stay, and why. Those keep their container, so that the rescue takes its room for good.

@@ -61,7 +61,7 @@ impl Kind {
     fn of(task: &MaintenanceTask) -> Self {
         match task {
             MaintenanceTask::Fill { urgency, .. } => Self::Fill(*urgency),
-            MaintenanceTask::Reexamine(_) | MaintenanceTask::FillDamaged { .. } => Self::Reexamination,
+            MaintenanceTask::Reexamine { .. } | MaintenanceTask::FillDamaged { .. } => Self::Reexamination,
             MaintenanceTask::OverdueScrub { .. } => Self::OverdueScrub,
             MaintenanceTask::CheckPreviousOwner { .. } => Self::CheckPreviousOwner,
             MaintenanceTask::Rewrite(_) | MaintenanceTask::Convert(..) => Self::Rewrite,
@@ -158,7 +158,7 @@ impl Reconciler {
         let compulsory = count_compulsory(&tasks);
         let is_damaged = |task: &MaintenanceTask| matches!(task, MaintenanceTask::FillDamaged { .. });
         let mut damaged_left = tasks.iter().filter(|task| is_damaged(task)).count();
-        let reexaminations = tasks.iter().filter(|task| matches!(task, MaintenanceTask::Reexamine(_))).count();
+        let reexaminations = tasks.iter().filter(|task| matches!(task, MaintenanceTask::Reexamine { .. })).count();
         let is_verdict_awaited = reexaminations > 0 && !self.reach.read().has_been_reexamined();
         tasks.truncate(count_worth_listing(&state, &tasks, at_once).max(compulsory));
 
@@ -209,7 +209,7 @@ impl Reconciler {
                 done.filled_damaged = damaged_left == 0;
             }
             match outcome {
-                Ok(()) => done.reexamined += usize::from(matches!(task, MaintenanceTask::Reexamine(_))),
+                Ok(()) => done.reexamined += usize::from(matches!(task, MaintenanceTask::Reexamine { .. })),
                 Err(fault) => (done.failure, ends_at) = (Some(fault), cut_short(ends_at)),
             }
             // Commits learn the outcome from the next survey.
