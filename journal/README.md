@@ -507,6 +507,10 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2657 [A restore let strangers in](2657-a-restore-let-strangers-in.md)
 - 2658 [A client went by `--require-secret` after it was lifted](2658-a-lifted-rule-was-still-obeyed.md)
 - 2211 [Rescues from rotten stripes filled the grid](2211-rescues-from-rotten-stripes-filled-the-grid.md)
+- 2500 [A short container's lost blocks were never tried again](2500-a-short-containers-lost-blocks-were-never-tried-again.md)
+- 2501 [Commits counted files that had been truncated](2501-commits-counted-truncated-files.md)
+- 2502 [A commit could pass between a failed read and repair's verdict](2502-a-commit-before-repairs-verdict.md)
+- 2503 [Repair went beyond a disk's capacity](2503-repair-went-beyond-a-disks-capacity.md)
 
 ## Bugs: restores and lookups
 

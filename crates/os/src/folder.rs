@@ -285,6 +285,10 @@ impl Files for Folder {
         }
     }
 
+    fn length(&self, name: &str) -> io::Result<u64> {
+        Ok(fs::metadata(self.path(name)?)?.len())
+    }
+
     fn stamp(&self, folder: &str) -> Option<u64> {
         let changed = fs::metadata(self.root.join(folder)).ok()?.modified().ok()?;
         let age = changed.elapsed().unwrap_or_else(|ahead| ahead.duration());

@@ -55,6 +55,12 @@ pub trait Files: Send + Sync {
         Ok(self.list()?.into_iter().map(|(name, _)| name).filter(is_inside).collect())
     }
 
+    /// The length that a file has now, whoever has changed it.
+    fn length(&self, name: &str) -> io::Result<u64> {
+        let listed = self.list()?.into_iter().find(|(other, _)| other == name);
+        Ok(listed.ok_or(io::ErrorKind::NotFound)?.1)
+    }
+
     /// A number that changes whenever anybody removes a file from the subfolder, or `None` if there is none to be had.
     fn stamp(&self, _folder: &str) -> Option<u64> {
         None

@@ -174,6 +174,8 @@ pub struct MarkFailedReads {
     pub containers: Vec<ContainerId>,
     /// To be passed on, if the sender could not reach the leader.
     pub for_leader: Option<(NodeId, Unreadable)>,
+    /// This holder sent a corrupt fragment.
+    pub was_rotten: bool,
 }
 
 /// Polls a peer for a lookup without a leader (R7). It refuses if it knows of a later term or of another `start`, or that

@@ -42,6 +42,8 @@ pub struct Shape {
     /// Each node has from one disk up to this many.
     pub most_disks: usize,
     pub disk_bytes: u64,
+    /// What each node is told that it may use of a disk.
+    pub capacity_bytes: Option<u64>,
     pub racks: usize,
     pub coordinators: usize,
     pub settings: Settings,
@@ -77,6 +79,7 @@ impl Default for Shape {
             nodes: 16,
             most_disks: 1,
             disk_bytes: 1 << 30,
+            capacity_bytes: None,
             racks: 1,
             coordinators: 1,
             settings,
@@ -419,7 +422,7 @@ impl Grid {
         let config = NodeConfig {
             info,
             coordinators: self.coordinators(),
-            disk_capacity_bytes: None,
+            disk_capacity_bytes: self.shape.capacity_bytes,
             limits: self.shape.limits,
             // So that a scenario can sign receipts with the map's key.
             secret: None,

@@ -257,7 +257,7 @@ impl Reader<'_> {
         addresses: &[Address],
         copies: &[Vec<Location>],
         read: &mut [Option<Compressed>],
-        failed: &mut Vec<(usize, FailedRead)>,
+        failed: &mut Vec<(usize, Failure)>,
     ) -> Result<Vec<(usize, Shortfall)>> {
         let reach = if addresses.len() >= LARGE_READ_BLOCKS { Reach::Around } else { Reach::Exact };
         let mut short = Vec::new();
@@ -274,9 +274,10 @@ impl Reader<'_> {
                 self.block_reader.gather_many(&shares, Purpose::Client(reach, self.grant.serial), self.progress).await;
             let indexes: Vec<_> = groups.into_iter().flat_map(|(_, indexes)| indexes).collect();
             for (index, gathered) in indexes.into_iter().zip(gathered) {
-                if let Err(Shortfall { has_bad_slot: true, met_rot, .. }) = gathered {
+                if let Err(Shortfall { has_bad_slot: true, met_rot, ref rotten, .. }) = gathered {
                     let read = |location| FailedRead { address: addresses[index], location, met_rot };
-                    failed.extend(copy(index).map(|copy| (index, read(copy))));
+                    failed
+                        .extend(copy(index).map(|copy| (index, Failure { read: read(copy), rotten: rotten.clone() })));
                 }
                 match gathered {
                     Ok(compressed) => read[index] = Some(compressed),
@@ -290,9 +291,9 @@ impl Reader<'_> {
 
     /// R10: tells the leaders. Until the grid has taken a failure in, the owners and this node's heartbeats keep it too.
     /// Returns whether it has taken all of them in.
-    async fn report_failed_reads(&self, map: &Map, reads: Vec<FailedRead>) -> Result<bool> {
+    async fn report_failed_reads(&self, map: &Map, failures: Vec<Failure>) -> Result<bool> {
         let report = async |(supernode, indexes): (&Supernode, Vec<usize>)| {
-            let reads = Vec::from_iter(indexes.into_iter().map(|index| reads[index]));
+            let reads = Vec::from_iter(indexes.iter().map(|index| failures[*index].read));
             let told = self.router.ask_leader(supernode, |leader| Unreadable { leader, reads: reads.clone() });
             let untold = match timeout(REPORT_TIMEOUT, told).await {
                 Ok(Ok(true)) => return true,
@@ -301,10 +302,11 @@ impl Reader<'_> {
             };
             let containers = Vec::from_iter(BTreeSet::from_iter(reads.iter().map(|read| read.location.container)));
             untold.iter().for_each(|read| self.router.unnoted.lock().add(supernode.prefix, read.location.container));
-            tell_owners(&self.router.rpc, supernode, &containers, untold).await;
+            let rotten = Vec::from_iter(indexes.iter().flat_map(|index| &failures[*index].rotten).copied());
+            tell_owners(&self.router.rpc, supernode, &containers, untold, &rotten).await;
             false
         };
-        let groups = by_supernode(map, reads.iter().map(|read| read.address).enumerate())?;
+        let groups = by_supernode(map, failures.iter().map(|it| it.read.address).enumerate())?;
         Ok(!join_all(groups.into_iter().map(report)).await.contains(&false))
     }
 
@@ -391,4 +393,10 @@ impl Reader<'_> {
 /// What a block counts towards [`MAX_READ_BYTES`], with the overhead of its own entry and of its children.
 fn weight(compressed_bytes: usize, children: &[Child]) -> usize {
     compressed_bytes + 56 * (1 + children.len())
+}
+
+/// A failed read, with the holders that sent corrupt fragments for it.
+struct Failure {
+    read: FailedRead,
+    rotten: Vec<Shard>,
 }

@@ -117,5 +117,13 @@ fn blocks_in(
 /// For a block that is not in the stripe which its location names.
 fn all_corrupt(location: &Location) -> Shortfall {
     let needed = location.payload.fragments_needed();
-    Shortfall { found: 0, needed, silent: Vec::new(), has_bad_slot: true, met_rot: true, remains: None }
+    Shortfall {
+        found: 0,
+        needed,
+        silent: Vec::new(),
+        has_bad_slot: true,
+        met_rot: true,
+        rotten: Vec::new(),
+        remains: None,
+    }
 }

@@ -45,6 +45,8 @@ struct Block {
     corrupt: Vec<u8>,
     /// The slots in which any holder has sent a bad fragment, or could not read its own.
     flawed: [bool; SLOTS],
+    /// See [`Shortfall::rotten`].
+    rotten: Vec<Shard>,
     /// An entry for each source.
     asked: Vec<Asked>,
 }
@@ -108,6 +110,7 @@ impl<'a> Gathering<'a> {
             remains: None,
             corrupt: Vec::new(),
             flawed: [false; SLOTS],
+            rotten: Vec::new(),
             asked: asked.clone(),
         };
         let blocks = parts.into_iter().map(block).collect();
@@ -191,6 +194,7 @@ impl<'a> Gathering<'a> {
             _ => {}
         }
         block.flawed[usize::from(shard.slot)] |= was_sent;
+        block.rotten.extend(was_sent.then_some(shard));
         self.needs_requests = true;
     }
 
@@ -252,7 +256,15 @@ impl<'a> Gathering<'a> {
                 let needed = block.location.payload.fragments_needed();
                 let mut remains = block.remains.clone();
                 remains.iter_mut().for_each(|remains| remains.good = block.fragments.clone());
-                Shortfall { found: block.found, needed, has_bad_slot: (0..SLOTS).any(is_bad), met_rot, silent, remains }
+                Shortfall {
+                    found: block.found,
+                    needed,
+                    has_bad_slot: (0..SLOTS).any(is_bad),
+                    met_rot,
+                    rotten: block.rotten.clone(),
+                    silent,
+                    remains,
+                }
             })
         })
     }

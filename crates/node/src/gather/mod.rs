@@ -136,6 +136,8 @@ pub struct Shortfall {
     pub has_bad_slot: bool,
     /// Whether one of those was there, and was corrupt or unreadable.
     pub met_rot: bool,
+    /// The holders that sent a corrupt fragment.
+    pub rotten: Vec<Shard>,
     remains: Option<Box<Remains>>,
 }
 

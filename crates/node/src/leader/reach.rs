@@ -60,7 +60,7 @@ impl Reach {
         let mut unnoted = self.unnoted.lock();
         if !are_owners_told && !unnoted.contains(self.supernode.prefix, container) {
             let (rpc, supernode) = (self.rpc.clone(), self.supernode.clone());
-            self.host.spawn(async move { tell_owners(&rpc, &supernode, &[container], &[]).await });
+            self.host.spawn(async move { tell_owners(&rpc, &supernode, &[container], &[], &[]).await });
         }
         unnoted.add(self.supernode.prefix, container);
     }

@@ -35,8 +35,9 @@ impl Leader {
         let is_short = |container| matches!(self.reach.read().of(container), ContainerHealth::Short { .. });
         let map = self.map.current()?;
         let may_come_back = |container| self.reach.read().may_undo_losses(container, &map);
+        let if_sound = if self.reach.read().is_outdated() { Word::InDoubt } else { Word::Held };
         let word = |address| match (state.index.get(address), state.index.damage(address)) {
-            _ if self.reach.is_sound(&state, address) => Word::Held,
+            _ if self.reach.is_sound(&state, address) => if_sound,
             (Some(entry), Some(Damage::Lost)) if may_come_back(entry.location.container) => Word::InDoubt,
             (None, _) | (_, Some(Damage::Lost)) => Word::Lost,
             (Some(entry), None) if is_short(entry.location.container) && *is_hopeless => Word::Lost,

@@ -476,6 +476,10 @@ impl Filler {
         })
     }
 
+    pub async fn distrust_after_failed_read(&self) {
+        self.distrust(Known::default(), scrub_pass(&self.map)).await;
+    }
+
     /// R10: has all of the disk's files verified again, because of rot in one of which this was `known`.
     async fn distrust(&self, known: Known, pass: u64) {
         // What the look at a distrusted disk turns up must not begin that look again.
@@ -522,9 +526,12 @@ impl Filler {
         let freed = files.filter_map(|file| self.store.volume.length(file)).sum();
         // Nothing is released until a term's last batch has been checked, so that must not wait behind all repairs.
         let has_damaged = wanted.iter().any(|wanted| wanted.damaged);
+        let store = self.store.clone();
         move |room| match () {
             () if was_there => room.compaction,
             () if is_rewrite => room.for_rewrite(length.into(), freed),
+            // Commits wait for this, also on a disk whose capacity has been set below what it holds.
+            () if has_damaged && urgency == Urgency::Awaited => store.room_in_file_system().growth,
             () if has_damaged => room.growth,
             () => room.for_repair(urgency),
         }

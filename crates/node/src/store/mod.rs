@@ -127,6 +127,7 @@ impl Store {
             is_distrusted: AtomicBool::new(false),
         });
         tasks.spawn(Journal::new(store.clone(), unreplayed).run(requests));
+        tasks.spawn(store.clone().keep_checking_lengths());
         Ok((store, promises))
     }
 

@@ -135,7 +135,18 @@ impl Store {
         of_capacity.min(of_file_system).filter(|_| !self.volume.is_overflowing())
     }
 
+    /// Only work that leaves the disk no fuller may exceed its capacity.
     pub fn room(&self) -> Room {
+        let (room, left) = (self.room_in_file_system(), self.capacity_bytes.saturating_sub(self.volume.used_bytes()));
+        let beyond = |share| left.saturating_sub(self.volume.margin(share).min(self.capacity_bytes / share));
+        Room {
+            repair: room.repair.min(beyond(LEFT_BY_REPAIRS)),
+            growth: room.growth.min(beyond(LEFT_BY_GROWTH)),
+            ..room
+        }
+    }
+
+    pub fn room_in_file_system(&self) -> Room {
         let beyond = |share| self.volume.free_bytes_beyond(share);
         let repair = self.volume.room_for_repair();
         Room { repair, growth: beyond(LEFT_BY_GROWTH), compaction: beyond(LEFT_BY_CONTAINERS) }

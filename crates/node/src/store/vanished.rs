@@ -1,24 +1,46 @@
-//! Noticing that another program has deleted a chain's files. A volume lists its files from memory, and can still read
+//! Noticing that another program has deleted or truncated a chain's files. A volume lists its files from memory, and can still read
 //! those that it has open, so nothing else would miss them before a scrub or a restart (R10).
 //!
 //! A check asks when each chain's folder was last changed, which the kernel has in memory. It lists only those that have.
+//! A truncation leaves the folder as it was, so a task of its own goes round the files themselves.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    sync::Arc,
+    time::Duration,
 };
 
 use gridvault_protocol::prefix::Prefix;
 use parking_lot::{Mutex, RwLock};
 
-use super::{ChainFile, FileName, Reason, Volume};
+use super::{ChainFile, FileName, Reason, Store, Volume};
+
+/// So many lengths are asked for at a time. A disk may have millions of files, whose inodes are not all in memory.
+const LENGTHS_PER_CHECK: usize = 128;
+const CHECK_LENGTHS_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Folders {
     /// The stamp with which each chain's folder was last found complete.
     stamps: Mutex<BTreeMap<Prefix, u64>>,
-    /// Held shared while the volume itself deletes a file that it still lists.
+    /// The last file whose length was checked, unless that ended a round.
+    measured: Mutex<Option<FileName>>,
+    /// Held shared while the volume itself deletes or shortens a file, and still lists it as it was.
     pub removing: RwLock<()>,
+}
+
+impl Store {
+    pub(super) async fn keep_checking_lengths(self: Arc<Self>) {
+        let check = |volume: &Volume| {
+            volume.check_some_lengths();
+            Ok(())
+        };
+        while self.volume.failure().is_none() {
+            tokio::time::sleep(CHECK_LENGTHS_EVERY).await;
+            drop(self.run(check).await);
+        }
+    }
 }
 
 impl Volume {
@@ -46,8 +68,23 @@ impl Volume {
         self.failure().is_none()
     }
 
+    /// Stops the volume if one of the next few files is shorter than it was written.
+    fn check_some_lengths(&self) {
+        let files = self.names_after(*self.folders.measured.lock(), LENGTHS_PER_CHECK);
+        *self.folders.measured.lock() = files.get(LENGTHS_PER_CHECK - 1).copied();
+        let is_cut = |file: FileName| {
+            let is_shorter = |written| self.files.length(&file.to_string()).is_ok_and(|length| length < written);
+            matches!(file, FileName::Chain(_, it) if has_data(&it)) && self.written_length(file).is_some_and(is_shorter)
+        };
+        for file in files.into_iter().take_while(|_| self.failure().is_none()).filter(|file| is_cut(*file)) {
+            let _no_removal = self.folders.removing.write();
+            if is_cut(file) {
+                self.stop(Reason::Passing, io::Error::other(format!("{file} has been truncated")));
+            }
+        }
+    }
+
     fn first_missing(&self, chain: Prefix) -> io::Result<Option<FileName>> {
-        let has_data = |file: &ChainFile| matches!(file, ChainFile::Log | ChainFile::Run(_) | ChainFile::Container(..));
         let files = self.files_of(chain).into_iter().map(|(file, _)| file).filter(has_data);
         // A file may exist only in the overlay.
         let expected =
@@ -55,6 +92,10 @@ impl Volume {
         let listed = BTreeSet::from_iter(self.files.names_in(&folder_of(chain))?);
         Ok(expected.into_iter().find(|file| !listed.contains(&file.to_string())))
     }
+}
+
+fn has_data(file: &ChainFile) -> bool {
+    matches!(file, ChainFile::Log | ChainFile::Run(_) | ChainFile::Container(..))
 }
 
 fn folder_of(chain: Prefix) -> String {

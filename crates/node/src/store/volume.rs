@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    ops::Bound,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -156,6 +157,19 @@ impl Volume {
 
     pub(super) fn names_from(&self, first: FileName) -> Vec<FileName> {
         self.sizes.lock().lengths.range(first..).map(|(name, _)| *name).collect()
+    }
+
+    /// The next `count` files, or the first.
+    pub(super) fn names_after(&self, last: Option<FileName>, count: usize) -> Vec<FileName> {
+        let rest = (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        self.sizes.lock().lengths.range(rest).map(|(name, _)| *name).take(count).collect()
+    }
+
+    /// How much of a file the file system has been given. `None` if the overlay stands for it.
+    pub(super) fn written_length(&self, name: FileName) -> Option<u64> {
+        let sizes = self.sizes.lock();
+        let length = sizes.lengths.get(&name).filter(|_| sizes.overlay.get(name).is_none())?;
+        Some(sizes.tails.get(name).map_or(*length, |tail| tail.offset))
     }
 
     /// Up to `count` of the files whose names and lengths pass `test`. A disk may have millions of others.
@@ -555,6 +569,7 @@ impl Volume {
     pub fn set_length(&self, name: FileName, length: u64) -> io::Result<()> {
         check_length(name, length)?;
         self.write_tail(name)?;
+        let _removing = self.folders.removing.read_recursive();
         // A cut that fails may have shortened the file all the same, so that nothing is left to read at `length`.
         let edges = [length.saturating_sub(1), length];
         self.change(|files| match files.set_length(&name.to_string(), length) {
@@ -621,6 +636,7 @@ impl Volume {
     pub fn install(&self, draft: FileName, name: FileName) -> io::Result<()> {
         self.sync(draft)?;
         self.write_tail(name)?;
+        let _removing = self.folders.removing.read_recursive();
         self.change_durably(|files| files.rename(&draft.to_string(), &name.to_string()))?;
         let mut sizes = self.sizes.lock();
         let length = sizes.resize(draft, |_| None);

@@ -26,6 +26,11 @@ impl FailedReads {
         self.0.is_empty()
     }
 
+    /// The version of the latest map that lacked one of this map's notes. Those of another branch may have any number.
+    pub fn newest(map: &Map) -> Option<u64> {
+        map.failed_reads.0.values().copied().filter(|note| *note < map.version).max()
+    }
+
     /// The notes that concern a supernode, its ancestors' included.
     pub(super) fn of(&self, prefix: Prefix) -> BTreeMap<ContainerId, u64> {
         let ours = self.0.iter().filter(|((noted, _), _)| noted.overlaps(prefix));

@@ -149,6 +149,8 @@ pub enum Event<'a> {
     Map(&'a Map),
     /// All 12 owners have answered an inventory in this term, and these are the findings of the latest.
     Inventory(&'a [Finding], &'a [Holdings; SLOTS]),
+    /// The holders were asked for that inventory when the map had this version.
+    InventoryDated(u64),
     /// An inventory is about to be acted on. `latest` is the state as it is now.
     Surveyed {
         surveyed: Surveyed<'a>,
@@ -206,6 +208,9 @@ pub struct SupernodeHealth {
     /// The containers that writers must do without, because of [`distrust`].
     doubted: BTreeSet<ContainerId>,
     previous_owners: distrust::PreviousOwners,
+    /// See [`FailedReads::newest`] and [`Event::InventoryDated`].
+    newest_note: Option<u64>,
+    inventory_version: u64,
     suspects: BTreeSet<File>,
     damaged: Damaged,
     strays: Strays,
@@ -215,15 +220,32 @@ pub struct SupernodeHealth {
 impl SupernodeHealth {
     /// It must be told of the map before it is read.
     pub fn new(supernode: Supernode) -> Self {
-        let (doubted, previous_owners) = Default::default();
+        let (doubted, previous_owners, newest_note, inventory_version) = Default::default();
         let (short, relied_on, quarantines, suspects, damaged, strays, survey) = Default::default();
-        Self { supernode, short, relied_on, quarantines, doubted, previous_owners, suspects, damaged, strays, survey }
+        Self {
+            supernode,
+            short,
+            relied_on,
+            quarantines,
+            doubted,
+            previous_owners,
+            newest_note,
+            inventory_version,
+            suspects,
+            damaged,
+            strays,
+            survey,
+        }
     }
 
     /// `now` may be counted from any fixed moment.
     pub fn handle(&mut self, event: Event, now: Duration) -> Vec<Effect> {
         match event {
-            Event::Map(map) => return self.quarantines.follow(map.failed_reads.of(self.supernode.prefix)),
+            Event::Map(map) => {
+                self.newest_note = FailedReads::newest(map);
+                return self.quarantines.follow(map.failed_reads.of(self.supernode.prefix));
+            }
+            Event::InventoryDated(version) => self.inventory_version = version,
             Event::Inventory(findings, holdings) => {
                 self.doubted = distrust::doubted_containers(findings, holdings);
                 let reach = |finding: &Finding| finding.shortage.as_ref().map(|it| (finding.id, it.reach));
@@ -326,6 +348,12 @@ impl SupernodeHealth {
         self.short.is_some()
     }
 
+    /// Whether a read has failed, anywhere in the grid, since the last inventory. Some of the disks may now distrust
+    /// themselves, so no commit passes before the next (R10).
+    pub fn is_outdated(&self) -> bool {
+        self.newest_note >= Some(self.inventory_version)
+    }
+
     pub fn of(&self, container: ContainerId) -> ContainerHealth {
         match self.reach(container) {
             _ if self.quarantines.has(container) || self.doubted.contains(&container) => ContainerHealth::Quarantined,
@@ -376,7 +404,7 @@ impl SupernodeHealth {
     /// The sets of disks that hold some container. `None` unless a survey has shown that every block can be read.
     pub fn spreads_if_whole(&self, state: &State, supernode: &Supernode) -> Option<Vec<Spread>> {
         let survey = self.survey(state, supernode)?;
-        let is_whole = !survey.suspects_a_loss() && !survey.undecided && !survey.has_quarantine;
+        let is_whole = !survey.suspects_a_loss() && !survey.undecided && !survey.has_quarantine && !self.is_outdated();
         is_whole.then(|| [survey.spreads, survey.unconfirmed_spreads].concat())
     }
 

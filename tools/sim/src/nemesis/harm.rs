@@ -40,6 +40,7 @@ impl Nemesis {
         };
         if hidden {
             self.operator.carry_out(AdminCommand::Scrub).await?;
+            self.check_scrubbed(harms);
         }
         self.operator.wait_until("healthy", |status| status.health == Health::Healthy).await?;
         let mut budget = self.budget.lock();
@@ -49,6 +50,17 @@ impl Nemesis {
             (budget.harmed, budget.harms_forgiven, budget.hidden) = (budget.forgotten.clone(), harms, false);
         }
         Ok(())
+    }
+
+    /// After a scrub that has succeeded, no disk that the margin counts has rot from the `harms` before it.
+    fn check_scrubbed(&self, harms: u64) {
+        let budget = self.budget.lock();
+        if budget.harms_begun == harms {
+            self.grid.world.mark("fault: the disks are searched for rot that a scrub has left");
+            if let Err(reason) = inspector::check_margin(&self.grid, &Vec::from_iter(budget.forgotten.clone())) {
+                self.grid.world.fail(format!("after a scrub, {reason}"));
+            }
+        }
     }
 
     /// At any moment, each block of a backup that is certainly live has all the fragments that were not destroyed.

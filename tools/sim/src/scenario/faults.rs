@@ -37,6 +37,10 @@ impl SimGrid {
         self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|disk| disk.delete_each(part)));
     }
 
+    pub fn cut_files(&self, nodes: &[String], part: &str, length: u64) {
+        self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|disk| disk.cut_each(part, length)));
+    }
+
     /// Sets the fault of each node's last disk alone.
     pub fn fault_last_disks(&self, nodes: &[String], fault: Option<DiskFault>) {
         self.act(|grid| nodes.iter().filter_map(|node| grid.disks(node).pop()).for_each(|disk| disk.set_fault(fault)));

@@ -233,6 +233,14 @@ impl SimDisk {
         state.removals += 1;
     }
 
+    /// Truncates each file that has `part` in its name.
+    pub fn cut_each(&self, part: &str, length: u64) {
+        for (_, file) in self.state.lock().files.iter_mut().filter(|(name, _)| name.contains(part)) {
+            file.set_length(length.min(file.length()));
+            file.sync();
+        }
+    }
+
     /// Flips one bit in each file that has `part` in its name.
     pub fn rot_each(&self, part: &str) {
         for (name, file) in self.state.lock().files.iter_mut().filter(|(name, _)| name.contains(part)) {
@@ -434,6 +442,10 @@ impl Files for Mounted {
         // The character after `/` is `0`.
         let inside = format!("{folder}/")..format!("{folder}0");
         self.inspect(|state| Ok(state.files.range(inside).map(|(name, _)| name.clone()).collect()))
+    }
+
+    fn length(&self, name: &str) -> io::Result<u64> {
+        self.inspect(|state| Ok(state.files.get(name).ok_or(io::ErrorKind::NotFound)?.length()))
     }
 
     fn stamp(&self, _folder: &str) -> Option<u64> {

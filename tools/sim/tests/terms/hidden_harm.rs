@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::Health;
+use gridvault_api::{AdminCommand, Health};
 use gridvault_sim::{DiskFault, Leg, Shape, SimGrid};
 use gridvault_wire::peer::Fill;
 
@@ -103,5 +103,47 @@ fn r10_nor_does_one_build_on_the_unread_rest_of_previous_owners() {
         assert_eq!(grid.times_reached("a distrusted disk"), 4);
         grid.back_up("again", &second);
         assert_eq!(grid.restore("again"), Ok(second));
+    }
+}
+
+#[test]
+fn r10_nor_does_one_build_on_it_before_repair_has_judged_the_failed_read() {
+    for (seed, slots_per_node, is_flipped) in [(1, 1, true), (2, 4, true), (3, 1, false), (4, 4, false)] {
+        let mut shape = Shape { nodes: 12, ..Shape::default() };
+        shape.settings.slots_per_node = slots_per_node;
+        let grid = SimGrid::new(seed, shape);
+        let root = grid.back_up("first", &grid.data(100));
+        // This closes its container.
+        grid.carry_out(AdminCommand::Scrub);
+        let second = grid.back_up("second", &grid.data(100));
+        grid.wait(Duration::from_secs(5));
+        let top = crate::receipt(&grid, &grid.peers()[0], second.address);
+        grid.expect_losses(true);
+        (if is_flipped { SimGrid::flip } else { SimGrid::spoil })(&grid, &grid.peers()[1..5], "container", 0);
+        grid.hold(Leg::Request, |_, _: Fill| true);
+        assert!(grid.read(&root).is_err());
+        assert!(grid.retain_again("again", top).0.is_err(), "seed {seed}");
+        assert!(grid.read(&second).is_err());
+    }
+}
+
+#[test]
+fn r10_no_backup_builds_on_containers_that_were_truncated_under_their_nodes() {
+    for (is_busy, length) in [(false, 0), (true, 0), (false, 100)] {
+        let grid = SimGrid::new(1, Shape { nodes: 12, ..Shape::default() });
+        let content = grid.data(60_000);
+        grid.back_up("monday", &content);
+        grid.blackout();
+        grid.settle();
+        grid.expect_losses(true);
+        grid.cut_files(&grid.peers()[8..], "container", length);
+        for turn in 0..40 {
+            if is_busy {
+                grid.back_up(&format!("log{turn}"), &grid.data(20));
+            }
+            grid.wait(Duration::from_millis(500));
+        }
+        grid.back_up("tuesday", &content);
+        assert!(grid.restore("tuesday") == Ok(content));
     }
 }

@@ -34,6 +34,7 @@ mod registries;
 mod resuming;
 mod retiring;
 mod returning;
+mod room_for_repair;
 mod scrubs;
 mod second_grid;
 mod slow_links;

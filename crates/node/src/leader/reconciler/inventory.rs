@@ -20,7 +20,7 @@ use gridvault_wire::{
     peer::{Shard, TakeInventory},
 };
 
-use super::{INVENTORY_PAUSE, Reconciler, healthy_pause, least_pause};
+use super::{INVENTORY_PAUSE, Reconciler, healthy_pause, least_pause, tells_of_harm};
 
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Before any block is called lost, holders that are late but alive are asked again, and given this long.
@@ -36,6 +36,7 @@ impl Reconciler {
         state: &Arc<State>,
         supernode: &Supernode,
     ) -> Option<Vec<Finding>> {
+        let version = self.map.current().ok()?.version;
         let mounted = |shard: &&Shard| self.chain.peers.mounted[usize::from(shard.slot)];
         let mut owners: Vec<_> = self.chain.peers.shards.iter().filter(mounted).copied().collect();
         holdings.iter_mut().for_each(|slot| (slot.silent, slot.previous_owners) = (true, Vec::new()));
@@ -85,6 +86,7 @@ impl Reconciler {
         }
         if heard == SLOTS {
             self.reach.handle(Event::Inventory(&findings, holdings));
+            self.reach.handle(Event::InventoryDated(version));
         }
         Some(findings)
     }
@@ -136,10 +138,10 @@ impl Reconciler {
     pub(super) async fn keep_taking_inventory(&self, holdings: &mut [Holdings; SLOTS]) -> Infallible {
         while let Ok(map) = self.map.current() {
             let snapshot = self.chain.snapshot_where(|snapshot| snapshot.open).await;
-            if self.reach.read().is_known() {
+            if self.reach.read().is_known() && !self.reach.read().is_outdated() {
                 // It outlasts a time slice, which ends with a survey anyway.
                 let pause = healthy_pause(&snapshot.state) + least_pause(&snapshot.state);
-                let suspected = self.map.wait_until(|newer| newer.loss_suspected && !map.loss_suspected);
+                let suspected = self.map.wait_until(|newer| tells_of_harm(newer, &map));
                 tokio::select! {
                     biased;
                     _ = tokio::time::timeout(pause, suspected) => {}

@@ -28,7 +28,7 @@ use gridvault_platform::Host;
 use gridvault_protocol::{
     SLOTS,
     domains::Domains,
-    health::{Agenda, Event, Look, Surveyed},
+    health::{Agenda, Event, FailedReads, Look, Surveyed},
     limits::Limits,
     maintenance::{Conversion, MaintenanceTask, TaskPlanner},
     manifest::ContainerId,
@@ -76,6 +76,11 @@ fn least_pause(state: &State) -> Duration {
 /// When all is well, a survey is only a precaution.
 fn healthy_pause(state: &State) -> Duration {
     HEALTHY_PAUSE.max(UNHURRIED * least_pause(state))
+}
+
+/// Harm to any supernode may concern the disks of all others.
+fn tells_of_harm(newer: &Map, map: &Map) -> bool {
+    (newer.loss_suspected && !map.loss_suspected) || FailedReads::newest(newer) >= Some(map.version)
 }
 
 pub struct Reconciler {
@@ -173,7 +178,7 @@ impl Reconciler {
         let concerns_us = |newer: &Map| {
             newer.supernodes.get(&supernode.prefix) != Some(supernode)
                 || newer.domains.differ_in_parity(&map.domains)
-                || (newer.loss_suspected && !map.loss_suspected)
+                || tells_of_harm(newer, map)
                 || (&newer.scrub, newer.collection.requested) != (&map.scrub, map.collection.requested)
         };
         tokio::select! {

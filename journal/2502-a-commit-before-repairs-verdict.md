@@ -1,0 +1,17 @@
+# 2502. A commit could pass between a failed read and repair's verdict
+
+**Left open by** [2256](2256-backups-built-on-the-unread-rest-of-rotten-disks.md). A restore had been told that a block was lost, and a backup still built on
+other containers of the same rotten disks.
+
+**Cause.** Only a fill made a disk distrust itself, and fills can queue. And the leaders of the disk's other supernodes heard of it only with their next survey.
+
+**Fix.** The gateway already tells the owners of a failed read before it answers. It now says which holders sent corrupt fragments, and those distrust
+themselves at once. A leader whose map has a new note of a failed read, in any supernode, passes no commit until it has taken another inventory, which it does at once.
+
+To hold all commits until the verdict lost: with an owner down there may be none, and one container would stop the grid.
+
+**Test.** `r10_nor_does_one_build_on_it_before_repair_has_judged_the_failed_read`, in which no fill ever arrives.
+
+**Cost.** None in a healthy grid. Each map with a new note has every leader survey, and commits wait for that: up to 2 s more where a holder is silent.
+
+**What remains.** Rot that nothing has read, and the time that the map takes to reach another supernode's leader.
