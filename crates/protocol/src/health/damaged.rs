@@ -91,6 +91,10 @@ impl Damaged {
         let has_heard_all = surveyed.all_owners_answer() && missed.all(BTreeSet::is_empty);
         // Read errors may have passed, and a scrub is how an operator asks for another look.
         let is_new_scrub = std::mem::replace(&mut self.scrub_pass, scrub_pass) != scrub_pass;
+        // Short containers may be many, so their lost blocks are tried again only if that might go better.
+        let answers =
+            |it: &Holder| self.previous_owners.contains(it) || supernode.slots.iter().any(|slot| slot.owner == *it);
+        self.missed_by_leader.retain(|_, missed| !has_returned && !is_new_scrub && !missed.iter().any(answers));
         if has_changed || is_new_scrub || !has_heard_all || self.reexamined.is_none() {
             self.vain_looks = 0;
         }
@@ -144,6 +148,10 @@ impl Damaged {
 
     pub fn note_read_again(&mut self, container: ContainerId, missed: BTreeSet<Holder>) {
         self.missed_by_leader.insert(container, missed);
+    }
+
+    pub fn has_read_again(&self, container: ContainerId) -> bool {
+        self.missed_by_leader.contains_key(&container)
     }
 
     fn last_missed(&self, container: ContainerId) -> Option<&BTreeSet<Holder>> {

@@ -325,6 +325,10 @@ impl SupernodeHealth {
     /// Takes out of `tasks` the fills that have just failed, since each has a rotten disk read a whole file.
     pub fn put_off_failed_fills(&mut self, tasks: &mut Vec<MaintenanceTask>, now: Duration) {
         self.quarantines.put_off_fills(tasks, now);
+        tasks.retain(|task| match *task {
+            MaintenanceTask::Reexamine { container, is_short: true } => !self.damaged.has_read_again(container),
+            _ => true,
+        });
     }
 
     /// Adds the checks of [`distrust::PreviousOwners`] to `tasks`, ahead of all but the reexaminations.

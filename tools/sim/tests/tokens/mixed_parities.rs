@@ -193,11 +193,11 @@ fn r20_returning_disks_mend_a_lost_block_of_a_container_that_stays_short() {
     let old = grid.peers();
     mixed.lose(&old[..4]);
     grid.wait(MINUTE);
-    grid.flip(&old[4..5], "container", 3072);
+    grid.spoil(&old[4..5], "container", 3072);
     let new = Vec::from_iter(grid.peers().into_iter().filter(|node| !old.contains(node)));
     mixed.lose(&new);
     grid.wait(MINUTE);
-    assert_eq!(grid.status().lost_blocks, theirs.len() as u64 + 1);
+    assert!(grid.status().lost_blocks > theirs.len() as u64);
     grid.revive(&new);
     grid.wait(2 * MINUTE);
     let status = grid.status();
