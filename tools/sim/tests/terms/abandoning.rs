@@ -288,7 +288,8 @@ fn r22_no_token_domain_or_version_number_is_used_again_though_the_last_log_is_ol
     lose(&grid, 12);
     assert_eq!(grid.abandon(first()).map(|cost| (cost.roots, cost.tokens_kept)), Ok((None, Some(1))));
     grid.wait(A_WHILE);
-    assert!(tenant(&grid, "newest", "initech").domain > new.domain && !is_admitted(&grid, &new));
+    let newest = tenant(&grid, "newest", "initech");
+    assert!(![early.domain, late.domain, new.domain].contains(&newest.domain) && !is_admitted(&grid, &new));
     grid.calm();
     assert!(grid.back_up(&name, &grid.data(100)).version > second.version);
 }
