@@ -14,6 +14,9 @@ const PAUSE_IF_SLOW: Duration = Duration::from_secs(1);
 /// A little longer than an idle disk waits between its own checks.
 const CHECK_AT_LEAST_EVERY: Duration = Duration::from_secs(65);
 
+/// Read errors explain no slowness that has lasted this long without a break.
+const LONGEST_EXCUSE: Duration = Duration::from_secs(600);
+
 /// Running counts of a disk's reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ReadCounts {
@@ -68,10 +71,11 @@ impl ReadMeter {
         job
     }
 
-    /// Also for a job that nobody waits for any more.
-    pub fn end_job(&mut self, job: Job, now: Duration) {
+    /// Also for a job that nobody waits for any more. Returns whether it was late.
+    pub fn end_job(&mut self, job: Job, now: Duration) -> bool {
         self.jobs.remove(&job);
         self.had_a_late_job |= is_late(job, now);
+        is_late(job, now)
     }
 
     pub fn is_test_due(&self, now: Duration) -> bool {
@@ -105,7 +109,8 @@ impl ReadMeter {
             self.checked = (counts.device_checks, now);
         }
         self.answers_no_read_since = counts.answers_no_read.then(|| self.answers_no_read_since.unwrap_or(now));
-        let has_lasted = |since: Duration| now >= self.excused_until.max(since + SLOW_READS_LAST);
+        let has_lasted =
+            |since: Duration| now >= self.excused_until.min(since + LONGEST_EXCUSE).max(since + SLOW_READS_LAST);
         let read = self.slow.filter(|(since, _)| has_lasted(*since)).map(|(_, quickest)| quickest);
         // A test read that is still under way is judged by the time that it has taken so far.
         let overdue = self.test.filter(|test| has_lasted(test.began));
@@ -166,6 +171,18 @@ mod tests {
         assert_eq!(read(3, SLOW_READS_LAST / 2), Duration::ZERO);
         assert_eq!(read(3, SLOW_READS_LAST), SLOW_READS_LAST / 4);
         assert_eq!(read(10_000, SLOW_READS_LAST), Duration::ZERO);
+    }
+
+    #[test]
+    fn errors_do_not_excuse_slow_reads_for_ever() {
+        let (mut meter, second) = (ReadMeter::default(), Duration::from_secs(1));
+        let found_at = (0..3600).find(|&turn| {
+            let counts = ReadCounts { errors: turn.into(), ..QUIET };
+            meter.begin_test(counts, turn * second);
+            meter.end_test(counts, (turn + 1) * second);
+            meter.timing(counts, (turn + 1) * second).0 == second
+        });
+        assert_eq!(found_at.map(|turn| (turn + 1) * second), Some(LONGEST_EXCUSE));
     }
 
     #[test]

@@ -37,6 +37,7 @@ mod returning;
 mod room_for_repair;
 mod scrubs;
 mod second_grid;
+mod slow_bad_sectors;
 mod slow_links;
 mod sparing;
 mod stripes;

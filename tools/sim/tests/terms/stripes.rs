@@ -223,3 +223,17 @@ fn rescue_with_little_room(lost: usize) {
     grid.destroy(&peers[6..9]);
     assert!(grid.restore("other").is_ok());
 }
+
+#[test]
+#[ignore = "known issue: readable blocks count as lost while their rescue waits for room"]
+fn blocks_that_wait_for_their_rescue_do_not_count_as_lost() {
+    let (grid, _) = striped(Shape { nodes: 16, disk_bytes: 8 << 20, ..Shape::default() });
+    let (before, peers) = (leaves(&grid), grid.peers());
+    grid.expect_losses(true);
+    grid.inject_disk_fault(&peers[4..5], gridvault_sim::DiskFault::Crowded(5 << 18));
+    grid.destroy(&peers[..4]);
+    grid.forget_accepting_loss(&peers[..4]);
+    grid.wait(2 * MINUTE);
+    let lost = before.iter().filter(|(_, at)| at.payload.pieces().any(|it| it.slot < 4));
+    assert_eq!(grid.status().lost_blocks, lost.count() as u64);
+}

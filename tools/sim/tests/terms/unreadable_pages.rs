@@ -171,3 +171,13 @@ fn r11_backups_go_on_though_many_disks_cannot_append_to_a_container_and_no_fragm
     grid.wait(A_WHILE);
     assert_works(&grid, ledger, "after the errors have passed");
 }
+
+#[test]
+#[ignore = "known issue: four disks that cannot append to their logs stay failed"]
+fn four_disks_that_cannot_append_to_their_logs_go_on_by_themselves() {
+    let (grid, peers, ledger) = grid_with_a_backup();
+    (0..64).for_each(|sector| grid.spoil(&peers[1..5], "/log", 512 * sector));
+    drop(grid.try_back_up("tuesday", &grid.data(100)));
+    grid.wait(10 * A_WHILE);
+    assert_works(&grid, ledger, "with no operator");
+}

@@ -1,4 +1,4 @@
-//! Disks whose bad sectors hold lost blocks lose their slots at each look at those, and get them back. See journal 2010.
+//! Disks whose lost blocks lie in sectors that are slow to fail keep their slots.
 
 use std::time::Duration;
 
@@ -6,12 +6,11 @@ use gridvault_api::AdminCommand;
 use gridvault_sim::{DiskFault, Hardware, Shape, SimGrid};
 
 #[test]
-#[ignore = "known issue: disks with slow bad sectors keep losing and regaining their slots"]
 fn looks_at_lost_blocks_in_sectors_that_are_slow_to_fail_let_the_grid_come_to_rest() {
     let mut shape = Shape { hardware: Some(Hardware::HARD_DISK), ..Shape::default() };
     shape.settings.epoch_every = Duration::from_secs(3);
     let grid = SimGrid::new(1, shape);
-    grid.back_up("monday", &grid.data(200_000));
+    let root = grid.back_up("monday", &grid.data(200_000));
     grid.wait(Duration::from_secs(5));
     grid.expect_losses(true);
     let peers = grid.peers();
@@ -23,4 +22,9 @@ fn looks_at_lost_blocks_in_sectors_that_are_slow_to_fail_let_the_grid_come_to_re
         grid.supernode().term
     });
     assert_eq!(before, after);
+
+    grid.unspoil(&peers[1..5]);
+    grid.wait(Duration::from_secs(20));
+    assert_eq!(grid.read(&root), Ok(()));
+    grid.wait_until_healthy();
 }
