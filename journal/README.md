@@ -511,6 +511,8 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2501 [Commits counted files that had been truncated](2501-commits-counted-truncated-files.md)
 - 2502 [A commit could pass between a failed read and repair's verdict](2502-a-commit-before-repairs-verdict.md)
 - 2503 [Repair went beyond a disk's capacity](2503-repair-went-beyond-a-disks-capacity.md)
+- 2504 [Looks at lost blocks cost a drive its slots](2504-sparing-a-drive-its-bad-sectors.md)
+- 2505 [Read errors excused a slow disk for ever](2505-read-errors-excused-a-slow-disk-for-ever.md)
 
 ## Bugs: restores and lookups
 

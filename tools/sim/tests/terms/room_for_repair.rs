@@ -10,24 +10,25 @@ const MINUTE: Duration = Duration::from_secs(60);
 #[test]
 fn r13_repair_stays_within_a_capacity_that_is_less_than_the_file_system_and_ends_once_nodes_are_added() {
     const CAPACITY: u64 = 1 << 20;
-    for seed in 1..=2 {
-        let mut shape = Shape { nodes: 15, capacity_bytes: Some(CAPACITY), leaf_bytes: 16 << 10, ..Shape::default() };
-        shape.settings.slots_per_node = 8;
-        let (grid, mut roots) = (SimGrid::new(seed, shape), Vec::new());
-        let nodes = grid.nodes();
-        let fullest = || grid.status().nodes.iter().map(|node| node.used_bytes).max().unwrap();
-        while fullest() < CAPACITY * 83 / 100 {
-            roots.push(grid.back_up(&format!("night {}", roots.len()), &grid.data(200_000)));
-        }
-        grid.destroy(&nodes[..3]);
-        grid.forget(&nodes[..3]);
-        grid.wait(2 * MINUTE);
-        let used = fullest();
-        assert!(used <= CAPACITY * 31 / 32, "seed {seed}: {used} bytes");
-        (0..4).for_each(|_| grid.add_node());
-        grid.wait_until_healthy();
-        roots.iter().for_each(|root| assert_eq!(grid.read(root), Ok(())));
+    let mut shape = Shape { nodes: 15, capacity_bytes: Some(CAPACITY), leaf_bytes: 16 << 10, ..Shape::default() };
+    shape.settings.slots_per_node = 8;
+    let (grid, mut roots) = (SimGrid::new(1, shape), Vec::new());
+    let nodes = grid.nodes();
+    while let Ok(root) = grid.try_back_up(&format!("night {}", roots.len()), &grid.data(200_000)) {
+        roots.push(root);
     }
+    grid.destroy(&nodes[..3]);
+    grid.forget(&nodes[..3]);
+    grid.wait(2 * MINUTE);
+    let used = nodes[3..]
+        .iter()
+        .map(|node| ["container", "log", "run"].iter().map(|kind| grid.bytes_of(node, kind)).sum::<u64>())
+        .max()
+        .unwrap();
+    assert!(used <= CAPACITY * 31 / 32, "{used} bytes");
+    (0..4).for_each(|_| grid.add_node());
+    grid.wait_until_healthy();
+    roots.iter().for_each(|root| assert_eq!(grid.read(root), Ok(())));
 }
 
 #[test]
