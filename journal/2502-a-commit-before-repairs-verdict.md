@@ -15,3 +15,7 @@ To hold all commits until the verdict lost: with an owner down there may be none
 **Cost.** None in a healthy grid. Each map with a new note has every leader survey, and commits wait for that: up to 2 s more where a holder is silent.
 
 **What remains.** Rot that nothing has read, and the time that the map takes to reach another supernode's leader.
+
+**A fault of the fix.** An independent test on real processes found that it did nothing on disks that were still noted for an earlier loss, and had been verified
+since. A disk now goes by what it knew of the very file, as it does in a fill. The test is
+`r10_a_second_loss_to_rot_makes_the_same_disks_distrust_themselves_at_once_again`.

@@ -41,7 +41,8 @@ impl Node {
         let MarkFailedReads { shard, containers, for_leader, was_rotten } = request;
         let relay = for_leader.as_ref().map(|(node, unreadable)| self.rpc.ask(*node, unreadable, REPORT_TIMEOUT));
         let peer = self.peer(shard.holder)?;
-        let distrust = OptionFuture::from(was_rotten.then(|| peer.filler.distrust_after_failed_read()));
+        let distrust =
+            OptionFuture::from(was_rotten.then(|| peer.filler.distrust_after_failed_read(&shard, &containers)));
         join3(peer.quarantine_marks.add(shard, &containers), OptionFuture::from(relay), distrust).await.0
     }
 }

@@ -476,8 +476,9 @@ impl Filler {
         })
     }
 
-    pub async fn distrust_after_failed_read(&self) {
-        self.distrust(Known::default(), scrub_pass(&self.map)).await;
+    pub async fn distrust_after_failed_read(&self, shard: &Shard, containers: &[ContainerId]) {
+        let known = containers.iter().map(|id| self.checks.of_file(shard, *id)).max_by_key(|known| known.checked);
+        self.distrust(known.unwrap_or_default(), scrub_pass(&self.map)).await;
     }
 
     /// R10: has all of the disk's files verified again, because of rot in one of which this was `known`.

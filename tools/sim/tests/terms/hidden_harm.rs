@@ -147,3 +147,29 @@ fn r10_no_backup_builds_on_containers_that_were_truncated_under_their_nodes() {
         assert!(grid.restore("tuesday") == Ok(content));
     }
 }
+
+#[test]
+fn r10_a_second_loss_to_rot_makes_the_same_disks_distrust_themselves_at_once_again() {
+    let grid = SimGrid::new(1, Shape { nodes: 12, ..Shape::default() });
+    let (peers, content) = (grid.peers(), grid.data(100));
+    let root = grid.back_up("healed", &content);
+    grid.carry_out(AdminCommand::Scrub);
+    grid.wait(Duration::from_secs(5));
+    grid.expect_losses(true);
+    grid.flip(&peers[1..5], "container", 0);
+    assert!(grid.read(&root).is_err());
+    grid.back_up("healed", &content);
+    grid.settle();
+
+    let [first, second] = ["first", "second"].map(|key| {
+        grid.carry_out(AdminCommand::Scrub);
+        grid.back_up(key, &grid.data(100))
+    });
+    grid.carry_out(AdminCommand::Scrub);
+    grid.wait(Duration::from_secs(5));
+    let top = crate::receipt(&grid, &peers[0], second.address);
+    grid.flip(&peers[1..5], "container", 0);
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    assert!(grid.read(&first).is_err());
+    assert!(grid.retain_again("again", top).0.is_err());
+}
