@@ -10,8 +10,8 @@ const MINUTE: Duration = Duration::from_secs(60);
 #[test]
 fn r13_repair_stays_within_a_capacity_that_is_less_than_the_file_system_and_ends_once_nodes_are_added() {
     const CAPACITY: u64 = 1 << 20;
-    let mut shape = Shape { nodes: 15, capacity_bytes: Some(CAPACITY), leaf_bytes: 16 << 10, ..Shape::default() };
-    shape.settings.slots_per_node = 8;
+    let mut shape = Shape { nodes: 18, capacity_bytes: Some(CAPACITY), leaf_bytes: 16 << 10, ..Shape::default() };
+    shape.settings.slots_per_node = 4;
     let (grid, mut roots) = (SimGrid::new(1, shape), Vec::new());
     let nodes = grid.nodes();
     while let Ok(root) = grid.try_back_up(&format!("night {}", roots.len()), &grid.data(200_000)) {
