@@ -513,6 +513,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2503 [Repair went beyond a disk's capacity](2503-repair-went-beyond-a-disks-capacity.md)
 - 2504 [Looks at lost blocks cost a drive its slots](2504-sparing-a-drive-its-bad-sectors.md)
 - 2505 [Read errors excused a slow disk for ever](2505-read-errors-excused-a-slow-disk-for-ever.md)
+- 2506 [The limits of repair that stay, and why](2506-limits-of-repair-that-stay.md)
 
 ## Bugs: restores and lookups
 

@@ -311,7 +311,7 @@ fn a_new_domain_takes_the_place_of_one_that_has_neither_a_token_nor_a_backup() {
     for grant in [&stored, &empty] {
         order(&grid, &Grant::founder(), revocation(grant)).unwrap();
     }
-    assert!(tenant("new", "new").unwrap().domain > empty.domain);
+    assert!(![live.domain, stored.domain, empty.domain].contains(&tenant("new", "new").unwrap().domain));
     assert!(matches!(tenant("newer", "newer"), Err(Error::Invalid(_))));
     grid.blackout();
     grid.settle();
