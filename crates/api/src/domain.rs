@@ -198,8 +198,9 @@ impl DomainSettings {
 }
 
 impl KeptPolicy {
+    /// The machine's own rules are the more recent. But it may lack a name that the grid has accepted.
     pub fn zone(&self) -> Result<TimeZone> {
-        self.zone_in(jiff::tz::db())
+        self.zone_in(jiff::tz::db()).or_else(|_| self.zone_in(&TimeZoneDatabase::bundled()))
     }
 
     fn zone_in(&self, database: &TimeZoneDatabase) -> Result<TimeZone> {

@@ -325,10 +325,6 @@ pub struct RootRequest {
     /// of the log, so a message between nodes carries it separately.
     #[serde(skip)]
     pub ticket: Option<RootTicket>,
-    /// For a deletion by name, in this domain. The reply waits until no [`Displacement`] in another key can take effect
-    /// in favour of what is deleted. Only the gateway needs this.
-    #[serde(skip)]
-    pub stops_displacements_in: Option<Domain>,
 }
 
 /// See [`crate::BlockApi::ticket`].
@@ -351,7 +347,6 @@ impl RootRequest {
             amend: None,
             refusal: None,
             ticket: None,
-            stops_displacements_in: None,
         }
     }
 

@@ -7,7 +7,7 @@ use gridvault_api::{
     self as api, Amendment, Condition, Deletion, Displacement, Gateway, GridTime, Key, ListRequest, Listing, Lock,
     NewBlock, RequestId, Retention, Root, RootRequest, RootTicket, SignedTime, Until, Version, WriteIntent,
 };
-use gridvault_block::{Address, Domain, Epoch, Receipt};
+use gridvault_block::{Address, Epoch, Receipt};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -27,7 +27,6 @@ pub struct Change {
     pub held_until_ms: u64,
     pub amend: Option<Amendment>,
     pub ticket: Option<RootTicket>,
-    pub stops_displacements_in: Option<Domain>,
     /// The last blocks of the tree, if they are still to be written. See [`gridvault_api::BlockApi::commit`].
     pub blocks: Vec<NewBlock>,
 }
@@ -252,10 +251,11 @@ impl Client {
         self.send_deletion(key, Change { delete: Some(delete), ..Change::default() }).await
     }
 
-    /// Deletes `doomed`, which are of one key, in favour of `successors`. See [`Displacement`]. After
+    /// Deletes `doomed` in favour of `successors`. See [`Displacement`]. After
     /// [`api::Error::Conflict`], list the versions and judge them again.
     pub async fn displace(&self, doomed: &[&Root], successors: &[&Root]) -> Result<()> {
         for displacement in Displacement::all_of(doomed, successors) {
+            displacement.check(&doomed[0].key).map_err(Error::Refused)?;
             let change = Change { displace: Some(displacement.into()), ..Change::default() };
             self.send_deletion(&doomed[0].key, change).await?;
         }
@@ -353,18 +353,7 @@ async fn write_named(
     let leaves = WriteIntent::of(change().blocks.iter().filter(|block| block.children.is_empty()));
     let attempt = |gateway: Arc<dyn Gateway>| {
         attempts += 1;
-        let Change {
-            retain,
-            delete,
-            displace,
-            only_if,
-            lock,
-            held_until_ms,
-            amend,
-            ticket,
-            stops_displacements_in,
-            blocks,
-        } = change();
+        let Change { retain, delete, displace, only_if, lock, held_until_ms, amend, ticket, blocks } = change();
         let request = RootRequest {
             id,
             epoch,
@@ -378,7 +367,6 @@ async fn write_named(
             held_until_ms,
             amend,
             ticket,
-            stops_displacements_in,
         };
         async move {
             if blocks.is_empty() {

@@ -310,7 +310,6 @@ impl Wire for RootRequest {
             held_until_ms: self.held_until_ms,
             amend: self.amend.encode(),
             displace: self.displace.encode(),
-            stops_displacements_in: self.stops_displacements_in.map(|domain| domain.0),
             ticket: self.ticket.map(|ticket| ticket.0),
             delete: self.delete.map(|delete| match delete {
                 Deletion::Only(version) => write_root_request::Delete::Only(version.0),
@@ -341,7 +340,6 @@ impl Wire for RootRequest {
             amend: Wire::decode(request.amend)?,
             displace: Wire::decode(request.displace)?,
             refusal: None,
-            stops_displacements_in: request.stops_displacements_in.map(Domain),
             ticket: request.ticket.map(RootTicket),
             delete: request.delete.map(|delete| match delete {
                 write_root_request::Delete::Only(version) => Deletion::Only(Version(version)),

@@ -206,12 +206,22 @@ impl Wire for Box<Displacement> {
     fn encode(self) -> proto::Displacement {
         let own = self.successors.into_iter().map(|name| (None, name));
         let all = own.chain(self.successors_elsewhere.into_iter().map(|(key, name)| (Some(key.to_string()), name)));
-        let successors = all.map(|(key, name)| proto::Successor { key, name: Some(name.encode()) }).collect();
-        proto::Displacement { versions: self.versions.encode(), successors, is_copied: self.is_copied }
+        let encode = |(key, name): (_, VersionName)| proto::Successor { key, name: Some(name.encode()) };
+        let elsewhere = self.versions_elsewhere.into_iter().map(|(key, name)| (Some(key.to_string()), name));
+        proto::Displacement {
+            versions: self.versions.encode(),
+            successors: all.map(encode).collect(),
+            is_copied: self.is_copied,
+            versions_elsewhere: elsewhere.map(encode).collect(),
+        }
     }
 
-    fn decode(proto::Displacement { versions, successors, is_copied }: proto::Displacement) -> Result<Self> {
+    fn decode(message: proto::Displacement) -> Result<Self> {
+        let proto::Displacement { versions, successors, is_copied, versions_elsewhere } = message;
         let mut new = Displacement { versions: Wire::decode(versions)?, is_copied, ..Displacement::default() };
+        for proto::Successor { key, name } in versions_elsewhere {
+            new.versions_elsewhere.push((Key::try_from(key.unwrap_or_default())?, required(name, "a version's name")?));
+        }
         for proto::Successor { key, name } in successors {
             let name = required(name, "a successor's name")?;
             match key {

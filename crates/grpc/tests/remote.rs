@@ -340,6 +340,7 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
                     successors: vec![new],
                     is_copied: true,
                     successors_elsewhere: vec![(key.clone(), other)],
+                    versions_elsewhere: vec![(key.clone(), old)],
                 };
                 let request = RootRequest {
                     ticket: only_if.map(|_| gridvault_api::RootTicket(u64::MAX)),
@@ -354,7 +355,6 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
                     amend,
                     displace: only_if.map(|_| displacement.into()),
                     refusal: None,
-                    stops_displacements_in: delete.map(|_| Domain(4)),
                 };
                 same!(write_root(request));
             }

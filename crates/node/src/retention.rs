@@ -8,7 +8,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use gridvault_api::{
     BlockApi, Deletion, Displacement, Error, Grant, GridTime, Key, ListRequest, MAX_ADDRESSES, RequestId, Result, Root,
-    RootRequest, expiry::Inquiry,
+    RootRequest,
+    expiry::{Inquiry, Judge},
 };
 use gridvault_block::Domain;
 use gridvault_protocol::{invariant, map::Map, state::State};
@@ -20,7 +21,6 @@ const UNFINISHED_LASTS_MS: u64 = 7 * 24 * 3_600_000;
 const SERIES_AT_ONCE: usize = 32;
 /// After this many failed passes in a grid in which nothing changes, the rest waits for the next epoch.
 const MAX_PASSES: usize = 4;
-const MAX_TICKETS: usize = 32;
 const PAUSE: Duration = Duration::from_secs(2);
 
 /// Versions that are judged together.
@@ -79,7 +79,7 @@ impl Pass {
     async fn run(&self) -> Result<()> {
         let mut outcome = self.give_up_unfinished().await;
         let (map, state, time) = (self.map.clone(), self.state.clone(), self.time);
-        let mut due = self.node.host.compute_bulk(move || losing_keys(&map, &state, time)).await?;
+        let mut due = self.node.host.compute_bulk(move || losing_keys(&map, &state, time)).await;
         for (domain, prefix) in self.own_joint_series() {
             outcome = outcome.and(self.list(domain, prefix).await.map(|series| due.push(series)));
         }
@@ -154,35 +154,13 @@ impl Pass {
         }
         invariant!("P3", expired.len() < roots.len(), "retention would delete a whole series of {:?}", roots[0].key);
 
-        let successors = inquiry.successors(&roots);
-        for doomed in expired.chunk_by(|one, next| one.key == next.key) {
-            for displacement in Displacement::all_of(doomed, &successors) {
-                self.displace(&gateway, doomed[0], displacement).await?;
-            }
+        // Whoever changes the policy then stops the deletions that have passed this check.
+        let is_in_force = || self.node.map().is_some_and(|map| map.domains.of(domain).policies == *policies);
+        for displacement in Displacement::all_of(&expired, &inquiry.successors(&roots)) {
+            let request = RootRequest { displace: Some(displacement.into()), ..self.blank(&expired[0].key)? };
+            gateway.write_root_while(request, &is_in_force).await?;
         }
         Ok(())
-    }
-
-    /// A conflict may only mean that an `rm` of some other key has voided the ticket. Each try checks the successors anew.
-    async fn displace(
-        &self,
-        gateway: &Gateway,
-        Root { key, domain, .. }: &Root,
-        displacement: Displacement,
-    ) -> Result<()> {
-        for _ in 0..MAX_TICKETS {
-            // Whoever changes the policy voids the ticket afterwards, so the ticket is taken first.
-            let ticket = Some(gateway.displacement_ticket(key).await?);
-            if self.node.map.current()?.domains.of(*domain).policies != self.map.domains.of(*domain).policies {
-                return Err(Error::Unavailable("the policy has changed".into()));
-            }
-            let displace = Some(displacement.clone().into());
-            match gateway.write_root(RootRequest { displace, ticket, ..self.blank(key)? }).await {
-                Err(Error::Conflict) => {}
-                outcome => return outcome.map(drop),
-            }
-        }
-        Err(Error::Conflict)
     }
 
     async fn give_up(&self, unfinished: &Root) -> Result<()> {
@@ -204,7 +182,7 @@ impl Pass {
 }
 
 /// The series of single keys that lose a version, if all their versions are whole.
-fn losing_keys(map: &Map, state: &State, time: GridTime) -> Result<Vec<Series>> {
+fn losing_keys(map: &Map, state: &State, time: GridTime) -> Vec<Series> {
     let (mut losing, mut live) = (Vec::new(), state.roots.live().peekable());
     while let Some(&first) = live.peek() {
         let mut by_domain = BTreeMap::<_, Vec<_>>::new();
@@ -216,13 +194,15 @@ fn losing_keys(map: &Map, state: &State, time: GridTime) -> Result<Vec<Series>> 
             for (prefix, mut roots) in settings.series(all.iter().copied()) {
                 let policy = &settings.policies[prefix];
                 roots.iter_mut().for_each(|root| map.access.disown(root));
-                if !policy.together && policy.judge(time)?.verdict(&mut roots, |_| false).iter().any(Vec::is_empty) {
+                let mut loses = |judge: Judge| judge.verdict(&mut roots, |_| false).iter().any(Vec::is_empty);
+                // A series that cannot be judged fails later, by itself.
+                if !policy.together && policy.judge(time).map_or(true, &mut loses) {
                     losing.push(Series { domain, prefix: prefix.into(), roots });
                 }
             }
         }
     }
-    Ok(losing)
+    losing
 }
 
 /// Fails if the grid cannot tell.

@@ -20,8 +20,8 @@ use gridvault_wire::{
     control::{Adopt, Deltas, Echo, Fence, Prepare, Probe, ProbeNodes, SavedMap},
     jobs::{AskLastNight, ChangeJob, ListFor, ReadJobs},
     leader::{
-        AddHint, Admit, Announce, AskRelease, FindHints, List, ListConfirmed, Locate, LookUp, Query, Renew, Suspect,
-        TakeTicket, Unreadable, VoidTickets, Vouch, Write, WriteRoot,
+        AddHint, Admit, Announce, AskRelease, FindHints, List, ListConfirmed, Locate, LookUp, Query, Rely, Renew,
+        Suspect, TakeTicket, Unreadable, VoidTickets, Vouch, Write, WriteRoot,
     },
     names::ReadNames,
     peer::{
@@ -121,7 +121,8 @@ impl Service for Node {
             Renew => |request| self.leaders.get(request.leader)?.renew(request).await,
             Vouch => |request| self.leaders.get(request.leader)?.vouch(request).await,
             Locate => |request| self.leaders.get(request.leader)?.locate(request).await,
-            WriteRoot => |request| self.leaders.get(request.leader)?.write_root(request).await,
+            WriteRoot => |request| self.write_root(request).await,
+            Rely => |request| self.leaders.get(request.leader)?.rely(request).await,
             TakeTicket => |request| Ok(self.leaders.get(request.leader)?.take_ticket(request)),
             VoidTickets => |request| self.leaders.get(request.leader)?.void_tickets(request).await,
             LookUp => |request| self.leaders.get(request.leader)?.answer(request).await,

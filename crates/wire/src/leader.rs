@@ -38,6 +38,7 @@ requests! {
     82: Vouch => Vec<Word>, on Ask;
     120: TakeTicket => RootTicket, on Ask;
     121: VoidTickets => (), on Ask;
+    122: Rely => bool, on Ask;
 }
 
 /// The deduplication query: returns a receipt for each block that is stored.
@@ -218,6 +219,14 @@ pub struct TakeTicket {
 pub struct VoidTickets {
     pub leader: Leader,
     pub of: (Domain, TicketUse),
+}
+
+/// Whether all these versions stand. Their leader then voids the domain's tickets before it reports one of them removed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rely {
+    pub leader: Leader,
+    pub domain: Domain,
+    pub successors: Vec<(Key, Vec<gridvault_api::VersionName>)>,
 }
 
 /// A domain has a ticket for each use, so that voiding one fails no request of the other.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Judge, Policy};
-use crate::{Completeness, DomainSettings, GridTime, KeptPolicy, Key, Kind, Result, Root, is_under};
+use crate::{Completeness, DomainSettings, GridTime, KeptPolicy, Kind, Result, Root, is_under};
 
 impl DomainSettings {
     /// The policy with the longest prefix that has the root's key, unless that keeps everything. S3's objects are left to
@@ -15,11 +15,6 @@ impl DomainSettings {
         let (prefix, policy) =
             self.policies.iter().rfind(|(prefix, _)| is_subject && is_under(root.key.as_str(), prefix))?;
         (policy.keep != Policy::default()).then_some((prefix, policy))
-    }
-
-    /// Whether a policy takes the key for one series with other keys.
-    pub fn judges_with_others(&self, key: &Key) -> bool {
-        self.policies.iter().rfind(|(prefix, _)| is_under(key.as_str(), prefix)).is_some_and(|(_, it)| it.together)
     }
 
     /// Sorts versions of this domain into series, each with its policy's prefix. It leaves out those that have no policy,

@@ -124,8 +124,7 @@ impl Judged {
 /// What has come of some deletions.
 #[derive(Default)]
 struct Outcome {
-    deleted: usize,
-    /// Versions that stay since one of their successors has gone.
+    /// Versions that may have stayed, since one of their successors has gone.
     outdated: usize,
     refusals: Vec<anyhow::Error>,
 }
@@ -145,7 +144,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         return Err(denied.into());
     }
 
-    let (mut printed, mut deleted, mut domains) = (BTreeMap::new(), 0, scope.domain_names());
+    let (mut printed, mut domains) = (BTreeMap::new(), scope.domain_names());
     for _ in 0..MAX_VERDICTS {
         let all = judge_all(grid, &scope, &args, policy, &zone).await?;
         let (is_first, mut expired, mut kept) = (printed.is_empty(), 0, 0);
@@ -165,9 +164,8 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         let outcome = delete(&all, args.together).await?;
         let summary = format!("the grid has refused to delete {}", count(outcome.refusals.len(), "version"));
         outcome.refusals.into_iter().next().map_or(Ok(()), |error| Err(error.context(summary)))?;
-        deleted += outcome.deleted;
         if outcome.outdated == 0 {
-            let deleted = count(deleted, "version");
+            let deleted = count(printed.values().filter(|&&has_expired| has_expired).count(), "version");
             note(format_args!(
                 "Deleted {deleted} and kept {kept}. Garbage collection will free the space; `gridvault gc` does so now."
             ));
@@ -325,28 +323,46 @@ async fn delete(all: &[Judged], together: bool) -> anyhow::Result<Outcome> {
             losses.push((&judged.client, doomed, judged.inquiry.successors(series)));
         }
     }
-    let deletions = losses.iter().flat_map(|(client, doomed, successors)| {
-        doomed.chunk_by(|a, b| a.key == b.key).map(|doomed| delete_of_key(client, doomed, successors))
-    });
-    let add = async |mut sum: Outcome, Outcome { deleted, outdated, refusals }| {
+    let deletions = losses.iter().map(|(client, doomed, successors)| delete_of_series(client, doomed, successors));
+    sum_of(deletions).await
+}
+
+async fn sum_of(deletions: impl Iterator<Item: Future<Output = anyhow::Result<Outcome>>>) -> anyhow::Result<Outcome> {
+    let add = async |mut sum: Outcome, Outcome { outdated, refusals }| {
         sum.refusals.extend(refusals);
-        Ok(Outcome { deleted: sum.deleted + deleted, outdated: sum.outdated + outdated, ..sum })
+        Ok(Outcome { outdated: sum.outdated + outdated, ..sum })
     };
     stream::iter(deletions).buffer_unordered(DELETED_AT_ONCE).try_fold(Outcome::default(), add).await
 }
 
+/// Many keys go in one request, so that the successors are not named and checked for each.
+async fn delete_of_series(client: &Client, doomed: &[&Root], successors: &[&Root]) -> anyhow::Result<Outcome> {
+    let by_key = || doomed.chunk_by(|a, b| a.key == b.key);
+    if by_key().count() > 1 {
+        match client.displace(doomed, successors).await {
+            Ok(()) => return Ok(Outcome::default()),
+            Err(Error::Refused(api::Error::Conflict)) => {
+                return Ok(Outcome { outdated: doomed.len(), refusals: Vec::new() });
+            }
+            Err(Error::Refused(api::Error::Denied(_))) => {}
+            Err(error) => return Err(error).context(format!("cannot delete {} and others", named(doomed[0]))),
+        }
+    }
+    sum_of(by_key().map(|doomed| delete_of_key(client, doomed, successors))).await
+}
+
 /// A version that the grid refuses to delete, as when it has just been locked, does not keep the others.
 async fn delete_of_key(client: &Client, doomed: &[&Root], successors: &[&Root]) -> anyhow::Result<Outcome> {
-    let (mut outcome, mut to_send) = (Outcome::default(), vec![doomed]);
+    let (mut outcome, mut deleted, mut to_send) = (Outcome::default(), 0, vec![doomed]);
     while let Some(some) = to_send.pop() {
         // A delete marker goes only if all that it hides has gone, so that no deleted object comes back.
         if !outcome.refusals.is_empty() && some[0].is_delete_marker() {
             continue;
         }
         match client.displace(some, successors).await {
-            Ok(()) => outcome.deleted += some.len(),
+            Ok(()) => deleted += some.len(),
             Err(Error::Refused(api::Error::Conflict)) => {
-                return Ok(Outcome { outdated: doomed.len() - outcome.deleted, ..outcome });
+                return Ok(Outcome { outdated: doomed.len() - deleted, ..outcome });
             }
             Err(Error::Refused(api::Error::Denied(_))) if some.len() > 1 => to_send.extend(some.rchunks(1)),
             Err(error) => {

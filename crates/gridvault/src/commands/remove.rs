@@ -3,7 +3,7 @@
 use anyhow::Context;
 use futures::TryStreamExt;
 use gridvault_api::{Deletion, Error, Key, Root};
-use gridvault_client::{Change, Client, Error::Refused};
+use gridvault_client::{Client, Error::Refused};
 use gridvault_grpc::ClientConfig;
 
 use super::{
@@ -35,10 +35,9 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     allowed.with_context(|| format!("cannot remove {key}"))?;
     let version = args.version.resolve(&scope, &args.key, false).await?;
     let remove = async {
-        let Root { version: found, domain, .. } = scope.look_up_even_a_marker(&args.key, version).await?;
+        let Root { version: found, .. } = scope.look_up_even_a_marker(&args.key, version).await?;
         let delete = if version.is_some() { Deletion::Only(found) } else { Deletion::Through(found) };
-        let deletion = Change { delete: Some(delete), stops_displacements_in: Some(domain), ..Change::default() };
-        match scope.client.send_deletion(&args.key, deletion).await {
+        match scope.client.delete(&args.key, delete).await {
             Err(Refused(denied @ Error::Denied(_))) if version.is_none() => {
                 Err(Refused(last_lock(&scope.client, &args.key, &denied).await.unwrap_or(denied)))
             }

@@ -57,7 +57,6 @@ fn retention(name: &str, receipt: Receipt) -> RootRequest {
     RootRequest {
         displace: None,
         refusal: None,
-        stops_displacements_in: None,
         id,
         epoch: receipt.epoch,
         key: key(name),

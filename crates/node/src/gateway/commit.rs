@@ -42,8 +42,9 @@ impl Gateway {
         let stored = Vec::from_iter(named.filter(|receipt| !carried.contains(&receipt.address)).copied());
         stored.iter().try_for_each(|receipt| self.check_receipt(&map, receipt))?;
 
-        let domain_to_stop = self.domain_to_stop(&request)?;
-        self.check_successors(&mut request).await?;
+        if let Some(displacement) = request.displace.as_ref().filter(|it| self.needs_a_ticket(it)) {
+            return self.displace(&request, displacement, is_awaited).await.map(|()| None);
+        }
 
         if map.domains.of(self.grant.domain).refuses_as_plain(&request) {
             return self.refuse(&request, Error::needs_secret(), is_awaited).await;
@@ -78,9 +79,6 @@ impl Gateway {
             error => error,
         });
         let root = root.inspect(|_| timing.succeeded([]))?;
-        if let Some(domain) = domain_to_stop {
-            super::successors::stop_displacements(&self.router, domain).await;
-        }
         // However small these are, the next backup must find them: to miss a mount, or a secret.
         let is_needed = |root: &Root| root.facts.kind == gridvault_api::Kind::Directory || root.facts.seal.is_some();
         let leaves_hints =

@@ -598,7 +598,9 @@ fn check_root_request(request: &RootRequest) -> Result<()> {
     let RootRequest { retain, delete, lock, amend, .. } = request;
     let changes_versions = retain.is_some() || delete.is_some();
     if let Some(displacement) = &request.displace {
-        let is_alone = !changes_versions && lock.is_none() && amend.is_none() && request.held_until_ms == 0;
+        let has_conditions = request.ticket.is_some() || request.only_if.is_some();
+        let is_alone =
+            !changes_versions && !has_conditions && lock.is_none() && amend.is_none() && request.held_until_ms == 0;
         return if is_alone { displacement.check(&request.key) } else { invalid("a displacement comes alone") };
     }
     let only_releases = amend.as_ref().is_some_and(|amendment| {

@@ -1,78 +1,170 @@
-//! The successors that a deletion names in other keys, of which its own key's leader knows nothing (R24).
+//! Deletions whose reasons their key's leader cannot check: successors in other keys, or a policy (R24).
+//!
+//! The gateway takes a ticket, and then checks the reasons. Whoever ends one of those afterwards voids the tickets, or waits
+//! until they have lapsed, before it answers.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, stream};
-use gridvault_api::{Error, Grant, Key, Kind, Result, Root, RootRequest, RootTicket, Version, VersionName};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use gridvault_api::{
+    Displacement, Error, Grant, IsAwaited, Key, Result, Root, RootRequest, RootTicket, Serial, VersionName,
+};
 use gridvault_block::Domain;
-use gridvault_wire::leader::{LookUp, TicketUse};
-use tokio::time::timeout;
+use gridvault_protocol::map::{Map, Supernode};
+use gridvault_wire::{
+    Fault,
+    leader::{Rely, TakeTicket, TicketUse, WriteRoot},
+};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::{Asker, Gateway, router::Router, tickets};
+use super::{
+    Gateway,
+    router::{Router, by_supernode},
+    tickets,
+};
+use crate::{
+    Node,
+    leader::tickets::{Removal, TICKETS_LAPSE_WITHIN},
+};
 
-const LOOKUPS_AT_ONCE: usize = 16;
-/// A leader that does not answer in this time is about to be deposed, and its tickets end with its term.
-const VOIDING_TIMEOUT: Duration = Duration::from_secs(3);
+const CALLS_AT_ONCE: usize = 32;
+const KEYS_IN_A_CALL: usize = 256;
 
-/// Stops the domain's displacements that are under way with a ticket. No supernode that is down holds the caller up for long.
+type ByKey = Vec<(Key, Vec<VersionName>)>;
+
+/// Stops the domain's displacements that are under way with a ticket.
 pub(super) async fn stop_displacements(router: &Router, domain: Domain) {
-    drop(timeout(VOIDING_TIMEOUT, tickets::void_all(router, (domain, TicketUse::Displacement))).await);
+    void_or_outlast(router, domain, Instant::now() + TICKETS_LAPSE_WITHIN).await;
+}
+
+async fn void_or_outlast(router: &Router, domain: Domain, lapse: Instant) {
+    if timeout_at(lapse, tickets::void_all(router, (domain, TicketUse::Displacement))).await != Ok(Ok(())) {
+        sleep_until(lapse).await;
+    }
+}
+
+impl Node {
+    /// Has the leader apply a root request. The answer waits until nothing can be deleted in favour of what it has removed.
+    pub(crate) async fn write_root(&self, write: WriteRoot) -> Result<Option<Root>, Fault> {
+        let leader = self.leaders.get(write.leader)?;
+        let removal = write.request.displaces_versions().then(|| Removal::of(&write.request, write.by.readable()));
+        let outcome = leader.write_root(write).await;
+        let Some(removal) = removal else { return outcome };
+        let router = &Gateway::new(self, Grant::retention(Domain::SHARED), None).router;
+        if outcome.is_ok() {
+            leader.tickets().stop_inherited(|lapse| void_or_outlast(router, Domain::ANY, lapse).boxed()).await;
+        }
+        let void = |domain| tickets::void_all(router, (domain, TicketUse::Displacement)).boxed();
+        let stopped = leader.tickets().stop_relying(&removal, void).await;
+        let why = |error| format!("older versions may be being deleted in favour of this one: {error}");
+        outcome.and_then(|root| stopped.map(|()| root).map_err(|error| Fault::NotNow(why(error))))
+    }
 }
 
 impl Gateway {
-    pub(crate) async fn displacement_ticket(&self, key: &Key) -> Result<RootTicket> {
-        tickets::take(&self.router, (self.grant.domain, TicketUse::Displacement), key).await
+    pub(super) fn needs_a_ticket(&self, displacement: &Displacement) -> bool {
+        self.grant.serial == Serial::RETENTION || displacement.reaches_elsewhere()
     }
 
-    /// The domain in which the request may take a successor away from a deletion in another key. Since stopping those takes
-    /// a call to every leader, it is done only in the series that the grid judges together, and for whoever asks.
-    pub(super) fn domain_to_stop(&self, request: &RootRequest) -> Result<Option<Domain>> {
-        // S3 frees its own objects with a ticket, or as it writes another. Those are in no policy's series.
-        let frees_objects = match &request.retain {
-            Some(retention) => matches!(retention.facts.kind, Kind::Object | Kind::NullObject),
-            None => request.ticket.is_some(),
-        };
-        if request.displace.is_some() || frees_objects || !request.displaces_versions() {
-            return Ok(None);
-        }
-        let domain = request.stops_displacements_in.unwrap_or(self.grant.domain);
-        Grant::clone(&self.grant).within(domain)?;
-        let is_joint = self.router.map.current()?.domains.of(domain).judges_with_others(&request.key);
-        Ok((is_joint || request.stops_displacements_in.is_some()).then_some(domain))
-    }
-
-    /// Dooms the request if one of them is gone. Otherwise the request gets a ticket that is older than the lookups, by
-    /// which whoever deletes a successor afterwards can stop it (R2).
-    pub(super) async fn check_successors(&self, request: &mut RootRequest) -> Result<()> {
-        let successors = request.displace.as_ref().map_or(&[][..], |it| &it.successors_elsewhere);
-        if successors.is_empty() {
-            return Ok(());
-        }
+    /// Sends a request for each key that loses versions. `is_awaited` is asked after the tickets have been taken.
+    pub(super) async fn displace(
+        &self,
+        request: &RootRequest,
+        displacement: &Displacement,
+        is_awaited: IsAwaited<'_>,
+    ) -> Result<()> {
+        // One key's leader checks its own successors as it deletes.
+        let successors = by_key(displacement.all_successors(&request.key).filter(|_| displacement.reaches_elsewhere()));
         successors.iter().try_for_each(|(key, _)| self.grant.may_name(key.as_str()))?;
-        if request.ticket.is_none() {
-            request.ticket = Some(self.displacement_ticket(&request.key).await?);
+        displacement.versions_elsewhere.iter().try_for_each(|(key, _)| self.grant.may_delete(key))?;
+        let of_key = |(key, versions): (Key, _)| {
+            let successors = if key == request.key { displacement.successors.clone() } else { Vec::new() };
+            let displace =
+                Displacement { versions, successors, is_copied: displacement.is_copied, ..Default::default() };
+
+            RootRequest { displace: Some(displace.into()), ..RootRequest::blank(request.id, request.epoch, key) }
+        };
+        let mut pending = Vec::from_iter(by_key(displacement.all_versions(&request.key)).into_iter().map(of_key));
+        let (mut retries, mut in_doubt) = (self.router.retries().for_a_leader(), false);
+        loop {
+            let before = pending.len();
+            match self.try_displacing(&mut pending, &successors, is_awaited).await {
+                Ok(()) => return Ok(()),
+                // R2: the leader may have forgotten an attempt that succeeded.
+                Err(Error::Expired) if in_doubt => return Err(Error::Unavailable("a leader did not answer".into())),
+                Err(error) if !is_awaited() => return Err(error),
+                Err(error) => {
+                    if pending.len() < before {
+                        retries.start_afresh();
+                    }
+                    retries.pause(error).await?;
+                    // Two displacements that void each other's tickets must fall out of step.
+                    sleep(Duration::from_millis(self.host.random() % 50)).await;
+                }
+            }
+            in_doubt = true;
         }
-        let lookups = Vec::from_iter(successors.iter().map(|(key, name)| self.stands(key, *name, successors)));
-        if !stream::iter(lookups).buffer_unordered(LOOKUPS_AT_ONCE).try_all(std::future::ready).await? {
+    }
+
+    /// Takes the requests that succeed out of `pending`.
+    async fn try_displacing(
+        &self,
+        pending: &mut Vec<RootRequest>,
+        successors: &ByKey,
+        is_awaited: IsAwaited<'_>,
+    ) -> Result<()> {
+        let map = self.router.map.current()?;
+        let homes = by_supernode(&map, pending.iter().map(|request| request.key.address()).enumerate())?;
+        let taking = Vec::from_iter(homes.iter().map(|(supernode, _)| self.take_ticket(supernode)));
+        let tickets: Vec<_> = stream::iter(taking).buffered(CALLS_AT_ONCE).try_collect().await?;
+        if !is_awaited() {
+            return Err(Error::Unavailable("the deletion is no longer wanted".into()));
+        }
+        if !self.rely_on(&map, successors).await? {
             gridvault_protocol::mark("a deletion whose successor in another key is gone");
-            request.doom(Error::Conflict);
+            pending.iter_mut().for_each(|request| request.doom(Error::Conflict));
         }
-        Ok(())
+        let mut writes = Vec::new();
+        for ((supernode, places), ticket) in homes.into_iter().zip(tickets) {
+            for place in places {
+                let (by, request) = (self.grant.clone(), pending[place].clone());
+                let write = move |leader| WriteRoot { leader, by, request, ticket: Some(ticket) };
+                writes.push(async move { self.router.ask_leader(supernode, write).await.map(|_| place) }.boxed());
+            }
+        }
+        let mut is_pending = vec![true; pending.len()];
+        let note = |place: usize| {
+            is_pending[place] = false;
+            std::future::ready(Ok(()))
+        };
+        let outcome = stream::iter(writes).buffer_unordered(CALLS_AT_ONCE).try_for_each(note).await;
+        let mut is_pending = is_pending.into_iter();
+        pending.retain(|_| is_pending.next() == Some(true));
+        outcome
     }
 
-    /// Whether the version is live, and hidden by no delete marker but one of those that the caller has `seen`.
-    async fn stands(&self, key: &Key, name: VersionName, seen: &[(Key, VersionName)]) -> Result<bool> {
-        Ok(match self.find_own(key, None).await? {
-            None => false,
-            Some(newest) if newest.name() == name => true,
-            Some(newest) if newest.is_delete_marker() && !seen.contains(&(key.clone(), newest.name())) => false,
-            Some(_) => self.find_own(key, Some(name.version)).await?.is_some_and(|root| root.name() == name),
-        })
+    async fn take_ticket(&self, supernode: &Supernode) -> Result<RootTicket> {
+        let of = (self.grant.domain, TicketUse::Displacement);
+        self.router.ask_leader(supernode, |leader| TakeTicket { leader, of }).await
     }
 
-    async fn find_own(&self, key: &Key, version: Option<Version>) -> Result<Option<Root>> {
-        let by = Arc::new(Grant::clone(&self.grant).within(self.grant.domain)?);
-        let look_up = |leader| LookUp { leader, by: by.clone(), key: key.clone(), version };
-        Asker::new(&self.router, &by).ask_about(key.address(), look_up).await
+    /// Whether all the successors stand.
+    async fn rely_on(&self, map: &Map, successors: &ByKey) -> Result<bool> {
+        let mut calls = Vec::new();
+        for (supernode, places) in by_supernode(map, successors.iter().map(|(key, _)| key.address()).enumerate())? {
+            for some in places.chunks(KEYS_IN_A_CALL) {
+                let (domain, successors) = (self.grant.domain, some.iter().map(|&it| successors[it].clone()).collect());
+                calls
+                    .push(self.router.ask_leader(supernode, move |leader| Rely { leader, domain, successors }).boxed());
+            }
+        }
+        stream::iter(calls).buffer_unordered(CALLS_AT_ONCE).try_all(std::future::ready).await
     }
+}
+
+fn by_key<'a>(names: impl Iterator<Item = (&'a Key, VersionName)>) -> ByKey {
+    let mut all = BTreeMap::<_, Vec<VersionName>>::new();
+    names.for_each(|(key, name)| all.entry(key.clone()).or_default().push(name));
+    all.values_mut().for_each(|names| names.sort_by_key(|name| name.version));
+    all.into_iter().collect()
 }

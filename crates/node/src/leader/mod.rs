@@ -9,7 +9,7 @@
 //! | `Query`, `Announce`, `Admit`, `Write`, `Renew`, `Locate` | Gateways, about blocks | `requests.rs` |
 //! | `Vouch` | Gateways that check a tree | `vouching.rs` |
 //! | `WriteRoot`, `LookUp`, `List`, `ListConfirmed` | Gateways, about roots | `requests.rs` |
-//! | `TakeTicket`, `VoidTickets` | Gateways, for clients that must stop late root requests | `tickets.rs` |
+//! | `TakeTicket`, `VoidTickets`, `Rely` | Gateways, for clients that must stop late root requests | `tickets.rs` |
 //! | `Issue`, `ReadTokens`, `ReadDomains`, `ReadIdleDomains`, `FreeDomains`, `NameDomain` | Gateways, about access tokens | `requests.rs` |
 //! | `StoreAuditEvents`, `ReadAuditEvents` | Gateways, about the audit log | `requests.rs` |
 //! | `Suspect`, `Unreadable` | Readers that found a corrupt fragment, or too few good ones | [`Reach`] |
@@ -35,7 +35,7 @@ mod reconciler;
 mod requests;
 mod round;
 mod sequencer;
-mod tickets;
+pub mod tickets;
 mod vouching;
 
 use std::sync::Arc;

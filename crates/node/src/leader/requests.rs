@@ -282,7 +282,7 @@ impl Leader {
             by = Grant::clone(&by).within(domain)?.into();
         }
         request.ticket = ticket;
-        self.sequencer.tickets.check(&mut request, by.domain, None);
+        self.sequencer.tickets.check(&mut request, by.domain, None)?;
         // The gateway's map may be older. R2: an earlier attempt may have come before the rule, and then keeps its answer.
         if map.domains.of(by.domain).refuses_as_plain(&request) {
             request.doom(Error::needs_secret());
@@ -307,7 +307,8 @@ impl Leader {
         let (time_ms, arrived_ms) = self.clock.dates().await?;
         let stamp = Stamp { salt, time_ms, by, agreed_ms };
         let bytes = request.retain.as_ref().map_or(deleted_bytes, |retain| retain.receipt.subtree.bytes);
-        let pace = if bytes >= LARGE_BYTES { Pace::Bulk } else { Pace::Prompt };
+        let may_lapse = ticket.is_some() && request.displace.is_some();
+        let pace = if bytes >= LARGE_BYTES && !may_lapse { Pace::Bulk } else { Pace::Prompt };
         let outcome = match state.roots.screen_on_arrival(&request, &stamp, state.epoch(), self.chain.peers.any_full())
         {
             Ok(()) => {

@@ -189,7 +189,7 @@ impl Sequencer {
             let (batch, pace, taken) = self.form_batch(&state, first, &mut queue, &mut backlog);
             let pace = if is_next_due && taken.is_empty() { Pace::Prompt } else { pace };
             // Refusals must not make the log grow.
-            if taken.is_empty() && !state.index.has_tail() && !is_next_due {
+            if taken.is_empty() && !state.index.has_tail() && !is_next_due && !self.tickets.await_batch_after(&state) {
                 continue;
             }
             is_next_due = batch.records.iter().any(|it| it.bears_on_lookups() || matches!(it, Record::Moved(_)));
@@ -252,15 +252,20 @@ impl Sequencer {
                 break;
             }
             let Proposal { mut items, weight, token, pace, reply } = proposal;
-            if let [Item::Record(Record::Root { request, stamp, .. })] = &mut items[..] {
-                self.tickets.check(request, stamp.by.domain, Some(state.position.next()));
-            }
+            let ticketed = match &mut items[..] {
+                [Item::Record(Record::Root { request, stamp, .. })] => {
+                    self.tickets.check(request, stamp.by.domain, Some(state.position.next()))
+                }
+                _ => Ok(()),
+            };
             if !fits {
                 gridvault_protocol::mark("blocks that were waiting when a disk filled");
                 drop(reply.send(Err(Error::Full.into())));
             } else if reply.is_closed() {
                 // The sender has given up.
-            } else if let Err(fault) = backlog.check(state, token, &items).and_then(|()| batch.screen_root(&items)) {
+            } else if let Err(fault) =
+                ticketed.and_then(|()| backlog.check(state, token, &items)).and_then(|()| batch.screen_root(&items))
+            {
                 drop(reply.send(Err(fault)));
             } else {
                 backlog.shares.add(token, items.iter().map(Item::log_bytes).sum());

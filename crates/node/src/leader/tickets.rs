@@ -2,60 +2,193 @@
 //!
 //! A leader keeps one ticket for each domain and use, in memory only. It is a random number, so no later leader honours
 //! it, and voiding it takes no write, quota or clock.
+//!
+//! A displacement's ticket also lapses by itself, so whoever cannot reach a leader need only wait. And a leader remembers
+//! which of its versions the displacements of other keys rely on, so that only their removal has to void tickets (R24).
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
-use gridvault_api::{Error, RootRequest, RootTicket};
+use gridvault_api::{Error, Key, RootRequest, RootTicket, Version};
 use gridvault_block::Domain;
-use gridvault_protocol::map::Position;
+use gridvault_protocol::{map::Position, state::State};
 use gridvault_wire::{
     Fault,
-    leader::{TakeTicket, TicketUse, VoidTickets},
+    leader::{Rely, TakeTicket, TicketUse, VoidTickets},
 };
 use parking_lot::Mutex;
+use tokio::{sync::OnceCell, time::Instant};
 
 use super::{Leader, chain::OPENING_TIMEOUT};
 use crate::wait::within;
 
-#[derive(Default)]
-pub struct Tickets(Mutex<Valid>);
+const TICKET_LASTS: Duration = Duration::from_secs(3);
+/// By then a displacement's ticket has lapsed, even if its leader's clock runs slow.
+pub const TICKETS_LAPSE_WITHIN: Duration = Duration::from_millis(3200);
+/// Outlasts a failover, since a displacement may be in a batch that waits for one.
+const RELIANCE_LASTS: Duration = Duration::from_secs(30);
+
+pub struct Tickets {
+    valid: Mutex<Valid>,
+    /// The term before this one had ended by then.
+    began: Instant,
+    /// Set once no ticket is valid whose displacement relies on an earlier leader's word.
+    has_no_heritage: OnceCell<()>,
+}
 
 #[derive(Default)]
 struct Valid {
-    by_domain: BTreeMap<(Domain, TicketUse), RootTicket>,
+    /// For displacements, the age of the term in milliseconds is added to this.
+    by_domain: BTreeMap<(Domain, TicketUse), u64>,
     /// The last batch that may have a request whose ticket was honoured.
     honoured_in: Position,
+    relied_on: BTreeMap<(Key, Version), (Domain, Instant)>,
+    pruned: Option<Instant>,
+}
+
+/// The versions that a request may delete or hide.
+pub struct Removal {
+    key: Key,
+    domain: Domain,
+    numbers: Vec<RangeInclusive<Version>>,
+}
+
+impl Removal {
+    pub fn of(request: &RootRequest, domain: Domain) -> Self {
+        let numbers = match &request.displace {
+            Some(displacement) => displacement.versions.iter().map(|name| name.version..=name.version).collect(),
+            None => vec![Version(0)..=Version(u64::MAX)],
+        };
+        Self { key: request.key.clone(), domain, numbers }
+    }
+}
+
+impl Valid {
+    fn reliances(&self, removal: &Removal) -> Vec<(Version, Domain, Instant)> {
+        let at = |version: &Version| (removal.key.clone(), *version);
+        let all =
+            removal.numbers.iter().flat_map(|numbers| self.relied_on.range(at(numbers.start())..=at(numbers.end())));
+        all.map(|((_, version), &(domain, since))| (*version, domain, since))
+            .filter(|(_, domain, since)| removal.domain.sees(*domain) && since.elapsed() < RELIANCE_LASTS)
+            .collect()
+    }
+}
+
+impl Default for Tickets {
+    fn default() -> Self {
+        Self { valid: Mutex::default(), began: Instant::now(), has_no_heritage: OnceCell::new() }
+    }
 }
 
 impl Tickets {
-    /// Makes a request fail unless its ticket, if it has one, is valid. It is not simply refused, since an earlier attempt
-    /// may have taken effect, and all must get the same answer. `batch` is where it is about to go, if anywhere.
-    pub fn check(&self, request: &mut RootRequest, domain: Domain, batch: Option<Position>) {
-        let Some(ticket) = request.ticket else { return };
-        let mut valid = self.0.lock();
-        if [TicketUse::Client, TicketUse::Displacement]
-            .iter()
-            .any(|it| valid.by_domain.get(&(domain, *it)) == Some(&ticket))
-        {
-            valid.honoured_in = batch.unwrap_or(valid.honoured_in);
+    /// Keeps a request whose ticket is void from taking effect. `batch` is where it is about to go, if anywhere.
+    ///
+    /// A client's is doomed, since an earlier attempt may have taken effect, and all must get the same answer. A
+    /// displacement is turned away, and its gateway checks the successors anew.
+    pub fn check(&self, request: &mut RootRequest, domain: Domain, batch: Option<Position>) -> Result<(), Fault> {
+        let Some(RootTicket(ticket)) = request.ticket else { return Ok(()) };
+        let mut valid = self.valid.lock();
+        let is_valid = if request.displace.is_some() {
+            let age = |base: &u64| Duration::from_millis(self.age_ms().wrapping_sub(ticket.wrapping_sub(*base)));
+            // Or two versions could each go in favour of the other.
+            valid.reliances(&Removal::of(request, domain)).is_empty()
+                && valid.by_domain.get(&(domain, TicketUse::Displacement)).is_some_and(|base| age(base) < TICKET_LASTS)
         } else {
-            gridvault_protocol::mark("a root request whose ticket is void");
-            request.doom(Error::Conflict);
+            valid.by_domain.get(&(domain, TicketUse::Client)) == Some(&ticket)
+        };
+        if is_valid {
+            valid.honoured_in = batch.unwrap_or(valid.honoured_in);
+            return Ok(());
         }
+        gridvault_protocol::mark("a root request whose ticket is void");
+        if request.displace.is_some() {
+            return Err(Fault::NotNow("the versions that are to stay must be checked again".into()));
+        }
+        request.doom(Error::Conflict);
+        Ok(())
+    }
+
+    /// Whether a ticket was honoured for the next batch. Others may wait for that, even if its request was then refused.
+    pub fn await_batch_after(&self, state: &State) -> bool {
+        self.valid.lock().honoured_in > state.position
+    }
+
+    fn age_ms(&self) -> u64 {
+        self.began.elapsed().as_millis() as u64
+    }
+
+    /// Has `void` stop the displacements that rely on what is removed, in the domain that it is given.
+    pub async fn stop_relying<F>(&self, removal: &Removal, void: impl FnOnce(Domain) -> F) -> Result<(), Error>
+    where
+        F: Future<Output = Result<(), Error>>,
+    {
+        let reliances = self.valid.lock().reliances(removal);
+        let Some(&(_, first, _)) = reliances.first() else { return Ok(()) };
+        let began = Instant::now();
+        void(if reliances.iter().all(|it| it.1 == first) { first } else { Domain::ANY }).await?;
+        let relied_on = &mut self.valid.lock().relied_on;
+        for name in reliances.iter().map(|it| (removal.key.clone(), it.0)) {
+            if relied_on.get(&name).is_some_and(|(_, since)| *since < began) {
+                relied_on.remove(&name);
+            }
+        }
+        Ok(())
+    }
+
+    /// Has `void` stop the displacements that earlier leaders knew of, unless those have lapsed. It is told when they do.
+    pub async fn stop_inherited<F: Future<Output = ()>>(&self, void: impl FnOnce(Instant) -> F) {
+        if self.began.elapsed() < TICKETS_LAPSE_WITHIN {
+            self.has_no_heritage.get_or_init(|| void(self.began + TICKETS_LAPSE_WITHIN)).await;
+        }
+    }
+
+    /// Returns the last batch that may have a displacement which did not know of this.
+    fn note(&self, Rely { domain, successors, .. }: &Rely) -> Position {
+        let (mut valid, now) = (self.valid.lock(), Instant::now());
+        if valid.pruned.is_none_or(|pruned| now - pruned > RELIANCE_LASTS) {
+            valid.relied_on.retain(|_, (_, since)| now - *since < RELIANCE_LASTS);
+            valid.pruned = Some(now);
+        }
+        for (key, names) in successors {
+            valid.relied_on.extend(names.iter().map(|name| ((key.clone(), name.version), (*domain, now))));
+        }
+        valid.honoured_in
     }
 }
 
 impl Leader {
+    pub fn tickets(&self) -> &Tickets {
+        &self.sequencer.tickets
+    }
+
     pub fn take_ticket(&self, TakeTicket { of, .. }: TakeTicket) -> RootTicket {
-        let mut valid = self.sequencer.tickets.0.lock();
-        *valid.by_domain.entry(of).or_insert_with(|| RootTicket(self.host.random()))
+        let base = *self.tickets().valid.lock().by_domain.entry(of).or_insert_with(|| self.host.random());
+        RootTicket(if of.1 == TicketUse::Displacement { base.wrapping_add(self.tickets().age_ms()) } else { base })
+    }
+
+    pub async fn rely(&self, request: Rely) -> Result<bool, Fault> {
+        let Rely { domain, successors, .. } = &request;
+        let stand = |state: &State| successors.iter().all(|(key, names)| state.roots.all_stand(*domain, key, names));
+        let state = self.chain.confirmed_state().await?;
+        if !successors.iter().all(|(key, _)| state.prefix.contains(&key.address())) {
+            return Err(Fault::Misdirected);
+        }
+        // Only live versions are noted, so the notes take less memory than the roots.
+        if !stand(&state) {
+            return Ok(false);
+        }
+        let honoured_in = self.tickets().note(&request);
+        let applied = self.chain.snapshot_where(|snapshot| snapshot.state.position >= honoured_in);
+        Ok(stand(&within(OPENING_TIMEOUT, "a supernode's peers", applied).await?.state))
     }
 
     /// Returns once each request with an earlier ticket of the domain either shows in lookups, or can never take effect.
     pub async fn void_tickets(&self, VoidTickets { of, .. }: VoidTickets) -> Result<(), Fault> {
         let honoured_in = {
-            let mut valid = self.sequencer.tickets.0.lock();
+            let mut valid = self.tickets().valid.lock();
             valid.by_domain.remove(&of);
+            if of == (Domain::ANY, TicketUse::Displacement) {
+                valid.by_domain.retain(|(_, purpose), _| *purpose != of.1);
+            }
             valid.honoured_in
         };
         let applied = self.chain.snapshot_where(|snapshot| snapshot.state.position >= honoured_in);

@@ -268,6 +268,18 @@ impl Roots {
         self.keys.get(key)?.live.get(&name.version).filter(|root| root.id == name.id && root.domain == by.domain)
     }
 
+    /// Whether these versions are live, and hidden by no delete marker but one of their own number.
+    pub fn all_stand(&self, domain: Domain, key: &Key, names: &[VersionName]) -> bool {
+        let Some(history) = self.keys.get(key) else { return false };
+        let is_live = |name: &VersionName| {
+            history.live.get(&name.version).is_some_and(|root| root.id == name.id && root.domain == domain)
+        };
+        names.iter().all(is_live)
+            && history
+                .newest_in(domain)
+                .is_some_and(|newest| !newest.is_delete_marker() || names.contains(&newest.name()))
+    }
+
     fn displaced(&self, by: &Grant, request: &RootRequest) -> Vec<&Root> {
         let names = request.displace.iter().flat_map(|it| &it.versions);
         names.filter_map(|name| self.find(by, &request.key, name)).collect()
@@ -543,8 +555,7 @@ impl Roots {
             return Err(locked.refusal());
         }
         let doomed: Vec<Root> = self.versions_to_delete(&stamp.by, request).cloned().collect();
-        let (Some(first), Some(last)) = (doomed.first(), doomed.last()) else { return Ok(()) };
-        let domain = first.domain;
+        let Some(&Root { domain, .. }) = doomed.first() else { return Ok(()) };
         for root in &doomed {
             self.keys.get_mut(&key).into_iter().for_each(|history| history.live.remove(root.version));
             self.count(root, -1);
@@ -554,13 +565,19 @@ impl Roots {
         if self.keys.get(&key).is_some_and(|history| history.live.is_empty()) {
             self.emptied.extend(self.keys.remove_with_key(&key));
         }
-        let (first, last, versions) = (first.version, last.version, doomed.len() as u64);
-        let bytes = doomed.iter().fold(0, |sum: u64, root| sum.saturating_add(root.bytes));
         // Uploads and their parts come and go by the thousand, and would push the deletions of backups out of the log. A
         // bucket's record that is replaced is logged as that.
         let is_replaced = request.retain.as_ref().is_some_and(|it| it.receipt.domain == domain);
         if !key.is_reserved() || key.configured_bucket().is_some() && !is_replaced {
-            self.log(request, stamp, Act::Deleted { key, domain, first, last, versions, bytes });
+            // A displacement spares versions between those that it deletes, so each run of numbers has its own event.
+            let runs =
+                doomed.chunk_by(|one, next| request.displace.is_none() || one.version.0.abs_diff(next.version.0) == 1);
+            for (run, place) in runs.zip(0..) {
+                let (first, last, versions) = (run[0].version, run[run.len() - 1].version, run.len() as u64);
+                let bytes = run.iter().fold(0, |sum: u64, root| sum.saturating_add(root.bytes));
+                let act = Act::Deleted { key: key.clone(), domain, first, last, versions, bytes };
+                self.log_at(place, request, stamp, act);
+            }
         }
         Ok(())
     }
@@ -630,6 +647,11 @@ impl Roots {
     }
 
     fn log(&mut self, request: &RootRequest, stamp: &Stamp, act: Act) {
+        self.log_at(0, request, stamp, act);
+    }
+
+    /// `place` counts the request's events of this kind.
+    fn log_at(&mut self, place: u64, request: &RootRequest, stamp: &Stamp, act: Act) {
         // Not the request's id alone, with which a client could make one entry overwrite another.
         // A request may make two entries, of which one is for the hold, and a third for a bucket's record.
         let seed = [
@@ -640,6 +662,7 @@ impl Roots {
         ]
         .concat();
         let nonce = blake3::hash(&seed).as_bytes().first_chunk().copied().map_or(0, u64::from_le_bytes);
+        let nonce = nonce.wrapping_add(place);
         self.audit_events.add(AuditEvent::new(AuditEventId { time_ms: stamp.time_ms, nonce }, &stamp.by, act));
     }
 

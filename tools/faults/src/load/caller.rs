@@ -198,7 +198,6 @@ impl Caller {
         RootRequest {
             displace: None,
             refusal: None,
-            stops_displacements_in: None,
             id,
             epoch: self.load.epoch().max(Epoch::FIRST),
             key: key.clone(),

@@ -231,7 +231,6 @@ impl Enemy<'_> {
                     amend: None,
                     displace: None,
                     refusal: None,
-                    stops_displacements_in: None,
                     ticket: None,
                 };
                 gateway.write_root(request).await?;

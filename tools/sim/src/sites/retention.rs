@@ -12,7 +12,7 @@ use gridvault_api::{
     AdminCommand, DEFAULT_DOMAIN, Deletion, DomainChange, Doubt, PolicyEdit, Role, Root,
     expiry::{Inquiry, Judge, NamedRules, Policy, TimeZone},
 };
-use gridvault_client::{Change, Client, PutOptions, SyncOptions};
+use gridvault_client::{Client, PutOptions, SyncOptions};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -182,9 +182,7 @@ impl Run<'_> {
 
     async fn remove(&self, record: &Mutex<Record>, root: &Root) {
         record.lock().removed.push(root.clone());
-        let (delete, stops_displacements_in) = (Some(Deletion::of(root)), Some(root.domain));
-        let removal = Change { delete, stops_displacements_in, ..Change::default() };
-        if self.writer.send_deletion(&root.key, removal).await.is_ok() {
+        if self.writer.delete(&root.key, Deletion::of(root)).await.is_ok() {
             let mut record = record.lock();
             let place = record.of(root);
             record.backups[place].alive.end();

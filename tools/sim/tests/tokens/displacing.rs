@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use gridvault_api::{
-    AdminCommand, Deletion, Displacement, Error, Facts, Grant, Kind, RequestId, Retention, Role, Root, RootRequest,
-    Serial, Shelf, Version, WriteOrder,
+    Act, AdminCommand, AdminReply, Deletion, Displacement, Error, Facts, Grant, Kind, RequestId, Retention, Role, Root,
+    RootRequest, Serial, Shelf, Version, WriteOrder,
 };
 use gridvault_block::{Epoch, Receipt};
-use gridvault_sim::{Leg, Shape, SimGrid};
-use gridvault_wire::leader::WriteRoot;
+use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
+use gridvault_wire::leader::{TakeTicket, TicketUse, WriteRoot};
 use tokio::time::sleep;
 
 use super::{
@@ -61,13 +61,10 @@ fn removing_another_key_does_not_cost_a_policy_its_pass() {
     grid.hold(Leg::Request, |_, write: WriteRoot| write.by.serial == Serial::RETENTION);
     grid.execute(AdminCommand::Collect { audit: false });
     grid.wait(Duration::from_secs(2));
-    let removal =
-        |it: &mut RootRequest| (it.delete, it.stops_displacements_in) = (Some(Deletion::of(&old)), Some(acme.domain));
-    change(&grid, &acme, "other", removal).unwrap();
+    change(&grid, &acme, "other", |it| it.delete = Some(Deletion::of(&old))).unwrap();
     grid.let_go();
     // Less than the pause before another pass, of which an epoch has only a few.
     grid.wait(Duration::from_secs(1));
-    grid.assert_reached("a root request whose ticket is void");
     let found = grid.call_as(&grid.peers()[0], acme, async |it| it.look_up(old.key, Some(old.version)).await);
     assert!(matches!(found, Err(Error::NotFound(_))));
 }
@@ -103,20 +100,22 @@ fn r24_a_successor_in_another_key_must_be_there_unhidden_and_the_callers_own() {
     assert_eq!(left(&grid, &acme, Shelf::Versions), "db/3:1 db/3:2");
 }
 
-#[test]
-fn r24_a_removal_by_name_stops_a_deletion_whose_gateway_has_already_seen_the_successor() {
+/// A grid whose leader knows of all that displacements rely on, since its term is no longer new.
+fn grid_with_an_old_term() -> (SimGrid, Grant) {
     let grid = SimGrid::new(7, Shape::default());
     let acme = tenant(&grid, "acme", Role::Write);
-    let [good, spoilt] = ["db/1", "db/2"].map(|key| put(&grid, &acme, key));
-    let blank = |root: &Root| RootRequest::blank(RequestId(root.id.0), grid.epoch(), root.key.clone());
-    let expiry = RootRequest { displace: displacement(&good, &[&spoilt]), ..blank(&good) };
-    let removal = RootRequest {
-        delete: Some(Deletion::of(&spoilt)),
-        stops_displacements_in: Some(acme.domain),
-        ..blank(&spoilt)
-    };
+    grid.wait(Duration::from_secs(5));
+    (grid, acme)
+}
+
+fn blank(grid: &SimGrid, root: &Root) -> RootRequest {
+    RootRequest::blank(RequestId(root.id.0), grid.epoch(), root.key.clone())
+}
+
+/// Lets `removal` land after the successors of `expiry` have been checked, and before it arrives.
+fn overtake(grid: &SimGrid, by: &Grant, expiry: RootRequest, removal: RootRequest) {
     grid.hold(Leg::Request, |_, write: WriteRoot| write.request.displace.is_some());
-    let outcomes = grid.call_as(&grid.peers()[1], acme.clone(), async |gateway| {
+    let outcomes = grid.call_as(&grid.peers()[1], by.clone(), async |gateway| {
         let removing = async {
             sleep(Duration::from_millis(300)).await;
             gateway.write_root(removal).await.map(|_| grid.let_go())
@@ -125,7 +124,112 @@ fn r24_a_removal_by_name_stops_a_deletion_whose_gateway_has_already_seen_the_suc
     });
     assert_eq!(outcomes, Ok((Err(Error::Conflict), Ok(()))));
     grid.assert_reached("a root request whose ticket is void");
-    assert_eq!(left(&grid, &acme, Shelf::Versions), "db/1:1");
+}
+
+#[test]
+fn r24_a_removal_by_name_stops_a_deletion_whose_gateway_has_already_seen_the_successor() {
+    // As `rm`, `--replace` and S3's `DeleteObject` send it.
+    let ways = [
+        (true, None, "db/1:1"),
+        (true, Some(Kind::Stream), "db/1:1 db/2:2"),
+        (false, Some(Kind::DeleteMarker), "db/1:1 db/2:1 db/2:2"),
+    ];
+    for (deletes, kind, expected) in ways {
+        let (grid, acme) = grid_with_an_old_term();
+        let [good, spoilt] = ["db/1", "db/2"].map(|key| put(&grid, &acme, key));
+        let expiry = RootRequest { displace: displacement(&good, &[&spoilt]), ..blank(&grid, &good) };
+        let leaf = write_leaf(&grid, &grid.peers()[0], &acme).unwrap();
+        let retain = kind.map(|kind| Retention { facts: Facts::of(kind), ..Retention::of(leaf) });
+        let removal = RootRequest { delete: deletes.then(|| Deletion::of(&spoilt)), retain, ..blank(&grid, &spoilt) };
+        overtake(&grid, &acme, expiry, removal);
+        assert_eq!(left(&grid, &acme, Shelf::Versions), expected);
+    }
+}
+
+#[test]
+fn r24_a_removal_of_the_oldest_of_over_a_thousand_successors_stops_a_deletion_too() {
+    let (grid, acme) = grid_with_an_old_term();
+    let [good, spoilt, newest] = ["db/1", "db/2", "db/3"].map(|key| put(&grid, &acme, key));
+    let successors = [vec![&spoilt], vec![&newest; 1500]].concat();
+    let expiry = RootRequest { displace: displacement(&good, &successors), ..blank(&grid, &good) };
+    overtake(&grid, &acme, expiry, RootRequest { delete: Some(Deletion::of(&spoilt)), ..blank(&grid, &spoilt) });
+}
+
+#[test]
+fn r24_a_ticket_lapses_before_anybody_stops_waiting_for_its_leader() {
+    let (grid, acme) = grid_with_an_old_term();
+    let [old, new] = ["db/1", "db/2"].map(|key| put(&grid, &acme, key));
+    let (node, leader) = (&grid.peers()[0], grid.supernode().leader().unwrap().1);
+    for (pause_ms, is_valid) in [(3000, false), (2000, true)] {
+        let ticket = grid.ask(node, &TakeTicket { leader, of: (acme.domain, TicketUse::Displacement) }).ok();
+        grid.wait(Duration::from_millis(pause_ms));
+        let request = RootRequest { displace: displacement(&old, &[&new]), ..blank(&grid, &old) };
+        assert_eq!(grid.ask(node, &WriteRoot { leader, by: acme.clone().into(), request, ticket }).is_ok(), is_valid);
+    }
+}
+
+#[test]
+fn r24_only_a_new_leader_voids_the_tickets_for_a_version_that_nothing_is_known_to_rely_on() {
+    for is_new in [false, true] {
+        let (grid, acme) = grid_with_an_old_term();
+        if is_new {
+            let term = grid.supernode().term;
+            grid.strike(&grid.peers()[..1], ProcessFault::Kill);
+            let mut steps = (0..600).map(|_| grid.wait(Duration::from_millis(100)));
+            assert!(steps.any(|()| grid.supernode().term != term));
+            grid.wait(Duration::from_secs(1));
+        }
+        let (supernode, peers) = (grid.supernode(), grid.peers());
+        let (node, leader) = (&peers[0], supernode.leader().unwrap().1);
+        let old = put(&grid, &acme, "db/1");
+        put(&grid, &acme, "other");
+        let ticket = Some(grid.ask(node, &TakeTicket { leader, of: (acme.domain, TicketUse::Displacement) }).unwrap());
+        remove(&grid, &acme, "other", 1);
+        let request = RootRequest { displace: displacement(&old, &[]), ..blank(&grid, &old) };
+        assert_eq!(grid.ask(node, &WriteRoot { leader, by: acme.into(), request, ticket }).is_err(), is_new);
+    }
+}
+
+#[test]
+fn r24_two_versions_do_not_each_go_in_favour_of_the_other() {
+    let (grid, acme) = grid_with_an_old_term();
+    let [a, b] = ["db/a", "db/b"].map(|key| put(&grid, &acme, key));
+    let [one, other] = [(&a, &b), (&b, &a)]
+        .map(|(doomed, kept)| RootRequest { displace: displacement(doomed, &[kept]), ..blank(&grid, doomed) });
+    let outcomes = grid.call_as(&grid.peers()[1], acme.clone(), async |gateway| {
+        Ok(<[_; 2]>::from(tokio::join!(biased; gateway.write_root(one), gateway.write_root(other))))
+    });
+    let outcomes = outcomes.unwrap();
+    assert!(outcomes.contains(&Ok(None)) && outcomes.contains(&Err(Error::Conflict)), "{outcomes:?}");
+    assert!(["db/a:1", "db/b:1"].contains(&&*left(&grid, &acme, Shelf::Versions)));
+}
+
+#[test]
+fn r24_one_request_thins_many_keys_if_its_token_may_delete_them_all() {
+    let (grid, acme) = grid_with_an_old_term();
+    let [first, foreign, kept] = ["db/1", "web", "db/2"].map(|key| put(&grid, &acme, key));
+    let displace = Displacement::all_of(&[&first, &foreign], &[&kept]).pop().map(Box::new);
+    let thin = |by| change(&grid, by, "db/1", |it| it.displace = displace.clone());
+    let confined = Grant { prefix: "db/".into(), ..acme.clone() };
+    assert!(matches!(thin(&confined), Err(Error::Denied(_))));
+    assert_eq!(thin(&acme), Ok(None));
+    assert_eq!(left(&grid, &acme, Shelf::Versions), "db/2:1");
+}
+
+#[test]
+fn the_audit_log_names_exactly_the_versions_that_were_displaced() {
+    let (grid, acme) = grid_with_an_old_term();
+    let all = ["db"; 5].map(|key| put(&grid, &acme, key));
+    let displace = Displacement::all_of(&[&all[0], &all[1], &all[3]], &[&all[4]]).pop().map(Box::new);
+    change(&grid, &acme, "db", |it| it.displace = displace).unwrap();
+    let read = AdminCommand::ReadLog { after: Default::default() };
+    let log = grid.call_as(&grid.peers()[0], Grant::founder(), async |gateway| gateway.execute(read).await);
+    let Ok(AdminReply::AuditEvents(events)) = log else { panic!("{log:?}") };
+    let deleted = events.iter().filter_map(|event| match event.act {
+        Act::Deleted { first, last, .. } => Some(first.0..=last.0),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(deleted.flatten()), [1, 2, 4]);
 }
 
 #[test]
