@@ -29,6 +29,9 @@ pub struct Facts {
     pub is_disowned: bool,
     /// This directory expects no mounts. So its successor has none to check, even if it cannot read this one's catalog.
     pub has_no_mounts: bool,
+    /// If it may lack a mount: a hash of which mounts it has and lacks, keyed by its secret. Only equal ones displace each
+    /// other.
+    pub mounts: Option<u64>,
 }
 
 impl Facts {

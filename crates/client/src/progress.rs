@@ -23,6 +23,7 @@ pub struct Progress {
     /// Whether it has yielded a [`Piece::NoMounts`](crate::Piece::NoMounts).
     pub(crate) has_no_mounts: AtomicBool,
     pub(crate) doubt: Mutex<Option<Doubt>>,
+    pub(crate) mounts: Mutex<Option<Vec<u8>>>,
 }
 
 impl Progress {
@@ -44,6 +45,11 @@ impl Progress {
     pub fn distrust(&self, why: Doubt) {
         let mut doubt = self.doubt.lock();
         *doubt = Some(why).max(*doubt);
+    }
+
+    /// Has the version stored with a hash of this. See [`gridvault_api::Facts::mounts`].
+    pub fn describe_mounts(&self, description: Vec<u8>) {
+        *self.mounts.lock() = Some(description);
     }
 
     /// Bytes read from the source.

@@ -77,6 +77,13 @@ impl Expected {
     }
 }
 
+/// The same bytes for any two backups that have the same mounts, and lack the same.
+pub(crate) fn describe(present: &HashSet<PathBuf>, problems: &[Problem]) -> Vec<u8> {
+    let missing = problems.iter().filter(|it| is_about_a_missing_one(it)).map(|it| (b'-', relative(it)));
+    let all = BTreeSet::from_iter(present.iter().map(|path| (b'+', path.as_path())).chain(missing));
+    all.into_iter().flat_map(|(sign, path)| [&[sign], path.as_os_str().as_encoded_bytes(), &[0]].concat()).collect()
+}
+
 pub(crate) fn is_about_a_missing_one(problem: &Problem) -> bool {
     problem.what == MISSING || problem.what == MISSING_ABOVE
 }

@@ -262,6 +262,9 @@ impl Source {
         } else if mount_points.is_empty() && why_unchecked.is_none() {
             self.sender.blocking_send(vec![Piece::NoMounts])?;
         }
+        if why_unchecked.is_some() || problems.iter().any(mount_points::is_about_a_missing_one) {
+            progress.describe_mounts(mount_points::describe(mount_points, &problems));
+        }
         let unchecked = why_unchecked.map(|why| {
             progress.distrust(gridvault_api::Doubt::MountUnchecked);
             let what = "a mount may be missing, since the backup before this one cannot be read";

@@ -143,6 +143,7 @@ impl Wire for (Facts, Bytes) {
             doubt: doubt.into(),
             disowned: facts.is_disowned,
             has_no_mounts: facts.has_no_mounts,
+            mounts: facts.mounts,
             seal: facts.seal.as_ref().map(|seal| [&seal.secret[..], &seal.mac].concat()).unwrap_or_default().into(),
             leading_mark_bytes: place.start as u32,
             trailing_mark_bytes: (marked.len() - place.end) as u32,
@@ -194,6 +195,7 @@ impl Wire for (Facts, Bytes) {
             doubt,
             is_disowned: facts.disowned,
             has_no_mounts: facts.has_no_mounts,
+            mounts: facts.mounts,
             ..Facts::of(kind)
         };
         Ok((facts, marked.slice(start..end)))

@@ -60,6 +60,7 @@ fn facts() -> Facts {
         doubt: Some(Doubt::MountUnchecked),
         is_disowned: true,
         has_no_mounts: true,
+        mounts: Some(7),
         ..Facts::of(Kind::Directory)
     }
 }

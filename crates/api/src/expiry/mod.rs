@@ -29,6 +29,8 @@ use crate::{Doubt, Root};
 pub const PROBATION: Duration = Duration::from_secs(7 * 24 * 3600);
 /// How far a version's time may be ahead of the grid's, and raise no doubt.
 const MAX_SKEW_MS: u64 = 60_000;
+/// The rules are applied once for each set of mounts. Versions with older sets displace none.
+const MAX_SETS_OF_MOUNTS: usize = 16;
 
 /// A policy, and all else that a verdict depends on.
 #[derive(Clone, Debug)]
@@ -94,9 +96,16 @@ impl Reason {
 /// For each version of a series, why it is kept. One with no reason has expired.
 pub type Verdict = Vec<Vec<Reason>>;
 
-/// A version's flaws, as a set of bits.
+/// A version's flaws, as a set of bits, and its [mounts](crate::Facts::mounts) if it may lack one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Grade(u8);
+pub struct Grade(u8, Mounts);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Mounts {
+    All,
+    Only(u64),
+    Unknown,
+}
 
 impl Grade {
     const DISTRUSTED: u8 = 1;
@@ -118,12 +127,18 @@ impl Grade {
             (root.facts.has_files == Some(false) || root.bytes == 0 && together, Self::EMPTY),
             (root.is_delete_marker(), Self::DELETE_MARKER),
         ];
-        Self(flaws.into_iter().filter(|(has_it, _)| *has_it).fold(doubt, |all, (_, flaw)| all | flaw))
+        let mounts = match root.facts.doubt {
+            Some(Doubt::MountMissing | Doubt::MountUnchecked) => {
+                root.facts.mounts.map_or(Mounts::Unknown, Mounts::Only)
+            }
+            _ => Mounts::All,
+        };
+        Self(flaws.into_iter().filter(|(has_it, _)| *has_it).fold(doubt, |all, (_, flaw)| all | flaw), mounts)
     }
 
     /// A version takes the place only of those that have each of its flaws.
     pub fn may_displace(self, other: Self) -> bool {
-        self.0 & other.0 == self.0
+        self.0 & other.0 == self.0 && (self.1 == Mounts::All || self.1 != Mounts::Unknown && self.1 == other.1)
     }
 }
 
@@ -274,11 +289,17 @@ impl Judge {
 }
 
 fn backups<'a>(series: &'a [Root], successors: &'a [Cell<bool>], together: bool) -> Vec<Backup<'a>> {
+    let mut told_apart = BTreeSet::new();
+    for mounts in series.iter().rev().filter_map(|root| root.facts.mounts) {
+        told_apart.extend((told_apart.len() < MAX_SETS_OF_MOUNTS).then_some(mounts));
+    }
     let backup = |(index, root): (usize, &'a Root)| {
-        let is_successor = &successors[index];
-        // A root does not say which mount it lacks, so an older one that lacks another may have the only copy of this one's.
-        let displaces = !matches!(root.facts.doubt, Some(Doubt::MountMissing | Doubt::MountUnchecked));
-        Backup { root, index, grade: Grade::of(root, together), displaces, is_believed: true, is_successor }
+        let grade = match Grade::of(root, together) {
+            Grade(flaws, Mounts::Only(mounts)) if !told_apart.contains(&mounts) => Grade(flaws, Mounts::Unknown),
+            grade => grade,
+        };
+        let displaces = grade.1 != Mounts::Unknown;
+        Backup { root, index, grade, displaces, is_believed: true, is_successor: &successors[index] }
     };
     series.iter().enumerate().map(backup).collect()
 }

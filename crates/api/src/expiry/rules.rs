@@ -85,8 +85,13 @@ impl Policy {
         let mut verdict = vec![Vec::new(); series.len()];
         let grades = BTreeSet::from_iter(series.iter().map(|backup| backup.grade));
         // Backups are taken in series order, not by date, so that a wrong clock cannot expire the newest.
-        let rivals =
-            |grade: Grade| series.iter().enumerate().rev().filter(move |(_, backup)| backup.grade.may_displace(grade));
+        let rivals = |grade: Grade| {
+            series
+                .iter()
+                .enumerate()
+                .rev()
+                .filter(move |(_, backup)| backup.grade == grade || backup.grade.may_displace(grade))
+        };
         for (name, count, period) in rules {
             for &grade in &grades {
                 let mut taken = BTreeSet::new();

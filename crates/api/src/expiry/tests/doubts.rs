@@ -47,6 +47,19 @@ fn a_worse_night_does_not_displace_a_backup_that_is_merely_torn_or_incomplete() 
 }
 
 #[test]
+fn versions_that_lack_the_same_mounts_displace_each_other_and_no_others() {
+    let lacking = |night: u64, mounts| {
+        let doubt = Some(Doubt::MountMissing);
+        Root { facts: Facts { doubt, mounts: Some(mounts), ..Facts::default() }, ..root(night * 24) }
+    };
+    let none = Policy::default();
+    for policy in [Policy { last: 2, ..none }, Policy { daily: 2, ..none }, within(24)] {
+        let series = [root(0)].into_iter().chain((1..100).map(|night| lacking(night, night / 50)));
+        assert_eq!(survivors(&judge(policy, 9000), series), [0, 48, 49, 98, 99].map(|night| night * 24), "{policy:?}");
+    }
+}
+
+#[test]
 fn an_empty_version_is_no_better_once_its_series_has_thinned_to_one_key() {
     let judge = Judge { together: true, ..judge(Policy { last: 1, ..Policy::default() }, 9) };
     assert_eq!(survivors(&judge, [Root { bytes: 1, ..root(0) }, root(1)]), [0, 1]);
