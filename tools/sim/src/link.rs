@@ -370,6 +370,7 @@ impl BlockApi for Link {
                 return gateway.commit(blocks, request, &|| true).await;
             }
             link.grid.transcript.root_asked(&link.grant, &request);
+            let oldest = link.grid.transcript.oldest_epoch_of(&link.grant, &request, oldest);
             if !blocks.is_empty() {
                 link.transfer(Direction::In, blocks.iter().map(|block| &block.compressed)).await;
             }
@@ -378,7 +379,10 @@ impl BlockApi for Link {
                 Ok(root) => Ok(root.as_ref()),
                 Err(error) => match link.final_refusal(&request, error) {
                     Some(refusal) => Err(refusal),
-                    None => return link.judge("write_root", oldest, outcome),
+                    None => {
+                        let oldest = link.grid.transcript.oldest_epoch_of(&link.grant, &request, oldest);
+                        return link.judge("write_root", oldest, outcome);
+                    }
                 },
             };
             link.grid.world.trace(("write_root", answer.is_ok()));

@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_api::{Grant, Key, NewBlock, RequestId, Root, RootRequest, Serial, Until, Version};
-use gridvault_block::{Address, Domain};
+use gridvault_block::{Address, Domain, Epoch};
 use gridvault_protocol::abandonment::Abandonment;
 use parking_lot::Mutex;
 
@@ -59,6 +59,7 @@ struct Backup {
 struct Asked {
     by: Grant,
     request: RootRequest,
+    oldest: Epoch,
     began: Tick,
     ended: Option<(Moment, Result<(), Refusal>)>,
     /// The true time of the first attempt.
@@ -172,8 +173,24 @@ impl Transcript {
             if let Some(retention) = &request.retain {
                 records.backups.entry(tag_in(&retention.metadata)).or_default().request = Some(id);
             }
-            Asked { by: by.clone(), request: request.clone(), began, ended: None, began_ms, locked_until_ms: None }
+            Asked {
+                by: by.clone(),
+                request: request.clone(),
+                oldest: request.epoch,
+                began,
+                ended: None,
+                began_ms,
+                locked_until_ms: None,
+            }
         });
+    }
+
+    /// The oldest epoch in any attempt of a request so far, given that of the latest. All attempts get one answer (R2).
+    pub fn oldest_epoch_of(&self, by: &Grant, request: &RootRequest, own: Option<Epoch>) -> Option<Epoch> {
+        let mut records = self.0.lock();
+        let asked = records.requests.get_mut(&(by.serial, request.id))?;
+        asked.oldest = asked.oldest.min(own?);
+        Some(asked.oldest)
     }
 
     /// For an answer that is final: no other attempt of the request may get another.

@@ -535,14 +535,12 @@ impl Put<'_> {
                 Ok(Some(root)) => return Ok(root),
                 Ok(None) => return Err(Error::InDoubt(api::Error::Unavailable("the grid named no version".into()))),
                 // The backup is small, so it starts again, in the present epoch.
-                Err(Error::Refused(api::Error::Expired | api::Error::Conflict)) if carried.is_some() => {
+                Err(Error::Refused(api::Error::Expired)) if carried.is_some() => {
                     return self.session.hello().await.and(Err(Error::EXPIRED));
                 }
                 // No attempt can have taken effect, so a new request cannot create a second version. If the receipt
                 // has been renewed meanwhile, only the request has expired.
                 Err(Error::Refused(api::Error::Expired)) if receipt.epoch > asked_in => {}
-                // An earlier attempt had an expired receipt. The grid remembers its refusal as a conflict.
-                Err(Error::Refused(api::Error::Conflict)) => {}
                 Err(lost @ Error::Refused(api::Error::Lost(_))) => return Err(lost),
                 Err(error) if error.is_expired() => upload.receipt_table.discard(&[receipt]),
                 Err(error) => return Err(error),

@@ -60,11 +60,7 @@ impl Gateway {
             || !carried.is_empty() && self.router.map.current().is_ok_and(|it| it.collection.epoch.honours(oldest));
         let root = match checked {
             Ok(()) => self.send_root(&request, is_awaited).await,
-            // An attempt with renewed receipts would take a remembered expiry for a reason to try again, for ever.
-            Err(Error::Expired) if !may_retry() => {
-                let answer = self.refuse(&request, Error::Conflict, is_awaited).await;
-                answer.map_err(|error| if error == Error::Conflict { Error::NeverApplied } else { error })
-            }
+            Err(Error::Expired) if !may_retry() => self.refuse(&request, given_up(), is_awaited).await,
             Err(denied @ Error::Denied(_)) => self.refuse(&request, denied, is_awaited).await,
             Err(lost @ Error::Lost(_)) => {
                 gridvault_protocol::mark("a commit that is refused for a lost block");
@@ -76,6 +72,7 @@ impl Gateway {
             Error::Expired | Error::NeverApplied if may_retry() => {
                 Error::Unavailable("an epoch has just passed".into())
             }
+            error if error == given_up() => Error::NeverApplied,
             error => error,
         });
         let root = root.inspect(|_| timing.succeeded([]))?;
@@ -159,6 +156,12 @@ impl Gateway {
         }
         Err(Error::Unavailable("the client has hung up".into()))
     }
+}
+
+/// How a leader remembers that an attempt's receipt had expired. Its own [`Error::NeverApplied`] concerns one attempt, so a
+/// gateway with newer receipts would take that for a reason to try again, for ever.
+fn given_up() -> Error {
+    Error::Invalid("an attempt of this request had an expired receipt".into())
 }
 
 fn few_leaves(receipts: &[Receipt]) -> Option<BTreeSet<Address>> {

@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use gridvault_api::{
-    Act, AdminCommand, AdminReply, Deletion, Displacement, Error, Facts, Grant, Kind, RequestId, Retention, Role, Root,
-    RootRequest, Serial, Shelf, Version, WriteOrder,
+    Act, AdminCommand, AdminReply, Deletion, Displacement, Error, Facts, Grant, Kind, NewBlock, RequestId, Retention,
+    Role, Root, RootRequest, Serial, Shelf, Version, WriteOrder,
 };
-use gridvault_block::{Epoch, Receipt};
+use gridvault_block::{Child, Epoch, Receipt};
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::leader::{TakeTicket, TicketUse, WriteRoot};
 use tokio::time::sleep;
 
 use super::{
-    quotas::{change, put, tenant, write_leaf},
+    quotas::{block, change, put, tenant, write, write_leaf},
     retention::{keep, last, left, put_as},
 };
 
@@ -241,6 +241,25 @@ fn r2_an_administrators_deletion_of_a_version_that_has_gone_falls_on_no_other_do
         change(&grid, &founder, "db", |request| request.delete = Some(Deletion::Through(theirs.version))).unwrap();
     }
     assert_eq!(left(&grid, &founder, Shelf::Versions), "db:1");
+}
+
+#[test]
+fn r2_a_commit_that_was_refused_for_an_expired_receipt_gets_the_same_answer_with_a_fresh_one() {
+    let (grid, founder) = (SimGrid::new(7, Shape::default()), Grant::founder());
+    let (node, leaf) = (&grid.peers()[0], block(&grid, &founder, 100, Vec::new()));
+    let stale = write(&grid, node, &founder, &leaf).unwrap();
+    grid.collect();
+    let (fresh, top) = (write(&grid, node, &founder, &leaf).unwrap(), block(&grid, &founder, 0, vec![stale]));
+    let child = Child { address: top.address, ..fresh.child() };
+    let request = RootRequest {
+        retain: Some(Retention::of(Receipt::blank(child, grid.epoch()))),
+        ..RootRequest::blank(RequestId([1; 16]), grid.epoch(), "db".parse().unwrap())
+    };
+    for receipt in [stale, fresh] {
+        let (blocks, request) = (vec![NewBlock { children: vec![receipt], ..top.clone() }], request.clone());
+        let answer = grid.call_as(node, founder.clone(), async |it| it.commit(blocks, request, &|| true).await);
+        assert_eq!(answer, Err(Error::NeverApplied));
+    }
 }
 
 #[test]
