@@ -41,6 +41,7 @@ mod watch;
 
 use std::{
     collections::BTreeMap,
+    collections::BTreeSet,
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering},
@@ -55,7 +56,7 @@ use gridvault_block::Salt;
 use gridvault_platform::{Message, Platform, Registry, RegistryError, Service};
 use gridvault_protocol::{
     lineage::MapId,
-    map::{GridId, Map, Settings},
+    map::{GridId, Map, Membership, Settings},
     report::NodeReport,
     trend::{Sample, Span},
 };
@@ -219,6 +220,20 @@ impl Coordinator {
         }
     }
 
+    /// Governing converts the registry and the nodes' disks, for good. Nodes of an earlier release cannot register.
+    async fn until_most_nodes_are_upgraded(&self, map: &Map) {
+        let members = map.nodes.values().filter(|it| it.membership != Membership::Forgotten).count();
+        let mut upgraded = BTreeSet::new();
+        while upgraded.len() * 2 <= members && members > 0 {
+            self.warn(format!(
+                "only {} of the grid's {members} nodes run this release so far; nothing is converted until most do",
+                upgraded.len()
+            ));
+            sleep(Duration::from_millis(100)).await;
+            upgraded.extend(self.registrations.recent().into_iter().map(|report| report.info.name));
+        }
+    }
+
     async fn govern_one_generation(self: &Arc<Self>) -> Result<(), StoreError> {
         let Some(stored) = self.store.read(None).await? else {
             let is_lost = self.registrations.recent().iter().any(|node| node.map.is_some());
@@ -228,6 +243,9 @@ impl Coordinator {
             }
             return Ok(());
         };
+        if stored.is_in_an_earlier_format {
+            self.until_most_nodes_are_upgraded(&stored.map).await;
+        }
         let (_, acknowledged) = self.store.read_acknowledged(stored.map.grid).await?;
         let own = self.formed.lock().take().filter(|first| *first == stored.map.id());
         let author = own.map_or_else(|| self.platform.host.random(), |first| first.author);

@@ -27,6 +27,8 @@ pub struct Store {
 pub struct Stored {
     pub revision: Revision,
     pub map: Arc<Map>,
+    /// An earlier release wrote it, and could not read the next.
+    pub is_in_an_earlier_format: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -51,7 +53,11 @@ impl Store {
         if let Some(known) = known.filter(|known| known.revision == revision) {
             return Ok(Some(known.clone()));
         }
-        Ok(Some(Stored { revision, map: decode_map(&bytes)? }))
+        Ok(Some(Stored {
+            revision,
+            map: decode_map(&bytes)?,
+            is_in_an_earlier_format: bytes.first() < Some(&Map::FORMAT),
+        }))
     }
 
     /// The current revision, for a compare-and-swap that replaces whatever the registry holds.
@@ -63,7 +69,7 @@ impl Store {
     /// take effect, but never after a later swap.
     pub async fn swap(&self, expected: Option<Revision>, map: Map) -> Result<Option<Stored>, StoreError> {
         let revision = with_timeout(self.registry.swap(MAP_KEY, expected, encode_map(&map)?.into())).await?;
-        Ok(revision.map(|revision| Stored { revision, map: Arc::new(map) }))
+        Ok(revision.map(|revision| Stored { revision, map: Arc::new(map), is_in_an_earlier_format: false }))
     }
 
     /// The revision of the record, and what it says of `grid`. Another grid's record says nothing, nor does one that

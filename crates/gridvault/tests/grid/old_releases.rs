@@ -51,6 +51,27 @@ fn a_node_that_is_upgraded_alone_leaves_its_disk_in_the_old_format() {
     assert_eq!(identity(), before);
 }
 
+#[test]
+fn a_coordinator_and_a_node_that_are_upgraded_early_convert_nothing() {
+    let grid = unpacked("c8cf75b0");
+    let files = ["grid/data/node-03/disk-1/identity", "grid/data/coordinator-1/map.register"];
+    let stored = || files.map(|file| fs::read(grid.path(file)).unwrap());
+    let before = stored();
+    grid.shell(
+        r"gridvault coordinator run --name coordinator-1 --folder grid/data/coordinator-1 --insecure --listen 127.0.0.1:0 \
+             2>early.log &
+         coordinator=$!
+         until grep -q 'now the active' early.log; do kill -0 $! || { cat early.log >&2; exit 1; }; sleep 0.1; done
+         until address=$(grep -om1 '127.0.0.1:[1-9][0-9]*' early.log); do sleep 0.1; done
+         gridvault node run --name node-03 --disk grid/data/node-03/disk-1 --insecure --coordinator $address \
+             --peer-listen 127.0.0.1:0 --gateway-listen 127.0.0.1:0 2>lone.log &
+         timeout 60 sh -c 'until grep -q only.1.of early.log; do sleep 0.1; done'
+         waited=$?; sleep 2; kill $! $coordinator; wait; cat early.log >&2; exit $waited",
+    )
+    .succeeds();
+    assert_eq!(stored(), before);
+}
+
 /// Disk format 10, with stripes, 8+4, secrets, deltas and the record of jobs.
 #[test]
 fn a_grid_of_c8cf75b0_opens_whole() {
