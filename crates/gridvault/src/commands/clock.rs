@@ -19,7 +19,8 @@ pub struct Args {
     // Off by default, since only a person can tell a long outage from a wrong time server (journal 1281).
     #[arg(long)]
     confirm: bool,
-    /// Confirm even if versions were stored or locked while the clocks were behind. They are then kept for that much less
+    /// Confirm even if versions may have been stored or locked while the clocks were behind. They are then kept for that
+    /// much less
     // Off by default, since it ends their locks early. Turn it on once those have been lengthened (journal 2303).
     #[arg(long, requires = "confirm")]
     accept_misdated: bool,
@@ -56,14 +57,27 @@ async fn read_clock(client: &Client) -> anyhow::Result<ClockStatus> {
 async fn check_nothing_is_misdated(client: &Client) -> anyhow::Result<()> {
     /// A node notices at its next heartbeat that its clock was set, and a leader's clock may differ a little.
     const SLACK_MS: u64 = 60_000;
-    let ClockStatus { wall_ms, guarded_ms, misdated_ms } = read_clock(client).await?;
-    let Some((from_ms, until_ms)) = misdated_ms else { return Ok(()) };
+    let clock @ ClockStatus { wall_ms, guarded_ms, misdated_ms } = read_clock(client).await?;
+    let hours = wall_ms.saturating_sub(guarded_ms).div_ceil(3_600_000);
+    if hours == 0 || clock.doubt().is_none() {
+        return Ok(());
+    }
+    let Some((from_ms, until_ms)) = misdated_ms else {
+        // Clocks that were mended before a restart look just like an outage.
+        let locked = count_versions(client, |root| root.is_locked(guarded_ms)).await?;
+        ensure!(
+            locked == 0,
+            "the locks of {} would end up to {hours} hours sooner. That is right if the grid was off for that long, but \
+             not if its clocks were behind when the locks were set. In that case lock those versions again (`gridvault ls \
+             --versions`, `gridvault lock`). Then add --accept-misdated",
+            count(locked, "version")
+        );
+        return Ok(());
+    };
     // A version does not say when it was locked.
     let is_misdated =
         |root: &Root| root.arrived_ms <= until_ms + SLACK_MS && (root.arrived_ms >= from_ms || root.is_locked(from_ms));
-    let add = async |sum, root: Root| Ok(sum + usize::from(is_misdated(&root)));
-    let misdated = client.list("", true).try_fold(0, add).await.context("cannot look for misdated versions")?;
-    let hours = wall_ms.saturating_sub(guarded_ms).div_ceil(3_600_000);
+    let misdated = count_versions(client, is_misdated).await?;
     ensure!(
         misdated == 0,
         "if the clocks are right now, they were up to {hours} hours behind after the nodes' start, while they said {} to {}. {} \
@@ -74,4 +88,9 @@ async fn check_nothing_is_misdated(client: &Client) -> anyhow::Result<()> {
         count(misdated, "version")
     );
     Ok(())
+}
+
+async fn count_versions(client: &Client, counts: impl Fn(&Root) -> bool) -> anyhow::Result<usize> {
+    let add = async |sum, root: Root| Ok(sum + usize::from(counts(&root)));
+    client.list("", true).try_fold(0, add).await.context("cannot look for misdated versions")
 }

@@ -42,3 +42,33 @@ fn a_confirmation_ends_no_lock_that_was_set_before_the_clocks_made_up_for_an_out
     grid.run("rm ledger").exits(77);
     assert!(!grid.run("clock").succeeds().stderr.contains("warning"));
 }
+
+#[test]
+fn a_confirmation_ends_no_lock_unasked_if_the_clocks_were_mended_while_the_nodes_were_down() {
+    let grid = Grid::up("--nodes 12");
+    grid.run("put ledger --lock-for 7d -- echo precious").succeeds();
+    grid.local("down").succeeds();
+    grid.shell(&with_clock("+10d", "local up --dir grid")).succeeds();
+    assert!(grid.shell(&with_clock("+10d", "clock --confirm")).exits(1).stderr.contains("the locks of 1 version"));
+    grid.run("rm ledger").exits(77);
+
+    grid.run("lock ledger --for 7d").succeeds();
+    grid.shell(&with_clock("+10d", "clock --confirm --accept-misdated")).succeeds();
+    grid.run("rm ledger").exits(77);
+}
+
+#[test]
+fn a_policy_is_applied_though_the_nodes_machines_lack_its_zone() {
+    let grid = Grid::up("--nodes 12");
+    grid.local("down").succeeds();
+    // An empty database would be passed over for the bundled one.
+    let zone = "TZif$(printf '%.0s\\0' $(seq 35))\\1\\0\\0\\0\\4\\0\\0\\0\\0\\0\\0UTC\\0";
+    grid.shell(&format!("mkdir zones; printf \"{zone}\" >zones/UTC; TZDIR=$PWD/zones gridvault local up --dir grid"))
+        .succeeds();
+    for line in
+        ["put db -- echo old", "put db -- echo new", "domain set default --keep-last 1 --timezone US/Eastern", "gc"]
+    {
+        grid.run(line).succeeds();
+    }
+    assert_eq!(grid.versions("db"), [2]);
+}

@@ -92,7 +92,7 @@ fn a_wrong_time_server_ends_no_lock() {
     grid.run("clock --confirm").exits(1);
     grid.up_again();
     assert!(grid.run("rm a").exits(77).stderr.contains("clock --confirm"));
-    grid.shell(&format!("{} FAKETIME=+365d gridvault clock --confirm", faketime())).succeeds();
+    grid.shell(&format!("{} FAKETIME=+365d gridvault clock --confirm --accept-misdated", faketime())).succeeds();
     grid.run("rm a").succeeds();
 }
 
