@@ -1,9 +1,5 @@
 //! A random run of all that deletes versions, against each other and under faults: the grid's policies, `expire`, `rm`,
 //! `--replace`, `domain set`, and syncs that bring deleted versions back.
-//!
-//! The oracle shares no code with retention. It knows what each client has asked for and when, and between which two
-//! listings a version has gone. Unless somebody deleted it by name, some rule that may have been in force in that time must
-//! have had enough newer versions, which may have been there in that time.
 
 use std::{cell::Cell, collections::BTreeMap, time::Duration};
 
@@ -16,76 +12,25 @@ use gridvault_client::{Client, PutOptions, SyncOptions};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Site, Sites, expect, story::FAULTS};
+use super::{
+    Site, Sites, expect,
+    keeping::{Backup, Flaw, Record, Rule, Span},
+    story::FAULTS,
+};
 use crate::{grid::Shape, nemesis::Nemesis, user::key, world::Dice};
 
 const LENGTH: Duration = Duration::from_secs(120);
 /// The grid's policies thin the first two, and `expire` the others. Under a name with a slash, each version has its own key.
 const SERIES: [&str; 4] = ["policy", "joint/", "manual", "dated/"];
 
-/// The time in which something may have been so. It has no end while a request for it may still arrive.
-#[derive(Clone, Copy, Debug)]
-struct Span(Instant, Option<Instant>);
-
-impl Span {
-    fn from_now() -> Self {
-        Self(Instant::now(), None)
-    }
-
-    fn end(&mut self) {
-        self.1.get_or_insert_with(Instant::now);
-    }
-
-    /// Whether it reaches into the time since `start`.
-    fn reaches(&self, start: Instant) -> bool {
-        self.1.is_none_or(|end| end >= start)
-    }
-}
-
-#[derive(Debug)]
-struct Backup {
-    writing: Span,
-    alive: Span,
-    is_sound: bool,
-    may_be_a_thiefs: bool,
-    replaces: bool,
-}
-
-/// All that has been asked of one series.
-#[derive(Debug, Default)]
-struct Record {
-    /// A version's metadata is its place here.
-    backups: Vec<Backup>,
-    removed: Vec<Root>,
-    /// Each `--keep-last`.
-    counts: Vec<(Span, usize)>,
-    /// Whether `--keep-within` keeps everything.
-    keeps_all: Vec<(Span, bool)>,
-}
-
-impl Record {
-    fn of(&self, root: &Root) -> usize {
-        usize::from_le_bytes(root.metadata[..].try_into().expect("a place"))
-    }
-
-    /// Whether a version that was there at `since` may be gone now.
-    fn explains(&self, gone: &Root, since: Instant) -> bool {
-        let (place, old) = (self.of(gone), &self.backups[self.of(gone)]);
-        let others = self.backups.iter().enumerate().filter(|(other, _)| *other != place).map(|(_, it)| it);
-        let newer = others.filter(|new| new.writing.reaches(old.writing.0));
-        let is_replaced = newer.clone().any(|new| new.replaces && new.is_sound && new.writing.reaches(since));
-        let successors = newer.filter(|new| new.alive.reaches(since) && !new.may_be_a_thiefs);
-        let successors = successors.filter(|new| new.is_sound || !old.is_sound).count();
-        is_replaced
-            || self.removed.iter().any(|root| (&root.key, root.version) == (&gone.key, gone.version))
-            || self.keeps_all.iter().any(|(span, keeps_all)| span.reaches(since) && !keeps_all)
-                && self.counts.iter().any(|(span, count)| span.reaches(since) && successors >= *count)
-    }
-}
+/// Its hours begin 15 minutes after those of UTC, all year.
+const ZONE: &str = "Asia/Kathmandu";
 
 struct Run<'a> {
     site: &'a Site,
     dice: &'a Dice,
+    /// Whether hours and years pass, with rules for them, and mounts go missing.
+    has_a_calendar: bool,
     writer: Client,
     appender: Client,
     records: BTreeMap<&'static str, Mutex<Record>>,
@@ -93,7 +38,7 @@ struct Run<'a> {
 
 impl Sites {
     /// Panics if a version goes that every rule in force keeps.
-    pub fn retain_at_random(seed: u64) {
+    pub fn retain_at_random(seed: u64, has_a_calendar: bool) {
         let (mut shape, dice) = (Shape { nodes: 14, ..Shape::default() }, Dice::new(seed));
         shape.settings.epoch_every = dice.millis(2_000..=8_000);
         shape.settings.postpone_at_most = dice.millis(1_000..=5_000);
@@ -102,16 +47,16 @@ impl Sites {
         Self::new(seed, shape).run(async |site, second| {
             let [writer, appender] = [Role::Write, Role::Append].map(|role| site.client_as(role));
             let records = SERIES.map(|series| (series, Mutex::default())).into();
-            Run { site, dice: &site.grid.world.dice, writer, appender, records }.live(second).await;
+            Run { site, dice: &site.grid.world.dice, has_a_calendar, writer, appender, records }.live(second).await;
         });
     }
 }
 
 impl Run<'_> {
     async fn live(&self, second: &Site) {
-        self.records.values().for_each(|record| record.lock().keeps_all.push((Span::from_now(), false)));
         for series in &SERIES[..2] {
-            assert!(self.set_count(series, 2).await);
+            self.records[series].lock().rules.extend(Rule::ALL[1..].iter().map(|&rule| (rule, 0, Span::from_now())));
+            assert!(self.set(series, Rule::Last, 2).await);
         }
         let nemesis = Nemesis::new(&self.site.grid, vec!["user".into()]);
         let faults = async {
@@ -123,7 +68,7 @@ impl Run<'_> {
         let work = async {
             let clients = join_all(SERIES.map(|series| self.use_series(series)));
             let all = join5(clients, self.set_counts(), self.set_spans(), self.expire(), self.sync(second));
-            drop(timeout(LENGTH, all).await);
+            drop(timeout(LENGTH, join(all, self.let_years_pass(second))).await);
             nemesis.calm.cancel();
         };
         join(faults, work).await;
@@ -132,9 +77,32 @@ impl Run<'_> {
         self.check_the_end().await;
     }
 
+    fn now_ms(&self) -> u64 {
+        self.site.grid.world.wall_clock_ms()
+    }
+
+    /// Sets all clocks ahead, and has an administrator confirm that.
+    async fn let_years_pass(&self, second: &Site) {
+        const MINUTES: [u64; 7] = [20, 50, 10 * 60, 20 * 60, 3 * 24 * 60, 20 * 24 * 60, 200 * 24 * 60];
+        if !self.has_a_calendar {
+            return;
+        }
+        loop {
+            sleep(self.dice.millis(1_000..=8_000)).await;
+            let time_ms = self.now_ms() + MINUTES[self.dice.within(0..MINUTES.len())] * 60_000;
+            let confirm = async |site: &Site| {
+                site.grid.world.skip_to(time_ms);
+                drop(
+                    timeout(Duration::from_secs(5), site.client.execute(AdminCommand::ConfirmClocks { time_ms })).await,
+                );
+            };
+            join(confirm(self.site), confirm(second)).await;
+        }
+    }
+
     /// Backs up, removes the newest version now and then, and looks after each step what has gone.
     async fn use_series(&self, series: &str) {
-        let mut seen = (Instant::now(), Vec::<Root>::new());
+        let mut seen = ((Instant::now(), self.now_ms()), Vec::<Root>::new());
         loop {
             let record = &self.records[series];
             match seen.1.iter().max_by_key(|root| record.lock().of(root)).filter(|_| self.dice.chance(0.4)) {
@@ -146,15 +114,16 @@ impl Run<'_> {
         }
     }
 
-    async fn look(&self, series: &str, seen: &mut (Instant, Vec<Root>)) {
-        let began = Instant::now();
+    async fn look(&self, series: &str, seen: &mut ((Instant, u64), Vec<Root>)) {
+        let began = (Instant::now(), self.now_ms());
         let Ok(listed) = self.writer.list_all(series, true).await else { return };
-        let record = self.records[series].lock();
+        let mut record = self.records[series].lock();
+        listed.iter().for_each(|root| record.note_listed(root));
         for old in seen.1.iter().filter(|old| listed.iter().all(|it| (&it.key, it.version) != (&old.key, old.version)))
         {
             let place = record.of(old);
             assert!(
-                record.explains(old, seen.0),
+                record.explains(old, seen.0, self.now_ms()),
                 "no rule lets backup {place} of {series} go\n{:?}: {record:?}",
                 seen.0
             );
@@ -163,15 +132,24 @@ impl Run<'_> {
     }
 
     async fn back_up(&self, series: &str) {
-        let (record, span, is_joint) = (&self.records[series], Span::from_now(), series.ends_with('/'));
+        let (record, is_joint) = (&self.records[series], series.ends_with('/'));
         let (place, is_sound, may_be_a_thiefs) =
             (record.lock().backups.len(), self.dice.chance(0.7), self.dice.chance(0.2));
         let replaces = !is_joint && !may_be_a_thiefs && self.dice.chance(0.1);
-        record.lock().backups.push(Backup { writing: span, alive: span, is_sound, may_be_a_thiefs, replaces });
+        let flaw = (!is_sound).then(|| match self.has_a_calendar && self.dice.chance(0.6) {
+            true => Flaw::LacksMount(self.dice.within(0..2)),
+            false => Flaw::Torn,
+        });
+        record.lock().backups.push(Backup::new(self.now_ms(), flaw, may_be_a_thiefs, replaces));
         let metadata = place.to_le_bytes().to_vec().into();
         let options = PutOptions { metadata, replace: replaces, uptime: Some(uptime), ..PutOptions::default() };
-        if !is_sound {
-            options.progress.distrust(Doubt::KeptChanging);
+        match flaw {
+            Some(Flaw::Torn) => options.progress.distrust(Doubt::KeptChanging),
+            Some(Flaw::LacksMount(mount)) => {
+                options.progress.distrust(Doubt::MountMissing);
+                options.progress.describe_mounts(vec![mount]);
+            }
+            None => {}
         }
         let key = key(&if is_joint { format!("{series}{place}") } else { series.into() });
         let client = if may_be_a_thiefs { &self.appender } else { &self.writer };
@@ -192,43 +170,42 @@ impl Run<'_> {
     async fn set_counts(&self) {
         loop {
             sleep(self.dice.millis(2_000..=20_000)).await;
-            self.set_count(SERIES[self.dice.within(0..2)], self.dice.within(1..=3)).await;
+            self.set(SERIES[self.dice.within(0..2)], Rule::Last, self.dice.within(1..=3)).await;
         }
     }
 
-    /// Another administrator, who changes another rule of the same policies.
+    /// Another administrator, who changes the other rules of the same policies.
     async fn set_spans(&self) {
         loop {
             sleep(self.dice.millis(2_000..=20_000)).await;
-            self.set_span(SERIES[self.dice.within(0..2)], self.dice.chance(0.3)).await;
+            let series = SERIES[self.dice.within(0..2)];
+            let (rule, value) = match self.has_a_calendar {
+                true => self.any_rule_of_dates(),
+                false => (Rule::Within, 2000 * usize::from(self.dice.chance(0.3))),
+            };
+            self.set(series, rule, value).await;
         }
     }
 
-    async fn set_count(&self, series: &str, count: usize) -> bool {
-        self.set(series, NamedRules { last: Some(count), ..NamedRules::default() }, count, |it| &mut it.counts).await
-    }
-
-    async fn set_span(&self, series: &str, keeps_all: bool) -> bool {
-        let within = Some(1000 * u32::from(keeps_all) * LENGTH);
-        self.set(series, NamedRules { within, ..NamedRules::default() }, keeps_all, |it| &mut it.keeps_all).await
+    fn any_rule_of_dates(&self) -> (Rule, usize) {
+        match Rule::ALL[self.dice.within(1..Rule::ALL.len())] {
+            Rule::Within => (Rule::Within, [0, 60, 2 * 24 * 60, 30 * 24 * 60][self.dice.within(0..4)]),
+            rule => (rule, self.dice.within(0..=3)),
+        }
     }
 
     /// Returns whether the grid has confirmed it. Only then are the rule's earlier values known to have ended.
-    async fn set<T>(
-        &self,
-        series: &str,
-        rules: NamedRules,
-        value: T,
-        of: fn(&mut Record) -> &mut Vec<(Span, T)>,
-    ) -> bool {
-        of(&mut self.records[series].lock()).push((Span::from_now(), value));
+    async fn set(&self, series: &str, rule: Rule, value: usize) -> bool {
+        self.records[series].lock().rules.push((rule, value, Span::from_now()));
+        let (rules, timezone) = (named(rule, value), self.has_a_calendar.then(|| ZONE.into()));
         let together = Some(series.ends_with('/'));
         let changes =
-            vec![DomainChange::Rules(PolicyEdit { prefix: series.into(), rules, together, ..Default::default() })];
+            vec![DomainChange::Rules(PolicyEdit { prefix: series.into(), rules, together, timezone, keep_all: false })];
         let command = AdminCommand::SetDomain { domain: DEFAULT_DOMAIN.into(), number: None, changes };
         let is_confirmed = self.site.client.execute(command).await.is_ok();
         if is_confirmed {
-            of(&mut self.records[series].lock()).iter_mut().rev().skip(1).for_each(|(span, _)| span.end());
+            let rules = &mut self.records[series].lock().rules;
+            rules.iter_mut().rev().filter(|it| it.0 == rule).skip(1).for_each(|(.., span)| span.end());
         }
         is_confirmed
     }
@@ -238,12 +215,14 @@ impl Run<'_> {
         loop {
             let (series, last) = (SERIES[self.dice.within(2..4)], self.dice.within(1..=3));
             let record = &self.records[series];
-            record.lock().counts.push((Span::from_now(), last));
+            let mut rules = BTreeMap::from(Rule::ALL.map(|rule| (rule, if rule == Rule::Last { last } else { 0 })));
+            rules.extend((0..2).filter(|_| self.has_a_calendar).map(|_| self.any_rule_of_dates()));
+            record.lock().rules.extend(rules.iter().map(|(&rule, &value)| (rule, value, Span::from_now())));
             let mut roots = self.writer.list_all(series, true).await.unwrap_or_default();
             let judge = Judge {
-                policy: Policy { last, ..Policy::default() },
-                now_ms: self.site.grid.world.wall_clock_ms(),
-                zone: TimeZone::UTC,
+                policy: rules.into_iter().fold(Policy::default(), |old, (rule, value)| named(rule, value).over(old)),
+                now_ms: self.now_ms(),
+                zone: TimeZone::posix("NPT-5:45").expect("a zone"),
                 trusts_dates: false,
                 trusts_appends: false,
                 reads_catalogs: true,
@@ -258,7 +237,8 @@ impl Run<'_> {
                 let outcome = self.writer.displace(&[root], &successors).await;
                 is_over &= matches!(outcome, Ok(()) | Err(gridvault_client::Error::Refused(_)));
             }
-            record.lock().counts.last_mut().filter(|_| is_over).into_iter().for_each(|(span, _)| span.end());
+            let ended = if is_over { Rule::ALL.len() } else { 0 };
+            record.lock().rules.iter_mut().rev().take(ended).for_each(|(.., span)| span.end());
         }
     }
 
@@ -274,12 +254,27 @@ impl Run<'_> {
     /// Retention does delete: of the sound versions that were written here, one is left.
     async fn check_the_end(&self) {
         let series = SERIES[0];
-        assert!(self.set_count(series, 1).await && self.set_span(series, false).await);
+        for rule in Rule::ALL {
+            assert!(self.set(series, rule, usize::from(rule == Rule::Last)).await);
+        }
         self.site.collect().await;
         let listed = self.writer.list_all(series, true).await.expect("a listing");
         let record = self.records[series].lock();
         let originals = listed.iter().filter(|root| !root.is_copy()).map(|root| &record.backups[record.of(root)]);
-        assert!(originals.filter(|it| it.is_sound && !it.may_be_a_thiefs).count() <= 1, "{listed:?}");
+        assert!(originals.filter(|it| it.flaw.is_none() && !it.may_be_a_thiefs).count() <= 1, "{listed:?}");
+    }
+}
+
+fn named(rule: Rule, value: usize) -> NamedRules {
+    let of = |wanted| (rule == wanted).then_some(value);
+    NamedRules {
+        last: of(Rule::Last),
+        hourly: of(Rule::Hourly),
+        daily: of(Rule::Daily),
+        weekly: of(Rule::Weekly),
+        monthly: of(Rule::Monthly),
+        yearly: of(Rule::Yearly),
+        within: of(Rule::Within).map(|minutes| Duration::from_secs(60 * minutes as u64)),
     }
 }
 

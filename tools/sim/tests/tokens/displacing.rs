@@ -281,11 +281,20 @@ fn r2_a_request_that_is_doomed_with_a_stale_receipt_is_not_applied_with_a_fresh_
     assert_eq!(left(&grid, &founder, Shelf::Versions), "");
 }
 
-#[test]
-fn r24_in_random_runs_no_version_goes_that_every_rule_in_force_keeps() {
+fn retain_at_random(has_a_calendar: bool) {
     let seeds = std::env::var("GRIDVAULT_SITES_SEEDS").map_or(4, |count| count.parse().unwrap());
     for seed in 0..seeds {
         println!("seed {seed}");
-        gridvault_sim::Sites::retain_at_random(seed);
+        gridvault_sim::Sites::retain_at_random(seed, has_a_calendar);
     }
+}
+
+#[test]
+fn r24_in_random_runs_no_version_goes_that_every_rule_in_force_keeps() {
+    retain_at_random(false);
+}
+
+#[test]
+fn r24_in_random_years_no_version_goes_that_a_rule_of_dates_keeps() {
+    retain_at_random(true);
 }
