@@ -588,8 +588,21 @@ impl Put<'_> {
                 "the input is empty and version {version} is not, so nothing is stored or deleted; \
                  if that is meant, pass --allow-empty"
             ))),
-            newest => Ok(newest.filter(|_| replace).map(|newest| Deletion::Through(newest.version))),
+            Some(newest) if replace => Ok(self.last_to_replace(newest).boxed().await?.map(Deletion::Through)),
+            _ => Ok(None),
         }
+    }
+
+    /// A backup that began after this one has newer data, though it ended first. A date in the future tells nothing.
+    async fn last_to_replace(&self, newest: Root) -> Result<Option<api::Version>> {
+        let Some(began) = self.options.began.get().filter(|began| began.time_ms < newest.time_ms) else {
+            return Ok(Some(newest.version));
+        };
+        let client = &self.session.client;
+        let mut versions: Vec<Root> = client.list_one(self.key, true).try_collect().await?;
+        versions.retain(|root| root.domain == newest.domain && root.version <= newest.version);
+        let meanwhile = began.time_ms + 1..=client.time_ms(self.key).await?;
+        Ok(versions.iter().take_while(|root| !meanwhile.contains(&root.began_ms)).last().map(|root| root.version))
     }
 }
 
