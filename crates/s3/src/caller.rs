@@ -241,7 +241,7 @@ impl S3Access for Callers {
         let (memory, body): (RequestMemory, SharedBody) = (extension(request)?, extension(request)?);
         caller.until_revoked(caller.reserve_for(operation, &sent.headers, &memory)).await?;
         if let Some(paths_only) = &self.paths_only {
-            paths_only.check(&caller, &sent.headers, request.s3_path()).await?;
+            paths_only.check(&caller, &sent.headers, request.s3_path(), request.method().is_safe()).await?;
         }
         body.accept();
         request.extensions_mut().insert(caller.clone());

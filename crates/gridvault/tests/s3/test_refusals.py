@@ -229,6 +229,15 @@ class Names(ByHand):
         self.assert_hosts_refused(f"typo.{self.bucket}.example.net", f"my.typo.{self.bucket}.EXAMPLE.net.:7413")
         self.assertEqual(self.send("GET /a", b"", {"Host": "backup.eu.example.net"}), "OK")
 
+    def test_a_read_by_the_name_that_its_bucket_was_made_through_looks_for_no_other_bucket(self):
+        other, self.bucket = f"{self.bucket}-3", f"{self.bucket}-2"
+        own = {"Host": f"{other}.example.net"}
+        self.assertEqual([self.send(line, b"", own) for line in ["PUT ", "PUT /a"]], ["OK"] * 2)
+        made, self.bucket = self.bucket, other
+        self.assertEqual(self.send("PUT ", b""), "OK")
+        self.bucket = made
+        self.assertEqual([self.send(line, b"", own) for line in ["GET /a", "PUT /a"]], ["OK", "InvalidRequest"])
+
 
 class Presigned(ByHand):
     def test_a_header_in_the_query_acts_as_the_header_does(self):

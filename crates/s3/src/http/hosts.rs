@@ -43,7 +43,7 @@ impl PathsOnly {
 
     /// Refuses a host `BUCKET.REST` if there is such a bucket, or if `REST` is known as a name of the endpoint: from its
     /// certificate, or because the bucket that the path names was made through it.
-    pub async fn check(&self, caller: &Caller, headers: &HeaderMap, path: &S3Path) -> S3Result<()> {
+    pub async fn check(&self, caller: &Caller, headers: &HeaderMap, path: &S3Path, only_reads: bool) -> S3Result<()> {
         let Some(host) = &host_name(headers) else { return Ok(()) };
         let readings = host.match_indices('.').map(|(dot, _)| (&host[..dot], &host[dot + 1..]));
         let readings = Vec::from_iter(readings.filter(|(bucket, _)| check_bucket_name(bucket)));
@@ -55,8 +55,10 @@ impl PathsOnly {
         for (bucket, rest) in readings {
             let lies_under_own = !self.certified_names.contains(host) && (is_own(rest) || is_own(&format!("*.{rest}")));
             // As in `backup.example.net/backup/`.
-            let is_a_namesake = path.get_bucket_name() == Some(bucket) && is_own(host) && !is_own(rest);
-            if lies_under_own || !is_a_namesake && bucket::exists(caller, bucket).await? {
+            let is_a_namesake = path.get_bucket_name() == Some(bucket);
+            // To rule a bucket out takes every supernode, and a read must not need them all.
+            let is_settled = (is_a_namesake || only_reads) && is_own(host) && !is_own(rest);
+            if lies_under_own || !is_settled && bucket::exists(caller, bucket).await? {
                 return Err(s3_error!(
                     InvalidRequest,
                     "the host {host} may mean the bucket {bucket}, or the endpoint itself. Start the endpoint with \
