@@ -601,6 +601,15 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2604 [Scenarios that failed once](2604-scenarios-that-failed-once.md)
 - 2350 [Small backups in a failover on hard disks](2350-small-backups-in-a-failover-on-hard-disks.md)
 - 2119 [A second missing mount displaced the backups that had it](2119-a-second-missing-mount-displaced-the-backups.md)
+- 2400 [A removal raced a deletion in another key](2400-a-removal-raced-a-deletion-in-another-key.md)
+- 2401 [Versions that lacked a mount piled up](2401-versions-that-lacked-a-mount-piled-up.md)
+- 2402 [The audit log gave only a range of what retention had deleted](2402-the-audit-log-gave-a-range.md)
+- 2403 [An expired commit became a conflict](2403-an-expired-commit-became-a-conflict.md)
+- 2404 [A zone that the nodes lacked stopped all retention](2404-a-zone-that-the-nodes-lacked-stopped-retention.md)
+- 2405 [An early coordinator and node converted each other](2405-an-early-coordinator-and-node-converted-each-other.md)
+- 2406 [Clocks that were mended before a restart ended locks early](2406-clocks-that-were-mended-before-a-restart.md)
+- 2407 [A slow `--replace` deleted a later backup](2407-a-slow-replace-deleted-a-later-backup.md)
+- 2408 [Reads through a dotted name needed every supernode](2408-s3-reads-by-name-needed-every-supernode.md)
 - 2120 [A child of a split never took over its side files](2120-a-child-never-took-over-its-side-files.md)
 - 2167 [A sync back brought a third grid's backups along](2167-a-sync-back-brought-a-third-grids-backups-along.md)
 - 2450 [One tenant's copies displaced another's](2450-one-tenants-copies-displaced-anothers.md)

@@ -1,0 +1,12 @@
+# 2407. A slow `--replace` deleted a later backup
+
+**Found by** an independent test of the client.
+
+**How it showed.** Monday's slow `put --replace` ended after Tuesday's backup, and deleted it.
+
+**Cause.** It deleted all that the key had when it ended.
+
+**Fix.** It stops short of the first version that began after it did, by the grid's clocks. A date in the future spares nothing. Deleting only what
+the key had at the start lost: it costs every such backup a lookup, and keeps an older one that overlaps.
+
+**Test.** `a_slow_backup_replaces_none_that_began_after_it`.
