@@ -20,13 +20,22 @@ API and of `expire`.
   what is relied on, voids all tickets once if it removes anything in its first 3.2 s.
 - A void ticket is no conflict. The gateway takes another, and checks the successors again.
 - One request deletes up to 1,000 versions of any keys, and names all successors. Their names may take 4 MiB, which is some
-  60,000. A series that keeps more is refused, and loses nothing.
+  50,000. A series that keeps more is refused, and loses nothing.
 
 | Option | Why it lost |
 |---|---|
 | Void after every deletion | A call to every leader for each of S3's deletions |
 | Log what is relied on | Retention would need a write in every supernode, also in a full one |
 | Remember domains, and not versions | A busy bucket would starve `expire` in its domain |
+
+`expire --together` was timed once for each size, with development builds and 16 nodes at a load average of about 160. Each thousand
+deletions still name all successors, which shows in the last row.
+
+| Kept; deleted | Before | Now |
+|---|---|---|
+| 1,000; 300 | 30.1 s | 0.7 s |
+| 4,000; 1,200 | | 2.7 s |
+| 16,000; 4,800 | | 18.5 s |
 
 **What remains.** A deletion that is in a batch has been ordered before the removal. If that batch waits for over 30 s, or
 over 3 s while the successor's leader changes too, a listing can show the old version once more before it goes. The result is that of

@@ -11,7 +11,7 @@ pub const MAX_DISPLACED: usize = 1000;
 /// The most successors that go into a log with it.
 pub const MAX_SUCCESSORS: usize = 1000;
 /// More than a name takes in a request, besides its key.
-const NAME_BYTES: usize = 40;
+const NAME_BYTES: usize = 64;
 
 /// One very version of a key. The number finds it, and the id tells it from one that has got that number after a rollback.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use tonic::{
     codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder},
 };
 
-use crate::proto::{CommitRequest, DeriveRequest, WriteRequest};
+use crate::proto::{CommitRequest, DeriveRequest, WriteRequest, WriteRootRequest};
 
 /// Like tonic's own codec, except that it sizes its buffer once, counts a message's entries before allocating them, and
 /// reports a malformed message as `INVALID_ARGUMENT`.
@@ -65,22 +65,31 @@ impl<Out, In: Message + Default + 'static> Decoder for Protobuf<Out, In> {
 
 /// Whether a message has too many entries to decode safely. An empty receipt takes two bytes on the wire and a hundred
 /// once decoded, so a message's length does not bound its memory. These limits are loose, and the gateway applies the
-/// exact ones. The only nested lists are the children of blocks, in field 1 of the requests that carry those.
+/// exact ones. The nested lists are the children of blocks, and the versions of a displacement.
 fn has_too_many_entries<In: 'static>(message: &[u8]) -> Result<bool, DecodeError> {
-    let with_blocks = [TypeId::of::<WriteRequest>(), TypeId::of::<CommitRequest>(), TypeId::of::<DeriveRequest>()];
-    let has_blocks = with_blocks.contains(&TypeId::of::<In>());
-    let (mut outer, mut inner) = (0, 0);
+    const BLOCKS: &[u32] = &[1];
+    let nested: &[&[u32]] = match TypeId::of::<In>() {
+        id if id == TypeId::of::<WriteRequest>() || id == TypeId::of::<DeriveRequest>() => &[BLOCKS],
+        id if id == TypeId::of::<CommitRequest>() => &[BLOCKS, &[2, 31]],
+        id if id == TypeId::of::<WriteRootRequest>() => &[&[31]],
+        _ => &[],
+    };
+    let inner = nested.iter().map(|path| entries_at(message, path)).sum::<Result<usize, _>>()?;
+    Ok(entries_at(message, &[])? > 2 * MAX_ADDRESSES || inner > MAX_WRITE_BYTES / 64)
+}
+
+/// Counts the entries of the messages to which a path of field numbers leads.
+fn entries_at(message: &[u8], path: &[u32]) -> Result<usize, DecodeError> {
+    let mut entries = 0;
     for_each_field(message, |tag, content| {
-        outer += 1;
-        if has_blocks && tag == 1 {
-            for_each_field(content, |_, _| {
-                inner += 1;
-                Ok(())
-            })?;
-        }
+        entries += match path {
+            [] => 1,
+            [first, rest @ ..] if *first == tag => entries_at(content, rest)?,
+            _ => 0,
+        };
         Ok(())
     })?;
-    Ok(outer > 2 * MAX_ADDRESSES || inner > MAX_WRITE_BYTES / 64)
+    Ok(entries)
 }
 
 /// Visits the length-delimited fields, which include the entries of lists.
@@ -104,7 +113,18 @@ fn for_each_field(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::proto::{NewBlock, Receipt};
+    use crate::proto::{Displacement, NewBlock, Receipt};
+
+    #[test]
+    fn a_flood_of_empty_successors_is_seen_too() {
+        for (count, is_too_many) in [(60_000, false), (100_000, true)] {
+            let displace = Some(Displacement { successors: vec![Default::default(); count], ..Default::default() });
+            let root = WriteRootRequest { displace, ..Default::default() };
+            assert_eq!(has_too_many_entries::<WriteRootRequest>(&root.encode_to_vec()), Ok(is_too_many));
+            let commit = CommitRequest { blocks: Vec::new(), root: Some(root) };
+            assert_eq!(has_too_many_entries::<CommitRequest>(&commit.encode_to_vec()), Ok(is_too_many));
+        }
+    }
 
     #[test]
     fn a_flood_of_empty_entries_is_seen_without_decoding_it() {
