@@ -5,15 +5,16 @@
 
 **Cause.** A root did not say which mounts it lacks, so such a version could displace none.
 
-**Fix.** `Facts::mounts` is a hash of the mount points that it has and lacks. Versions with equal hashes displace each other. The
-hash is keyed by the secret, so it tells a grid only that the set has changed. The rules run once for each set, so only a series'
+**Fix.** `Facts::missing_mounts` has a hash for each, and a version displaces those that lack at least what it lacks. Over 8 get
+one hash together. So do the unknown mounts of a backup that could not check them, by those that it has. The hashes are keyed by the
+secret, so they tell a grid only how many are missing, and when that changes. The rules run once for each set, so only a series'
 newest 16 are told apart. Versions with older sets displace none.
 
 | Option | Why it lost |
 |---|---|
-| A hash for each mount, so that a subset displaces too | A list without a bound in each root. Equality already bounds what each set keeps. |
+| One hash of the whole set | Built first. The older test showed that a night with one of two mounts back then displaced nothing. |
 | A random number, inherited while the set does not grow | A mount that comes and goes would begin a new group each time |
 
 **Tests.** That one, and `versions_that_lack_the_same_mounts_displace_each_other_and_no_others`.
 
-**Cost.** One byte in each root, and nine in those that may lack a mount.
+**Cost.** One byte in each root, and ten for each missing mount.

@@ -29,12 +29,13 @@ pub struct Facts {
     pub is_disowned: bool,
     /// This directory expects no mounts. So its successor has none to check, even if it cannot read this one's catalog.
     pub has_no_mounts: bool,
-    /// If it may lack a mount: a hash of which mounts it has and lacks, keyed by its secret. Only equal ones displace each
-    /// other.
-    pub mounts: Option<u64>,
+    /// Hashes of the mounts that it lacks, keyed by its secret. It displaces only versions that lack each of them too.
+    pub missing_mounts: Box<[u64]>,
 }
 
 impl Facts {
+    pub const MAX_MISSING_MOUNTS: usize = 8;
+
     pub fn of(kind: Kind) -> Self {
         Self { kind, ..Self::default() }
     }
@@ -66,6 +67,9 @@ impl Facts {
         }
         if seal.is_some() && !matches!(kind, Kind::Stream | Kind::Directory) {
             return invalid("only a stream or a directory can be sealed");
+        }
+        if self.missing_mounts.len() > Self::MAX_MISSING_MOUNTS {
+            return invalid(&format!("a version names {} missing mounts at most", Self::MAX_MISSING_MOUNTS));
         }
         if has_files.is_some() && *kind != Kind::Directory {
             return invalid("only a directory has files");

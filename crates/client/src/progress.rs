@@ -23,7 +23,7 @@ pub struct Progress {
     /// Whether it has yielded a [`Piece::NoMounts`](crate::Piece::NoMounts).
     pub(crate) has_no_mounts: AtomicBool,
     pub(crate) doubt: Mutex<Option<Doubt>>,
-    pub(crate) mounts: Mutex<Option<Vec<u8>>>,
+    pub(crate) missing_mounts: Mutex<Vec<Vec<u8>>>,
 }
 
 impl Progress {
@@ -47,9 +47,10 @@ impl Progress {
         *doubt = Some(why).max(*doubt);
     }
 
-    /// Has the version stored with a hash of this. See [`gridvault_api::Facts::mounts`].
-    pub fn describe_mounts(&self, description: Vec<u8>) {
-        *self.mounts.lock() = Some(description);
+    /// Has the version stored with a hash of each. See [`gridvault_api::Facts::missing_mounts`].
+    pub fn name_missing_mounts(&self, names: Vec<Vec<u8>>) {
+        let are_too_many = names.len() > gridvault_api::Facts::MAX_MISSING_MOUNTS;
+        *self.missing_mounts.lock() = if are_too_many { vec![names.concat()] } else { names };
     }
 
     /// Bytes read from the source.

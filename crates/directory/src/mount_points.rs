@@ -77,11 +77,13 @@ impl Expected {
     }
 }
 
-/// The same bytes for any two backups that have the same mounts, and lack the same.
-pub(crate) fn describe(present: &HashSet<PathBuf>, problems: &[Problem]) -> Vec<u8> {
-    let missing = problems.iter().filter(|it| is_about_a_missing_one(it)).map(|it| (b'-', relative(it)));
-    let all = BTreeSet::from_iter(present.iter().map(|path| (b'+', path.as_path())).chain(missing));
-    all.into_iter().flat_map(|(sign, path)| [&[sign], path.as_os_str().as_encoded_bytes(), &[0]].concat()).collect()
+/// A backup that may lack others besides also gets a name for "all but those that are `present`".
+pub(crate) fn names_of_missing(problems: &[Problem], present: Option<&HashSet<PathBuf>>) -> Vec<Vec<u8>> {
+    let name = |path: &Path| [b"/", path.as_os_str().as_encoded_bytes(), &[0]].concat();
+    let missing = BTreeSet::from_iter(problems.iter().filter(|it| is_about_a_missing_one(it)).map(relative));
+    let others = present
+        .map(|all| [b'!'].into_iter().chain(BTreeSet::from_iter(all).into_iter().flat_map(|it| name(it))).collect());
+    missing.into_iter().map(name).chain(others).collect()
 }
 
 pub(crate) fn is_about_a_missing_one(problem: &Problem) -> bool {

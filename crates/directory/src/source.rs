@@ -262,9 +262,7 @@ impl Source {
         } else if mount_points.is_empty() && why_unchecked.is_none() {
             self.sender.blocking_send(vec![Piece::NoMounts])?;
         }
-        if why_unchecked.is_some() || problems.iter().any(mount_points::is_about_a_missing_one) {
-            progress.describe_mounts(mount_points::describe(mount_points, &problems));
-        }
+        progress.name_missing_mounts(mount_points::names_of_missing(&problems, why_unchecked.map(|_| mount_points)));
         let unchecked = why_unchecked.map(|why| {
             progress.distrust(gridvault_api::Doubt::MountUnchecked);
             let what = "a mount may be missing, since the backup before this one cannot be read";

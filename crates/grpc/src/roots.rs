@@ -143,7 +143,7 @@ impl Wire for (Facts, Bytes) {
             doubt: doubt.into(),
             disowned: facts.is_disowned,
             has_no_mounts: facts.has_no_mounts,
-            mounts: facts.mounts,
+            missing_mounts: facts.missing_mounts.into(),
             seal: facts.seal.as_ref().map(|seal| [&seal.secret[..], &seal.mac].concat()).unwrap_or_default().into(),
             leading_mark_bytes: place.start as u32,
             trailing_mark_bytes: (marked.len() - place.end) as u32,
@@ -195,7 +195,7 @@ impl Wire for (Facts, Bytes) {
             doubt,
             is_disowned: facts.disowned,
             has_no_mounts: facts.has_no_mounts,
-            mounts: facts.mounts,
+            missing_mounts: facts.missing_mounts.into(),
             ..Facts::of(kind)
         };
         Ok((facts, marked.slice(start..end)))

@@ -23,7 +23,7 @@ pub use self::{
     inquiry::Inquiry,
     rules::{NamedRules, Policy},
 };
-use crate::{Doubt, Root};
+use crate::{Doubt, Facts, Root};
 
 /// For this long, a version pushes no older one out if its token may not delete. The token may have been stolen.
 pub const PROBATION: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -96,14 +96,15 @@ impl Reason {
 /// For each version of a series, why it is kept. One with no reason has expired.
 pub type Verdict = Vec<Vec<Reason>>;
 
-/// A version's flaws, as a set of bits, and its [mounts](crate::Facts::mounts) if it may lack one.
+/// A version's flaws, as a set of bits, and the mounts that it has.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Grade(u8, Mounts);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Mounts {
     All,
-    Only(u64),
+    /// Repeats those that are missing until it is full.
+    AllBut([u64; Facts::MAX_MISSING_MOUNTS]),
     Unknown,
 }
 
@@ -127,18 +128,21 @@ impl Grade {
             (root.facts.has_files == Some(false) || root.bytes == 0 && together, Self::EMPTY),
             (root.is_delete_marker(), Self::DELETE_MARKER),
         ];
-        let mounts = match root.facts.doubt {
-            Some(Doubt::MountMissing | Doubt::MountUnchecked) => {
-                root.facts.mounts.map_or(Mounts::Unknown, Mounts::Only)
-            }
-            _ => Mounts::All,
+        let mounts = match &root.facts.missing_mounts[..] {
+            _ if !matches!(root.facts.doubt, Some(Doubt::MountMissing | Doubt::MountUnchecked)) => Mounts::All,
+            [] => Mounts::Unknown,
+            missing => Mounts::AllBut(std::array::from_fn(|place| missing[place % missing.len()])),
         };
         Self(flaws.into_iter().filter(|(has_it, _)| *has_it).fold(doubt, |all, (_, flaw)| all | flaw), mounts)
     }
 
     /// A version takes the place only of those that have each of its flaws.
     pub fn may_displace(self, other: Self) -> bool {
-        self.0 & other.0 == self.0 && (self.1 == Mounts::All || self.1 != Mounts::Unknown && self.1 == other.1)
+        let has_its_mounts = match (self.1, other.1) {
+            (Mounts::AllBut(own), Mounts::AllBut(others)) => own.iter().all(|mount| others.contains(mount)),
+            (own, _) => own == Mounts::All,
+        };
+        self.0 & other.0 == self.0 && has_its_mounts
     }
 }
 
@@ -290,12 +294,12 @@ impl Judge {
 
 fn backups<'a>(series: &'a [Root], successors: &'a [Cell<bool>], together: bool) -> Vec<Backup<'a>> {
     let mut told_apart = BTreeSet::new();
-    for mounts in series.iter().rev().filter_map(|root| root.facts.mounts) {
+    for mounts in series.iter().rev().map(|root| Grade::of(root, together).1) {
         told_apart.extend((told_apart.len() < MAX_SETS_OF_MOUNTS).then_some(mounts));
     }
     let backup = |(index, root): (usize, &'a Root)| {
         let grade = match Grade::of(root, together) {
-            Grade(flaws, Mounts::Only(mounts)) if !told_apart.contains(&mounts) => Grade(flaws, Mounts::Unknown),
+            Grade(flaws, mounts @ Mounts::AllBut(_)) if !told_apart.contains(&mounts) => Grade(flaws, Mounts::Unknown),
             grade => grade,
         };
         let displaces = grade.1 != Mounts::Unknown;

@@ -561,9 +561,9 @@ impl Put<'_> {
         let order = order.map(|(boot, uptime)| WriteOrder { epoch, boot, uptime_ms: uptime.as_millis() as u64 });
         let new_percent = Some(progress.new_percent_of(bytes).min(100));
         let has_no_mounts = progress.has_no_mounts.load(Relaxed);
-        let mounts = progress.mounts.lock().as_ref().map(|it| self.session.client.sealer(self.salt).name(it));
+        let hash = |name: &Vec<u8>| self.session.client.sealer(self.salt).name(name).0.last_chunk().copied();
         Facts {
-            mounts: mounts.and_then(|name| name.0.last_chunk().copied().map(u64::from_le_bytes)),
+            missing_mounts: progress.missing_mounts.lock().iter().filter_map(hash).map(u64::from_le_bytes).collect(),
             completeness,
             has_files,
             has_no_mounts,

@@ -145,7 +145,7 @@ fn a_missing_mount_retires_nothing_until_it_is_back_or_accepted() {
         # What is left out on purpose is not missing.
         night --exclude 'data/*'; night; night -x; night
         umount -R srv/data; night --allow-empty; night; versions"#;
-    assert_prints(script, r#"0 0 2 1 1 1 1 2,3,4,5 "incomplete":true 2,4,5 ledger 0 6 0 0 0 0 0 0 12"#);
+    assert_prints(script, r#"0 0 2 1 1 1 1 2,3,4,5 "incomplete":true 2,5 ledger 0 6 0 0 0 0 0 0 12"#);
 }
 
 #[test]

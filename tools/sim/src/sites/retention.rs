@@ -147,7 +147,7 @@ impl Run<'_> {
             Some(Flaw::Torn) => options.progress.distrust(Doubt::KeptChanging),
             Some(Flaw::LacksMount(mount)) => {
                 options.progress.distrust(Doubt::MountMissing);
-                options.progress.describe_mounts(vec![mount]);
+                options.progress.name_missing_mounts(vec![vec![mount]]);
             }
             None => {}
         }

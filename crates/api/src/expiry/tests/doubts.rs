@@ -50,7 +50,7 @@ fn a_worse_night_does_not_displace_a_backup_that_is_merely_torn_or_incomplete() 
 fn versions_that_lack_the_same_mounts_displace_each_other_and_no_others() {
     let lacking = |night: u64, mounts| {
         let doubt = Some(Doubt::MountMissing);
-        Root { facts: Facts { doubt, mounts: Some(mounts), ..Facts::default() }, ..root(night * 24) }
+        Root { facts: Facts { doubt, missing_mounts: [mounts].into(), ..Facts::default() }, ..root(night * 24) }
     };
     let none = Policy::default();
     for policy in [Policy { last: 2, ..none }, Policy { daily: 2, ..none }, within(24)] {
