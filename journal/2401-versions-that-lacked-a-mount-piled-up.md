@@ -15,6 +15,9 @@ newest 16 are told apart. Versions with older sets displace none.
 | One hash of the whole set | Built first. The older test showed that a night with one of two mounts back then displaced nothing. |
 | A random number, inherited while the set does not grow | A mount that comes and goes would begin a new group each time |
 
-**Tests.** That one, and `versions_that_lack_the_same_mounts_displace_each_other_and_no_others`.
+**A fault of the first version,** which an independent test found: a night that lacked the same mount and could not read a folder
+displaced those that had the folder. Each further kind of flaw now counts as one more missing mount.
+
+**Tests.** The older one, `a_missing_mount_hides_no_further_flaw_from_retention`, and `versions_that_lack_the_same_mounts_displace_each_other_and_no_others`.
 
 **Cost.** One byte in each root, and ten for each missing mount.

@@ -10,6 +10,8 @@ were converted, and the other coordinators could no longer read the registry.
 **Fix.** A coordinator that finds an earlier format governs nobody until most of the grid's nodes have registered with it. Waiting
 for all lost, since one dead node would block the upgrade.
 
+At first it kept the lease meanwhile, and an independent test showed that the old grid then had no failover. It now offers it.
+
 **Test.** `a_coordinator_and_a_node_that_are_upgraded_early_convert_nothing`.
 
 **Cost.** A grid that has lost half of its nodes must forget them with its old release.

@@ -224,6 +224,8 @@ impl Coordinator {
     async fn until_most_nodes_are_upgraded(&self, map: &Map) {
         let members = map.nodes.values().filter(|it| it.membership != Membership::Forgotten).count();
         let mut upgraded = BTreeSet::new();
+        // A coordinator of the earlier release must be able to take over.
+        self.tenure.blind.store(true, Ordering::Relaxed);
         while upgraded.len() * 2 <= members && members > 0 {
             self.warn(format!(
                 "only {} of the grid's {members} nodes run this release so far; nothing is converted until most do",
@@ -232,6 +234,7 @@ impl Coordinator {
             sleep(Duration::from_millis(100)).await;
             upgraded.extend(self.registrations.recent().into_iter().map(|report| report.info.name));
         }
+        self.tenure.blind.store(false, Ordering::Relaxed);
     }
 
     async fn govern_one_generation(self: &Arc<Self>) -> Result<(), StoreError> {

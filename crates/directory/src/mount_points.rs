@@ -83,7 +83,13 @@ pub(crate) fn names_of_missing(problems: &[Problem], present: Option<&HashSet<Pa
     let missing = BTreeSet::from_iter(problems.iter().filter(|it| is_about_a_missing_one(it)).map(relative));
     let others = present
         .map(|all| [b'!'].into_iter().chain(BTreeSet::from_iter(all).into_iter().flat_map(|it| name(it))).collect());
-    missing.into_iter().map(name).chain(others).collect()
+    let mut names = Vec::from_iter(missing.into_iter().map(name).chain(others));
+    // A missing mount makes a root incomplete and distrusted, which would hide that it is so for another reason too.
+    for (severity, name) in [(Severity::Doubt, "doubt"), (Severity::Gap, "gap"), (Severity::Loss, "loss")] {
+        let has_it = problems.iter().any(|it| it.severity == severity && !is_about_a_missing_one(it));
+        names.extend((has_it && !names.is_empty()).then(|| name.as_bytes().to_vec()));
+    }
+    names
 }
 
 pub(crate) fn is_about_a_missing_one(problem: &Problem) -> bool {

@@ -152,6 +152,11 @@ pub struct PutOptions {
     /// Off by default, since it costs a call that reads twelve clocks; the version is then dated by its end. Set it for
     /// backups that may last past midnight (journal 1002). The cost was not measured.
     pub began: Arc<OnceLock<SignedTime>>,
+    /// Has `replace` spare the versions that began after this backup did.
+    ///
+    /// Off by default, since it costs a call that reads twelve clocks. Set it if backups of one key may overlap, as the
+    /// command line does (journal 2407).
+    pub spares_later_backups: bool,
     /// Opaque bytes that are stored and returned with the root.
     pub metadata: Bytes,
     /// Gives the number of this machine's boot, and its uptime. With it, the root has a [`WriteOrder`].
@@ -297,7 +302,7 @@ impl Client {
             return Err(invalid(format!("the metadata is over the limit of {max_bytes} bytes")));
         }
         options.heal.iter().try_for_each(|root| self.may_heal(root))?;
-        let began_ms = self.host.wall_clock_ms();
+        let (began_ms, started) = (self.host.wall_clock_ms(), tokio::time::Instant::now());
         let session = Session::new(self);
         let salt = match options.salt.or(options.heal.as_ref().map(|root| root.salt)) {
             Some(salt) if session.has_salt(salt).await? => salt,
@@ -309,7 +314,7 @@ impl Client {
         }
         let progress = &options.progress;
         let first = input.first(self).await?;
-        let put = Put { session: &session, salt, key, began_ms, reread, options: &options };
+        let put = Put { session: &session, salt, key, began_ms, started, reread, options: &options };
         let root = if first.is_last { put.small(first, &mut input).await } else { put.run(first, &mut input).await }?;
         progress.done.raise_to(root.bytes);
         Ok(Stored {
@@ -392,6 +397,7 @@ struct Put<'a> {
     key: &'a Key,
     /// By this machine's clock, for the seal.
     began_ms: u64,
+    started: tokio::time::Instant,
     reread: Option<Reread<'a>>,
     options: &'a PutOptions,
 }
@@ -595,13 +601,18 @@ impl Put<'_> {
 
     /// A backup that began after this one has newer data, though it ended first. A date in the future tells nothing.
     async fn last_to_replace(&self, newest: Root) -> Result<Option<api::Version>> {
-        let Some(began) = self.options.began.get().filter(|began| began.time_ms < newest.time_ms) else {
+        if !self.options.spares_later_backups {
             return Ok(Some(newest.version));
-        };
-        let client = &self.session.client;
+        }
+        // `began` will not do: after an outage, it is when the grid first answered.
+        let (client, running_ms) = (&self.session.client, self.started.elapsed().as_millis() as u64);
+        let now_ms = client.time_ms(self.key).await?;
+        let meanwhile = now_ms.saturating_sub(running_ms) + 1..=now_ms;
+        if newest.time_ms < *meanwhile.start() {
+            return Ok(Some(newest.version));
+        }
         let mut versions: Vec<Root> = client.list_one(self.key, true).try_collect().await?;
         versions.retain(|root| root.domain == newest.domain && root.version <= newest.version);
-        let meanwhile = began.time_ms + 1..=client.time_ms(self.key).await?;
         Ok(versions.iter().take_while(|root| !meanwhile.contains(&root.began_ms)).last().map(|root| root.version))
     }
 }

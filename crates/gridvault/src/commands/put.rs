@@ -163,6 +163,7 @@ impl VersionArgs {
             heal,
             is_resumable: true,
             began: ask_the_time(client, key),
+            spares_later_backups: true,
             uptime: Some(gridvault_os::uptime),
             replace: self.replace,
             refuse_empty: !self.allow_empty,

@@ -122,7 +122,7 @@ fn a_revocation_reaches_the_copies_that_were_made_before_it() {
 fn a_slow_backup_replaces_none_that_began_after_it() {
     let grid = Grid::up("--nodes 12");
     grid.run("put db -- echo sunday").succeeds();
-    // Nothing shows when a backup has learnt the time. But it asks before it reads, and reads only a little ahead.
+    // A pipe holds far less, so the backup has begun once all of this is written.
     grid.shell(
         "gridvault put db --replace -- sh -c 'head -c 20M /dev/urandom; touch begun; until test -e go; do sleep 0.1; done' &
          until test -e begun; do sleep 0.1; done

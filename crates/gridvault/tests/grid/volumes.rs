@@ -149,6 +149,19 @@ fn a_missing_mount_retires_nothing_until_it_is_back_or_accepted() {
 }
 
 #[test]
+fn a_missing_mount_hides_no_further_flaw_from_retention() {
+    let script = r#"
+        mkdir -p srv/{data,stick} disk; touch srv/{motd,data/ledger} disk/photo
+        night() { setpriv --bounding-set=-dac_override,-dac_read_search gridvault backup srv srv || true; }
+        mount --bind disk srv/stick; night
+        umount srv/stick; night; night
+        chmod 0 srv/data; night; night; chmod 755 srv/data
+        gridvault expire srv --keep-last 1 >&2
+        gridvault ls srv --versions --json | grep -oP '"version":\K\d+'"#;
+    assert_prints(script, "1 3 5");
+}
+
+#[test]
 fn a_mount_that_is_broken_on_one_night_is_still_expected_on_the_next() {
     let script = r#"
         mkdir -p srv/data remote; touch srv/motd remote/db; bindfs -f -o attr_timeout=0 remote srv/data & server=$!

@@ -85,15 +85,19 @@ impl Tickets {
     /// A client's is doomed, since an earlier attempt may have taken effect, and all must get the same answer. A
     /// displacement is turned away, and its gateway checks the successors anew.
     pub fn check(&self, request: &mut RootRequest, domain: Domain, batch: Option<Position>) -> Result<(), Fault> {
-        let Some(RootTicket(ticket)) = request.ticket else { return Ok(()) };
+        let ticket = request.ticket.map(|ticket| ticket.0);
+        if ticket.is_none() && request.displace.is_none() {
+            return Ok(());
+        }
         let mut valid = self.valid.lock();
         let is_valid = if request.displace.is_some() {
-            let age = |base: &u64| Duration::from_millis(self.age_ms().wrapping_sub(ticket.wrapping_sub(*base)));
-            // Or two versions could each go in favour of the other.
+            let base = valid.by_domain.get(&(domain, TicketUse::Displacement));
+            let age = |ticket: u64, base| Duration::from_millis(self.age_ms().wrapping_sub(ticket.wrapping_sub(base)));
+            // Or versions could each go in favour of another.
             valid.reliances(&Removal::of(request, domain)).is_empty()
-                && valid.by_domain.get(&(domain, TicketUse::Displacement)).is_some_and(|base| age(base) < TICKET_LASTS)
+                && ticket.is_none_or(|ticket| base.is_some_and(|&base| age(ticket, base) < TICKET_LASTS))
         } else {
-            valid.by_domain.get(&(domain, TicketUse::Client)) == Some(&ticket)
+            valid.by_domain.get(&(domain, TicketUse::Client)) == ticket.as_ref()
         };
         if is_valid {
             valid.honoured_in = batch.unwrap_or(valid.honoured_in);

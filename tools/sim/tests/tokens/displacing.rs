@@ -8,7 +8,7 @@ use gridvault_api::{
 };
 use gridvault_block::{Child, Epoch, Receipt};
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
-use gridvault_wire::leader::{TakeTicket, TicketUse, WriteRoot};
+use gridvault_wire::leader::{Rely, TakeTicket, TicketUse, WriteRoot};
 use tokio::time::sleep;
 
 use super::{
@@ -202,6 +202,18 @@ fn r24_two_versions_do_not_each_go_in_favour_of_the_other() {
     let outcomes = outcomes.unwrap();
     assert!(outcomes.contains(&Ok(None)) && outcomes.contains(&Err(Error::Conflict)), "{outcomes:?}");
     assert!(["db/a:1", "db/b:1"].contains(&&*left(&grid, &acme, Shelf::Versions)));
+}
+
+#[test]
+fn r24_a_deletion_within_one_key_first_stops_those_that_rely_on_its_version() {
+    let (grid, acme) = grid_with_an_old_term();
+    let [old, new] = ["db"; 2].map(|key| put(&grid, &acme, key));
+    let (node, leader) = (&grid.peers()[0], grid.supernode().leader().unwrap().1);
+    let successors = vec![(old.key.clone(), vec![old.name()])];
+    assert_eq!(grid.ask(node, &Rely { leader, domain: acme.domain, successors }), Ok(true));
+    let request = RootRequest { displace: displacement(&old, &[&new]), ..blank(&grid, &old) };
+    let write = WriteRoot { leader, by: acme.into(), request, ticket: None };
+    assert_eq!([(); 2].map(|()| grid.ask(node, &write).is_ok()), [false, true]);
 }
 
 #[test]
