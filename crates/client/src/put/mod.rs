@@ -604,10 +604,11 @@ impl Put<'_> {
         if !self.options.spares_later_backups {
             return Ok(Some(newest.version));
         }
-        // `began` will not do: after an outage, it is when the grid first answered.
+        // `began` is late after an outage, and `started` after a directory's scan.
         let (client, running_ms) = (&self.session.client, self.started.elapsed().as_millis() as u64);
         let now_ms = client.time_ms(self.key).await?;
-        let meanwhile = now_ms.saturating_sub(running_ms) + 1..=now_ms;
+        let began_ms = self.options.began.get().map_or(now_ms, |began| began.time_ms);
+        let meanwhile = began_ms.min(now_ms.saturating_sub(running_ms)) + 1..=now_ms;
         if newest.time_ms < *meanwhile.start() {
             return Ok(Some(newest.version));
         }
