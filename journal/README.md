@@ -599,6 +599,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2602 [A read leaves only a gateway that is itself slow](2602-a-read-leaves-only-a-gateway-that-is-itself-slow.md)
 - 2601 [Small backups waited for more than a failover](2601-small-backups-waited-for-more-than-a-failover.md)
 - 2604 [Scenarios that failed once](2604-scenarios-that-failed-once.md)
+- 2603 [Fault tests that had been loosened](2603-fault-tests-that-had-been-loosened.md)
 - 2350 [Small backups in a failover on hard disks](2350-small-backups-in-a-failover-on-hard-disks.md)
 - 2119 [A second missing mount displaced the backups that had it](2119-a-second-missing-mount-displaced-the-backups.md)
 - 2400 [A removal raced a deletion in another key](2400-a-removal-raced-a-deletion-in-another-key.md)

@@ -163,11 +163,14 @@ fn a_root_that_has_waited_long_at_its_leader_is_still_kept_through_a_failover() 
     grid.delete("old");
     grid.hold(Leg::Request, |_, _: WriteRoot| true);
     let writing = grid.begin_root_at(&peers[1], request);
-    grid.wait(Duration::from_secs(2));
+    grid.hold(Leg::Request, |_, _: Fence| true);
     grid.strike(&peers[5..6], ProcessFault::Kill);
+    // While this waits for the dead peer, the leader refuses the root at once.
+    let _stalled = grid.begin_back_up("stalled", &grid.data(100), Duration::ZERO);
+    grid.wait(Duration::from_secs(3));
     grid.let_go();
-    grid.hold(Leg::Reply, |_, _: Fence| true);
-    grid.wait(Duration::from_millis(1500));
+    grid.hold(Leg::Request, |_, _: Fence| true);
+    grid.wait(Duration::from_millis(200));
     grid.let_go();
     let outcome = grid.finish(writing);
     assert!(!outcome.as_ref().is_err_and(gridvault_api::Error::is_retryable), "{outcome:?}");

@@ -1,14 +1,19 @@
-//! One of the overload tests, with a seed at which a lone client is too slow. Any change to a busy grid's messages acts
-//! like a new seed, so if this passes, that alone does not show that the issue is gone.
+//! Two of the overload tests, with other seeds. Any change to a busy grid's messages acts like a new seed, and about one seed in
+//! three misses a target, so this goes on until one does.
 
 #[expect(dead_code, reason = "the other overload tests use the rest")]
 #[path = "../overload/machines.rs"]
 mod machines;
 
-use gridvault_sim::Hardware;
+use gridvault_sim::{Hardware, SimGrid};
+use machines::{LATE_FAULT_AFTER, Machines, freeze};
 
 #[test]
 #[ignore = "a known issue"]
-fn a_large_token_does_not_starve_a_small_one() {
-    machines::Machines::new(104, module_path!(), Hardware::SHORT_OF_CPU).a_large_token_does_not_starve_a_small_one();
+fn a_node_that_falls_silent_among_large_writes_adds_little() {
+    for seed in 2..=13 {
+        let machines = Machines::new(seed, module_path!(), Hardware::HARD_DISK);
+        machines.a_failure_adds_little_at_any_load("frozen late", LATE_FAULT_AFTER, freeze);
+        machines.a_failure_adds_little_at_any_load("cut off late", LATE_FAULT_AFTER, SimGrid::isolate);
+    }
 }
