@@ -145,7 +145,8 @@ impl SecretArgs {
 
 fn read_passphrase(path: &Path) -> anyhow::Result<Passphrase> {
     let read = || anyhow::Ok(Passphrase::read(&read_small(File::open(path)?)?)?);
-    read().with_context(|| format!("cannot read a passphrase from {}", path.display()))
+    crate::commands::stalls::patient_with_a_pipe(path, read)
+        .with_context(|| format!("cannot read a passphrase from {}", path.display()))
 }
 
 /// `None` if nobody is there to ask. It does not touch stdin, which may be the backup.

@@ -47,8 +47,11 @@ pub async fn touch<T: Send + 'static>(
     work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
 ) -> anyhow::Result<T> {
     let own_path = path.to_owned();
-    // A pipe waits for its other end, and for no file system.
-    let work =
-        move || if own_path.metadata().is_ok_and(|it| it.file_type().is_fifo()) { unwatched(work) } else { work() };
+    let work = move || patient_with_a_pipe(&own_path, work);
     unless_stalled(path, timeout, tokio::task::spawn_blocking(|| watched("", work))).await?
+}
+
+/// For watched `work` on `path`. A pipe waits for its other end, and for no file system.
+pub fn patient_with_a_pipe<T>(path: &Path, work: impl FnOnce() -> T) -> T {
+    if path.metadata().is_ok_and(|about| about.file_type().is_fifo()) { unwatched(work) } else { work() }
 }

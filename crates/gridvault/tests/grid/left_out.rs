@@ -141,6 +141,9 @@ fn a_list_and_a_secret_may_come_from_commands_that_outlast_the_timeout() {
     let script = r#"
         mkdir in; touch in/{kept,junk}; gridvault secret create secret
         gridvault --timeout 10s backup one in --exclude-from <(sleep 13; echo junk) & first=$!
-        gridvault --timeout 10s backup two in --secret <(sleep 13; cat secret); wait $first; gridvault files one | wc -l"#;
+        gridvault --timeout 10s backup two in --secret <(sleep 13; cat secret) & second=$!
+        gridvault secret create locked --passphrase-file <(echo seven long words)
+        gridvault --timeout 10s backup three in --secret locked --passphrase-file <(sleep 13; echo seven long words)
+        wait $second; wait $first; gridvault files one | wc -l"#;
     assert_prints(script, "1");
 }
