@@ -14,7 +14,7 @@ Such a neighbour also freed what an interrupted backup had stored. That is now k
 **A new token** saw none of the old one's nights if the keys had a time of day, just when a new configuration is likely to lack the secret. Other tokens' keys of other dates now count
 until it has one of its own. A new host whose number looks like a time may so need the option once.
 
-**A mount above the top,** as `/home` is for `/home/alice`, was never expected. The root's metadata now says how far up it lies, in a group of volumes that 0.2.0 ignores. To
+**A mount above the top,** as `/home` is for `/home/alice`, was never expected. A fact of the root now says how far up it lies. That was first in the metadata, where a new secret hid it. To
 record only that the top is not on `/` would miss a mount within another.
 
 **A new disk passed for the old one** under `--exclude lost+found`, since all that it held was left out. That now excuses a mount only if every name in it would be.

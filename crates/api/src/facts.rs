@@ -29,6 +29,8 @@ pub struct Facts {
     pub is_disowned: bool,
     /// This directory expects no mounts. So its successor has none to check, even if it cannot read this one's catalog.
     pub has_no_mounts: bool,
+    /// How many folders above this directory the point of the mount that holds it is expected. 0 for none.
+    pub mount_above: u8,
     /// Hashes of the mounts that it lacks, keyed by its secret. It displaces only versions that lack each of them too.
     pub missing_mounts: Box<[u64]>,
 }

@@ -1,6 +1,6 @@
 //! Progress counters of a backup or a verification.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
 
 use gridvault_api::Doubt;
 use parking_lot::Mutex;
@@ -22,6 +22,7 @@ pub struct Progress {
     pub(crate) has_no_files: AtomicBool,
     /// Whether it has yielded a [`Piece::NoMounts`](crate::Piece::NoMounts).
     pub(crate) has_no_mounts: AtomicBool,
+    pub(crate) mount_above: AtomicU8,
     pub(crate) doubt: Mutex<Option<Doubt>>,
     pub(crate) missing_mounts: Mutex<Vec<Vec<u8>>>,
 }
@@ -51,6 +52,11 @@ impl Progress {
     pub fn name_missing_mounts(&self, names: Vec<Vec<u8>>) {
         let are_too_many = names.len() > gridvault_api::Facts::MAX_MISSING_MOUNTS;
         *self.missing_mounts.lock() = if are_too_many { vec![names.concat()] } else { names };
+    }
+
+    /// See [`gridvault_api::Facts::mount_above`].
+    pub fn expect_mount_above(&self, steps: u8) {
+        self.mount_above.store(steps, Relaxed);
     }
 
     /// Bytes read from the source.

@@ -243,8 +243,8 @@ impl Backup<'_> {
         };
         let (trust, above, mut scanned) = blocking(look).await?;
         let missing = check_above(mount_points, above);
-        let trust =
-            trust.with_mount_above(if missing.is_some() { mount_points.above } else { above.filter(|it| *it > 0) });
+        let expected = if missing.is_some() { mount_points.above } else { above };
+        self.options.put.progress.expect_mount_above(expected.unwrap_or(0));
         scanned.problems.extend(missing);
         let so_far = Arc::new(SoFar {
             metadata: trust.while_unfinished(previous.map(|(_, trust)| trust)).into_metadata().into(),

@@ -72,9 +72,9 @@ fn ask_the_kernel(directory: &OwnedFd, name: &OsStr) -> Option<Statx> {
 }
 
 /// How many folders above `top` the point of its mount lies. `None` for the mount of `/`.
-pub(crate) fn steps_to_mount_point(top: &OwnedFd) -> Option<u64> {
+pub(crate) fn steps_to_mount_point(top: &OwnedFd) -> Option<u8> {
     let own =
         mount_at_a_glimpse(top, ".".as_ref()).filter(|own| Some(*own) != mount_at_a_glimpse(top, "/".as_ref()))?;
     let mut above = (0..).map_while(|steps| Some((steps, mount_at_a_glimpse(top, "../".repeat(steps + 1).as_ref())?)));
-    above.find(|(_, mount)| *mount != own).map(|(steps, _)| steps as u64)
+    above.find(|(_, mount)| *mount != own).and_then(|(steps, _)| steps.try_into().ok())
 }

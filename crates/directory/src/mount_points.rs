@@ -27,7 +27,7 @@ const MISSING_ABOVE: &str = "the mount that held this directory is missing; if t
 pub(crate) struct Expected {
     paths: BTreeSet<PathBuf>,
     /// How many folders above the top the mount point that holds it lies, unless that is `/` or the top itself.
-    pub above: Option<u64>,
+    pub above: Option<u8>,
     /// Why there may be others.
     pub unknown: Option<String>,
 }
@@ -62,7 +62,7 @@ impl Expected {
         // Nothing shows who wrote a plain version, but it can only add a doubt.
         let plain = client.with_sealing(None);
         let reader = |root: &Root| if root.facts.seal.is_none() { &plain } else { client };
-        self.above = earlier.iter().filter_map(|root| Trust::stated(reader(root), root)?.mount_above()).min();
+        self.above = earlier.iter().map(|root| root.facts.mount_above).filter(|steps| *steps > 0).min();
         for root in earlier.iter().filter(|root| !root.facts.has_no_mounts) {
             let paths = match previous.filter(|it| it.root.address == root.address) {
                 Some(previous) => expected_after(&previous.catalog),
@@ -97,7 +97,7 @@ pub(crate) fn is_about_a_missing_one(problem: &Problem) -> bool {
 }
 
 /// If the mount that holds the top has failed, a login or a service may have made that folder again.
-pub(crate) fn check_above(expected: &Expected, found: Option<u64>) -> Option<Problem> {
+pub(crate) fn check_above(expected: &Expected, found: Option<u8>) -> Option<Problem> {
     let is_missing = expected.above.is_some_and(|expected| found.is_none_or(|found| found > expected));
     is_missing.then(|| Problem::new(Severity::Gap, "".as_ref(), MISSING_ABOVE))
 }

@@ -35,8 +35,6 @@ const NEVER: Time = Time { seconds: i64::MAX, nanoseconds: 0 };
 const RULES: u8 = 2;
 /// Bounds the root's metadata.
 const GROUPS: u64 = 64;
-/// No file is in this group. It tells where the mount that holds the top is expected.
-const ABOVE: u8 = u8::MAX;
 /// What all snapshots of a frozen file system count as.
 pub(crate) const FROZEN: Volume = Volume { mounting: 0, home: 0 };
 
@@ -78,21 +76,9 @@ pub(crate) enum Belief {
 impl Trust {
     /// `None` if none of the backup's stamps may be believed on this machine.
     pub fn of(client: &gridvault_client::Client, root: &Root) -> Option<Self> {
-        Self::stated(client, root).filter(|trust| trust.machine == this_machine())
-    }
-
-    pub fn stated(client: &gridvault_client::Client, root: &Root) -> Option<Self> {
-        postcard::from_bytes(client.metadata_to_build_on(root)?.strip_prefix(MARK)?.strip_prefix(b" ")?).ok()
-    }
-
-    /// See [`crate::mount_points::Expected::above`].
-    pub fn mount_above(&self) -> Option<u64> {
-        self.volumes.0.get(&ABOVE).map(|(steps, _)| *steps)
-    }
-
-    pub fn with_mount_above(mut self, steps: Option<u64>) -> Self {
-        self.volumes.0.extend(steps.map(|steps| (ABOVE, (steps, 0))));
-        self
+        let trust: Self =
+            postcard::from_bytes(client.metadata_to_build_on(root)?.strip_prefix(MARK)?.strip_prefix(b" ")?).ok()?;
+        (trust.machine == this_machine()).then_some(trust)
     }
 
     /// Judges a file of a scan that has found these `volumes`, given that it has the stamp that this backup saw.

@@ -143,6 +143,7 @@ impl Wire for (Facts, Bytes) {
             doubt: doubt.into(),
             disowned: facts.is_disowned,
             has_no_mounts: facts.has_no_mounts,
+            mount_above: facts.mount_above.into(),
             missing_mounts: facts.missing_mounts.into(),
             seal: facts.seal.as_ref().map(|seal| [&seal.secret[..], &seal.mac].concat()).unwrap_or_default().into(),
             leading_mark_bytes: place.start as u32,
@@ -195,6 +196,7 @@ impl Wire for (Facts, Bytes) {
             doubt,
             is_disowned: facts.disowned,
             has_no_mounts: facts.has_no_mounts,
+            mount_above: facts.mount_above.try_into().unwrap_or(u8::MAX),
             missing_mounts: facts.missing_mounts.into(),
             ..Facts::of(kind)
         };

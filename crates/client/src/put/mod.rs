@@ -573,6 +573,7 @@ impl Put<'_> {
             completeness,
             has_files,
             has_no_mounts,
+            mount_above: progress.mount_above.load(Relaxed),
             order,
             new_percent,
             doubt: *progress.doubt.lock(),

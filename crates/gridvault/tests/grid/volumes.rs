@@ -283,8 +283,9 @@ fn a_mount_above_the_top_is_missed_until_it_is_back_or_that_is_accepted() {
         mount --bind disk home; night; umount home; night; night; gridvault restore alice - file --version 1
         mount --bind disk home; night; umount home; night --allow-empty; night
         for name in old new; do gridvault secret create $name; done
-        mount --bind disk home; night; umount home; night --secret old"#;
-    assert_prints(script, "0 1 1 thesis 0 0 0 0 1");
+        mount --bind disk home; night; umount home; night --secret old
+        mount --bind disk home; night --secret old; umount home; night --secret new"#;
+    assert_prints(script, "0 1 1 thesis 0 0 0 0 1 0 1");
 }
 
 #[test]
