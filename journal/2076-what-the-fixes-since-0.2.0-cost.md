@@ -19,5 +19,20 @@ compared with its source. The table has the median, and the worst run.
 
 Only the small `put` differs by more than the runs do, by 7 to 8 ms. It now looks its key up before it sends anything
 ([2051](2051-a-forgotten-secret-stores-plain-text.md)), and opens its input on another thread
-([2066](2066-a-hung-mount-outlasts-the-timeout.md)). The shares of those two were not measured. Nor were later fixes, or
-240 processes.
+([2066](2066-a-hung-mount-outlasts-the-timeout.md)). The shares of those two were not measured.
+
+## Later fixes, and 240 processes
+
+The same again with c58dc0fb, each run followed by `scripts/bench/many-nodes --nodes 240`. The machine's disk was less steady.
+
+| | 8b3531ea | c58dc0fb |
+|---|---|---|
+| First night, s | 9.04 (9.87) | 8.16 (8.89) |
+| Later night, s | 0.82 (0.85) | 0.83 (0.90) |
+| Restore, s | 3.88 (8.52) | 3.80 (3.88) |
+| `put` of 20 kB, one key, ms | 21 (22) | **26 (30)** |
+| 240 processes: the grid's CPU in a first night, s/GB | 30.5 (31.4) | 32.8 (38.2) |
+| In later nights, s/GB | 10.7 (12.2) | 11.2 (11.5) |
+| Device reads a MiB in those | 0.69 (0.70) | 0.66 (0.73) |
+
+Again, only the small `put`'s runs do not overlap.
