@@ -631,6 +631,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2462 [Why a directory's overwritten bytes cannot be healed](2462-why-a-directorys-overwritten-bytes-cannot-be-healed.md)
 - 2463 [An upgrade replayed old copies by a new rule](2463-an-upgrade-replayed-old-copies-by-a-new-rule.md)
 - 2464 [An old lock went back only from a log](2464-an-old-lock-went-back-only-from-a-log.md)
+- 2465 [A job whose backup was lost showed as done](2465-a-job-whose-backup-was-lost-showed-as-done.md)
 
 ## Bugs: directories
 

@@ -116,6 +116,13 @@ impl JobPart {
         part
     }
 
+    /// Its latest backup is lost with its supernode, so the job has failed until it makes another.
+    fn abandoned(&self) -> Self {
+        let failure = Some("its last backup was lost when a supernode was abandoned".into());
+        let lost = self.backups.first().map(|last| Run { heard_ms: last.time_ms, failure, began_ms: last.began_ms });
+        Self { run: self.run.clone().max(lost), ..self.clone() }
+    }
+
     /// Keeps what makes a job overdue or failed, but not its name.
     fn among_others(&self) -> Self {
         let backups = Vec::from_iter(self.backups.first().map(|last| Backup { new_percent: None, ..*last }));
@@ -192,7 +199,8 @@ impl Jobs {
         Self { are_recalled: true, ..self }
     }
 
-    /// The changes that would make these jobs anew: the schedules, and then the parts that were used least lately.
+    /// The changes that would carry these jobs through an abandonment: the schedules, and then the parts that were used
+    /// least lately.
     pub fn as_changes(&self) -> Vec<JobChange> {
         let expected = self.expectations.iter().filter(|(_, it)| it.every.is_some());
         let expected = expected.map(|(&token, it)| JobChange::Expect { token, every: it.every, was_set_ms: 0 });
@@ -204,7 +212,7 @@ impl Jobs {
             bytes += change.bytes();
             bytes <= MAX_SALVAGED_BYTES
         };
-        expected.chain(parts.into_iter().map(|part| JobChange::Add(JobPart::clone(part)))).take_while(fits).collect()
+        expected.chain(parts.into_iter().map(|part| JobChange::Add(part.abandoned()))).take_while(fits).collect()
     }
 
     /// Drops the parts whose latest key this is, since the domain has no version of it left.

@@ -146,7 +146,7 @@ fn a_job_and_its_schedule_outlast_the_abandonment_of_their_supernode() {
     grid.abandon(gridvault_protocol::prefix::Prefix::ALL).unwrap();
     grid.wait(EVERY);
     put(&grid, &acme, "etc");
-    assert_eq!(jobs_at(&grid, &grid.peers()[0], &Grant::founder()), "acme dump Done overdue, acme etc Done");
+    assert_eq!(jobs_at(&grid, &grid.peers()[0], &Grant::founder()), "acme dump Failed overdue, acme etc Done");
 }
 
 #[test]
@@ -160,5 +160,5 @@ fn more_jobs_than_the_map_has_room_for_outlast_an_abandonment() {
     grid.wait(EVERY);
     grid.abandon(gridvault_protocol::prefix::Prefix::ALL).unwrap();
     grid.wait(EVERY);
-    assert_eq!(jobs_at(&grid, &grid.peers()[0], &Grant::founder()).matches("k Done").count(), 240);
+    assert_eq!(jobs_at(&grid, &grid.peers()[0], &Grant::founder()).matches("k Failed").count(), 240);
 }
