@@ -14,8 +14,10 @@ cannot tell a version that is ahead from a successor that is behind. But the sou
 names the nearest older and newer versions that both grids have, and dates decide only between those. They still place a
 copy among the versions that its source lacks.
 
-**The cost.** One listing at the source for each key that is copied, beside the copying of its trees. The target is
-asked too only if the source's dates contradict its order, or the copy is late. Each root request in a log takes 2 bytes
-more.
+At first the target was asked only if the source's dates contradicted its order. A second independent test broke that:
+the source had expired the misdated version, and only the target still had it.
+
+**The cost.** One listing at the source for each key that is copied, and one at the target if the key has several
+versions, beside the copying of its trees. Each root request in a log takes 2 bytes more.
 
 **The tests.** `r23_copies_keep_their_order_though_the_clocks_were_set_back`, and those of `copies.rs`.

@@ -12,4 +12,9 @@ kept all its annotation. Every hold from before the upgrade counts as such.
 legal hold if either has one. To count only holds that have not ended would have cured this case, and left those that
 still run.
 
+A second independent test found that tags still stayed behind while the copy's hold was the longer. They now follow.
+
+**What is left.** A root knows only that some hold is its own. So a legal hold that was copied onto such a root stays
+until the second site lifts it. To lift it by a guess could lift that site's own.
+
 **The test.** `a_copy_with_a_retention_of_its_own_keeps_that_and_gets_its_originals_legal_hold_and_tags`.

@@ -43,8 +43,7 @@ impl Run<'_> {
         };
         let at_source = list(&self.source.client, self.from.domain);
         let at_source = self.source.unless_key_is_down(&missing[0].key, at_source).await?.unwrap_or_default();
-        let are_newest = at_source.iter().rev().zip(missing.iter().rev()).all(|(one, other)| one.id == other.id);
-        if are_newest && at_source.is_sorted_by(|one, next| one.time_ms < next.time_ms) {
+        if at_source.len() <= 1 {
             return Ok(Order::default());
         }
         let mut order = Order { places: at_source.iter().map(|root| root.id).zip(0..).collect(), ..Order::default() };

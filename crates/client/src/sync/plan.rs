@@ -89,15 +89,16 @@ pub(super) fn amendment(
     let may_shorten = options.deletions && comes_from(copy, from) && !copy.has_own_hold;
     let annotation =
         if copy.has_own_hold { &(options.merged_annotation)(original, copy) } else { &original.annotation };
+    let held_until_ms = original.held_until_ms.max(if copy.has_own_hold { copy.held_until_ms } else { 0 });
     let is_due = copy.is_copy()
         && !comes_from(copy, to)
-        && (original.held_until_ms, annotation) != (copy.held_until_ms, &copy.annotation)
-        && (may_shorten || original.held_until_ms >= copy.held_until_ms);
+        && (held_until_ms, annotation) != (copy.held_until_ms, &copy.annotation)
+        && (may_shorten || held_until_ms >= copy.held_until_ms);
     is_due.then(|| Amendment {
         annotation: annotation.clone(),
         was_held_until_ms: Some(copy.held_until_ms),
         is_copied: true,
-        ..Amendment::hold(copy, original.held_until_ms)
+        ..Amendment::hold(copy, held_until_ms)
     })
 }
 

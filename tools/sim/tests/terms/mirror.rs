@@ -272,7 +272,8 @@ fn r23_copies_keep_their_order_though_the_clocks_were_set_back() {
         first.sync_to(second, &SyncOptions { again: true, ..SyncOptions::default() }).await.unwrap();
         assert_eq!(second.client.look_up(&key("db"), None).await.unwrap().id, tuesday.id);
 
-        // By the time of the sync back, Monday's date is no longer in the future.
+        // By the time of the sync back, Monday's date is no longer in the future, and only its target has that version.
+        second.delete(second.versions().await.iter().find(|it| it.id == monday.id).unwrap()).await;
         sleep(Duration::from_secs(60)).await;
         let wednesday = second.add_version("db").await;
         [first, second].into_iter().for_each(Site::skip_to_tomorrow);

@@ -92,11 +92,9 @@ fn a_copy_with_a_retention_of_its_own_keeps_that_and_gets_its_originals_legal_ho
         &second,
         "s3.put_object_retention(**it, Retention=dict(Mode='GOVERNANCE', RetainUntilDate='2999-01-01'))",
     );
-    on_object(
-        &first,
-        "s3.put_object_legal_hold(**it, LegalHold=dict(Status='ON'))
-         s3.put_object_tagging(**it, Tagging=dict(TagSet=[dict(Key='case', Value='17')]))",
-    );
+    on_object(&first, "s3.put_object_tagging(**it, Tagging=dict(TagSet=[dict(Key='case', Value='17')]))");
+    assert!(first.run("sync --to second.toml").succeeds().stderr.contains("updated 1"));
+    on_object(&first, "s3.put_object_legal_hold(**it, LegalHold=dict(Status='ON'))");
     first.run("sync --to second.toml").succeeds();
     on_object(
         &second,
