@@ -17,6 +17,10 @@ copy among the versions that its source lacks.
 At first the target was asked only if the source's dates contradicted its order. A second independent test broke that:
 the source had expired the misdated version, and only the target still had it.
 
+**What is left.** Two grids may have no version of a key in common, as after a failover with `--replace`. A version that
+was dated ahead then looks just like a successor that was dated behind, once its date has passed. Either guess hides a
+backup in the other case. Also, late copies can share one rank, and a still later one then finds no place between them.
+
 **The cost.** One listing at the source for each key that is copied, and one at the target if the key has several
 versions, beside the copying of its trees. Each root request in a log takes 2 bytes more.
 

@@ -21,6 +21,9 @@ Only the last was built. The others were rejected by reading the code of receipt
 **The fix.** If the source cannot read a list, `sync` reads the leaves beside it, and makes it anew. For a plain version
 with deltas that takes nothing.
 
+At first a secret that could not be opened failed the sync. An independent test showed that this stopped every
+unattended sync whose environment names one with a passphrase. It now goes on without.
+
 **What is left.** A sealed list is encrypted, and holds keyed hashes. So `sync` needs the tenant's `--secret` for that
 one run, or a new backup must have healed the list. It says so.
 

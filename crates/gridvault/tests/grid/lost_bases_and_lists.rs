@@ -67,5 +67,6 @@ fn sync_makes_a_lost_list_again_and_needs_the_secret_only_for_a_sealed_one() {
     for key in ["plain", "sealed --secret key"] {
         first.shell(&format!("gridvault --config second.toml get {key} | cmp - dump")).succeeds();
     }
+    first.shell("GRIDVAULT_SECRET_FILE=absent gridvault sync --to second.toml").succeeds();
     second.run("gc --audit").succeeds();
 }

@@ -115,8 +115,12 @@ impl<'a> Routes<'a> {
             let act = if args.deletions { "follow deletions" } else { "store copies, which takes the role copy" };
             grant.require(Role::Admin, act)?;
         }
-        // A secret that only the configuration names may ask for a passphrase, and is hardly ever needed.
-        let sealing = grid.secret.sealing(&ClientConfig { secret: None, ..source.config.clone() }, grid).await?;
+        // A sync hardly ever needs a secret, so one that is set for this machine's backups must not stop it.
+        let sealing = grid.secret.sealing(&ClientConfig { secret: None, ..source.config.clone() }, grid).await;
+        let sealing = sealing.unwrap_or_else(|why| {
+            note(format_args!("warning: going on without a secret: {why:#}"));
+            None
+        });
         Ok(Self { grid, source, target, args, sealing, clients: BTreeMap::new() })
     }
 
