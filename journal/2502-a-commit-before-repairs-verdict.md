@@ -19,3 +19,11 @@ To hold all commits until the verdict lost: with an owner down there may be none
 **A fault of the fix.** An independent test on real processes found that it did nothing on disks that were still noted for an earlier loss, and had been verified
 since. A disk now goes by what it knew of the very file, as it does in a fill. The test is
 `r10_a_second_loss_to_rot_makes_the_same_disks_distrust_themselves_at_once_again`.
+
+The same test found three more.
+
+| Hole | Cure | Test |
+|---|---|---|
+| With no coordinator there is no new map, so the disks' other supernodes went on for up to 30 s. | A disk that distrusts itself asks all its leaders to survey. | `r10_the_other_supernodes_of_rotten_disks_hear_of_them_without_a_coordinator` |
+| A truncated file sends no corrupt fragment, so its disk's other truncated files still counted. | An owner that is told of a failed read checks those files' lengths. | `r10_a_truncation_that_a_read_has_met_shows_the_others_on_those_disks` |
+| With a small budget, the margin stayed 3 for about 10 s after the failed restore. | None has been tried. | An expected failure |

@@ -1,12 +1,16 @@
 //! Leaves a failed read with a supernode's 12 owners, so that it outlasts the node that met it (R10).
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::{OptionFuture, join_all, join3};
-use gridvault_protocol::{health::FailedRead, manifest::ContainerId, map::Supernode};
+use gridvault_protocol::{
+    health::FailedRead,
+    manifest::ContainerId,
+    map::{DiskId, Map, Supernode},
+};
 use gridvault_wire::{
     Fault,
-    leader::Unreadable,
+    leader::{Suspect, Unreadable},
     peer::{MarkFailedReads, Shard},
 };
 
@@ -36,6 +40,16 @@ pub async fn tell_owners(
     join_all(holders.into_iter().map(tell)).await;
 }
 
+/// Has the leaders of all of a disk's supernodes survey at once. The map would tell them too, but it needs a coordinator.
+pub async fn prompt_surveys(rpc: Arc<Rpc>, map: Arc<Map>, disk: DiskId) {
+    let ours = map.supernodes.values().filter(|supernode| supernode.slots.iter().any(|slot| slot.names(disk)));
+    let leaders = Vec::from_iter(ours.filter_map(Supernode::leader));
+    let prompt = async |(node, leader)| {
+        drop(rpc.ask(node, &Suspect { leader, files: Vec::new() }, REPORT_TIMEOUT).await);
+    };
+    join_all(leaders.into_iter().map(prompt)).await;
+}
+
 impl Node {
     pub(crate) async fn mark_failed_reads(&self, request: MarkFailedReads) -> Result<(), Fault> {
         let MarkFailedReads { shard, containers, for_leader, was_rotten } = request;
@@ -43,6 +57,8 @@ impl Node {
         let peer = self.peer(shard.holder)?;
         let distrust =
             OptionFuture::from(was_rotten.then(|| peer.filler.distrust_after_failed_read(&shard, &containers)));
-        join3(peer.quarantine_marks.add(shard, &containers), OptionFuture::from(relay), distrust).await.0
+        let marked = join3(peer.quarantine_marks.add(shard, &containers), OptionFuture::from(relay), distrust).await.0;
+        peer.quarantine_marks.check_lengths(shard, &containers).await;
+        marked
     }
 }

@@ -48,6 +48,7 @@ use super::{
 use crate::{
     Node,
     budget::Budget,
+    failed_reads::prompt_surveys,
     gather::{BlockReader, Purpose},
     local_map::LocalMap,
     rpc::Rpc,
@@ -484,10 +485,14 @@ impl Filler {
     /// R10: has all of the disk's files verified again, because of rot in one of which this was `known`.
     async fn distrust(&self, known: Known, pass: u64) {
         // What the look at a distrusted disk turns up must not begin that look again.
-        if known.checked.is_some() || !self.store.is_distrusted(pass) {
+        let is_news = known.checked.is_some() || !self.store.is_distrusted(pass);
+        if is_news {
             self.checks.void_all();
         }
         self.store.distrust(pass).await;
+        if is_news && let Ok(map) = self.map.current() {
+            self.host.spawn(prompt_surveys(self.rpc.clone(), map, self.store.id));
+        }
     }
 
     /// Waits for a turn and for the budget, however long that takes, unless the term ends. A rewrite needs all 12

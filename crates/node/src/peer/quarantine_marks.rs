@@ -8,7 +8,7 @@ use gridvault_protocol::{health::Unnoted, manifest::ContainerId, prefix::Prefix}
 use gridvault_wire::{Fault, peer::Shard};
 use parking_lot::Mutex;
 
-use super::STALL_TIMEOUT;
+use super::{STALL_TIMEOUT, containers::container_file};
 use crate::{
     Node,
     local_map::LocalMap,
@@ -56,6 +56,12 @@ impl QuarantineMarks {
             }
         }
         Ok(())
+    }
+
+    /// A file that was truncated is seldom the only one, and the next mount shows them all.
+    pub async fn check_lengths(&self, shard: Shard, containers: &[ContainerId]) {
+        let file = |id: &ContainerId| container_file(&self.store.volume, shard.prefix, *id, shard.slot);
+        self.store.check_lengths(containers.iter().filter_map(file).collect()).await;
     }
 
     async fn remove_once_noted(self: Arc<Self>, name: FileName, chain: Prefix, container: ContainerId) {

@@ -24,22 +24,28 @@ const CHECK_LENGTHS_EVERY: Duration = Duration::from_secs(10);
 pub(super) struct Folders {
     /// The stamp with which each chain's folder was last found complete.
     stamps: Mutex<BTreeMap<Prefix, u64>>,
-    /// The last file whose length was checked, unless that ended a round.
-    measured: Mutex<Option<FileName>>,
     /// Held shared while the volume itself deletes or shortens a file, and still lists it as it was.
     pub removing: RwLock<()>,
 }
 
 impl Store {
     pub(super) async fn keep_checking_lengths(self: Arc<Self>) {
-        let check = |volume: &Volume| {
-            volume.check_some_lengths();
-            Ok(())
-        };
+        let mut last = None;
         while self.volume.failure().is_none() {
             tokio::time::sleep(CHECK_LENGTHS_EVERY).await;
-            drop(self.run(check).await);
+            let files = self.volume.names_after(last, LENGTHS_PER_CHECK);
+            last = files.get(LENGTHS_PER_CHECK - 1).copied();
+            self.check_lengths(files).await;
         }
+    }
+
+    /// Stops the volume if one of the files is shorter than it was written.
+    pub async fn check_lengths(&self, files: Vec<FileName>) {
+        let check = |volume: &Volume| {
+            volume.stop_if_cut(files);
+            Ok(())
+        };
+        drop(self.run(check).await);
     }
 }
 
@@ -68,10 +74,7 @@ impl Volume {
         self.failure().is_none()
     }
 
-    /// Stops the volume if one of the next few files is shorter than it was written.
-    fn check_some_lengths(&self) {
-        let files = self.names_after(*self.folders.measured.lock(), LENGTHS_PER_CHECK);
-        *self.folders.measured.lock() = files.get(LENGTHS_PER_CHECK - 1).copied();
+    fn stop_if_cut(&self, files: Vec<FileName>) {
         let is_cut = |file: FileName| {
             let is_shorter = |written| self.files.length(&file.to_string()).is_ok_and(|length| length < written);
             matches!(file, FileName::Chain(_, it) if has_data(&it)) && self.written_length(file).is_some_and(is_shorter)

@@ -173,3 +173,40 @@ fn r10_a_second_loss_to_rot_makes_the_same_disks_distrust_themselves_at_once_aga
     assert!(grid.read(&first).is_err());
     assert!(grid.retain_again("again", top).0.is_err());
 }
+
+#[test]
+fn r10_a_truncation_that_a_read_has_met_shows_the_others_on_those_disks() {
+    let grid = SimGrid::new(1, Shape { nodes: 12, ..Shape::default() });
+    let [first, second] = ["first", "second"].map(|key| {
+        grid.carry_out(AdminCommand::Scrub);
+        grid.back_up(key, &grid.data(100))
+    });
+    let top = crate::receipt(&grid, &grid.peers()[0], second.address);
+    // The disks' own rounds begin again.
+    grid.blackout();
+    grid.settle();
+    grid.expect_losses(true);
+    grid.cut_files(&grid.peers()[1..5], "container", 0);
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    assert!(crate::read(&grid, &grid.peers()[6], first.address).is_err());
+    assert!(grid.retain_again("again", top).0.is_err());
+}
+
+#[test]
+fn r10_the_other_supernodes_of_rotten_disks_hear_of_them_without_a_coordinator() {
+    let mut shape = Shape { nodes: 12, ..Shape::default() };
+    shape.settings.slots_per_node = 4;
+    let grid = SimGrid::new(1, shape);
+    let roots = Vec::from_iter((0..12).map(|key| grid.back_up(&format!("key {key}"), &grid.data(20))));
+    grid.carry_out(AdminCommand::Scrub);
+    grid.wait(Duration::from_secs(10));
+    grid.expect_losses(true);
+    let peers = grid.peers();
+    grid.strike(&grid.coordinators(), gridvault_sim::ProcessFault::Kill);
+    grid.spoil(&peers[1..5], "container", 0);
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    assert!(roots.iter().all(|root| crate::is_offered(&grid, &peers[7], root.address)));
+    assert!(crate::read(&grid, &peers[6], roots[0].address).is_err());
+    grid.wait(Duration::from_millis(500));
+    assert!(!roots.iter().any(|root| crate::is_offered(&grid, &peers[7], root.address)));
+}
