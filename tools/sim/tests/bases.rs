@@ -139,7 +139,8 @@ fn a_fleet_with_like_names_does_not_send_every_commit_through_one_leader() {
         grid.bytes_replied::<AddHint>() - before
     };
     let first = hints_of(0..30);
-    hints_of(30..470);
+    // Clients choose gateways at random, and each of the 12 must have had its burst of 32.
+    hints_of(1000..1750);
     assert!(hints_of(470..500) < first / 2);
 
     grid.wait(Duration::from_secs(10));
