@@ -614,6 +614,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2409 [A displacement escaped the limit on memory](2409-a-displacement-escaped-the-limit-on-memory.md)
 - 2410 [The limits of the guards, one by one](2410-the-limits-of-the-guards.md)
 - 2411 [No harmless way was found to free a full quota early](2411-no-harmless-way-to-free-a-full-quota-early.md)
+- 2412 [An oracle for every kind of rule](2412-an-oracle-for-every-kind-of-rule.md)
 - 2120 [A child of a split never took over its side files](2120-a-child-never-took-over-its-side-files.md)
 - 2167 [A sync back brought a third grid's backups along](2167-a-sync-back-brought-a-third-grids-backups-along.md)
 - 2450 [One tenant's copies displaced another's](2450-one-tenants-copies-displaced-anothers.md)
