@@ -39,4 +39,5 @@ home at one leader. It was no light user there, and waited its turn like the cro
 
 **Slow sources** on hard disks got 92 to 93% of the capacity with those seeds, where 90% is asked, and only just 90% on a later commit.
 
-The expected failure now tries one seed after another, since any single one stops failing with the next change.
+The expected failure now tries one seed after another, since any single one stops failing with the next change. On a later commit it failed otherwise:
+at half the load, the whole took 16.1 s, where 16.0 are allowed. That was not traced, and the longer giving way may be the cause.
