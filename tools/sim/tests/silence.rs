@@ -324,7 +324,6 @@ fn a_gateway_that_is_cut_off_sends_a_listing_on_after_one_wait() {
 }
 
 #[test]
-#[ignore = "known issue: a node that can call nobody is made a stand-in"]
 fn nodes_that_cannot_call_get_no_slots_back_that_they_could_not_catch_up_with() {
     for seed in 0..4 {
         let mut shape = Shape::default();

@@ -80,6 +80,8 @@ pub struct Detector {
     heard: BTreeSet<NodeId>,
     /// Each link is here in both directions, except those of a node that can be called and can call nobody.
     broken_links: BTreeSet<(NodeId, NodeId)>,
+    /// The nodes that have long missed all those whom they ping, although most others hear both.
+    cannot_call: BTreeSet<NodeId>,
     disks: BTreeMap<Holder, Disk>,
     /// The supernodes that wait for a disk which has been found stuck.
     stuck: BTreeSet<Prefix>,
@@ -262,21 +264,23 @@ impl Detector {
         };
         let cut_off: BTreeSet<_> = late.iter().filter(|it| is_cut_off(&blamed(it), it.1.silence)).map(blamed).collect();
 
-        let is_broken = |(from, Pinged { node, silence }): &&(NodeId, Pinged)| {
-            let is_partial = heard.contains(from) && heard.contains(node) && *silence >= self.latency.stretch(DISPUTED);
-            is_partial || cut_off.contains(node)
+        let is_partial = |(from, Pinged { node, silence }): &&(NodeId, Pinged)| {
+            heard.contains(from) && heard.contains(node) && *silence >= self.latency.stretch(DISPUTED)
         };
+        let is_broken = |it: &&(NodeId, Pinged)| is_partial(it) || cut_off.contains(&it.1.node);
         // A node that can call nobody says nothing of the calls that it gets, and no other leader would suit it better.
         let cannot_call = |id: NodeId| heard.contains(&id) && self.misses_all(id, LATE) >= MIN_WITNESSES;
         let links =
             |&(from, it): &(NodeId, Pinged)| [Some((from, it.node)), (!cannot_call(from)).then_some((it.node, from))];
         let broken_links = late.iter().filter(is_broken).flat_map(links).flatten();
+        let barred = late.iter().filter(is_partial).map(|(from, _)| *from).filter(|it| cannot_call(*it)).collect();
 
         // A node that is cut off misses everybody, so its word makes no suspects.
         let credible = late.iter().filter(|(from, _)| !cut_off.contains(from));
         let overdue = self.up().map(|(id, _)| id).filter(|id| !self.is_prompt(*id, now));
         let suspects = credible.flat_map(|it| [it.1.node, blamed(it)]).chain(overdue).chain(cut_off.iter().copied());
         (self.suspects, self.broken_links, self.cut_off) = (suspects.collect(), broken_links.collect(), cut_off);
+        self.cannot_call = barred;
     }
 
     fn up(&self) -> impl Iterator<Item = (NodeId, &Node)> {

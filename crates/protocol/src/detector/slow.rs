@@ -20,8 +20,8 @@ use std::{
 use super::{
     Detector, MIN_WITNESSES, Node,
     timeouts::{
-        CUT_OFF, FORGIVEN_AFTER, LATE, PROBATION, REPLACE_EVERY, SLOW_HEARTBEAT, SLOW_READ, SLOW_SYNC, SLOWEST_SYNC,
-        STALLED, STUCK,
+        CUT_OFF, FORGIVEN_AFTER, LATE, PROBATION, REPLACE_EVERY, SILENT, SLOW_HEARTBEAT, SLOW_READ, SLOW_SYNC,
+        SLOWEST_SYNC, STALLED, STUCK,
     },
 };
 use crate::{
@@ -141,7 +141,8 @@ impl Detector {
         let stuck = awaited.filter_map(|&(index, waited)| {
             let slot = supernode.slots.get(usize::from(index)).filter(|slot| health_view.serves(slot))?;
             let queued = health_view.disk(slot.owner)?.timing.delay.saturating_mul(STUCK_FACTOR);
-            (waited.saturating_sub(queued) > self.latency.stretch(STUCK)).then_some(slot.owner)
+            let timeout = if self.cannot_call.contains(&slot.owner.node) { SILENT } else { STUCK };
+            (waited.saturating_sub(queued) > self.latency.stretch(timeout)).then_some(slot.owner)
         });
         stuck.collect()
     }
@@ -170,11 +171,13 @@ impl Detector {
         } else {
             self.next_turn = None;
         }
-        let cannot_call: BTreeSet<_> =
+        let stay_stuck: BTreeSet<_> =
             self.disks_where(|disk| disk.was_stuck).filter(|it| self.misses_all(it.node, LATE) > 0).collect();
         for (holder, disk) in &mut self.disks {
             let verdict = disks.get(holder).filter(|_| disk.is_slow || new.contains(&holder.node));
-            if verdict.is_some() || self.cut_off.contains(&holder.node) || cannot_call.contains(holder) {
+            // A node that can call nobody would be stuck as soon as it had to fetch a log.
+            let is_unfit = self.cut_off.contains(&holder.node) || self.cannot_call.contains(&holder.node);
+            if verdict.is_some() || is_unfit || stay_stuck.contains(holder) {
                 disk.fail(verdict.map_or(0, |evidence| evidence.failures), now);
             }
             (disk.is_slow, disk.is_tested) =
