@@ -64,9 +64,8 @@ struct State {
     has_learnt: bool,
     /// The salts of the domain, its own first. Empty until a `hello` has told them.
     salts: Vec<Salt>,
-    /// What the latest `hello` said of a loss, and when.
-    /// What the last `hello` said, and when.
-    faults: Option<(Faults, Instant)>,
+    /// What the last `hello` said, and when, unless that gateway has been left. It may have been cut off for long.
+    faults: Option<(Faults, Option<Instant>)>,
     epoch: Epoch,
 }
 
@@ -74,6 +73,7 @@ impl State {
     fn next_turn(&mut self) {
         self.turn.0 += 1;
         (self.connection, self.expired_at, self.search, self.untried) = (None, None, None, true);
+        self.faults.iter_mut().for_each(|(_, when)| *when = None);
     }
 }
 
@@ -272,11 +272,12 @@ impl Gateways {
 
     /// `None` unless a `hello` has said so within `max_age`.
     pub fn faults(&self, max_age: Duration) -> Option<Faults> {
-        self.state.lock().faults.clone().filter(|(_, when)| when.elapsed() <= max_age).map(|(faults, _)| faults)
+        let (faults, when) = self.state.lock().faults.clone()?;
+        (when.map_or(Duration::MAX, |when| when.elapsed()) <= max_age).then_some(faults)
     }
 
     pub fn set_faults(&self, faults: Faults) {
-        self.state.lock().faults = Some((faults, Instant::now()));
+        self.state.lock().faults = Some((faults, Some(Instant::now())));
     }
 
     /// The latest epoch that the grid is known to have reached.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridvault_api::AdminCommand;
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
-use gridvault_wire::peer::TakeInventory;
+use gridvault_wire::{leader::WriteRoot, peer::TakeInventory};
 
 /// Runs `fault` for 100 s in the middle of 24 backups, which must all succeed.
 fn idle_backups_outlive(seed: u64, epoch_every: Duration, fault: impl Fn(&SimGrid)) {
@@ -54,4 +54,27 @@ fn receipts_are_renewed_in_a_term_that_collects_garbage_before_it_takes_writes()
     assert!(grid.supernode().term > term && !backup.is_finished());
     grid.let_go();
     grid.finish(backup).unwrap();
+}
+
+#[test]
+fn a_small_backup_does_not_end_in_doubt_for_the_epoch_of_a_gateway_that_has_long_been_cut_off() {
+    let grid = SimGrid::new(5, Shape::default());
+    grid.isolate(&grid.nodes()[..3]);
+    let epoch = grid.epoch();
+    grid.execute(AdminCommand::Collect { audit: false });
+    grid.wait_for_map(|map| map.collection.epoch.0 >= epoch.0 + 5);
+    grid.wait(Duration::from_secs(10));
+    // Each first attempt goes unanswered. The later backups leave a gateway at once, since it knows that it is cut off.
+    grid.hold(Leg::Reply, |_, _: WriteRoot| true);
+    let begin = |number| {
+        grid.wait(Duration::from_millis(80));
+        grid.begin_back_up(&format!("db{number}"), &grid.data(20), Duration::ZERO)
+    };
+    let backups = Vec::from_iter((0..60).map(begin));
+    let leader = &grid.peers()[..1];
+    grid.strike(leader, ProcessFault::Kill);
+    grid.revive(leader);
+    grid.wait(Duration::from_secs(2));
+    grid.let_go();
+    backups.into_iter().for_each(|backup| drop(grid.finish(backup).unwrap()));
 }
