@@ -342,6 +342,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2552 [A spare that came first kept its node down](2552-a-spare-that-came-first-kept-its-node-down.md)
 - 2555 [A coordinator that reached no node kept the lease](2555-a-coordinator-that-reached-no-node-kept-the-lease.md)
 - 2553 [A put kept the epoch of a gateway that it had left](2553-a-put-kept-the-epoch-of-a-gateway-that-it-had-left.md)
+- 2554 [Old copies that were started slowly went on](2554-old-copies-that-started-slowly-went-on.md)
 
 ## Bugs: losses, and what the grid vouches for
 

@@ -323,6 +323,7 @@ impl Active {
         let slowness = watch.detector.find_slowness(&map, &health_view);
         shared.watch.lock().review_slowness(slowness, &mut health_view);
         shared.watch.lock().seek_absent_nodes(&map);
+        self.terms.old_copies.look(&shared, &map, &health_view);
         let down = Bulletin::down(&map, &health_view);
         let is_news = shared.bulletin.lock().down != down;
         *shared.bulletin.lock() = Bulletin {

@@ -19,6 +19,7 @@
 mod absences;
 mod failover;
 mod fencing;
+mod old_copies;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -45,6 +46,7 @@ fn planned_changes_at_once(nodes: usize) -> usize {
 #[derive(Default)]
 pub struct Terms {
     failovers: BTreeMap<Prefix, Failover>,
+    pub old_copies: old_copies::OldCopies,
 }
 
 impl Terms {
@@ -106,7 +108,9 @@ impl Terms {
 
     /// Whether some term cannot end, because its disks lack a batch that was acknowledged.
     pub fn has_old_copies(&self) -> bool {
+        let has_ended = |prefix| self.failovers.get(prefix).is_some_and(|it| matches!(it.stage, Stage::Ended(_)));
         self.failovers.values().any(|failover| failover.failure == Some(NotEnded::OldCopies))
+            || !self.old_copies.shown_by().all(has_ended)
     }
 
     /// The longest that any stand-in may still wait for its absent owner before the slot is rebuilt.

@@ -152,3 +152,31 @@ fn r5_originals_that_are_put_back_three_nodes_at_a_time_bring_every_backup_back(
     }
     assert_nothing_is_lost(&grid, &backups);
 }
+
+#[test]
+fn r5_no_supernode_goes_on_with_old_copies_that_are_started_slowly() {
+    let grid = grid_of(16, 12);
+    grid.wait(A_WHILE);
+    let (mut nodes, copies) = (grid.nodes(), grid.snapshot(&grid.nodes()));
+    let backups = [("day0".to_owned(), grid.data(20))];
+    grid.back_up("day0", &backups[0].1);
+    grid.wait(A_WHILE / 10);
+    let terms = || Vec::from_iter(grid.map().supernodes.values().map(|supernode| supernode.term));
+    let before = terms();
+    let map = grid.map();
+    let idle = map.supernodes.values().next().unwrap();
+    nodes.sort_by_key(|name| !idle.slots.iter().any(|slot| map.nodes[&slot.owner.node].info.name == *name));
+    grid.strike(&nodes, ProcessFault::PowerOff);
+    let originals = grid.snapshot(&nodes);
+    grid.roll_back(copies);
+    for node in nodes.chunks(1) {
+        grid.revive(node);
+        grid.wait(A_WHILE);
+    }
+    assert_refuses(&grid);
+    assert_eq!(terms(), before);
+
+    grid.roll_back(originals);
+    grid.revive(&nodes);
+    assert_nothing_is_lost(&grid, &backups);
+}
