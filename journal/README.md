@@ -343,6 +343,8 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2555 [A coordinator that reached no node kept the lease](2555-a-coordinator-that-reached-no-node-kept-the-lease.md)
 - 2553 [A put kept the epoch of a gateway that it had left](2553-a-put-kept-the-epoch-of-a-gateway-that-it-had-left.md)
 - 2554 [Old copies that were started slowly went on](2554-old-copies-that-started-slowly-went-on.md)
+- 2555 [A coordinator that reached no node kept the lease](2555-a-coordinator-that-reached-no-node-kept-the-lease.md)
+- 2556 [The margin of mixed parities was one too low](2556-the-margin-of-mixed-parities-was-one-too-low.md)
 
 ## Bugs: losses, and what the grid vouches for
 

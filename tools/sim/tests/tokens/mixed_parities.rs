@@ -204,3 +204,21 @@ fn r20_returning_disks_mend_a_lost_block_of_a_container_that_stays_short() {
     assert_eq!((status.lost_blocks, status.doubtful_blocks), (theirs.len() as u64, 0));
     mixed.assert_ours_are_whole();
 }
+
+#[test]
+fn the_margin_asks_only_eight_fragments_of_containers_that_have_no_other_parity() {
+    let grid = SimGrid::new(7, Shape::default());
+    choose(&grid, Parity::Four);
+    let neighbour = tenant(&grid, "acme", Role::Write);
+    grid.back_up("ours", &grid.data(20_000));
+    grid.settle();
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    let peers = grid.peers();
+    grid.strike(&peers[11..], ProcessFault::PowerOff);
+    put(&grid, &neighbour, "theirs");
+    grid.wait(MINUTE);
+    assert_eq!((grid.status().supernodes[0].fragments, grid.true_margin()), (11, 3));
+    grid.strike(&peers[10..11], ProcessFault::PowerOff);
+    grid.wait(MINUTE);
+    assert_eq!(grid.true_margin(), 2);
+}
