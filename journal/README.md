@@ -345,6 +345,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2554 [Old copies that were started slowly went on](2554-old-copies-that-started-slowly-went-on.md)
 - 2555 [A coordinator that reached no node kept the lease](2555-a-coordinator-that-reached-no-node-kept-the-lease.md)
 - 2556 [The margin of mixed parities was one too low](2556-the-margin-of-mixed-parities-was-one-too-low.md)
+- 2557 [An old loss hid new trouble](2557-an-old-loss-hid-new-trouble.md)
 
 ## Bugs: losses, and what the grid vouches for
 

@@ -36,7 +36,6 @@ pub mod locate;
 pub mod maintenance;
 pub mod manifest;
 pub mod map;
-pub mod mixed_parities;
 pub mod names;
 pub mod placement;
 pub mod prefix;

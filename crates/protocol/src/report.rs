@@ -250,10 +250,8 @@ impl Contents {
 pub struct Survey {
     /// Each distinct set of working disks that holds some container.
     pub spreads: Vec<Spread>,
-    /// Those that are known to stand only for 8+4 blocks. See [`crate::mixed_parities`].
-    pub parity_four_spreads: Vec<Spread>,
-    /// Like `spreads`, for the blocks of a term's last batch, while they are unconfirmed and can be read. They count
-    /// in the margin, but may never have been acknowledged, and so raise no alarm.
+    /// Likewise for the blocks of a term's last batch, while they are unconfirmed and can be read. They count in the
+    /// margin, but may never have been acknowledged, and so raise no alarm.
     pub unconfirmed_spreads: Vec<Spread>,
     /// Slots whose owners had not joined the term when they were asked. They may have joined since, or have the log
     /// from the term before, so this does not show that anything is missing.
@@ -324,13 +322,7 @@ impl Survey {
     /// eight that has left no block short stands only for 8+4 blocks.
     pub(crate) fn needed_of(&self, spread: &Spread, at_most: usize) -> usize {
         let eight = Parity::Four.data_fragments();
-        // Blocks that are being converted may need nine at any moment.
-        let is_known = self.unconverted_bytes == 0 && self.parity_four_spreads.contains(spread);
-        if (is_known || spread.iter().flatten().count() == eight) && !self.is_short_of_fragments() {
-            eight
-        } else {
-            at_most
-        }
+        if spread.iter().flatten().count() == eight && !self.is_short_of_fragments() { eight } else { at_most }
     }
 
     /// R10: whether some block cannot be read that a client may have been told is stored.

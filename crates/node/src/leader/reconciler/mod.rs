@@ -33,9 +33,8 @@ use gridvault_protocol::{
     maintenance::{Conversion, MaintenanceTask, TaskPlanner},
     manifest::ContainerId,
     map::{Map, Position, Supernode},
-    mixed_parities,
     release::{HeldFile, redundant, to_take_over},
-    report::{Spread, Survey},
+    report::Survey,
     state::State,
     survey::{Finding, Holdings, NEARLY_FULL_PERCENT},
 };
@@ -266,7 +265,6 @@ impl Reconciler {
             true => self.find_unconverted(&state, map, conversion).await,
             false => BTreeSet::new(),
         };
-        let parity_four_spreads = self.find_parity_four_spreads(&state, &findings).await;
         let planner = TaskPlanner {
             state: &state,
             supernode,
@@ -307,7 +305,6 @@ impl Reconciler {
             false => Default::default(),
         };
         survey.awaits_checkpoint = wants_checkpoint && !self.has_checkpointed.load(Relaxed);
-        survey.parity_four_spreads = parity_four_spreads;
         survey.awaits_close = tasks.awaits_close;
         survey.rewriting = tasks.rewriting || unswept;
         survey.lacks_room = tasks.lacks_room && !unswept;
@@ -330,10 +327,8 @@ impl Reconciler {
         self.reach.handle(Event::Summarized(surveyed, Box::new(survey)));
         self.surveyed_domains.lock().clone_from(&map.domains);
 
-        // While blocks are out of reach or unconverted, or both parities await repair, each survey reads the whole index.
-        let reads_index = findings.iter().any(Finding::is_out_of_reach)
-            || !unconverted.is_empty()
-            || mixed_parities::may_raise_the_margin(&state, &findings);
+        // While blocks are out of reach or unconverted, each survey reads the whole index.
+        let reads_index = findings.iter().any(Finding::is_out_of_reach) || !unconverted.is_empty();
         let blocks_read = if reads_index { state.index.len() } else { 0 };
         // Writers wait until a term's health is known.
         let listing = if self.reach.read().is_known() { least_pause(&state) } else { Duration::ZERO };
@@ -352,14 +347,6 @@ impl Reconciler {
     async fn find_unconverted(&self, state: &Arc<State>, map: &Map, conversion: Conversion) -> BTreeSet<ContainerId> {
         let (state, domains) = (state.clone(), map.domains.clone());
         self.host.compute(move || conversion.containers(&state, &domains)).await
-    }
-
-    async fn find_parity_four_spreads(&self, state: &Arc<State>, findings: &[Finding]) -> Vec<Spread> {
-        if !mixed_parities::may_raise_the_margin(state, findings) {
-            return Vec::new();
-        }
-        let (state, findings) = (state.clone(), findings.to_vec());
-        self.host.compute(move || mixed_parities::parity_four_spreads(&state, &findings)).await
     }
 
     /// Cuts short the pause before the next survey.
