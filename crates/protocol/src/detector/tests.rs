@@ -221,6 +221,21 @@ fn each_trouble_gets_its_verdict() {
 }
 
 #[test]
+fn a_node_that_is_slow_whenever_it_has_slots_is_not_replaced_again_and_again() {
+    let (mut grid, mut replacements) = (Grid::new(16), 0);
+    while grid.now < ms(1_200_000) {
+        if grid.run(5000).verdicts().starts_with('.') {
+            assert_eq!(grid.syncs(0..1, 50).run(500).verdicts(), "S...............");
+            grid.syncs(0..1, 5);
+            replacements += 1;
+        }
+    }
+    assert!(replacements <= 4, "{replacements}");
+    grid.each(0..1, |it| it.report.disks[0].mount.0 += 1);
+    assert_eq!(grid.run(2000).verdicts(), "................", "a restart ends its probation");
+}
+
+#[test]
 fn in_a_large_grid_a_few_witnesses_decide() {
     let mut grid = Grid::new(120);
     grid.cut(0..1, 0..120).freeze(5..6).run(2000);
