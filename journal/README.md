@@ -340,12 +340,12 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2550 [A minority with the coordinator called the grid unavailable](2550-a-minority-with-the-coordinator-called-the-grid-unavailable.md)
 - 2551 [A hung drive beside a new disk kept its node down](2551-a-hung-drive-beside-a-new-disk-kept-its-node-down.md)
 - 2552 [A spare that came first kept its node down](2552-a-spare-that-came-first-kept-its-node-down.md)
-- 2555 [A coordinator that reached no node kept the lease](2555-a-coordinator-that-reached-no-node-kept-the-lease.md)
 - 2553 [A put kept the epoch of a gateway that it had left](2553-a-put-kept-the-epoch-of-a-gateway-that-it-had-left.md)
 - 2554 [Old copies that were started slowly went on](2554-old-copies-that-started-slowly-went-on.md)
 - 2555 [A coordinator that reached no node kept the lease](2555-a-coordinator-that-reached-no-node-kept-the-lease.md)
 - 2556 [The margin of mixed parities was one too low](2556-the-margin-of-mixed-parities-was-one-too-low.md)
 - 2557 [An old loss hid new trouble](2557-an-old-loss-hid-new-trouble.md)
+- 2558 [`verify` passed a grid whose audit had failed](2558-verify-passed-a-grid-whose-audit-had-failed.md)
 
 ## Bugs: losses, and what the grid vouches for
 

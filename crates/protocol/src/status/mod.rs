@@ -73,6 +73,8 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
         doubtful_blocks: total(surveys().flatten().map(|it| doubtful_blocks(it, &health_view))),
         unconfirmed_blocks,
         loss_ruled_out: !map.may_lack_blocks()
+            // A round fails if a root reaches a block that is in no index, and which no survey would so miss.
+            && !map.collection.audit_failed
             && !has_failed_reads
             && surveys().all(|survey| survey.is_some_and(rules_out_a_loss)),
         unreported_supernodes: all().filter(is_unreported).count() as u32,

@@ -210,3 +210,16 @@ fn r10_the_other_supernodes_of_rotten_disks_hear_of_them_without_a_coordinator()
     grid.wait(Duration::from_millis(500));
     assert!(!roots.iter().any(|root| crate::is_offered(&grid, &peers[7], root.address)));
 }
+
+#[test]
+fn no_loss_is_ruled_out_while_an_audit_has_failed() {
+    use gridvault_protocol::{map::Map, status::status};
+    let (grid, _) = crate::scrubs::grid_with_a_backup(1, 12);
+    grid.wait_for_status(|status| status.loss_ruled_out);
+    let mut map = Map::clone(&grid.map());
+    let report = |name: &str| grid.ask(name, &gridvault_wire::control::Probe::default()).unwrap();
+    let reports = map.nodes.iter().map(|(node, member)| (*node, report(&member.info.name))).collect();
+    assert!(status(&map, &reports, Default::default()).loss_ruled_out);
+    map.collection.audit_failed = true;
+    assert!(!status(&map, &reports, Default::default()).loss_ruled_out);
+}
