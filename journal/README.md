@@ -346,6 +346,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2556 [The margin of mixed parities was one too low](2556-the-margin-of-mixed-parities-was-one-too-low.md)
 - 2557 [An old loss hid new trouble](2557-an-old-loss-hid-new-trouble.md)
 - 2558 [`verify` passed a grid whose audit had failed](2558-verify-passed-a-grid-whose-audit-had-failed.md)
+- 2559 [A collected block was called lost](2559-a-collected-block-was-called-lost.md)
 
 ## Bugs: losses, and what the grid vouches for
 

@@ -106,7 +106,13 @@ impl Gateway {
             }
         };
         let (written, checked) = join(write_carried(self, blocks, request), check).await;
-        written.and(checked)
+        // A block whose receipt has expired may rightly have been collected. The client may know of a later epoch than this
+        // gateway does.
+        let epoch = self.router.map.current()?.collection.epoch.max(request.epoch);
+        match written.and(checked) {
+            Err(Error::Lost(_)) if stored.iter().any(|receipt| !epoch.honours(receipt.epoch)) => Err(Error::Expired),
+            outcome => outcome,
+        }
     }
 
     /// The removal of a domain revokes its tokens, but not that of an administrator who is writing in it.

@@ -412,3 +412,15 @@ fn r10_an_open_backup_is_refused_at_once_when_four_peers_are_given_up() {
     let is_lost = |outcome: &_| matches!(outcome, Err(gridvault_client::Error::Refused(Error::Lost(_))));
     assert!(outcomes.iter().all(is_lost), "{outcomes:?}");
 }
+
+#[test]
+fn r14_a_block_that_was_collected_after_its_receipt_had_expired_is_not_called_lost() {
+    let grid = SimGrid::new(7, Shape::default());
+    let data = grid.data(100);
+    let receipt = grid.store(&leaf(&data, Compressed::raw(data.clone()))).unwrap();
+    grid.collect();
+    let retain = Some(Retention::from_marks(receipt, Bytes::new()));
+    let request = RootRequest { retain, ..RootRequest::blank(RequestId(receipt.mac), grid.epoch(), key("late")) };
+    let answer = grid.call(&grid.nodes()[0], async |gateway| gateway.write_root(request).await);
+    assert_eq!(answer, Err(Error::NeverApplied));
+}
