@@ -347,6 +347,8 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2557 [An old loss hid new trouble](2557-an-old-loss-hid-new-trouble.md)
 - 2558 [`verify` passed a grid whose audit had failed](2558-verify-passed-a-grid-whose-audit-had-failed.md)
 - 2559 [A collected block was called lost](2559-a-collected-block-was-called-lost.md)
+- 2560 [A saturated grid, and a starved machine](2560-a-saturated-grid-and-a-starved-machine.md)
+- 2561 [Old limits and suspicions, looked at again](2561-old-limits-and-suspicions-looked-at-again.md)
 
 ## Bugs: losses, and what the grid vouches for
 

@@ -269,7 +269,7 @@ pub struct NodeStatus {
     /// The folders that the node was given, and that it cannot write to. One stays here after its data has been rebuilt.
     pub failed_folders: Vec<FailedFolder>,
     /// The folders whose disks have been found slow to read or to write. Other disks stand in for them where they can.
-    /// One stays here until it has been quick for about a minute, or up to an hour if it keeps turning slow again.
+    /// One stays here until it has been quick for about a minute.
     pub slow_folders: Vec<String>,
     /// Where its disks keep old files in case of a loss. No erasure touches those.
     #[serde(default)]

@@ -41,10 +41,6 @@ const FILES_PER_SLOT: u32 = 2;
 const MAX_FAILURES: u32 = 6;
 /// Measured slowness counts as this many failures, since it tends to come back with the load.
 const SLOW_FAILURES: u32 = 5;
-/// A node on a starved machine is quick enough without slots, and slow whenever it has them back. So slowness that
-/// follows the longest ordinary probation counts as this many more failures, up to a probation of about an hour.
-const RELAPSE_FAILURES: u32 = 3;
-const MAX_RELAPSE_FAILURES: u32 = 12;
 
 /// What the detector remembers of one mount of a disk.
 #[derive(Clone, Default)]
@@ -256,13 +252,8 @@ impl Disk {
 
     /// A failure during probation starts it afresh. One that comes after it also doubles it.
     fn fail(&mut self, min_failures: u32, now: Duration) {
-        let remembered_for = FORGIVEN_AFTER.max(PROBATION * (1 << self.failures));
-        let before = if now > self.probation_ends + remembered_for { 0 } else { self.failures };
-        let is_new = now >= self.probation_ends;
-        self.failures = match is_new && before >= MAX_FAILURES && min_failures == SLOW_FAILURES {
-            true => (before + RELAPSE_FAILURES).min(MAX_RELAPSE_FAILURES),
-            false => (before + u32::from(is_new)).clamp(min_failures.max(1), MAX_FAILURES.max(before)),
-        };
+        let before = if now > self.probation_ends + FORGIVEN_AFTER { 0 } else { self.failures };
+        self.failures = (before + u32::from(now >= self.probation_ends)).clamp(min_failures.max(1), MAX_FAILURES);
         self.probation_ends = now + PROBATION * (1 << self.failures);
     }
 }

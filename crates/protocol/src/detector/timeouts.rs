@@ -42,7 +42,7 @@ pub const SLOW_HEARTBEAT: Duration = Duration::from_millis(100);
 pub const REPLACE_EVERY: Duration = Duration::from_secs(10);
 /// The probation of a disk that has been mounted again. Each failure under one mount doubles it.
 pub const PROBATION: Duration = Duration::from_secs(1);
-/// A disk's failures are forgotten this long after its probation, or as long again as that has lasted.
+/// A disk's failures are forgotten this long after its probation.
 pub const FORGIVEN_AFTER: Duration = Duration::from_secs(120);
 /// A node that gets no more heartbeats goes by the last [`Latency`] for this long.
 pub const LATENCY_LASTS: Duration = Duration::from_secs(10);
