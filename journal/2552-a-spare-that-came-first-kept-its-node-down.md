@@ -16,3 +16,8 @@ the coordinator 3 s late, the node exited.
 coordinator, for which it now waits. So that this cannot repeat, a start does not give up waiting for a slow drive while the coordinator disowns all disks that it has read.
 
 **Test.** `a_spare_from_another_grid_keeps_no_node_down_if_its_own_drive_or_the_coordinator_is_late`.
+
+**An independent test of this fix** replaced the program's file meanwhile, and the node exited. It should note the path as it starts.
+
+**Open.** The same test put a new disk beside the spare. That is given the spare's map, and is refused from then on. It holds no data. A disk without a map could wait for a
+coordinator before it saves one, but that touches each formation and rebuild, and was not tried.
