@@ -27,3 +27,5 @@ The same test found three more.
 | With no coordinator there is no new map, so the disks' other supernodes went on for up to 30 s. | A disk that distrusts itself asks all its leaders to survey. | `r10_the_other_supernodes_of_rotten_disks_hear_of_them_without_a_coordinator` |
 | A truncated file sends no corrupt fragment, so its disk's other truncated files still counted. | An owner that is told of a failed read checks those files' lengths. | `r10_a_truncation_that_a_read_has_met_shows_the_others_on_those_disks` |
 | With a small budget, the margin stayed 3 for about 10 s after the failed restore. | None has been tried. | An expected failure |
+
+The first cure at first missed a leader that had surveyed after only some of the four disks, and was waiting for their fills. Such a leader now takes an inventory beside that work.

@@ -22,6 +22,7 @@ pub struct Reach {
     health: RwLock<SupernodeHealth>,
     is_known: watch::Sender<bool>,
     survey_due: Notify,
+    harm_reported: Notify,
     began: Instant,
     supernode: Supernode,
     host: Arc<dyn Host>,
@@ -35,6 +36,7 @@ impl Reach {
             health: RwLock::new(SupernodeHealth::new(supernode.clone())),
             is_known: watch::Sender::default(),
             survey_due: Notify::new(),
+            harm_reported: Notify::new(),
             began: Instant::now(),
             supernode: supernode.clone(),
             host: node.host.clone(),
@@ -49,7 +51,10 @@ impl Reach {
         let mut health = self.health.write();
         for effect in health.handle(event, self.now()) {
             match effect {
-                Effect::Survey => self.ask_for_a_survey(),
+                Effect::Survey => {
+                    self.ask_for_a_survey();
+                    self.harm_reported.notify_one();
+                }
                 Effect::Report(container) => self.report(container, are_owners_told),
             }
         }
@@ -84,6 +89,11 @@ impl Reach {
 
     pub async fn until_a_survey_is_due(&self) {
         self.survey_due.notified().await;
+    }
+
+    /// A survey waits for the work under way, and what writers are told must not.
+    pub async fn until_harm_is_reported(&self) {
+        self.harm_reported.notified().await;
     }
 
     pub async fn until_known(&self) {

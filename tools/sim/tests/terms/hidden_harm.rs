@@ -197,7 +197,7 @@ fn r10_the_other_supernodes_of_rotten_disks_hear_of_them_without_a_coordinator()
     let mut shape = Shape { nodes: 12, ..Shape::default() };
     shape.settings.slots_per_node = 4;
     let grid = SimGrid::new(1, shape);
-    let roots = Vec::from_iter((0..12).map(|key| grid.back_up(&format!("key {key}"), &grid.data(20))));
+    let roots = Vec::from_iter((0..12).map(|key| grid.back_up(&format!("key {key}"), &grid.data(100))));
     grid.carry_out(AdminCommand::Scrub);
     grid.wait(Duration::from_secs(10));
     grid.expect_losses(true);

@@ -145,6 +145,7 @@ impl Reconciler {
                 tokio::select! {
                     biased;
                     _ = tokio::time::timeout(pause, suspected) => {}
+                    () = self.reach.until_harm_is_reported() => {}
                     () = self.until_room_has_shrunk(holdings, snapshot.state.index.compressed_bytes()) => {}
                 }
             }
