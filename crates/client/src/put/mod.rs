@@ -152,11 +152,11 @@ pub struct PutOptions {
     /// Off by default, since it costs a call that reads twelve clocks; the version is then dated by its end. Set it for
     /// backups that may last past midnight (journal 1002). The cost was not measured.
     pub began: Arc<OnceLock<SignedTime>>,
-    /// Has `replace` spare the versions that began after this backup did.
+    /// When this backup began. `replace` then spares the versions that began later.
     ///
     /// Off by default, since it costs a call that reads twelve clocks. Set it if backups of one key may overlap, as the
     /// command line does (journal 2407).
-    pub spares_later_backups: bool,
+    pub started: Option<tokio::time::Instant>,
     /// Opaque bytes that are stored and returned with the root.
     pub metadata: Bytes,
     /// Gives the number of this machine's boot, and its uptime. With it, the root has a [`WriteOrder`].
@@ -302,7 +302,7 @@ impl Client {
             return Err(invalid(format!("the metadata is over the limit of {max_bytes} bytes")));
         }
         options.heal.iter().try_for_each(|root| self.may_heal(root))?;
-        let (began_ms, started) = (self.host.wall_clock_ms(), tokio::time::Instant::now());
+        let began_ms = self.host.wall_clock_ms();
         let session = Session::new(self);
         let salt = match options.salt.or(options.heal.as_ref().map(|root| root.salt)) {
             Some(salt) if session.has_salt(salt).await? => salt,
@@ -314,7 +314,7 @@ impl Client {
         }
         let progress = &options.progress;
         let first = input.first(self).await?;
-        let put = Put { session: &session, salt, key, began_ms, started, reread, options: &options };
+        let put = Put { session: &session, salt, key, began_ms, reread, options: &options };
         let root = if first.is_last { put.small(first, &mut input).await } else { put.run(first, &mut input).await }?;
         progress.done.raise_to(root.bytes);
         Ok(Stored {
@@ -397,7 +397,6 @@ struct Put<'a> {
     key: &'a Key,
     /// By this machine's clock, for the seal.
     began_ms: u64,
-    started: tokio::time::Instant,
     reread: Option<Reread<'a>>,
     options: &'a PutOptions,
 }
@@ -602,11 +601,9 @@ impl Put<'_> {
 
     /// A backup that began after this one has newer data, though it ended first. A date in the future tells nothing.
     async fn last_to_replace(&self, newest: Root) -> Result<Option<api::Version>> {
-        if !self.options.spares_later_backups {
-            return Ok(Some(newest.version));
-        }
-        // `began` is late after an outage, and `started` after a directory's scan.
-        let (client, running_ms) = (&self.session.client, self.started.elapsed().as_millis() as u64);
+        let Some(started) = self.options.started else { return Ok(Some(newest.version)) };
+        // `began` is late after an outage, and `started` leaves out the time for which the machine slept.
+        let (client, running_ms) = (&self.session.client, started.elapsed().as_millis() as u64);
         let now_ms = client.time_ms(self.key).await?;
         let began_ms = self.options.began.get().map_or(now_ms, |began| began.time_ms);
         let meanwhile = began_ms.min(now_ms.saturating_sub(running_ms)) + 1..=now_ms;

@@ -158,12 +158,12 @@ impl VersionArgs {
             heal = Some(found.with_context(|| format!("cannot heal {}", shown(key)))?);
         }
         Ok(PutOptions {
+            started: Some(tokio::time::Instant::now()),
             cache: if self.read_all || heal.is_some() { None } else { cache(client).await },
             whole: self.whole || self.replace || self.read_all || heal.is_some(),
             heal,
             is_resumable: true,
             began: ask_the_time(client, key),
-            spares_later_backups: true,
             uptime: Some(gridvault_os::uptime),
             replace: self.replace,
             refuse_empty: !self.allow_empty,

@@ -131,3 +131,17 @@ fn a_slow_backup_replaces_none_that_began_after_it() {
     .succeeds();
     assert_eq!(grid.versions("db"), [2, 3]);
 }
+
+#[test]
+fn a_backup_that_began_in_an_outage_replaces_none_that_began_after_it() {
+    let grid = Grid::up("--nodes 12");
+    grid.shell("mkdir srv; touch srv/ledger; gridvault backup srv srv").succeeds();
+    grid.local("down").succeeds();
+    grid.shell(
+        "gridvault backup srv srv --replace 2>said &
+         until test -s said; do sleep 0.1; done; kill -STOP $!; cat said >&2
+         gridvault local up --dir grid && gridvault backup srv srv; kill -CONT $!; wait $!",
+    )
+    .succeeds();
+    assert_eq!(grid.versions("srv"), [2, 3]);
+}
