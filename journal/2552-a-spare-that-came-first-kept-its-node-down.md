@@ -17,7 +17,7 @@ coordinator, for which it now waits. So that this cannot repeat, a start does no
 
 **Test.** `a_spare_from_another_grid_keeps_no_node_down_if_its_own_drive_or_the_coordinator_is_late`.
 
-**An independent test of this fix** replaced the program's file meanwhile, and the node exited. It should note the path as it starts.
+**An independent test of this fix** replaced the program's file meanwhile, and the node exited. It now notes the path as it starts.
 
 **Open.** The same test put a new disk beside the spare. That is given the spare's map, and is refused from then on. It holds no data. A disk without a map could wait for a
 coordinator before it saves one, but that touches each formation and rebuild, and was not tried.

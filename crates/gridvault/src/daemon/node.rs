@@ -102,6 +102,8 @@ impl Run {
 }
 
 async fn serve(options: Options, security: Security) -> anyhow::Result<()> {
+    // Once a package has replaced the file, the kernel no longer gives its path.
+    let program = env::current_exe();
     let peers = listen(options.peer_listen.as_deref().unwrap_or(PEER_LISTEN)).await?;
     let clients = listen(options.gateway_listen.as_deref().unwrap_or(GATEWAY_LISTEN)).await?;
     let info = NodeInfo {
@@ -147,14 +149,14 @@ async fn serve(options: Options, security: Security) -> anyhow::Result<()> {
     tokio::select! {
         outcome = gridvault_grpc::serve(clients, node.gate(security.token_key()), security.gateway_acceptor()?) => Ok(outcome?),
         () = network.serve(peers, info.peer_endpoint, node.clone()) => Ok(()),
-        () = node.until_misled() => start_again(),
+        () = node.until_misled() => start_again(program?),
     }
 }
 
 /// The process keeps its id, so this works with any supervisor, and with none.
-fn start_again() -> anyhow::Result<()> {
+fn start_again(program: PathBuf) -> anyhow::Result<()> {
     tracing::warn!("the disk that was refused as another grid's is this node's own, so the node starts again");
-    let error = Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec();
+    let error = Command::new(program).args(env::args_os().skip(1)).exec();
     Err(error).context("cannot start the node again")
 }
 
