@@ -349,6 +349,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2559 [A collected block was called lost](2559-a-collected-block-was-called-lost.md)
 - 2560 [A saturated grid, and a starved machine](2560-a-saturated-grid-and-a-starved-machine.md)
 - 2561 [Old limits and suspicions, looked at again](2561-old-limits-and-suspicions-looked-at-again.md)
+- 2563 [An outage silenced its own alerts](2563-an-outage-silenced-its-own-alerts.md)
 
 ## Bugs: losses, and what the grid vouches for
 

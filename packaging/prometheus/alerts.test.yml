@@ -23,6 +23,18 @@ tests:
             exp_annotations:
               summary: Backups cannot be stored. The grid is full, or too few nodes are up.
 
+  - name: an outage raises its alerts though coordinators keep passing the lease on, and many scrapes find none active
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_grid_health{job="g",state="unavailable"}', values: 1 stale 1 stale _ 1 stale }
+      - { series: 'gridvault_grid_writable{job="g"}', values: 0 stale 0 stale _ 0 stale }
+      - { series: 'gridvault_grid_margin{job="g",of="nodes"}', values: 0 stale 0 stale _ 0 stale }
+      - { series: 'gridvault_grid_node_up{job="g",node="n1"}', values: 0 stale 0 stale _ 0 stale }
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing",alertname=~".*(DataUnavailable|NotWritable|MarginLow|NodeDown)"})
+        eval_time: 6m
+        exp_samples: [{ labels: '{}', value: 4 }]
+
   - name: an old loss hides neither a new one, nor an outage, nor a repair that does not end
     interval: 1m
     input_series:

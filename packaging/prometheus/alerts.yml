@@ -2,11 +2,16 @@
 #
 # The gridvault_grid_* series come from whichever coordinator is active. Rules aggregate them by job, so that a change
 # of coordinator does not reset an alert. Give each grid a job of its own, whose name begins with `gridvault`.
+#
+# While most nodes are down, the coordinators keep passing the lease on, and many scrapes find none of those series. So the
+# rules for an outage fall back on their last values.
 groups:
   - name: gridvault-safety
     rules:
       - alert: GridvaultDataUnavailable
-        expr: max by (job) (gridvault_grid_health{state="unavailable"}) == 1
+        expr: >-
+          (max by (job) (gridvault_grid_health{state="unavailable"})
+          or on (job) max by (job) (last_over_time(gridvault_grid_health{state="unavailable"}[4m]))) == 1
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -27,7 +32,9 @@ groups:
           summary: More data is out of reach than half an hour ago.
 
       - alert: GridvaultMarginLow
-        expr: min by (job) (gridvault_grid_margin{of="nodes"}) <= 1
+        expr: >-
+          (min by (job) (gridvault_grid_margin{of="nodes"})
+          or on (job) min by (job) (last_over_time(gridvault_grid_margin{of="nodes"}[4m]))) <= 1
         for: 2m
         labels: { severity: critical }
         annotations:
@@ -102,7 +109,9 @@ groups:
           summary: "{{ $labels.instance }} runs, but cannot do its job. Its /readyz says why."
 
       - alert: GridvaultNodeDown
-        expr: max by (job, node) (gridvault_grid_node_up) == 0
+        expr: >-
+          (max by (job, node) (gridvault_grid_node_up)
+          or on (job) max by (job, node) (last_over_time(gridvault_grid_node_up[4m]))) == 0
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -134,7 +143,9 @@ groups:
   - name: gridvault-service
     rules:
       - alert: GridvaultNotWritable
-        expr: min by (job) (gridvault_grid_writable) == 0
+        expr: >-
+          (min by (job) (gridvault_grid_writable)
+          or on (job) min by (job) (last_over_time(gridvault_grid_writable[4m]))) == 0
         for: 5m
         labels: { severity: critical }
         annotations:

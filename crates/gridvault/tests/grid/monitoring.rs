@@ -28,6 +28,7 @@ fn prometheus_sees_the_backups_and_raises_an_alert_for_a_dead_node() {
 
     let bytes = backups[0].recipe.length();
     prometheus.sees("sum(up) == 17");
+    prometheus.sees("gridvault_grid_cannot_tell == 0");
     prometheus.sees(r#"gridvault_grid_health{state="healthy"} == 1 and on () gridvault_grid_margin{of="nodes"} == 3"#);
     prometheus.sees(&format!("gridvault_grid_logical_bytes == {}", 2 * bytes));
     prometheus.sees(&format!("sum(gridvault_gateway_written_bytes_total) >= {}", backups[0].summary["new_bytes"]));

@@ -29,6 +29,7 @@ fn safety(out: &mut MetricWriter, status: &Status) -> fmt::Result {
     let supernodes = STATES.map(|(name, state)| (name, status.supernodes.iter().filter(|it| it.health == state).count() as u64));
     let margin = [("nodes", status.margin.nodes.into()), ("hosts", status.margin.hosts.into()), ("racks", status.margin.racks.into())];
     out.gauges("gridvault_grid_health", "1 for the state that the grid is in.", "state", health)?;
+    out.flag("gridvault_grid_cannot_tell", "1 if the coordinator may be cut off, so that the other figures are only its view.", status.cannot_tell)?;
     out.gauges("gridvault_grid_supernodes", "Supernodes in each state.", "state", supernodes)?;
     out.gauges("gridvault_grid_margin", "How many more nodes, hosts or racks may be lost with every block still readable.", "of", margin)?;
     out.flag("gridvault_grid_writable", "1 if every supernode takes writes.", status.writable)?;
