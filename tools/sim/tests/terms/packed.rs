@@ -155,6 +155,30 @@ fn a_lost_list_raises_no_alarm_though_a_lost_leaf_does() {
 }
 
 #[test]
+#[ignore = "known issue: such a list keeps the grid unavailable"]
+fn nor_does_a_list_that_has_gone_with_four_peers() {
+    for (bytes, expected) in [(0, (0, Health::Healthy, true)), (9, (1, Health::Unavailable, false))] {
+        let mut shape = Shape::default();
+        (shape.settings.slots_per_node, shape.settings.container_bytes) = (0, 1 << 20);
+        let grid = &SimGrid::new(7, shape);
+        grid.expect_losses(true);
+        let (healed, lost) = (packed(grid, 9, &[], FIRST), packed(grid, bytes, &[], FIRST));
+        let top = grid.store(&pointer(&[&healed, &lost].map(|block| grid.store(block).unwrap()))).unwrap();
+        grid.retain("monday", top).unwrap();
+        grid.settle();
+        let four = &grid.peers()[1..5];
+        grid.strike(four, ProcessFault::Kill);
+        grid.wait(Duration::from_secs(5));
+        grid.forget_accepting_loss(four);
+        grid.wait(Duration::from_secs(30));
+        grid.store(&healed).unwrap();
+        grid.wait(Duration::from_secs(120));
+        let status = grid.status();
+        assert_eq!((status.lost_blocks, status.health, status.settled), expected);
+    }
+}
+
+#[test]
 fn a_domain_that_requires_a_secret_refuses_plain_leaves_and_versions() {
     let grid = &grid();
     let changes = vec![DomainChange::RequiresSecret(true)];

@@ -185,3 +185,16 @@ fn a_supernode_whose_leader_has_not_reported_is_not_taken_for_empty() {
     assert_eq!(grid.status().unreported_supernodes, 1);
     assert!(preview(&grid.map, &grid.up, 0, &["n1".into()]).is_err());
 }
+
+#[test]
+#[ignore = "known issue: two drains at once count on a node that is down"]
+fn a_second_drain_does_not_count_on_a_node_that_is_down() {
+    let mut grid = Grid::new(alike(0..14));
+    grid.kill(NodeId(0));
+    let health_view = grid.health_view();
+    let outcomes = [1, 2, 1].map(|node| {
+        let name = grid.map.nodes[&NodeId(node)].info.name.clone();
+        drain_if_there_is_room(&mut grid.map, &health_view, &name).is_ok()
+    });
+    assert_eq!(outcomes, [true, false, true]);
+}
