@@ -30,9 +30,10 @@ tests:
       - { series: 'gridvault_grid_writable{job="g"}', values: 0 stale 0 stale _ 0 stale }
       - { series: 'gridvault_grid_margin{job="g",of="nodes"}', values: 0 stale 0 stale _ 0 stale }
       - { series: 'gridvault_grid_node_up{job="g",node="n1"}', values: 0 stale 0 stale _ 0 stale }
+      - { series: 'gridvault_grid_node_up{job="g",node="n1",instance="before"}', values: 1 stale }
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing",alertname=~".*(DataUnavailable|NotWritable|MarginLow|NodeDown)"})
-        eval_time: 6m
+        eval_time: 7m
         exp_samples: [{ labels: '{}', value: 4 }]
 
   - name: an old loss hides neither a new one, nor an outage, nor a repair that does not end

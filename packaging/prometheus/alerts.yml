@@ -111,7 +111,7 @@ groups:
       - alert: GridvaultNodeDown
         expr: >-
           (max by (job, node) (gridvault_grid_node_up)
-          or on (job) max by (job, node) (last_over_time(gridvault_grid_node_up[4m]))) == 0
+          or on (job) min by (job, node) (last_over_time(gridvault_grid_node_up[4m]))) == 0
         for: 5m
         labels: { severity: warning }
         annotations:
