@@ -525,8 +525,10 @@ impl Draft<'_> {
         if let Some(to) = vacancies.iter().find_map(|vacancy| choose(vacancy(self, index))) {
             // While an owner is expected back, its slot is not rebuilt, and no other slot of the supernode moves.
             // A disk that other programs have filled may have room again soon. One that the grid has filled will not.
+            // While slots move, the grid's files include some that the disk keeps aside, and does not report.
             let taken = report.used_bytes.saturating_add(report.headroom_bytes) as f64;
-            let stays_full = taken >= NEARLY_FULL * report.capacity_bytes as f64 || self.are_many_full();
+            let stays_full =
+                taken >= NEARLY_FULL * report.capacity_bytes as f64 || self.are_many_full() || layout.is_rebalancing;
             self.stand_in(index, to, slow || !(is_stranded || stays_full));
         }
     }
