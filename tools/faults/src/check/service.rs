@@ -32,11 +32,10 @@ const ASKS_AGAIN_WITHIN: Time = 5 * SECOND;
 pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, true_losses: &[&Entry], report: &mut Report) {
     let mut first_sent: HashMap<Id, Time> = HashMap::new();
     // All attempts of a request get one answer (R2), so one attempt's expired receipt is a reason to refuse each.
-    let mut oldest_sent: HashMap<Id, Option<u64>> = HashMap::new();
+    let mut attempts: HashMap<Id, Vec<&Entry>> = HashMap::new();
     for entry in entries {
         if let Event::WriteRoot { request, .. } = &entry.event {
-            let own = oldest_epoch(&entry.event);
-            oldest_sent.entry(request.id).and_modify(|oldest| *oldest = own.min(*oldest)).or_insert(own);
+            attempts.entry(request.id).or_default().push(entry);
             let first = first_sent.entry(request.id).or_insert(entry.start);
             *first = entry.start.min(*first);
         }
@@ -48,8 +47,13 @@ pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, true_losses: 
         if !answers_match(event) {
             add(Rule::Answers, "the answers do not match the questions".into());
         }
-        let oldest =
-            if let Event::WriteRoot { request, .. } = event { oldest_sent[&request.id] } else { oldest_epoch(event) };
+        let oldest = match event {
+            Event::WriteRoot { request, .. } => {
+                let so_far = attempts[&request.id].iter().filter(|attempt| attempt.start <= entry.end);
+                so_far.filter_map(|attempt| oldest_epoch(&attempt.event)).min()
+            }
+            _ => oldest_epoch(event),
+        };
         match (error_of(event), event, oldest) {
             (Some(error), ..) if error.is_retryable() => {}
             // These are for the checks of blocks and of roots to judge.

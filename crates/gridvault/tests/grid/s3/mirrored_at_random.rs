@@ -39,7 +39,10 @@ fn losses(grid: &Grid, act: impl FnOnce()) -> Versions {
 fn attempt(grid: &Grid, line: &str) -> bool {
     let outcome = grid.shell(&format!("gridvault {line} >/dev/null && echo done; true")).succeeds();
     println!("{line}: {}", outcome.stderr);
-    assert!(!outcome.stdout.is_empty() || outcome.stderr.contains("gridvault: "));
+    assert!(
+        !outcome.stdout.is_empty()
+            || ["gridvault: cannot", "could not", "no domain"].iter().any(|it| outcome.stderr.contains(it))
+    );
     !outcome.stdout.is_empty()
 }
 
