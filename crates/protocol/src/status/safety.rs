@@ -76,9 +76,11 @@ fn has_shrunk(supernode: &Supernode, survey: &Survey, health_view: &HealthView) 
 }
 
 /// Whether a term's last batch may seem unreadable, and so be in no spread, only because a disk that is up has not
-/// answered the leader (R6).
+/// answered the leader, or because more slots are down or behind than a block can bear (R6).
 fn hides_a_batch(supernode: &Supernode, health_view: &HealthView) -> bool {
-    health_view.survey(supernode).is_some_and(|it| it.undecided && !slots_alive(&it.unheard, health_view).is_empty())
+    let behind = || supernode.slots.iter().filter(|slot| health_view.is_behind(slot)).count();
+    let undecided = health_view.survey(supernode).filter(|it| it.undecided && !it.unheard.is_empty());
+    undecided.is_some_and(|it| !slots_alive(&it.unheard, health_view).is_empty() || behind() > SLOTS - QUORUM)
 }
 
 /// How many nodes, hosts or racks could fail, in the worst case, with every block still readable.
