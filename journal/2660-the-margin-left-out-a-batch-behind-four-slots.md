@@ -9,4 +9,4 @@ that one more node might fail.
 
 **Fix.** It is also 0 while such a batch is undecided and more than three slots are down or behind.
 
-**Test.** That seed, which is among those of `random_runs`.
+**Test.** `an_undecided_batch_leaves_no_margin_once_four_slots_may_lack_it`. Another change gave the seed a different run, so it was not replayed with the fix.

@@ -497,3 +497,20 @@ fn r20_three_previous_owners_keep_a_slow_owner_in_its_slot_unless_they_are_super
         assert_eq!(grid.first().slots[usize::from(index)].owner.node != slow, are_superseded);
     }
 }
+
+#[test]
+fn an_undecided_batch_leaves_no_margin_once_four_slots_may_lack_it() {
+    for (unproven, margin) in [(2, 2), (3, 0)] {
+        let mut grid = Grid::new(alike(0..12));
+        let Supernode { prefix, leader, slots, .. } = grid.first();
+        let others = Vec::from_iter((0..slots.len()).filter(|index| *index != usize::from(leader)));
+        let dead = slots[others[0]].owner;
+        grid.kill(dead.node);
+        for &index in &others[1..=unproven] {
+            grid.map.supernodes.get_mut(&prefix).unwrap().slots[index].unproven = true;
+        }
+        let survey = first_survey(&mut grid);
+        (survey.undecided, survey.unheard) = (true, vec![(others[0] as u8, dead)]);
+        assert_eq!(grid.status().margin.nodes, margin);
+    }
+}
