@@ -1,8 +1,6 @@
 # 2504. Looks at lost blocks cost a drive its slots
 
-> **Undone.** See the end.
-
-An attempt at [2010](2010-failed-reads-make-a-disk-seem-slow.md), which a random run had found.
+Ends [2010](2010-failed-reads-make-a-disk-seem-slow.md), which a random run had found.
 
 **Cause.** The bad sectors of lost blocks stay. Each look had 12 owners ask for them, and each request failed three or four times at the device. Commits waited
 behind that, so the disk was replaced, and the new term began with another look. Both earlier attempts changed the meter, but the commits really were slow.
@@ -17,6 +15,8 @@ To retry on demand, with a ration, lost: each look asks in the same order, so th
 
 **Cost.** On such a drive, a sector that has recovered is read again only after the next try: 6 s later if a failure takes 0.3 s, and later still if others stay bad.
 
-**Why it was undone.** In the random run of seed 101, read errors on many disks had passed, and 4 s later a restore was still told that a whole backup was lost. A false loss is worse than
-slots that move, and any rule that answers for a device without asking it has that gap. The code is in c6f578fb, and the test is an expected failure again. To spare only
-the looks of repair, and never a client's read, has not been tried.
+**A fault of the fix.** In the random run of seed 101, quick read errors on many disks had passed, and 4 s later a restore was still told that a whole backup was lost. Any late job had begun the
+sparing. Now only a try that is itself slow to fail does.
+
+That leaves the same gap on drives that really are slow to fail. Taking the sparing out closes it, and was tried. It gave all seeds other runs, in which two overload tests missed their targets and a
+scenario of four failed disks failed. Those were not traced, so the sparing stays for now. To spare only the looks of repair, and never a client's read, has not been tried.

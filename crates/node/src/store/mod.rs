@@ -17,6 +17,7 @@ mod overlay;
 mod recovery;
 mod set_aside;
 mod space;
+mod sparing;
 mod spill;
 mod tails;
 mod timing;
@@ -128,6 +129,7 @@ impl Store {
         });
         tasks.spawn(Journal::new(store.clone(), unreplayed).run(requests));
         tasks.spawn(store.clone().keep_checking_lengths());
+        tasks.spawn(store.clone().keep_trying_spared_sectors());
         Ok((store, promises))
     }
 

@@ -57,17 +57,27 @@ impl Drop for Waiting<'_> {
 }
 
 /// A job that somebody waits for.
-pub(super) struct Running<'a>(&'a Timer, Job);
+pub(super) struct Running<'a> {
+    store: &'a Store,
+    job: Job,
+    /// The disk's read errors before it.
+    errors: u64,
+}
 
 impl Drop for Running<'_> {
     fn drop(&mut self) {
-        self.0.reads.lock().end_job(self.1, self.0.started.elapsed());
+        let Store { timer, volume, .. } = self.store;
+        let was_late = timer.reads.lock().end_job(self.job, timer.started.elapsed());
+        if was_late && volume.read_counts().errors != self.errors {
+            volume.begin_sparing();
+        }
     }
 }
 
 impl Store {
     pub(super) fn begin_job(&self) -> Running<'_> {
-        Running(&self.timer, self.timer.reads.lock().begin_job(self.timer.started.elapsed()))
+        let job = self.timer.reads.lock().begin_job(self.timer.started.elapsed());
+        Running { store: self, job, errors: self.volume.read_counts().errors }
     }
 
     /// If this returns true, [`Self::finish_test_read`] must follow.

@@ -24,6 +24,7 @@ use super::{
     overlay::{Overlay, Patch},
     set_aside::REJOINED,
     space::is_lack_of_space,
+    sparing::Sparing,
     tails::{Tail, Tails},
     vanished::Folders,
 };
@@ -57,6 +58,7 @@ pub struct Volume {
     pub(super) label: String,
     pub(super) files: Arc<dyn Files>,
     pub(super) folders: Folders,
+    pub(super) sparing: Sparing,
     counters: Arc<Counters>,
     sizes: Mutex<Sizes>,
     /// Held while a tail is written to its file, so that no other change of that file overtakes it.
@@ -128,6 +130,7 @@ impl Volume {
             label: String::new(),
             files,
             folders: Folders::default(),
+            sparing: Sparing::default(),
             counters,
             sizes: Mutex::new(sizes),
             writing_tail,
@@ -340,6 +343,7 @@ impl Volume {
     }
 
     fn read_unpatched(&self, name: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.refuse_if_spared(name, offset, length)?;
         self.counters.reads.fetch_add(1, Relaxed);
         // The tail is taken first, since it may be written and dropped during the read.
         let tail = self.tail(name);
@@ -385,6 +389,22 @@ impl Volume {
         offsets.next().filter(|offset| *offset < stretch.end)
     }
 
+    /// Goes round the remembered bad sectors of the files that pass `test`.
+    pub(super) fn next_bad_sector(
+        &self,
+        last: Option<(FileName, u64)>,
+        test: fn(FileName) -> bool,
+    ) -> Option<(FileName, u64)> {
+        let sizes = self.sizes.lock();
+        let files = sizes.bad_sectors.iter().filter(|(name, _)| test(**name));
+        let mut all = files.flat_map(|(name, sectors)| sectors.iter().map(|sector| (*name, *sector)));
+        all.clone().find(|it| Some(*it) > last).or(all.next())
+    }
+
+    pub(super) fn forget_bad_sector(&self, name: FileName, sector: u64) {
+        self.sizes.lock().bad_sectors.entry(name).and_modify(|sectors| _ = sectors.remove(&sector));
+    }
+
     /// Whether the start of a file can be read from the device, and not just from a cache.
     pub(super) fn is_readable(&self, name: FileName) -> bool {
         self.read_uncached(name).is_ok()
@@ -405,6 +425,22 @@ impl Volume {
 
     /// See [`Files::read_scattered`].
     pub fn read_scattered(&self, files: &mut [(String, Vec<Stretch>)], reach: Reach) {
+        let mut spared = Vec::new();
+        for (index, (path, stretches)) in files.iter_mut().enumerate().take_while(|_| self.is_sparing()) {
+            let name = FileName::parse(path).filter(|name| self.spares(*name));
+            spared.extend(name.map(|name| (index, name, std::mem::take(stretches))));
+        }
+        self.read_scattered_unspared(files, reach);
+        for (index, name, mut stretches) in spared {
+            for Stretch { offset, buffer, outcome } in &mut stretches {
+                let read = self.read(name, *offset, buffer.len());
+                *outcome = Some(read.inspect(|bytes| buffer[..bytes.len()].copy_from_slice(bytes)).map(|it| it.len()));
+            }
+            files[index].1 = stretches;
+        }
+    }
+
+    fn read_scattered_unspared(&self, files: &mut [(String, Vec<Stretch>)], reach: Reach) {
         let patch = |(path, _): &(String, _)| self.patch(FileName::parse(path)?);
         let has_patches = !self.sizes.lock().overlay.is_empty();
         let patches = if has_patches { Vec::from_iter(files.iter().map(patch)) } else { Vec::new() };

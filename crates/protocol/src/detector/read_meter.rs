@@ -71,10 +71,11 @@ impl ReadMeter {
         job
     }
 
-    /// Also for a job that nobody waits for any more.
-    pub fn end_job(&mut self, job: Job, now: Duration) {
+    /// Also for a job that nobody waits for any more. Returns whether it was late.
+    pub fn end_job(&mut self, job: Job, now: Duration) -> bool {
         self.jobs.remove(&job);
         self.had_a_late_job |= is_late(job, now);
+        is_late(job, now)
     }
 
     pub fn is_test_due(&self, now: Duration) -> bool {

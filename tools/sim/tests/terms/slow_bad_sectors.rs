@@ -6,7 +6,6 @@ use gridvault_api::AdminCommand;
 use gridvault_sim::{DiskFault, Hardware, Shape, SimGrid};
 
 #[test]
-#[ignore = "known issue: reads of lost blocks in slow bad sectors cost a disk its slots"]
 fn looks_at_lost_blocks_in_sectors_that_are_slow_to_fail_let_the_grid_come_to_rest() {
     let mut shape = Shape { hardware: Some(Hardware::HARD_DISK), ..Shape::default() };
     shape.settings.epoch_every = Duration::from_secs(3);
