@@ -7,6 +7,8 @@ that one more node might fail.
 
 **Cause.** A last batch that cannot be read is left out of the margin, as most likely never acknowledged. The margin became 0 for that doubt only if a disk that was up had not answered.
 
-**Fix.** It is also 0 while such a batch is undecided and more than three slots are down or behind.
+**Fix.** It is also 0 while such a batch is undecided, three holders have not answered, and a fourth slot is behind.
 
-**Test.** `an_undecided_batch_leaves_no_margin_once_four_slots_may_lack_it`. Another change gave the seed a different run, so it was not replayed with the fix.
+To count any four slots that are down or behind came first. Two tests of read-only terms then lost a margin that was true. So fewer silent holders, with more disks rolled back, can still hide a batch.
+
+**Tests.** `an_undecided_batch_leaves_no_margin_once_four_slots_may_lack_it`, and that seed.

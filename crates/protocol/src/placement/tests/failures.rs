@@ -500,17 +500,20 @@ fn r20_three_previous_owners_keep_a_slow_owner_in_its_slot_unless_they_are_super
 
 #[test]
 fn an_undecided_batch_leaves_no_margin_once_four_slots_may_lack_it() {
-    for (unproven, margin) in [(2, 2), (3, 0)] {
+    for (is_unproven, margin) in [(false, 1), (true, 0)] {
         let mut grid = Grid::new(alike(0..12));
         let Supernode { prefix, leader, slots, .. } = grid.first();
-        let others = Vec::from_iter((0..slots.len()).filter(|index| *index != usize::from(leader)));
-        let dead = slots[others[0]].owner;
-        grid.kill(dead.node);
-        for &index in &others[1..=unproven] {
-            grid.map.supernodes.get_mut(&prefix).unwrap().slots[index].unproven = true;
+        let [one, other, wiped, old] = [1, 2, 3, 4].map(|step| (usize::from(leader) + step) % slots.len());
+        let gone = Holder { disk: DiskId(99), ..slots[wiped].owner };
+        for dead in [one, other] {
+            grid.kill(slots[dead].owner.node);
         }
+        let now = &mut grid.map.supernodes.get_mut(&prefix).unwrap().slots;
+        now[wiped].previous_owners.push(gone);
+        now[old].unproven = is_unproven;
+        let unheard = vec![(one as u8, slots[one].owner), (other as u8, slots[other].owner), (wiped as u8, gone)];
         let survey = first_survey(&mut grid);
-        (survey.undecided, survey.unheard) = (true, vec![(others[0] as u8, dead)]);
+        (survey.undecided, survey.unheard) = (true, unheard);
         assert_eq!(grid.status().margin.nodes, margin);
     }
 }
