@@ -7,7 +7,7 @@ that one more node might fail.
 
 **Cause.** A last batch that cannot be read is left out of the margin, as most likely never acknowledged. The margin became 0 for that doubt only if a disk that was up had not answered.
 
-**Fix.** It is also 0 while such a batch is undecided, three holders have not answered, and a fourth slot is behind.
+**Fix.** It is also 0 while such a batch is undecided, none can be read, three holders have not answered, and a fourth slot is behind.
 
 To count any four slots that are down or behind came first. Two tests of read-only terms then lost a margin that was true. So fewer silent holders, with more disks rolled back, can still hide a batch.
 

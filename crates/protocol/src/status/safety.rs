@@ -78,9 +78,12 @@ fn has_shrunk(supernode: &Supernode, survey: &Survey, health_view: &HealthView) 
 /// Whether a term's last batch may seem unreadable, and so be in no spread, only because a disk that is up has not
 /// answered the leader, or because three holders have not and a fourth slot is behind (R6).
 fn hides_a_batch(supernode: &Supernode, health_view: &HealthView) -> bool {
-    let Some(Survey { unheard, undecided: true, .. }) = health_view.survey(supernode) else { return false };
+    let Some(Survey { unheard, unconfirmed_spreads, undecided: true, .. }) = health_view.survey(supernode) else {
+        return false;
+    };
     let behind = supernode.slots.iter().filter(|slot| health_view.is_behind(slot)).count();
-    !slots_alive(unheard, health_view).is_empty() || unheard.len() >= SLOTS - QUORUM && behind > SLOTS - QUORUM
+    !slots_alive(unheard, health_view).is_empty()
+        || unconfirmed_spreads.is_empty() && unheard.len() >= SLOTS - QUORUM && behind > SLOTS - QUORUM
 }
 
 /// How many nodes, hosts or racks could fail, in the worst case, with every block still readable.
