@@ -53,7 +53,7 @@ fn sync_makes_a_lost_list_again_and_needs_the_secret_only_for_a_sealed_one() {
     let (first, second) = (Grid::up(ONE_SUPERNODE), Grid::up(ONE_SUPERNODE));
     fs::copy(second.path("grid/client.toml"), first.path("second.toml")).unwrap();
     let nights = format!(
-        "set -e; gridvault secret create key; head -c 6M /dev/urandom >dump; gridvault put plain dump; {CHANGE}
+        "set -e; gridvault secret create key; head -c 24M /dev/urandom >dump; gridvault put plain dump; {CHANGE}
         gridvault put plain dump; gridvault put sealed dump --secret key"
     );
     first.shell(&nights).succeeds();
