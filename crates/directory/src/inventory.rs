@@ -139,19 +139,19 @@ pub(crate) fn mount_of(directory: impl AsFd, name: &Path) -> io::Result<u64> {
     }
 }
 
-/// When `name` was made, or `directory` itself if the name is empty.
-pub(crate) fn birth(directory: &OwnedFd, name: &OsStr) -> Option<Time> {
+/// When `thing` was made.
+pub(crate) fn birth(thing: &OwnedFd) -> Option<Time> {
     let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::EMPTY_PATH;
-    let about = statx(directory, name, flags, StatxFlags::BTIME).ok()?;
+    let about = statx(thing, "", flags, StatxFlags::BTIME).ok()?;
     let made = Time { seconds: about.stx_btime.tv_sec, nanoseconds: about.stx_btime.tv_nsec };
     (about.stx_mask & StatxFlags::BTIME.bits() != 0).then_some(made)
 }
 
-/// Whether `name`, or `directory` itself if the name is empty, was made before `time`. Where that is not recorded,
-/// whether it was last modified before then. On an overlay, what comes from a lower layer is old whenever it was copied up.
-fn is_older(directory: &OwnedFd, name: &OsStr, entry: &Entry, time: SystemTime) -> bool {
-    let made = birth(directory, name).unwrap_or(entry.modified);
-    made <= Time::of(time) || is_from_a_lower_layer(directory, name).unwrap_or(entry.modified <= Time::of(time))
+/// Whether `thing` was made before `time`. Where that is not recorded, whether it was last modified before then. On an
+/// overlay, what comes from a lower layer is old whenever it was copied up.
+fn is_older(thing: &OwnedFd, entry: &Entry, time: SystemTime) -> bool {
+    let made = birth(thing).unwrap_or(entry.modified);
+    made <= Time::of(time) || is_from_a_lower_layer(thing, "".as_ref()).unwrap_or(entry.modified <= Time::of(time))
 }
 
 /// Whether it is a hard link in a lower layer of an overlay. Any change or move makes a copy that looks like a new file.
@@ -171,24 +171,23 @@ pub(crate) struct Age {
 impl Age {
     /// Whether it counts as old, and yet may have the inode number of something that was deleted during the backup. All
     /// else that counts as old has had its number from the start, or since before `all_traced`.
-    pub fn may_reuse_a_number(self, directory: &OwnedFd, name: &OsStr, stat: &Stat) -> bool {
+    pub fn may_reuse_a_number(self, thing: &OwnedFd, stat: &Stat) -> bool {
         let stamp = describe_stamp(stat);
         let is_late = |changed| changed >= Time::of(self.began) || is_in_tick(Stamp { changed, ..stamp }, self.began);
         self.all_traced.is_none()
             && is_late(stamp.changed)
-            && may_be_a_copy(directory, &describe(stat))
-            && birth(directory, name).is_none_or(is_late)
+            && may_be_a_copy(thing, &describe(stat))
+            && birth(thing).is_none_or(is_late)
     }
 
-    pub fn is_old(self, directory: &OwnedFd, name: &OsStr, entry: &Entry) -> bool {
-        is_older(directory, name, entry, self.began)
-            || may_be_a_copy(directory, entry)
-                && self.all_traced.is_none_or(|time| is_older(directory, name, entry, time))
+    pub fn is_old(self, thing: &OwnedFd, entry: &Entry) -> bool {
+        is_older(thing, entry, self.began)
+            || may_be_a_copy(thing, entry) && self.all_traced.is_none_or(|time| is_older(thing, entry, time))
     }
 }
 
-fn may_be_a_copy(directory: &OwnedFd, entry: &Entry) -> bool {
-    !entry.is_directory() && FileSystem::of(directory) == FileSystem::Overlay
+fn may_be_a_copy(thing: &OwnedFd, entry: &Entry) -> bool {
+    !entry.is_directory() && FileSystem::of(thing) == FileSystem::Overlay
 }
 
 impl Inventory {

@@ -56,5 +56,5 @@ impl Links {
 /// When the file was made, if that tells it from all others with its device and inode.
 fn telling_birth(file: &OwnedFd, (_, inode): Inode) -> Option<Time> {
     FileSystem::of(file).keeps_true_inodes().then_some(())?;
-    birth(file, "".as_ref()).filter(|&changed| !is_in_tick(Stamp { inode, changed }, SystemTime::now()))
+    birth(file).filter(|&changed| !is_in_tick(Stamp { inode, changed }, SystemTime::now()))
 }

@@ -128,12 +128,12 @@ impl Moves {
         }
     }
 
-    /// Whether the backup must follow `name`, or `directory` itself if the name is empty.
-    pub fn meet(&self, directory: &OwnedFd, name: &OsStr, stat: &Stat) -> bool {
-        if self.age.may_reuse_a_number(directory, name, stat) {
+    /// Whether the backup must follow `thing`.
+    pub fn meet(&self, thing: &OwnedFd, stat: &Stat) -> bool {
+        if self.age.may_reuse_a_number(thing, stat) {
             self.reused_numbers.lock().insert(inode_of(stat));
         }
-        self.age.is_old(directory, name, &describe(stat))
+        self.age.is_old(thing, &describe(stat))
     }
 
     /// Of the things that have been met since the last call, those that [may reuse a number](Age::may_reuse_a_number).
@@ -156,7 +156,7 @@ impl Moves {
 
     /// Call this before the directory is listed.
     pub fn watch(&self, directory: &OwnedFd, stat: &Stat, path: &Path) {
-        let is_old = self.age.is_old(directory, "".as_ref(), &describe(stat));
+        let is_old = self.age.is_old(directory, &describe(stat));
         let log = &mut *self.log.lock();
         if log.file_systems.len() < MAX_FILE_SYSTEMS {
             let watch = || Renames::watch(directory).ok().filter(|_| has_proc() && reports_all(directory));
@@ -305,7 +305,7 @@ impl Search<'_> {
         if whole.parent().is_none() {
             // It is outside this mount, or the kernel has dropped its name from its cache and it may be anywhere.
             let stat = fstat(thing)?;
-            if stat.st_nlink > 0 && self.moves.meet(thing, "".as_ref(), &stat) {
+            if stat.st_nlink > 0 && self.moves.meet(thing, &stat) {
                 self.things.entry(inode_of(&stat)).or_default();
             }
         } else if let Some(path) = whole.strip_prefix(top).ok().filter(|path| path.parent().is_some())
@@ -345,7 +345,7 @@ impl Search<'_> {
         if is_untraceable(thing, "".as_ref(), &entry) {
             self.log.untraceable.insert(inode, path.into());
         }
-        let is_old = self.moves.meet(thing, "".as_ref(), &stat);
+        let is_old = self.moves.meet(thing, &stat);
         if is_old && self.things.insert(inode, path.into()).is_some() {
             self.repeats += 1;
         }

@@ -237,7 +237,12 @@ impl Scan<'_> {
         if ground.kind == FileSystem::Network {
             refresh(directory, name);
         }
-        let stat = fs::statat(directory, name, AtFlags::SYMLINK_NOFOLLOW);
+        // A later scan asks for the thing's age too, and by then its name may lead elsewhere, or nowhere.
+        let thing = self.moves.map(|_| open(directory, name, OFlags::PATH));
+        let stat = match &thing {
+            Some(thing) => thing.as_ref().map_err(|&error| error).and_then(fs::fstat),
+            None => fs::statat(directory, name, AtFlags::SYMLINK_NOFOLLOW),
+        };
         let entry = stat.as_ref().map(describe).map_err(|&error| error);
         if excludes(entry.as_ref().is_ok_and(Entry::is_directory)) {
             return Ok(None);
@@ -275,7 +280,7 @@ impl Scan<'_> {
             *target = fs::readlinkat(directory, name, Vec::new())?.into_bytes().into();
         }
         let own_mount = if entry.is_directory() { mount_of(directory, name.as_ref())? } else { mount };
-        let is_new = self.moves.is_some_and(|moves| !moves.meet(directory, name, &stat));
+        let is_new = self.moves.zip(thing.transpose()?).is_some_and(|(moves, thing)| !moves.meet(&thing, &stat));
         let is_untraceable = is_untraceable(directory, name, &entry);
         let is_mount_point = own_mount != mount || entry.file().is_some() && is_mounted_file(directory, name);
         Ok(Some(Found {

@@ -239,7 +239,7 @@ fn such_a_write_is_backed_up_from_an_overlay() {
 
 /// A script that backs a new overlay up on 20 nights. Once a backup has begun to scan, Python's `step(n)` is called again
 /// and again. It prints each outcome that occurred: `incomplete`, `whole`, or `lacking` the lower layer's file,
-/// which is a `ledger` or an empty `first`.
+/// which is a `ledger` or an empty `first`. `step` may set a `wrapper` that the backups run under.
 fn nights_on_an_overlay(step: &str) -> String {
     let script = r#"
 def is_scanning(backup):
@@ -249,7 +249,7 @@ outcomes = set()
 for night in range(20):
     subprocess.check_call(f"""mkdir disk/{night} disk/work{night}
         mount -t overlay -o lowerdir=disk/lower,upperdir=disk/{night},workdir=disk/work{night} none in""", shell=True)
-    backup = subprocess.Popen(["gridvault", "backup", f"night{night}", "in"], stdout=2)
+    backup = subprocess.Popen([*wrapper, "gridvault", "backup", f"night{night}", "in"], stdout=2)
     while backup.poll() is None and not is_scanning(backup): pass
     for n in itertools.takewhile(lambda _: backup.poll() is None, itertools.count()):
         step(n)
@@ -262,7 +262,8 @@ for night in range(20):
     format!(
         "new_ext4 disk; mkdir -p in disk/lower/{{a,z/z/z,wide/{{1..300}}}}; touch disk/lower/{{a/ledger0,log}}
 /usr/bin/python3 - <<'END'
-import glob, itertools, json, os, shutil, subprocess, time{step}{script}print(*outcomes, sep='\\n', file=open('outcomes', 'w'))
+import glob, itertools, json, os, shutil, subprocess, time
+wrapper = []{step}{script}print(*outcomes, sep='\\n', file=open('outcomes', 'w'))
 END"
     )
 }
@@ -352,8 +353,7 @@ def step(n):
     assert_prints(&format!("{}\ngrep lacking outcomes || echo never", nights_on_an_overlay(step)), "never");
 }
 
-#[test]
-fn an_ordinary_night_on_an_overlay_is_complete() {
+fn assert_ordinary_nights_on_an_overlay_are_complete(wrapper: &str) {
     let step = r#"
 def step(n):
     print("more", file=open("in/log", "a"))
@@ -362,9 +362,22 @@ def step(n):
     open(f"in/unpacked{n}/deep/file", "w").close()
     for path in "deep/file", "deep", "": os.utime(f"in/unpacked{n}/{path}", (1, 1))
     shutil.rmtree(f"in/unpacked{n - 3}", ignore_errors=True)"#;
+    let nights = nights_on_an_overlay(&format!("{step}\nwrapper = '{wrapper}'.split()"));
     // An older overlay does not tell its layers apart, so what is unpacked there counts as old.
     let is_recent = "printf '6.6\\n%s' $(uname -r) | sort -CV || { echo whole; exit; }";
-    assert_prints(&format!("{is_recent}\n{}\ncat outcomes", nights_on_an_overlay(step)), "whole");
+    assert_prints(&format!("{is_recent}\n{nights}\ncat outcomes"), "whole");
+}
+
+#[test]
+fn an_ordinary_night_on_an_overlay_is_complete() {
+    assert_ordinary_nights_on_an_overlay_are_complete("");
+}
+
+/// The delay lets a thing be deleted between the look at it and the question how old it is.
+#[test]
+fn what_is_unpacked_and_deleted_while_its_age_is_asked_is_not_missed() {
+    let delay = "-P deep -e trace=statx -e inject=statx:delay_exit=10000";
+    assert_ordinary_nights_on_an_overlay_are_complete(&format!("strace -Dfqq --seccomp-bpf -o /dev/null {delay}"));
 }
 
 /// An overlay grants a lease on a file that is mapped, once it is closed.
