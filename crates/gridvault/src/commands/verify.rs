@@ -174,6 +174,10 @@ async fn all(scope: &Scope) -> anyhow::Result<()> {
         drop(spinner);
         let unfinished =
             format!("the scrub has not finished{}", unread.map_or(String::new(), |it| format!(" on {it}")));
+        if matches!(status, Err(Error::TimedOut(_))) {
+            // Damage may be what holds the scrub up, before any status shows it.
+            walk(scope).await?;
+        }
         let status = status.context(unfinished.clone())?;
         let is_done = admin_reply.is_done(&status);
         if walked && !is_done {

@@ -57,7 +57,7 @@ fn expire_judges_again_if_the_version_that_it_was_to_keep_is_removed() {
     let grid = Grid::up("--nodes 12");
     // The verdict on so long a key overfills a pipe, so `expire` waits before it deletes.
     let key = "k".repeat(2000);
-    grid.shell(&format!("seq 40 | xargs -P4 -I@ gridvault put {key} -- echo @")).succeeds();
+    grid.shell(&format!("seq 40 | xargs -I@ gridvault put {key} -- echo @")).succeeds();
     let removal = format!("read -r verdict; gridvault rm {key} --version 40; cat >/dev/null");
     grid.shell(&format!("{{ gridvault expire {key} --keep-last 1 && touch done; }} | {{ {removal}; }}")).succeeds();
     assert_eq!(grid.versions(&key), [39]);
