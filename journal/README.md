@@ -796,6 +796,12 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2161 [A resumed backup hid that it was all new](2161-a-resumed-backup-hid-that-it-was-all-new.md)
 - 2162 [One alert was missed, and one was false](2162-one-alert-was-missed-and-one-was-false.md)
 - 2163 [The page looked well when the grid was not](2163-the-page-looked-well-when-the-grid-was-not.md)
+- 3300 [A folder that was just deleted passed for an old one](3300-a-deleted-folder-passed-for-an-old-one.md)
+- 3301 [`get` lost its name in a power cut, and replaced a link](3301-get-lost-its-name-in-a-power-cut.md)
+- 3302 [The order of patterns, and months, were misread](3302-patterns-and-months-were-misread.md)
+- 3303 [Printed secrets were open to all](3303-printed-secrets-were-open-to-all.md)
+- 3304 [Three failures of a job were not reported](3304-three-failures-of-a-job-were-not-reported.md)
+- 3305 [A stalled scrub hid a broken backup](3305-a-stalled-scrub-hid-a-broken-backup.md)
 
 ## Bugs: the tests themselves
 

@@ -1,7 +1,7 @@
 //! Points in time, as people type them.
 
 use jiff::{
-    SignedDuration, Timestamp, ZonedDateTime,
+    Span, Timestamp, ZonedDateTime,
     civil::{Date, Time, Weekday},
     fmt::{rfc2822, strtime},
     tz::TimeZone,
@@ -40,10 +40,10 @@ fn parse(text: &str, now: &ZonedDateTime) -> Result<Timestamp, String> {
         return Ok(exact);
     }
     if let Some(length) = if text.eq_ignore_ascii_case("now") { Some("0s") } else { text.strip_suffix(" ago") } {
-        let length = SignedDuration::try_from(parse_keeping_duration(length)?);
-        return length
-            .and_then(|length| now.timestamp().checked_sub(length))
-            .map_err(|_| "that is too long ago".into());
+        // That refuses the units that have two meanings, but knows no calendar.
+        parse_keeping_duration(length)?;
+        let length: Span = length.parse().map_err(|error| format!("{error}; write it as in \"2 days 3h ago\""))?;
+        return now.checked_sub(length).map(|then| then.timestamp()).map_err(|_| "that is too long ago".into());
     }
     let text = text.to_lowercase().replace(',', "");
     let (text, now) = match text.strip_suffix(" utc") {
@@ -122,6 +122,15 @@ mod tests {
             assert_eq!(on_a_friday(text).as_deref(), Ok("2027-01-14T22:59:59Z"), "{text}");
         }
         assert_eq!(["now", "12:00"].map(on_a_friday), [0; 2].map(|_| Ok("2027-01-15T11:00:00Z".into())));
+    }
+
+    #[test]
+    fn months_years_and_days_go_back_by_the_calendar() {
+        assert_eq!(on_a_friday("1 month ago").as_deref(), Ok("2026-12-15T11:00:00Z"));
+        assert_eq!(on_a_friday("1year ago").as_deref(), Ok("2026-01-15T11:00:00Z"));
+        // That was in summer time.
+        assert_eq!(on_a_friday("92 days ago").as_deref(), Ok("2026-10-15T10:00:00Z"));
+        assert_eq!(on_a_friday("2208h ago").as_deref(), Ok("2026-10-15T11:00:00Z"));
     }
 
     #[test]

@@ -15,7 +15,7 @@ use gridvault_seal::{BadFile, Passphrase, Secret, SecretFile};
 use gridvault_tls::{read_small, write_new_secret, write_secret};
 
 use crate::{
-    commands::console::{note, print},
+    commands::console::{keep_stdout_private, note, print},
     connect::GridArgs,
 };
 
@@ -98,7 +98,11 @@ impl Command {
                 write_secret(&path.canonicalize()?, text(&secret, passphrase))?;
                 note(format_args!("{} has {} passphrase", path.display(), if remove { "no" } else { "its new" }));
             }
-            Self::Print { file } => drop(print(text(&args.open(&find(file)?)?, None).trim_end())?),
+            Self::Print { file } => {
+                let secret = args.open(&find(file)?)?;
+                keep_stdout_private();
+                print(text(&secret, None).trim_end())?;
+            }
         }
         Ok(())
     }

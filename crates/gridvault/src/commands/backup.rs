@@ -1,20 +1,16 @@
 //! `gridvault backup`: stores a directory as a new version of a key.
 
-use std::{
-    fs::File,
-    path::PathBuf,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{path::PathBuf, sync::Arc, time::Instant};
 
 use anyhow::{Context, ensure};
 use gridvault_api::Key;
-use gridvault_directory::{BackedUp, BackupOptions, Exclusions, Pattern, Problem, Severity};
+use gridvault_directory::{BackedUp, BackupOptions, Problem, Severity};
 
 use super::{
     console::{self, count, named, note, size},
+    exclusions::{ExclusionArgs, report_unused},
     put::{VersionArgs, done, lock, print_summary, show, summary},
-    stalls::{touch, unless_stalled},
+    stalls::unless_stalled,
     target::{DomainArg, Scope},
 };
 use crate::{connect::GridArgs, local::OwnFolder};
@@ -28,14 +24,8 @@ pub struct Args {
     pub key: Key,
     /// The directory to store
     dir: PathBuf,
-    /// Leave out what matches, as in .gitignore: `*.o`, `/build`, `cache/`, `!keep.o`. It may begin with DIR's absolute path
-    // Nothing is excluded by default, since what is left out cannot be restored. Use this or `--exclude-from` to save
-    // the time and space of files that can be made again (journal 245). The gain was not measured.
-    #[arg(long, value_name = "PATTERN")]
-    exclude: Vec<String>,
-    /// Read patterns from this file, as if it were a .gitignore in DIR
-    #[arg(long, value_name = "FILE", alias = "exclude-file")]
-    exclude_from: Vec<PathBuf>,
+    #[command(flatten)]
+    exclusions: ExclusionArgs,
     /// Store other file systems, and snapshots of btrfs, as empty directories
     // Off by default, since it leaves out the data under every mount point. Turn it on for a tree such as `/`, to keep
     // /proc and network mounts out. Nothing was measured, and there is no journal entry.
@@ -74,7 +64,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
 async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, args: &Args) -> anyhow::Result<()> {
     let put = args.version.options(grid, &client, &config, &args.key).await?;
     let (progress, done) = (put.progress.clone(), done(&put));
-    let exclusions = exclusions(args, client.options().timeout).await?;
+    let exclusions = args.exclusions.read(&args.dir, client.options().timeout).await?;
     let options = BackupOptions {
         put,
         exclusions: exclusions.clone(),
@@ -123,30 +113,6 @@ async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, ar
         count(failed_files, "error")
     );
     Ok(())
-}
-
-async fn exclusions(args: &Args, timeout: Duration) -> anyhow::Result<Exclusions> {
-    let mut patterns = Vec::new();
-    for path in &args.exclude_from {
-        let file = path.clone();
-        let list = touch(path, timeout, || Ok(File::open(file).and_then(gridvault_tls::read_small)?)).await;
-        let list = list.with_context(|| format!("cannot read {}", path.display()))?;
-        patterns.extend(Pattern::list(&path.to_string_lossy(), &list)?);
-    }
-    patterns.extend(args.exclude.iter().map(|text| Pattern::typed(text)));
-    let top = args.dir.clone();
-    touch(&args.dir, timeout, move || Ok(Exclusions::new(&top, patterns)?)).await
-}
-
-/// Lists are often made for many trees, so all their idle patterns get one line.
-fn report_unused<'a>(patterns: impl Iterator<Item = &'a Pattern>, what: &str) {
-    let (listed, typed): (Vec<_>, Vec<_>) = patterns.partition(|pattern| pattern.line.is_some());
-    typed.iter().for_each(|pattern| note(format_args!("warning: {pattern} {what}")));
-    match listed[..] {
-        [] => {}
-        [only] => note(format_args!("warning: {only} {what}")),
-        [first, ..] => note(format_args!("warning: {first}, and {} more, {what}", listed.len() - 1)),
-    }
 }
 
 /// Names what a backup could not read when it was made.

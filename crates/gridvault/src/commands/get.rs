@@ -25,7 +25,7 @@ use nix::{
     libc::{O_EXCL, O_TMPFILE},
 };
 use rustix::{
-    fs::{AtFlags, CWD, PROC_SUPER_MAGIC, XattrFlags, fremovexattr, fsetxattr, getxattr, linkat, statfs},
+    fs::{AtFlags, CWD, PROC_SUPER_MAGIC, XattrFlags, fremovexattr, fsetxattr, getxattr, linkat, statfs, syncfs},
     io::Errno,
 };
 use tempfile::TempPath;
@@ -99,6 +99,10 @@ async fn to_file(download: Download, bytes: u64, path: &Path, timeout: Duration)
         return copy(download, bytes, file, Destination::Stream).await.map(drop);
     }
     ensure!(!path.as_os_str().as_bytes().ends_with(b"/"), "{} names a directory, and not a file", path.display());
+    // A link that the kernel has not followed may have been planted, so it is not followed here either.
+    if let (None, Ok(lost)) = (&old, fs::read_link(path)) {
+        bail!("{} is a link to {}, which cannot be found; name that file itself", path.display(), lost.display());
+    }
     // If the path is a symbolic link, replace the file that it points to.
     let target = absolute(path).with_context(cannot_write)?;
     let target = if old.is_some() { follow_links(target).with_context(cannot_write)? } else { target };
@@ -115,7 +119,13 @@ async fn to_file(download: Download, bytes: u64, path: &Path, timeout: Duration)
     };
     // Sync before the rename, or a power cut could leave the new name without its data.
     file.sync_all().with_context(cannot_write)?;
-    publish(&file, partial, folder, &target).with_context(cannot_write)
+    publish(&file, partial, folder, &target).and_then(|()| sync_name(&file, folder)).with_context(cannot_write)
+}
+
+/// Makes the file's new link durable. A folder that may be written but not read is synced with its whole file system.
+fn sync_name(file: &File, folder: &Path) -> io::Result<()> {
+    file.sync_all()?;
+    File::open(folder).map_or_else(|_| Ok(syncfs(file)?), |folder| folder.sync_all())
 }
 
 /// The current folder's own name may lead elsewhere, if it is in a container or has been mounted over.

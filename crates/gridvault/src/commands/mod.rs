@@ -6,6 +6,7 @@ mod clock;
 pub mod console;
 mod diff;
 mod domain;
+mod exclusions;
 mod expire;
 mod export;
 mod files;

@@ -134,9 +134,15 @@ impl DomainArg {
         self.connect_to_back_up(grid, None).await
     }
 
-    /// The same, but a secret that cannot be opened is reported as a failure of the `job` with that key.
+    /// The same, but a wrong domain or a secret that cannot be opened is reported as a failure of the `job` with that key.
     pub async fn connect_to_back_up(&self, grid: &GridArgs, job: Option<&Key>) -> anyhow::Result<Scope> {
-        let scope = self.connect(grid).await?;
+        let scope = Scope::open(grid, grid.config()?)?;
+        // An administrator's token does not tell whose job it is.
+        let own = job.filter(|_| !scope.sees_all_domains).map(|key| (key, scope.client.clone()));
+        let scope = match (self.enter(grid, scope).await, own) {
+            (failure @ Err(_), Some((key, client))) => client.reporting(key, async { failure }).await?,
+            (scope, _) => scope?,
+        };
         let client = scope.client.with_own_token(scope.config.grant().map(|grant| grant.serial));
         let sealing = match (grid.secret.sealing(&scope.config, grid).await, job) {
             (failure @ Err(_), Some(key)) => client.reporting(key, async { failure }).await?,
@@ -146,10 +152,10 @@ impl DomainArg {
     }
 
     pub async fn connect_with(&self, grid: &GridArgs, config: ClientConfig) -> anyhow::Result<Scope> {
-        let traffic = Arc::<Traffic>::default();
-        let unconfined = grid.client_with(&config, traffic.clone())?;
-        let sees_all_domains = config.grant().is_none_or(|grant| grant.role == Role::Admin);
-        let scope = Scope { config, client: unconfined.clone(), unconfined, traffic, domain: None, sees_all_domains };
+        self.enter(grid, Scope::open(grid, config)?).await
+    }
+
+    async fn enter(&self, grid: &GridArgs, scope: Scope) -> anyhow::Result<Scope> {
         let Some(name) = &self.domain else { return Ok(scope) };
         let Some(&domain) = scope.domains().await?.get(name) else {
             // Only an administrator may learn which domains exist, so any other token is told that it is not allowed.
@@ -162,6 +168,13 @@ impl DomainArg {
 }
 
 impl Scope {
+    fn open(grid: &GridArgs, config: ClientConfig) -> anyhow::Result<Self> {
+        let traffic = Arc::<Traffic>::default();
+        let unconfined = grid.client_with(&config, traffic.clone())?;
+        let sees_all_domains = config.grant().is_none_or(|grant| grant.role == Role::Admin);
+        Ok(Self { config, client: unconfined.clone(), unconfined, traffic, domain: None, sees_all_domains })
+    }
+
     /// Fails unless the version may be read. Says when it was sealed, since a grid could offer an old one as the newest.
     pub fn check_seal(&self, root: &Root) -> anyhow::Result<()> {
         let unsealed = self.client.unseal(root).map_err(gridvault_client::Error::from);

@@ -86,7 +86,11 @@ impl Command {
                 let options = options::load(file.as_deref(), *options)?;
                 super::run(gridvault_os::cores().min(MAX_THREADS), serve(options))
             }
-            Self::Env => console::print(environment(grid.config()?.token).trim_end()).map(drop),
+            Self::Env => {
+                let keys = environment(grid.config()?.token);
+                console::keep_stdout_private();
+                console::print(keys.trim_end()).map(drop)
+            }
         }
     }
 }

@@ -151,6 +151,20 @@ fn a_secret_that_cannot_be_opened_and_a_mistake_in_a_job_are_reported() {
 }
 
 #[test]
+fn a_job_is_reported_whatever_else_is_wrong_with_its_file_or_its_domain() {
+    let script = r#"
+        gridvault token create web --role append --domain acme --out web.toml; mkdir in; touch in/file
+        job() { gridvault --config web.toml job job.toml || echo $?; }
+        printf '# M\xfcller\nrun = ["backup", "latin", "in"]\n' >job.toml; job
+        printf 'before = systemctl stop shop\nrun = [\n"backup", "unquoted", "in"]\n' >job.toml; job
+        echo 'run = ["backup", "mistyped", "in", "--domain", "acmee"]' >job.toml; job
+        gridvault --config web.toml put by-hand --domain acmee -- echo 1 || echo $?
+        echo 'run = ["backup", "wide", "in"]' | iconv -t UTF-16 >job.toml; job
+        gridvault overdue --all | grep -w failed | grep -owE 'latin|unquoted|mistyped|by-hand|wide' | sort -u | wc -l"#;
+    assert_prints(script, "1 1 77 77 4");
+}
+
+#[test]
 fn a_step_is_stopped_with_the_process_groups_that_it_has_made() {
     assert_is_stopped_under("timeout 600");
 }

@@ -26,6 +26,17 @@ fn an_exclusion_means_what_its_writer_meant_or_is_refused() {
 }
 
 #[test]
+fn patterns_and_lists_of_them_count_in_the_order_given() {
+    let script = r#"
+        mkdir -p in/cache; touch in/file in/cache/{junk,keep.db}; echo '!cache/keep.db' >keep; echo '*.db' >drop
+        try() { gridvault backup try in "$@"; gridvault files try | grep -o 'keep.db\|junk' || echo none; }
+        try --exclude cache/ --exclude-from keep
+        try --exclude junk --exclude '!*.db' --exclude-file drop
+        try --exclude-from drop --exclude junk --exclude '!*.db'"#;
+    assert_prints(script, "keep.db none keep.db");
+}
+
+#[test]
 fn a_mount_that_hangs_does_not_hold_up_a_backup_that_leaves_it_out() {
     let script = r#"
         mkdir -p in/nas remote; echo data >in/file

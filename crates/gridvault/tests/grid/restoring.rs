@@ -64,6 +64,25 @@ fn what_a_restore_has_written_outlasts_a_power_cut() {
 }
 
 #[test]
+fn what_get_has_written_outlasts_a_power_cut() {
+    let script = r#"
+        mkdir disk cut; gridvault put db -- echo new
+        mkfs.ext4 -q image 16M >&2; mount -o loop,commit=600 image disk; echo old >disk/old; sync -f disk
+        gridvault get db disk/fresh; gridvault get db disk/old
+        cp image copy; mount -o loop copy cut; cat cut/{old,fresh}"#;
+    assert_prints(script, "new new");
+}
+
+#[test]
+fn get_does_not_replace_a_link_whose_file_is_lost() {
+    let script = r#"
+        mkdir big; ln -s big/vm.raw vm.raw; gridvault put vm -- echo data
+        gridvault get vm vm.raw 2>said || echo $?; grep -o big/vm.raw said; test -L vm.raw
+        touch big/vm.raw; gridvault get vm vm.raw; cat big/vm.raw"#;
+    assert_prints(script, "1 big/vm.raw data");
+}
+
+#[test]
 fn another_tokens_backup_gains_no_privilege_unless_its_writer_is_trusted() {
     let script = r#"
         gridvault token create web --role append --prefix web --domain default --out web.toml

@@ -177,3 +177,10 @@ fn a_get_that_is_hung_up_on_or_killed_leaves_no_partial_file_unless_it_runs_unde
     assert!(!interrupt("", "KILL").contains("partial"));
     assert_eq!(interrupt("nohup", "HUP"), "file\n");
 }
+
+#[test]
+fn a_secret_that_is_printed_into_a_file_is_private() {
+    let script = r#"
+        gridvault secret create key; gridvault secret print key >paper; gridvault s3 env >keys; stat -c %a paper keys"#;
+    crate::odd_files::assert_prints(script, "600 600");
+}

@@ -15,10 +15,10 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use clap::Parser;
 use gridvault_api::Key;
-use gridvault_tls::read_small_text;
+use gridvault_tls::read_small;
 use serde::Deserialize;
 use tokio::time::sleep;
 
@@ -53,9 +53,12 @@ struct Backup {
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let unusable = || format!("cannot use the job {}", args.file.display());
     let file = File::open(&args.file).with_context(unusable)?;
+    let bytes = read_small(&file).with_context(unusable)?;
+    let (text, _, is_garbled) = encoding_rs::UTF_8.decode(&bytes);
     // TOML keeps a carriage return in a string of several lines, and to bash that is a letter.
-    let text = read_small_text(&file).with_context(unusable)?.replace("\r\n", "\n");
-    let (job, Backup { line, grid, key, domain }) = match Job::parse(&text, &args.file).with_context(unusable) {
+    let text = text.replace("\r\n", "\n");
+    let parsed = if is_garbled { Err(anyhow!("it is not saved as UTF-8")) } else { Job::parse(&text, &args.file) };
+    let (job, Backup { line, grid, key, domain }) = match parsed.with_context(unusable) {
         Ok(parsed) => parsed,
         Err(mistake) => return report_mistake(grid, &text, mistake).await,
     };
@@ -68,7 +71,11 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
 
 /// Fails with `mistake`, and tells the grid of it if the file names a key all the same.
 async fn report_mistake(grid: &GridArgs, text: &str, mistake: anyhow::Error) -> anyhow::Result<()> {
-    let key = || fill_in(text.parse::<toml::Table>().ok()?.get("run")?.get(1)?.as_str()?).ok()?.parse::<Key>().ok();
+    let (table, _) = toml::de::DeTable::parse_recoverable(text);
+    let key = || {
+        let key = table.get_ref().get("run")?.get_ref().get(1)?.get_ref().as_str()?;
+        fill_in(key).ok()?.parse::<Key>().ok().filter(|_| !key.contains(char::REPLACEMENT_CHARACTER))
+    };
     if let Some(key) = key()
         && let Ok(client) = grid.client()
     {
