@@ -575,6 +575,8 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2067 [Backups wait for last night's leaves](2067-backups-wait-for-last-nights-leaves.md)
 - 2068 [A bitmap is believed for data that lies elsewhere](2068-a-bitmap-is-believed-for-data-elsewhere.md)
 - 2069 [`--read-all` never names wrong versions of a disk](2069-read-all-never-names-wrong-versions.md)
+- 3100 [`--keep-last` deleted the backup that began last](3100-keep-last-deleted-the-backup-that-began-last.md)
+- 3105 [A thief's version displaced a good one through a rule's marker](3105-a-thiefs-version-displaced-through-a-rules-marker.md)
 
 ## Bugs: the second site
 
@@ -645,6 +647,11 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2463 [An upgrade replayed old copies by a new rule](2463-an-upgrade-replayed-old-copies-by-a-new-rule.md)
 - 2464 [An old lock went back only from a log](2464-an-old-lock-went-back-only-from-a-log.md)
 - 2465 [A job whose backup was lost showed as done](2465-a-job-whose-backup-was-lost-showed-as-done.md)
+- 3101 [A policy deleted a copy that a wrong date had hidden](3101-a-policy-deleted-a-copy-that-a-wrong-date-had-hidden.md)
+- 3102 [Late copies shared a rank](3102-late-copies-shared-a-rank.md)
+- 3103 [A copied legal hold passed for the second site's own, and the reverse](3103-a-copied-legal-hold-passed-for-the-second-sites-own.md)
+- 3104 [Removing a thief's version hid the revocation from its copy](3104-removing-a-thiefs-version-hid-the-revocation.md)
+- 3106 [Failing back by the guide failed](3106-failing-back-by-the-guide-failed.md)
 
 ## Bugs: directories
 

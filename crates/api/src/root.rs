@@ -622,6 +622,8 @@ pub enum Shelf {
     /// Like `DeletedCopies`, for the versions that were first written to this grid. Of reserved keys, it has only those
     /// of buckets.
     DeletedOriginals,
+    /// Those of either shelf that were deleted soon after they came, and are [disowned](Facts::is_disowned).
+    DeletedDisowned,
 }
 
 impl ListRequest {

@@ -383,6 +383,7 @@ impl Wire for ListRequest {
             Shelf::DeletedCopies => proto::Shelf::DeletedCopies,
             Shelf::Digests => proto::Shelf::Digests,
             Shelf::DeletedOriginals => proto::Shelf::DeletedOriginals,
+            Shelf::DeletedDisowned => proto::Shelf::DeletedDisowned,
         };
         let domain = after_domain.map(|domain| domain.0);
         let after =
@@ -424,6 +425,7 @@ impl Wire for ListRequest {
             Ok(proto::Shelf::DeletedCopies) if all_versions => Shelf::DeletedCopies,
             Ok(proto::Shelf::Digests) if all_versions => Shelf::Digests,
             Ok(proto::Shelf::DeletedOriginals) if all_versions => Shelf::DeletedOriginals,
+            Ok(proto::Shelf::DeletedDisowned) if all_versions => Shelf::DeletedDisowned,
             _ => return Err(Error::Invalid("that shelf is unknown, or needs all_versions".into())),
         };
         let after_domain = after.as_ref().and_then(|after| after.domain).map(Domain);

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use gridvault_api::{AuditEvent, Grant, NewToken, RootRequest, Serial, Version};
+use gridvault_api::{AuditEvent, Grant, Key, NewToken, RootRequest, Serial, Version};
 use gridvault_block::{Address, Child, Domain, Epoch, Salt, Subtree};
 use serde::{Deserialize, Serialize};
 
@@ -184,6 +184,8 @@ pub enum Record {
     RecallJobs,
     /// Creates a token. If its domain is new, that gets the `number`, and not the token's own as in disk format 10.
     Issue { token: Box<NewToken>, revoked: Option<Serial>, audit_event: Box<AuditEvent>, number: Domain },
+    /// Gives each late copy of this key a rank of its own, so that the next one finds a place between any two.
+    SpreadCopies(Key),
 }
 
 /// All the disks that may have had fragments of a block, each with its slot.

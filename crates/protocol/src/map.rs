@@ -203,8 +203,9 @@ impl Map {
             let DomainChange::CopiesOf(salt) = change else { continue };
             let holder = self.domains.iter().find(|(_, settings)| settings.other_salts.contains(salt)).map(|it| it.0);
             if self.salt.domain_with(*salt).or(holder).is_some_and(|holder| holder != domain) {
-                let why =
-                    "another domain of this grid holds or has held those backups or their copies, and only one can";
+                let why = "another domain of this grid holds or has held those backups or their copies, and only one \
+                           can. If that has been removed, give this command a name that no domain has; `domain rm` \
+                           frees that of an empty one";
                 return Err(gridvault_api::Error::Invalid(why.into()));
             }
         }

@@ -37,6 +37,9 @@ pub struct Holds {
     pub governed_until_ms: u64,
     /// `None` until it is first set, on or off.
     pub legal: Option<bool>,
+    /// The legal hold is on only because its original's is, so a mirror lifts it with that. An annotation stores this.
+    #[serde(skip)]
+    pub is_legal_copied: bool,
 }
 
 impl Holds {

@@ -18,7 +18,7 @@ use std::{
 
 pub use jiff::tz::TimeZone;
 
-use self::order::{Dating, interleave, other_readings, sort_as_written, surely_newer};
+use self::order::{Dating, as_begun, as_merged_anew, interleave, other_readings, sort_as_written, surely_newer};
 pub use self::{
     inquiry::Inquiry,
     rules::{NamedRules, Policy},
@@ -59,6 +59,8 @@ pub enum Reason {
     Rule(&'static str),
     /// The rules would keep it if some date were wrong.
     DoubtfulDate,
+    /// Only slower backups that began before it have taken its place.
+    BeganLater,
     /// Only its date says that it is older than those that are kept.
     UnknownOrder,
     /// Only versions that are on [`PROBATION`] have taken its place.
@@ -81,6 +83,7 @@ impl Reason {
         match self {
             Self::Rule(name) => name,
             Self::DoubtfulDate => "doubtful date",
+            Self::BeganLater => "began later",
             Self::UnknownOrder => "unknown order",
             Self::Probation => "newer ones on probation",
             Self::Unexamined => "newer ones may be empty",
@@ -260,7 +263,7 @@ impl Judge {
     fn with_doubts(&self, series: &[Backup]) -> Verdict {
         let mut verdict = self.policy.apply(series, &self.zone);
         let has_several_keys = has_several_keys(series);
-        // The order of one key's versions is certain, so only their periods can be in doubt. Starts give no order at all.
+        // The order of one key's versions is certain, so only their periods can be in doubt. So it is with wrong starts.
         let periods = Policy { last: 0, ..self.policy };
         let latest_ms = self.now_ms.saturating_add(MAX_SKEW_MS);
         // A start that is after its backup's end is as wrong as one in the future.
@@ -268,10 +271,17 @@ impl Judge {
             |it: &Root| if it.began_ms > it.time_ms.saturating_add(MAX_SKEW_MS) { u64::MAX } else { it.began_ms };
         let dates: [(_, Dating); 2] =
             [(if has_several_keys { self.policy } else { periods }, |root| root.time_ms), (periods, start)];
+        let mut read = |policy: Policy, places: Vec<usize>, reason| {
+            if !places.iter().copied().eq(0..series.len()) {
+                let kept = policy.apply(&Vec::from_iter(places.iter().map(|&place| series[place])), &self.zone);
+                spare(&mut verdict, places.into_iter().zip(kept.iter().map(|it| !it.is_empty())), reason);
+            }
+        };
+        read(self.policy, as_begun(series), Reason::BeganLater);
+        read(self.policy, as_merged_anew(series), Reason::DoubtfulDate);
         for (policy, date) in dates {
             for places in other_readings(series, date, latest_ms) {
-                let kept = policy.apply(&Vec::from_iter(places.iter().map(|&place| series[place])), &self.zone);
-                spare(&mut verdict, places.into_iter().zip(kept.iter().map(|it| !it.is_empty())), Reason::DoubtfulDate);
+                read(policy, places, Reason::DoubtfulDate);
             }
         }
         if has_several_keys {

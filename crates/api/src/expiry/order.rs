@@ -23,9 +23,14 @@ pub(super) fn surely_newer(series: &[Backup], counts: impl Fn(&Backup) -> bool) 
     newer
 }
 
-/// Epochs can be compared only within one grid. `None` stands for this one.
+/// `None` stands for this one.
+fn first_grid(root: &Root) -> Option<u64> {
+    root.facts.origin.as_ref().map(|origin| origin.grid)
+}
+
+/// Epochs can be compared only within one grid.
 fn grid_and_epoch(root: &Root) -> Option<(Option<u64>, u64)> {
-    Some((root.facts.origin.as_ref().map(|origin| origin.grid), root.facts.order?.epoch.0))
+    Some((first_grid(root), root.facts.order?.epoch.0))
 }
 
 impl Borrow<Root> for Backup<'_> {
@@ -79,15 +84,46 @@ pub(super) fn interleave<'a>(believed: &[Backup<'a>], others: &[Backup<'a>]) -> 
     all.into_iter().map(|(_, backup)| backup).collect()
 }
 
+/// The places of a sorted series in the order in which its backups began. A slow one may have older data than those that
+/// overtook it. No backup passes one that began after it had ended: that shows a wrong clock, and no overlap.
+pub(super) fn as_begun(series: &[Backup]) -> Vec<usize> {
+    let (mut stretch, mut last_start_ms) = (0, 0);
+    in_order_of(series.iter().map(|&Backup { root, is_believed, .. }| {
+        let start_ms = root.began_ms.min(root.time_ms);
+        if is_believed {
+            stretch += usize::from(std::mem::replace(&mut last_start_ms, start_ms) > root.time_ms);
+        }
+        (stretch, start_ms)
+    }))
+}
+
+/// The places of a sorted series if each date that is after a later one of its key and grid was ahead. Only dates may have
+/// placed one grid's versions among another's.
+pub(super) fn as_merged_anew(series: &[Backup]) -> Vec<usize> {
+    let mut earliest = BTreeMap::new();
+    let dates = Vec::from_iter(series.iter().rev().map(|&Backup { root, is_believed, .. }| {
+        let later_ms = earliest.entry((&root.key, first_grid(root))).or_insert(u64::MAX);
+        let date_ms = root.time_ms.min(*later_ms);
+        *later_ms = if is_believed { date_ms } else { *later_ms };
+        date_ms
+    }));
+    let is_merged = earliest.keys().zip(earliest.keys().skip(1)).any(|(one, next)| one.0 == next.0);
+    if is_merged { in_order_of(dates.into_iter().rev()) } else { Vec::from_iter(0..series.len()) }
+}
+
+fn in_order_of<R: Ord>(ranks: impl Iterator<Item = R>) -> Vec<usize> {
+    let mut ranked = Vec::from_iter(ranks.zip(0..));
+    ranked.sort();
+    ranked.into_iter().map(|(_, place)| place).collect()
+}
+
 pub(super) type Dating = fn(&Root) -> u64;
 
 /// The places of a sorted series as they would be if a `date` was wrong, and nothing says which: in the order of the
-/// dates, without the backups that may be dated too late, and without those that may be dated too early. It leaves out the
-/// readings that are the series itself.
-pub(super) fn other_readings(series: &[Backup], date: Dating, latest_ms: u64) -> Vec<Vec<usize>> {
+/// dates, without the backups that may be dated too late, and without those that may be dated too early.
+pub(super) fn other_readings(series: &[Backup], date: Dating, latest_ms: u64) -> [Vec<usize>; 3] {
     let dates = series.iter().map(|backup| date(backup.root)).enumerate();
-    let mut by_date = Vec::from_iter(0..series.len());
-    by_date.sort_by_key(|&place| date(series[place].root));
+    let by_date = in_order_of(dates.clone().map(|(_, date_ms)| date_ms));
     let (mut not_ahead, mut next_ms) = (Vec::new(), latest_ms);
     for (place, date_ms) in dates.clone().rev() {
         not_ahead.extend((date_ms <= next_ms).then_some(place));
@@ -99,5 +135,5 @@ pub(super) fn other_readings(series: &[Backup], date: Dating, latest_ms: u64) ->
         not_behind.extend((date_ms >= last_ms).then_some(place));
         last_ms = if series[place].is_believed { last_ms.max(date_ms) } else { last_ms };
     }
-    [by_date, not_ahead, not_behind].into_iter().filter(|places| !places.iter().copied().eq(0..series.len())).collect()
+    [by_date, not_ahead, not_behind]
 }

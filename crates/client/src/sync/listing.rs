@@ -114,7 +114,7 @@ impl Run<'_> {
         Ok(())
     }
 
-    fn all_versions(&self) -> ListRequest {
+    pub fn all_versions(&self) -> ListRequest {
         ListRequest { prefix: self.options.prefix.clone(), all_versions: true, ..ListRequest::default() }
     }
 

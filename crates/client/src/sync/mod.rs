@@ -12,6 +12,7 @@ mod listing;
 mod mend;
 mod order;
 mod plan;
+mod revocations;
 mod series;
 mod source;
 mod trees;
@@ -55,8 +56,9 @@ pub struct SyncOptions {
     /// Whether a bucket's record would delete the bucket that the target's newest record describes. It is then copied only
     /// with `deletions`.
     pub is_deletion: fn(&Root, Option<&Root>) -> bool,
-    /// Given an original, and its copy that has a hold of its own, the annotation that the copy is to have.
-    pub merged_annotation: fn(&Root, &Root) -> bytes::Bytes,
+    /// Given an original, and its copy that has a hold of its own, the annotation that the copy is to have, and until
+    /// when it is held at least. The flag says whether the part of its hold that was copied may be lifted.
+    pub merged_annotation: fn(&Root, &Root, bool) -> (bytes::Bytes, u64),
     /// The prefix of the target's token. One for a part of a bucket cannot write the bucket's record.
     pub target_prefix: String,
     /// The limit that the connections have been given, if any. It only sizes the calls.
@@ -73,7 +75,7 @@ impl Default for SyncOptions {
             again: false,
             returns: true,
             is_deletion: |_, _| false,
-            merged_annotation: |_, copy| copy.annotation.clone(),
+            merged_annotation: |_, copy, _| (copy.annotation.clone(), copy.held_until_ms),
             target_prefix: String::new(),
             bytes_per_second: None,
             progress,
@@ -194,6 +196,7 @@ impl Run<'_> {
         let mut listed = self.list_whole(BTreeSet::new()).await?;
         let Plan { outdated, orphans, lacks_a_salt, missing: _ } = self.plan(&listed);
         self.update_all(outdated).await?;
+        self.disown_orphans(listed.is_complete).await?;
         let orphans = Vec::from_iter(self.unlocked(orphans).await?.into_iter().cloned());
         let orphans = Vec::from_iter(&orphans);
         let deleted = self.deleted_at_source(&orphans).await?;
@@ -226,6 +229,7 @@ impl Run<'_> {
     /// those policies may keep older ones instead.
     async fn copy(&self, listed: &mut Listed) -> Result<()> {
         let mut missing = Vec::from_iter(self.plan(listed).missing.into_iter().cloned());
+        self.disown_returning(&mut missing).await?;
         loop {
             let expired = self.expired(listed, &missing).await?;
             let due = Vec::from_iter(missing.iter().filter(|root| !expired.contains(&root.id)));

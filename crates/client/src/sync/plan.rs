@@ -86,18 +86,21 @@ pub(super) fn amendment(
     [from, to]: [&GridInfo; 2],
     options: &SyncOptions,
 ) -> Option<Amendment> {
-    let may_shorten = options.deletions && comes_from(copy, from) && !copy.has_own_hold;
-    let annotation =
-        if copy.has_own_hold { &(options.merged_annotation)(original, copy) } else { &original.annotation };
-    let held_until_ms = original.held_until_ms.max(if copy.has_own_hold { copy.held_until_ms } else { 0 });
+    let may_shorten = options.deletions && comes_from(copy, from);
+    let (annotation, own_until_ms) = match copy.has_own_hold {
+        true => (options.merged_annotation)(original, copy, may_shorten),
+        false => (original.annotation.clone(), 0),
+    };
+    let held_until_ms = original.held_until_ms.max(own_until_ms);
     let is_due = copy.is_copy()
         && !comes_from(copy, to)
-        && (held_until_ms, annotation) != (copy.held_until_ms, &copy.annotation)
+        && (held_until_ms, &annotation) != (copy.held_until_ms, &copy.annotation)
         && (may_shorten || held_until_ms >= copy.held_until_ms);
     is_due.then(|| Amendment {
-        annotation: annotation.clone(),
+        annotation,
         was_held_until_ms: Some(copy.held_until_ms),
-        is_copied: true,
+        // The leader knows only that some of the hold is the target's own, and lets no copied amendment shorten that.
+        is_copied: !copy.has_own_hold || held_until_ms >= copy.held_until_ms,
         ..Amendment::hold(copy, held_until_ms)
     })
 }

@@ -97,9 +97,7 @@ impl Run<'_> {
     async fn update(&self, original: &Root, copy: &Root) -> Result<()> {
         let updating = async {
             if must_disown(original, copy) {
-                let (same, was_held_until_ms) = (Amendment::hold(copy, copy.held_until_ms), Some(copy.held_until_ms));
-                let amend = Some(Amendment { was_held_until_ms, is_copied: true, disowns: true, ..same });
-                self.target.change(&copy.key, Change { amend, ..Change::default() }).await?;
+                self.disown(copy).await?;
             }
             if copy.locked_until_ms < original.locked_until_ms {
                 self.target.lock(&copy.key, copy.version, Until::At { time_ms: original.locked_until_ms }).await?;
@@ -109,10 +107,20 @@ impl Run<'_> {
             }
             Ok(Some(Synced::Updated(copy.clone())))
         };
-        match updating.await {
+        self.settle_update(original, updating.await)
+    }
+
+    pub async fn disown(&self, copy: &Root) -> Result<()> {
+        let (same, was_held_until_ms) = (Amendment::hold(copy, copy.held_until_ms), Some(copy.held_until_ms));
+        let amend = Some(Amendment { was_held_until_ms, is_copied: true, disowns: true, ..same });
+        self.target.change(&copy.key, Change { amend, ..Change::default() }).await.map(drop)
+    }
+
+    pub fn settle_update(&self, root: &Root, outcome: Result<Option<Synced>>) -> Result<()> {
+        match outcome {
             // Somebody has changed or deleted the copy meanwhile.
             Err(Error::Refused(api::Error::Conflict | api::Error::NotFound(_))) => Ok(()),
-            outcome => self.settle(original, outcome),
+            outcome => self.settle(root, outcome),
         }
     }
 

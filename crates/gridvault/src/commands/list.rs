@@ -30,8 +30,8 @@ pub struct Args {
     // Off by default, since those are no backups. Set it to see what takes space (journal 1261).
     #[arg(long, conflicts_with_all = ["versions", "last_known"])]
     unfinished: bool,
-    /// Print one JSON object a line, with key, version, bytes, time (RFC 3339), address, locked_until, token, domain,
-    /// delete_marker, incomplete, id, began, origin, new_percent and token_serial.
+    /// Print one JSON object a line, with key, version, bytes, time (RFC 3339), address, locked_until, held_until, token,
+    /// domain, delete_marker, incomplete, id, began, origin, new_percent and token_serial.
     /// The token is its name, or null if that is not known
     // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
     #[arg(long)]
@@ -59,6 +59,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
             continue;
         }
         let locked_until = (root.locked_until_ms > 0).then(|| root.lock_ends());
+        let held_until = (root.held_until_ms > 0).then(|| rfc3339(root.held_until_ms.saturating_add(999)));
         let line = if args.json {
             let (time, address) = (rfc3339(root.time_ms), root.address.to_string());
             let origin = root.facts.origin.as_ref().map(|origin| {
@@ -75,22 +76,27 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                 "delete_marker": is_marker, "incomplete": root.is_incomplete(), "id": root.id.to_string(),
                 "began": rfc3339(root.began_ms), "sealed": root.facts.seal.is_some(), "origin": origin,
                 "new_percent": root.facts.new_percent, "token_serial": root.token,
-                "distrusted": root.facts.doubt.map(|why| why.to_string()),
+                "distrusted": root.facts.doubt.map(|why| why.to_string()), "held_until": held_until,
             })
             .to_string()
         } else {
             let ask = || async {
                 timeout(WAIT_FOR_THE_TIME, scope.client.grid_time(&root.key)).await.ok()?.ok().map(|it| it.earliest_ms)
             };
-            let lock = match locked_until {
+            let guard = async |name: &str, end: Option<String>, until_ms: u64| match end {
                 None => String::new(),
                 Some(time) => match now_ms.get_or_init(ask).await {
-                    Some(now_ms) if root.locked_until_ms <= *now_ms => format!("  (lock ended {time})"),
-                    _ => format!("  (lock until {time})"),
+                    Some(now_ms) if until_ms <= *now_ms => format!("  ({name} ended {time})"),
+                    _ => format!("  ({name} until {time})"),
                 },
             };
+            let lock = guard("lock", locked_until, root.locked_until_ms).await;
+            let hold = match root.held_until_ms {
+                u64::MAX => "  (legal hold)".into(),
+                until_ms => guard("hold", held_until, until_ms).await,
+            };
             format!(
-                "{}  {:>10}  {:>6}  {}{}{}{}{}{}{}",
+                "{}  {:>10}  {:>6}  {}{}{}{}{}{}{lock}{hold}",
                 rfc3339(root.time_ms),
                 if is_marker { "deleted".into() } else { size(root.bytes) },
                 format!("v{}", root.version),
@@ -104,7 +110,6 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                 if root.facts.seal.is_some() { "  (sealed)" } else { "" },
                 if root.is_copy() { "  (copy)" } else { "" },
                 domains.suffix(root.domain).await?,
-                lock
             )
         };
         is_empty = false;

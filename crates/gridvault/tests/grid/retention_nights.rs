@@ -119,6 +119,34 @@ fn a_revocation_reaches_the_copies_that_were_made_before_it() {
 }
 
 #[test]
+fn a_revocation_reaches_the_copies_of_versions_that_have_been_removed() {
+    let (first, second) = (Grid::up("--nodes 12"), Grid::up("--nodes 12"));
+    let sync = |from: &Grid, to: &Grid, prefix: &str| {
+        from.run(&format!("sync {prefix} --to {}", to.path("grid/client.toml").display())).succeeds()
+    };
+    let is_disowned = |grid: &Grid, key: &str| {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let copy = runtime.block_on(async { grid.gateway().look_up(key.parse().unwrap(), None).await });
+        copy.unwrap().facts.is_disowned
+    };
+    let written = [("thief", "before"), ("thief", "after"), ("thief", "returned"), ("web", "honest")];
+    for token in ["thief", "web"] {
+        first.token(token, "--role append --domain default");
+    }
+    for (token, key) in written {
+        first.run_as(token, &format!("put {key} -- echo {key}")).succeeds();
+    }
+    sync(&first, &second, "");
+    first.shell("gridvault rm before && gridvault rm honest && gridvault rm returned").succeeds();
+    first.shell("gridvault token revoke thief && gridvault rm after").succeeds();
+    sync(&second, &first, "returned");
+    sync(&first, &second, "");
+    assert_eq!(written.map(|(_, key)| is_disowned(&second, key)), [true, true, true, false]);
+    assert!(is_disowned(&first, "returned"));
+    assert!(!sync(&first, &second, "").stderr.contains("updated"));
+}
+
+#[test]
 fn a_slow_backup_replaces_none_that_began_after_it() {
     let grid = Grid::up("--nodes 12");
     grid.run("put db -- echo sunday").succeeds();

@@ -65,6 +65,20 @@ fn by_the_guides_steps_everything_restores_from_the_second_grid_once_the_first_i
 }
 
 #[test]
+fn by_the_guides_step_a_first_grid_gets_back_the_domain_that_it_has_lost() {
+    let (first, _second) = two_grids();
+    let steps = Vec::from_iter(GUIDE.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap()));
+    let sh = |script: &str| first.shell(&format!("set -e; {script}")).succeeds();
+    sh("gridvault token create web1 --role append --domain acme >web1.toml
+        gridvault --config web1.toml put db -- echo monday");
+    sh(steps[0]);
+    sh("gridvault --config second.toml put --domain acme db -- echo tuesday; gridvault domain rm acme");
+    sh(steps[2]);
+    assert_eq!(first.run("ls --domain acme --versions --json").json_lines().len(), 2);
+    assert_eq!(first.run("get --domain acme db").succeeds().text(), "tuesday\n");
+}
+
+#[test]
 fn an_administrators_sync_follows_every_domain_and_its_deletions() {
     let (first, second) = two_grids();
     first.shell("gridvault token create web1 --role write --domain acme >web1.toml").succeeds();

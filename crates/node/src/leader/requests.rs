@@ -312,6 +312,9 @@ impl Leader {
         let outcome = match state.roots.screen_on_arrival(&request, &stamp, state.epoch(), self.chain.peers.any_full())
         {
             Ok(()) => {
+                if state.roots.must_spread_copies_for(&request) {
+                    self.sequencer.record(Record::SpreadCopies(request.key.clone())).await?;
+                }
                 let joint_job = map.domains.of(stamp.by.domain).joint_job_name(&request.key.job_name());
                 let context = RootContext { grid: map.grid.0, joint_job }.into();
                 self.sequencer

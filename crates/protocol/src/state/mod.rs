@@ -119,6 +119,7 @@ impl State {
         match record {
             Record::BeginTerm { prefix, .. } => self.begin_term(*prefix, recount),
             Record::RecallJobs => self.roots.jobs = self.roots.jobs.clone().with_those_of(self.roots.live()),
+            Record::SpreadCopies(key) => self.roots.spread_copies(key),
             Record::Block { address, shape, location, oldest_receipt } => {
                 return self.store(*address, shape, *location, *oldest_receipt);
             }

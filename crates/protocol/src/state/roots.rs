@@ -188,14 +188,17 @@ impl Roots {
     }
 
     pub fn list(&self, by: &Grant, request: &ListRequest, max_bytes: usize, access: &Access) -> Listing {
+        let sees = |domain| by.readable().sees(domain);
+        let buried = |table| listed(table, by, request, |_, it: &Tombstone| sees(it.domain), Tombstone::listed);
         let roots = match request.shelf {
             Shelf::Versions => return self.list_versions(by, request, max_bytes),
             Shelf::Digests => {
                 return Listing { digests: self.digests(by, &request.prefix, access), ..Listing::default() };
             }
-            Shelf::Unfinished => listed(&self.unfinished, by, request, |root| root.domain, |root, _| root.clone()),
-            Shelf::DeletedCopies => listed(&self.deleted_copies, by, request, |it| it.domain, Tombstone::listed),
-            Shelf::DeletedOriginals => listed(&self.deleted_originals, by, request, |it| it.domain, Tombstone::listed),
+            Shelf::Unfinished => listed(&self.unfinished, by, request, |_, it| sees(it.domain), |root, _| root.clone()),
+            Shelf::DeletedCopies => buried(&self.deleted_copies),
+            Shelf::DeletedOriginals => buried(&self.deleted_originals),
+            Shelf::DeletedDisowned => self.list_disowned(by, request, access),
         };
         Listing::page_of(&roots, request.page_size(), max_bytes)
     }
@@ -752,7 +755,7 @@ fn listed<T: Clone>(
     table: &OrdMap<(Key, Version), T>,
     by: &Grant,
     request: &ListRequest,
-    domain: fn(&T) -> Domain,
+    is_shown: impl Fn(&Key, &T) -> bool,
     root: fn(&T, (Key, Version)) -> Root,
 ) -> Vec<Root> {
     // No entry has the number 0.
@@ -760,7 +763,7 @@ fn listed<T: Clone>(
     let entries = table.range((before.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
     entries
         .take_while(|((key, _), _)| key.as_str().starts_with(&request.prefix))
-        .filter(|((key, _), entry)| by.covers(key.as_str()) && by.readable().sees(domain(entry)))
+        .filter(|((key, _), entry)| by.covers(key.as_str()) && is_shown(key, entry))
         .take(request.page_size() + 1)
         .map(|(name, entry)| root(entry, name.clone()))
         .collect()

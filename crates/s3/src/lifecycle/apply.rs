@@ -107,13 +107,12 @@ impl Pass<'_> {
         if due == Due::default() || self.is_outdated().await? {
             return Ok(());
         }
-        // An older version may be the last that can be read.
-        if !due.noncurrent.is_empty() && matches!(client.check_trees(&[newest]).await[..], [Wholeness::Whole]) {
-            let goes = |root: &Root| due.noncurrent.binary_search_by_key(&root.order(), |it| it.order()).is_ok();
+        let checked = due.must_be_whole(&versions, self.now_ms);
+        if !due.noncurrent.is_empty() && client.check_trees(&checked).await.iter().all(|it| *it == Wholeness::Whole) {
             // A rule rests on the newest versions alone, and a busy key has too many to name.
             let most = gridvault_api::MAX_SUCCESSORS
                 + rules.iter().filter_map(|rule| rule.noncurrent_kept).max().unwrap_or(0) as usize;
-            let successors = Vec::from_iter(versions.iter().rev().filter(|root| !goes(root)).take(most));
+            let successors = Vec::from_iter(versions.iter().rev().filter(|root| !due.takes(root)).take(most));
             match client.displace(&due.noncurrent, &successors).await {
                 Err(Error::Refused(api::Error::Conflict)) => return Ok(()),
                 outcome => outcome.s3()?,

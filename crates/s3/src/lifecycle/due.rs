@@ -28,11 +28,15 @@ pub fn due<'a>(rules: &[&Rule], versions: &'a [Root], now_ms: u64) -> Due<'a> {
     let (mut noncurrent, mut trusted_newer, mut since_ms) = (Vec::new(), 0, 0);
     // The last copy of one domain gives way to none of another. `None` stands for this grid's own versions.
     let (source, mut newer_sources) = (|root: &Root| root.is_copy().then_some(root.salt.0), BTreeSet::new());
+    let mut next_is_a_rules_marker = false;
     for (root, successor) in versions.iter().zip(&versions[1..]).rev() {
         newer_sources.insert(source(successor));
         let is_last = root.is_copy() && !newer_sources.contains(&None) && !newer_sources.contains(&source(root));
         if !successor.is_on_probation(now_ms) {
-            (trusted_newer, since_ms) = (trusted_newer + 1, successor.arrived_ms);
+            // Without the versions on probation between them, a rule would have put no marker on top of another.
+            let is_doubled = successor.is_delete_marker() && next_is_a_rules_marker;
+            (trusted_newer, since_ms) = (trusted_newer + u32::from(!is_doubled), successor.arrived_ms);
+            next_is_a_rules_marker = successor.is_marker_of_a_rule();
         }
         let ends_it = |rule: &&Rule| {
             trusted_newer > rule.noncurrent_kept.unwrap_or(0) && have_passed(rule.noncurrent_days, since_ms, now_ms)
@@ -49,9 +53,24 @@ pub fn due<'a>(rules: &[&Rule], versions: &'a [Root], now_ms: u64) -> Due<'a> {
     Due { noncurrent, current: is_due.then_some(newest) }
 }
 
+impl<'a> Due<'a> {
+    pub fn takes(&self, root: &Root) -> bool {
+        self.noncurrent.binary_search_by_key(&root.order(), |it| it.order()).is_ok()
+    }
+
+    /// The newest object that stays, and the newest that is not on probation. If either has lost blocks, an older version
+    /// may be the last that can be read.
+    pub fn must_be_whole(&self, versions: &'a [Root], now_ms: u64) -> Vec<&'a Root> {
+        let newer = versions.iter().rev().take_while(|root| !self.takes(root));
+        let mut objects = newer.filter(|root| !root.is_delete_marker()).peekable();
+        let newest = objects.next_if(|root| root.is_on_probation(now_ms));
+        newest.into_iter().chain(objects.find(|root| !root.is_on_probation(now_ms))).collect()
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use gridvault_api::{Facts, Version};
+    use gridvault_api::{Facts, Serial, Version};
 
     use super::*;
 
@@ -93,6 +112,32 @@ mod tests {
         versions[1].facts.is_disowned = true;
         let rule = Rule { noncurrent_days: Some(30), ..Rule::default() };
         assert_eq!([120, 121].map(|day| going(&rule, &versions, day)), [vec![], vec![1, 10]]);
+    }
+
+    #[test]
+    fn a_revoked_tokens_version_displaces_none_through_the_marker_that_a_rule_puts_on_it() {
+        let marker = |day| Root { token: Serial::RETENTION, ..version(day, Kind::DeleteMarker) };
+        let mut versions = [version(1, Kind::Object), marker(3), version(10, Kind::Object), marker(12)];
+        let rule = Rule { noncurrent_days: Some(1), noncurrent_kept: Some(1), ..Rule::default() };
+        assert_eq!(going(&rule, &versions, 999), [1, 3]);
+        versions[2].facts.is_disowned = true;
+        assert!(going(&rule, &versions, 999).is_empty());
+        assert_eq!(going(&Rule { noncurrent_kept: None, ..rule }, &versions, 999), [1, 3, 10]);
+    }
+
+    #[test]
+    fn neither_a_marker_nor_a_version_on_probation_spares_the_one_beneath_it_the_check_of_its_blocks() {
+        let rule = Rule { noncurrent_days: Some(1), noncurrent_kept: Some(1), ..Rule::default() };
+        let checked = |versions: &[Root]| {
+            let (due, now_ms) = (due(&[&rule], versions, 999 * DAY_MS), 999 * DAY_MS);
+            Vec::from_iter(due.must_be_whole(versions, now_ms).iter().map(|root| root.version.0))
+        };
+        let mut versions = [1, 2, 3, 4].map(|day| version(day, Kind::Object));
+        assert_eq!(checked(&versions), [4]);
+        versions[3].facts.is_disowned = true;
+        assert_eq!(checked(&versions), [4, 3]);
+        versions[3] = version(4, Kind::DeleteMarker);
+        assert_eq!(checked(&versions), [3]);
     }
 
     #[test]

@@ -123,6 +123,15 @@ impl Record for Description {
 pub struct Annotation {
     pub tags: Vec<(String, String)>,
     pub holds: Holds,
+    /// See [`Holds::is_legal_copied`]. A record of 0.2.0 ends before this field.
+    #[serde(deserialize_with = "if_there")]
+    pub is_legal_copied: bool,
+}
+
+impl Annotation {
+    pub fn new(tags: Vec<(String, String)>, holds: Holds) -> Self {
+        Self { tags, holds, is_legal_copied: holds.is_legal_copied }
+    }
 }
 
 impl Record for Annotation {

@@ -72,7 +72,10 @@ impl Protection {
             (None, Some(lock)) => (None, now_ms.saturating_add(lock.days() * DAY_MS)),
             (None, None) => (None, 0),
         };
-        Ok((until.map(|until| Lock { version: None, until }), Holds { governed_until_ms, legal: self.legal_hold }))
+        Ok((
+            until.map(|until| Lock { version: None, until }),
+            Holds { governed_until_ms, legal: self.legal_hold, is_legal_copied: false },
+        ))
     }
 }
 
@@ -187,7 +190,8 @@ async fn try_to_set_legal_hold(caller: &Caller, input: &PutObjectLegalHoldInput)
         let holds = object.description.holds;
         let role = if holds.is_legal() && !is_on { Role::Admin } else { Role::Write };
         caller.may(role, object.root.key.as_str())?;
-        Ok(Description { holds: Holds { legal: Some(is_on), ..holds }, ..object.description.clone() })
+        let holds = Holds { legal: Some(is_on), is_legal_copied: false, ..holds };
+        Ok(Description { holds, ..object.description.clone() })
     };
     object.amend(caller, hold).await
 }

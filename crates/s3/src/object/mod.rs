@@ -41,9 +41,10 @@ pub struct Object {
 impl From<Root> for Object {
     fn from(root: Root) -> Self {
         let mut description = Description::of(&root).unwrap_or_else(|| Description::of_a_backup(&root));
-        if let Some(Annotation { tags, holds }) = Annotation::of(&root) {
-            (description.tags, description.holds) = (tags, holds);
+        if let Some(Annotation { tags, holds, is_legal_copied }) = Annotation::of(&root) {
+            (description.tags, description.holds) = (tags, Holds { is_legal_copied, ..holds });
         }
+        description.holds.is_legal_copied |= description.holds.is_legal() && root.is_copy() && !root.has_own_hold;
         // If the grid no longer holds the version that long, the holds were lifted outside S3, as by `gridvault
         // release`.
         if description.holds.until_ms() > root.held_until_ms {
@@ -53,16 +54,24 @@ impl From<Root> for Object {
     }
 }
 
-/// The annotation for a copy that has a hold of its own: its original's tags, and the holds of both.
-pub fn merged_annotation(original: &Root, copy: &Root) -> bytes::Bytes {
+/// The annotation and the hold for a copy that has a hold of its own: its original's tags, and the holds of both. With
+/// `may_lift`, it loses a legal hold that it had only from its original, once that has none.
+pub fn merged_annotation(original: &Root, copy: &Root, may_lift: bool) -> (bytes::Bytes, u64) {
     let [theirs, ours] = [original, copy].map(|root| Object::from(root.clone()).description);
-    let holds = Holds {
-        governed_until_ms: ours.holds.governed_until_ms.max(theirs.holds.governed_until_ms),
-        legal: ours.holds.legal.max(theirs.holds.legal),
-    };
+    let mut holds = ours.holds;
+    holds.governed_until_ms = holds.governed_until_ms.max(theirs.holds.governed_until_ms);
+    let mut held_until_ms = copy.held_until_ms;
+    if may_lift && holds.is_legal_copied && !theirs.holds.is_legal() {
+        (holds.legal, holds.is_legal_copied, held_until_ms) = (Some(false), false, holds.governed_until_ms);
+    } else if theirs.holds.legal > holds.legal {
+        // Nothing would remember a hold that was set through the block API, so a legal hold on top of that stays.
+        let is_legal_copied = theirs.holds.is_legal() && copy.held_until_ms <= holds.governed_until_ms;
+        holds = Holds { legal: theirs.holds.legal, is_legal_copied, ..holds };
+    }
     let is_ours_to_change = copy.annotation.is_empty() || Annotation::of(copy).is_some();
     let is_due = is_ours_to_change && (&theirs.tags, holds) != (&ours.tags, ours.holds);
-    Annotation { tags: theirs.tags, holds }.encode().ok().filter(|_| is_due).unwrap_or(copy.annotation.clone())
+    let merged = Annotation::new(theirs.tags, holds).encode().ok().filter(|_| is_due);
+    merged.map_or((copy.annotation.clone(), copy.held_until_ms), |merged| (merged, held_until_ms))
 }
 
 impl Object {
@@ -162,7 +171,7 @@ impl Object {
             version: *version,
             was: annotation.clone(),
             was_held_until_ms: Some(self.root.held_until_ms),
-            annotation: Annotation { tags: description.tags.clone(), holds: description.holds }.encode()?,
+            annotation: Annotation::new(description.tags.clone(), description.holds).encode()?,
             held_until_ms: description.holds.until_ms().max(foreign.unwrap_or(0)),
         };
         let change = Change { amend: Some(amendment), only_if, ..Change::default() };

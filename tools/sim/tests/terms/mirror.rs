@@ -283,6 +283,29 @@ fn r23_copies_keep_their_order_though_the_clocks_were_set_back() {
 }
 
 #[test]
+fn r23_a_copy_finds_its_place_among_late_copies_whose_dates_contradict_their_order() {
+    sites().run(async |first, second| {
+        first.set_clocks_ahead(3_600_000);
+        let mut originals = vec![first.add_version("db").await.id];
+        first.set_clocks_ahead(0);
+        for _ in 0..4 {
+            originals.push(first.add_version("db").await.id);
+        }
+        [first, second].into_iter().for_each(Site::skip_to_tomorrow);
+        sync(first, second).await;
+        for late in [0..4, 1..2, 2..3, 1..3, 0..1] {
+            for copy in second.versions().await.iter().filter(|it| originals[late.clone()].contains(&it.id)) {
+                second.delete(copy).await;
+            }
+            first.sync_to(second, &SyncOptions { again: true, ..SyncOptions::default() }).await.unwrap();
+            let mut copies = second.versions().await;
+            copies.sort_by_key(|copy| copy.order());
+            assert_eq!(Vec::from_iter(copies.iter().map(|copy| copy.id)), originals, "after {late:?}");
+        }
+    });
+}
+
+#[test]
 fn a_listing_of_one_key_brings_no_longer_keys_along() {
     sites().run(async |first, _| {
         let (root, _) = join(first.add_version("db1"), first.add_version("db10")).await;

@@ -81,6 +81,43 @@ fn a_slow_backup_does_not_displace_one_that_began_later() {
 }
 
 #[test]
+fn a_backup_that_was_overtaken_is_not_the_only_last_one() {
+    let last = |last| judge(Policy { last, ..Policy::default() }, 99);
+    for keys in [1, 99] {
+        let ran = |(start, end): (u64, u64)| Root {
+            key: format!("ledger/{}", end % keys).parse().unwrap(),
+            began_ms: root(start).time_ms,
+            facts: Facts { order: Some(WriteOrder { epoch: Epoch(1), boot: 1, uptime_ms: end }), ..Facts::default() },
+            ..root(end)
+        };
+        let runs = [(0, 1), (3, 4), (5, 6), (2, 7), (8, 9)].map(ran);
+        assert_eq!(survivors(&last(1), runs[..4].to_vec()), [6, 7]);
+        assert_eq!(survivors(&last(2), runs[..4].to_vec()), [4, 6, 7]);
+        assert_eq!(survivors(&last(2), runs.clone()), [6, 7, 9]);
+        assert_eq!(survivors(&last(1), runs.clone()), [9]);
+        assert_eq!(survivors(&last(1), [(0, 2), (1, 3)].map(ran)), [3], "to overlap is not to overtake");
+    }
+    assert_eq!(survivors(&last(1), [root(50), Root { version: Version(51), ..root(2) }]), [51], "nor is a wrong clock");
+}
+
+#[test]
+fn a_copy_that_a_wrong_date_has_put_behind_older_versions_stays() {
+    let origin = crate::Origin { grid: 1, id: Default::default(), version: Version(1), began_ms: 0, time_ms: 0 };
+    let [monday, tuesday, wednesday, thursday] =
+        [(1, 70), (2, 24), (3, 48), (4, 72)].map(|(number, hour)| Root { version: Version(number), ..root(hour) });
+    let copy = Root {
+        behind: Some(crate::Behind { version: Version(1), rank: 0 }),
+        facts: Facts { origin: Some(origin.into()), ..Facts::default() },
+        ..wednesday
+    };
+    let last = judge(Policy { last: 1, ..Policy::default() }, 9000);
+    assert_eq!(survivors(&last, [&monday, &tuesday, &copy].map(Root::clone)), [3, 2]);
+    assert_eq!(survivors(&last, [&tuesday, &copy].map(Root::clone)), [3, 2]);
+    assert_eq!(survivors(&last, [&monday, &copy].map(Root::clone)), [1]);
+    assert_eq!(survivors(&last, [tuesday, copy, thursday]), [4]);
+}
+
+#[test]
 fn a_start_that_is_after_its_end_ages_nothing() {
     let misdated = Root { began_ms: root(900).time_ms, ..root(3) };
     assert_eq!(survivors(&judge(within(24), 9000), [root(1), root(2), misdated]), [1, 2, 3]);

@@ -105,6 +105,55 @@ fn a_copy_with_a_retention_of_its_own_keeps_that_and_gets_its_originals_legal_ho
 }
 
 #[test]
+fn a_mirror_lifts_the_legal_holds_that_it_has_copied_and_no_others() {
+    let (first, second) = two_grids();
+    let sync = |options: &str| first.run(&format!("sync --to second.toml {options}")).succeeds();
+    let set = |keys: &str, status: &str| {
+        format!(
+            "for key in '{keys}'.split(): s3.put_object_legal_hold(Bucket='books', Key=key, LegalHold=dict(Status='{status}'))"
+        )
+    };
+    let all = "governed tagged held-before held-after";
+    let held = || {
+        let listed = second.run("ls --versions").succeeds().text();
+        Vec::from_iter(all.split(' ').filter(|key| listed.contains(&format!("books/{key}  (copy)  (legal hold)"))))
+    };
+    python(
+        &first,
+        &format!(
+            "s3.create_bucket(Bucket='books', ObjectLockEnabledForBucket=True)
+             for key in '{all}'.split(): s3.put_object(Bucket='books', Key=key)"
+        ),
+    );
+    sync("");
+    let govern = "Retention=dict(Mode='GOVERNANCE', RetainUntilDate='2999-01-01')";
+    python(&second, &format!("s3.put_object_retention(Bucket='books', Key='governed', {govern})"));
+    python(&second, &set("held-before", "ON"));
+    python(&first, &set(all, "ON"));
+    sync("");
+    python(
+        &second,
+        "s3.put_object_tagging(Bucket='books', Key='tagged', Tagging=dict(TagSet=[dict(Key='a', Value='')]))",
+    );
+    python(&second, &set("held-after", "ON"));
+    python(&first, &set(all, "OFF"));
+    sync("");
+    let without_deletions = held();
+    sync("--deletions");
+    python(
+        &second,
+        &format!(
+            "holds = [s3.head_object(Bucket='books', Key=key)['ObjectLockLegalHoldStatus'] for key in '{all}'.split()]
+             assert holds == ['OFF', 'OFF', 'ON', 'ON'], holds"
+        ),
+    );
+    assert_eq!((without_deletions.join(" "), held()), (all.into(), vec!["held-before", "held-after"]));
+    assert!(second.run("ls").succeeds().text().contains("books/governed  (copy)  (hold until 2999-01-01T"));
+    assert!(second.run("ls books/governed --json").succeeds().text().contains(r#""held_until":"2999-01-01T"#));
+    assert!(!sync("--deletions").stderr.contains("updated"));
+}
+
+#[test]
 fn deleting_the_copy_of_an_object_that_was_written_alone_uncovers_no_older_one() {
     let (first, second) = (Grid::up("--nodes 12"), Grid::up("--nodes 12"));
     std::fs::copy(second.path("grid/client.toml"), first.path("second.toml")).unwrap();

@@ -1,6 +1,8 @@
 //! Copies of other grids' versions: the number that one gets, and its place among its key's versions.
 
-use gridvault_api::{Behind, Neighbours, Origin, Root, Version};
+use gridvault_api::{Behind, Key, Neighbours, Origin, Root, RootRequest, Version};
+
+use super::Roots;
 
 /// A copy keeps no higher number, so that none can use up its key's numbers.
 const MAX_KEPT_NUMBER: Version = Version(1 << 52);
@@ -60,6 +62,37 @@ pub fn as_copy<'a, I: Iterator<Item = &'a Root>>(
         Behind { version: next.0.version, rank: rank.min(next.0.rank.saturating_sub(1)) }
     });
     Root { behind, ..copy }
+}
+
+impl Roots {
+    /// Whether the request is for a copy, and some of its key's share a rank, as they do after wrong clocks.
+    pub fn must_spread_copies_for(&self, request: &RootRequest) -> bool {
+        request.retain.as_ref().is_some_and(|it| it.facts.origin.is_some()) && !self.spread(&request.key).is_empty()
+    }
+
+    pub(in crate::state) fn spread_copies(&mut self, key: &Key) {
+        for copy in self.spread(key) {
+            self.keys.get_mut(key).into_iter().for_each(|history| history.live.insert(copy.clone()));
+        }
+    }
+
+    /// The late copies that need a higher rank if none is to be shared, with that rank. Their order stays.
+    fn spread(&self, key: &Key) -> Vec<Root> {
+        let mut late = Vec::from_iter(self.keys.get(key).into_iter().flat_map(|history| history.live.late()));
+        late.sort_by_key(|copy| (copy.domain, copy.order()));
+        let mut raised = Vec::new();
+        for rivals in late.chunk_by(|a, b| (a.domain, a.order().0.version) == (b.domain, b.order().0.version)) {
+            let mut lowest_free = 0;
+            for &copy in rivals {
+                let Behind { version, rank } = copy.order().0;
+                if rank < lowest_free {
+                    raised.push(Root { behind: Some(Behind { version, rank: lowest_free }), ..copy.clone() });
+                }
+                lowest_free = rank.max(lowest_free).saturating_add(1);
+            }
+        }
+        raised
+    }
 }
 
 #[cfg(test)]

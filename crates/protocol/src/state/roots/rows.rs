@@ -6,7 +6,7 @@ use gridvault_api::{Key, Root, Version};
 use gridvault_block::Address;
 use serde::{Deserialize, Serialize};
 
-use super::{History, Roots, Tombstone};
+use super::{History, Roots, Tombstone, tombstones::Writer};
 use crate::state::{
     Hint,
     requests::{Answered, Name},
@@ -39,6 +39,8 @@ enum Row {
     Unfinished(Root),
     DeletedOriginal((Key, Version), Tombstone),
     LastUnfinished(Version),
+    /// Follows its tombstone.
+    Writer((Key, Version), Writer),
 }
 
 impl Roots {
@@ -54,9 +56,11 @@ impl Roots {
         let answers = take(&mut self.requests).into_answers().map(|(id, answered)| Row::Answer(id, answered));
         let unfinished = take(&mut self.unfinished).into_iter().map(|(_, root)| Row::Unfinished(root));
         let last = Some(take(&mut self.last_unfinished)).filter(|last| last.0 > 0).map(Row::LastUnfinished);
+        let buried = self.deleted_copies.clone().into_iter().chain(self.deleted_originals.clone());
+        let writers = buried.filter_map(|(name, it)| Some(Row::Writer(name, it.writer?)));
         let copies = take(&mut self.deleted_copies).into_iter().map(|(name, it)| Row::DeletedCopy(name, it));
         let originals = take(&mut self.deleted_originals).into_iter().map(|(name, it)| Row::DeletedOriginal(name, it));
-        let roots = keys.chain(unfinished).chain(copies).chain(originals).chain(last);
+        let roots = keys.chain(unfinished).chain(copies).chain(originals).chain(writers).chain(last);
         roots.chain(changes).chain(frozen).chain(answers).chain(self.hints.take().map(Row::Hint)).map(RootRow)
     }
 
@@ -87,6 +91,7 @@ impl Roots {
             }
             Row::DeletedCopy(name, tombstone) => drop(self.deleted_copies.insert(name, tombstone)),
             Row::DeletedOriginal(name, tombstone) => drop(self.deleted_originals.insert(name, tombstone)),
+            Row::Writer(name, writer) => self.note_writer(&name, writer),
         }
     }
 }

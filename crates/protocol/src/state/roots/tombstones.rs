@@ -1,12 +1,15 @@
 //! The memory of deleted versions (R23). A deleted copy is not copied again, and a deleted original is the evidence on
 //! which a mirror deletes its copy. Each kind has a table of its own, so that neither pushes the other out.
 
-use gridvault_api::{BUCKET_KEYS, Deletion, Grant, Key, Root, RootRequest, Version, VersionId};
+use gridvault_api::{
+    BUCKET_KEYS, Deletion, Grant, Key, ListRequest, Root, RootRequest, Serial, Version, VersionId, expiry::PROBATION,
+};
 use gridvault_block::Domain;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::Roots;
+use super::{Roots, listed};
+use crate::access::Access;
 
 /// What each table of a supernode may take: about 150,000 tombstones with short keys. Beyond that, the oldest are forgotten.
 const MAX_TOMBSTONE_BYTES: usize = 16 << 20;
@@ -18,6 +21,33 @@ pub struct Tombstone {
     pub id: VersionId,
     pub began_ms: u64,
     pub deleted_ms: u64,
+    /// A row of its own stores this.
+    #[serde(skip)]
+    pub writer: Option<Writer>,
+}
+
+/// Who wrote a version whose copies may still be on probation, so that a revocation reaches those though it is gone.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Writer {
+    token: Serial,
+    arrived_ms: u64,
+    is_disowned: bool,
+}
+
+impl Writer {
+    /// A copy's probation begins later than its original's, so the original's counts twice. The revocation of a sync's
+    /// token says nothing of the versions that it has passed on.
+    fn of(root: &Root, deleted_ms: u64) -> Option<Self> {
+        let (token, arrived_ms, is_disowned) = (root.token, root.arrived_ms, root.facts.is_disowned);
+        let is_recent = u128::from(deleted_ms.saturating_sub(arrived_ms)) < 2 * PROBATION.as_millis();
+        let is_suspect = is_disowned || root.by_append && !root.is_copy();
+        (is_recent && is_suspect).then_some(Self { token, arrived_ms, is_disowned })
+    }
+
+    fn is_disowned(self, key: &Key, access: &Access) -> bool {
+        let Self { token, arrived_ms, is_disowned } = self;
+        is_disowned || access.disowns(&Root { token, arrived_ms, by_append: true, ..Root::blank(key.clone()) })
+    }
 }
 
 pub type Tombstones = OrdMap<(Key, Version), Tombstone>;
@@ -45,8 +75,25 @@ impl Roots {
             false if root.key.is_reserved() && !root.key.as_str().starts_with(BUCKET_KEYS) => return,
             false => &mut self.deleted_originals,
         };
-        let tombstone = Tombstone { domain: root.domain, id: root.id, began_ms: root.began_ms, deleted_ms };
+        let writer = Writer::of(root, deleted_ms);
+        let tombstone = Tombstone { domain: root.domain, id: root.id, began_ms: root.began_ms, deleted_ms, writer };
         table.insert((root.key.clone(), root.version), tombstone);
+    }
+
+    /// See [`gridvault_api::Shelf::DeletedDisowned`].
+    pub(super) fn list_disowned(&self, by: &Grant, request: &ListRequest, access: &Access) -> Vec<Root> {
+        let is_disowned = |key: &Key, it: &Tombstone| {
+            by.readable().sees(it.domain) && it.writer.is_some_and(|writer| writer.is_disowned(key, access))
+        };
+        let tables = [&self.deleted_originals, &self.deleted_copies];
+        let mut roots = tables.map(|table| listed(table, by, request, is_disowned, Tombstone::listed)).concat();
+        roots.sort_by(|a, b| (&a.key, a.version).cmp(&(&b.key, b.version)));
+        roots
+    }
+
+    pub(super) fn note_writer(&mut self, name: &(Key, Version), writer: Writer) {
+        let tombstone = self.deleted_originals.get_mut(name).or_else(|| self.deleted_copies.get_mut(name));
+        tombstone.into_iter().for_each(|tombstone| tombstone.writer = Some(writer));
     }
 
     /// A version that a sync back has returned, and that has been deleted again, is to be returned again.

@@ -111,6 +111,11 @@ impl Versions {
         }
     }
 
+    /// The copies that are older than their numbers say.
+    pub fn late(&self) -> impl Iterator<Item = &Root> {
+        self.values().take_while(|_| self.rest().late > 0).filter(|root| root.behind.is_some())
+    }
+
     /// The copies in the domain of `root` that are older than it, although their numbers are higher.
     pub fn late_behind<'a>(&'a self, root: &'a Root) -> impl Iterator<Item = &'a Root> {
         let above = self.range(root.version..=Version(u64::MAX)).take_while(|_| self.rest().late > 0);
