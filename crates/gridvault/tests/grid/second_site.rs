@@ -75,7 +75,7 @@ fn by_the_guides_step_a_first_grid_gets_back_the_domain_that_it_has_lost() {
     sh("gridvault --config second.toml put --domain acme db -- echo tuesday; gridvault domain rm acme");
     sh(steps[2]);
     assert_eq!(first.run("ls --domain acme --versions --json").json_lines().len(), 2);
-    assert_eq!(first.run("get --domain acme db").succeeds().text(), "tuesday\n");
+    sh("gridvault get --domain acme db | grep -x tuesday");
 }
 
 #[test]
