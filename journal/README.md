@@ -652,6 +652,8 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 3103 [A copied legal hold passed for the second site's own, and the reverse](3103-a-copied-legal-hold-passed-for-the-second-sites-own.md)
 - 3104 [Removing a thief's version hid the revocation from its copy](3104-removing-a-thiefs-version-hid-the-revocation.md)
 - 3106 [Failing back by the guide failed](3106-failing-back-by-the-guide-failed.md)
+- 3107 [Asking for a copied setting did not make it the second site's own](3107-asking-for-a-copied-setting-did-not-make-it-ones-own.md)
+- 3108 [A mirror deleted a bucket that was in use](3108-a-mirror-deleted-a-bucket-that-was-in-use.md)
 
 ## Bugs: directories
 

@@ -73,7 +73,9 @@ impl Run<'_> {
                 None => Ok(Some(Synced::Last(copy.clone()))),
             }
         };
-        let orphans = Vec::from_iter(orphans.iter().filter(|copy| still_orphans.contains(&copy.id)));
+        let is_due =
+            |copy: &Root| still_orphans.contains(&copy.id) && !self.buckets_in_use.borrow().contains(&copy.key);
+        let orphans = Vec::from_iter(orphans.iter().filter(|copy| is_due(copy)));
         each(&orphans, |copy| async { self.settle(copy, delete(copy).await) }.boxed_local()).await
     }
 

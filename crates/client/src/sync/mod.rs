@@ -6,6 +6,7 @@
 //! blocks of. `series` leaves out what the target's policies would delete, `order` places each copy, and `deletions`
 //! comes last. No state outlives a run, other than in the two grids.
 
+mod buckets;
 mod deletions;
 mod domains;
 mod listing;
@@ -20,7 +21,11 @@ mod unfinished;
 mod versions;
 mod window;
 
-use std::{cell::Cell, collections::BTreeSet, sync::Arc};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    sync::Arc,
+};
 
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
@@ -126,6 +131,8 @@ pub enum Synced {
     Last(Root),
     /// This copy's original has been deleted. It stays, since the target has refused a version, perhaps for lack of room.
     Waiting(Root),
+    /// This record of the source would delete a bucket in which the target has other versions than copies from there.
+    InUse(Root),
     /// Nothing could be done for this version. The others are not affected.
     Failed(Root, Error),
     /// Some supernode of the source is down, so its keys are unknown.
@@ -151,6 +158,8 @@ struct Run<'a> {
     has_left_out: Cell<bool>,
     /// The target has refused one as it does if its quota is used up.
     may_be_full: Cell<bool>,
+    /// The keys of the buckets' records that have been reported as [`Synced::InUse`].
+    buckets_in_use: RefCell<BTreeSet<Key>>,
 }
 
 impl Client {
@@ -181,6 +190,7 @@ impl Client {
             resumed,
             has_left_out: Cell::default(),
             may_be_full: Cell::default(),
+            buckets_in_use: RefCell::default(),
         };
         tokio::select! {
             biased;
@@ -229,6 +239,7 @@ impl Run<'_> {
     /// those policies may keep older ones instead.
     async fn copy(&self, listed: &mut Listed) -> Result<()> {
         let mut missing = Vec::from_iter(self.plan(listed).missing.into_iter().cloned());
+        self.spare_buckets_in_use(&mut missing).await?;
         self.disown_returning(&mut missing).await?;
         loop {
             let expired = self.expired(listed, &missing).await?;

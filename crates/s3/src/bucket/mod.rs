@@ -265,12 +265,15 @@ pub async fn keep(caller: &Caller, bucket: &str, incarnation: Option<u64>) -> S3
     Err(s3_error!(ServiceUnavailable, "the bucket was deleted during this write, so its version may not be kept"))
 }
 
-/// Writes a record that `sync` has copied again, as this grid's own. Only then do its lifecycle rules act here.
-pub async fn adopt(caller: &Caller, bucket: &str) -> S3Result<()> {
+/// Writes a record that `sync` has copied again, as this grid's own, so that no sync undoes what `set` has asked for. Its
+/// lifecycle rules would begin to act here, so they are disabled, unless `set` is about them.
+async fn adopt(caller: &Caller, bucket: &str, set: impl Fn(&mut Settings) -> S3Result<()>) -> S3Result<()> {
     for _ in 0..MAX_ATTEMPTS {
         let record = caller.records_client.look_up(&names::bucket(bucket)?, None).await.if_found()?;
         let copy = record.filter(Root::is_copy).and_then(|copy| Some((copy.version, settings_in(&copy)?)));
-        let Some((version, settings)) = copy else { return Ok(()) };
+        let Some((version, mut settings)) = copy else { return Ok(()) };
+        settings.lifecycle.iter_mut().for_each(Rule::disable);
+        set(&mut settings)?;
         if replace(caller, bucket, Some(version), &settings).await? {
             return Ok(());
         }
@@ -284,5 +287,6 @@ pub async fn configure(caller: &Caller, bucket: &str, set: impl Fn(&mut Settings
         let mut settings = settings.ok_or_else(|| s3_error!(NoSuchBucket))?;
         set(&mut settings).map(|()| settings)
     };
-    edit(caller, bucket, change).await
+    edit(caller, bucket, change).await?;
+    adopt(caller, bucket, &set).await
 }

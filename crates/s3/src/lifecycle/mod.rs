@@ -29,6 +29,10 @@ pub struct Rule {
 }
 
 impl Rule {
+    pub fn disable(&mut self) {
+        self.is_enabled = false;
+    }
+
     fn applies_to(&self, name: &str) -> bool {
         self.is_enabled && name.starts_with(&self.prefix)
     }
@@ -113,8 +117,7 @@ pub async fn put(caller: &Caller, input: PutBucketLifecycleConfigurationInput) -
     if !postcard::to_extend(&rules, Vec::new()).is_ok_and(|bytes| bytes.len() <= MAX_BYTES) {
         return Err(s3_error!(InvalidRequest, "the rules, with their IDs and prefixes, take over {MAX_BYTES} bytes"));
     }
-    set(caller, &input.bucket, &rules).await?;
-    bucket::adopt(caller, &input.bucket).await
+    set(caller, &input.bucket, &rules).await
 }
 
 /// Takes the role `write`, since the rules delete.

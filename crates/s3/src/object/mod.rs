@@ -157,7 +157,9 @@ impl Object {
         edit: impl Fn(&Self) -> S3Result<Description>,
     ) -> S3Result<Option<Self>> {
         let (description, Root { key, version, annotation, .. }) = (edit(self)?, &self.root);
-        if description == self.description {
+        // To ask for a hold that has only been copied makes it this grid's own.
+        let is_hold_copied = self.root.is_copy() && !self.root.has_own_hold && description.holds.until_ms() > 0;
+        if description == self.description && !is_hold_copied {
             return Ok(Some(self.clone()));
         }
         if !annotation.is_empty() && Annotation::of(&self.root).is_none() {

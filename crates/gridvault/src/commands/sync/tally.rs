@@ -104,6 +104,11 @@ impl Tally {
                            so it is kept. `sync --again` copies those anew";
                 ("kept", &mut counts.kept, root, Some(why.into()))
             }
+            Synced::InUse(root) => {
+                let why = "the source has deleted this bucket, but the target has versions of its own in it, so it is \
+                           kept. Remove those, or set its versioning at the target to keep it for good";
+                ("kept", &mut counts.kept, root, Some(why.into()))
+            }
             Synced::Failed(root, error) => {
                 counts.denied += usize::from(matches!(error, gridvault_client::Error::Refused(Error::Denied(_))));
                 ("failed", &mut counts.failed, root, Some(error.to_string()))

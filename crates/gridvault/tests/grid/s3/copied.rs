@@ -154,6 +154,56 @@ fn a_mirror_lifts_the_legal_holds_that_it_has_copied_and_no_others() {
 }
 
 #[test]
+fn what_the_second_site_asks_for_becomes_its_own_though_it_had_been_copied() {
+    let (first, second) = two_grids();
+    let govern = "s3.put_object_retention(Bucket='books', Key='a', Retention=dict(Mode='GOVERNANCE', RetainUntilDate='2999-01-01'))";
+    let enable = "s3.put_bucket_versioning(Bucket='dumps', VersioningConfiguration=dict(Status='Enabled'))";
+    python(
+        &first,
+        &format!(
+            "s3.create_bucket(Bucket='books', ObjectLockEnabledForBucket=True); s3.put_object(Bucket='books', Key='a')
+             s3.create_bucket(Bucket='dumps'); {govern}; {enable}
+             rule = dict(Status='Enabled', Filter=dict(Prefix=''), NoncurrentVersionExpiration=dict(NoncurrentDays=1))
+             s3.put_bucket_lifecycle_configuration(Bucket='dumps', LifecycleConfiguration=dict(Rules=[rule]))"
+        ),
+    );
+    first.run("sync --to second.toml").succeeds();
+    python(&second, &format!("{govern}; {enable}"));
+    python(
+        &first,
+        "s3.put_object_retention(Bucket='books', Key='a', Retention={}, BypassGovernanceRetention=True)
+         s3.put_bucket_versioning(Bucket='dumps', VersioningConfiguration=dict(Status='Suspended'))",
+    );
+    first.run("sync --to second.toml --deletions").succeeds();
+    python(
+        &second,
+        "assert s3.get_bucket_versioning(Bucket='dumps')['Status'] == 'Enabled'
+         assert s3.get_bucket_lifecycle_configuration(Bucket='dumps')['Rules'][0]['Status'] == 'Disabled'
+         assert s3.head_object(Bucket='books', Key='a')['ObjectLockRetainUntilDate'].year == 2999",
+    );
+}
+
+#[test]
+fn a_mirror_deletes_no_bucket_in_which_the_second_site_has_versions_of_its_own() {
+    let (first, second) = two_grids();
+    let sync = || first.run("sync --to second.toml --deletions");
+    let enable = "s3.put_bucket_versioning(Bucket='books', VersioningConfiguration=dict(Status='Enabled'))";
+    let put = "s3.put_object(Bucket='books', Key='a')";
+    python(&first, &format!("s3.create_bucket(Bucket='books'); {enable}"));
+    sync().succeeds();
+    python(&second, put);
+    for (change, versions) in [("s3.delete_bucket(Bucket='books')", 2), ("s3.create_bucket(Bucket='books')", 3)] {
+        python(&first, change);
+        assert_eq!(sync().exits(1).stderr.matches("has versions of its own").count(), 1);
+        python(&second, put);
+        assert_eq!(second.versions("books/a").len(), versions);
+    }
+    second.run("rm books/a").succeeds();
+    sync().succeeds();
+    python(&second, "assert 'Status' not in s3.get_bucket_versioning(Bucket='books')");
+}
+
+#[test]
 fn deleting_the_copy_of_an_object_that_was_written_alone_uncovers_no_older_one() {
     let (first, second) = (Grid::up("--nodes 12"), Grid::up("--nodes 12"));
     std::fs::copy(second.path("grid/client.toml"), first.path("second.toml")).unwrap();
