@@ -36,6 +36,16 @@ tests:
         eval_time: 7m
         exp_samples: [{ labels: '{}', value: 4 }]
 
+  - name: a coordinator that cannot tell wakes somebody, and does not call data unavailable
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_grid_health{job="g",state="unavailable"}', values: 0 0 stale 0 stale }
+      - { series: 'gridvault_grid_cannot_tell{job="g"}', values: 0 1 stale 1 stale }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",alertname=~".*(Unavailable|Unreachable)"})
+        eval_time: 4m
+        exp_samples: [{ labels: '{alertname="GridvaultMostNodesUnreachable"}', value: 1 }]
+
   - name: an old loss hides neither a new one, nor an outage, nor a repair that does not end
     interval: 1m
     input_series:

@@ -17,6 +17,15 @@ groups:
         annotations:
           summary: Some backups cannot be read. Bring back the nodes that are down.
 
+      - alert: GridvaultMostNodesUnreachable
+        expr: >-
+          (max by (job) (gridvault_grid_cannot_tell)
+          or on (job) max by (job) (last_over_time(gridvault_grid_cannot_tell[4m]))) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Most nodes are down, or the coordinator is cut off from them. Backups may be unreadable.
+
       - alert: GridvaultMoreDataUnavailable
         # A loss can keep the alert above firing for weeks, as when a broken version is locked.
         expr: >-

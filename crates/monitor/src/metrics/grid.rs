@@ -25,18 +25,23 @@ pub fn encode(out: &mut MetricWriter, status: &Status) -> fmt::Result {
 
 #[rustfmt::skip]
 fn safety(out: &mut MetricWriter, status: &Status) -> fmt::Result {
-    let health = STATES.map(|(name, state)| (name, u64::from(status.health == state)));
-    let supernodes = STATES.map(|(name, state)| (name, status.supernodes.iter().filter(|it| it.health == state).count() as u64));
+    // What a coordinator that may be cut off cannot reach may well be read on the other side.
+    let can_tell = !status.cannot_tell;
+    let health = STATES.map(|(name, state)| (name, u64::from(can_tell && status.health == state)));
+    let supernodes = STATES.map(|(name, state)| (name, status.supernodes.iter().filter(|it| can_tell && it.health == state).count() as u64));
     let margin = [("nodes", status.margin.nodes.into()), ("hosts", status.margin.hosts.into()), ("racks", status.margin.racks.into())];
-    out.gauges("gridvault_grid_health", "1 for the state that the grid is in.", "state", health)?;
+    out.gauges("gridvault_grid_health", "1 for the state that the grid is in, unless the coordinator cannot tell.", "state", health)?;
     out.flag("gridvault_grid_cannot_tell", "1 if the coordinator may be cut off, so that the other figures are only its view.", status.cannot_tell)?;
-    out.gauges("gridvault_grid_supernodes", "Supernodes in each state.", "state", supernodes)?;
+    out.gauges("gridvault_grid_supernodes", "Supernodes that are known to be in each state.", "state", supernodes)?;
     out.gauges("gridvault_grid_margin", "How many more nodes, hosts or racks may be lost with every block still readable.", "of", margin)?;
     out.flag("gridvault_grid_writable", "1 if every supernode takes writes.", status.writable)?;
     out.gauge("gridvault_grid_doubtful_blocks", "Blocks that cannot be checked, because nodes do not reach each other.", status.doubtful_blocks)?;
     out.gauge("gridvault_grid_unconfirmed_blocks", "Blocks of interrupted writes that too few disks hold.", status.unconfirmed_blocks)?;
     out.gauge("gridvault_grid_unreported_supernodes", "Supernodes that the counts and sizes may leave out.", status.unreported_supernodes.into())?;
-    out.gauge("gridvault_grid_lost_blocks", "Blocks with too few fragments on nodes that are up.", status.lost_blocks)
+    if can_tell {
+        out.gauge("gridvault_grid_lost_blocks", "Blocks with too few fragments on nodes that are up. Absent if that is not known.", status.lost_blocks)?;
+    }
+    Ok(())
 }
 
 #[rustfmt::skip]
@@ -102,4 +107,22 @@ pub fn jobs(out: &mut MetricWriter, last_night: Option<&LastNight>) -> fmt::Resu
     out.gauges("gridvault_domain_overdue_jobs", "The domain's jobs that have missed a backup, if it has any.", "domain", by_domain(Group::Overdue))?;
     out.gauges("gridvault_domain_failed_jobs", "The domain's jobs whose latest run has failed, if it has any.", "domain", by_domain(Group::Failed))?;
     out.gauges("gridvault_domain_flagged_jobs", "The domain's jobs that are suddenly all new or far smaller, if it has any.", "domain", by_domain(Group::Flagged))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Readings, metrics};
+
+    #[test]
+    fn a_coordinator_that_cannot_tell_exports_no_state_and_no_lost_blocks() {
+        for cannot_tell in [false, true] {
+            let status = Status { cannot_tell, health: Health::Unavailable, lost_blocks: 7, ..Status::default() };
+            let text = metrics::encode(Readings::Active(Box::new(status), Vec::new()), None, true).unwrap();
+            assert_eq!(text.contains("gridvault_grid_cannot_tell 1"), cannot_tell, "{text}");
+            for verdict in [r#"gridvault_grid_health{state="unavailable"} 1"#, "gridvault_grid_lost_blocks 7"] {
+                assert_eq!(text.contains(verdict), !cannot_tell, "{text}");
+            }
+        }
+    }
 }
