@@ -72,6 +72,11 @@ pub enum Refusal {
     #[error("without {0} there would be fewer than 12 nodes; add one first")]
     TooFewLeft(String),
     #[error(
+        "without {name}, fewer than 12 nodes would be up with a working disk; first bring back {}, or add nodes",
+        absent.join(", ")
+    )]
+    TooFewWork { name: String, absent: Vec<String> },
+    #[error(
         "the other nodes have no room for the data of {0}. Add nodes, or remove old backups and run `gridvault gc`; \
          then wait until the grid has settled"
     )]
@@ -230,11 +235,28 @@ pub fn drain(map: &mut Map, name: &str) -> Result<(), Refusal> {
 pub fn drain_if_there_is_room(map: &mut Map, health_view: &HealthView, name: &str) -> Result<(), Refusal> {
     let mut after = map.clone();
     drain(&mut after, name)?;
+    // `node drain` has looked at the status, which may not have shown a drain that began just then.
+    let is_under_way =
+        |slot: &Slot| map.nodes.get(&slot.owner.node).is_some_and(|it| it.membership == Membership::Draining);
+    if after.nodes != map.nodes && map.slots().any(is_under_way) {
+        refuse_if_too_few_work(&after, health_view, name)?;
+    }
     if stranded_slots(&after, health_view) > stranded_slots(map, health_view) {
         return Err(Refusal::NoRoomLeft(name.into()));
     }
     *map = after;
     Ok(())
+}
+
+fn refuse_if_too_few_work(map: &Map, health_view: &HealthView, name: &str) -> Result<(), Refusal> {
+    let working = health_view.working_nodes();
+    let staying = map.nodes.iter().filter(|(_, member)| member.membership == Membership::Active);
+    let (present, absent): (Vec<_>, Vec<_>) = staying.partition(|(node, _)| working.contains(node));
+    if present.len() >= SLOTS {
+        return Ok(());
+    }
+    let absent = absent.into_iter().map(|(_, member)| member.info.name.clone()).collect();
+    Err(Refusal::TooFewWork { name: name.into(), absent })
 }
 
 /// Gives up a node that is down, or the missing and failed disks of one that is up.

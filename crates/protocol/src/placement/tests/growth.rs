@@ -187,7 +187,6 @@ fn a_supernode_whose_leader_has_not_reported_is_not_taken_for_empty() {
 }
 
 #[test]
-#[ignore = "known issue: two drains at once count on a node that is down"]
 fn a_second_drain_does_not_count_on_a_node_that_is_down() {
     let mut grid = Grid::new(alike(0..14));
     grid.kill(NodeId(0));
