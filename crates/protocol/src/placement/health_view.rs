@@ -202,7 +202,7 @@ impl HealthView {
     }
 
     /// How much nearer to full a slot brings a disk. Between two terms, that is estimated from the other supernodes.
-    pub(super) fn slot_footprint(&self, prefix: Prefix) -> u64 {
+    pub(crate) fn slot_footprint(&self, prefix: Prefix) -> u64 {
         let contents = self.chains.get(&prefix).and_then(|chain| chain.contents);
         contents.map_or((self.footprint_of_all * prefix.share()) as u64, |contents| contents.slot_footprint())
     }

@@ -135,7 +135,13 @@ impl Disk {
 
     /// Whether the disk would stay clear of being full with a slot of this [footprint](HealthView::slot_footprint).
     pub fn has_room_for(&self, footprint: u64) -> bool {
-        self.room - footprint as f64 >= (1.0 - FULL_ENOUGH) * (self.bytes + self.room)
+        self.stays_below(FULL_ENOUGH, footprint)
+    }
+
+    /// Like [`Self::has_room_for`], for any fraction of what the disk holds when full. That may be far less than its
+    /// capacity, if it has much metadata or shares its file system.
+    pub fn stays_below(&self, fraction: f64, footprint: u64) -> bool {
+        self.room - footprint as f64 >= (1.0 - fraction) * (self.bytes + self.room)
     }
 }
 

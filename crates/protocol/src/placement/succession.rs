@@ -16,8 +16,8 @@ use crate::{
     report::{ChainReport, Condition, DiskReport, Spread, Survey},
 };
 
-/// A full disk is replaced only by a disk that would stay below this fraction of its capacity. In a grid that fills
-/// evenly there is none.
+/// A full disk is replaced only by a disk that would stay below this fraction of what it holds when full. In a grid that
+/// fills evenly there is none.
 pub(crate) const NEARLY_FULL: f64 = 0.75;
 
 /// The most peers that one term may replace. They are no majority, so they cannot go on with the old term (R8).
@@ -500,13 +500,12 @@ impl Draft<'_> {
         if behind >= SLOTS - QUORUM && !is_behind(&index) && !is_in_the_way {
             return;
         }
-        let bytes = self.health_view.slot_bytes(self.next.prefix);
         let footprint = self.health_view.slot_footprint(self.next.prefix);
         let knows_footprints = self.health_view.knows_footprints();
         let rank = |holder: Holder, disk: &Disk| {
             // Slots of unknown size may already have taken all of a disk's room.
             let is_room_known = knows_footprints || disk.arriving == 0;
-            let is_roomy = is_room_known && disk.fullness_with(bytes) < NEARLY_FULL && disk.has_room_for(footprint);
+            let is_roomy = is_room_known && disk.stays_below(NEARLY_FULL, footprint);
             // What makes a disk slow may be its node's network.
             let helps = if slow { holder.node != slot.owner.node } else { is_roomy };
             let is_doubtful = !self.is_sound(holder);

@@ -96,9 +96,9 @@ fn lacks_space(map: &Map, health_view: &HealthView) -> bool {
     };
     let can_move = |supernode: &Supernode, from: Holder| {
         health_view.working_disks().any(|(to, disk)| {
-            let used = used_after(to, disk.used_bytes).saturating_add(health_view.slot_bytes(supernode.prefix));
+            let used = used_after(to, disk.used_bytes).saturating_add(health_view.slot_footprint(supernode.prefix));
             let is_free = to.node == from.node || supernode.slots.iter().all(|slot| slot.owner.node != to.node);
-            is_free && !disk.full && (used as f64) < NEARLY_FULL * disk.capacity_bytes as f64
+            is_free && !disk.full && (used as f64) < NEARLY_FULL * disk.limit_bytes as f64
         })
     };
     map.supernodes.values().any(|supernode| {

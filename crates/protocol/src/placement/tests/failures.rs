@@ -118,6 +118,18 @@ fn a_full_disk_is_relieved_only_by_one_with_real_room() {
 }
 
 #[test]
+fn r13_a_disk_that_is_half_used_and_yet_nearly_full_relieves_none() {
+    let mut grid = Grid::new(alike(0..16));
+    grid.compressed_bytes = 16 * TB / 2 * 9 / 12;
+    grid.work();
+    // The rest of each disk is kept free for copies of its metadata.
+    grid.up.values_mut().for_each(|report| report.disks[0].limit_bytes = TB * 6 / 10);
+    grid.disk(NodeId(0)).full = true;
+    grid.fail_over();
+    assert_eq!(grid.moved, 0.0);
+}
+
+#[test]
 fn r13_a_slot_that_is_stuck_on_a_full_disk_goes_to_an_added_node_for_good() {
     let mut grid = Grid::new(alike(0..16));
     grid.compressed_bytes = 16 * TB * 9 / 10 * 9 / 12;
