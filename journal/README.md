@@ -519,6 +519,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2660 [The margin left out a last batch that four slots hid](2660-the-margin-left-out-a-batch-behind-four-slots.md)
 - 3200 [A coordinator that was cut off exported a loss](3200-a-cut-off-coordinator-exported-a-loss.md)
 - 3201 [A full disk was relieved by a nearly full one](3201-a-full-disk-was-relieved-by-a-nearly-full-one.md)
+- 3202 [Repair waited for a disk that had come back in another node](3202-repair-waited-for-a-disk-that-had-moved.md)
 - 2211 [Rescues from rotten stripes filled the grid](2211-rescues-from-rotten-stripes-filled-the-grid.md)
 - 2500 [A short container's lost blocks were never tried again](2500-a-short-containers-lost-blocks-were-never-tried-again.md)
 - 2501 [Commits counted files that had been truncated](2501-commits-counted-truncated-files.md)

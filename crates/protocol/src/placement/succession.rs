@@ -176,7 +176,9 @@ pub fn drop_previous_owners(map: &mut Map, health_view: &HealthView, overdue: im
                     || health_view.missing.contains(&absent_owner) && layout.shuns_lacking_nodes(supernode, index);
                 let hopeless = health_view.is_gone(map, absent_owner)
                     && (new_disk_for(absent_owner, health_view, &layout).is_none() || is_shunned());
-                !hopeless && !overdue(supernode.prefix, absent_owner)
+                !hopeless
+                    && !is_kept_out(map, health_view, supernode, index, absent_owner)
+                    && !overdue(supernode.prefix, absent_owner)
             });
             if let Some(survey) = health_view.survey(supernode) {
                 let caught_up = survey.caught_up[index] && health_view.serves(slot);
@@ -210,6 +212,17 @@ pub fn drop_previous_owners(map: &mut Map, health_view: &HealthView, overdue: im
     for (prefix, index, slot) in changed {
         _ = map.supernodes.entry(prefix).and_modify(|supernode| supernode.slots[index] = slot);
     }
+}
+
+/// R12: whether an absent owner is back, and cannot have its slot, since it has moved to a node that holds another.
+fn is_kept_out(map: &Map, health_view: &HealthView, supernode: &Supernode, index: usize, absent_owner: Holder) -> bool {
+    let is_in_the_way = |at: usize, holder: Holder| {
+        holder.node == absent_owner.node
+            && !map.is_forgotten(holder)
+            && !health_view.is_superseded(supernode, at, holder)
+    };
+    let mut others = supernode.holders().filter(|(at, _)| usize::from(*at) != index);
+    health_view.disk(absent_owner).is_some() && others.any(|(at, holder)| is_in_the_way(at.into(), holder))
 }
 
 /// R20: disks that have turned up with fragments of damaged blocks become previous owners again, so that reads and

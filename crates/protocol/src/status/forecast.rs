@@ -55,7 +55,8 @@ fn waits_for_absent_owner(map: &Map, health_view: &HealthView, supernode: &Super
     let absent_owner = slot.absent_owner.unwrap_or(slot.owner);
     let survey = health_view.survey(supernode);
     let is_unreached = survey.is_some_and(|survey| survey.unreached_absent_owners.contains(&(index as u8)));
-    let is_away = (health_view.disk(absent_owner).is_none() || is_unreached) && !health_view.is_gone(map, absent_owner);
+    let cannot_return = health_view.disk(absent_owner).is_none_or(|disk| disk.full && slot.absent_owner.is_some());
+    let is_away = (cannot_return || is_unreached) && !health_view.is_gone(map, absent_owner);
     // Containers that have no fragment to spare are repaired without waiting.
     let can_wait = survey.filter(|survey| !survey.spreads.is_empty()).is_none_or(|survey| {
         survey.spreads.iter().any(|spread| {

@@ -52,6 +52,32 @@ fn a_node_that_comes_back_gets_its_slots_back_and_nothing_else_moves() {
 }
 
 #[test]
+fn r12_no_repair_waits_for_a_disk_that_has_come_back_in_a_node_with_another_slot() {
+    let mut grid = Grid::new(alike(0..16));
+    let [(index, from), (_, to), ..] = followers(&grid)[..] else { unreachable!() };
+    let mut report = grid.kill(from);
+    grid.fail_over();
+    grid.up.get_mut(&to).unwrap().disks.append(&mut report.disks);
+    grid.restart(from, report);
+    grid.fail_over();
+    assert_eq!(grid.first().slots[usize::from(index)].absent_owner.map(|it| it.node), Some(to));
+    grid.release(false);
+    assert!(grid.map.slots().all(|slot| slot.absent_owner.is_none()));
+}
+
+#[test]
+fn the_status_tells_of_the_wait_for_an_absent_owner_that_is_back_and_full() {
+    let mut grid = Grid::new(alike(0..16));
+    let report = grid.kill(NodeId(5));
+    grid.fail_over();
+    grid.restart(NodeId(5), report);
+    grid.disk(NodeId(5)).full = true;
+    grid.fail_over();
+    grid.work();
+    assert_eq!(grid.status().repair_wait_seconds, grid.map.settings.rebuild_after.as_secs());
+}
+
+#[test]
 fn a_dead_node_is_rebuilt_on_many_and_then_no_longer_missed() {
     let mut grid = Grid::new(alike(0..64));
     let before = owners(&grid.map);
