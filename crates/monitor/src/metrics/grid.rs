@@ -119,7 +119,7 @@ mod tests {
         for cannot_tell in [false, true] {
             let status = Status { cannot_tell, health: Health::Unavailable, lost_blocks: 7, ..Status::default() };
             let text = metrics::encode(Readings::Active(Box::new(status), Vec::new()), None, true).unwrap();
-            assert_eq!(text.contains("gridvault_grid_cannot_tell 1"), cannot_tell, "{text}");
+            assert_eq!(text.contains("\ngridvault_grid_cannot_tell 1"), cannot_tell, "{text}");
             for verdict in [r#"gridvault_grid_health{state="unavailable"} 1"#, "gridvault_grid_lost_blocks 7"] {
                 assert_eq!(text.contains(verdict), !cannot_tell, "{text}");
             }

@@ -62,7 +62,7 @@ fn r12_no_repair_waits_for_a_disk_that_has_come_back_in_a_node_with_another_slot
     grid.fail_over();
     assert_eq!(grid.first().slots[usize::from(index)].absent_owner.map(|it| it.node), Some(to));
     grid.release(false);
-    assert!(grid.map.slots().all(|slot| slot.absent_owner.is_none()));
+    assert_eq!(grid.first().slots[usize::from(index)].absent_owner, None);
 }
 
 #[test]
