@@ -97,7 +97,7 @@ impl Subject for WatchedNode {
     fn readiness(&self) -> Result<(), &'static str> {
         let node = self.node.get().ok_or(RECOVERING)?;
         if node.is_a_twin() {
-            return Err("another node with this one's name is running; give one of them another name");
+            return Err("another node has this one's name; give one of them another name, or see the log");
         }
         let why =
             if node.has_a_disk() { "the node has not yet joined a grid" } else { "the node is waiting for a disk" };
