@@ -20,4 +20,4 @@ coordinator, for which it now waits. So that this cannot repeat, a start does no
 **An independent test of this fix** replaced the program's file meanwhile, and the node exited. It now notes the path as it starts.
 
 **Open.** The same test put a new disk beside the spare. That is given the spare's map, and is refused from then on. It holds no data. A disk without a map could wait for a
-coordinator before it saves one, but that touches each formation and rebuild, and was not tried.
+coordinator before it saves one, but that touches each formation and rebuild, and was not tried. [3000](3000-a-spare-without-a-map-replaced-a-log.md) has since mended it.

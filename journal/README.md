@@ -460,6 +460,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2265 [A very slow disk passed for well for two minutes](2265-a-very-slow-disk-passed-for-well-for-two-minutes.md)
 - 2208 [A journal with silent damage was deleted](2208-a-journal-with-silent-damage-was-deleted.md)
 - 2209 [An old disk without room dropped the log that locates its last copies](2209-a-full-old-disk-dropped-its-log.md)
+- 3000 [A spare from another grid replaced a supernode's log](3000-a-spare-without-a-map-replaced-a-log.md)
 
 ## Bugs: garbage collection, growth and full grids
 

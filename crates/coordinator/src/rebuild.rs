@@ -166,7 +166,8 @@ impl<'a> Poll<'a> {
             let probe = Probe::default();
             let reports = join_all(to_ask.iter().map(|endpoint| ask(network, endpoint, &probe, TIMEOUT))).await;
             for (endpoint, report) in to_ask.iter().zip(reports) {
-                let Some(((theirs, _), report)) = report.ok().and_then(|it| Some((it.map?, it))) else { continue };
+                let report = report.ok().filter(|it| it.has_a_map());
+                let Some(((theirs, _), report)) = report.and_then(|it| Some((it.map?, it))) else { continue };
                 // The given nodes say which grid is meant. Later, a stranger may answer at a dead node's address.
                 if *grid.get_or_insert(theirs) == theirs {
                     let node = Heard { name: report.info.name, acceptor: report.governance.acceptor };

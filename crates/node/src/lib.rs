@@ -49,7 +49,7 @@ use std::{
     time::Duration,
 };
 
-use gridvault_api::{Gate, Grant, TokenKey, Usage};
+use gridvault_api::{Gate, Grant, TokenKey, Ungoverned, Usage};
 use gridvault_platform::{Drive, Endpoint, Host, Platform};
 use gridvault_protocol::{
     clock::GuardedClock,
@@ -212,6 +212,11 @@ impl Node {
         *self.coordinators.is_refused.lock() && self.coordinators.active().is_none()
     }
 
+    /// Whether this node's coordinators govern another grid than its disks belong to.
+    pub fn is_a_stranger(&self) -> bool {
+        self.coordinators.ungoverned.lock().as_ref().is_some_and(|it| *it == Ungoverned::stranger(&it.coordinator))
+    }
+
     /// Accounts for the memory that this node's garbage collection rounds and checkpoints hold.
     pub fn spill_memory(&self) -> Arc<Memory> {
         self.spill_memory.clone()
@@ -267,7 +272,7 @@ impl Node {
         let saved = peers.iter().filter_map(|peer| peer.saved_map.id()).max().unwrap_or_default();
         NodeReport {
             info: self.config.info.clone(),
-            map: self.map.current().ok().map(|map| (map.grid, map.version)),
+            map: self.map.grid().map(|grid| (grid, acceptor.map.version)),
             governance: Governance {
                 acceptor,
                 saved,

@@ -3,11 +3,18 @@
 //! A rebuild of the registry works like the first phase of Paxos: it asks each node to promise it a generation. From
 //! then on the node rejects maps of lower generations.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use gridvault_api::TokenKey;
 use gridvault_block::ReceiptKey;
-use gridvault_protocol::{delta::MapDelta, lineage::Acceptor, map::Map};
+use gridvault_protocol::{
+    delta::MapDelta,
+    lineage::Acceptor,
+    map::{GridId, Map},
+};
 use gridvault_wire::Fault;
 use parking_lot::Mutex;
 use tokio::{
@@ -24,6 +31,8 @@ const NEWS_ARRIVES_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct LocalMap {
+    /// That of the node's first disk to have one, or else of its first map. A disk whose map has rotted has one too.
+    grid: OnceLock<GridId>,
     /// `None` until the node has joined a grid.
     map: watch::Sender<Option<Arc<Map>>>,
     /// The highest generation promised to a rebuild of the registry. Stays locked while a map is being accepted.
@@ -41,6 +50,15 @@ impl LocalMap {
     /// The key that signs receipts. The map alone must not give it away: every drive has the map, and drives get retired.
     pub fn receipt_key(&self, map: &Map) -> ReceiptKey {
         self.secret.as_ref().map_or_else(|| map.receipt_key.clone(), |secret| secret.receipt_key(&map.receipt_key))
+    }
+
+    pub fn grid(&self) -> Option<GridId> {
+        self.grid.get().copied()
+    }
+
+    /// Makes `grid` this node's, unless it has one. Returns whether the node is of that grid.
+    pub fn bind(&self, grid: GridId) -> bool {
+        *self.grid.get_or_init(|| grid) == grid
     }
 
     pub fn current(&self) -> Result<Arc<Map>, Fault> {
@@ -82,8 +100,7 @@ impl LocalMap {
     /// R8: a map is accepted only if it is of this node's grid, descends from the current map, and breaks no promise.
     pub fn offer(&self, offered: Arc<Map>) {
         let promised = self.promised.lock();
-        let is_same_grid = self.current().ok().is_none_or(|map| map.grid == offered.grid);
-        if is_same_grid && self.acceptor_with(*promised).takes(&offered) {
+        if self.acceptor_with(*promised).takes(&offered) && self.bind(offered.grid) {
             self.map.send_replace(Some(offered));
         }
     }

@@ -94,7 +94,7 @@ impl RecordedTime {
     /// Brings the record up to date, if it is old enough to be worth a new map.
     pub fn refresh<'a>(&mut self, reports: impl IntoIterator<Item = &'a NodeReport>) {
         // A node without a map has only its wall clock to go by.
-        let guarded = reports.into_iter().filter(|report| report.map.is_some() || self.time_ms == 0);
+        let guarded = reports.into_iter().filter(|report| report.has_a_map() || self.time_ms == 0);
         let now_ms = ClockReading::of_grid(guarded).map_or(0, |reading| reading.guarded_ms);
         if now_ms.saturating_sub(self.time_ms) >= RECORD_EVERY_MS {
             self.time_ms = now_ms;

@@ -349,6 +349,11 @@ impl Map {
         self.nodes.get(&node).map(|member| member.info.peer_endpoint.as_str())
     }
 
+    /// Whether a member has the disk, or a slot still has it though it has been given up.
+    pub fn names_disk(&self, disk: DiskId) -> bool {
+        self.holder_of(disk).is_some() || self.slots().any(|slot| slot.names(disk))
+    }
+
     /// Finds the node that has `disk`. `None` if the disk has been given up.
     pub fn holder_of(&self, disk: DiskId) -> Option<Holder> {
         self.nodes.iter().find(|(_, member)| member.disks.contains_key(&disk)).map(|(&node, _)| Holder { node, disk })

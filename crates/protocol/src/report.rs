@@ -24,7 +24,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeReport {
     pub info: NodeInfo,
-    /// The grid and the version of the node's newest map, if it has one.
+    /// The node's grid, if it has one, and the version of its newest map. That is 0 if its disks have lost their maps.
     pub map: Option<(GridId, u64)>,
     pub governance: Governance,
     pub clock: ClockReading,
@@ -72,6 +72,10 @@ pub struct Pinged {
 }
 
 impl NodeReport {
+    pub fn has_a_map(&self) -> bool {
+        self.map.is_some_and(|(_, version)| version > 0)
+    }
+
     /// Whether this report really comes from `node`. Another process may have taken over a dead node's address.
     pub fn is_from(&self, node: NodeId, map: &Map) -> bool {
         let member = map.nodes.get(&node).filter(|member| member.membership != Membership::Forgotten);

@@ -99,6 +99,9 @@ impl Subject for WatchedNode {
         if node.is_a_twin() {
             return Err("another node has this one's name; give one of them another name, or see the log");
         }
+        if node.is_a_stranger() {
+            return Err("this node's disks belong to another grid than its coordinators govern");
+        }
         let why =
             if node.has_a_disk() { "the node has not yet joined a grid" } else { "the node is waiting for a disk" };
         node.map().filter(|_| node.has_a_disk()).map(drop).ok_or(why)

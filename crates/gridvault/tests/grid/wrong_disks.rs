@@ -1,6 +1,6 @@
 //! Disks that are missing, half deleted or another grid's: the operator is told the truth, and is not led into harm.
 
-use std::fs;
+use std::{fs, path::Path};
 
 use serde_json::Value;
 
@@ -9,6 +9,15 @@ use crate::harness::{Grid, MIB, Outcome, copy_folder, recipe, wait_until};
 fn inspect(grid: &Grid, nodes: &[String]) -> Outcome {
     let disks: Vec<_> = nodes.iter().map(|name| grid.folder_of(name).join("disk-1").display().to_string()).collect();
     grid.run(&format!("inspect {}", disks.join(" ")))
+}
+
+fn log_of(grid: &Grid, node: &str) -> String {
+    fs::read_to_string(grid.path(&format!("grid/logs/{node}.log"))).unwrap()
+}
+
+fn readiness(grid: &Grid, node: &str) -> String {
+    let process = grid.processes().into_iter().find(|it| it.name == node).unwrap();
+    grid.shell(&format!("curl -s http://{}/readyz", process.endpoints.last().unwrap())).text()
 }
 
 #[test]
@@ -82,10 +91,73 @@ fn a_node_with_another_grids_disk_does_not_advise_a_rebuild_of_a_sound_registry(
     grid.kill(node);
     copy_folder(&other.folder_of(&node[0]), &grid.folder_of(&node[0]));
     grid.start(node);
-    let log = || fs::read_to_string(grid.path(&format!("grid/logs/{}.log", node[0]))).unwrap();
+    let log = || log_of(&grid, &node[0]);
     wait_until("the node says why it is not let in", || log().contains("another grid"));
     assert!(log().contains("Check which disks") && !log().contains("governs nothing"), "{}", log());
     assert!(grid.local("rebuild").exits(1).stderr.contains(&node[0]));
+    wait_until("it is not ready", || readiness(&grid, &node[0]).contains("another grid"));
+}
+
+/// Both grids have numbered their terms and batches alike, and the other one has got further.
+#[test]
+fn r8_a_spare_from_another_grid_is_refused_though_it_has_lost_its_map() {
+    let (grid, other) = (Grid::up("--nodes 12 --slots-per-node 1"), Grid::up("--nodes 12 --slots-per-node 1"));
+    let backup = grid.back_up("monday", recipe(1, MIB));
+    (2..6).for_each(|seed| drop(other.back_up("theirs", recipe(seed, MIB))));
+    other.local("down").succeeds();
+    for (node, has_note) in grid.peers(0).chunks(1).zip([true, false]) {
+        let (own, spare) = (grid.path("own"), grid.folder_of(&node[0]).join("disk-1"));
+        grid.kill(node);
+        copy_folder(&spare, &own);
+        copy_folder(&other.folder_of(&node[0]).join("disk-1"), &spare);
+        lose_map(&grid, &spare, has_note);
+        let chains =
+            || grid.shell(&format!("find {}/chains -type f -exec cksum {{}} + | sort", spare.display())).text();
+        let before = chains();
+        grid.start(node);
+        wait_until("the node says why it is not let in", || log_of(&grid, &node[0]).contains("another grid"));
+        grid.kill(node);
+        assert_eq!(chains(), before);
+
+        // The same damage does not keep the node's own disk out.
+        copy_folder(&own, &spare);
+        lose_map(&grid, &spare, has_note);
+        grid.start(node);
+        wait_until("the disk has its map and its note again", || {
+            ["map", "grid"].iter().all(|it| spare.join(it).exists())
+        });
+        grid.settle();
+    }
+    grid.assert_restores(&[backup]);
+}
+
+/// A journal would bring the map back. Earlier releases wrote no note of a disk's grid.
+fn lose_map(grid: &Grid, disk: &Path, keeps_note: bool) {
+    grid.shell(&format!("cd {} && rm -rf map journal {}", disk.display(), if keeps_note { "" } else { "grid" }))
+        .succeeds();
+}
+
+#[test]
+fn r8_a_new_disk_does_not_join_the_grid_of_a_spare_beside_it() {
+    let (grid, other) = (Grid::up("--nodes 13 --disks-per-node 2"), Grid::up("--nodes 12"));
+    other.local("down").succeeds();
+    let node = &grid.names("node")[..1];
+    let [new, spare] = ["disk-1", "disk-2"].map(|disk| grid.folder_of(&node[0]).join(disk));
+    grid.kill(node);
+    grid.replace_disk(&node[0]);
+    let written = || new.join("identity").metadata().and_then(|file| file.modified()).unwrap();
+    let made = written();
+    fs::rename(&spare, grid.path("own")).unwrap();
+    copy_folder(&other.folder_of(&node[0]).join("disk-1"), &spare);
+    grid.start(node);
+    wait_until("the node has gone by the spare", || log_of(&grid, &node[0]).contains("Check which disks"));
+    // A disk does that once its node has a map, which it would have saved first.
+    wait_until("the new disk has rewritten its identity", || written() != made);
+    grid.kill(node);
+    copy_folder(&grid.path("own"), &spare);
+    grid.start(node);
+    let shown = || grid.status().nodes.into_iter().find(|it| it.name == node[0]).unwrap();
+    wait_until("the node is up with both disks", || shown().up && shown().failed_folders.is_empty());
 }
 
 #[test]

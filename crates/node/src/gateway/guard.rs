@@ -25,6 +25,10 @@ pub struct NodeGate {
 impl Gate for NodeGate {
     fn authenticate(&self, token: Option<&str>) -> Result<Grant> {
         match (&self.key, token) {
+            // No token says which grid the client means, and it may have this node's address from the other one.
+            (None, _) if self.node.is_a_stranger() => {
+                Err(Error::Unavailable("this node belongs to another grid than its coordinators govern".into()))
+            }
             (None, _) => Ok(Grant::founder()),
             (Some(key), Some(token)) => {
                 let token: Token = token.parse()?;

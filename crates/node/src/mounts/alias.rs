@@ -26,8 +26,8 @@ impl Node {
             self.map.wait_until(|map| map.loss_suspected && self.own_holder(map, disk.store.id).is_none()).await;
             if self.gateway().status().await.is_ok_and(|status| status.lost_blocks > 0)
                 && let Ok(true) = disk.store.run(|volume| Ok(volume.answers_reads())).await
-                && let Ok(alias) = Peer::mount(self, Recovered::alias_of(self, disk)).await
             {
+                let alias = Peer::mount(self, Recovered::alias_of(self, disk)).await;
                 gridvault_protocol::mark("a read-only disk that offers its fragments");
                 self.peers.write().push(alias.clone());
                 self.offer_while_needed(&alias.store).await;

@@ -11,7 +11,7 @@ use gridvault_protocol::{
     map::{Holder, Map, Slot, Supernode},
     report::NodeReport,
 };
-use gridvault_wire::control::{Probe, SavedMap};
+use gridvault_wire::control::Probe;
 
 use super::PROBE_TIMEOUT;
 use crate::{Node, peer::Peer, store::FileName};
@@ -42,10 +42,11 @@ impl Node {
         others_suffice(&map, &ours, &Vec::from_iter(reports.into_iter().flatten()), is_nameless)
     }
 
-    /// The coordinator's map, if it has a node of this name. It is not adopted, since it may be another grid's.
+    /// The coordinator's map, if it has a node of this name. It is not adopted, since the node may not know its grid yet.
     async fn borrow_map(&self) -> Option<Arc<Map>> {
-        let map = self.coordinators.ask_active(&SavedMap { asker: Default::default() }, PROBE_TIMEOUT).await.ok()??;
-        map.nodes.values().any(|member| member.info.name == self.config.info.name).then_some(map)
+        let map = self.coordinators_map(PROBE_TIMEOUT).await?;
+        let has_this_node = map.nodes.values().any(|member| member.info.name == self.config.info.name);
+        (has_this_node && self.map.grid().is_none_or(|grid| grid == map.grid)).then_some(map)
     }
 }
 

@@ -152,7 +152,7 @@ impl Node {
 
     /// Fails with `WouldBlock` for a disk that cannot read its identity, and may not be given a new one yet.
     async fn mount(&self, recovered: io::Result<Recovered>) -> io::Result<Arc<Peer>> {
-        let peer = Peer::mount(self, self.unless_foreign(recovered?, self.map().map(|map| map.grid))?).await?;
+        let peer = Peer::mount(self, self.unless_foreign(recovered?).await?).await;
         if peer.store.volume.life().unreadable() != Some(FileName::Identity) {
             return Ok(peer);
         }
@@ -161,7 +161,8 @@ impl Node {
             let reason = "it cannot read its identity, and waits until enough other disks work";
             return Err(io::Error::new(ErrorKind::WouldBlock, reason));
         }
-        Peer::mount(self, Recovered::read(self, peer.store.disk.clone(), Some(FileName::Identity)).await?).await
+        let renamed = Recovered::read(self, peer.store.disk.clone(), Some(FileName::Identity)).await?;
+        Ok(Peer::mount(self, self.unless_foreign(renamed).await?).await)
     }
 
     fn has_mounted(&self, disk: &Peer) -> bool {

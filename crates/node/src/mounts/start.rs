@@ -31,18 +31,18 @@ impl Node {
                 MaybeDone::Gone => {}
             }
         }
-        let grid = self.choose_grid(done.iter().filter_map(|(it, _)| it.as_ref().ok()?.grid()).collect()).await;
-        let mount = async |(recovered, drive): (io::Result<Recovered>, Arc<dyn Drive>)| {
-            (self.mount(recovered.and_then(|it| self.unless_foreign(it, grid))).await, drive)
-        };
+        self.choose_grid(done.iter().flat_map(|(it, _)| it).flat_map(Recovered::grids).collect()).await;
+        let mount =
+            async |(recovered, drive): (io::Result<Recovered>, Arc<dyn Drive>)| (self.mount(recovered).await, drive);
         let mut outcomes = Vec::new();
         for (mounted, drive) in join_all(done.into_iter().map(mount)).await {
             outcomes.push((self.take_in(&*drive, mounted).await, drive));
         }
+        use ErrorKind::{AlreadyExists, NotConnected, NotFound, ResourceBusy, WouldBlock};
         let errors = || outcomes.iter().filter_map(|(outcome, drive)| Some((outcome.as_ref().err()?, drive)));
-        let is_awaited = errors().any(|(error, _)| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::WouldBlock));
+        let is_awaited = errors().any(|(error, _)| matches!(error.kind(), NotFound | WouldBlock | NotConnected));
         let is_hopeless = !self.has_a_disk() && !is_awaited && late.is_empty();
-        let is_fatal = |kind| is_hopeless || matches!(kind, ErrorKind::ResourceBusy | ErrorKind::AlreadyExists);
+        let is_fatal = |kind| is_hopeless || matches!(kind, ResourceBusy | AlreadyExists);
         if let Some((error, drive)) = errors().find(|(error, _)| is_fatal(error.kind())) {
             return Err(io::Error::new(error.kind(), format!("cannot use the disk at {}: {error}", drive.label())));
         }
@@ -74,9 +74,9 @@ impl Node {
             if has_one {
                 break;
             }
-            let grids = Vec::from_iter(recoveries.iter().filter_map(|it| match it {
-                MaybeDone::Done(Ok(disk)) => disk.grid(),
-                _ => None,
+            let grids = Vec::from_iter(recoveries.iter().flat_map(|it| match it {
+                MaybeDone::Done(Ok(disk)) => disk.grids(),
+                _ => Vec::new(),
             }));
             has_one = recoveries.iter().any(|it| matches!(it, MaybeDone::Done(_)));
             // Otherwise a node whose own disk is slow to read would take a spare's grid at every start.

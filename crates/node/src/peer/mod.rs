@@ -44,7 +44,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use gridvault_platform::{Disk, Files};
-use gridvault_protocol::map::{GridId, Map, Supernode};
+use gridvault_protocol::map::{DiskId, GridId, Map, Supernode};
 use gridvault_wire::{Fault, peer::Shard};
 
 use self::{
@@ -137,25 +137,29 @@ impl Recovered {
         Self { tasks, store, saved_map: saved_map.clone(), replicas: replicas.clone(), is_older: false }
     }
 
-    pub fn grid(&self) -> Option<GridId> {
-        self.saved_map.latest().map(|map| map.grid)
+    /// The grids that the disk's files say it belongs to: none or one, unless one disk has been copied over another.
+    pub fn grids(&self) -> Vec<GridId> {
+        let mut grids = self.store.volume.noted_grids();
+        grids.extend(self.saved_map.latest().map(|map| map.grid).filter(|grid| !grids.contains(grid)));
+        grids
     }
 
-    pub fn unless_foreign_to(self, grid: Option<GridId>) -> io::Result<Self> {
-        if self.grid().zip(grid).is_some_and(|(own, other)| own != other) {
-            self.tasks.end();
-            return Err(io::Error::other("it belongs to another grid than this node does"));
-        }
-        Ok(self)
+    /// The disk's id, if it has files of supernodes.
+    pub fn id_if_used(&self) -> Option<DiskId> {
+        (!self.store.volume.chains().is_empty()).then_some(self.store.id)
+    }
+
+    /// Ends the tasks of a disk that is not to be mounted.
+    pub fn discard(self) {
+        self.tasks.end();
     }
 }
 
 impl Peer {
-    /// Starts a disk's background tasks.
-    pub async fn mount(node: &Node, recovered: Recovered) -> io::Result<Arc<Self>> {
+    /// Starts the background tasks of a disk that belongs to the node's grid, or to none.
+    pub async fn mount(node: &Node, recovered: Recovered) -> Arc<Self> {
         let promised = recovered.store.promised_generation().await;
-        let Recovered { tasks, store, saved_map, replicas, is_older } =
-            recovered.unless_foreign_to(node.map().map(|map| map.grid))?;
+        let Recovered { tasks, store, saved_map, replicas, is_older } = recovered;
         let map = saved_map.latest();
         node.map.recover(map.clone(), promised);
 
@@ -172,8 +176,10 @@ impl Peer {
         tasks.spawn(converted.clone().then(|()| saving));
         tasks.spawn(sweeper.clone().run());
         let rewriting = rewrite_own_files(store.clone(), replicas.clone(), node.map.clone());
-        tasks.spawn(converted.then(|()| rewriting));
-        Ok(Arc::new(Self {
+        tasks.spawn(converted.clone().then(|()| rewriting));
+        let (saved, disk) = (saved_map.clone(), store.clone());
+        tasks.spawn(converted.then(async move |()| disk.note_grid(saved.first().await.grid).await));
+        Arc::new(Self {
             terms: Arc::new(Terms::new(node, &store, &replicas, &saved_map, &checks, &sweeper)),
             log_reader: LogReader::new(node, &store, &replicas, &reads),
             state_reader: StateReader::new(node, &store, &replicas, &reads, &checkpoints, &log_scrubber),
@@ -190,7 +196,7 @@ impl Peer {
             replicas,
             self_surveys: Default::default(),
             tasks,
-        }))
+        })
     }
 
     /// Ends the mount of a disk that has failed.

@@ -63,8 +63,16 @@ impl SavedMap {
         self.0.borrow().as_ref().map(|map| map.id())
     }
 
-    /// Saves the node's map whenever it changes, until the disk fails.
+    pub(super) async fn first(&self) -> Arc<Map> {
+        first_where(&self.0, |_| true).await
+    }
+
+    /// Saves the node's map whenever it changes, until the disk fails. A new disk waits for a map that names it, since the
+    /// node may have taken its map from a spare of another grid.
     pub(super) async fn keep_up_to_date(self: Arc<Self>, store: Arc<Store>, local_map: Arc<LocalMap>, cuts: Arc<Cuts>) {
+        if self.latest().is_none() && store.volume.noted_grids().is_empty() {
+            local_map.wait_until(|map| map.names_disk(store.id)).await;
+        }
         let mut file: Option<File> = None;
         loop {
             let saved = self.0.borrow().as_ref().map_or(0, |map| map.version);

@@ -19,8 +19,7 @@ impl Store {
         }
         let note = FileName::Distrusted(pass);
         let write = move |volume: &Volume| {
-            volume.write(note, 0, &[])?;
-            volume.sync(note)?;
+            volume.create_empty(note)?;
             volume.notes_of_distrust(0).into_iter().filter(|old| *old < note).try_for_each(|old| volume.remove(old))
         };
         if self.volume.length(note).is_none()

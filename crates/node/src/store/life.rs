@@ -82,9 +82,9 @@ impl Reason {
     }
 
     pub fn for_failed_mount(error: &io::Error) -> Self {
-        use ErrorKind::{DirectoryNotEmpty, NotFound, PermissionDenied, ResourceBusy, WouldBlock};
+        use ErrorKind::{DirectoryNotEmpty, NotConnected, NotFound, PermissionDenied, ResourceBusy, WouldBlock};
         match error.kind() {
-            NotFound | DirectoryNotEmpty | PermissionDenied | ResourceBusy => Self::Passing,
+            NotFound | NotConnected | DirectoryNotEmpty | PermissionDenied | ResourceBusy => Self::Passing,
             WouldBlock => Self::Unreadable(FileName::Identity),
             _ => Self::for_failed_change(error),
         }

@@ -9,6 +9,7 @@ mod ballast;
 mod distrust;
 mod edit;
 mod generation;
+mod grid_note;
 mod identity;
 mod journal;
 mod life;

@@ -26,6 +26,8 @@ pub enum FileName {
     UnreadSegment(u64),
     /// An empty file, which says that rot on this disk made a block unreadable in this scrub pass.
     Distrusted(u64),
+    /// An empty file, which says that the disk belongs to this grid.
+    Grid(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -86,6 +88,7 @@ impl FileName {
                 None => Self::Journal(file.parse().ok()?),
             },
             ["distrusted", pass] => Self::Distrusted(pass.parse().ok()?),
+            ["grid", id] => Self::Grid(id.parse().ok()?),
             ["overflow", copy] => Self::Overflow(copy.parse().ok()?),
             ["drafts", number] => Self::Draft(number.parse().ok()?),
             ["chains", chain, file] => Self::Chain(chain.strip_prefix('p')?.parse().ok()?, ChainFile::parse(file)?),
@@ -137,6 +140,7 @@ impl fmt::Display for FileName {
             Self::Journal(number) => write!(f, "journal/{number}"),
             Self::UnreadSegment(serial) => write!(f, "journal/unread-{serial}"),
             Self::Distrusted(pass) => write!(f, "distrusted/{pass}"),
+            Self::Grid(id) => write!(f, "grid/{id}"),
             Self::Overflow(copy) => write!(f, "overflow/{copy}"),
             Self::Draft(number) => write!(f, "drafts/{number}"),
             Self::Chain(chain, ChainFile::Promise) => write!(f, "chains/p{chain}/promise"),

@@ -497,6 +497,12 @@ impl Volume {
         Ok(())
     }
 
+    /// Durably makes a file whose name is all that it has to say.
+    pub(super) fn create_empty(&self, name: FileName) -> io::Result<()> {
+        self.write(name, 0, &[])?;
+        self.sync(name)
+    }
+
     /// Like [`Self::write`], for bytes that the journal has. An append waits in the file's [`Tail`], until that has
     /// `full_bytes` or the file is synced or changed otherwise. Reads see it at once.
     pub(super) fn write_behind(&self, name: FileName, offset: u64, bytes: &[u8], full_bytes: usize) -> io::Result<()> {
