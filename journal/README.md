@@ -583,6 +583,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2069 [`--read-all` never names wrong versions of a disk](2069-read-all-never-names-wrong-versions.md)
 - 3100 [`--keep-last` deleted the backup that began last](3100-keep-last-deleted-the-backup-that-began-last.md)
 - 3105 [A thief's version displaced a good one through a rule's marker](3105-a-thiefs-version-displaced-through-a-rules-marker.md)
+- 3150 [A flattened image kept a bitmap that lacked its changes](3150-a-flattened-image-kept-a-bitmap.md)
 
 ## Bugs: the second site
 

@@ -54,10 +54,14 @@ fn qemu_io(grid: &Grid, commands: impl IntoIterator<Item = String>) {
 
 const HOOK: &str = "--export-with qemu disk.qcow2";
 
+/// Leaves out the disabled ones with which the hook marks an image.
 fn bitmaps(grid: &Grid) -> Vec<String> {
     let info = grid.shell("qemu-img info --output json disk.qcow2 | jq -c .").json();
     let bitmaps = info["format-specific"]["data"]["bitmaps"].as_array().cloned().unwrap_or_default();
-    bitmaps.iter().map(|bitmap| bitmap["name"].as_str().unwrap().to_owned()).collect()
+    let names = bitmaps.iter().map(|bitmap| bitmap["name"].as_str().unwrap().to_owned());
+    let (origins, names): (Vec<_>, Vec<_>) = names.partition(|name| name.ends_with("-origin"));
+    assert!(origins.iter().all(|it| names.contains(&it.replace("-origin", ""))), "{origins:?} are left of {names:?}");
+    names
 }
 
 /// Backs the disk up, and compares the restore. Returns the summary, and whether it warned of a full read.
@@ -433,6 +437,39 @@ fn the_bitmap_of_a_backing_file_is_not_believed_for_a_new_overlay() {
     assert!(back_up(&grid, "vm", "").1);
     qemu_io(&grid, ["write -P 8 9M 4k".into()]);
     assert!(!back_up(&grid, "vm", "").1);
+}
+
+/// libvirt gives a snapshot's overlay an empty bitmap for each that is enabled.
+#[test]
+fn an_overlay_that_is_flattened_and_copied_over_its_image_is_backed_up_as_it_is() {
+    let grid = Grid::up("--nodes 12");
+    for flatten in
+        ["convert --bitmaps -O qcow2 top.qcow2 flat.qcow2", "rebase -b '' top.qcow2; mv top.qcow2 flat.qcow2"]
+    {
+        create_disk(&grid, 64 * MIB, 64 * MIB);
+        back_up(&grid, "vm", "");
+        qemu_io(&grid, ["write -P 7 5M 4k".into(), "write -P 0 20M 64k".into()]);
+        let name = &bitmaps(&grid)[0];
+        let snapshot = "qemu-img create -f qcow2 -F qcow2 -b disk.qcow2 top.qcow2; qemu-img bitmap --add top.qcow2";
+        grid.shell(&format!("{snapshot} {name}; qemu-img {flatten}; cp flat.qcow2 disk.qcow2")).succeeds();
+        assert!(back_up(&grid, "vm", "").1, "{flatten}");
+        assert!(!back_up(&grid, "vm", "").1, "{flatten}");
+    }
+}
+
+#[test]
+fn what_a_backing_file_has_left_in_the_holes_of_a_flattened_image_is_backed_up() {
+    let grid = Grid::up("--nodes 12");
+    create_disk(&grid, 64 * MIB, 64 * MIB);
+    let with_a_hole = "dd if=/dev/zero of=content bs=64k seek=320 count=1 conv=notrunc";
+    grid.shell(&format!("{with_a_hole} && qemu-img convert -O qcow2 content disk.qcow2")).succeeds();
+    back_up(&grid, "vm", "");
+    let script = "
+        qemu-img create -f qcow2 base.qcow2 64M; qemu-io -c 'write -P 7 20M 4k' base.qcow2
+        qemu-img rebase -u -F qcow2 -b base.qcow2 disk.qcow2
+        qemu-img convert --bitmaps -O qcow2 disk.qcow2 flat.qcow2; cp flat.qcow2 disk.qcow2";
+    grid.shell(script).succeeds();
+    assert!(!back_up(&grid, "vm", "").1, "the bitmap marks the hole");
 }
 
 #[test]
