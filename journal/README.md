@@ -710,6 +710,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2064 [A restore by pattern skips files](2064-a-pattern-skips-files.md)
 - 2065 [An exception in an excluded folder is dropped](2065-an-exception-is-dropped.md)
 - 2066 [A mount that hangs outlasts `--timeout`](2066-a-hung-mount-outlasts-the-timeout.md)
+- 3151 [The guards knew only some forms of date](3151-guards-knew-only-some-dates.md)
 
 ## Bugs: S3
 

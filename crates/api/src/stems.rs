@@ -26,6 +26,8 @@ pub struct Stems {
     pub numberless: Vec<Address>,
     /// The one of the timeless that all keys share which [differ only in their moments](Key::differs_only_in_moment).
     pub series: Option<Address>,
+    /// What all of the key's [kin](Key::differences_from) share. Only sealed versions leave a hint under it.
+    pub sealed_kin: Option<Address>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -92,9 +94,13 @@ impl Stems {
         if key.is_reserved() {
             return Self::default();
         }
-        let (moments, key) = (key.moments(), key.as_str().as_bytes());
+        let (moments, numbers, key) = (key.moments(), key.numbers(), key.as_str().as_bytes());
         let series = (!moments.is_empty()).then(|| address_without(domain, key, moments.iter()));
-        let mut stems = Self { series, ..Self::default() };
+        // A key without any number differs from its kin only in its moments.
+        let sealed_kin =
+            (!numbers.is_empty()).then(|| address_without(domain, key, in_order(&moments, &numbers).iter()));
+        let sealed_kin = sealed_kin.map(|stem| Address(blake3::hash(&stem.0).into()));
+        let mut stems = Self { series, sealed_kin, ..Self::default() };
         let parts = variable_parts(key);
         let stem = |number: Option<usize>| {
             let left_out =
@@ -165,6 +171,31 @@ impl Key {
         self.as_str().get(..self.moments().first()?.start)
     }
 
+    /// Keys are *kin* if they are equal but for their moments and numbers. That takes in every way to write a date or to
+    /// count nights, and numbered hosts as well. Returns the places of the numbers that differ, unless the keys are no kin.
+    pub fn differences_from(&self, other: &Self) -> Option<Vec<usize>> {
+        let [(shape, own), (other_shape, others)] = [self, other].map(|key| {
+            let (text, numbers) = (key.as_str().as_bytes(), key.numbers());
+            let shape = address_without(Domain::SHARED, text, in_order(&key.moments(), &numbers).iter());
+            (shape, Vec::from_iter(numbers.into_iter().map(|span| &text[span])))
+        });
+        let differs = |place: &usize| own.get(*place) != others.get(*place);
+        (shape == other_shape).then(|| (0..own.len().max(others.len())).filter(differs).collect())
+    }
+
+    /// What the key's [kin](Self::differences_from) begin with. `None` if they differ from it only in their moments.
+    pub fn before_kin_differ(&self) -> Option<&str> {
+        let first = self.numbers().first()?.start;
+        self.as_str().get(..self.moments().first().map_or(first, |moment| first.min(moment.start)))
+    }
+
+    /// The variable parts that lie in no moment, such as `17` or `mon`.
+    fn numbers(&self) -> Vec<Range<usize>> {
+        let moments = self.moments();
+        let is_apart = |span: &Range<usize>| moments.iter().all(|it| span.end <= it.start || it.end <= span.start);
+        variable_parts(self.as_str().as_bytes()).into_iter().map(|(_, span)| span).filter(is_apart).collect()
+    }
+
     fn moments(&self) -> Vec<Range<usize>> {
         let key = self.as_str().as_bytes();
         let with_its_clock = |(kind, span): (Kind, Range<usize>)| {
@@ -214,6 +245,12 @@ fn variable_parts(key: &[u8]) -> Vec<(Kind, Range<usize>)> {
     }
     parts.sort_by_key(|(_, span)| span.start);
     parts
+}
+
+fn in_order(moments: &[Range<usize>], numbers: &[Range<usize>]) -> Vec<Range<usize>> {
+    let mut spans = [moments, numbers].concat();
+    spans.sort_by_key(|span| span.start);
+    spans
 }
 
 fn address_without<'a>(domain: Domain, key: &[u8], spans: impl Iterator<Item = &'a Range<usize>>) -> Address {

@@ -46,6 +46,18 @@ impl Client {
         Ok(without_neighbours(key, series))
     }
 
+    /// The newest version of each of the key's [kin](Key::differences_from) that is in reach, the newest first. A key that has no
+    /// series may follow any of them, since a number may be a date of an unknown form.
+    pub async fn kin(&self, key: &Key) -> Result<Vec<Root>> {
+        let Some(prefix) = key.before_kin_differ() else { return Ok(Vec::new()) };
+        let request = ListRequest { prefix: prefix.into(), is_patient: true, partial: true, ..ListRequest::default() };
+        let domain = Session::new(self).grid_info().await?.domain;
+        let is_kin = |root: &Root| ready(root.domain == domain && root.key.differences_from(key).is_some());
+        let mut kin: Vec<Root> = self.pages(request).try_filter(is_kin).try_collect().await?;
+        kin.sort_by_key(|root| std::cmp::Reverse(root.time_ms));
+        Ok(kin)
+    }
+
     /// Whether versions of that series may be those of two sources, so that only its listing tells which comes before `key`.
     pub fn may_be_of_neighbours(key: &Key, versions: &[Root]) -> bool {
         let (own, others): (Vec<_>, Vec<_>) = versions.iter().partition(|root| root.key.differs_only_in_date(key));
@@ -70,6 +82,16 @@ impl Client {
         Ok(earlier.dates() != key.dates() && !self.series(key).await?.iter().any(has_that_time))
     }
 
+    /// For an empty stream, which is what a failed dump leaves in a pipe.
+    pub(crate) async fn refuse_to_follow_a_night_with_data(&self, key: &Key) -> Result<()> {
+        let series = self.series(key).await?;
+        let Some(Root { key, .. }) = Self::latest(key, series.iter()).into_iter().find(|root| root.bytes > 0) else {
+            return Ok(());
+        };
+        let why = "is not, so nothing is stored; if that is meant, pass --allow-empty";
+        Err(Error::Refused(api::Error::Invalid(format!("the input is empty and {:?} {why}", key.as_str()))))
+    }
+
     pub(crate) async fn refuse_to_follow_a_sealed_version(&self, key: &Key, base: Option<&Key>) -> Result<()> {
         let mut sealed = self.sealed_predecessor(key).await?;
         if let Some(base) = base.filter(|_| sealed.is_none()) {
@@ -83,15 +105,24 @@ impl Client {
     /// The newest version of that series, if it is sealed.
     async fn sealed_predecessor(&self, key: &Key) -> Result<Option<Root>> {
         let is_sealed = |root: &Root| root.facts.seal.is_some();
+        let has_sealed_kin =
+            |bases: &[Root]| bases.iter().any(|root| is_sealed(root) && root.key.differences_from(key).is_some());
         if key.before_moment().is_none() {
-            return Ok(self.newest_own(key).await?.filter(is_sealed));
+            return match self.newest_own(key).await? {
+                None if key.before_kin_differ().is_some() && has_sealed_kin(&self.bases(key).await?) => {
+                    self.sealed_kin(key).await
+                }
+                newest => Ok(newest.filter(is_sealed)),
+            };
         }
-        let offered = self.series_among(key, self.bases(key).await?);
+        let bases = self.bases(key).await?;
+        let (has_sealed_kin, offered) = (has_sealed_kin(&bases), self.series_among(key, bases));
         let is_outage = !Session::new(self).faults().await?.down.is_empty();
         // Every sealed version is offered as a base, unless it is out of reach. A small plain one that has followed it is not.
         let has_other_words = |root: &Root| !root.key.differs_only_in_date(key) && !has_same_letters(&root.key, key);
         // Nor is one whose hint a key with other words has taken.
-        if !(offered.iter().any(|root| is_sealed(root) || has_other_words(root)) || is_outage && offered.is_empty()) {
+        let may_be_first = offered.is_empty() && (is_outage || has_sealed_kin);
+        if !(may_be_first || offered.iter().any(|root| is_sealed(root) || has_other_words(root))) {
             return Ok(None);
         }
         match &self.list_series(key, is_outage).await?[..] {
@@ -100,8 +131,26 @@ impl Client {
                  none, pass --unsealed"
                     .into(),
             ))),
+            [] => self.sealed_kin(key).await,
             series => Ok(Self::latest(key, series.iter()).into_iter().find(|root| is_sealed(root)).cloned()),
         }
+    }
+
+    /// A sealed version that the first key of a series may follow. No key says which of its numbers count nights. So that is the
+    /// newest of its kin, or of those that differ from it in the same numbers, as few as can be.
+    async fn sealed_kin(&self, key: &Key) -> Result<Option<Root>> {
+        let mut kin = self.kin(key).await?;
+        let is_own = |root: &Root| self.own_token.is_none_or(|token| root.is_written_by(token));
+        if kin.iter().any(is_own) {
+            kin.retain(is_own);
+        }
+        let mut nearest = BTreeMap::new();
+        for root in &kin {
+            nearest.entry(root.key.differences_from(key).unwrap_or_default()).or_insert(root);
+        }
+        let fewest = nearest.keys().map(Vec::len).min();
+        nearest.retain(|numbers, _| Some(numbers.len()) == fewest);
+        Ok(kin.first().into_iter().chain(nearest.into_values()).find(|root| root.facts.seal.is_some()).cloned())
     }
 }
 

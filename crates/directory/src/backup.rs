@@ -91,8 +91,9 @@ pub struct BackedUp {
 /// Stores the directory at `path` as a new version of `key`.
 pub async fn back_up(client: &Client, key: &Key, path: &Path, options: BackupOptions) -> Result<BackedUp> {
     let path = path.to_owned();
-    let top = blocking(move || Ok(watched("", || open_top(&path))?)).await?;
-    let backup = Backup { client, key, top: Arc::new(top), options: &options };
+    let open = move || Ok((watched("", || open_top(&path))?, std::path::absolute(&path).unwrap_or(path)));
+    let (top, path) = blocking(open).await?;
+    let backup = Backup { client, key, path: &path, top: Arc::new(top), options: &options };
     if let Some(root) = &options.put.heal {
         return backup.heal(root).await;
     }
@@ -128,6 +129,8 @@ fn judged<T>(reads: &OptionalReads, outcome: Result<T>) -> Result<T> {
 struct Backup<'a> {
     client: &'a Client,
     key: &'a Key,
+    /// Absolute, with its links as they were given, since a missing mount may change where they lead.
+    path: &'a Path,
     top: Arc<OwnedFd>,
     options: &'a BackupOptions,
 }
@@ -178,7 +181,8 @@ impl Backup<'_> {
         let mut expected = Expected::default();
         if self.options.put.refuse_empty {
             let at_hand = previous.as_ref().ok().and_then(Option::as_ref);
-            let added = expected.add(&reads.client, self.key, self.options.put.base.as_ref(), &bases, at_hand).await;
+            let named = self.options.put.base.as_ref();
+            let added = expected.add(&reads.client, self.key, self.path, named, &bases, at_hand).await;
             expected.unknown = added.err().map(|why| why.to_string());
         }
         Ok((previous, expected))
@@ -237,9 +241,13 @@ impl Backup<'_> {
         let (previous, reused) =
             base.map_or_else(Default::default, |(root, trust, reused)| (Some((root, trust)), reused));
         let earlier_trust = previous.map(|(_, trust)| trust.clone());
-        let top = self.top.clone();
+        let (top, path) = (self.top.clone(), self.path.to_owned());
         let look = move || {
-            Ok((Trust::new(&scanned, earlier_trust.as_ref())?, watched("", || steps_to_mount_point(&top)), scanned))
+            Ok((
+                Trust::new(&path, &scanned, earlier_trust.as_ref())?,
+                watched("", || steps_to_mount_point(&top)),
+                scanned,
+            ))
         };
         let (trust, above, mut scanned) = blocking(look).await?;
         let missing = check_above(mount_points, above);

@@ -34,17 +34,20 @@ pub(crate) struct Expected {
 
 impl Expected {
     /// Adds what the versions before a new one of `key` expect. `bases` are those that the grid has offered. If there
-    /// are no such versions, those of the base that the user has `named` count.
+    /// are no such versions, those of the base that the user has `named` count. So does a later backup of `top` under a key
+    /// with other numbers.
     pub async fn add(
         &mut self,
         client: &Client,
         key: &Key,
+        top: &Path,
         named: Option<&Key>,
         bases: &[Root],
         previous: Option<&Previous>,
     ) -> Result<()> {
         let is_checked = |root: &Root| root.facts.doubt != Some(Doubt::MountUnchecked);
         let mut series = client.series_among(key, bases.iter().filter(|root| is_directory(root)).cloned().collect());
+        let mut kin;
         let earlier = match series.iter().max_by_key(|root| root.time_ms) {
             Some(newest) if is_checked(newest) && !Client::may_be_of_neighbours(key, &series) => vec![newest],
             _ => {
@@ -55,8 +58,16 @@ impl Expected {
                     series.retain(|root| Trust::of(client, root).is_some());
                 }
                 series.retain(is_directory);
-                let checked = Client::latest(key, series.iter().filter(|root| is_checked(root)));
-                Vec::from_iter(series.first().filter(|newest| !is_checked(newest)).into_iter().chain(checked))
+                // A number that is a month comes again, so the series may be older than its kin.
+                let since_ms = series.first().map_or(0, |newest| newest.time_ms);
+                kin = client.kin(key).await?;
+                kin.retain(|root| root.time_ms > since_ms && Trust::of(client, root).is_some_and(|it| it.is_of(top)));
+                let mut earlier = Vec::new();
+                for roots in [&series, &kin] {
+                    earlier.extend(roots.first().filter(|newest| !is_checked(newest)));
+                    earlier.extend(Client::latest(key, roots.iter().filter(|root| is_checked(root))));
+                }
+                earlier
             }
         };
         // Nothing shows who wrote a plain version, but it can only add a doubt.

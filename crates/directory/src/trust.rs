@@ -64,6 +64,9 @@ pub(crate) struct Trust {
     read_once_from: Time,
     /// The ctime of the last file to change, in seconds.
     last_change: i64,
+    /// A hash of the top's path. It follows the other fields, since older backups lack it.
+    #[serde(skip)]
+    place: Option<u64>,
 }
 
 /// What it proves that a file has the same stamp as before.
@@ -76,9 +79,15 @@ pub(crate) enum Belief {
 impl Trust {
     /// `None` if none of the backup's stamps may be believed on this machine.
     pub fn of(client: &gridvault_client::Client, root: &Root) -> Option<Self> {
-        let trust: Self =
-            postcard::from_bytes(client.metadata_to_build_on(root)?.strip_prefix(MARK)?.strip_prefix(b" ")?).ok()?;
-        (trust.machine == this_machine()).then_some(trust)
+        let metadata = client.metadata_to_build_on(root)?;
+        let (trust, rest): (Self, _) =
+            postcard::take_from_bytes(metadata.strip_prefix(MARK)?.strip_prefix(b" ")?).ok()?;
+        (trust.machine == this_machine()).then(|| Self { place: postcard::from_bytes(rest).ok(), ..trust })
+    }
+
+    /// Whether the backup is known to be of the directory at this absolute path.
+    pub fn is_of(&self, top: &Path) -> bool {
+        self.place == Some(hash(&top))
     }
 
     /// Judges a file of a scan that has found these `volumes`, given that it has the stamp that this backup saw.
@@ -102,8 +111,8 @@ impl Trust {
         }
     }
 
-    /// For a backup of `scanned` that follows the `previous` one.
-    pub fn new(scanned: &Inventory, previous: Option<&Self>) -> io::Result<Self> {
+    /// For a backup of `scanned`, which lies at `top`, that follows the `previous` one.
+    pub fn new(top: &Path, scanned: &Inventory, previous: Option<&Self>) -> io::Result<Self> {
         let (now, mut read_once_from) = (UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64, NEVER);
         let seen_before = Self::last_change_of(previous);
         scanned.items.for_each(|_, Item { entry, seen }| {
@@ -121,6 +130,7 @@ impl Trust {
             volumes: scanned.volumes.clone(),
             read_once_from,
             last_change,
+            place: Some(hash(&top)),
         })
     }
 
@@ -134,7 +144,8 @@ impl Trust {
     }
 
     pub fn into_metadata(self) -> Vec<u8> {
-        postcard::to_extend(&self, [MARK, b" "].concat()).expect("a vector takes all that it is given")
+        postcard::to_extend(&(&self, self.place.unwrap_or_default()), [MARK, b" "].concat())
+            .expect("a vector takes all that it is given")
     }
 }
 

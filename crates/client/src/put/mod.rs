@@ -589,6 +589,9 @@ impl Put<'_> {
         }
         let (replace, is_suspect) = (self.options.replace && facts.is_sound(), self.options.refuse_empty && bytes == 0);
         let newest = if replace || is_suspect { roots::newest_own(self.session, self.key).await? } else { None };
+        if is_suspect && newest.is_none() && self.key.before_moment().is_some() {
+            self.session.client.refuse_to_follow_a_night_with_data(self.key).boxed().await?;
+        }
         match newest {
             Some(Root { version, bytes: 1.., .. }) if is_suspect => Err(invalid(format!(
                 "the input is empty and version {version} is not, so nothing is stored or deleted; \

@@ -426,3 +426,13 @@ fn a_restore_goes_to_the_current_folder_though_its_name_leads_elsewhere() {
         assert_eq!(restored.succeeds().stdout, b"goodother");
     }
 }
+
+#[test]
+fn an_empty_dump_does_not_follow_a_night_with_data_under_a_dated_key_unless_that_is_meant() {
+    let script = r#"
+        echo dump | gridvault put db/2027-01-01
+        for day in 2 3; do true | gridvault put db/2027-01-0$day || echo $?; done
+        true | gridvault put db/2027-01-04 --allow-empty; true | gridvault put db/2027-01-05
+        true | gridvault put other/2027-01-05; gridvault ls --json | wc -l"#;
+    crate::odd_files::assert_prints(script, "1 1 4");
+}

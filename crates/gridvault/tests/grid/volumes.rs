@@ -336,6 +336,23 @@ fn a_mount_is_missed_under_keys_with_a_time_of_day_until_that_is_accepted_once()
 }
 
 #[test]
+fn a_mount_is_missed_whatever_form_the_keys_date_has_and_not_in_another_directory() {
+    let script = r#"
+        mkdir -p srv/data other; touch srv/motd other/file
+        for nights in 'a/202701 a/202702 a/202703 a/202704' 'b/2026-12 b/2027-01 b/2027-02 b/2027-03' 'mon tue wed thu' \
+            '01/2027-01-31 02/2027-02-01 03/2027-03-01 04/2027-04-01'; do
+            read -r first second third fourth <<<$nights
+            mount -t tmpfs none srv/data; touch srv/data/db; gridvault backup one1/$first srv; umount srv/data
+            gridvault backup one2/$second other; gridvault backup one1/$second srv || echo $?
+            gridvault backup one1/$third srv --allow-empty; gridvault backup one1/$fourth srv
+        done
+        # A key comes again, and a mount has been added since. The `put` hides its last directory, as age would.
+        mount -t tmpfs none srv/data; touch srv/data/db; gridvault backup one1/a/202705 srv; umount srv/data
+        gridvault put one1/a/202703 -- echo note; gridvault backup one1/a/202703 srv || echo $?"#;
+    assert_prints(script, "1 1 1 1 1");
+}
+
+#[test]
 fn a_backup_that_cannot_check_its_mounts_replaces_nothing_until_that_is_accepted() {
     let script = r#"
         mkdir -p srv/data; touch srv/motd; gridvault secret create old; gridvault secret create new

@@ -7,8 +7,8 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::future::{join_all, join4};
-use gridvault_api::{Grant, Key, ListRequest, MAX_BASES, MAX_LISTING_BYTES, Result, Root, Shelf, Stems};
+use futures::future::{join, join_all, join4};
+use gridvault_api::{Grant, Key, Kind, ListRequest, MAX_BASES, MAX_LISTING_BYTES, Result, Root, Shelf, Stems};
 use gridvault_block::Address;
 use gridvault_wire::leader::{AddHint, FindHints, List, LookUp};
 use parking_lot::Mutex;
@@ -55,17 +55,25 @@ fn stem_for_unfinished(series: Option<Address>, timeless: &[Address]) -> Option<
 }
 
 /// Call this only once the root is written, so that failed backups do not displace the hint of the last good one.
-pub async fn add_hints(router: &Router, limiter: &HintLimiter, by: &Arc<Grant>, root: &Root) {
-    let Stems { timeless, numberless, series } = Stems::of(root.domain, &root.key);
+pub async fn add_hints(router: &Router, limiter: &HintLimiter, by: &Arc<Grant>, root: &Root, is_large: bool) {
+    // However small these are, the next backup must find them: to miss a mount, or a secret.
+    let is_sealed = root.facts.seal.is_some();
+    if !(is_large || is_sealed || root.facts.kind == Kind::Directory) {
+        return;
+    }
+    let Stems { timeless, numberless, series, sealed_kin } = Stems::of(root.domain, &root.key);
     let add = async |stem| {
         let request = |leader| AddHint { leader, by: by.clone(), stem, key: root.key.clone(), time_ms: root.time_ms };
         drop(timeout(ADD_TIMEOUT, router.retries().run(|| router.ask_leader_of(stem, request))).await);
     };
-    let stems = if root.is_unfinished() {
+    let mut stems = if !is_large && series.is_none() {
+        Vec::new()
+    } else if root.is_unfinished() {
         Vec::from_iter(stem_for_unfinished(series, &timeless))
     } else {
         timeless.into_iter().chain(numberless.into_iter().filter(|stem| limiter.allows(*stem))).collect()
     };
+    stems.extend(sealed_kin.filter(|stem| is_sealed && !root.is_unfinished() && limiter.allows(*stem)));
     join_all(stems.into_iter().map(add)).await;
 }
 
@@ -73,7 +81,7 @@ pub async fn add_hints(router: &Router, limiter: &HintLimiter, by: &Arc<Grant>, 
 pub async fn find(router: &Router, grant: &Grant, key: &Key) -> Result<Vec<Root>> {
     // An administrator sees every domain, but can build only on blocks of the one that it writes to.
     let by = Arc::new(grant.clone().within(grant.domain)?);
-    let Stems { timeless, numberless, series } = Stems::of(by.domain, key);
+    let Stems { timeless, numberless, series, sealed_kin } = Stems::of(by.domain, key);
     let search = Search { router, by, key, series, deadline: Instant::now() + FIND_TIMEOUT };
     let earlier = timeout_at(search.deadline, search.unfinished_under(stem_for_unfinished(series, &timeless)));
     let unfinished = timeout_at(search.deadline, search.unfinished(key));
@@ -85,10 +93,14 @@ pub async fn find(router: &Router, grant: &Grant, key: &Key) -> Result<Vec<Root>
     }
     let earlier = earlier.ok().flatten().filter(|it| bases.iter().all(|base| base.time_ms <= it.time_ms));
     // The stems without a number may well lead to another host's backup, so they are the last resort.
-    if bases.is_empty() {
-        bases = search.under_each(numberless).await;
-    }
-    bases.truncate(MAX_BASES);
+    let numberless = if bases.is_empty() { numberless } else { Vec::new() };
+    // The first key of a series must learn of sealed kin, since its writer may have forgotten the secret.
+    let sealed_kin = sealed_kin.filter(|_| !bases.iter().any(|base| base.key.differs_only_in_moment(key)));
+    let (others, mut sealed) = join(search.under_each(numberless), search.under_each(Vec::from_iter(sealed_kin))).await;
+    bases.extend(others);
+    bases.truncate(MAX_BASES - sealed.len());
+    sealed.retain(|root| !bases.contains(root));
+    bases.extend(sealed);
     Ok(unfinished.ok().flatten().or(earlier).into_iter().chain(bases).collect())
 }
 

@@ -76,12 +76,9 @@ impl Gateway {
             error => error,
         });
         let root = root.inspect(|_| timing.succeeded([]))?;
-        // However small these are, the next backup must find them: to miss a mount, or a secret.
-        let is_needed = |root: &Root| root.facts.kind == gridvault_api::Kind::Directory || root.facts.seal.is_some();
-        let leaves_hints =
-            |root: &&Root| root.bytes >= self.hint_from_bytes || is_needed(root) && root.key.before_moment().is_some();
-        if let Some(root) = root.as_ref().filter(|_| request.retain.is_some()).filter(leaves_hints) {
-            bases::add_hints(&self.router, &self.hint_limiter, &self.grant, root).await;
+        if let Some(root) = root.as_ref().filter(|_| request.retain.is_some()) {
+            let is_large = root.bytes >= self.hint_from_bytes;
+            bases::add_hints(&self.router, &self.hint_limiter, &self.grant, root, is_large).await;
         }
         Ok(root)
     }
