@@ -789,6 +789,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 920 [A planted directory of 28 blocks stopped `expire` for every domain](920-planted-directory-stops-expire.md)
 - 924 [The authority could not find a thief who had changed his name](924-authority-cannot-list-the-thief.md)
 - 1156 [A revoked token read at a node that was cut off, and a thief could empty its own log](1156-what-a-stolen-token-could-still-do.md)
+- 3152 [The audit log lacked some refusals and reads](3152-refusals-that-the-log-lacked.md)
 
 ## Bugs: the operator's tools
 

@@ -81,6 +81,10 @@ async fn list_versions(scope: &Scope, args: &Args, path: &Path) -> anyhow::Resul
     roots.retain(is_directory);
     roots.sort_by_key(Root::order);
     let look = |root: Root| async move {
+        if !args.last_known.last_known {
+            // Only by a lookup does the audit log know which version an administrator reads.
+            drop(scope.client.look_up(&root.key, Some(root.version)).await);
+        }
         match async { Browser::open(&scope.client, &root).await?.find(path).await }.await {
             Ok((path, entry)) => Ok(Some(line(&path, &entry, Some(&root), args.json))),
             Err(Error::Missing(lost)) => Ok(Some(missing_line(&lost, Some(&root), args.json))),

@@ -13,8 +13,8 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_api::{
-    AdminApi, AdminCommand, Amendment, Answer, AuditEventId, BlockApi, Condition, Deletion, Error, Grant, Key,
-    ListRequest, Lock, NewBlock, NewToken, Pace, RequestId, Retention, Role, Root, RootRequest, Serial, Token,
+    AdminApi, AdminCommand, Amendment, Answer, AuditEventId, BlockApi, Condition, Deletion, Displacement, Error, Grant,
+    Key, ListRequest, Lock, NewBlock, NewToken, Pace, RequestId, Retention, Role, Root, RootRequest, Serial, Token,
     TokenKey, Until, Version,
 };
 use gridvault_block::{Block, Compressed, Receipt, Salt};
@@ -348,6 +348,46 @@ fn a_token_that_is_given_no_limit_cannot_lock_for_years() {
     assert!(grid.run_as("client", "put ledger --lock-for 36500d").exits(77).stderr.contains("400 days"));
     grid.run_as("client", "lock ledger --for 36500d").exits(77);
     grid.run("lock ledger --for 36500d").succeeds();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_refused_deletion_is_logged_whatever_the_role_and_wherever_it_names_the_key() {
+    let grid = Grid::up("--nodes 12");
+    for role in ["watch", "read"] {
+        grid.token(role, &format!("--role {role}"));
+        grid.run_as(role, &format!("rm by-{role}")).exits(77);
+    }
+    let confined = grid.token("confined", "--role write --domain default --prefix own/");
+    let leaf = confined.write(block(grid.salt().await, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
+    let mut names = Vec::new();
+    for _ in 0..2 {
+        names.push(confined.write_root(retention("own/db", leaf)).await.unwrap().unwrap().name());
+    }
+    let (versions, successors, foreign) = (vec![names[0]], vec![names[1]], vec![(key("foreign"), names[0])]);
+    for displace in [
+        Displacement {
+            successors,
+            versions_elsewhere: foreign.clone(),
+            versions: versions.clone(),
+            ..Default::default()
+        },
+        Displacement { versions, successors_elsewhere: foreign, ..Default::default() },
+    ] {
+        let request = RootRequest { retain: None, displace: Some(displace.into()), ..retention("own/db", leaf) };
+        assert!(matches!(confined.write_root(request).await, Err(Error::Denied(_))));
+    }
+    for name in ["by-watch", "by-read", "foreign", "own/db"] {
+        wait_until(name, || grid.run("log").succeeds().text().contains(&format!("failed to delete {name}:")));
+    }
+}
+
+#[test]
+fn an_administrators_search_of_a_tenants_versions_is_logged_with_its_key() {
+    let grid = Grid::up("--nodes 12");
+    grid.token("tenant", "--role append --domain acme");
+    grid.shell("mkdir tree; touch tree/salaries; gridvault --config tenant.toml backup payroll tree").succeeds();
+    grid.run("files payroll salaries --versions --domain acme").succeeds();
+    wait_until("the read is logged", || grid.run("log").succeeds().text().contains("read payroll"));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

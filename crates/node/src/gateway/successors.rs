@@ -75,8 +75,13 @@ impl Gateway {
     ) -> Result<()> {
         // One key's leader checks its own successors as it deletes.
         let successors = by_key(displacement.all_successors(&request.key).filter(|_| displacement.reaches_elsewhere()));
-        successors.iter().try_for_each(|(key, _)| self.grant.may_name(key.as_str()))?;
-        displacement.versions_elsewhere.iter().try_for_each(|(key, _)| self.grant.may_delete(key))?;
+        let of_versions = displacement.versions_elsewhere.iter().map(|(key, _)| (key, self.grant.may_delete(key)));
+        let of_successors = successors.iter().map(|(key, _)| (&request.key, self.grant.may_name(key.as_str())));
+        let refused = of_versions.chain(of_successors).find_map(|(key, allowed)| Some((key, allowed.err()?)));
+        if let Some((key, denied)) = refused {
+            self.lookout().note_refused_deletion(key).await;
+            return Err(denied);
+        }
         let of_key = |(key, versions): (Key, _)| {
             let successors = if key == request.key { displacement.successors.clone() } else { Vec::new() };
             let displace =
