@@ -711,6 +711,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2065 [An exception in an excluded folder is dropped](2065-an-exception-is-dropped.md)
 - 2066 [A mount that hangs outlasts `--timeout`](2066-a-hung-mount-outlasts-the-timeout.md)
 - 3151 [The guards knew only some forms of date](3151-guards-knew-only-some-dates.md)
+- 3153 [Unread files passed for absent, and `diff` missed hard links](3153-unread-files-passed-for-absent.md)
 
 ## Bugs: S3
 

@@ -1,6 +1,7 @@
 //! Reads as much of a stored catalog as a question about it needs.
 
 use std::{
+    collections::HashSet,
     num::NonZero,
     ops::Range,
     path::{Path, PathBuf},
@@ -15,7 +16,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Catalog, Entry, Error, Problem, Result,
-    catalog::{Decoder, decode_missing},
+    catalog::{Decoder, decode_missing, steps},
     index::{Bound, Index},
     is_directory,
     layout::Layout,
@@ -122,6 +123,11 @@ impl Browser {
             _ => self.index.bounds[last + 1].places,
         };
         decode_missing(&self.layout.get(self.layout.places.start + start..self.layout.places.end).await?)
+    }
+
+    /// The paths of those. Nothing is known of a path that is at or under one of them, and has no entry.
+    pub async fn missing_paths(&self) -> Result<HashSet<PathBuf>> {
+        Ok(self.missing().await?.iter().map(|lost| steps(&lost.path).collect()).collect())
     }
 
     fn pages_of(&self, path: &Path) -> Range<usize> {

@@ -2,16 +2,17 @@
 
 use std::{
     cmp::Ordering,
+    collections::{HashMap, HashSet},
     future::ready,
     path::{Path, PathBuf},
     pin::pin,
 };
 
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, TryFutureExt, TryStreamExt, future::try_join, stream};
 use gridvault_client::TreeReader;
 
-use crate::{Browser, Entry, File, Kind, Result, content};
+use crate::{Browser, Entry, File, Kind, Result, content, entry::LinkIdentity};
 
 const COMPARISONS_AT_ONCE: usize = 4;
 
@@ -21,8 +22,10 @@ pub enum Change {
     Removed,
     /// Its content, its target or its type.
     Modified,
-    /// Only its mode, owner, time or attributes.
+    /// Only its mode, owner, time or attributes, or the file to which it is a hard link.
     Metadata,
+    /// One of the two backups could not read it.
+    Missing,
 }
 
 /// A path, and its entry in the old version and in the new one.
@@ -36,11 +39,52 @@ pub fn changes<'a>(
     path: &'a Path,
 ) -> impl Stream<Item = Result<(Change, Pair)>> + 'a {
     let is_untouched = |[old, new]: &[Option<Entry>; 2]| matches!((old, new), (Some(old), Some(new)) if has_same_metadata(old, new) && has_same_content(old, new) == Some(true));
-    pairs(browsers, path)
-        .try_filter(move |(_, entries)| ready(!is_untouched(entries)))
-        .map_ok(move |pair| async move { Ok(change(readers, &pair.1).await?.map(|change| (change, pair))) })
+    let missing = try_join(browsers[0].missing_paths(), browsers[1].missing_paths());
+    let with = move |(in_old, in_new): (HashSet<PathBuf>, HashSet<PathBuf>)| {
+        let mut links = Links::default();
+        let what_is_plain = move |pair: Pair| {
+            let is_among = |missing: &HashSet<PathBuf>| pair.0.ancestors().any(|path| missing.contains(path));
+            let at_least = match &pair.1 {
+                [Some(old), Some(new)] => links.are_regrouped([old, new]).then_some(Change::Metadata),
+                [None, _] => is_among(&in_old).then_some(Change::Missing),
+                [_, None] => is_among(&in_new).then_some(Change::Missing),
+            };
+            (at_least, pair)
+        };
+        pairs(browsers, path).map_ok(what_is_plain)
+    };
+    let judge = move |(at_least, pair): (Option<Change>, Pair)| async move {
+        let found = if at_least == Some(Change::Missing) { None } else { change(readers, &pair.1).await? };
+        Ok(found.or(at_least).map(|change| (change, pair)))
+    };
+    missing
+        .map_ok(with)
+        .try_flatten_stream()
+        .try_filter(move |(at_least, (_, entries))| ready(at_least.is_some() || !is_untouched(entries)))
+        .map_ok(judge)
         .try_buffered(COMPARISONS_AT_ONCE)
         .try_filter_map(|change| ready(Ok(change)))
+}
+
+/// Compares which paths are hard links to one file, among those that both versions have. Inodes do not compare, since a
+/// restore or a copy has others.
+#[derive(Default)]
+struct Links {
+    seen: usize,
+    /// For each version, the number of each file's first path.
+    first: [HashMap<LinkIdentity, usize>; 2],
+}
+
+impl Links {
+    /// Whether the next path's file has another first path than it had.
+    fn are_regrouped(&mut self, entries: [&Entry; 2]) -> bool {
+        self.seen += 1;
+        let [old, new] = [0, 1].map(|side| match entries[side].link_identity() {
+            Some(file) => *self.first[side].entry(file).or_insert(self.seen),
+            None => self.seen,
+        });
+        old != new
+    }
 }
 
 fn pairs<'a>(browsers: &'a [Browser; 2], path: &'a Path) -> impl Stream<Item = Result<Pair>> + 'a {

@@ -98,10 +98,14 @@ impl Browser {
                 chooser.visit(&path, entry)?;
             }
         }
-        if let Some((unmatched, ..)) = chooser.patterns.iter().find(|(.., has_matched)| !has_matched) {
-            return Err(self.why_absent(&typed[*unmatched]).await?);
-        }
         let mut missing = self.missing().await?;
+        if let Some(&(unmatched, ..)) = chooser.patterns.iter().find(|(.., has_matched)| !has_matched) {
+            // Nothing tells what a directory held that could not be read.
+            return Err(match missing.into_iter().find(|lost| lost.concerns(&meanings[unmatched].path)) {
+                Some(lost) => Error::Missing(lost),
+                None => self.why_absent(&typed[unmatched]).await?,
+            });
+        }
         missing.retain(|lost| scopes.iter().any(|scope| lost.concerns(scope)));
         Ok(Choice { catalog: Catalog::new(chooser.entries), chosen: chooser.chosen, missing })
     }

@@ -101,7 +101,11 @@ impl Tree {
                     let place = Place::Within(shown.clone(), path.join(entry.os_name()));
                     (entry.os_name().into(), Node { place, entry })
                 };
-                self.browser(&shown.root).await?.children(path).await?.into_iter().map(child).collect()
+                let entries = self.browser(&shown.root).await?.children(path).await?;
+                if entries.is_empty() {
+                    self.refuse_if_missing(&shown.root, path).await?;
+                }
+                entries.into_iter().map(child).collect()
             }
             Place::Folder(prefix) => {
                 let (mut versions, parts) = futures::try_join!(self.versions(prefix), self.parts(prefix, usize::MAX))?;
@@ -123,7 +127,19 @@ impl Tree {
             true => self.browser(&shown.root).await?.entry(&path).await?,
             false => (path == Path::new("")).then(|| outline(&shown.root)),
         };
+        if entry.is_none() {
+            self.refuse_if_missing(&shown.root, &path).await?;
+        }
         Ok(entry.map(|entry| Node { place: Place::Within(shown, path), entry }))
+    }
+
+    /// What a backup could not read must not pass for absent.
+    async fn refuse_if_missing(&self, root: &Root, path: &Path) -> Result<()> {
+        if !(is_directory(root) && root.is_incomplete()) {
+            return Ok(());
+        }
+        let (missing, path) = (self.browser(root).await?.missing().await?, Path::new(".").join(path));
+        missing.into_iter().find(|lost| path.starts_with(&lost.path)).map_or(Ok(()), |lost| Err(Error::Missing(lost)))
     }
 
     async fn browser(&self, root: &Root) -> Result<Arc<Browser>> {

@@ -23,11 +23,13 @@ pub struct Args {
     /// The version to compare with
     old: Version,
     #[arg(value_name = "V2", value_parser = parse_version)]
-    /// The version whose changes are listed: + added, - removed, M modified, and m for other metadata alone
+    /// The version whose changes are listed: + added, - removed, M modified, m for other metadata alone, and ? for
+    /// what either backup could not read
     new: Version,
     /// Only this file or directory of the backup
     path: Option<PathBuf>,
-    /// Print one JSON object a line, with path, change (added, removed, modified or metadata), old_bytes and new_bytes
+    /// Print one JSON object a line, with path, change (added, removed, modified, metadata or missing), old_bytes and
+    /// new_bytes
     // Off by default, since people read the output; turn it on in scripts (journal 1361).
     #[arg(long)]
     json: bool,
@@ -68,6 +70,7 @@ fn line(change: Change, path: &[u8], entries: &[Option<Entry>; 2], as_json: bool
         Change::Removed => ('-', "removed"),
         Change::Modified => ('M', "modified"),
         Change::Metadata => ('m', "metadata"),
+        Change::Missing => ('?', "missing"),
     };
     let [old, new] = entries.each_ref().map(|entry| Some(entry.as_ref()?.file()?.bytes));
     let slash = if entries.iter().flatten().all(Entry::is_directory) { "/" } else { "" };

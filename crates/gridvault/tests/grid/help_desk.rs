@@ -127,6 +127,28 @@ fn diff_lists_a_file_whose_content_has_changed_under_the_same_stamp() {
 }
 
 #[test]
+fn diff_lists_hard_links_that_were_regrouped_and_not_those_of_a_copy() {
+    let script = r#"
+        mkdir in; for name in a c d; do echo same >in/$name; done; touch -r in/a in/*; ln in/a in/b; ln in/d in/e
+        gridvault backup tree in; cp -a in copy; gridvault backup tree copy; gridvault diff tree 1 2
+        cp -p --remove-destination in/a in/b; ln -f in/a in/c; rm in/d; gridvault backup tree in; gridvault diff tree 1 3"#;
+    crate::odd_files::assert_prints(script, "m b m c - d");
+}
+
+#[test]
+fn what_a_backup_could_not_read_does_not_pass_for_absent() {
+    let script = r#"
+        mkdir -p in/{alice,bob}; touch in/{notes,gone,alice/thesis.odt,bob/letter}; gridvault backup tree in
+        rm in/gone; chmod 0 in/alice/thesis.odt in/bob; echo 1 >in/alice/thesis.odt
+        setpriv --bounding-set=-dac_override,-dac_read_search gridvault backup tree in || echo $?
+        gridvault restore tree out '*.odt' || echo $?; gridvault restore tree out '*.doc' --version 1 || echo $?
+        for versions in '1 2' '2 1'; do gridvault diff tree $versions --json | jq -r 'select(.path != "bob") | .change'; done"#;
+    let in_a_mount = "for path in alice/thesis.odt bob/letter gone; do stat m/tree/2/$path 2>&1 | grep -oE 'error|No such' || true; done";
+    let expected = "1 1 3 missing missing removed missing missing added error error No such";
+    crate::odd_files::assert_prints(&format!("{script}\n({MOUNT}\n{in_a_mount})"), expected);
+}
+
+#[test]
 fn a_time_is_refused_where_the_dates_contradict_the_order_of_versions() {
     let grid = Grid::up("--nodes 12");
     for (night, error) in [(1, "-3d"), (2, "-1d"), (3, "-10d"), (4, "+0")] {
