@@ -759,6 +759,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 1122 [`put` names the bitmaps](1122-put-names-the-bitmaps.md)
 - 1123 [A ticket stops a deletion that outlasts the start of versioning](1123-a-ticket-stops-a-late-deletion.md)
 - 1124 [A completion was acknowledged in a deleted bucket](1124-completion-in-a-deleted-bucket.md)
+- 3154 [Control characters spoilt the XML of S3](3154-control-characters-spoilt-s3s-xml.md)
 
 ## Bugs: tokens and hostile clients
 

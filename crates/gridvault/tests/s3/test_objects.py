@@ -209,6 +209,21 @@ class Listings(Case):
         self.assertEqual(self.call("delete_objects", Delete={"Objects": [{"Key": name}]})["Deleted"], [{"Key": name}])
         self.assertEqual(roots(self.bucket), [])
 
+    def test_a_key_that_xml_cannot_hold_spoils_no_document(self):
+        for name in ["bell\x07", "last\uffff"]:
+            upload = {"UploadId": self.call("create_multipart_upload", name)["UploadId"]}
+            part = {"PartNumber": 1, "ETag": self.call("upload_part", name, PartNumber=1, Body=b"a", **upload)["ETag"]}
+            self.assertEqual(len(self.call("list_parts", name, **upload)["Parts"]), 1)
+            with self.refused("InvalidArgument"):
+                self.call("list_multipart_uploads")
+            self.assertEqual(len(self.call("list_multipart_uploads", EncodingType="url")["Uploads"]), 1)
+            self.call("complete_multipart_upload", name, MultipartUpload={"Parts": [part]}, **upload)
+            self.assertEqual([it["Key"] for it in self.call("list_objects_v2")["Contents"]], [name])
+            self.assertEqual(self.get(name), b"a")
+            self.call("delete_object", name)
+            with self.refused("NoSuchKey"):
+                self.get(name)
+
     def test_every_way_of_paging_agrees_with_the_plain_definition(self):
         names = ["a", "a.", "a/", "a/b", "a/b/c", "a0", "b+c/d e", "c/\U0010ffff/z", "c/\U0010ffffz", "d\x01"]
         names = sorted(names + [f"big/{number:02}/x" for number in range(40)] + ["z"], key=str.encode)
