@@ -661,6 +661,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 3106 [Failing back by the guide failed](3106-failing-back-by-the-guide-failed.md)
 - 3107 [Asking for a copied setting did not make it the second site's own](3107-asking-for-a-copied-setting-did-not-make-it-ones-own.md)
 - 3108 [A mirror deleted a bucket that was in use](3108-a-mirror-deleted-a-bucket-that-was-in-use.md)
+- 3155 [`sync` made a mistyped domain](3155-sync-made-a-mistyped-domain.md)
 
 ## Bugs: directories
 

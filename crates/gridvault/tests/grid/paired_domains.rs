@@ -158,3 +158,14 @@ fn no_administrators_backup_or_copy_lands_in_a_domain_that_is_removed_meanwhile(
     assert!(said.contains("has been removed"), "{said}");
     assert!(grid.run("ls --json").json_lines().is_empty());
 }
+
+#[test]
+fn a_mistyped_domain_is_not_made_at_the_target() {
+    let (first, second) = two_grids();
+    add_tenant(&first, "tenant", "acme");
+    let sync = |domain: &str| first.run(&format!("--config tenant.toml sync --to second.toml --domain {domain}"));
+    assert!(sync("acne").exits(1).stderr.contains("no domain named"));
+    second.run("ls --domain acne").exits(1);
+    sync("acme").succeeds();
+    assert_eq!(keys(&second, "acme"), ["tenant"]);
+}

@@ -255,6 +255,9 @@ impl<'a> Routes<'a> {
                 ensure!(!self.args.follow, "the target has removed or lost it; a sync without --follow returns it");
                 self.target.client.execute(AdminCommand::NameDomain { domain: name.into(), number }).await?;
             }
+            Partner::Missing if is_chosen => {
+                bail!("the target has no domain named {name:?}; `gridvault token create --domain` there makes one")
+            }
             Partner::Missing => self.target.create_domain(name).await.context("cannot make it at the target")?,
         }
         let client = &self.target.client;
