@@ -647,6 +647,10 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2456 [A mirror knew only good and bad copies](2456-a-mirror-knew-only-good-and-bad-copies.md)
 - 2457 [A sync listed far more than it needed](2457-a-sync-listed-far-more-than-it-needed.md)
 - 2458 [A version's own data did not bring it back](2458-a-versions-own-data-did-not-bring-it-back.md)
+- 3050 [An erasure passed over the container of a lost list](3050-an-erasure-passed-over-a-lost-list.md)
+- 3051 [A lost list held up drains and splits](3051-a-lost-list-held-up-drains-and-splits.md)
+- 3052 [Lists that went with their disks kept the grid unavailable](3052-lists-that-went-with-their-disks.md)
+- 3053 [A drain advised a `node forget` that would be refused](3053-a-drain-advised-a-forget-that-was-refused.md)
 - 2459 [Sync could not copy a version without its list](2459-sync-could-not-copy-a-version-without-its-list.md)
 - 2460 [A held copy missed its original's legal hold](2460-a-held-copy-missed-its-originals-legal-hold.md)
 - 2461 [An abandonment kept only some jobs](2461-an-abandonment-kept-only-some-jobs.md)

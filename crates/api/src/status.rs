@@ -22,6 +22,9 @@ pub struct Status {
     pub blocks: u64,
     /// Blocks that a backup may need, with too few fragments on the nodes that are up.
     pub lost_blocks: u64,
+    /// Lists of leaves that cannot be read. No restore needs one, but its container is neither compacted nor erased.
+    #[serde(default)]
+    pub lost_lists: u64,
     /// Blocks that cannot be checked or repaired because of a network partition between nodes that are up. They are not
     /// known to be lost.
     pub doubtful_blocks: u64,

@@ -216,7 +216,7 @@ pub struct Contents {
     pub logical_bytes: u64,
     pub condemned_bytes: u64,
     pub garbage_bytes: u64,
-    /// Live data that is still in containers from before a split, measured before erasure coding.
+    /// Live data that has yet to leave the containers from before a split, measured before erasure coding.
     pub inherited_bytes: u64,
 }
 
@@ -281,6 +281,8 @@ pub struct Survey {
     /// Blocks that a backup may need, and of which this leader can reach too few fragments. Any such block sets
     /// [`Map::loss_suspected`] (R10).
     pub lost_blocks: u64,
+    /// Lists of leaves that are recorded as lost. They raise no alarm, but their containers stay as they are (R20).
+    pub lost_lists: u64,
     /// Blocks that have enough fragments only with those on failed disks. These set `loss_suspected` too.
     pub endangered_blocks: u64,
     /// Those of the lost blocks that may only be cut off from this leader. Used only for the status.

@@ -24,7 +24,7 @@ impl Lengths {
         *self.of(parity).select_nth_unstable(parity.fragments()).1
     }
 
-    fn can_decode(&self, location: &Location) -> bool {
+    pub(crate) fn can_decode(&self, location: &Location) -> bool {
         location.end() <= self.reach(location.payload.parity)
     }
 

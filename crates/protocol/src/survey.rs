@@ -146,6 +146,8 @@ pub struct Held {
     pub shared: bool,
     /// The file is shared, and would stay even if this supernode released it now.
     pub is_kept_for_others: bool,
+    /// The file is shared, and one of those supernodes has damaged blocks in it, so that it may never be released.
+    pub is_kept_for_damage: bool,
     /// The last fill under the present mount left out fragments of damaged blocks.
     pub has_holes: bool,
     /// A fill has left out the fragment of an undamaged block at `length`, and the file goes on beyond that.
@@ -337,6 +339,8 @@ pub struct Shortage {
     /// How many blocks cannot be read, by the slots that have a fragment of them and the number that they need.
     lost: BTreeMap<([bool; SLOTS], usize), u64>,
     pub rescue: Rescue,
+    /// Some undamaged blocks cannot be decoded, and they are all lists of leaves.
+    pub lacks_only_lists: bool,
 }
 
 impl Shortage {
@@ -364,8 +368,18 @@ impl Shortage {
         let holders = files.holders(if nine_have_it { Parity::Three } else { Parity::Four }, reach.all);
         let decodable = Limit { all: repairable.unwrap_or(u32::MAX), parity_four: repairable_four };
         let fillable = files.left_behind().map(|it| it.union(decodable));
-        let rescue = Rescue::default();
-        Some(Self { reach, holders, repairable, fillable, readable: lengths, endangered, lost, rescue })
+        let (rescue, lacks_only_lists) = Default::default();
+        Some(Self {
+            reach,
+            holders,
+            repairable,
+            fillable,
+            readable: lengths,
+            endangered,
+            lost,
+            rescue,
+            lacks_only_lists,
+        })
     }
 }
 
@@ -463,8 +477,7 @@ impl Finding {
 /// This reads no index entry, so it takes every block to lie at the end of its container, and to have the least parity
 /// of any in the supernode. If a finding then has a shortage, [`compare_blocks`] says how much of that is true.
 pub fn compare(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<Finding> {
-    let lost = state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost);
-    let with_losses = BTreeSet::from_iter(lost.map(|(.., entry)| entry.location.container));
+    let with_losses = state.index.containers_with_lost_blocks();
     let mut findings = Vec::new();
     let (mut newer_bytes, parity) = (0, state.index.weakest_parity().unwrap_or_default());
     for (id, (container, sound_blocks)) in undamaged_blocks(state).into_iter().rev() {
@@ -502,11 +515,15 @@ pub(crate) fn undamaged_blocks(state: &State) -> BTreeMap<ContainerId, (Containe
 pub fn compare_blocks(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS], findings: &mut [Finding]) {
     let begin = |it: &Finding| Some((it.id, (it.shortage.as_ref()?.readable, Vec::new(), Rescue::default())));
     let mut listed: BTreeMap<_, _> = findings.iter().filter_map(begin).collect();
-    for (address, Entry { location, .. }) in state.index.range(..) {
+    let mut lacks_only_lists = BTreeMap::new();
+    for (address, Entry { location, shape, .. }) in state.index.range(..) {
         let Some((files, blocks, rescue)) = listed.get_mut(&location.container) else { continue };
         let (payload, damage) = (location.payload, state.index.damage(&address));
         if payload.fragments_needed() > 0 && damage.is_none() {
             blocks.push(Blocks { end: location.end(), parity: payload.parity, count: 1 });
+            if !files.can_decode(&location) {
+                *lacks_only_lists.entry(location.container).or_insert(true) &= shape.is_list();
+            }
         }
         if files.needs_rescue(&location, damage) {
             let sum = if damage.is_none() { &mut rescue.remnant } else { &mut rescue.unconfirmed };
@@ -518,6 +535,7 @@ pub fn compare_blocks(state: &State, supernode: &Supernode, holdings: &[Holdings
         finding.judge(&Files { id: finding.id, supernode, holdings }, blocks);
         if let Some(shortage) = finding.shortage.as_mut().filter(|it| it.repairable.is_some()) {
             shortage.rescue = *rescue;
+            shortage.lacks_only_lists = lacks_only_lists.get(&finding.id) == Some(&true);
         }
     }
 }

@@ -333,4 +333,6 @@ pub struct Release {
     /// Some file is kept because it may be a damaged block's last copy (R20). That may last hours, so the holder asks
     /// again with each new map.
     pub keeps_last_copies: bool,
+    /// The containers of those `files` that have damaged blocks, and so stay however far a split gets.
+    pub damaged: Vec<ContainerId>,
 }

@@ -119,6 +119,26 @@ impl Client {
         }
     }
 
+    /// Whether some list of the leaves under `root` cannot be read. This reads no leaf, and needs no secret.
+    pub async fn lacks_a_list(&self, root: &Root) -> Result<bool> {
+        let (session, visited) = (Session::leaving_packed(self), Visited::default());
+        let may_have_lists = root.facts.seal.is_some() || root.facts.has_deltas;
+        let mut unread = Vec::from_iter(may_have_lists.then(|| Part::top(root).child));
+        let read_all = async |blocks: &[Child]| {
+            read(&session, root.salt, &Vec::from_iter(blocks.iter().map(|block| (block.address, None)))).await
+        };
+        while !unread.is_empty() {
+            let pointers = read_all(&unread.split_off(unread.len().saturating_sub(BLOCKS_AT_ONCE))).await?;
+            let children = || pointers.iter().flat_map(|pointer| &pointer.children).copied();
+            unread.extend(children().filter(|it| !it.subtree.height.is_leaf() && visited.is_first(*it)));
+            match read_all(&Vec::from_iter(children().filter(|it| it.subtree == Subtree::LIST))).await {
+                Err(Error::Broken(_)) => return Ok(true),
+                lists => drop(lists?),
+            }
+        }
+        Ok(false)
+    }
+
     async fn verify_stream(&self, root: &Root, progress: &Progress) -> Result<()> {
         let (visited, mut left_bytes) = (Arc::<Visited>::default(), root.bytes);
         let mut jobs = self.open(root).strict().download(0..root.bytes, Some(visited.clone())).jobs;

@@ -1,16 +1,19 @@
 //! Admin commands: `gc`, `budget`, and `node drain`, `forget`, `roll` and `preview`. Once the grid has accepted an
 //! admin command, it carries it out even if this process is interrupted.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, pin::pin};
 
-use anyhow::{Context, ensure};
-use futures::TryStreamExt;
+use anyhow::{Context, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_api::{AdminCommand, AdminReply, Deletion, ForgetCost, Health, NodeStatus, Planned, Root, Status};
 use gridvault_client::Client;
 use gridvault_protocol::SLOTS;
 
-use super::console::{self, count, note, print, size};
-use crate::units::parse_size;
+use super::{
+    console::{self, count, named, note, print, size},
+    target::{DomainArg, Scope},
+};
+use crate::{connect::GridArgs, units::parse_size};
 
 #[derive(clap::Args)]
 pub struct GcArgs {
@@ -33,7 +36,9 @@ pub struct GcArgs {
     free_orphans: bool,
 }
 
-pub async fn gc(client: &Client, args: GcArgs) -> anyhow::Result<()> {
+pub async fn gc(grid: &GridArgs, args: GcArgs) -> anyhow::Result<()> {
+    let scope = DomainArg::default().connect(grid).await?;
+    let client = &scope.client;
     let before = client.status().await?;
     if args.free_orphans || args.erase {
         client.execute(AdminCommand::FreeOrphans).await.context("cannot free the orphans")?;
@@ -62,7 +67,7 @@ pub async fn gc(client: &Client, args: GcArgs) -> anyhow::Result<()> {
     let (freed, left) = (size(before.stored_bytes.saturating_sub(after.stored_bytes)), size(after.stored_bytes));
     let audited = if args.audit { ", and the audit agrees" } else { "" };
     note(format_args!("Collected garbage{audited}: freed {freed}; {} blocks take {left}", after.blocks));
-    if erase { finish_erasing(client, &admin_reply).await } else { Ok(()) }
+    if erase { finish_erasing(&scope, &admin_reply).await } else { Ok(()) }
 }
 
 /// An unfinished backup keeps the blocks that it shares with a deleted version.
@@ -101,18 +106,28 @@ async fn free_surplus_parts(client: &Client) -> anyhow::Result<()> {
 }
 
 /// Waits until the files that splits and moves have left behind are gone too, and says what may not have been erased.
-async fn finish_erasing(client: &Client, collected: &AdminReply) -> anyhow::Result<()> {
+async fn finish_erasing(scope: &Scope, collected: &AdminReply) -> anyhow::Result<()> {
     let lacks_a_disk = |node: &NodeStatus| !node.up || node.failed_disks > 0;
     let is_over = |status: &Status| {
         // A grid does not settle while it waits for a disk.
         let waits = status.health != Health::Healthy || status.nodes.iter().any(lacks_a_disk);
         status.settled || (waits && status.supernodes.iter().all(|it| !it.splitting))
     };
-    let status = client.wait_until(collected, is_over).await.context("the erasure has not finished")?;
+    let status = scope.client.wait_until(collected, is_over).await.context("the erasure has not finished")?;
     ensure!(
         status.lost_blocks + status.doubtful_blocks == 0,
         "containers with blocks that cannot be read were left as they are; see `gridvault verify`, then erase again"
     );
+    if status.lost_lists > 0 {
+        if let Err(error) = name_versions_without_a_list(scope).await {
+            note(format_args!("warning: cannot name all versions that have lost a list: {error:#}"));
+        }
+        bail!(
+            "the containers of {} of leaves were left as they are, with any deleted data in them. No restore needs a \
+             list. Heal the versions that lack one with `put` or `backup --base-version`, or remove them, and erase again",
+            count(status.lost_lists as usize, "lost list")
+        );
+    }
     let mut left = Vec::new();
     for node @ NodeStatus { name, failed_folders, kept_files, .. } in &status.nodes {
         left.extend(lacks_a_disk(node).then(|| format!("{name} is down or has a failed disk, which was not erased")));
@@ -124,6 +139,20 @@ async fn finish_erasing(client: &Client, collected: &AdminReply) -> anyhow::Resu
     note(format_args!(
         "Erased all blocks that no version needs{except}. A version that is made of deltas needs their bases too."
     ));
+    Ok(())
+}
+
+/// `verify` calls these versions whole, so nothing else tells the operator which they are.
+async fn name_versions_without_a_list(scope: &Scope) -> anyhow::Result<()> {
+    const AT_ONCE: usize = 8;
+    let (roots, mut domains) = (scope.client.list_all("", true).await?, scope.domain_names());
+    let checks = stream::iter(&roots).map(async |root| (root, scope.client.lacks_a_list(root).await));
+    let mut checks = pin!(checks.buffered(AT_ONCE));
+    while let Some((root, lacks_a_list)) = checks.next().await {
+        if lacks_a_list.with_context(|| format!("cannot read {}", named(root)))? {
+            print(format_args!("{}: it has lost a list{}", named(root), domains.suffix(root.domain).await?))?;
+        }
+    }
     Ok(())
 }
 
@@ -208,14 +237,14 @@ impl NodeAdmin {
                     status.health == Health::Healthy || status.nodes.iter().any(|node| node.name == name),
                     "{name} has been given up, and not drained; keep its disks until the grid is healthy"
                 );
-                note(format_args!("{name} is drained. Stop it, then run `gridvault node forget {name}`."));
+                note(format_args!("{name} is drained. {}", after_a_drain(&status, &name)));
             }
             Self::Roll(args) => super::roll::run(client, args).await?,
             Self::Preview { add, drain } => {
                 let AdminReply::Previewed(preview) =
                     execute_by_name(client, AdminCommand::Preview { add, drain }).await?
                 else {
-                    anyhow::bail!("the grid did not answer with a preview");
+                    bail!("the grid did not answer with a preview");
                 };
                 let Planned { splits, moves, bytes } = preview.planned;
                 let (splits, moves) = (count(splits as usize, "supernode"), count(moves as usize, "slot"));
@@ -230,6 +259,21 @@ impl NodeAdmin {
             Self::Forget { name, accept_data_loss } => forget(client, name, accept_data_loss).await?,
         }
         Ok(())
+    }
+}
+
+/// R20: while any block cannot be read, `node forget` refuses every node, since it cannot ask one that is stopped.
+fn after_a_drain(status: &Status, name: &str) -> String {
+    let forget = format!("run `gridvault node forget {name}`");
+    if status.lost_blocks + status.doubtful_blocks > 0 {
+        format!(
+            "It can be stopped, but keep its disks while blocks are lost. Heal or remove the backups that `gridvault \
+             verify` names, and only then {forget}."
+        )
+    } else if status.unconfirmed_blocks > 0 {
+        format!("Clear the remains of interrupted writes with `gridvault gc`. Stop it, then {forget}.")
+    } else {
+        format!("Stop it, then {forget}.")
     }
 }
 
@@ -251,7 +295,7 @@ async fn forget(client: &Client, name: String, accept_data_loss: bool) -> anyhow
     let AdminReply::Forgotten(cost) =
         execute_by_name(client, AdminCommand::Forget { node: name.clone(), accept_data_loss }).await?
     else {
-        anyhow::bail!("the grid did not say what it gave up");
+        bail!("the grid did not say what it gave up");
     };
     let is_up = client.status().await.is_ok_and(|now| now.nodes.iter().any(|it| it.name == name && it.up));
     let what = if is_up { format!("the failed disks of {name}") } else { name };

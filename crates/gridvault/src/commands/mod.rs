@@ -119,7 +119,7 @@ impl Command {
             Self::Clock(args) => clock::run(&grid.client()?, args).await,
             Self::Supernode(command) => supernode::run(&grid.client()?, command).await,
             Self::Log(args) => log::run(grid, args).await,
-            Self::Gc(args) => admin_commands::gc(&grid.client()?, args).await,
+            Self::Gc(args) => admin_commands::gc(grid, args).await,
             Self::Budget(args) => admin_commands::budget(&grid.client()?, args).await,
         }
     }

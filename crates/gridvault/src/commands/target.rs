@@ -16,7 +16,7 @@ use crate::{connect::GridArgs, moment::parse_moment};
 
 const NAMING_TIMEOUT: Duration = Duration::from_secs(30);
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct DomainArg {
     /// For administrators: act in this domain only. Tokens created without a domain are in `default`
     // Off by default, so that an administrator sees every domain. Set it to reach a key that several domains have,

@@ -10,6 +10,10 @@ const CHANGE: &str = "for page in $(seq 0 10 1500); do
 
 /// Spoils four fragments, at the offsets that `choose` finds in a container's file of slot 0.
 fn lose(grid: &Grid, choose: impl Fn(&[u8]) -> Vec<usize>) {
+    // A journal that is replayed would mend what small batches have written.
+    grid.local("down").succeeds();
+    grid.up_again();
+    grid.settle();
     grid.local("down").succeeds();
     for first in grid.shell("ls grid/data/*/disk-1/chains/*/container-*.0").succeeds().text().lines() {
         let offsets = choose(&fs::read(grid.path(first)).unwrap());
@@ -21,6 +25,12 @@ fn lose(grid: &Grid, choose: impl Fn(&[u8]) -> Vec<usize>) {
         }
     }
     grid.up_again();
+}
+
+/// Slot 0 has each block's first bytes, and these are the offsets of the headers of lists.
+fn lists(file: &[u8]) -> Vec<usize> {
+    let is_a_list = |header: &[u8]| matches!(header, [1, 2 | 3, 0, 0, 0, 0]);
+    file.windows(6).enumerate().filter(|it| is_a_list(it.1)).map(|it| it.0).collect()
 }
 
 #[test]
@@ -57,9 +67,7 @@ fn sync_makes_a_lost_list_again_and_needs_the_secret_only_for_a_sealed_one() {
         gridvault put plain dump; gridvault put sealed dump --secret key"
     );
     first.shell(&nights).succeeds();
-    // Slot 0 has each block's first bytes, and these are the headers of lists.
-    let is_a_list = |header: &[u8]| matches!(header, [1, 2 | 3, 0, 0, 0, 0]);
-    lose(&first, |file| file.windows(6).enumerate().filter(|it| is_a_list(it.1)).map(|it| it.0).collect());
+    lose(&first, lists);
 
     let said = first.run("sync --to second.toml").exits(1).stderr;
     assert!(said.contains("--secret") && said.contains("Copied 2 versions"), "{said}");
@@ -69,4 +77,46 @@ fn sync_makes_a_lost_list_again_and_needs_the_secret_only_for_a_sealed_one() {
     }
     first.shell("GRIDVAULT_SECRET_FILE=absent gridvault sync --to second.toml").succeeds();
     second.run("gc --audit").succeeds();
+}
+
+#[test]
+fn an_erasure_that_a_lost_list_holds_up_fails_and_names_the_version_to_heal() {
+    let grid = Grid::up(ONE_SUPERNODE);
+    // The text lies in one fragment as it is, since the random bytes around it do not compress.
+    let nights = "set -e; gridvault secret create key; head -c 6M /dev/urandom >dump
+        { head -c 99 /dev/urandom; printf to-be-erased; head -c 8000 /dev/urandom; } | gridvault put gone
+        gridvault put lacking dump --secret key";
+    let remains = || !grid.shell("grep -rl to-be-erased grid/data; true").succeeds().text().is_empty();
+    grid.shell(nights).succeeds();
+    lose(&grid, lists);
+    grid.run("verify").succeeds();
+    grid.shell("head -c 3M /dev/urandom | gridvault put whole --secret key").succeeds();
+    grid.run("rm gone").succeeds();
+
+    let failed = grid.run("gc --erase").exits(1);
+    assert!(remains());
+    assert!(failed.text().contains("lacking version 1") && !failed.text().contains("whole"), "{}", failed.text());
+    assert!(!failed.stderr.contains("Erased"), "{}", failed.stderr);
+
+    grid.run("put lacking dump --secret key --base-version 1").succeeds();
+    grid.run("gc --erase").succeeds();
+    assert!(!remains());
+    grid.shell("gridvault get lacking --secret key | cmp - dump").succeeds();
+}
+
+#[test]
+fn a_drain_beside_lost_blocks_says_what_must_come_before_the_node_is_forgotten() {
+    let grid = Grid::up("--nodes 13 --slots-per-node 0");
+    grid.shell("head -c 3M /dev/urandom | gridvault put broken").succeeds();
+    lose(&grid, |file| Vec::from_iter((file.len() > 100).then_some(100)));
+    grid.run("verify").exits(1);
+
+    let node = grid.peers(0).remove(11);
+    let said = grid.run(&format!("node drain {node}")).succeeds().stderr;
+    assert!(said.contains("keep its disks") && said.contains("gridvault verify"), "{said}");
+    grid.kill(std::slice::from_ref(&node));
+    grid.run("rm broken").succeeds();
+    grid.run("gc").succeeds();
+    grid.settle();
+    grid.run(&format!("node forget {node}")).succeeds();
 }

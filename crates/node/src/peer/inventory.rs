@@ -91,6 +91,7 @@ impl InventoryReader {
                         checked,
                         shared,
                         is_kept_for_others,
+                        is_kept_for_damage: shared && self.sweeper.keeps_for_damage(chain, id),
                         has_holes,
                         has_gap: false,
                         has_side_files,

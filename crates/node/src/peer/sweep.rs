@@ -77,6 +77,8 @@ pub struct Sweeper {
     progress: Mutex<Progress>,
     /// For each chain that has been split, the files that all its descendants but one had released at its last sweep.
     nearly_released: Mutex<BTreeMap<Prefix, BTreeSet<(ContainerId, u8)>>>,
+    /// For each chain, the containers in which some descendant had damaged blocks at its last sweep.
+    damaged: Mutex<BTreeMap<Prefix, BTreeSet<ContainerId>>>,
     /// The chains whose sweeps are due, as they were when the last try began.
     unswept: Mutex<Vec<Unswept>>,
     wake_up: Notify,
@@ -102,6 +104,7 @@ impl Sweeper {
             node_name: node.config.info.name.clone(),
             progress: Mutex::default(),
             nearly_released: Mutex::default(),
+            damaged: Mutex::default(),
             unswept: Mutex::new(files_under(store, &store.volume.chains())),
             wake_up: Notify::new(),
         }
@@ -124,6 +127,17 @@ impl Sweeper {
     pub(super) fn keeps_for_others(&self, file: FileName, user: Prefix) -> bool {
         let FileName::Chain(chain, ChainFile::Container(id, slot)) = file else { return false };
         chain != user && self.nearly_released.lock().get(&chain).is_none_or(|files| !files.contains(&(id, slot)))
+    }
+
+    /// Whether some supernode keeps the container for its damaged blocks (R20).
+    pub(super) fn keeps_for_damage(&self, chain: Prefix, container: ContainerId) -> bool {
+        self.damaged.lock().get(&chain).is_some_and(|containers| containers.contains(&container))
+    }
+
+    fn note_damaged(&self, chain: Prefix, releases: &[Release]) {
+        let mut damaged = self.damaged.lock();
+        damaged.insert(chain, releases.iter().flat_map(|release| &release.damaged).copied().collect());
+        damaged.retain(|_, containers| !containers.is_empty());
     }
 
     fn note_nearly_released(&self, chain: Prefix, files: &[(ContainerId, u8)], releases: &[Release]) {
@@ -203,6 +217,7 @@ impl Sweeper {
             return Err(not_now("the map is older than the disk"));
         }
         self.note_nearly_released(chain, &files, &releases);
+        self.note_damaged(chain, &releases);
 
         for (index, &(id, slot)) in files.iter().enumerate() {
             if releases.iter().all(|release| release.files.get(index) == Some(&true)) {

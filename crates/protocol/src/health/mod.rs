@@ -503,6 +503,7 @@ impl SupernodeHealth {
             survey.lost_blocks = recorded.iter().map(|loss| loss.blocks).sum();
             survey.possible_losses.extend(recorded);
         }
+        survey.lost_lists = latest.index.lost().filter(|entry| entry.shape.is_list()).count() as u64;
         survey.strays = self.strays.wanted();
         survey.check_pending |= !survey.strays.is_empty() || self.has_suspects();
         (survey.has_quarantine, survey.cleared) = (!self.quarantines.is_empty(), self.quarantines.cleared());

@@ -86,6 +86,11 @@ pub enum MaintenanceTask {
         files: Lengths,
         unconfirmed: bool,
     },
+    /// Record as lost the container's lists that these files are too few for. Until then they count as a backup's blocks.
+    RecordLostLists {
+        container: ContainerId,
+        files: Lengths,
+    },
     /// Close the open container, since only closed containers are checked or rewritten.
     Close,
     CheckLog(u8),
@@ -103,6 +108,7 @@ impl MaintenanceTask {
             | Self::CheckPreviousOwner { container, .. }
             | Self::Reexamine { container, .. }
             | Self::Rescue { container, .. }
+            | Self::RecordLostLists { container, .. }
             | Self::FillDamaged { container, .. } => std::slice::from_ref(container),
             Self::Rewrite(sources) | Self::Convert(sources, _) => sources,
             Self::Close | Self::CheckLog(_) | Self::Checkpoint { .. } => &[],
@@ -183,7 +189,7 @@ impl TaskPlanner<'_> {
             .partition(|task| matches!(task, MaintenanceTask::Fill { urgency, .. } if *urgency >= Urgency::High));
         let (rescues, without_room): (Vec<_>, Vec<_>) = self.rescues().partition(|(_, has_room)| *has_room);
         let lacks_room = lacks_room || (rewrites.is_empty() && !without_room.is_empty());
-        urgent.extend(rescues.into_iter().map(|(task, _)| task).filter(|_| writable));
+        urgent.extend(rescues.into_iter().map(|(task, _)| task).chain(self.lost_lists()).filter(|_| writable));
         let may_convert = writable && rewrites.is_empty() && (scrubbing.is_empty() || !self.scrub.requested);
         let conversions = if may_convert && !self.unconverted.is_empty() { self.conversions() } else { Vec::new() };
         // A node that keeps restarting always has files to verify. That must not keep the others from finding their rot.
@@ -328,6 +334,14 @@ impl TaskPlanner<'_> {
                     false => (MaintenanceTask::Rescue { container, files, unconfirmed }, self.owners().all(has_room)),
                 }
             })
+        })
+    }
+
+    /// The containers that are short only of lists, none of which a rescue could save.
+    fn lost_lists(&self) -> impl Iterator<Item = MaintenanceTask> {
+        self.findings.iter().filter_map(|finding| {
+            let shortage = finding.shortage.as_ref().filter(|it| it.lacks_only_lists && it.rescue.remnant == 0)?;
+            Some(MaintenanceTask::RecordLostLists { container: finding.id, files: shortage.readable })
         })
     }
 

@@ -111,14 +111,14 @@ impl TaskPlanner<'_> {
 
     /// The containers from before a split that this supernode may rewrite now.
     fn inherited(&self) -> impl Iterator<Item = &Finding> {
-        let held = self.owners().flat_map(|owner| &owner.containers);
+        let held = self.owners().flat_map(|owner| &owner.containers).filter(|(_, held)| !held.is_kept_for_damage);
         let done = held.filter(|(id, held)| held.shared && !self.state.index.containers().contains_key(*id));
         let awaiting_others: BTreeSet<_> = done.map(|(id, _)| *id).collect();
-        // `awaiting_others` are containers that this supernode has rewritten and a sibling has not. Only going past the
-        // newest of them counts as getting ahead. A sibling may be waiting for an older container, and holding back
+        // `awaiting_others` are containers that this supernode has rewritten and a sibling has yet to. Only going past
+        // the newest of them counts as getting ahead. A sibling may be waiting for an older container, and holding back
         // there too would deadlock.
         let mut allowance = MAX_CONTAINERS_AHEAD.saturating_sub(awaiting_others.len());
-        // A sibling never gives up a container in which it has a block that cannot be read, so waiting may be in vain.
+        // A sibling never gives up a container in which it has a block that is out of reach, so waiting may be in vain.
         // Going ahead takes no room that the sibling needs, since a rewrite that frees space may use more (R13).
         if self.loss_suspected {
             allowance = MAX_CONTAINERS_AHEAD;

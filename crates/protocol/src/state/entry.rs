@@ -69,6 +69,11 @@ impl ShapeSummary {
         !self.leaf
     }
 
+    /// Whether the block is a list of leaves, which no restore needs.
+    pub fn is_list(&self) -> bool {
+        self.subtree == Subtree::LIST
+    }
+
     fn plain(data_bytes: u32) -> Self {
         Self { domain: Domain::SHARED, subtree: Subtree::leaf(data_bytes.into()), leaf: true, children: 0 }
     }

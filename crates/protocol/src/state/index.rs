@@ -123,10 +123,19 @@ impl Index {
         self.damaged.iter().filter_map(|(address, damage)| Some((*address, *damage, self.get(address)?)))
     }
 
-    /// The blocks that are recorded as lost, other than lists. No restore needs one.
+    /// The blocks that are recorded as lost, lists included.
+    pub fn lost(&self) -> impl Iterator<Item = Entry> {
+        self.damaged().filter(|(_, damage, _)| *damage == Damage::Lost).map(|(.., entry)| entry)
+    }
+
+    /// The lost blocks that a restore may need, which are all but the lists.
     pub fn losses(&self) -> impl Iterator<Item = Entry> {
-        let lost = self.damaged().filter(|(_, damage, _)| *damage == Damage::Lost).map(|(.., entry)| entry);
-        lost.filter(|entry| entry.shape.subtree != gridvault_block::Subtree::LIST)
+        self.lost().filter(|entry| !entry.shape.is_list())
+    }
+
+    /// The containers that have a lost block or a lost list. A rewrite would not free them, so they get none (R20).
+    pub fn containers_with_lost_blocks(&self) -> BTreeSet<ContainerId> {
+        self.lost().map(|entry| entry.location.container).collect()
     }
 
     /// See [`crate::manifest::Record::PresumedLost`].

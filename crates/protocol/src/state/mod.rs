@@ -291,11 +291,14 @@ impl State {
     pub fn contents(&self) -> Contents {
         let before_encoding = |fragment_bytes: u32| u64::from(fragment_bytes) * crate::QUORUM as u64;
         let containers = self.index.containers();
-        let inherited = containers.iter().take_while(|(id, _)| self.inherits(**id));
+        let staying = self.index.containers_with_lost_blocks();
+        let is_due = |id: &ContainerId| self.inherits(*id) && !staying.contains(id);
+        let inherited = containers.iter().take_while(|(id, _)| self.inherits(**id)).filter(|(id, _)| is_due(id));
         let own = containers.iter().skip_while(|(id, _)| self.inherits(**id));
-        // Damaged blocks stay where they are until they are healed or collected, and no split waits for them.
+        // Damaged blocks stay where they are until they are healed or collected, and no split waits for them. Nor does
+        // it for the neighbours of a lost one.
         let damaged = self.index.damaged().map(|(_, _, entry)| entry.location);
-        let left_behind = damaged.filter(|location| self.inherits(location.container));
+        let left_behind = damaged.filter(|location| is_due(&location.container));
         let left_behind: u64 = left_behind.map(|location| before_encoding(location.payload.share_bytes())).sum();
         Contents {
             epoch: self.epoch(),

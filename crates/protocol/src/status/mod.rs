@@ -70,6 +70,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
         epoch: map.collection.epoch,
         blocks: sum(|contents| contents.blocks),
         lost_blocks: total(surveys().flatten().map(|survey| lost_blocks(survey, &health_view))),
+        lost_lists: total(surveys().flatten().map(|survey| survey.lost_lists)),
         doubtful_blocks: total(surveys().flatten().map(|it| doubtful_blocks(it, &health_view))),
         unconfirmed_blocks,
         loss_ruled_out: !map.may_lack_blocks()

@@ -22,6 +22,7 @@ mod last_copies;
 mod last_known;
 mod leaderless;
 mod lost_blocks;
+mod lost_lists;
 mod majorities;
 mod mirror;
 mod old_copies;

@@ -12,21 +12,21 @@ use gridvault_sim::{ProcessFault, Shape, SimGrid};
 use crate::{committing::Halves, grid, is_offered, key, read, write};
 
 /// The homes in the first and the last supernode.
-const FIRST: Home = Home([0; 2]);
-const LAST: Home = Home([255; 2]);
+pub const FIRST: Home = Home([0; 2]);
+pub const LAST: Home = Home([255; 2]);
 
-fn block(compressed: Compressed, children: &[Receipt], home: Home) -> NewBlock {
+pub fn block(compressed: Compressed, children: &[Receipt], home: Home) -> NewBlock {
     let described = Vec::from_iter(children.iter().map(Receipt::child));
     let address = Address::of_decoded(compressed.codec, Salt::default(), &described, &compressed.bytes).at(home);
     NewBlock { address, children: children.to_vec(), compressed }
 }
 
-fn packed(grid: &SimGrid, bytes: u32, bases: &[Receipt], home: Home) -> NewBlock {
+pub fn packed(grid: &SimGrid, bytes: u32, bases: &[Receipt], home: Home) -> NewBlock {
     let data = [&Header { is_sealed: true, bytes }.to_bytes()[..], &grid.data(40)].concat();
     block(Compressed::packed(data.into()), bases, home)
 }
 
-fn pointer(children: &[Receipt]) -> NewBlock {
+pub fn pointer(children: &[Receipt]) -> NewBlock {
     block(Compressed::raw("".into()), children, LAST)
 }
 
@@ -155,7 +155,6 @@ fn a_lost_list_raises_no_alarm_though_a_lost_leaf_does() {
 }
 
 #[test]
-#[ignore = "known issue: such a list keeps the grid unavailable"]
 fn nor_does_a_list_that_has_gone_with_four_peers() {
     for (bytes, expected) in [(0, (0, Health::Healthy, true)), (9, (1, Health::Unavailable, false))] {
         let mut shape = Shape::default();

@@ -23,6 +23,7 @@ use gridvault_protocol::{
     maintenance::{Conversion, MaintenanceTask, Urgency},
     manifest::{ContainerId, Location, Record},
     map::Position,
+    rescue::Lengths,
     state::{Damage, State},
     survey::Limit,
 };
@@ -140,6 +141,7 @@ impl Reconciler {
             MaintenanceTask::Rescue { container, files, unconfirmed } => {
                 self.rescue_from_short(state, *container, blocks, files, *unconfirmed).await?;
             }
+            MaintenanceTask::RecordLostLists { files, .. } => self.record_lost_lists(state, blocks, files).await?,
             MaintenanceTask::Close => drop(self.sequencer.record(Record::CloseContainer).await?),
             MaintenanceTask::CheckLog(slot) => self.check_log(*slot).await?,
             MaintenanceTask::Checkpoint { thorough } => self.checkpoint(*thorough).await?,
@@ -349,6 +351,22 @@ impl Reconciler {
             !filled.absent.contains(&true) && self.sequencer.record(Record::Lost(lost.clone())).await.is_ok();
         self.reach.handle(Event::Lost { blocks: &lost, is_recorded });
         Err(Fault::NotNow(format!("{} blocks could not be read", lost.len())))
+    }
+
+    /// The record deletes nothing, and a reexamination takes it back if a disk returns with what is lacking (R20).
+    async fn record_lost_lists(
+        &self,
+        state: &State,
+        mut blocks: Vec<(Address, Location)>,
+        files: &Lengths,
+    ) -> Result<(), Fault> {
+        blocks.retain(|(address, location)| {
+            let is_list = state.index.get(address).is_some_and(|entry| entry.shape.is_list());
+            is_list && state.index.damage(address).is_none() && !files.can_read(location)
+        });
+        self.sequencer.record(Record::Lost(blocks.clone())).await?;
+        self.reach.handle(Event::Lost { blocks: &blocks, is_recorded: true });
+        Ok(())
     }
 
     async fn check_log(&self, slot: u8) -> Result<(), Fault> {

@@ -13,7 +13,7 @@ use gridvault_protocol::{
     map::{Holder, Mount, Slot, Supernode},
     release::{HeldFile, ReleaseDecision, Releaser},
     report::{Spread, Survey},
-    state::{Damage, State},
+    state::State,
     survey::Holdings,
 };
 use gridvault_wire::{
@@ -114,6 +114,7 @@ impl Reconciler {
             log: spare_log && safe && !must_wait && !keeps_last_copies,
             ask_again: must_wait || is_provisional || is_wanted || (spare_log && !safe),
             keeps_last_copies,
+            damaged: files.iter().map(|(id, _)| *id).filter(|id| releaser.damaged.contains(id)).collect(),
         })
     }
 
@@ -183,6 +184,8 @@ fn damaged_containers(state: &State) -> BTreeSet<ContainerId> {
     state.index.damaged().map(|(_, _, entry)| entry.location.container).collect()
 }
 
+/// Lost lists do not count, just as they do not for the coordinator, which would drop each disk that this leader asks
+/// back. Their files are kept as those of [`damaged_containers`].
 fn has_lost_blocks(survey: &Survey, state: &State) -> bool {
-    survey.is_short_of_fragments() || state.index.damaged().any(|(_, damage, _)| damage == Damage::Lost)
+    survey.is_short_of_fragments() || state.index.losses().next().is_some()
 }

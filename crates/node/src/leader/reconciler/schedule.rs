@@ -66,7 +66,7 @@ impl Kind {
             MaintenanceTask::CheckPreviousOwner { .. } => Self::CheckPreviousOwner,
             MaintenanceTask::Rewrite(_) | MaintenanceTask::Convert(..) => Self::Rewrite,
 
-            MaintenanceTask::Rescue { .. } => Self::Fill(Urgency::High),
+            MaintenanceTask::Rescue { .. } | MaintenanceTask::RecordLostLists { .. } => Self::Fill(Urgency::High),
             MaintenanceTask::Close => Self::Close,
             MaintenanceTask::CheckLog(_) => Self::CheckLog,
             MaintenanceTask::Checkpoint { .. } => Self::Checkpoint,
