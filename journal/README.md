@@ -584,6 +584,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 3100 [`--keep-last` deleted the backup that began last](3100-keep-last-deleted-the-backup-that-began-last.md)
 - 3105 [A thief's version displaced a good one through a rule's marker](3105-a-thiefs-version-displaced-through-a-rules-marker.md)
 - 3150 [A flattened image kept a bitmap that lacked its changes](3150-a-flattened-image-kept-a-bitmap.md)
+- 3109 [A backup that began in an outage was dated late](3109-a-backup-that-began-in-an-outage-was-dated-late.md)
 
 ## Bugs: the second site
 

@@ -200,16 +200,28 @@ pub struct SignedTime {
     /// In milliseconds since 1970.
     pub time_ms: u64,
     pub mac: [u8; 16],
+    /// For how long the backup had been running by then, by its writer's word, as when it began in an outage. The gateway
+    /// takes this off the time, so it reaches no log.
+    #[serde(skip)]
+    pub late_ms: u64,
 }
 
 impl SignedTime {
+    /// How far a writer's own word can move its start back.
+    pub const MAX_LATE_MS: u64 = 3_600_000;
+
+    /// The time at which the backup began. Call it after [`Self::check`], since the signature does not hold for that.
+    pub fn moved_back(self) -> Self {
+        Self { time_ms: self.time_ms.saturating_sub(self.late_ms.min(Self::MAX_LATE_MS)), late_ms: 0, ..self }
+    }
+
     pub fn new(secret: &ReceiptKey, token: Serial, key: &Key, time_ms: u64) -> Self {
         // A key of its own, so that no signed time can pass for a receipt.
         let mut hasher = blake3::Hasher::new_keyed(&blake3::derive_key("gridvault signed time", &secret.0));
         hasher.update(&token.0.to_le_bytes()).update(&time_ms.to_le_bytes()).update(key.as_str().as_bytes());
         let mut mac = [0; 16];
         hasher.finalize_xof().fill(&mut mac);
-        Self { time_ms, mac }
+        Self { time_ms, mac, late_ms: 0 }
     }
 
     pub fn check(&self, secret: &ReceiptKey, token: Serial, key: &Key) -> Result<()> {

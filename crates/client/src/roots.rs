@@ -1,6 +1,6 @@
 //! Looking up, listing, writing and deleting roots.
 
-use std::{convert::Infallible, future::ready, pin::pin, sync::Arc};
+use std::{convert::Infallible, future::ready, pin::pin, sync::Arc, time::Duration};
 
 use futures::{Stream, TryFutureExt, TryStreamExt, stream};
 use gridvault_api::{
@@ -9,12 +9,15 @@ use gridvault_api::{
 };
 use gridvault_block::{Address, Epoch, Receipt};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     Client, Error, Result,
     session::{MAX_TRIES, POSTPONE_EVERY, Session},
 };
+
+/// How much too late a backup's start may be dated.
+pub(crate) const START_SLACK: Duration = Duration::from_secs(1);
 
 /// What one root request does. See [`RootRequest`].
 #[derive(Clone, Debug, Default)]
@@ -118,6 +121,21 @@ impl Client {
     /// That time as the grid has signed it, for [`crate::PutOptions::began`].
     pub async fn time(&self, key: &Key) -> Result<SignedTime> {
         Ok(self.grid_time(key).await?.signed)
+    }
+
+    /// Like [`Self::time`], for a backup that has `started` already. An answer that was slow may have been given at any
+    /// time meanwhile, so it asks again. The start that this proves is never before the true one.
+    pub async fn time_of_start(&self, key: &Key, started: Instant) -> Result<SignedTime> {
+        let mut tries = 1;
+        loop {
+            let asked = Instant::now();
+            let late_ms = (asked - started).saturating_sub(START_SLACK).as_millis() as u64;
+            let time = SignedTime { late_ms, ..self.time(key).await? };
+            if asked.elapsed() < START_SLACK || tries == MAX_TRIES {
+                return Ok(time);
+            }
+            tries += 1;
+        }
     }
 
     /// Also has the time by which the locks of `key` end.

@@ -300,13 +300,14 @@ impl Wire for SignedTime {
     type Message = proto::TimeReply;
 
     fn encode(self) -> proto::TimeReply {
-        proto::TimeReply { time_ms: self.time_ms, mac: Bytes::copy_from_slice(&self.mac), ..Default::default() }
+        let Self { time_ms, mac, late_ms } = self;
+        proto::TimeReply { time_ms, mac: Bytes::copy_from_slice(&mac), late_ms, ..Default::default() }
     }
 
     /// A time without a signature is good for telling the time, and for nothing else.
     fn decode(time: proto::TimeReply) -> Result<Self> {
         let mac = if time.mac.is_empty() { [0; 16] } else { exactly(&time.mac, "a time's signature")? };
-        Ok(Self { time_ms: time.time_ms, mac })
+        Ok(Self { time_ms: time.time_ms, mac, late_ms: time.late_ms })
     }
 }
 

@@ -305,7 +305,7 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
         Some(Deletion::Through(Version(4))),
         Some(Deletion::Unfinished(Version(1))),
     ] {
-        let began = Some(SignedTime { time_ms: 1, mac: [2; 16] });
+        let began = Some(SignedTime { time_ms: 1, mac: [2; 16], late_ms: 3 });
         let id = gridvault_api::VersionId([3; 16]);
         let origin = gridvault_api::Origin { grid: 1, id, version: Version(2), began_ms: 4, time_ms: 5 };
         let typed = Retention {

@@ -518,6 +518,13 @@ impl Put<'_> {
         }
         let lock = self.options.lock.map(|until| Lock { version: None, until });
         let facts = self.facts(receipt.subtree.bytes);
+        // Dated by its end, a backup that has waited would pass for newer than those that have overtaken it.
+        if let Some(started) = self.options.started.filter(|it| it.elapsed() > roots::START_SLACK)
+            && self.options.began.get().is_none()
+        {
+            let time = self.session.client.time_of_start(self.key, started).boxed().await?;
+            self.options.began.get_or_init(|| time);
+        }
         let delete = self.older_versions(&facts, receipt.subtree.bytes).await?;
         for _ in 0..MAX_TRIES {
             self.session.client.gateways.saw_epoch(receipt.epoch);

@@ -157,13 +157,14 @@ impl VersionArgs {
             let found = client.look_up(key, Some(Version(version))).await;
             heal = Some(found.with_context(|| format!("cannot heal {}", shown(key)))?);
         }
+        let started = tokio::time::Instant::now();
         Ok(PutOptions {
-            started: Some(tokio::time::Instant::now()),
+            started: Some(started),
             cache: if self.read_all || heal.is_some() { None } else { cache(client).await },
             whole: self.whole || self.replace || self.read_all || heal.is_some(),
             heal,
             is_resumable: true,
-            began: ask_the_time(client, key),
+            began: ask_the_time(client, key, started),
             uptime: Some(gridvault_os::uptime),
             replace: self.replace,
             refuse_empty: !self.allow_empty,
@@ -184,10 +185,10 @@ async fn cache(client: &Client) -> Option<Arc<dyn gridvault_client::Cache>> {
 }
 
 /// Asks beside the backup, which need not wait for the answer: one that ends first has hardly begun any earlier.
-fn ask_the_time(client: &Client, key: &Key) -> Arc<OnceLock<SignedTime>> {
+fn ask_the_time(client: &Client, key: &Key, started: tokio::time::Instant) -> Arc<OnceLock<SignedTime>> {
     let began = Arc::new(OnceLock::new());
     let (client, key, answer) = (client.clone(), key.clone(), began.clone());
-    tokio::spawn(async move { client.time(&key).await.map(|time| answer.set(time)) });
+    tokio::spawn(async move { client.time_of_start(&key, started).await.map(|time| answer.set(time)) });
     began
 }
 

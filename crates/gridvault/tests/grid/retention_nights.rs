@@ -173,3 +173,19 @@ fn a_backup_that_began_in_an_outage_replaces_none_that_began_after_it() {
     .succeeds();
     assert_eq!(grid.versions("srv"), [2, 3]);
 }
+
+#[test]
+fn keep_last_spares_a_backup_that_overtook_one_which_began_in_an_outage() {
+    let grid = Grid::up("--nodes 12");
+    grid.local("down").succeeds();
+    // A start is known to within a second or two.
+    grid.shell(
+        "gridvault put db -- sh -c 'echo monday; touch begun' &
+         until test -e begun; do sleep 0.1; done; kill -STOP $!; sleep 3
+         gridvault local up --dir grid && gridvault put db -- echo tuesday && gridvault status --wait 2m
+         kill -CONT $!; wait $!",
+    )
+    .succeeds();
+    grid.run("expire db --keep-last 1").succeeds();
+    assert_eq!(grid.versions("db"), [1, 2]);
+}

@@ -57,10 +57,15 @@ async fn when_a_backup_began_is_the_grid_s_word() {
     }
     assert!(grid.run("ls").succeeds().stdout.is_empty());
 
-    let (proved, unproved) = (write(&appender, "db", begun(time)).await, write(&appender, "db", plain).await);
+    let (proved, unproved) = (write(&appender, "db", begun(time)).await, write(&appender, "db", plain.clone()).await);
     let (proved, unproved) = (proved.unwrap(), unproved.unwrap());
     assert_eq!((proved.began_ms, unproved.began_ms), (time.time_ms, unproved.time_ms));
     assert_ne!(proved.id, unproved.id);
+
+    for (late_ms, counted_ms) in [(7, 7), (u64::MAX, 3_600_000)] {
+        let late = write(&appender, "db", begun(SignedTime { late_ms, ..time })).await.unwrap();
+        assert_eq!(late.began_ms, time.time_ms - counted_ms);
+    }
 
     grid.run("put slow -- sleep 2").succeeds();
     let slow = appender.look_up(key("slow"), None).await.unwrap();

@@ -34,8 +34,9 @@ impl Gateway {
         {
             return Err(Error::Invalid("this domain does not have that salt; see `domain set --copies-from`".into()));
         }
-        if let Some(began) = request.retain.as_ref().and_then(|retention| retention.began) {
+        if let Some(began) = request.retain.as_mut().and_then(|retention| retention.began.as_mut()) {
             began.check(&self.router.map.receipt_key(&map), self.grant.serial, &request.key)?;
+            *began = began.moved_back();
         }
         let carried = BTreeSet::from_iter(blocks.iter().map(|block| block.address));
         let named = blocks.iter().flat_map(|block| &block.children).chain(request.retain.iter().map(|it| &it.receipt));
