@@ -518,6 +518,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2658 [A client went by `--require-secret` after it was lifted](2658-a-lifted-rule-was-still-obeyed.md)
 - 2659 [A disk that moves had filled was waited for](2659-a-disk-that-moves-had-filled-was-waited-for.md)
 - 2660 [The margin left out a last batch that four slots hid](2660-the-margin-left-out-a-batch-behind-four-slots.md)
+- 3250 [Most known issues had no reproduction](3250-known-issues-on-real-processes.md)
 - 3200 [A coordinator that was cut off exported a loss](3200-a-cut-off-coordinator-exported-a-loss.md)
 - 3201 [A full disk was relieved by a nearly full one](3201-a-full-disk-was-relieved-by-a-nearly-full-one.md)
 - 3202 [Repair waited for a disk that had come back in another node](3202-repair-waited-for-a-disk-that-had-moved.md)

@@ -1,0 +1,14 @@
+# 3250. Most known issues had no reproduction
+
+**Problem.** Many lines of the README's known issues rested on a simulated run, on a script that was not kept, or on reading the code. So nobody could see
+whether a change had cured one.
+
+**What was done.** Each that could be set up has a script in `tools/known-issues`. At 6c208399 each exited 1, and 0 with `CONTROL=1`. None had been fixed unnoticed.
+
+| Bug | What it took to show it |
+|---|---|
+| A forgotten failed read ([1240](1240-a-failed-read-is-kept-by-the-owners.md)) | Disks without free inodes were not enough: the next backup sent the container again. It takes failing writes too. The budget is small, since a node that restarts checks its files. |
+| Plain leaves ([2304](2304-a-domains-rule-was-acknowledged-before-it-was-in-force.md)) | A gateway that has lost the coordinator asks two other nodes for the map every 250 ms. So it is a race, which the script tries up to 20 times. |
+| Forgotten jobs ([2461](2461-an-abandonment-kept-only-some-jobs.md)) | Killing the coordinator once `abandon` had returned lost none of 800 jobs. It has to die while the command runs. With keys of 950 bytes the map keeps 250 jobs, and not 2,000. |
+| A key in doubt ([1042](1042-last-known.md)) | The removal of an older version leaves no doubt. A new version does. |
+| S3 through a dotted name ([2408](2408-s3-reads-by-name-needed-every-supernode.md)) | It was listed twice, once as going by the code. Reads and writes both fail, each after 50 s. |
