@@ -8,6 +8,6 @@ first site had removed the domain, `token create` made a new one of that name, a
 **The cause.** No test ran that sentence.
 
 **The fix.** The guide gives the administrators' sync, which pairs domains by identity, and a test runs it. The refusal says
-what to do.
+what to do. So does the line on a series' last copy: `--again` alone copied nothing, since that copy still held the place.
 
 **The test.** `by_the_guides_step_a_first_grid_gets_back_the_domain_that_it_has_lost`.

@@ -101,7 +101,7 @@ impl Tally {
             }
             Synced::Last(root) => {
                 let why = "the source has deleted it, but the target has deleted the copies that would take its place, \
-                           so it is kept. `sync --again` copies those anew";
+                           so it is kept. `sync --deletions --again` copies those anew";
                 ("kept", &mut counts.kept, root, Some(why.into()))
             }
             Synced::InUse(root) => {

@@ -102,6 +102,26 @@ fn r23_each_deleted_version_leaves_a_tombstone_until_it_comes_back() {
 }
 
 #[test]
+fn r23_a_revocation_disowns_the_tombstones_of_its_probation_also_after_a_checkpoint() {
+    const DAY_MS: u64 = 86_400_000;
+    let (mut roots, mut access) = (Roots::default(), Access::default());
+    // Its token, and the days of its arrival and of its deletion. Token 1 is revoked on day 20.
+    for ((token, arrived, deleted), number) in [(1, 19, 19), (1, 14, 22), (1, 12, 13), (2, 19, 19)].into_iter().zip(1..)
+    {
+        let (version, token, arrived_ms) = (Version(number), Serial(token), arrived * DAY_MS);
+        let root = Root { version, token, arrived_ms, by_append: true, ..Root::blank("db".parse().unwrap()) };
+        roots.bury(&root, deleted * DAY_MS, false);
+    }
+    for row in roots.take_rows() {
+        roots.restore(postcard::from_bytes(&postcard::to_stdvec(&row).unwrap()).unwrap());
+    }
+    access.revoked_ms.insert(Serial(1), 20 * DAY_MS);
+    let request = ListRequest { all_versions: true, shelf: Shelf::DeletedDisowned, ..ListRequest::default() };
+    let listed = roots.list(&Grant::founder(), &request, usize::MAX, &access).roots;
+    assert_eq!(Vec::from_iter(listed.iter().map(|root| root.version.0)), [1, 2]);
+}
+
+#[test]
 fn r23_the_tombstones_of_originals_are_bounded_and_push_out_none_of_a_copy() {
     let (mut ledger, []) = Ledger::with_versions();
     let copy = ledger.copy(VersionId([1; 16]), 0);
