@@ -27,11 +27,15 @@ def named_keys(_: int, out: bytes) -> Entry:
     return {"keys": [line.strip() for line in out.decode().splitlines() if line.startswith("    ")]}
 
 
+def grow(calls: Calls) -> None:
+    while len(calls.grid.nodes) < 19:
+        calls.grid.add_node()
+
+
 def destroy_and_abandon(calls: Calls, rng: random.Random, at_once: bool) -> bool:
     """Returns whether a supernode has stopped. If the peers die in turn, stand-ins may replace the first of them in time."""
     grid = calls.grid
-    while len(grid.nodes) < 19:
-        grid.add_node()
+    grow(calls)
     status = calls.wait_for("writable", lambda status: status["writable"] and len(status["nodes"]) >= 19)
     assert status, "the grid is not writable"
     status = calls.wait_for("calm", is_calm) or status
@@ -74,6 +78,7 @@ def abandon(calls: Calls, rng: random.Random) -> None:
         with ThreadPoolExecutor(8) as pool:
             load = pool.map(nights, list(hosts)[:8])
             try:
+                grow(calls)
                 assert calls.wait_for("healthy", lambda status: status["health"] == "healthy"), "it is not healthy"
                 if not destroy_and_abandon(calls, rng, at_once=rng.random() < 0.5):
                     destroy_and_abandon(calls, rng, at_once=True)
