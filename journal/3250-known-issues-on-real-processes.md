@@ -3,7 +3,7 @@
 **Problem.** Many lines of the README's known issues rested on a simulated run, on a script that was not kept, or on reading the code. So nobody could see
 whether a change had cured one.
 
-**What was done.** Each that could be set up has a script in `tools/known-issues`. At 6c208399 each exited 1, and 0 with `CONTROL=1`. None had been fixed unnoticed.
+**What was done.** Each that could be set up has a script in `tools/known-issues`. At 6c208399 or 8c6bd9b8 each exited 1, and 0 with `CONTROL=1`. None had been fixed unnoticed.
 
 | Bug | What it took to show it |
 |---|---|
@@ -12,3 +12,13 @@ whether a change had cured one.
 | Forgotten jobs ([2461](2461-an-abandonment-kept-only-some-jobs.md)) | Killing the coordinator once `abandon` had returned lost none of 800 jobs. It has to die while the command runs. With keys of 950 bytes the map keeps 250 jobs, and not 2,000. |
 | A key in doubt ([1042](1042-last-known.md)) | The removal of an older version leaves no doubt. A new version does. |
 | S3 through a dotted name ([2408](2408-s3-reads-by-name-needed-every-supernode.md)) | It was listed twice, once as going by the code. Reads and writes both fail, each after 50 s. |
+| A removed domain ([2453](2453-a-copy-landed-in-a-removed-domain.md)) | A firewall holds up the gateway's large packets, and keeps the client from other gateways. `domain list` does not show the version that lands; only the status counts its bytes. |
+
+**Left without a script.**
+
+| Bug | Why |
+|---|---|
+| Those that need data that 0.2.0 wrote | The runner has only the present program, and no fixture has such a lock, mount or key. |
+| Those of libvirt | They need a virtual machine. |
+| An emptied mirror ([2153](2153-the-mirror-was-emptied-when-a-copy-was-overtaken.md)) | It was found by reasoning. Two listings must each be held between two supernodes. Not tried. |
+| Stalls of a large grid, and slower workloads | Benchmarks show them. A test asserts no speed. |
