@@ -73,8 +73,11 @@ impl Run<'_> {
                 None => Ok(Some(Synced::Last(copy.clone()))),
             }
         };
-        let is_due =
-            |copy: &Root| still_orphans.contains(&copy.id) && !self.buckets_in_use.borrow().contains(&copy.key);
+        let recorded = BTreeSet::from_iter(listed.target.iter().map(|root| &root.key).filter(|key| key.is_reserved()));
+        for copy in orphans.iter().filter(|copy| deleted.contains(&copy.id) && !recorded.contains(&copy.key)) {
+            self.spare_if_in_use(copy).await?;
+        }
+        let is_due = |copy: &Root| still_orphans.contains(&copy.id) && !self.is_spared(copy);
         let orphans = Vec::from_iter(orphans.iter().filter(|copy| is_due(copy)));
         each(&orphans, |copy| async { self.settle(copy, delete(copy).await) }.boxed_local()).await
     }

@@ -123,7 +123,7 @@ pub enum Synced {
     /// This copy has been given its original's new lock, hold or annotation.
     Updated(Root),
     Deleted(Root),
-    /// The source lacks this copy's original, but the copy is locked or held.
+    /// The source lacks this copy's original, but the copy is locked or held, or is the record of such a copy's bucket.
     Locked(Root),
     /// This copy stays, since the source lacks its original and has no record of deleting it.
     Lacking(Root),
@@ -131,7 +131,7 @@ pub enum Synced {
     Last(Root),
     /// This copy's original has been deleted. It stays, since the target has refused a version, perhaps for lack of room.
     Waiting(Root),
-    /// This record of the source would delete a bucket in which the target has other versions than copies from there.
+    /// The source has deleted this record's bucket, but the target has versions there that it has not.
     InUse(Root),
     /// Nothing could be done for this version. The others are not affected.
     Failed(Root, Error),
@@ -158,7 +158,7 @@ struct Run<'a> {
     has_left_out: Cell<bool>,
     /// The target has refused one as it does if its quota is used up.
     may_be_full: Cell<bool>,
-    /// The keys of the buckets' records that have been reported as [`Synced::InUse`].
+    /// The keys of the buckets' records that stay as they are, since the target has versions there.
     buckets_in_use: RefCell<BTreeSet<Key>>,
 }
 

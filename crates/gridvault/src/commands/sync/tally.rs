@@ -105,8 +105,8 @@ impl Tally {
                 ("kept", &mut counts.kept, root, Some(why.into()))
             }
             Synced::InUse(root) => {
-                let why = "the source has deleted this bucket, but the target has versions of its own in it, so it is \
-                           kept. Remove those, or set its versioning at the target to keep it for good";
+                let why = "the source has deleted this bucket, but the target has versions of its own in it, or copies \
+                           that stay, so it is kept. Remove those, or set its versioning at the target to keep it";
                 ("kept", &mut counts.kept, root, Some(why.into()))
             }
             Synced::Failed(root, error) => {

@@ -192,7 +192,8 @@ fn a_mirror_deletes_no_bucket_in_which_the_second_site_has_versions_of_its_own()
     python(&first, &format!("s3.create_bucket(Bucket='books'); {enable}"));
     sync().succeeds();
     python(&second, put);
-    for (change, versions) in [("s3.delete_bucket(Bucket='books')", 2), ("s3.create_bucket(Bucket='books')", 3)] {
+    let (delete, create) = ("s3.delete_bucket(Bucket='books')", "s3.create_bucket(Bucket='books')");
+    for (change, versions) in [delete, create, delete, create].into_iter().zip(2..) {
         python(&first, change);
         assert_eq!(sync().exits(1).stderr.matches("has versions of its own").count(), 1);
         python(&second, put);
@@ -201,6 +202,24 @@ fn a_mirror_deletes_no_bucket_in_which_the_second_site_has_versions_of_its_own()
     second.run("rm books/a").succeeds();
     sync().succeeds();
     python(&second, "assert 'Status' not in s3.get_bucket_versioning(Bucket='books')");
+}
+
+#[test]
+fn a_mirror_deletes_no_bucket_that_has_a_held_copy() {
+    let (first, second) = two_grids();
+    let sync = || first.run("sync --to second.toml --deletions").succeeds();
+    let hold = |status| format!("s3.put_object_legal_hold(Bucket='books', Key='a', LegalHold=dict(Status='{status}'))");
+    python(
+        &first,
+        "s3.create_bucket(Bucket='books', ObjectLockEnabledForBucket=True); s3.put_object(Bucket='books', Key='a')",
+    );
+    sync();
+    python(&second, &hold("ON"));
+    python(&first, "s3.delete_object(Bucket='books', Key='a', VersionId='1'); s3.delete_bucket(Bucket='books')");
+    sync();
+    python(&second, &format!("s3.get_object(Bucket='books', Key='a'); {}", hold("OFF")));
+    sync();
+    python(&second, "assert not s3.list_buckets()['Buckets']");
 }
 
 #[test]
