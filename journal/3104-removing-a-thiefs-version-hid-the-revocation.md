@@ -20,6 +20,10 @@ disowned.
 **What is left.** A version that is deleted after 14 days, with no sync since the revocation. Its copy's probation has then
 ended, unless it was copied over a week late.
 
+A second independent test found another order: the junk is removed, returned by a sync back, and only then revoked. The returned
+version bears the sync's token, so the revocation misses it. It would have to inherit its tombstone's writer, which a root has no
+field for. That has not been tried.
+
 **The cost.** One more listing in each run, which is mostly empty. While it is not, the target's versions of those days are
 listed. A checkpoint has one more row for each such tombstone.
 
