@@ -13,12 +13,14 @@ whether a change had cured one.
 | A key in doubt ([1042](1042-last-known.md)) | The removal of an older version leaves no doubt. A new version does. |
 | S3 through a dotted name ([2408](2408-s3-reads-by-name-needed-every-supernode.md)) | It was listed twice, once as going by the code. Reads and writes both fail, each after 50 s. |
 | A removed domain ([2453](2453-a-copy-landed-in-a-removed-domain.md)) | A firewall holds up the gateway's large packets, and keeps the client from other gateways. `domain list` does not show the version that lands; only the status counts its bytes. |
+| A neighbour ([2653](2653-a-neighbour-hid-a-missing-mount.md)) | The first script used a secret. Since [3151](3151-guards-knew-only-some-dates.md) its control is refused too, as sealed kin are meant to be. It now uses a mount. |
+| A large series ([2400](2400-a-removal-raced-a-deletion-in-another-key.md)) | With keys of 1,000 bytes, 4,500 kept versions are too many. |
+| What 0.2.0 wrote | No fixture has such a lock, mount or key. So the scripts in `upgrades` run that program, from `GRIDVAULT_0_2_0_BIN`, and exit 2 without it. |
 
 **Left without a script.**
 
 | Bug | Why |
 |---|---|
-| Those that need data that 0.2.0 wrote | The runner has only the present program, and no fixture has such a lock, mount or key. |
 | Those of libvirt | They need a virtual machine. |
 | An emptied mirror ([2153](2153-the-mirror-was-emptied-when-a-copy-was-overtaken.md)) | It was found by reasoning. Two listings must each be held between two supernodes. Not tried. |
 | Stalls of a large grid, and slower workloads | Benchmarks show them. A test asserts no speed. |
