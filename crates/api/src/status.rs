@@ -277,6 +277,9 @@ pub struct NodeStatus {
     /// Where its disks keep old files in case of a loss. No erasure touches those.
     #[serde(default)]
     pub kept_files: Vec<String>,
+    /// The node is up, and may have files that the grid has done with: it has yet to ask, or has been told to wait.
+    #[serde(default)]
+    pub sweep_due: bool,
     /// What the node has yet to read, or to mend, for a scrub that an operator has asked for.
     #[serde(default)]
     pub unscrubbed_bytes: u64,

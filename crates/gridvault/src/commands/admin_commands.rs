@@ -1,7 +1,11 @@
 //! Admin commands: `gc`, `budget`, and `node drain`, `forget`, `roll` and `preview`. Once the grid has accepted an
 //! admin command, it carries it out even if this process is interrupted.
 
-use std::{collections::BTreeSet, pin::pin};
+use std::{
+    collections::BTreeSet,
+    pin::pin,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -14,6 +18,9 @@ use super::{
     target::{DomainArg, Scope},
 };
 use crate::{connect::GridArgs, units::parse_size};
+
+/// A node that has not deleted its old files by then is most likely waiting for a disk to catch up (R11).
+const SWEEP_TAKES: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct GcArgs {
@@ -108,10 +115,12 @@ async fn free_surplus_parts(client: &Client) -> anyhow::Result<()> {
 /// Waits until the files that splits and moves have left behind are gone too, and says what may not have been erased.
 async fn finish_erasing(scope: &Scope, collected: &AdminReply) -> anyhow::Result<()> {
     let lacks_a_disk = |node: &NodeStatus| !node.up || node.failed_disks > 0;
+    let (began, patience) = (Instant::now(), SWEEP_TAKES.min(scope.client.options().timeout / 2));
     let is_over = |status: &Status| {
         // A grid does not settle while it waits for a disk.
         let waits = status.health != Health::Healthy || status.nodes.iter().any(lacks_a_disk);
-        status.settled || (waits && status.supernodes.iter().all(|it| !it.splitting))
+        let has_swept = status.nodes.iter().all(|node| !node.sweep_due) || began.elapsed() >= patience;
+        status.settled || (waits && has_swept && status.supernodes.iter().all(|it| !it.splitting))
     };
     let status = scope.client.wait_until(collected, is_over).await.context("the erasure has not finished")?;
     ensure!(
@@ -131,6 +140,8 @@ async fn finish_erasing(scope: &Scope, collected: &AdminReply) -> anyhow::Result
     let mut left = Vec::new();
     for node @ NodeStatus { name, failed_folders, kept_files, .. } in &status.nodes {
         left.extend(lacks_a_disk(node).then(|| format!("{name} is down or has a failed disk, which was not erased")));
+        let may_keep_files = || format!("{name} may keep old files until the grid is healthy, and was not erased");
+        left.extend((node.sweep_due && !lacks_a_disk(node)).then(may_keep_files));
         let unerased = failed_folders.iter().map(|it| &it.folder).chain(kept_files);
         left.extend(unerased.map(|path| format!("{} on {name} was not erased", path.escape_debug())));
     }

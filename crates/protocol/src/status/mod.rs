@@ -244,6 +244,7 @@ fn node_statuses(map: &Map, health_view: &HealthView, reports: &BTreeMap<&NodeId
             mounts: disks.iter().map(|disk| disk.mount.0).collect(),
             unscrubbed_bytes: unscrubbed.get(&node).copied().unwrap_or(0),
             slow_folders: report.map(|report| report.slow_folders.clone()).unwrap_or_default(),
+            sweep_due: report.is_some_and(|report| !is_swept(map, report)),
             kept_files: report.map(|report| report.kept_files.clone()).unwrap_or_default(),
             failed_folders: report.map(|report| report.failed_folders.clone()).unwrap_or_default(),
         }
