@@ -278,6 +278,8 @@ pub struct GridInfo {
     pub placement: Placement,
     /// Some block of the grid may be lost (R10). This is advice too: a backup then looks for what it could heal.
     pub loss_suspected: bool,
+    /// Some list of leaves is lost. That is no loss to a restore, but a backup should write those of its key again.
+    pub lacks_lists: bool,
     /// See [`crate::DomainSettings::requires_secret`].
     pub requires_secret: bool,
     /// The homes of the supernodes that have fewer than nine peers. A backup that needs one of them cannot commit.

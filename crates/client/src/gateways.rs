@@ -295,6 +295,7 @@ impl Gateways {
 #[derive(Clone, Default)]
 pub(crate) struct Faults {
     pub loss_suspected: bool,
+    pub lacks_lists: bool,
     pub requires_secret: bool,
     pub placement: api::Placement,
     pub down: Vec<RangeInclusive<Home>>,

@@ -351,6 +351,7 @@ impl Session {
         gateways.set_salts(grid_info.salts().collect());
         gateways.set_faults(Faults {
             loss_suspected: grid_info.loss_suspected,
+            lacks_lists: grid_info.lacks_lists,
             down: grid_info.down.clone(),
             requires_secret: grid_info.requires_secret,
             placement: grid_info.placement,

@@ -331,6 +331,7 @@ impl Active {
             outage: Outage::of(&map, &health_view, self.terms.has_old_copies()),
             down,
             suspected: self.losses.suspected(),
+            lacks_lists: Bulletin::lacks_lists(&map, &health_view),
             verdicts: shared.books.verdicts().map(|(number, _)| number),
             crowding: shared.books.crowding(),
         };

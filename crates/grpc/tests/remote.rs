@@ -118,6 +118,7 @@ impl BlockApi for Mirror {
                 salt: Salt([1; 16]),
                 placement: Default::default(),
                 loss_suspected: true,
+                lacks_lists: true,
                 abandoned: Vec::new(),
                 down: vec![gridvault_block::Home([1, 2])..=gridvault_block::Home([3, 255])],
                 epoch: Epoch(2),

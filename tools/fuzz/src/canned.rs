@@ -29,6 +29,7 @@ impl BlockApi for Canned {
             salt: Default::default(),
             placement: Default::default(),
             loss_suspected: false,
+            lacks_lists: false,
             abandoned: Vec::new(),
             down: Vec::new(),
             epoch: Epoch::FIRST,

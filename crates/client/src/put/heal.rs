@@ -59,6 +59,18 @@ impl<'a> Healer<'a> {
         (versions.is_some() || may_be_lost).then_some(Self { upload, hint, versions })
     }
 
+    /// For a backup that has no leaves to heal. It would take a pointer block over from its base with or without the list.
+    pub async fn heal_only_lists(upload: &'a Upload<'a>, hint: BaseHint<'a>, candidates: &[Root]) {
+        let lacks_lists = upload.session.client.gateways.faults(Duration::MAX).is_some_and(|it| it.lacks_lists);
+        if lacks_lists && candidates.iter().any(|root| root.facts.seal.is_some() || root.facts.has_deltas) {
+            let healer = Self { upload, hint, versions: None };
+            match healer.list_versions().await {
+                Ok(versions) => Self { versions: Some(versions), ..healer }.finish().await,
+                Err(error) => tracing::warn!(%error, "going on without healing the lists of earlier versions"),
+            }
+        }
+    }
+
     /// Heals what the batch has the data for, and gives its new leaves the homes that they have in those versions.
     ///
     /// The backup does not depend on those. If one cannot be reached, or takes no write, it heals nothing more.

@@ -1,4 +1,4 @@
-//! Writes the lost lists of earlier versions again. No restore needs them, but the grid is not healthy while it lacks one.
+//! Writes the lost lists of earlier versions again. No restore needs them, but a copy does, and so does an erasure.
 //!
 //! A list holds only the ids of its siblings. So it can be made again whenever those can be read, and takes no source.
 

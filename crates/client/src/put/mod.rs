@@ -709,8 +709,9 @@ async fn store_tree<'u>(
             }
             drop(batches.send(take_over(upload, batch, proofs)));
         }
-        if let Some(healer) = healer {
-            healer.finish().await;
+        match healer {
+            Some(healer) => healer.finish().await,
+            None => Healer::heal_only_lists(upload, hint, &candidates).await,
         }
         Ok(())
     };

@@ -257,6 +257,7 @@ impl BlockApi for Door {
                 salt: Salt::default(),
                 placement,
                 loss_suspected: state.tells_of_a_loss,
+                lacks_lists: false,
                 abandoned: Vec::new(),
                 down: Vec::new(),
                 epoch: state.epoch,

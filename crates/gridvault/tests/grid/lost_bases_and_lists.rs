@@ -120,3 +120,49 @@ fn a_drain_beside_lost_blocks_says_what_must_come_before_the_node_is_forgotten()
     grid.settle();
     grid.run(&format!("node forget {node}")).succeeds();
 }
+
+#[test]
+fn the_next_backup_of_a_key_writes_its_lost_lists_again_so_that_sync_needs_no_secret() {
+    let (first, second) = (Grid::up(ONE_SUPERNODE), Grid::up(ONE_SUPERNODE));
+    fs::copy(second.path("grid/client.toml"), first.path("second.toml")).unwrap();
+    first.shell("gridvault secret create key; head -c 6M /dev/urandom >dump").succeeds();
+    first.run("put sealed dump --secret key").succeeds();
+    lose(&first, lists);
+    first.run("verify").succeeds();
+    first.settle();
+    assert!(first.status().lost_lists > 0);
+
+    // The gateways hear of the lists with the coordinator's next probe.
+    wait_until("a backup has healed the lists", || {
+        first.run("put sealed dump --secret key").succeeds();
+        first.status().lost_lists == 0
+    });
+    first.run("sync --to second.toml").succeeds();
+    first.shell("gridvault --config second.toml get sealed --version 1 --secret key | cmp - dump").succeeds();
+}
+
+#[test]
+fn an_erasure_names_a_node_that_is_back_and_must_keep_its_files_while_its_successor_is_down() {
+    let grid = Grid::up("--nodes 14 --slots-per-node 0 --container-size 1MiB --rebuild-after 1h");
+    let nights =
+        "set -e; { head -c 99 /dev/urandom; printf to-be-erased; head -c 8000 /dev/urandom; } | gridvault put gone
+        head -c 16M /dev/urandom | gridvault put kept";
+    grid.shell(nights).succeeds();
+    let owner = || vec![grid.status().supernodes[0].peers[0].clone()];
+    let returning = owner();
+    grid.kill(&returning);
+    wait_until("it is given up", || {
+        grid.shell(&format!("gridvault node forget {}; true", returning[0])).stderr.contains("Gave up")
+    });
+    grid.settle();
+    grid.run("rm gone").succeeds();
+    let successor = owner();
+    grid.kill(&successor);
+    grid.shell("head -c 1M /dev/urandom | gridvault put later").succeeds();
+    grid.start(&returning);
+    wait_until("it is back", || grid.status().nodes.iter().any(|node| node.name == returning[0] && node.up));
+
+    let said = grid.run("gc --erase").succeeds().stderr;
+    let files = grid.shell("grep -rl to-be-erased grid/data").succeeds().text();
+    assert!(files.contains(&returning[0]) && said.contains(&returning[0]), "{said}{files}");
+}

@@ -272,6 +272,7 @@ impl BlockApi for Gateway {
             grid: map.grid.0,
             placement: map.placement(domain),
             loss_suspected: map.may_lack_blocks(),
+            lacks_lists: self.router.coordinators.bulletin().lacks_lists,
             abandoned: map.abandonments.for_callers(),
             requires_secret: map.domains.of(domain).requires_secret,
             down: self.router.coordinators.bulletin().down.prefixes().map(Prefix::homes).collect(),

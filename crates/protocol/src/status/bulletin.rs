@@ -22,12 +22,18 @@ pub struct Bulletin {
     pub down: Region,
     /// Covers the supernodes that may have lost blocks. While there are any, gateways give hits by roll calls.
     pub suspected: Region,
+    /// Some supernode has lost a list of leaves, which a backup could write again.
+    pub lacks_lists: bool,
     /// Changes whenever the coordinator's verdicts on the domains' usage do. `None` while it has none.
     pub verdicts: Option<u64>,
     pub crowding: Option<Crowding>,
 }
 
 impl Bulletin {
+    pub fn lacks_lists(map: &Map, health_view: &HealthView) -> bool {
+        map.supernodes.values().any(|it| health_view.survey(it).is_some_and(|survey| survey.lost_lists > 0))
+    }
+
     /// Owners that have been given up do not count against a supernode, since its term is about to end. A backup had better
     /// wait for that, and heal what they took with them.
     pub fn down(map: &Map, health_view: &HealthView) -> Region {

@@ -180,6 +180,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
                 other_salts: vec![vec![2; 16].into()],
                 grid: 7,
                 loss_suspected: false,
+                lacks_lists: false,
                 abandoned: Vec::new(),
                 down: Vec::new(),
                 epoch: 1,

@@ -121,6 +121,7 @@ impl BlockApi for Agreeable {
             salt: Default::default(),
             placement: Default::default(),
             loss_suspected: false,
+            lacks_lists: false,
             abandoned: Vec::new(),
             down: Vec::new(),
             epoch: Epoch::FIRST,
