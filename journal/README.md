@@ -653,6 +653,9 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 3051 [A lost list held up drains and splits](3051-a-lost-list-held-up-drains-and-splits.md)
 - 3052 [Lists that went with their disks kept the grid unavailable](3052-lists-that-went-with-their-disks.md)
 - 3053 [A drain advised a `node forget` that would be refused](3053-a-drain-advised-a-forget-that-was-refused.md)
+- 3054 [An erasure passed over a node that was back](3054-an-erasure-passed-over-a-node-that-was-back.md)
+- 3055 [The next backup did not heal a lost list](3055-the-next-backup-did-not-heal-a-lost-list.md)
+- 3056 [A full grid with one slot a node stayed full after it had grown](3056-a-full-grid-with-few-slots-stayed-full.md)
 - 2459 [Sync could not copy a version without its list](2459-sync-could-not-copy-a-version-without-its-list.md)
 - 2460 [A held copy missed its original's legal hold](2460-a-held-copy-missed-its-originals-legal-hold.md)
 - 2461 [An abandonment kept only some jobs](2461-an-abandonment-kept-only-some-jobs.md)

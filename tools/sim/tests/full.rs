@@ -539,3 +539,32 @@ fn r20_files_with_corrupt_fragments_move_whole_so_that_a_full_grid_grows() {
         assert_eq!(rotten.difference(&files_on(&grid.nodes())).filter(|it| it.len() > 100).count(), 0, "seed {seed}");
     }
 }
+
+#[test]
+fn r13_new_nodes_make_a_full_grid_writable_though_each_node_has_one_slot() {
+    grow_a_full_grid_with_one_slot_a_node(&[4, 6]);
+}
+
+#[test]
+#[ignore = "known issue: the slots stay too wide for so few new nodes to relieve every disk"]
+fn r13_so_do_two_new_nodes() {
+    grow_a_full_grid_with_one_slot_a_node(&[2]);
+}
+
+fn grow_a_full_grid_with_one_slot_a_node(numbers_of_new_nodes: &[usize]) {
+    for &added in numbers_of_new_nodes {
+        let mut shape = small_disks(12);
+        shape.settings.slots_per_node = 1;
+        let grid = SimGrid::new(7, shape);
+        let backups = fill(&grid, |_| false);
+        assert!(!grid.status().writable);
+
+        (0..added).for_each(|_| grid.add_node());
+        grid.wait(3 * A_WHILE);
+        let status = grid.settle();
+        let used = Vec::from_iter(status.nodes.iter().map(|node| (node.used_bytes, node.slots, node.full_disks)));
+        assert!(status.writable, "with {added} more nodes the grid is still full: {used:?}");
+        grid.back_up("afterwards", &grid.data(20_000));
+        assert!(backups.into_iter().all(|(name, content)| grid.restore(&name) == Ok(content)));
+    }
+}

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     SLOTS,
-    map::{Holder, Map, Slot, Supernode},
+    map::{Holder, Map, Settings, Slot, Supernode},
     prefix::Prefix,
     report::Survey,
 };
@@ -74,6 +74,7 @@ pub fn plan(map: &Map, health_view: &HealthView) -> Plan {
     planner.split_the_large(map);
     planner.split_for_more_slots(map);
     planner.split_the_coarse(map);
+    planner.split_for_full_disks(map);
     planner.plan.splits.retain(|prefix| prefix.children().is_some());
     if planner.plan.moves.is_empty() {
         planner.spread_leaders();
@@ -418,6 +419,24 @@ impl Planner<'_> {
                     helps.filter(|prefix| self.has_room_to_rewrite(*prefix) && !self.would_waste_scarce_room(*prefix));
                 self.plan.splits.extend(fits);
             }
+        }
+    }
+
+    /// A full disk stops all backups, and with few slots a node it may have none that another disk could take to
+    /// advantage. Its supernodes are then split, up to twice the number that the setting asks for, and no further than
+    /// the default would.
+    fn split_for_full_disks(&mut self, map: &Map) {
+        let nodes = self.layout.counted_nodes().len();
+        let enough = Settings::default().supernodes_for(nodes).min(2 * map.settings.supernodes_for(nodes));
+        let is_at_rest = self.plan.is_empty() && !self.layout.is_rebalancing;
+        if !is_at_rest || map.supernodes.len() >= enough {
+            return;
+        }
+        let mean = self.layout.mean_load();
+        for (holder, _) in self.layout.counted().filter(|(_, disk)| disk.load_with(0.0) > HEAVY * mean) {
+            let movable = self.movable.get(holder).filter(|_| self.health_view.disk(*holder).is_some_and(|it| it.full));
+            let widest = movable.into_iter().flatten().map(|(prefix, _)| *prefix).min_by_key(|prefix| prefix.length());
+            self.plan.splits.extend(widest.filter(|prefix| !self.would_waste_scarce_room(*prefix)));
         }
     }
 
