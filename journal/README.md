@@ -524,6 +524,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 3202 [Repair waited for a disk that had come back in another node](3202-repair-waited-for-a-disk-that-had-moved.md)
 - 3203 [Two drains at once counted on a node that was down](3203-two-drains-counted-on-a-node-that-was-down.md)
 - 3204 [A copied configuration took a node's name](3204-a-copied-configuration-took-a-nodes-name.md)
+- 3205 [Critical repair took the room for checkpoints](3205-critical-repair-took-the-room-for-checkpoints.md)
 - 2211 [Rescues from rotten stripes filled the grid](2211-rescues-from-rotten-stripes-filled-the-grid.md)
 - 2500 [A short container's lost blocks were never tried again](2500-a-short-containers-lost-blocks-were-never-tried-again.md)
 - 2501 [Commits counted files that had been truncated](2501-commits-counted-truncated-files.md)

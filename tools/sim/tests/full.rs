@@ -343,6 +343,12 @@ fn r13_the_overflow_leaves_the_reserve_alone_however_large_the_map_is() {
     assert!((1..=(256 << 10) / 8).contains(&largest), "{largest} bytes are set aside");
 }
 
+/// Three nodes die in a full grid, and each stand-in has to repair a slot with no fragment to spare.
+#[test]
+fn r13_critical_repair_leaves_room_for_a_checkpoint() {
+    assert_eq!(run_full_disks(1052, LevelFilter::OFF).result, Ok(()));
+}
+
 #[test]
 fn r13_full_grids_that_have_restarted_can_collect() {
     for seed in [155, 1543] {

@@ -148,8 +148,9 @@ impl Store {
 
     pub fn room_in_file_system(&self) -> Room {
         let beyond = |share| self.volume.free_bytes_beyond(share);
-        let repair = self.volume.room_for_repair();
-        Room { repair, growth: beyond(LEFT_BY_GROWTH), compaction: beyond(LEFT_BY_CONTAINERS) }
+        // Without room for a checkpoint no log is trimmed, and no round of garbage collection could ever free space.
+        let growth = beyond(LEFT_BY_GROWTH).saturating_sub(self.volume.state_bytes());
+        Room { repair: self.volume.room_for_repair(), growth, compaction: beyond(LEFT_BY_CONTAINERS) }
     }
 
     /// The most that one segment of the journal may take. Two such take a quarter of the free space, or fit into the

@@ -1,0 +1,14 @@
+# 3205. Critical repair took the room for checkpoints
+
+**Found by** seed 1052 of the theme `full-disks`. Three nodes of a full grid died. Backups were deleted later, and their collection never ended.
+
+**Cause.** Repair of a container with no fragment to spare left a sixteenth of the file system, and nothing for a checkpoint
+([505](505-full-grid-leaves-no-fragment-to-spare.md)). So no log was trimmed, and the rounds' results filled four disks. Terms with those four could neither write nor end.
+Large disks are not safe from that: the sixteenth is at most 512 MiB, and their metadata can be more.
+
+**Fix.** Whatever leaves a disk fuller also leaves room for one copy of its metadata, as other repairs did.
+
+**Test.** `r13_critical_repair_leaves_room_for_a_checkpoint`, which is that seed. A plain scenario of three deaths in a full grid passed without the fix, with 18 seeds.
+With the fix, so did the theme's first 400 seeds.
+
+**Cost.** A full grid with much metadata may keep more containers at nine fragments, until backups are deleted or nodes are added.
