@@ -76,14 +76,17 @@ fn has_shrunk(supernode: &Supernode, survey: &Survey, health_view: &HealthView) 
 }
 
 /// Whether a term's last batch may seem unreadable, and so be in no spread, only because a disk that is up has not
-/// answered the leader, or because three holders have not and a fourth slot is behind (R6).
+/// answered the leader, or because holders that are down have not, and four slots are behind (R6). With fewer, a disk
+/// that would have the batch lacks it, so it was never acknowledged.
 fn hides_a_batch(supernode: &Supernode, health_view: &HealthView) -> bool {
-    let Some(Survey { unheard, unconfirmed_spreads, undecided: true, .. }) = health_view.survey(supernode) else {
+    let Some(Survey { unheard, unconfirmed_spreads, has_hidden_batch, undecided: true, .. }) =
+        health_view.survey(supernode)
+    else {
         return false;
     };
     let behind = supernode.slots.iter().filter(|slot| health_view.is_behind(slot)).count();
-    !slots_alive(unheard, health_view).is_empty()
-        || unconfirmed_spreads.is_empty() && unheard.len() >= SLOTS - QUORUM && behind > SLOTS - QUORUM
+    let may_be_hidden = *has_hidden_batch || (unconfirmed_spreads.is_empty() && unheard.len() >= SLOTS - QUORUM);
+    !slots_alive(unheard, health_view).is_empty() || (may_be_hidden && behind > SLOTS - QUORUM)
 }
 
 /// How many nodes, hosts or racks could fail, in the worst case, with every block still readable.

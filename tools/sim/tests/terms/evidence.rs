@@ -81,6 +81,28 @@ fn r6_the_margin_counts_a_last_batch_that_a_disk_lacks_until_it_is_repaired() {
 }
 
 #[test]
+fn r6_there_is_no_margin_while_dead_and_rolled_back_disks_hide_a_last_batch() {
+    for dead in 1..=2 {
+        let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+        grid.expect_losses(true);
+        grid.wait(Duration::from_secs(5));
+        let (peers, data) = (grid.peers(), grid.data(500));
+        let (block, past) = (leaf(&data, Compressed::raw(data.clone())), grid.snapshot(&peers[dead..4]));
+        write(&grid, &peers[11], &block).unwrap();
+        grid.strike(&peers[..dead], ProcessFault::Kill);
+        grid.wait(Duration::from_secs(5));
+        grid.roll_back(past);
+        grid.revive(&peers[dead..4]);
+        grid.wait(A_MINUTE);
+        assert!(read(&grid, &peers[11], block.address).is_err());
+        assert_eq!(grid.status().margin.nodes, 0, "{dead} dead");
+        grid.revive(&peers[..dead]);
+        grid.wait_until_healthy();
+        assert_eq!((grid.status().margin.nodes, read(&grid, &peers[11], block.address)), (3, Ok(data)));
+    }
+}
+
+#[test]
 fn r6_a_batch_that_was_never_acknowledged_takes_nothing_from_the_margin_of_a_read_only_term() {
     let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
     let data = grid.data(500);
