@@ -526,6 +526,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 3204 [A copied configuration took a node's name](3204-a-copied-configuration-took-a-nodes-name.md)
 - 3205 [Critical repair took the room for checkpoints](3205-critical-repair-took-the-room-for-checkpoints.md)
 - 3206 [The margin left out a last batch behind one dead node](3206-the-margin-left-out-a-batch-behind-one-dead-node.md)
+- 3207 [Giving way does not explain the overload tests' misses](3207-giving-way-does-not-explain-the-overload-misses.md)
 - 2211 [Rescues from rotten stripes filled the grid](2211-rescues-from-rotten-stripes-filled-the-grid.md)
 - 2500 [A short container's lost blocks were never tried again](2500-a-short-containers-lost-blocks-were-never-tried-again.md)
 - 2501 [Commits counted files that had been truncated](2501-commits-counted-truncated-files.md)
