@@ -149,7 +149,7 @@ impl Store {
     pub fn room_in_file_system(&self) -> Room {
         let beyond = |share| self.volume.free_bytes_beyond(share);
         // Without room for a checkpoint no log is trimmed, and no round of garbage collection could ever free space.
-        let growth = beyond(LEFT_BY_GROWTH).saturating_sub(self.volume.state_bytes());
+        let growth = beyond(LEFT_BY_GROWTH).min(beyond(LEFT_BY_CHECKPOINTS).saturating_sub(self.volume.state_bytes()));
         Room { repair: self.volume.room_for_repair(), growth, compaction: beyond(LEFT_BY_CONTAINERS) }
     }
 
