@@ -114,9 +114,10 @@ fn r8_a_spare_from_another_grid_is_refused_though_it_has_lost_its_map() {
         let chains =
             || grid.shell(&format!("find {}/chains -type f -exec cksum {{}} + | sort", spare.display())).text();
         let before = chains();
-        grid.start(node);
-        wait_until("the node says why it is not let in", || log_of(&grid, &node[0]).contains("another grid"));
-        grid.kill(node);
+        let log = fs::File::create(grid.path("log")).unwrap();
+        let mut process = grid.command(&format!("node run grid/config/{}.toml", node[0])).logging_to(log).spawn();
+        wait_until("the node says why", || fs::read_to_string(grid.path("log")).unwrap().contains("another grid"));
+        process.kill().and_then(|()| process.wait()).unwrap();
         assert_eq!(chains(), before);
 
         // The same damage does not keep the node's own disk out.
