@@ -10,19 +10,24 @@ use std::sync::Arc;
 use gridvault_platform::Host;
 use gridvault_protocol::{
     abandonment::Abandonment,
+    frame,
     map::{Cut, Map, Position},
     prefix::Prefix,
 };
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{replica::Replica, replicas::Replicas};
-use crate::{Node, store::Store};
+use crate::{
+    Node,
+    store::{FileName, Store},
+};
 
 pub(super) struct Cuts {
     host: Arc<dyn Host>,
     store: Arc<Store>,
     replicas: Arc<Replicas>,
-    /// What the disk has been checked against. The saved map keeps them through a restart.
+    /// What the disk has been checked against. The saved map keeps them through a restart, and so does a note.
     heeded: Mutex<Vec<Break>>,
     checking: Arc<tokio::sync::Mutex<()>>,
 }
@@ -56,7 +61,13 @@ impl Cuts {
 
     fn new_in(&self, map: &Map) -> Vec<Break> {
         let heeded = self.heeded.lock();
-        breaks_in(map).filter(|it| !heeded.contains(it)).collect()
+        let mut new = Vec::from_iter(breaks_in(map).filter(|it| !heeded.contains(it)));
+        if !new.is_empty() {
+            let noted = (1..).zip(notes_for(&map.cuts)).find(|(_, note)| self.store.volume.length(*note).is_some());
+            let noted = &map.cuts[..noted.map_or(0, |(count, _)| count)];
+            new.retain(|it| !matches!(it, Break::Cut(cut) if noted.contains(cut)));
+        }
+        new
     }
 
     /// The addresses whose chains must be set aside, if any. An abandoned supernode's backups have blocks elsewhere too,
@@ -76,6 +87,14 @@ impl Cuts {
 enum Break {
     Cut(Cut),
     Abandonment(Abandonment),
+}
+
+/// For each of the `cuts`, the note of a disk that has heeded it and all before it.
+pub(super) fn notes_for(cuts: &[Cut]) -> impl Iterator<Item = FileName> {
+    cuts.iter().scan(0, |digest, cut| {
+        *digest = xxh3_64_with_seed(&frame::encode(cut), *digest);
+        Some(FileName::Heeded(*digest))
+    })
 }
 
 fn breaks_in(map: &Map) -> impl Iterator<Item = Break> {

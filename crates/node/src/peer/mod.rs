@@ -177,8 +177,8 @@ impl Peer {
         tasks.spawn(sweeper.clone().run());
         let rewriting = rewrite_own_files(store.clone(), replicas.clone(), node.map.clone());
         tasks.spawn(converted.clone().then(|()| rewriting));
-        let (saved, disk) = (saved_map.clone(), store.clone());
-        tasks.spawn(converted.then(async move |()| disk.note_grid(saved.first().await.grid).await));
+        let noting = saved_map.clone().keep_notes(store.clone());
+        tasks.spawn(converted.then(|()| noting));
         Arc::new(Self {
             terms: Arc::new(Terms::new(node, &store, &replicas, &saved_map, &checks, &sweeper)),
             log_reader: LogReader::new(node, &store, &replicas, &reads),

@@ -9,7 +9,10 @@ use gridvault_protocol::{delta::MapDelta, frame, limits::MAX_MAP_BYTES, lineage:
 use gridvault_wire::peer::Shard;
 use tokio::sync::watch;
 
-use super::{cuts::Cuts, has_reached};
+use super::{
+    cuts::{Cuts, notes_for},
+    has_reached,
+};
 use crate::{
     local_map::LocalMap,
     store::{Edit, FileName, MAX_WHOLE_BYTES, Store, Volume},
@@ -63,8 +66,16 @@ impl SavedMap {
         self.0.borrow().as_ref().map(|map| map.id())
     }
 
-    pub(super) async fn first(&self) -> Arc<Map> {
-        first_where(&self.0, |_| true).await
+    /// Keeps the disk's notes in step with this map. Never returns.
+    pub(super) async fn keep_notes(self: Arc<Self>, store: Arc<Store>) {
+        let mut map = first_where(&self.0, |_| true).await;
+        store.keep_note(FileName::Grid(map.grid.0)).await;
+        loop {
+            if let Some(note) = notes_for(&map.cuts).last() {
+                store.keep_note(note).await;
+            }
+            map = first_where(&self.0, |newer| newer.cuts != map.cuts).await;
+        }
     }
 
     /// Saves the node's map whenever it changes, until the disk fails. A new disk waits for a map that names it, since the

@@ -28,6 +28,8 @@ pub enum FileName {
     Distrusted(u64),
     /// An empty file, which says that the disk belongs to this grid.
     Grid(u64),
+    /// An empty file, which says that the disk has been checked against the list of cuts with this digest.
+    Heeded(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -89,6 +91,7 @@ impl FileName {
             },
             ["distrusted", pass] => Self::Distrusted(pass.parse().ok()?),
             ["grid", id] => Self::Grid(id.parse().ok()?),
+            ["heeded", digest] => Self::Heeded(digest.parse().ok()?),
             ["overflow", copy] => Self::Overflow(copy.parse().ok()?),
             ["drafts", number] => Self::Draft(number.parse().ok()?),
             ["chains", chain, file] => Self::Chain(chain.strip_prefix('p')?.parse().ok()?, ChainFile::parse(file)?),
@@ -141,6 +144,7 @@ impl fmt::Display for FileName {
             Self::UnreadSegment(serial) => write!(f, "journal/unread-{serial}"),
             Self::Distrusted(pass) => write!(f, "distrusted/{pass}"),
             Self::Grid(id) => write!(f, "grid/{id}"),
+            Self::Heeded(digest) => write!(f, "heeded/{digest}"),
             Self::Overflow(copy) => write!(f, "overflow/{copy}"),
             Self::Draft(number) => write!(f, "drafts/{number}"),
             Self::Chain(chain, ChainFile::Promise) => write!(f, "chains/p{chain}/promise"),

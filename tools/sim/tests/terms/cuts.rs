@@ -79,3 +79,22 @@ fn r20_disks_that_return_with_nothing_more_than_the_grid_has_set_nothing_aside()
         assert!(grid.inspect_set_aside().is_none());
     }
 }
+
+#[test]
+fn r20_a_disk_whose_map_rots_long_after_a_cut_sets_nothing_aside() {
+    let (grid, _) = grid_of(12);
+    let peers = grid.peers();
+    grid.strike(&peers[7..], ProcessFault::PowerOff);
+    go_on_without(&grid, &peers[7..]);
+    grid.back_up("later", &grid.data(20_000));
+    grid.settle();
+    grid.wait(A_WHILE);
+    let node = &grid.peers()[1..2];
+    grid.strike(node, ProcessFault::PowerOff);
+    grid.flip(node, "map", 100);
+    assert!(grid.durable_copy(&node[0]).saved_map().is_none());
+    grid.revive(node);
+    grid.wait(A_WHILE);
+    grid.settle();
+    assert!(grid.inspect_set_aside().is_none());
+}

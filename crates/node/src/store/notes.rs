@@ -1,7 +1,7 @@
-//! A disk's note of the grid that it belongs to (R8). The saved map says so too, but may rot. The note is an empty file,
-//! named for the grid, so no damage to the contents of files makes a disk anonymous.
+//! Notes of what a disk must still know once its saved map has rotted: its grid (R8), and the cuts that it has heeded
+//! (R20). A note is an empty file, so no damage to the contents of files reaches it.
 
-use std::time::Duration;
+use std::{mem::discriminant, time::Duration};
 
 use gridvault_protocol::map::GridId;
 
@@ -10,13 +10,17 @@ use super::{FileName, SECTOR_BYTES, Store, Volume};
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(60);
 
 impl Store {
-    /// Returns once the disk has the note, or has failed.
-    pub async fn note_grid(&self, grid: GridId) {
-        let note = FileName::Grid(grid.0);
+    /// Returns once the disk has the note, in place of any other of its kind, or has failed.
+    pub async fn keep_note(&self, note: FileName) {
+        let write = move |volume: &Volume| {
+            volume.create_empty(note)?;
+            let mut others = volume.names_from(FileName::Grid(0)).into_iter().filter(|other| *other != note);
+            others.try_for_each(|it| if discriminant(&it) == discriminant(&note) { volume.remove(it) } else { Ok(()) })
+        };
         while self.volume.length(note).is_none() && self.volume.failure().is_none() {
             match self.reserve_for_checkpoint(SECTOR_BYTES) {
                 // A failure is remembered by the volume.
-                Ok(_reservation) => return drop(self.run(move |volume| volume.create_empty(note)).await),
+                Ok(_reservation) => return drop(self.run(write).await),
                 Err(_) => tokio::time::sleep(LOOK_FOR_ROOM_EVERY).await,
             }
         }
