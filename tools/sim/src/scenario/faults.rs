@@ -272,7 +272,12 @@ impl SimGrid {
     }
 
     pub fn rot_last_batch(&self, node: &str) {
-        self.act(|grid| grid.disks(node).iter().for_each(|disk| disk.rot_end_of_each("/log")));
+        self.rot_end(node, "/log");
+    }
+
+    /// Flips one bit in the last byte of each of the node's files that has `part` in its name.
+    pub fn rot_end(&self, node: &str, part: &str) {
+        self.act(|grid| grid.disks(node).iter().for_each(|disk| disk.rot_end_of_each(part)));
     }
 
     pub fn snapshot(&self, nodes: &[String]) -> Past {

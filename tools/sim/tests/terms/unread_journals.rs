@@ -249,3 +249,15 @@ fn r11_a_journal_with_damage_that_gives_no_read_error_is_kept_too() {
     assert_eq!(Vec::from_iter(blocks[1..].iter().map(|block| grid.holders_of(*block).len())), [12; 3]);
     grid.assert_reached(KEPT);
 }
+
+#[test]
+fn r11_a_journal_whose_very_end_has_rotted_gives_its_last_fragments_back() {
+    let (grid, peers) = grid_of(12);
+    let block = write_last_batch(&grid);
+    grid.lose_all_unsynced(&peers[1..5]);
+    peers[1..5].iter().for_each(|node| grid.rot_end(node, "journal/"));
+    grid.revive(&peers[1..5]);
+    grid.wait(4 * A_WHILE);
+    assert_eq!(grid.holders_of(block).len(), 12);
+    grid.assert_reached(FREED);
+}

@@ -142,7 +142,7 @@ impl Committed {
         for &(segment, end) in &self.ends {
             if volume.length(segment) != Some(end)
                 && !unread.contains(&segment)
-                && has_a_group_after(volume, segment, end, limits)
+                && has_more_after(volume, segment, end, limits)
             {
                 unread.push(segment);
             }
@@ -202,12 +202,20 @@ impl Committed {
     }
 }
 
-fn has_a_group_after(volume: &Volume, segment: FileName, end: u64, limits: &Limits) -> bool {
+/// Whether what follows the last complete group may have been acknowledged, and matters: the end of another group, or
+/// fragments that their container lacks. A group whose end has rotted cannot be told from a torn one.
+fn has_more_after(volume: &Volume, segment: FileName, end: u64, limits: &Limits) -> bool {
     // No segment is written that far, and a file's length may be damaged too.
     let furthest = end + limits.segment_bytes + 2 * super::MAX_GROUP_BYTES as u64;
     let mut frames = read_frames(volume, segment, volume.length(segment).unwrap_or(0).min(furthest), limits);
     let mut found = std::iter::from_fn(|| frames.search().transpose());
-    found.any(|frame| frame.map_or(true, |(offset, entry)| offset >= end && matches!(entry, Entry::End)))
+    let matters = |entry| match entry {
+        Entry::Edit(Edit::Write { name, offset, bytes }) if name.is_container() => {
+            unread::lacks(volume, name, offset, &bytes).unwrap_or(true)
+        }
+        other => matches!(other, Entry::End),
+    };
+    found.any(|frame| frame.map_or(true, |(offset, entry)| offset >= end && matters(entry)))
 }
 
 fn segments_of(volume: &Volume) -> Vec<FileName> {

@@ -180,7 +180,7 @@ fn is_plausible(volume: &Volume, file: FileName, offset: u64, journal_bytes: u64
 }
 
 /// The byte before `offset` is read too, since a write fails in a page that cannot be read.
-fn lacks(volume: &Volume, file: FileName, offset: u64, bytes: &[u8]) -> io::Result<bool> {
+pub(super) fn lacks(volume: &Volume, file: FileName, offset: u64, bytes: &[u8]) -> io::Result<bool> {
     if volume.length(file) < Some(offset) {
         return Ok(true);
     }
