@@ -129,6 +129,16 @@ fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> Fragment
     }
 }
 
+/// A drive that is spared its bad sectors may have got over them, so a client's read that meets one is made again.
+fn read_spans_for_a_client(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> FragmentsRead {
+    let (was_sparing, read) = (volume.is_sparing(), read_spans(volume, spans, reach));
+    if !read.has_errors || !(was_sparing || volume.is_sparing()) {
+        return read;
+    }
+    gridvault_protocol::mark("a client's read of sectors that are spared");
+    volume.unspared(|| read_spans(volume, spans, reach))
+}
+
 /// A fill leaves zeros for the sectors that it could not read, and keeps the earlier file ([`Volume::side_files`]). So each
 /// fragment with such zeros gets its copies from those files too. They may be the last ones, and a disk that no longer
 /// owns the slot gets no fill that would bring them back (R20).
@@ -223,7 +233,7 @@ impl FragmentReader {
         }
         let turns = if request.reach == Reach::Around { &self.restores } else { &self.small_reads };
         let _turn = turns.take(request.waited).await?;
-        let read = self.read(request, None).await?;
+        let read = self.read(request, read_spans_for_a_client, None).await?;
         Ok(FragmentsRead { has_a_queue: turns.has_a_queue(), ..read })
     }
 
@@ -235,7 +245,7 @@ impl FragmentReader {
         let period = term.map(|term| Period { term, scrub_pass: scrub_pass(&self.map) });
         match period.and_then(|period| self.salvaged.recall(period, &request.spans)) {
             Some(known) => Ok(known),
-            None => self.read(request, period).await,
+            None => self.read(request, read_spans, period).await,
         }
     }
 
@@ -243,6 +253,7 @@ impl FragmentReader {
     async fn read(
         &self,
         ReadFragments { spans, reach, .. }: ReadFragments,
+        read_spans: fn(&Volume, &[FragmentSpan], Reach) -> FragmentsRead,
         period: Option<Period>,
     ) -> Result<FragmentsRead, Fault> {
         if total_bytes(&spans) > MAX_MESSAGE_BYTES / 2 {

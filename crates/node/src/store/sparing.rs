@@ -2,13 +2,13 @@
 //! owners ask for them. That would hold up the drive's commits, and cost it its slots again and again.
 //!
 //! So reads of a container's proven bad sectors then fail without the device. One task goes on trying those in turn, and
-//! the sparing ends as soon as any can be read.
+//! the sparing ends as soon as any can be read. A client is told of a loss only on the device's own word.
 
 use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -30,6 +30,8 @@ const PAUSE_FACTOR: u32 = 20;
 #[derive(Default)]
 pub(super) struct Sparing {
     is_on: AtomicBool,
+    /// How many reads that must not be spared are under way.
+    suspensions: AtomicUsize,
     began: Notify,
 }
 
@@ -42,12 +44,23 @@ impl Volume {
     }
 
     /// A failed disk has no commits to hold up, and its tasks may have ended.
-    pub(super) fn is_sparing(&self) -> bool {
+    pub fn is_sparing(&self) -> bool {
         self.sparing.is_on.load(Relaxed) && self.failure().is_none()
     }
 
+    /// Runs `read` on the device, whatever is known of its sectors.
+    pub fn unspared<T>(&self, read: impl FnOnce() -> T) -> T {
+        self.sparing.suspensions.fetch_add(1, Relaxed);
+        let outcome = read();
+        self.sparing.suspensions.fetch_sub(1, Relaxed);
+        outcome
+    }
+
     pub(super) fn spares(&self, name: FileName) -> bool {
-        self.is_sparing() && has_fragments(name) && self.has_bad_sectors(name)
+        self.is_sparing()
+            && self.sparing.suspensions.load(Relaxed) == 0
+            && has_fragments(name)
+            && self.has_bad_sectors(name)
     }
 
     pub(super) fn refuse_if_spared(&self, name: FileName, offset: u64, length: usize) -> io::Result<()> {

@@ -28,3 +28,20 @@ fn looks_at_lost_blocks_in_sectors_that_are_slow_to_fail_let_the_grid_come_to_re
     assert_eq!(grid.read(&root), Ok(()));
     grid.wait_until_healthy();
 }
+
+#[test]
+fn a_restore_succeeds_as_soon_as_slow_read_errors_have_passed() {
+    let grid = SimGrid::new(1, Shape { hardware: Some(Hardware::HARD_DISK), ..Shape::default() });
+    let root = grid.back_up("monday", &grid.data(200_000));
+    grid.wait(Duration::from_secs(5));
+    grid.expect_losses(true);
+    let peers = grid.peers();
+    grid.spoil(&peers[1..5], "container", 0);
+    grid.carry_out(AdminCommand::Scrub);
+    grid.inject_disk_fault(&peers[1..5], DiskFault::SlowToFail(300));
+    grid.execute(AdminCommand::Scrub);
+    grid.wait(Duration::from_secs(100));
+    grid.unspoil(&peers[1..5]);
+    assert_eq!(grid.read(&root), Ok(()));
+    grid.assert_reached("a client's read of sectors that are spared");
+}
