@@ -461,6 +461,11 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2208 [A journal with silent damage was deleted](2208-a-journal-with-silent-damage-was-deleted.md)
 - 2209 [An old disk without room dropped the log that locates its last copies](2209-a-full-old-disk-dropped-its-log.md)
 - 3000 [A spare from another grid replaced a supernode's log](3000-a-spare-without-a-map-replaced-a-log.md)
+- 3001 [A rotten map made a disk set its files aside](3001-a-rotten-map-set-a-disk-aside.md)
+- 3002 [Rot at the end of a journal cost its last fragments](3002-the-last-group-of-a-journal-was-dropped.md)
+- 3003 [A sector that was spared failed a restore](3003-a-spared-sector-failed-a-restore.md)
+- 3004 [The margin counted rotten disks until repair paused](3004-the-margin-waited-for-repair.md)
+- 3005 [An append hid that a container had been truncated](3005-an-append-hid-a-truncation.md)
 
 ## Bugs: garbage collection, growth and full grids
 

@@ -263,6 +263,7 @@ pub struct Survey {
     /// Slots whose owners have files that must be verified before they count (R8). The spreads include those files.
     pub unverified: Vec<u8>,
     /// Previous owners that the spreads include for a file with rot, or for an unverified one on a distrusted disk.
+    /// Also any holder that has been found so since the survey.
     pub doubted: Vec<(u8, Holder)>,
     /// For each slot, whether its owner has joined the term and holds, checked, all that it should.
     pub caught_up: [bool; SLOTS],

@@ -74,7 +74,7 @@ impl Volume {
         self.failure().is_none()
     }
 
-    fn stop_if_cut(&self, files: Vec<FileName>) {
+    pub(super) fn stop_if_cut(&self, files: impl IntoIterator<Item = FileName>) {
         let is_cut = |file: FileName| {
             let is_shorter = |written| self.files.length(&file.to_string()).is_ok_and(|length| length < written);
             matches!(file, FileName::Chain(_, it) if has_data(&it)) && self.written_length(file).is_some_and(is_shorter)

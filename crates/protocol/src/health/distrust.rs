@@ -33,15 +33,19 @@ pub(super) fn doubted_containers(findings: &[Finding], holdings: &[Holdings; SLO
     findings.iter().filter(is_doubted).map(|finding| finding.id).collect()
 }
 
+/// The owners and previous owners that have a file which does not count, each with its slot.
+pub(super) fn doubted_holders(findings: &[Finding], holdings: &[Holdings; SLOTS]) -> BTreeSet<(u8, Holder)> {
+    findings.iter().flat_map(|finding| doubted_in(finding.id, finding.spread, holdings)).collect()
+}
+
 /// See [`crate::report::Survey::doubted`].
 pub(super) fn doubted_previous_owners(
     supernode: &Supernode,
     findings: &[Finding],
     holdings: &[Holdings; SLOTS],
 ) -> Vec<(u8, Holder)> {
-    let doubted = findings.iter().flat_map(|finding| doubted_in(finding.id, finding.spread, holdings));
     let is_previous = |(slot, holder): &(u8, Holder)| supernode.slots[usize::from(*slot)].owner != *holder;
-    BTreeSet::from_iter(doubted.filter(is_previous)).into_iter().collect()
+    doubted_holders(findings, holdings).into_iter().filter(is_previous).collect()
 }
 
 /// A disk learns of its rot only by verifying the file, and repair asks only owners. So in each term, previous owners are

@@ -322,6 +322,15 @@ impl SupernodeHealth {
         Vec::new()
     }
 
+    /// Takes the disks that an inventory shows to be rotten out of the margin. The next survey may wait long for repair.
+    pub fn note_doubts(&mut self, findings: &[Finding], holdings: &[Holdings; SLOTS]) {
+        if let Some(survey) = &mut self.survey {
+            let mut doubted = distrust::doubted_holders(findings, holdings);
+            doubted.extend(&survey.doubted);
+            survey.doubted = Vec::from_iter(doubted);
+        }
+    }
+
     /// Takes out of `tasks` the fills that have just failed, since each has a rotten disk read a whole file.
     pub fn put_off_failed_fills(&mut self, tasks: &mut Vec<MaintenanceTask>, now: Duration) {
         self.quarantines.put_off_fills(tasks, now);

@@ -223,3 +223,42 @@ fn no_loss_is_ruled_out_while_an_audit_has_failed() {
     map.collection.audit_failed = true;
     assert!(!status(&map, &reports, Default::default()).loss_ruled_out);
 }
+
+#[test]
+fn r10_disks_whose_rot_has_failed_a_restore_leave_the_margin_however_slow_repair_is() {
+    for down in [0, 1] {
+        let grid = SimGrid::new(1, Shape { nodes: 12, ..Shape::default() });
+        let root = grid.back_up("first", &grid.data(100));
+        grid.carry_out(AdminCommand::Scrub);
+        grid.back_up("second", &grid.data(100));
+        grid.wait(Duration::from_secs(5));
+        let peers = grid.peers();
+        grid.strike(&peers[8..8 + down], gridvault_sim::ProcessFault::Kill);
+        grid.wait(Duration::from_secs(20));
+        grid.expect_losses(true);
+        grid.hold(Leg::Request, |_, _: Fill| true);
+        // So that repair is at work when the restore fails.
+        grid.execute(AdminCommand::Scrub);
+        grid.wait(Duration::from_millis(500));
+        grid.flip(&peers[1..5], "container", 0);
+        assert!(grid.read(&root).is_err());
+        grid.wait(Duration::from_secs(1));
+        assert_eq!(grid.status().margin.nodes, 0, "with {down} down");
+    }
+}
+
+#[test]
+fn r10_an_append_does_not_hide_that_an_open_container_was_truncated() {
+    let mut shape = Shape { nodes: 12, ..Shape::default() };
+    shape.settings.container_bytes = 1 << 20;
+    let grid = SimGrid::new(1, shape);
+    let content = grid.data(60_000);
+    grid.back_up("monday", &content);
+    grid.wait(Duration::from_secs(3));
+    grid.expect_losses(true);
+    grid.cut_files(&grid.peers()[8..], "container", 0);
+    grid.back_up("log", &grid.data(20));
+    grid.wait(Duration::from_secs(20));
+    grid.back_up("tuesday", &content);
+    assert!(grid.restore("tuesday") == Ok(content));
+}

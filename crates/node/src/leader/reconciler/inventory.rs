@@ -137,8 +137,16 @@ impl Reconciler {
     /// are told up to date. They wait until all 12 owners have answered, and must hear soon of owners that have died.
     pub(super) async fn keep_taking_inventory(&self, holdings: &mut [Holdings; SLOTS]) -> Infallible {
         while let Ok(map) = self.map.current() {
-            let snapshot = self.chain.snapshot_where(|snapshot| snapshot.open).await;
-            if self.reach.read().is_known() && !self.reach.read().is_outdated() {
+            let snapshot = tokio::select! {
+                biased;
+                snapshot = self.chain.snapshot_where(|snapshot| snapshot.open) => Some(snapshot),
+                // A term that takes no writes has a margin too.
+                () = self.reach.until_harm_is_reported() => None,
+            };
+            if let Some(snapshot) = snapshot
+                && self.reach.read().is_known()
+                && !self.reach.read().is_outdated()
+            {
                 // It outlasts a time slice, which ends with a survey anyway.
                 let pause = healthy_pause(&snapshot.state) + least_pause(&snapshot.state);
                 let suspected = self.map.wait_until(|newer| tells_of_harm(newer, &map));
@@ -150,7 +158,9 @@ impl Reconciler {
                 }
             }
             let (Some(now), Ok(supernode)) = (self.chain.snapshot(), self.chain.in_map()) else { break };
-            self.take_inventory(holdings, &now.state, &supernode).await;
+            if let Some(findings) = self.take_inventory(holdings, &now.state, &supernode).await {
+                self.reach.write().note_doubts(&findings, holdings);
+            }
             tokio::time::sleep(INVENTORY_PAUSE).await;
         }
         std::future::pending().await

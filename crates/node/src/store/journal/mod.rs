@@ -271,6 +271,9 @@ impl Journal {
             if volume.overflows_with(bytes) {
                 return Ok(None);
             }
+            // An append would give a container that another program has truncated its length back, with zeros (R10).
+            let names = edits.iter().map(Edit::name).chain(direct_writes.iter().map(|it| it.name));
+            volume.stop_if_cut(names.filter(|name| name.is_container()));
             volume.write(segment, offset, &group)?;
             volume.sync(segment)?;
             edits.iter().try_for_each(|edit| match edit {
