@@ -403,7 +403,7 @@ fn r20_supernodes_with_lost_blocks_move_to_new_nodes_and_come_to_rest() {
     assert_eq!(grid.inspect().blocks_by_fragments, fragments);
 
     // The previous owners are still in the map. That leaves no slot short of fragments, so a slow owner is replaced.
-    let slow = grid.peers().into_iter().find(|peer| old.contains(peer)).unwrap();
+    let slow = supernodes().into_iter().flat_map(|(_, peers)| peers).find(|peer| old.contains(peer)).unwrap();
     grid.inject_disk_fault(std::slice::from_ref(&slow), DiskFault::Stalled);
     grid.back_up("afterwards", &grid.data(20_000));
 }

@@ -138,7 +138,12 @@ fn give_up_disks_that_can_never_append(count: usize) {
 
     (0..4).for_each(|_| grid.add_node());
     grid.wait(A_WHILE);
-    grid.forget_accepting_loss(&peers[1..=count]);
+    grid.forget_accepting_loss(&peers[1..2]);
+    for node in &peers[2..=count] {
+        // The term can end from now on, so this disk may have mended itself already.
+        let outcome = grid.try_execute(AdminCommand::Forget { node: node.clone(), accept_data_loss: true });
+        assert!(outcome.as_ref().err().is_none_or(|why| why.contains("has no failed disk left")), "{outcome:?}");
+    }
     grid.wait(10 * A_WHILE);
     assert_works(&grid, ledger, "with four more nodes");
 }
