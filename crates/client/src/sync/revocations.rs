@@ -14,7 +14,9 @@ impl Run<'_> {
     pub async fn disown_orphans(&self, is_complete: bool) -> Result<()> {
         let asking = self.deleted_disowned(&self.source.client, self.from.domain, !is_complete);
         let Some(disowned) = self.source.unless_down(asking).await? else {
-            (self.report)(Synced::Unlisted);
+            if is_complete {
+                (self.report)(Synced::Unlisted);
+            }
             return Ok(());
         };
         if disowned.is_empty() {
