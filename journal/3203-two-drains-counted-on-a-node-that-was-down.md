@@ -7,3 +7,6 @@
 **Fix.** While a drain is under way, the coordinator refuses another unless twelve nodes that stay have a working disk. To repeat a drain is still allowed.
 
 **Test.** `a_second_drain_does_not_count_on_a_node_that_is_down`.
+
+**The simulator's operator** met the new refusal with seed 3 of `handovers`, where a node that had just been added did not work yet. It now asks again, as it does
+while there are too few members. The drain must still end by the same deadline.

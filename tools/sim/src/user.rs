@@ -283,12 +283,14 @@ impl User {
     }
 }
 
-/// A drain is rightly refused until the grid has heard of the node that makes up the number. It may be refused for room
-/// only while a fault takes space, and until the news of that fault's end must have arrived.
+/// A drain is rightly refused until the grid has heard of the node that makes up the number, or while that is away. It may be
+/// refused for room only while a fault takes space, and until the news of that fault's end must have arrived.
 fn must_wait(grid: &Grid, command: &AdminCommand, asked: Duration, why: &api::Error) -> bool {
     let AdminCommand::Drain { node } = command else { return false };
     let is = |refusal: Refusal| *why == api::Error::Invalid(refusal.to_string());
+    let too_few_work = format!("without {node}, fewer than 12 nodes would be up with a working disk");
     is(Refusal::TooFewLeft(node.clone()))
+        || matches!(why, api::Error::Invalid(why) if why.starts_with(&too_few_work))
         || is(Refusal::NoRoomLeft(node.clone())) && grid.world.has_lacked_space(asked.saturating_sub(OLDEST_REPORT))
 }
 
