@@ -840,6 +840,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 3303 [Printed secrets were open to all](3303-printed-secrets-were-open-to-all.md)
 - 3304 [Three failures of a job were not reported](3304-three-failures-of-a-job-were-not-reported.md)
 - 3305 [A stalled scrub hid a broken backup](3305-a-stalled-scrub-hid-a-broken-backup.md)
+- 3306 [Three slips in the cures of 3151 and 3153](3306-three-slips-in-the-guards-of-3151-and-3153.md)
 
 ## Bugs: the tests themselves
 

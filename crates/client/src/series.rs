@@ -58,6 +58,17 @@ impl Client {
         Ok(kin)
     }
 
+    /// Sorts [`Self::kin`] into lines that differ from `key` in the same numbers. No key says which of its numbers count nights,
+    /// so it may continue the line of the newest, or any that differs in as few numbers as can be. Returns those.
+    pub fn nearest_kin(key: &Key, kin: Vec<Root>) -> Vec<Vec<Root>> {
+        let differences = |root: &Root| root.key.differences_from(key).unwrap_or_default();
+        let (newest, mut lines) = (kin.first().map(differences), BTreeMap::<_, Vec<_>>::new());
+        kin.into_iter().for_each(|root| lines.entry(differences(&root)).or_default().push(root));
+        let fewest = lines.keys().map(Vec::len).min();
+        lines.retain(|numbers, _| Some(numbers.len()) == fewest || Some(numbers) == newest.as_ref());
+        lines.into_values().collect()
+    }
+
     /// Whether versions of that series may be those of two sources, so that only its listing tells which comes before `key`.
     pub fn may_be_of_neighbours(key: &Key, versions: &[Root]) -> bool {
         let (own, others): (Vec<_>, Vec<_>) = versions.iter().partition(|root| root.key.differs_only_in_date(key));
@@ -136,21 +147,15 @@ impl Client {
         }
     }
 
-    /// A sealed version that the first key of a series may follow. No key says which of its numbers count nights. So that is the
-    /// newest of its kin, or of those that differ from it in the same numbers, as few as can be.
+    /// A sealed version that the first key of a series may follow.
     async fn sealed_kin(&self, key: &Key) -> Result<Option<Root>> {
         let mut kin = self.kin(key).await?;
         let is_own = |root: &Root| self.own_token.is_none_or(|token| root.is_written_by(token));
         if kin.iter().any(is_own) {
             kin.retain(is_own);
         }
-        let mut nearest = BTreeMap::new();
-        for root in &kin {
-            nearest.entry(root.key.differences_from(key).unwrap_or_default()).or_insert(root);
-        }
-        let fewest = nearest.keys().map(Vec::len).min();
-        nearest.retain(|numbers, _| Some(numbers.len()) == fewest);
-        Ok(kin.first().into_iter().chain(nearest.into_values()).find(|root| root.facts.seal.is_some()).cloned())
+        let newest = Self::nearest_kin(key, kin).into_iter().filter_map(|line| line.into_iter().next());
+        Ok(newest.filter(|root| root.facts.seal.is_some()).max_by_key(|root| root.time_ms))
     }
 }
 

@@ -73,7 +73,7 @@ pub struct BackupOptions {
 impl BackupOptions {
     pub(crate) fn missing_attributes(&self, path: &Path, why: io::Error) -> Problem {
         let severity = if self.allow_missing_attributes { Severity::Warning } else { Severity::Gap };
-        Problem::new(severity, path, format_args!("it is stored, but its attributes cannot all be read: {why}"))
+        Problem::new(severity, path, format_args!("{}: {why}", Problem::ONLY_ATTRIBUTES))
     }
 }
 

@@ -125,9 +125,15 @@ impl Browser {
         decode_missing(&self.layout.get(self.layout.places.start + start..self.layout.places.end).await?)
     }
 
-    /// The paths of those. Nothing is known of a path that is at or under one of them, and has no entry.
-    pub async fn missing_paths(&self) -> Result<HashSet<PathBuf>> {
-        Ok(self.missing().await?.iter().map(|lost| steps(&lost.path).collect()).collect())
+    /// Those that lack more than attributes. Nothing is known of a path that is at or under one of them, and has no entry.
+    pub async fn unread(&self) -> Result<Vec<Problem>> {
+        let mut missing = self.missing().await?;
+        missing.retain(|lost| !lost.what.starts_with(Problem::ONLY_ATTRIBUTES));
+        Ok(missing)
+    }
+
+    pub async fn unread_paths(&self) -> Result<HashSet<PathBuf>> {
+        Ok(self.unread().await?.iter().map(|lost| steps(&lost.path).collect()).collect())
     }
 
     fn pages_of(&self, path: &Path) -> Range<usize> {

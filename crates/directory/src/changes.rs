@@ -39,7 +39,7 @@ pub fn changes<'a>(
     path: &'a Path,
 ) -> impl Stream<Item = Result<(Change, Pair)>> + 'a {
     let is_untouched = |[old, new]: &[Option<Entry>; 2]| matches!((old, new), (Some(old), Some(new)) if has_same_metadata(old, new) && has_same_content(old, new) == Some(true));
-    let missing = try_join(browsers[0].missing_paths(), browsers[1].missing_paths());
+    let missing = try_join(browsers[0].unread_paths(), browsers[1].unread_paths());
     let with = move |(in_old, in_new): (HashSet<PathBuf>, HashSet<PathBuf>)| {
         let mut links = Links::default();
         let what_is_plain = move |pair: Pair| {

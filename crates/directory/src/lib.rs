@@ -137,6 +137,9 @@ pub enum Severity {
 }
 
 impl Problem {
+    /// Part of the format, since readers tell by it that a thing's content is all there.
+    const ONLY_ATTRIBUTES: &str = "it is stored, but its attributes cannot all be read";
+
     fn new(severity: Severity, path: &Path, what: impl ToString) -> Self {
         Self { path: Path::new(".").join(path), what: what.to_string(), severity }
     }

@@ -45,31 +45,44 @@ impl Expected {
         bases: &[Root],
         previous: Option<&Previous>,
     ) -> Result<()> {
-        let is_checked = |root: &Root| root.facts.doubt != Some(Doubt::MountUnchecked);
         let mut series = client.series_among(key, bases.iter().filter(|root| is_directory(root)).cloned().collect());
-        let mut kin;
-        let earlier = match series.iter().max_by_key(|root| root.time_ms) {
-            Some(newest) if is_checked(newest) && !Client::may_be_of_neighbours(key, &series) => vec![newest],
-            _ => {
-                series = client.series(key).await?;
-                if let Some(named) = named.filter(|_| series.is_empty()) {
-                    series = client.series(named).await?;
-                    // Another machine has other mounts.
-                    series.retain(|root| Trust::of(client, root).is_some());
-                }
-                series.retain(is_directory);
-                // A number that is a month comes again, so the series may be older than its kin.
-                let since_ms = series.first().map_or(0, |newest| newest.time_ms);
-                kin = client.kin(key).await?;
-                kin.retain(|root| root.time_ms > since_ms && Trust::of(client, root).is_some_and(|it| it.is_of(top)));
-                let mut earlier = Vec::new();
-                for roots in [&series, &kin] {
-                    earlier.extend(roots.first().filter(|newest| !is_checked(newest)));
-                    earlier.extend(Client::latest(key, roots.iter().filter(|root| is_checked(root))));
-                }
-                earlier
+        if let Some(newest) = series.iter().max_by_key(|root| root.time_ms)
+            && is_checked(newest)
+            && !Client::may_be_of_neighbours(key, &series)
+        {
+            return self.add_those_of(client, &[newest], previous).await;
+        }
+        series = client.series(key).await?;
+        if let Some(named) = named.filter(|_| series.is_empty()) {
+            series = client.series(named).await?;
+            // Another machine has other mounts.
+            series.retain(|root| Trust::of(client, root).is_some());
+        }
+        series.retain(is_directory);
+        self.add_those_of(client, &last_of(key, &series), previous).await?;
+
+        // A number that is a month comes again, so the series may be older than its kin.
+        let since_ms = series.first().map_or(0, |newest| newest.time_ms);
+        let mut kin = client.kin(key).await?;
+        kin.retain(|root| root.time_ms > since_ms && Trust::of(client, root).is_some_and(|it| it.is_of(top)));
+        // Some of them may be other sources that were mounted here in turn, so only what all expect counts.
+        let mut agreed = None::<Self>;
+        for line in Client::nearest_kin(key, kin) {
+            let mut theirs = Self::default();
+            theirs.add_those_of(client, &last_of(key, &line), previous).await?;
+            if let Some(agreed) = agreed {
+                theirs.paths.retain(|path| agreed.paths.contains(path));
+                theirs.above = theirs.above.zip(agreed.above).map(|(one, other)| one.max(other));
             }
-        };
+            agreed = Some(theirs);
+        }
+        let Self { paths, above, .. } = agreed.unwrap_or_default();
+        self.paths.extend(paths);
+        self.above = self.above.into_iter().chain(above).min();
+        Ok(())
+    }
+
+    async fn add_those_of(&mut self, client: &Client, earlier: &[&Root], previous: Option<&Previous>) -> Result<()> {
         // Nothing shows who wrote a plain version, but it can only add a doubt.
         let plain = client.with_sealing(None);
         let reader = |root: &Root| if root.facts.seal.is_none() { &plain } else { client };
@@ -86,6 +99,16 @@ impl Expected {
         }
         Ok(())
     }
+}
+
+fn is_checked(root: &Root) -> bool {
+    root.facts.doubt != Some(Doubt::MountUnchecked)
+}
+
+/// Those of these versions, the newest first, that say what the next one expects.
+fn last_of<'a>(key: &Key, roots: &'a [Root]) -> Vec<&'a Root> {
+    let checked = Client::latest(key, roots.iter().filter(|root| is_checked(root)));
+    roots.first().filter(|newest| !is_checked(newest)).into_iter().chain(checked).collect()
 }
 
 /// A backup that may lack others besides also gets a name for "all but those that are `present`".

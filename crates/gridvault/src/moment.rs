@@ -40,10 +40,10 @@ fn parse(text: &str, now: &ZonedDateTime) -> Result<Timestamp, String> {
         return Ok(exact);
     }
     if let Some(length) = if text.eq_ignore_ascii_case("now") { Some("0s") } else { text.strip_suffix(" ago") } {
-        // That refuses the units that have two meanings, but knows no calendar.
-        parse_keeping_duration(length)?;
-        let length: Span = length.parse().map_err(|error| format!("{error}; write it as in \"2 days 3h ago\""))?;
-        return now.checked_sub(length).map(|then| then.timestamp()).map_err(|_| "that is too long ago".into());
+        // Whole days, months and years go by the calendar, which has no place for `1.5 days`.
+        let fixed = parse_keeping_duration(length)?;
+        let then = length.parse::<Span>().or_else(|_| fixed.try_into()).and_then(|length| now.checked_sub(length));
+        return then.map(|then| then.timestamp()).map_err(|_| "that is too long ago".into());
     }
     let text = text.to_lowercase().replace(',', "");
     let (text, now) = match text.strip_suffix(" utc") {
@@ -130,6 +130,7 @@ mod tests {
         assert_eq!(on_a_friday("1year ago").as_deref(), Ok("2026-01-15T11:00:00Z"));
         // That was in summer time.
         assert_eq!(on_a_friday("92 days ago").as_deref(), Ok("2026-10-15T10:00:00Z"));
+        assert_eq!(on_a_friday("1.5 days ago").as_deref(), Ok("2027-01-13T23:00:00Z"));
         assert_eq!(on_a_friday("2208h ago").as_deref(), Ok("2026-10-15T11:00:00Z"));
     }
 

@@ -138,7 +138,7 @@ impl Tree {
         if !(is_directory(root) && root.is_incomplete()) {
             return Ok(());
         }
-        let (missing, path) = (self.browser(root).await?.missing().await?, Path::new(".").join(path));
+        let (missing, path) = (self.browser(root).await?.unread().await?, Path::new(".").join(path));
         missing.into_iter().find(|lost| path.starts_with(&lost.path)).map_or(Ok(()), |lost| Err(Error::Missing(lost)))
     }
 

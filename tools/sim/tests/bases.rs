@@ -149,6 +149,23 @@ fn a_fleet_with_like_names_does_not_send_every_commit_through_one_leader() {
 }
 
 #[test]
+fn the_last_host_of_a_fleet_learns_of_its_own_sealed_night_too() {
+    let grid = grid_with(|shape| shape.nodes = 12);
+    let token = |host: u32| Grant {
+        serial: Serial(100 + host),
+        role: Role::Append,
+        prefix: format!("web{host}/"),
+        ..Grant::founder()
+    };
+    for host in 0..500 {
+        grid.put_until(&token(host), true, &format!("web{host}/202701"), grid.data(100), None, Default::default());
+    }
+    for host in 470..500 {
+        assert_eq!(bases_for(&grid, &token(host), &format!("web{host}/202702")), [format!("web{host}/202701")]);
+    }
+}
+
+#[test]
 fn a_backup_goes_through_while_hints_are_out_of_reach() {
     let grid = grid_with(|_| {});
     back_up(&grid, "db/monday");

@@ -73,6 +73,11 @@ mod short_of_cpu {
 
     tests_on!(Hardware::SHORT_OF_CPU);
 
+    #[test]
+    fn a_large_token_does_not_starve_a_small_one_with_another_seed() {
+        Machines::new(104, module_path!(), Hardware::SHORT_OF_CPU).a_large_token_does_not_starve_a_small_one();
+    }
+
     /// A tenth of this disk's speed is still more than the cores can use, so the disk may stay.
     #[test]
     fn a_disk_ten_times_slower_causes_no_flapping() {

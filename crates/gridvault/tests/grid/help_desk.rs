@@ -149,6 +149,19 @@ fn what_a_backup_could_not_read_does_not_pass_for_absent() {
 }
 
 #[test]
+fn what_is_absent_from_a_folder_whose_attributes_could_not_be_read_is_absent() {
+    // Linux cannot list over 64 KiB of names.
+    let script = r#"
+        mkdir in; mount -t tmpfs none in; mkdir in/{full,empty}; touch in/full/{kept,gone}; gridvault backup tree in
+        rm in/full/gone; for n in {1..300}; do setfattr -n trusted.$(printf %0240d $n) in/{full,empty}; done
+        gridvault backup tree in || echo $?
+        gridvault diff tree 1 2 --json | jq -r 'select(.path == "full/gone") | .change'
+        gridvault restore tree out full/gone || echo $?"#;
+    let in_a_mount = "ls m/tree/2/empty && echo listed";
+    crate::odd_files::assert_prints(&format!("{script}\n({MOUNT}\n{in_a_mount})"), "1 removed 3 listed");
+}
+
+#[test]
 fn a_time_is_refused_where_the_dates_contradict_the_order_of_versions() {
     let grid = Grid::up("--nodes 12");
     for (night, error) in [(1, "-3d"), (2, "-1d"), (3, "-10d"), (4, "+0")] {

@@ -353,6 +353,19 @@ fn a_mount_is_missed_whatever_form_the_keys_date_has_and_not_in_another_director
 }
 
 #[test]
+fn sources_that_are_mounted_at_one_path_in_turn_do_not_inherit_each_others_mounts() {
+    let script = r#"
+        volume() { mkdir -p $1; mount -t tmpfs none $1; touch $1/file; }
+        for month in 202701 202702 202703; do
+            volume snapshot; volume snapshot/data; gridvault backup ct/101/$month snapshot; umount -R snapshot
+            # Nothing tells the first from a night on which the mount has failed.
+            [ $month = 202701 ] && flag=--allow-empty || flag=
+            volume snapshot; gridvault backup ct/102/$month snapshot $flag; echo $?; umount snapshot
+        done"#;
+    assert_prints(script, "0 0 0");
+}
+
+#[test]
 fn a_backup_that_cannot_check_its_mounts_replaces_nothing_until_that_is_accepted() {
     let script = r#"
         mkdir -p srv/data; touch srv/motd; gridvault secret create old; gridvault secret create new

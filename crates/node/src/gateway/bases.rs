@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::{join, join_all, join4};
-use gridvault_api::{Grant, Key, Kind, ListRequest, MAX_BASES, MAX_LISTING_BYTES, Result, Root, Shelf, Stems};
+use gridvault_api::{Grant, Key, Kind, ListRequest, MAX_BASES, MAX_LISTING_BYTES, Result, Root, Serial, Shelf, Stems};
 use gridvault_block::Address;
 use gridvault_wire::leader::{AddHint, FindHints, List, LookUp};
 use parking_lot::Mutex;
@@ -27,8 +27,8 @@ const MAX_UNFINISHED: u32 = 16;
 /// stem, and every commit in the grid would then go through one leader. Any of those keys serves as a base.
 #[derive(Default)]
 pub struct HintLimiter {
-    /// When each stem's hints so far will have been earned.
-    earned_at: Mutex<BTreeMap<Address, Instant>>,
+    /// When each stem's hints so far will have been earned, those of all tokens or of one.
+    earned_at: Mutex<BTreeMap<(Address, Option<Serial>), Instant>>,
 }
 
 impl HintLimiter {
@@ -36,12 +36,12 @@ impl HintLimiter {
     const BURST: u32 = 32;
     const MAX_STEMS: usize = 4096;
 
-    fn allows(&self, stem: Address) -> bool {
+    fn allows(&self, stem: Address, token: Option<Serial>) -> bool {
         let (mut stems, now) = (self.earned_at.lock(), Instant::now());
         if stems.len() >= Self::MAX_STEMS {
             stems.clear();
         }
-        let earned_at = stems.entry(stem).or_insert(now);
+        let earned_at = stems.entry((stem, token)).or_insert(now);
         let is_allowed = *earned_at < now + Self::BURST * Self::ONE_EVERY;
         if is_allowed {
             *earned_at = now.max(*earned_at) + Self::ONE_EVERY;
@@ -71,9 +71,11 @@ pub async fn add_hints(router: &Router, limiter: &HintLimiter, by: &Arc<Grant>, 
     } else if root.is_unfinished() {
         Vec::from_iter(stem_for_unfinished(series, &timeless))
     } else {
-        timeless.into_iter().chain(numberless.into_iter().filter(|stem| limiter.allows(*stem))).collect()
+        timeless.into_iter().chain(numberless.into_iter().filter(|stem| limiter.allows(*stem, None))).collect()
     };
-    stems.extend(sealed_kin.filter(|stem| is_sealed && !root.is_unfinished() && limiter.allows(*stem)));
+    // A token with a prefix can use no other's hint.
+    stems
+        .extend(sealed_kin.filter(|stem| is_sealed && !root.is_unfinished() && limiter.allows(*stem, Some(by.serial))));
     join_all(stems.into_iter().map(add)).await;
 }
 

@@ -5,7 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use gridvault_api::AdminCommand;
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
-use gridvault_wire::peer::{Append, Fill};
+use gridvault_wire::{
+    control::Fence,
+    peer::{Append, Fill},
+};
 
 const A_WHILE: Duration = Duration::from_secs(30);
 const REPLACED: &str = "a file that is replaced because it cannot be changed";
@@ -138,12 +141,10 @@ fn give_up_disks_that_can_never_append(count: usize) {
 
     (0..4).for_each(|_| grid.add_node());
     grid.wait(A_WHILE);
-    grid.forget_accepting_loss(&peers[1..2]);
-    for node in &peers[2..=count] {
-        // The term can end from now on, so this disk may have mended itself already.
-        let outcome = grid.try_execute(AdminCommand::Forget { node: node.clone(), accept_data_loss: true });
-        assert!(outcome.as_ref().err().is_none_or(|why| why.contains("has no failed disk left")), "{outcome:?}");
-    }
+    // Once the term has ended, the other disks mend themselves, and could no longer be given up.
+    grid.hold(Leg::Request, |_, _: Fence| true);
+    grid.forget_accepting_loss(&peers[1..=count]);
+    grid.let_go();
     grid.wait(10 * A_WHILE);
     assert_works(&grid, ledger, "with four more nodes");
 }
