@@ -852,6 +852,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 693 [A test collected garbage while a dead client's writes were on their way](693-a-test-collected-while-writes-were-on-their-way.md)
 - 720 [Mutations that no test caught any more](720-mutations-that-survived.md)
 - 910 [Three checks of the simulator had become less strict](910-three-checks-had-become-less-strict.md)
+- 3307 [A test of splits forbade too much](3307-a-test-of-splits-forbade-too-much.md)
 
 ## Old words
 

@@ -1,7 +1,11 @@
 //! R3: scenarios in which a disk has joined a term with the log alone, and has yet to get the checkpoint behind it; and
 //! in which a new leader loads its checkpoint with the help of its peers.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use gridvault_api::Health;
@@ -11,6 +15,7 @@ use gridvault_wire::{
     Fault,
     peer::{AskBases, CheckLog, CheckpointStep, Checkpointing, Compare, ReadRun, Shard},
 };
+use parking_lot::Mutex;
 
 const A_WHILE: Duration = Duration::from_secs(5);
 
@@ -87,12 +92,28 @@ fn a_stand_in_gives_up_a_checkpoint_that_nobody_in_reach_has() {
 #[test]
 fn the_children_of_a_split_copy_no_checkpoint() {
     let (grid, ledger) = trimmed(|shape| (shape.nodes, shape.settings.split_at_bytes) = (12, 100 << 10));
-    grid.hold(Leg::Request, |_, _: ReadRun| true);
+    // For each run, the supernode that has written it. And the runs that anybody has asked for.
+    let (writers, asked) = (Arc::new(Mutex::new(BTreeMap::new())), Arc::new(Mutex::new(BTreeSet::new())));
+    let (noted_writers, noted_asked) = (writers.clone(), asked.clone());
+    grid.hold(Leg::Request, move |_, Checkpointing(shard, step)| {
+        if let CheckpointStep::Write { run, .. } = step {
+            noted_writers.lock().entry(run).or_insert(shard.prefix);
+        }
+        false
+    });
+    grid.hold(Leg::Request, move |_, request: ReadRun| {
+        noted_asked.lock().insert(request.run);
+        true
+    });
     (0..4).for_each(|day| _ = grid.back_up(&day.to_string(), &grid.data(40_000)));
     grid.wait_for_map(|map| map.supernodes.len() > 1);
     grid.settle();
     grid.assert_reached("a run shared with a child");
-    assert!(!grid.has_reached("a held request"));
+    // A change of leader may cut a child's own checkpoint short, and its peers then fetch what they lack of that.
+    let (writers, children) = (writers.lock().clone(), grid.map().supernodes.clone());
+    for run in asked.lock().iter() {
+        assert!(writers.get(run).is_some_and(|writer| children.contains_key(writer)), "a parent's run was asked for");
+    }
     assert_eq!(grid.restore("monday"), Ok(ledger));
 }
 
