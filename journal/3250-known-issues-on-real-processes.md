@@ -3,7 +3,7 @@
 **Problem.** Many lines of the README's known issues rested on a simulated run, on a script that was not kept, or on reading the code. So nobody could see
 whether a change had cured one.
 
-**What was done.** Each that could be set up has a script in `tools/known-issues`. At 6c208399 or 8c6bd9b8 each exited 1, and 0 with `CONTROL=1`. None had been fixed unnoticed.
+**What was done.** Each that could be set up has a script in `tools/known-issues`. At 197d9835 each that is kept exited 1, and 0 with `CONTROL=1`. None had been fixed unnoticed.
 
 | Bug | What it took to show it |
 |---|---|
@@ -23,4 +23,5 @@ whether a change had cured one.
 |---|---|
 | Those of libvirt | They need a virtual machine. |
 | An emptied mirror ([2153](2153-the-mirror-was-emptied-when-a-copy-was-overtaken.md)) | It was found by reasoning. Two listings must each be held between two supernodes. Not tried. |
+| The others that the README has as going by the code | Nobody has seen them. Not tried. |
 | Stalls of a large grid, and slower workloads | Benchmarks show them. A test asserts no speed. |
