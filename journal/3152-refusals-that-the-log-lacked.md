@@ -8,6 +8,9 @@
 | A displacement that names a key outside its token's prefix | Only the request's own key was checked where refusals are logged | The other check logs too |
 | An administrator's `files --versions`, by its key | A gateway knows the key of a read only from a lookup, and this command lists | It looks each version up |
 
+**Undone for `watch`.** `a_call_that_its_role_forbids_is_refused_before_its_body_has_come` failed: such a token could then make a gateway wait for a request's body, and hold
+room for it. That guard matters more than the entry, whose key is in the body. A `read` token could do that already, by a lookup.
+
 A raw client that only lists is still logged by its domain alone, since a read names nothing but addresses.
 
-**Tests,** in `access.rs`: `a_refused_deletion_is_logged_whatever_the_role_and_wherever_it_names_the_key` and `an_administrators_search_of_a_tenants_versions_is_logged_with_its_key`.
+**Tests,** in `access.rs`: `a_refused_deletion_is_logged_for_a_reader_too_and_wherever_it_names_the_key` and `an_administrators_search_of_a_tenants_versions_is_logged_with_its_key`.

@@ -541,6 +541,7 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 2505 [Read errors excused a slow disk for ever](2505-read-errors-excused-a-slow-disk-for-ever.md)
 - 2506 [The limits of repair that stay, and why](2506-limits-of-repair-that-stay.md)
 - 2507 [Slots go back and forth in a full grid](2507-slots-go-back-and-forth-in-a-full-grid.md)
+- 3308 [A lost list held up a change of parity](3308-a-lost-list-held-up-a-change-of-parity.md)
 
 ## Bugs: restores and lookups
 

@@ -171,8 +171,8 @@ fn classify(method: &str, grant: &Grant) -> Result<(Option<Kind>, OnHangUp), Sta
         "Blocks/Ticket" => (store(), Kind::Other, Finish),
         "Blocks/VoidTickets" => (grant.require(Role::Write, "void tickets"), Kind::List, Finish),
         "Blocks/Postpone" => (store(), Kind::Other, Cancel),
-        // Only the gateway can put a refused deletion into the audit log.
-        "Blocks/WriteRoot" => (Ok(()), Kind::Other, Finish),
+        // A reader gets as far as the gateway, since only that can put its refused deletion into the audit log.
+        "Blocks/WriteRoot" => (grant.require(Role::Read, "store or delete backups"), Kind::Other, Finish),
         "Blocks/AdmitRead" | "Blocks/ReadsAreMoving" => (read(), Kind::Admit, Cancel),
         "Blocks/Read" => (read(), Kind::Read, Finish),
         "Blocks/LookUp" | "Blocks/Time" | "Blocks/Bases" | "Blocks/Check" => (read(), Kind::Other, Finish),

@@ -351,12 +351,10 @@ fn a_token_that_is_given_no_limit_cannot_lock_for_years() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn a_refused_deletion_is_logged_whatever_the_role_and_wherever_it_names_the_key() {
+async fn a_refused_deletion_is_logged_for_a_reader_too_and_wherever_it_names_the_key() {
     let grid = Grid::up("--nodes 12");
-    for role in ["watch", "read"] {
-        grid.token(role, &format!("--role {role}"));
-        grid.run_as(role, &format!("rm by-{role}")).exits(77);
-    }
+    grid.token("reader", "--role read");
+    grid.run_as("reader", "rm by-read").exits(77);
     let confined = grid.token("confined", "--role write --domain default --prefix own/");
     let leaf = confined.write(block(grid.salt().await, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
     let mut names = Vec::new();
@@ -376,7 +374,7 @@ async fn a_refused_deletion_is_logged_whatever_the_role_and_wherever_it_names_th
         let request = RootRequest { retain: None, displace: Some(displace.into()), ..retention("own/db", leaf) };
         assert!(matches!(confined.write_root(request).await, Err(Error::Denied(_))));
     }
-    for name in ["by-watch", "by-read", "foreign", "own/db"] {
+    for name in ["by-read", "foreign", "own/db"] {
         wait_until(name, || grid.run("log").succeeds().text().contains(&format!("failed to delete {name}:")));
     }
 }

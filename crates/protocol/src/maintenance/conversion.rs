@@ -65,8 +65,9 @@ impl TaskPlanner<'_> {
         }
         let due = self.in_reach().rev().filter(|finding| self.unconverted.contains(&finding.id));
         let due = due.filter(|finding| finding.can_be_emptied() || self.conversion == Conversion::BothWays);
-        let (open, closed): (Vec<_>, Vec<_>) =
-            due.filter(|finding| !self.state.inherits(finding.id)).partition(|finding| self.is_open(finding.id));
+        // A split converts what it rewrites, but leaves a container that has lost a block.
+        let due = due.filter(|finding| !self.state.inherits(finding.id) || finding.has_lost_blocks);
+        let (open, closed): (Vec<_>, Vec<_>) = due.partition(|finding| self.is_open(finding.id));
         let convert = |task| match task {
             MaintenanceTask::Rewrite(sources) => MaintenanceTask::Convert(sources, self.conversion),
             other => other,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::{AdminCommand, Health, NewBlock};
+use gridvault_api::{AdminCommand, DomainChange, Health, NewBlock, Parity};
 use gridvault_block::{Compressed, Header, Home};
 use gridvault_sim::{ProcessFault, Shape, SimGrid};
 
@@ -101,6 +101,26 @@ fn r20_a_split_ends_though_a_list_is_lost_and_its_last_copies_stay() {
         grid.wait_for_map(|map| map.supernodes.len() > 1);
         listed.assert_settles_without_the_list(8);
         assert!(grid.status().nodes.iter().all(|node| node.slots > 0));
+
+        grid.unspoil(four);
+        grid.strike(&four[..1], ProcessFault::Kill);
+        grid.revive(&four[..1]);
+        listed.assert_the_list_comes_back();
+    }
+}
+
+#[test]
+fn r20_a_change_of_parity_ends_in_a_container_that_a_split_has_left_for_its_lost_list() {
+    for seed in 1..=3 {
+        let listed @ Listed { grid, four, .. } = &Listed::new(seed, 12, 1);
+        listed.lose_the_list_to_bad_sectors();
+        (0..4).for_each(|_| grid.add_node());
+        grid.wait_for_map(|map| map.supernodes.len() > 1);
+        grid.settle();
+        let changes = vec![DomainChange::Parity(Parity::Four)];
+        grid.execute(AdminCommand::SetDomain { domain: "default".into(), number: None, changes });
+        grid.wait(A_MINUTE);
+        listed.assert_settles_without_the_list(8);
 
         grid.unspoil(four);
         grid.strike(&four[..1], ProcessFault::Kill);
