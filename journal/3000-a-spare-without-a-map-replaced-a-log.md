@@ -31,3 +31,6 @@ mostly meets a later term than its log has. The grid must be stopped for the swa
 
 **Cost.** One empty file and one sync in a disk's life. Older programs ignore the file, so the format's number stays. A disk that has lost its map before it got the
 file waits for a coordinator, and is refused if it has been given up or has lost its id too. The recovery tool still reads it.
+
+**Its advice was dangerous.** An independent test of this fix brought back such a drive with the last copies of four lost nodes, and its node said only to empty it. Nothing on
+that drive tells it from another grid's, so it is still refused. The message now says first how to vouch for it, by a copy of another disk's `grid`. With that, all blocks were mended.

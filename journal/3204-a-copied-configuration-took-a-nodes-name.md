@@ -1,5 +1,9 @@
 # 3204. A copied configuration took a node's name
 
+> Undone: the bug is open, and its test is an expected failure. An independent test of this fix, on real processes, replaced six machines of twelve under their
+> old names at new addresses. The sixth waited for `node forget`, which demanded `supernode abandon`, which demanded twelve nodes. That is worse than the bug, and
+> 0.2.0's way to replace a machine no longer worked. The fix is in 02dd346d.
+
 **Left open by** [2073](2073-a-node-that-is-kept-out-is-ready.md). A machine with a copied `node.toml` registered while the real node restarted. It got the name, the node's
 disks counted as gone, and the node was kept out.
 

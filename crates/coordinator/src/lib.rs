@@ -258,12 +258,12 @@ impl Coordinator {
 
     /// The node must hear of this, or it would seem to be ready while it is never let in.
     fn refuse_a_twin(&self, report: &NodeReport) -> Result<(), Fault> {
-        let Some(active) = self.active.lock().upgrade() else { return Ok(()) };
-        let (map, is_up) = (active.map(), |node| active.watch.lock().reports.contains_key(&node));
-        let refusal = gridvault_protocol::placement::check_name(&map, report, is_up).err();
-        let Some(refusal) = refusal.filter(|_| report.objection(&map).is_none()).map(|it| it.to_string()) else {
+        let (Some(active), info) = (self.active.lock().upgrade(), &report.info) else { return Ok(()) };
+        let is_its_twin = |it: &NodeReport| it.info.name == info.name && it.info.peer_endpoint != info.peer_endpoint;
+        if report.objection(&active.map()).is_some() || !active.watch.lock().reports.values().any(is_its_twin) {
             return Ok(());
-        };
+        }
+        let refusal = gridvault_protocol::placement::Refusal::NameInUse(info.name.clone()).to_string();
         self.warn(refusal.clone());
         Err(Fault::Refused(gridvault_api::Error::Invalid(refusal)))
     }

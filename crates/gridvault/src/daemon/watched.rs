@@ -97,7 +97,7 @@ impl Subject for WatchedNode {
     fn readiness(&self) -> Result<(), &'static str> {
         let node = self.node.get().ok_or(RECOVERING)?;
         if node.is_a_twin() {
-            return Err("another node has this one's name; give one of them another name, or see the log");
+            return Err("another node with this one's name is running; give one of them another name");
         }
         if node.is_a_stranger() {
             return Err("this node's disks belong to another grid than its coordinators govern");

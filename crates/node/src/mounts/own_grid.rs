@@ -17,8 +17,9 @@ use crate::{Node, peer::Recovered};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_secs(1);
-const OF_NO_KNOWN_GRID: &str = "it has lost its map, and no coordinator knows it, so its files may be another grid's. To \
-    use it as a new disk, empty it and run `gridvault disk init` on it";
+const OF_NO_KNOWN_GRID: &str = "it has lost its map, and no coordinator knows it, so its files may be another grid's. If \
+    they are this grid's, they may be last copies: copy the folder `grid` of another disk into it, and restart this \
+    node. Otherwise empty it and run `gridvault disk init` on it";
 
 impl Node {
     /// `grids` are those of the disks that were read as the node started.

@@ -33,11 +33,6 @@ pub enum Refusal {
     Retired(String),
     #[error("a node named {0} is already running; give the second one another name")]
     NameInUse(String),
-    #[error(
-        "{0} is down, and this node at another address has none of its disks; give it another name. If it is to \
-         replace {0}, run `gridvault node forget {0}`"
-    )]
-    NameOfAbsentNode(String),
     #[error("{name} has a copy of a disk that {owner} is using, so the copy is not used")]
     DiskInUse { name: String, owner: String },
     #[error(
@@ -100,7 +95,6 @@ pub fn admit(map: &mut Map, report: &NodeReport, is_up: impl Fn(NodeId) -> bool)
     if report.map.is_some_and(|(grid, _)| grid != map.grid) {
         return Err(Refusal::OtherGrid(name.clone()));
     }
-    check_name(map, report, is_up)?;
     let node = named(map, name).unwrap_or(NodeId(map.nodes.get_max().map_or(0, |(last, _)| last.0.saturating_add(1))));
     let info = report.info.clone();
     let member = map.nodes.entry(node).or_insert(Member {
@@ -115,27 +109,11 @@ pub fn admit(map: &mut Map, report: &NodeReport, is_up: impl Fn(NodeId) -> bool)
             return Err(Refusal::Retired(name.clone()));
         }
         (member.membership, member.retired) = (Membership::Active, false);
+    } else if member.info.peer_endpoint != report.info.peer_endpoint && is_up(node) {
+        return Err(Refusal::NameInUse(name.clone()));
     }
     describe(map, node, report, &BTreeMap::new());
     Ok(node)
-}
-
-/// A member's name goes to another address only while the member is down, and only with one of its disks. A machine with
-/// a copied configuration would otherwise take it during a restart, and keep the member out.
-pub fn check_name(map: &Map, report: &NodeReport, is_up: impl Fn(NodeId) -> bool) -> Result<(), Refusal> {
-    let NodeReport { info, disks, .. } = report;
-    let Ok(node) = named(map, &info.name) else { return Ok(()) };
-    let member = &map.nodes[&node];
-    let are_strange = !disks.is_empty() && disks.iter().all(|disk| !member.disks.contains_key(&disk.id));
-    if member.membership == Membership::Forgotten || member.info.peer_endpoint == info.peer_endpoint {
-        Ok(())
-    } else if is_up(node) {
-        Err(Refusal::NameInUse(info.name.clone()))
-    } else if are_strange && !member.disks.is_empty() {
-        Err(Refusal::NameOfAbsentNode(info.name.clone()))
-    } else {
-        Ok(())
-    }
 }
 
 /// Updates the members from the reports of those that are up. Returns a refusal for each disk that cannot be used.

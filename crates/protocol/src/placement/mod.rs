@@ -32,7 +32,7 @@ pub use handover::{closing_position, finish_handovers, hand_over, may_close, may
 pub use health_view::{HealthView, Holding};
 pub use layout::Layout;
 pub use loss::Losses;
-pub use membership::{Refusal, admit, check_name, drain, drain_if_there_is_room, forget, refresh};
+pub use membership::{Refusal, admit, drain, drain_if_there_is_room, forget, refresh};
 pub use merge::merge;
 pub use preview::preview;
 pub(crate) use succession::NEARLY_FULL;
