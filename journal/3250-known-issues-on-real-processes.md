@@ -25,3 +25,7 @@ whether a change had cured one.
 | An emptied mirror ([2153](2153-the-mirror-was-emptied-when-a-copy-was-overtaken.md)) | It was found by reasoning. Two listings must each be held between two supernodes. Not tried. |
 | The others that the README has as going by the code | Nobody has seen them. Not tried. |
 | Stalls of a large grid, and slower workloads | Benchmarks show them. A test asserts no speed. |
+
+**A control that failed once.** The script on lost orphans at first killed the first six nodes, which stopped anything from none to all of the supernodes. In one of
+its 11 controls the status was still `unavailable` 20 s after `gc --free-orphans`. That run's output was not kept, and the cause is unknown. The script now picks six nodes
+that stop just one supernode, and five controls have passed since. That does not rule out a bug.

@@ -2,16 +2,21 @@
 """Six nodes are lost, and their supernodes are abandoned. Every version that is left is removed, and garbage is collected. The
 status stays `unavailable`, for blocks that only orphans need. CONTROL=1 collects with --free-orphans.
 """
+import glob
 import json
 import os
 import time
+from itertools import combinations
 
 from grid import CONTROL, cannot, say, small, until, verdict
 
 grid = small("--placement", "exact", nodes=14, spare=6)
 for n in range(16):
     grid.put(f"db-{n}", os.urandom(4 << 20)) or cannot(grid.error)
-dead = grid.nodes[:6]
+chains = [{os.path.basename(os.path.dirname(path)) for path in glob.glob(f"{grid.disk(node)}/chains/*/container-*")} for node in grid.nodes]
+held = dict(zip(grid.nodes, chains, strict=True))
+# One supernode must lose six disks, and the others must outlast it.
+dead = next((six for six in combinations(held, 6) if len(set.intersection(*map(held.get, six))) == 1), None) or cannot("no six nodes fit")
 grid.kill(*dead)
 grid.local("add", 6)
 time.sleep(10)
