@@ -36,3 +36,20 @@ The same again with c58dc0fb, each run followed by `scripts/bench/many-nodes --n
 | Device reads a MiB in those | 0.69 (0.70) | 0.66 (0.73) |
 
 Again, only the small `put`'s runs do not overlap.
+
+## 240 processes again
+
+8b3531ea and 640677d8 took turns at `scripts/bench/many-nodes --nodes 240`, three times each, as release builds on the same kind
+of machine. Its host was busy during the first run of each.
+
+| | 8b3531ea | 640677d8 |
+|---|---|---|
+| The grid's CPU in a first night, s/GB | 27.5 (30.5) | 30.4 (35.3) |
+| In later nights, s/GB | 10.5 (13.1) | 11.2 (11.8) |
+| Device reads a MiB in those | 0.66 (0.69) | 0.69 (0.70) |
+| Their rate, MB/s | 1,361 (994) | 1,298 (1,102) |
+
+The runs overlap in every row. The first night's median is a tenth higher, and was 8% higher with c58dc0fb, so a small cost there
+is not ruled out. The later nights agree with the 11.6 s/GB and 0.66 reads a MiB of [performance.md](../docs/performance.md).
+
+**Not measured** with 640677d8: the nights, the restore and the small `put` on 16 nodes, a small `get`, and retention.
