@@ -17,3 +17,9 @@ of them has is not missed, as before 3151.
 
 **Two tests were put back,** after an independent review. The case of four disks in `unreadable_pages.rs` gives up all four again, and holds the term's end back meanwhile.
 Seed 104 of `a_large_token_does_not_starve_a_small_one` is an ordinary test.
+
+## The second fix is undone
+
+An independent test of it found that under `srv/02/15`, last month's `srv/01/15` outvoted last night, so a volume that was added in between was not missed. A false alarm is the lesser
+harm, so the newest of the kin counts again. That fix's test is an expected failure, and `a_mount_that_is_younger_than_last_months_backup_of_that_day_is_missed` guards the other side.
+A cure for both would let a line outvote a mount only if a still older version had it. That takes more catalogs, and has not been built.

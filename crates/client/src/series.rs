@@ -60,7 +60,7 @@ impl Client {
 
     /// Sorts [`Self::kin`] into lines that differ from `key` in the same numbers. No key says which of its numbers count nights,
     /// so it may continue the line of the newest, or any that differs in as few numbers as can be. Returns those.
-    pub fn nearest_kin(key: &Key, kin: Vec<Root>) -> Vec<Vec<Root>> {
+    fn nearest_kin(key: &Key, kin: Vec<Root>) -> Vec<Vec<Root>> {
         let differences = |root: &Root| root.key.differences_from(key).unwrap_or_default();
         let (newest, mut lines) = (kin.first().map(differences), BTreeMap::<_, Vec<_>>::new());
         kin.into_iter().for_each(|root| lines.entry(differences(&root)).or_default().push(root));

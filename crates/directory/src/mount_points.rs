@@ -65,28 +65,15 @@ impl Expected {
         let since_ms = series.first().map_or(0, |newest| newest.time_ms);
         let mut kin = client.kin(key).await?;
         kin.retain(|root| root.time_ms > since_ms && Trust::of(client, root).is_some_and(|it| it.is_of(top)));
-        // Some of them may be other sources that were mounted here in turn, so only what all expect counts.
-        let mut agreed = None::<Self>;
-        for line in Client::nearest_kin(key, kin) {
-            let mut theirs = Self::default();
-            theirs.add_those_of(client, &last_of(key, &line), previous).await?;
-            if let Some(agreed) = agreed {
-                theirs.paths.retain(|path| agreed.paths.contains(path));
-                theirs.above = theirs.above.zip(agreed.above).map(|(one, other)| one.max(other));
-            }
-            agreed = Some(theirs);
-        }
-        let Self { paths, above, .. } = agreed.unwrap_or_default();
-        self.paths.extend(paths);
-        self.above = self.above.into_iter().chain(above).min();
-        Ok(())
+        self.add_those_of(client, &last_of(key, &kin), previous).await
     }
 
     async fn add_those_of(&mut self, client: &Client, earlier: &[&Root], previous: Option<&Previous>) -> Result<()> {
         // Nothing shows who wrote a plain version, but it can only add a doubt.
         let plain = client.with_sealing(None);
         let reader = |root: &Root| if root.facts.seal.is_none() { &plain } else { client };
-        self.above = earlier.iter().map(|root| root.facts.mount_above).filter(|steps| *steps > 0).min();
+        self.above =
+            earlier.iter().map(|root| root.facts.mount_above).filter(|steps| *steps > 0).chain(self.above).min();
         for root in earlier.iter().filter(|root| !root.facts.has_no_mounts) {
             let paths = match previous.filter(|it| it.root.address == root.address) {
                 Some(previous) => expected_after(&previous.catalog),
