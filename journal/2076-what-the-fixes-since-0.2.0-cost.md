@@ -37,7 +37,7 @@ The same again with c58dc0fb, each run followed by `scripts/bench/many-nodes --n
 
 Again, only the small `put`'s runs do not overlap.
 
-## 240 processes again
+## 240 processes and 16 nodes again
 
 8b3531ea and 640677d8 took turns at `scripts/bench/many-nodes --nodes 240`, three times each, as release builds on the same kind
 of machine. Its host was busy during the first run of each.
@@ -52,4 +52,20 @@ of machine. Its host was busy during the first run of each.
 The runs overlap in every row. The first night's median is a tenth higher, and was 8% higher with c58dc0fb, so a small cost there
 is not ruled out. The later nights agree with the 11.6 s/GB and 0.66 reads a MiB of [performance.md](../docs/performance.md).
 
-**Not measured** with 640677d8: the nights, the restore and the small `put` on 16 nodes, a small `get`, and retention.
+The workload on 16 nodes was run separately, with bed27b41, three times each. A run's figure for a small `put` or `get` is the
+median of 28 calls.
+
+| | 8b3531ea | bed27b41 |
+|---|---|---|
+| First night, s | 7.80 (9.92) | 9.26 (9.33) |
+| Later night, s | 0.81 (0.87) | 0.86 (0.87) |
+| Restore, s | 5.91 (7.12) | 8.32 (9.50) |
+| `put` of 20 kB, one key, ms | 42.5 (43.0) | **48.8 (53.2)** |
+| The same under dated keys, ms | 41.4 (42.6) | **48.8 (51.0)** |
+| `get` of 20 kB, ms | 16.3 (17.1) | **18.6 (19.3)** |
+
+Only the small calls differ by more than the runs do: `put` by 6 to 7 ms, as before, and `get` by 2 ms, whose cause was not
+looked for. The runs of the nights and of the restore overlap. The medians of the first night and the restore are 19% and 41%
+higher, but 8b3531ea's own runs took 5.18 to 9.92 s and 3.58 to 7.12 s, so three runs neither show a cost there nor rule one out.
+
+**Not measured:** retention.
