@@ -45,6 +45,10 @@ pub fn changes<'a>(
         let what_is_plain = move |pair: Pair| {
             let is_among = |missing: &HashSet<PathBuf>| pair.0.ancestors().any(|path| missing.contains(path));
             let at_least = match &pair.1 {
+                // A path that has changed is listed anyway, and the links that it has left have not changed.
+                [Some(old), Some(new)] if !has_same_metadata(old, new) || has_same_content(old, new) == Some(false) => {
+                    None
+                }
                 [Some(old), Some(new)] => links.are_regrouped([old, new]).then_some(Change::Metadata),
                 [None, _] => is_among(&in_old).then_some(Change::Missing),
                 [_, None] => is_among(&in_new).then_some(Change::Missing),
@@ -66,7 +70,7 @@ pub fn changes<'a>(
         .try_filter_map(|change| ready(Ok(change)))
 }
 
-/// Compares which paths are hard links to one file, among those that both versions have. Inodes do not compare, since a
+/// Compares which paths are hard links to one file, among those that are otherwise alike. Inodes do not compare, since a
 /// restore or a copy has others.
 #[derive(Default)]
 struct Links {

@@ -136,6 +136,14 @@ fn diff_lists_hard_links_that_were_regrouped_and_not_those_of_a_copy() {
 }
 
 #[test]
+fn diff_lists_only_the_hard_link_that_was_replaced() {
+    let script = r#"
+        mkdir in; echo old >in/a; ln in/a in/b; ln in/a in/c; gridvault backup tree in
+        rm in/a; echo newer >in/a; gridvault backup tree in; gridvault diff tree 1 2"#;
+    crate::odd_files::assert_prints(script, "M a");
+}
+
+#[test]
 fn what_a_backup_could_not_read_does_not_pass_for_absent() {
     let script = r#"
         mkdir -p in/{alice,bob}; touch in/{notes,gone,alice/thesis.odt,bob/letter}; gridvault backup tree in
