@@ -273,6 +273,8 @@ code as it is, and [the README](../README.md#known-issues) says which bugs are s
 - 1951 [An abandoned supernode started again on the six disks that could not take it](1951-a-new-life-on-the-old-disks.md)
 - 1952 [A roll call waits longer for a sync](1952-a-roll-call-waits-longer-for-a-sync.md)
 - 1953 [The long checks of 0.2.0](1953-the-long-checks-of-0.2.0.md)
+- 3309 [`diff` listed the hard links that a file had left](3309-diff-listed-the-links-that-a-file-had-left.md)
+- 3310 [The last checks of the fixes since 0.2.0](3310-the-last-checks.md)
 
 ## Code review and terminology
 
