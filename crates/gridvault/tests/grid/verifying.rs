@@ -25,11 +25,14 @@ fn rot_out_of_reach(grid: &Grid) {
     grid.run("verify").succeeds();
     let nodes = grid.names("node");
     grid.kill(&nodes[..1]);
+    // The first of them could otherwise be mended before the others have rotted.
+    grid.signal(&nodes[1..4], Signal::SIGSTOP);
     for node in &nodes[1..4] {
         let overwrite = "-exec dd if=/dev/urandom of={} bs=1k seek=8 count=8 conv=notrunc status=none ';'";
         let folder = grid.folder_of(node);
         grid.shell(&format!("find {} -name 'container-*' -size +16k {overwrite}", folder.display())).succeeds();
     }
+    grid.signal(&nodes[1..4], Signal::SIGCONT);
 }
 
 #[test]
