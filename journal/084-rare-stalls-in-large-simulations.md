@@ -61,8 +61,8 @@ These seeds fail at 182b6408. None lost data within the promises, or gave wrong 
 
 | Seed | What happens |
 |---|---|
-| 70011728 | **Restores time out with 3 of 12 nodes down,** which the checker counts against P1. About 400 run at once on nodes that are short of CPU. Calls fail after 5 s and are repeated, nearly all with a hedge, and the last restores give up after 60 s. Reads have no admission control, which we take for the cause. Their error also speaks of writing. Since mended: see [215](215-many-restores-collapse.md). |
-| 70014378 | A drain does not finish. The grid stays degraded, with two unconfirmed blocks, a suspected loss and one planned move. Since mended: see [177](177-repair-refills-in-a-loop.md). |
+| 70011728 | **Restores time out with 3 of 12 nodes down,** which the checker counts against P1. About 400 run at once on nodes that are short of CPU. Calls fail after 5 s and are repeated, nearly all with a hedge, and the last restores give up after 60 s. Reads have no admission control, which we take for the cause. Their error also speaks of writing. Since mended: see [215](bugs/215-many-restores-collapse.md). |
+| 70014378 | A drain does not finish. The grid stays degraded, with two unconfirmed blocks, a suspected loss and one planned move. Since mended: see [177](bugs/177-repair-refills-in-a-loop.md). |
 | 71002006 | After a disaster, a backup of an older version's data does not heal that version. It passes if the backup names that version as its base, which the guide requires under grouped placement. The checker does so only in runs with nights, and we suspect that shorter streams are now bundled too. It is unchanged. |
 
 The following lose no data either. Each needs more than three failures, or another program on the disks.

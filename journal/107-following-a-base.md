@@ -49,4 +49,4 @@ With the standard fan-out, one wave in two has a second level.
 
 At first, a base that had one leaf at two homes was healed at only one. [A review](114-reviewing-the-client.md) mended
 that, except within one segment. A stream of under 4 MiB has no base, and so heals only copies at their own homes.
-[406](406-same-data-does-not-heal.md) mended both.
+[406](bugs/406-same-data-does-not-heal.md) mended both.

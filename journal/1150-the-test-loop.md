@@ -29,4 +29,4 @@ losses, two of the sixty needed new text.
 **Lint.** The files that are older than the check are listed by name. Asking git would fail in a shallow clone.
 
 **Still slow.** The 1,000 seeds take 90 CPU minutes, and are the critical path. A few scenarios hold only for most schedules
-([158](158-overload-tests-fail-with-other-seeds.md)), so any change of a message can fail one.
+([158](bugs/158-overload-tests-fail-with-other-seeds.md)), so any change of a message can fail one.

@@ -31,7 +31,7 @@ then all clients and S3 endpoints together.
 - A disk with a bad sector in its journal or a promise no longer stays failed for half a minute because one mount was slow.
 - One hung or full disk no longer stops backups while slots move and the only spare node is a previous owner.
 - A disk that could not cut a log because of a passing read error is mounted again.
-- Disks that were given up, and return to a grid that has gone back in time, keep their newer backups in `set-aside/` for the recovery tool. They used to be deleted. After an old copy of the registry they may [still set nothing aside](945-old-registry-copy-makes-a-second-grid.md).
+- Disks that were given up, and return to a grid that has gone back in time, keep their newer backups in `set-aside/` for the recovery tool. They used to be deleted. After an old copy of the registry they may [still set nothing aside](bugs/945-old-registry-copy-makes-a-second-grid.md).
 - A node that stands in for a second slot no longer displaces that slot's old copy before it has passed on its first, which left blocks on 11 nodes.
 - `status` says `degraded`, and no longer `unavailable`, when four peers have just restarted and are up.
 - Fragments that a drive failed to read for a while come back even if its node was drained meanwhile. Reads, `inspect` and `recover.py` find them too.

@@ -45,13 +45,13 @@ phases of faults under load. It cannot see a missing sync, and tries no wrong cl
 
 `gridvault-faults` ran for 30 minutes on aa543154, with all its faults and seed 601, on one machine that other work kept
 very busy. The record has 531,602 entries, and no lost data or wrong answer. **Two promises were broken.** Two writes waited
-30 and 36 s while two nodes could call nobody ([603](603-nodes-that-cannot-call-stall-writes-again.md)). One
-backup in 1,845 failed with expired receipts ([601](601-deletions-keep-a-new-term-from-writing.md)), which only
-the [stricter checker](600-checks-that-were-weakened.md) reports. Both have been mended since.
+30 and 36 s while two nodes could call nobody ([603](bugs/603-nodes-that-cannot-call-stall-writes-again.md)). One
+backup in 1,845 failed with expired receipts ([601](bugs/601-deletions-keep-a-new-term-from-writing.md)), which only
+the [stricter checker](bugs/600-checks-that-were-weakened.md) reports. Both have been mended since.
 
 With those fixes, a debug build ran for 20 minutes with the same seed, and made 297,955 entries. No backup failed, and no write
 waited over 25 s. **One promise was broken:** a read waited 16 s for its turn at a gateway that lost 30% of its packets. The
-run before did not record such waits. That has been [mended since](604-a-restore-stays-at-a-gateway-that-loses-packets.md).
+run before did not record such waits. That has been [mended since](bugs/604-a-restore-stays-at-a-gateway-that-loses-packets.md).
 
 5e76e174 then **kept every promise for 30 minutes,** with all faults, the same seed and `--busy`: 253 faults, 163 splits, 282
 epochs and 4,304 backups. A read waited 6.5 s at most, and a write 17 s. So did 92296441, with seed 602: 231 faults, 179
@@ -61,11 +61,11 @@ Separately written checkers then found over 60 more bugs on real processes, many
 (journal, 683 to 692 and 780 on). So a run that keeps every promise shows less than it seems to.
 
 Besides the 1,000 seeds of `scripts/test`, the simulator ran 2,000 new ones on 5ace4f59 and 2,500 on 92296441, and none failed. Of 1,500 on
-1c67956f, [one did not settle](953-a-slow-grid-does-not-settle.md). A search on
+1c67956f, [one did not settle](bugs/953-a-slow-grid-does-not-settle.md). A search on
 ffa03703, which was stopped before its end, found one grid that never settled (journal, 912).
 
 All mutations that were added or rewritten since d86f5c5 have been run, most of them on bae65200 or b9eb6dac. Twelve survived and one timed out, and each
-of those has been [given a test that catches it](720-mutations-that-survived.md).
+of those has been [given a test that catches it](bugs/720-mutations-that-survived.md).
 
 That check was run three more times, on aa543154 and the first fix after it, with 21,203 calls and these faults besides:
 
@@ -76,5 +76,5 @@ That check was run three more times, on aa543154 and the first fix after it, wit
 
 Further clients tried locks, revoked tokens, `--replace`, the audit log and the metrics throughout, and the recovery tool
 read the disks that power cuts had left. No data was lost, and no answer was wrong. The first two runs reported offences
-that were traced to the check's own mistakes. Reading the code then found [two](620-wrong-clock-hides-admin-commands.md)
-[bugs](621-power-cut-undoes-a-revocation.md) that these runs had missed.
+that were traced to the check's own mistakes. Reading the code then found [two](bugs/620-wrong-clock-hides-admin-commands.md)
+[bugs](bugs/621-power-cut-undoes-a-revocation.md) that these runs had missed.

@@ -1,6 +1,6 @@
 # 1160. Attack the cures for directories, disks and S3, and review the changed fault tests
 
-Somebody who wrote none of [1100](1100-what-a-directory-backup-leaves-out.md) to 1104 or 1120 to 1123 tried to break them on real processes, each time with a
+Somebody who wrote none of [1100](bugs/1100-what-a-directory-backup-leaves-out.md) to 1104 or 1120 to 1123 tried to break them on real processes, each time with a
 sentence of the manual in hand. Reading the code chose most attacks. The one finding in S3 came only from a recorded race.
 
 ## Found

@@ -1,6 +1,6 @@
 # 1222. A changed file is read once, unless a snapshot could pass for its file system
 
-Narrows [239](239-backup-of-snapshots-keeps-stale-data.md) and [240](240-backup-misses-a-direct-write.md).
+Narrows [239](bugs/239-backup-of-snapshots-keeps-stale-data.md) and [240](bugs/240-backup-misses-a-direct-write.md).
 
 **Problem.** `backup` read each changed file on two nights, so its second night read a whole unchanged tree. Small files were then packed with other
 neighbours, and stored a second time.
@@ -12,7 +12,7 @@ neighbours, and stored a second time.
 | On a live local file system | The lease: a file with a writer keeps no stamp (240) |
 | In a snapshot of btrfs | The extents in the stamp (239) |
 | In a frozen snapshot | The freeze, which waits for it |
-| In any other snapshot that is mounted anew | The volume's id ([1103](1103-stamps-hold-on-one-volume.md)) |
+| In any other snapshot that is mounted anew | The volume's id ([1103](bugs/1103-stamps-hold-on-one-volume.md)) |
 | In a snapshot that passes for its original: after a restart, on a server, under an overlay, or received by ZFS | Only the second night |
 
 **Rule.** One reading is enough on ext4, XFS, btrfs and F2FS, unless the machine has restarted since. The root records the same as before. A file that two

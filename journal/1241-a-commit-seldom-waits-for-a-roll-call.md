@@ -1,6 +1,6 @@
 # 1241. A commit seldom waits for a roll call
 
-**Problem.** Since [1060](1060-a-backup-is-checked-as-it-commits.md), any commit over 512 KiB waited for the grid's next roll call, and those
+**Problem.** Since [1060](bugs/1060-a-backup-is-checked-as-it-commits.md), any commit over 512 KiB waited for the grid's next roll call, and those
 were 0.6 s apart. Copies of a stored 8 MiB, put one after another, took 524 ms each against 64 at 128ae735. Later nights of half a second ran at
 54% of their rate, and each part of an S3 upload waited too.
 

@@ -1,6 +1,6 @@
 # 1281. The guarded time outlasts restarts
 
-Extends [1004](1004-a-wrong-time-server.md).
+Extends [1004](bugs/1004-a-wrong-time-server.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # 1300. Abandoning a supernode
 
-Since [1020](1020-a-grid-never-goes-back-in-time.md) a supernode goes on only with 7 of its own disks. So six that are gone for good stopped it for
+Since [1020](bugs/1020-a-grid-never-goes-back-in-time.md) a supernode goes on only with 7 of its own disks. So six that are gone for good stopped it for
 good, and with it every key that hashes there, and all garbage collection, since a round needs every supernode. The manual's
 advice was to set up a new grid.
 

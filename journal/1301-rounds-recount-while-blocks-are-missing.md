@@ -10,7 +10,7 @@ round. To ignore those is wrong: a block that is written again would start at ze
 | Go on incrementally, and never condemn in that supernode | Pins every tree whose top lies there. And the interrupted round has been concluded by some supernodes only, so its counts do not add up. |
 | **Every round marks from the roots, until nothing is missing** | Chosen. It is the audit, and one more step that adopts its counts. The index has no new state. |
 
-The cost is an audit in every epoch, for as long as a broken version is kept, instead of one a week. [380](380-time-outs-at-full-size.md)
+The cost is an audit in every epoch, for as long as a broken version is kept, instead of one a week. [380](bugs/380-time-outs-at-full-size.md)
 estimates an audit at hours on a full grid; an epoch then simply lasts longer. That has not been measured.
 
 ## The interrupted round

@@ -1,6 +1,6 @@
 # 1303. Full disks with lost blocks still stay full
 
-A second look at what [543](543-lost-blocks-stop-rebalancing.md) left open. Nothing was changed.
+A second look at what [543](bugs/543-lost-blocks-stop-rebalancing.md) left open. Nothing was changed.
 
 Three minutes after 12 nodes have joined the full grid of its test, each supernode has moved 4 to 8 slots. The old disks are as
 full as before, at 750 to 970 kB, and the new ones hold 290 to 420 kB.

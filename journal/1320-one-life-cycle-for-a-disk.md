@@ -32,7 +32,7 @@ Some of those scenarios also assert that the mechanism was reached, so a failure
 trial allocation is for quotas, which the simulator lacked. It has that fault now, and a scenario, which was not run without the
 mechanism. The last row is the failure detector's, whose own tests were not among those run, so it stays too.
 
-**Counts.** States are counted by reading, from the list of [1080](1080-one-answer-to-can-this-be-read.md), which had overlooked *rejoined*. Lines are
+**Counts.** States are counted by reading, from the list of [1080](bugs/1080-one-answer-to-can-this-be-read.md), which had overlooked *rejoined*. Lines are
 those of `crates/*/src` without tests.
 
 | | 128ae735 | 554dd05b | bb9195d8 |
@@ -50,7 +50,7 @@ The three that went are *kept* (two kinds) and *blocked*, which are *unreadable*
 that revokes a file's edits names one too. Another, that no counted block is condemned, could have been broken by a message that put a
 round's phases out of order. Such a message is refused now.
 
-**Left as it is.** [882](882-a-bad-sector-at-the-end-of-a-file-fails-the-disk.md). A container could be replaced without asking other
+**Left as it is.** [882](bugs/882-a-bad-sector-at-the-end-of-a-file-fails-the-disk.md). A container could be replaced without asking other
 disks, since its old file is kept. But the replay would then cut off a direct write that lies in the zeros as torn, on any number of
 disks at once. A fourth log may not be rolled back in any case (R7).
 

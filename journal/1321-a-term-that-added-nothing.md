@@ -2,7 +2,7 @@
 
 One more task in each node shifted the simulator's random numbers, and three scenarios failed. Two of them showed real faults.
 
-**A term could not end on full file systems** (left open in [1024](1024-two-waits-in-placement.md)). Three stand-ins had no room for the log, and
+**A term could not end on full file systems** (left open in [1024](bugs/1024-two-waits-in-placement.md)). Three stand-ins had no room for the log, and
 one peer died. Eleven disks were fenced, but only eight could hold the end, and R5 asked for nine. Only the end of the term could have
 replaced the stand-ins.
 

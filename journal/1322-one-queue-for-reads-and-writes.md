@@ -6,7 +6,7 @@
 follows its delay in bytes, and a read's its progress in blocks. Waiting reads no longer wake four times a second each. It saved no lines:
 949 before, and 1,038 with what follows.
 
-**[604](604-a-restore-stays-at-a-gateway-that-loses-packets.md): three restores at a gateway that loses packets passed for a crowd.** To tell
+**[604](bugs/604-a-restore-stays-at-a-gateway-that-loses-packets.md): three restores at a gateway that loses packets passed for a crowd.** To tell
 the two apart, a gateway must know whether others are free. Each holder of fragments is in a node that is a gateway too, so its reply
 now says that in one bit. A read in a crowd is sent on if a read that began after it had waited 6 s found most of them free.
 

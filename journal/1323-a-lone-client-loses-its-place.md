@@ -1,6 +1,6 @@
 # 1323. A lone client lost its place at the cores
 
-[158](158-overload-tests-fail-with-other-seeds.md) stays open. One of its causes is mended.
+[158](bugs/158-overload-tests-fail-with-other-seeds.md) stays open. One of its causes is mended.
 
 **How it showed.** A lone client beside a crowd may take half of the crowd's time, and took 0.51 under one schedule. In a trace, about two
 in five of its writes did not count as very light at their leader, and so queued for the core behind the crowd's. A leader remembers about

@@ -6,7 +6,7 @@
 for being full was fixed at 16 s. That made three seeds take 120 to 170 s, and showed the cause: terms now ended in a burst every 16 s.
 
 **Cause.** A disk keeps room for two more copies of its metadata, so these were full at about 60%. By the rule of
-[1024](1024-two-waits-in-placement.md), one that is full below 75% has been filled by other programs, and is expected back. It got stand-ins, its
+[1024](bugs/1024-two-waits-in-placement.md), one that is full below 75% has been filled by other programs, and is expected back. It got stand-ins, its
 logs were released, and it had room. It then got all its slots back, copied the logs, and was full. No slot of a supernode moves while an owner
 is expected back, so the balancer could seldom help.
 

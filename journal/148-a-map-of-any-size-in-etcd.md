@@ -44,5 +44,5 @@ have cut the map short, since it does not keep revisions.
 ## Left open
 
 etcd's history still takes the whole map for each change. Its usual quota of 2 GiB holds 2,000 maps of 1 MB, so a grid
-of that size should have etcd compact every minute, not every five. (Since [365](365-full-etcd-stops-the-coordinators-in-silence.md),
+of that size should have etcd compact every minute, not every five. (Since [365](bugs/365-full-etcd-stops-the-coordinators-in-silence.md),
 the coordinator compacts by itself.)

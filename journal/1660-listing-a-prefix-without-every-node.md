@@ -1,6 +1,6 @@
 # 1660. Listing a prefix without asking every node
 
-**Problem.** A listing cost two calls to every node, and every client's `expire` makes one. [1001](1001-where-keys-lie.md) planned an index of
+**Problem.** A listing cost two calls to every node, and every client's `expire` makes one. [1001](bugs/1001-where-keys-lie.md) planned an index of
 names in the supernodes. This entry overturns that.
 
 | Option | Against |

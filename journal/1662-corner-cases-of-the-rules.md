@@ -398,7 +398,7 @@ is tried again once all have room for it or the state has changed.
 
 The check of a last batch is asked for whether or not it fits, and a disk that has no room refuses it before it fetches anything.
 As an open bug, it fetches first if that batch is all that the container holds
-([952](952-a-last-batch-is-fetched-without-room.md)).
+([952](bugs/952-a-last-batch-is-fetched-without-room.md)).
 
 Free space counts only as far as there are inodes for it. On a file system with under 8 GiB free, part of the reserve is
 a file, the *ballast*, which shrinks as writes need it.

@@ -52,5 +52,5 @@ These are temporary counters in three later nights of 400 clients, on a busy mac
 - **A disk with reads of 500 ms was not replaced.** One test read had overlapped a restore, counted as 247 ms, and stayed the disk's figure. That may now
   rise by a quarter with each test. My first guess, that no second test was prompted, was wrong.
 - **Slow sources got 64 MB/s of hard disks, where 90% of 72 is asked.** Without the ration they got 65. If a disk that is writing waits for its next sync
-  and does not read, they get 67. But three other overload tests then missed their limits by 1 to 2% ([158](158-overload-tests-fail-with-other-seeds.md)),
+  and does not read, they get 67. But three other overload tests then missed their limits by 1 to 2% ([158](bugs/158-overload-tests-fail-with-other-seeds.md)),
   so that is not merged. In one that was traced, commits waited 2 s for some supernodes to pass a roll call after a freeze. Why is not known.

@@ -4,7 +4,7 @@ The review of 128ae735 found that each fix had added a state, and that none had 
 
 **Method.** Lines are those of `crates/*/src`, without `tests.rs`, `tests/` and `#[cfg(test)]` modules. That gives 66,773 for
 128ae735, where the review has 66,800 and [1320](1320-one-life-cycle-for-a-disk.md) 66,702. States are counted by reading. The
-counts up to bb9195d8 are those of [1080](1080-one-answer-to-can-this-be-read.md) and 1320. From there on, only the
+counts up to bb9195d8 are those of [1080](bugs/1080-one-answer-to-can-this-be-read.md) and 1320. From there on, only the
 new files and the changed enums and flags of the store, the mounts, the detector, the map and `health` were looked at.
 
 | | 128ae735 | bb9195d8 | 259f3494 |

@@ -18,8 +18,8 @@ compared with its source. The table has the median, and the worst run.
 | Device reads a MiB in those | 0.23 (0.27) | 0.23 (0.26) |
 
 Only the small `put` differs by more than the runs do, by 7 to 8 ms. It now looks its key up before it sends anything
-([2051](2051-a-forgotten-secret-stores-plain-text.md)), and opens its input on another thread
-([2066](2066-a-hung-mount-outlasts-the-timeout.md)). The shares of those two were not measured.
+([2051](bugs/2051-a-forgotten-secret-stores-plain-text.md)), and opens its input on another thread
+([2066](bugs/2066-a-hung-mount-outlasts-the-timeout.md)). The shares of those two were not measured.
 
 ## Later fixes, and 240 processes
 

@@ -1,6 +1,6 @@
 # 2320. A read left its gateway at the end of a crowd
 
-**The timer is gone:** see [2602](2602-a-read-leaves-only-a-gateway-that-is-itself-slow.md).
+**The timer is gone:** see [2602](bugs/2602-a-read-leaves-only-a-gateway-that-is-itself-slow.md).
 
 **Who found it.** `p1_a_crowd_that_is_spread_thinly_over_the_gateways_keeps_its_places`, after unrelated changes had
 altered its run.

@@ -4,7 +4,7 @@
 
 **How it showed.** If the first of three hard links was replaced, `diff` marked the other two with `m`. If it was the last, it did not.
 
-**Cause.** [3153](3153-unread-files-passed-for-absent.md) compares the first path of each file, and counted paths that had changed themselves.
+**Cause.** [3153](bugs/3153-unread-files-passed-for-absent.md) compares the first path of each file, and counted paths that had changed themselves.
 
 **Fix.** Only paths that are otherwise alike count. The outside check has not been run again.
 
