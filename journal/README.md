@@ -4,7 +4,8 @@ One file for each decision: the problem, the options with their numbers and comm
 Entries are numbered in the order in which they were written, and grouped here by subject. An entry tells of the code as
 it was then, in [the words of the time](#old-words); a figure that names no commit is as of the one that added it. If a
 decision was later overturned, a note under the entry's heading says what replaced it. [docs/](../docs) tells of the
-code as it is, and [the README](../README.md#known-issues) says which bugs are still open.
+code as it is, and [the known issues](../docs/known-issues.md) say which bugs are still open. Notes on single bugs are in
+[bugs/](bugs/README.md).
 
 ## Workload and baseline
 

@@ -1,4 +1,4 @@
-"""Runs the reproductions that the README's known issues link to. Start it through scripts/check/known-issues.
+"""Runs the reproductions that the known issues and the limits of the promises link to. Start it through scripts/check/known-issues.
 
 A script here exits with 1 while its bug is there, 0 once it is gone, and 2 if it could not set up. A Rust test that is
 ignored as a "known issue" fails while its bug is there.
@@ -73,8 +73,9 @@ def report(case):
 
 
 cases = find_cases()
-if unlisted := sorted({str(file_of(case)) for case in cases if f"({file_of(case)})" not in Path("README.md").read_text()}):
-    sys.exit(f"The README's known issues lack {', '.join(unlisted)}")
+listed = "".join(Path(page).read_text() for page in ("README.md", "docs/known-issues.md", "docs/design.md"))
+if unlisted := sorted({str(file_of(case)) for case in cases if f"{file_of(case)})" not in listed}):
+    sys.exit(f"The known issues lack {', '.join(unlisted)}")
 names = {name.replace("_", "-") for name in sys.argv[1:]}
 if unknown := names - {case.stem.replace("_", "-") for case in cases}:
     sys.exit(f"There is no known issue named {', '.join(sorted(unknown))}")
