@@ -6,12 +6,12 @@
 //!
 //! | Requests | From | Answered in |
 //! |---|---|---|
-//! | `Query`, `Announce`, `Admit`, `Write`, `Renew`, `Locate` | Gateways, about blocks | `requests.rs` |
+//! | `Query`, `Announce`, `Admit`, `Write`, `Renew`, `Locate` | Gateways, about blocks | `requests/blocks.rs` |
 //! | `Vouch` | Gateways that check a tree | `vouching.rs` |
-//! | `WriteRoot`, `LookUp`, `List`, `ListConfirmed` | Gateways, about roots | `requests.rs` |
+//! | `WriteRoot`, `LookUp`, `List`, `ListConfirmed` | Gateways, about roots | `requests/roots.rs` |
 //! | `TakeTicket`, `VoidTickets`, `Rely` | Gateways, for clients that must stop late root requests | `tickets.rs` |
-//! | `Issue`, `ReadTokens`, `ReadDomains`, `ReadIdleDomains`, `FreeDomains`, `NameDomain` | Gateways, about access tokens | `requests.rs` |
-//! | `StoreAuditEvents`, `ReadAuditEvents` | Gateways, about the audit log | `requests.rs` |
+//! | `Issue`, `ReadTokens`, `ReadDomains`, `ReadIdleDomains`, `FreeDomains`, `NameDomain` | Gateways, about access tokens | `requests/access.rs` |
+//! | `StoreAuditEvents`, `ReadAuditEvents` | Gateways, about the audit log | `requests/access.rs` |
 //! | `Suspect`, `Unreadable` | Readers that found a corrupt fragment, or too few good ones | [`Reach`] |
 //! | `ReadUsage`, `ReadNames` | The coordinator, about what domains hold | This file |
 //! | `AskRelease` | Disks that want to delete files | [`Reconciler`] |
