@@ -2,8 +2,7 @@
 //!
 //! All times are virtual, and the same on any machine. `--nocapture` shows the figures.
 
-#[path = "overload/machines.rs"]
-mod machines;
+pub mod machines;
 
 use std::time::Duration;
 

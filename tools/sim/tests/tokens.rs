@@ -1,18 +1,11 @@
 //! A stolen administrator's token leaves nothing behind once it is revoked, and all that it has done is on record.
 
-#[path = "tokens/displacing.rs"]
 mod displacing;
-#[path = "tokens/jobs.rs"]
 mod jobs;
-#[path = "tokens/mixed_parities.rs"]
 mod mixed_parities;
-#[path = "tokens/parity.rs"]
 mod parity;
-#[path = "tokens/quotas.rs"]
 mod quotas;
-#[path = "tokens/retention.rs"]
 mod retention;
-#[path = "tokens/rules.rs"]
 mod rules;
 
 use std::time::Duration;

@@ -1,12 +1,9 @@
 //! Two of the overload tests, with other seeds. Any change to a busy grid's messages acts like a new seed, and about one seed in
 //! three misses a target, so this goes on until one does.
 
-#[expect(dead_code, reason = "the other overload tests use the rest")]
-#[path = "../overload/machines.rs"]
-mod machines;
-
 use gridvault_sim::{Hardware, SimGrid};
-use machines::{LATE_FAULT_AFTER, Machines, freeze};
+
+use crate::overload::machines::{LATE_FAULT_AFTER, Machines, freeze};
 
 #[test]
 #[ignore = "a known issue"]
