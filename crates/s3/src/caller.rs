@@ -28,7 +28,7 @@ use s3s::{
 use crate::{
     Connect, MAX_XML_BYTES,
     errors::InS3Terms,
-    http::{Head, PathsOnly, Permit, SharedBody, Verified, check_document, check_head},
+    http::{Head, Permit, SharedBody, Verified, check_document, check_head},
     memory::{Memory, RequestMemory},
     record::Record,
     revocation::Watcher,
@@ -171,19 +171,12 @@ pub struct Callers {
     connect: Arc<Connect>,
     grid: Arc<OnceLock<u64>>,
     memory: Memory,
-    paths_only: Option<PathsOnly>,
     by_access_key: Mutex<BTreeMap<String, Vec<Arc<Caller>>>>,
 }
 
 impl Callers {
-    pub fn new(
-        key: TokenKey,
-        connect: Connect,
-        grid: Arc<OnceLock<u64>>,
-        memory: Memory,
-        paths_only: Option<PathsOnly>,
-    ) -> Self {
-        Self { key, connect: connect.into(), grid, memory, paths_only, by_access_key: Mutex::default() }
+    pub fn new(key: TokenKey, connect: Connect, grid: Arc<OnceLock<u64>>, memory: Memory) -> Self {
+        Self { key, connect: connect.into(), grid, memory, by_access_key: Mutex::default() }
     }
 
     fn connect_to(&self, grid: Option<u64>) -> ConnectAs {
@@ -195,7 +188,7 @@ impl Callers {
     pub fn for_retention(&self) -> impl Fn(Domain) -> Caller + Send + Sync + use<> {
         let (key, connect, grid, memory) =
             (self.key.clone(), self.connect.clone(), self.grid.clone(), self.memory.clone());
-        let own = Self { key, connect, grid, memory, paths_only: None, by_access_key: Mutex::default() };
+        let own = Self { key, connect, grid, memory, by_access_key: Mutex::default() };
         move |domain| {
             let connect = own.connect_to(own.grid.get().copied());
             Caller::new(&Grant::retention(domain), &connect, own.memory.for_another_token(), Arc::default())
@@ -240,9 +233,6 @@ impl S3Access for Callers {
         extension::<Arc<Permit>>(request)?.take(caller.grant.serial, &watch)?;
         let (memory, body): (RequestMemory, SharedBody) = (extension(request)?, extension(request)?);
         caller.until_revoked(caller.reserve_for(operation, &sent.headers, &memory)).await?;
-        if let Some(paths_only) = &self.paths_only {
-            paths_only.check(&caller, &sent.headers, request.s3_path(), request.method().is_safe()).await?;
-        }
         body.accept();
         request.extensions_mut().insert(caller.clone());
         caller.until_revoked(check_document(operation, body_kind, &sent.headers, &body)).await

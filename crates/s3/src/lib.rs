@@ -67,12 +67,9 @@ pub struct Endpoint {
     pub memory_bytes: u64,
     /// How long a multipart upload may go without a new part.
     pub abandon_after: Duration,
-    /// The domain under which `BUCKET.NAME` names a bucket. Path-style addressing always works.
-    ///
-    /// Off by default, since it needs a wildcard in DNS, and other dotted names are then refused (journal 741). Set it
-    /// for clients that cannot use path style. The gain was not measured.
+    /// The endpoint's own name, under which `BUCKET.NAME` names a bucket. Path-style addressing always works.
     pub dns_name: Option<String>,
-    /// The names in the machine's certificate. Without a `dns_name`, a host that lies under one of them is refused.
+    /// The names in the machine's certificate. They and `dns_name` are the only dotted names that it answers to.
     pub certified_names: Vec<String>,
 }
 
@@ -86,13 +83,10 @@ impl Endpoint {
             let mut service = S3ServiceBuilder::new(operations::Operations);
             service.set_config(config.clone());
             service.set_auth(Secrets(self.token_key.clone()));
-            if let Some(name) = &self.dns_name {
-                service.set_host(http::BucketsAsHosts(name.clone()));
-            }
+            service.set_host(http::Hosts::new(self.dns_name.as_deref(), &self.certified_names));
             service
         });
-        let paths_only = self.dns_name.is_none().then(|| http::PathsOnly::new(&self.certified_names));
-        let callers = Callers::new(self.token_key, self.connect, self.grid, Memory::new(self.memory_bytes), paths_only);
+        let callers = Callers::new(self.token_key, self.connect, self.grid, Memory::new(self.memory_bytes));
         let caller_in = callers.for_retention();
         parsing.set_access(callers);
         verifying.set_route(http::Relay(parsing.build()));

@@ -45,9 +45,7 @@ impl S3 for Operations {
     }
 
     async fn create_bucket(&self, request: S3Request<CreateBucketInput>) -> Reply<CreateBucketOutput> {
-        bucket::manage::create(&*caller(&request)?, request.input, crate::http::host_name(&request.headers))
-            .await
-            .map(S3Response::new)
+        bucket::manage::create(&*caller(&request)?, request.input).await.map(S3Response::new)
     }
 
     async fn delete_bucket(&self, request: S3Request<DeleteBucketInput>) -> Reply<DeleteBucketOutput> {

@@ -61,9 +61,7 @@ pub struct Options {
     // it on only in the two cases above (journal 031). The gain was not measured.
     #[arg(long, num_args = 0, default_missing_value = "true")]
     pub plain: Option<bool>,
-    /// Also accept virtual-hosted-style requests, addressed to BUCKET.DNS_NAME
-    // Off by default: it needs a wildcard in DNS and in the certificate, and the endpoint then refuses its other dotted
-    // names (journal 640 and 741). Set it for clients that cannot use path style. The gain was not measured.
+    /// The name by which clients reach the endpoint, if its certificate lacks that. BUCKET.DNS_NAME then names a bucket
     #[arg(long)]
     pub dns_name: Option<String>,
     /// Memory for the data of all requests together. Connections may take as much again [default: 1GiB]

@@ -8,7 +8,6 @@ import re
 import urllib.parse
 import zlib
 from datetime import datetime, timedelta, timezone
-from unittest import mock
 
 from botocore.auth import HmacV1QueryAuth, S3SigV4Auth, S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
@@ -172,19 +171,15 @@ class Names(ByHand):
             self.assertEqual(self.send(f"PUT /c?partNumber=1&uploadId={upload}", b"", source), "OK")
             self.assertEqual(self.call("list_parts", "c", UploadId=upload)["Parts"][0]["Size"], len(data))
 
-    def test_a_host_that_begins_with_another_bucket_is_refused(self):
-        made, implied, foreign = (f"{name}-{self.bucket}" for name in ["made", "implied", "foreign"])
+    def test_a_dotted_host_that_the_endpoint_was_not_told_is_refused(self):
+        made = f"made-{self.bucket}"
         self.s3.create_bucket(Bucket=made)
-        gridvault("put", f"{implied}/a", data=b"backup")
-        connect(new_token("--role", "write", "--domain", foreign)[2]).create_bucket(Bucket=foreign)
-        narrow = new_token("--role", "write", "--domain", "default", "--prefix", f"{self.bucket}/")[2]
-        hosts = [f"{made}.s3.example.net", f"{implied}.s3.example.net:7413", f"{made.upper()}.localhost."]
+        begin_with_a_bucket = [f"{made}.s3.example.net", f"{self.bucket}.s3.example.net:7413", f"{made.upper()}.localhost."]
+        hosts = [*begin_with_a_bucket, "typo.s3.example.net", "typo.localhost", "my.typo.EXAMPLE.net.:7413", "s3.example.net"]
         requests = [(line, b"", {"Host": host}) for host in hosts for line in ["PUT /a", "DELETE /a", "GET /a"]]
         self.assert_refused("InvalidRequest", requests)
-        with mock.patch.dict(os.environ, narrow):
-            self.assert_refused("InvalidRequest", requests)
         self.s3.create_bucket(Bucket="127")
-        for host in [f"{foreign}.example.net", "backup.example.net", "s3.example.net", made, "127.0.0.1"]:
+        for host in [made, "localhost.:7413", "127.0.0.1"]:
             self.assertEqual(self.send("GET /a", b"", {"Host": host}), "OK", host)
 
     def test_a_region_that_cannot_be_verified_is_answered_with_one_that_can(self):
@@ -211,32 +206,6 @@ class Names(ByHand):
         for body in [b"", b"plain"]:
             with self.refused("AccessDenied"):
                 self.put("db", body, by=s3)
-
-    def assert_hosts_refused(self, *hosts):
-        self.assert_refused("InvalidRequest", [(line, b"", {"Host": host}) for host in hosts for line in ["PUT /a", "DELETE /a", "GET /a"]])
-
-    def test_a_host_that_begins_with_the_same_or_a_dotted_bucket_is_refused(self):
-        self.s3.create_bucket(Bucket=f"my.{self.bucket}")
-        self.assert_hosts_refused(f"{self.bucket}.s3.example.net", f"my.{self.bucket}.s3.example.net")
-
-    def test_a_host_under_a_known_name_of_the_endpoint_is_refused_though_it_names_no_bucket(self):
-        # A certificate of a local grid has this name.
-        self.assert_hosts_refused("typo.localhost")
-        self.assertEqual(self.send("GET /a", b"", {"Host": "endpoint.gridvault"}), "OK")
-        self.bucket += "-2"
-        own = {"Host": f"{self.bucket}.example.net:7413"}
-        self.assertEqual([self.send(line, b"", own) for line in ["PUT ", "PUT /a", "GET /a"]], ["OK"] * 3)
-        self.assert_hosts_refused(f"typo.{self.bucket}.example.net", f"my.typo.{self.bucket}.EXAMPLE.net.:7413")
-        self.assertEqual(self.send("GET /a", b"", {"Host": "backup.eu.example.net"}), "OK")
-
-    def test_a_read_by_the_name_that_its_bucket_was_made_through_looks_for_no_other_bucket(self):
-        other, self.bucket = f"{self.bucket}-3", f"{self.bucket}-2"
-        own = {"Host": f"{other}.example.net"}
-        self.assertEqual([self.send(line, b"", own) for line in ["PUT ", "PUT /a"]], ["OK"] * 2)
-        made, self.bucket = self.bucket, other
-        self.assertEqual(self.send("PUT ", b""), "OK")
-        self.bucket = made
-        self.assertEqual([self.send(line, b"", own) for line in ["GET /a", "PUT /a"]], ["OK", "InvalidRequest"])
 
 
 class Presigned(ByHand):

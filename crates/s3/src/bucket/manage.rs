@@ -21,16 +21,12 @@ use crate::{
 const MAX_LISTED: usize = 10_000;
 
 /// Creates a bucket. As in AWS's `us-east-1`, it is no error if the bucket already exists.
-pub async fn create(
-    caller: &Caller,
-    input: CreateBucketInput,
-    made_through: Option<String>,
-) -> S3Result<CreateBucketOutput> {
+pub async fn create(caller: &Caller, input: CreateBucketInput) -> S3Result<CreateBucketOutput> {
     let (bucket, has_object_lock) = (&input.bucket, input.object_lock_enabled_for_bucket == Some(true));
     // Tools create their bucket before they write, so allow this even to a token for one folder of the bucket.
     let prefix = format!("{bucket}/");
     caller.may(Role::Append, &if has_object_lock { prefix } else { caller.narrowed(prefix) })?;
-    let new = Settings { created_ms: now_ms(), has_object_lock, made_through, ..Settings::default() };
+    let new = Settings { created_ms: now_ms(), has_object_lock, ..Settings::default() };
     // Those tools must not turn a bucket that may have kept versions into one that frees them.
     if let Found::Lost = Found::of(caller, bucket).await? {
         caller.may(Role::Write, &format!("{bucket}/"))?;

@@ -46,9 +46,7 @@ pub struct Settings {
     pub default_lock: Option<DefaultLock>,
     #[serde(deserialize_with = "if_there")]
     pub lifecycle: Vec<Rule>,
-    /// The host's name in the request that made the bucket. See [`crate::http::PathsOnly`].
-    #[serde(deserialize_with = "if_there")]
-    made_through: Option<String>,
+    // A record that 9d180e52 wrote goes on with an `Option<String>`, which a further field must not be read from.
 }
 
 impl Settings {
@@ -190,12 +188,6 @@ pub async fn exists(caller: &Caller, bucket: &str) -> S3Result<bool> {
         Some(recorded) => Ok(recorded.stage != Stage::Deleted),
         None => Ok(first_key(&caller.domain_client, format!("{bucket}/")).await?.is_some()),
     }
-}
-
-/// The name of the endpoint through which the bucket was made, if its record says.
-pub async fn made_through(caller: &Caller, bucket: &str) -> S3Result<Option<String>> {
-    let record = caller.records_client.look_up(&names::bucket(bucket)?, None).await.if_found()?;
-    Ok(record.and_then(|record| settings_in(&record)?.made_through))
 }
 
 /// A bucket's settings if it exists, and its record's version if it has one.

@@ -35,7 +35,7 @@ use self::{connections::Connections, request_id::RequestId};
 pub use self::{
     connections::Permit,
     document::check_document,
-    hosts::{BucketsAsHosts, PathsOnly, host_name},
+    hosts::Hosts,
     incoming::{Backlog, STALLED, Shared as SharedBody, has_no_length},
     screen::{Head, check_head, signed_hash},
     verified::{Relay, Verified, as_sent},
