@@ -93,17 +93,7 @@ impl Client {
         Ok(earlier.dates() != key.dates() && !self.series(key).await?.iter().any(has_that_time))
     }
 
-    /// For an empty stream, which is what a failed dump leaves in a pipe.
-    pub(crate) async fn refuse_to_follow_a_night_with_data(&self, key: &Key) -> Result<()> {
-        let series = self.series(key).await?;
-        let Some(Root { key, .. }) = Self::latest(key, series.iter()).into_iter().find(|root| root.bytes > 0) else {
-            return Ok(());
-        };
-        let why = "is not, so nothing is stored; if that is meant, pass --allow-empty";
-        Err(Error::Refused(api::Error::Invalid(format!("the input is empty and {:?} {why}", key.as_str()))))
-    }
-
-    pub(crate) async fn refuse_to_follow_a_sealed_version(&self, key: &Key, base: Option<&Key>) -> Result<()> {
+    pub async fn refuse_to_follow_a_sealed_version(&self, key: &Key, base: Option<&Key>) -> Result<()> {
         let mut sealed = self.sealed_predecessor(key).await?;
         if let Some(base) = base.filter(|_| sealed.is_none()) {
             sealed = self.newest_own(base).await?.filter(|root| root.facts.seal.is_some());

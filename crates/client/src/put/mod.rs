@@ -112,15 +112,11 @@ pub struct PutOptions {
     /// Off by default: if the source was bad, no good version is left (journal 069). Set it to free space where only
     /// the newest version matters. The gain was not measured.
     pub replace: bool,
-    /// Fail if the stream is empty and the key's newest version is not, which most often means that its source failed.
+    /// Fail if the stream is empty, which most often means that its source failed, unless the key's newest version is too.
     ///
     /// Off by default, since an empty stream is valid, as an S3 object for one. Set it for backups, as the command line
     /// does, so that a failed source displaces no good version (journal 069). The gain was not measured.
     pub refuse_empty: bool,
-    /// Fail before anything is sent if this client has no secret, and the version before this one is sealed.
-    ///
-    /// Off by default, since it costs a lookup (journal 2051). Set it for backups.
-    pub refuse_forgotten_secret: bool,
     /// A retention lock: nobody can delete the new version before this time.
     ///
     /// Off by default, since nobody can lift a lock. Set it for backups that must outlast a stolen token (journal 026).
@@ -309,9 +305,6 @@ impl Client {
             Some(_) => return Err(invalid("that version is of another domain; name that with --domain")),
             None => choose_salt(&session, options.hint(key)).await?,
         };
-        if options.refuse_forgotten_secret && options.heal.is_none() && self.secret().is_none() {
-            self.refuse_to_follow_a_sealed_version(key, options.base.as_ref()).boxed().await?;
-        }
         let progress = &options.progress;
         let first = input.first(self).await?;
         let put = Put { session: &session, salt, key, began_ms, reread, options: &options };
@@ -587,8 +580,7 @@ impl Put<'_> {
         }
     }
 
-    /// The versions that this put replaces. Fails if an empty stream would follow a non-empty version and
-    /// `refuse_empty` is set.
+    /// The versions that this put replaces. Fails for an empty stream that `refuse_empty` forbids.
     async fn older_versions(&self, facts: &Facts, bytes: u64) -> Result<Option<Deletion>> {
         // A directory's source refuses by itself, since only it knows whether content is lacking.
         if self.options.replace && facts.completeness == Completeness::Incomplete && facts.kind != Kind::Directory {
@@ -596,14 +588,11 @@ impl Put<'_> {
         }
         let (replace, is_suspect) = (self.options.replace && facts.is_sound(), self.options.refuse_empty && bytes == 0);
         let newest = if replace || is_suspect { roots::newest_own(self.session, self.key).await? } else { None };
-        if is_suspect && newest.is_none() && self.key.before_moment().is_some() {
-            self.session.client.refuse_to_follow_a_night_with_data(self.key).boxed().await?;
+        if is_suspect && newest.as_ref().is_none_or(|root| root.bytes > 0 || root.is_delete_marker()) {
+            let why = "the input is empty, so nothing is stored or deleted; if that is meant, pass --allow-empty";
+            return Err(invalid(why));
         }
         match newest {
-            Some(Root { version, bytes: 1.., .. }) if is_suspect => Err(invalid(format!(
-                "the input is empty and version {version} is not, so nothing is stored or deleted; \
-                 if that is meant, pass --allow-empty"
-            ))),
             Some(newest) if replace => Ok(self.last_to_replace(newest).boxed().await?.map(Deletion::Through)),
             _ => Ok(None),
         }

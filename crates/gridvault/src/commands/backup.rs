@@ -62,7 +62,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
 }
 
 async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, args: &Args) -> anyhow::Result<()> {
-    let put = args.version.options(grid, &client, &config, &args.key).await?;
+    let put = args.version.options(&client, &config, &args.key).await?;
     let (progress, done) = (put.progress.clone(), done(&put));
     let exclusions = args.exclusions.read(&args.dir, client.options().timeout).await?;
     let options = BackupOptions {
@@ -77,6 +77,7 @@ async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, ar
         token: config.grant().map(|grant| grant.serial),
     };
 
+    args.version.check_secret(grid, &client, &args.key).await?;
     let started = Instant::now();
     let backing_up = gridvault_directory::back_up(&client, &args.key, &args.dir, options);
     let backing_up = unless_stalled(&args.dir, client.options().timeout, backing_up);

@@ -83,7 +83,7 @@ pub struct VersionArgs {
     // measured.
     #[arg(long, value_name = "DURATION", value_parser = crate::units::parse_lock_duration)]
     lock_for: Option<Duration>,
-    /// Store even a directory without files, or empty input on top of a version that is not empty
+    /// Store even empty input, a directory without files, or one that lacks a mount
     // Off by default: empty input mostly means a failed dump or mount, and would displace a good version (journal 069
     // and 234). Turn it on only for a source that is meant to be empty, which is otherwise refused. The gain was not
     // measured.
@@ -133,13 +133,16 @@ impl VersionArgs {
         self.base_version.filter(|_| self.base.as_ref().is_none_or(|base| base == key))
     }
 
-    pub async fn options(
-        &self,
-        grid: &GridArgs,
-        client: &Client,
-        config: &ClientConfig,
-        key: &Key,
-    ) -> anyhow::Result<PutOptions> {
+    /// Fails if this backup is plain and the secret may have been forgotten. Call it before anything is sent.
+    pub async fn check_secret(&self, grid: &GridArgs, client: &Client, key: &Key) -> anyhow::Result<()> {
+        if self.healed(key).is_some() || client.secret().is_some() || grid.secret.unsealed {
+            return Ok(());
+        }
+        let allowed = client.refuse_to_follow_a_sealed_version(key, self.base.as_ref()).await;
+        allowed.with_context(|| format!("cannot store {}", shown(key)))
+    }
+
+    pub async fn options(&self, client: &Client, config: &ClientConfig, key: &Key) -> anyhow::Result<PutOptions> {
         // The grid would refuse too, but only after the whole backup had been sent.
         if let Some(grant) = config.grant() {
             let allowed = if self.replace {
@@ -168,7 +171,6 @@ impl VersionArgs {
             uptime: Some(gridvault_os::uptime),
             replace: self.replace,
             refuse_empty: !self.allow_empty,
-            refuse_forgotten_secret: !grid.secret.unsealed,
             lock: self.lock_for.map(Until::After),
             base: self.base.clone(),
             base_version: self.base_version.map(Version),
@@ -198,15 +200,16 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
 }
 
 async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, args: &Args) -> anyhow::Result<()> {
-    let options = args.version.options(grid, &client, &config, &args.key).await?;
+    let options = args.version.options(&client, &config, &args.key).await?;
     let done = done(&options);
     let started = Instant::now();
     let (stored, read_bytes, trouble) = if args.export.names_a_disk() {
+        args.version.check_secret(grid, &client, &args.key).await?;
         let StoredDisk { stored, read_bytes, trouble } =
             args.export.put(&client, &config, &args.key, args.version.read_all, options).await?;
         (stored, Some(read_bytes), trouble)
     } else {
-        let (stored, trouble) = put_input(&client, args, options).await?;
+        let (stored, trouble) = put_input(grid, &client, args, options).await?;
         (stored, None, trouble)
     };
 
@@ -226,6 +229,7 @@ async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, ar
 
 /// Stores a command's output, a file or stdin. Also returns why the put must fail although its version is stored.
 async fn put_input(
+    grid: &GridArgs,
     client: &Client,
     args: &Args,
     options: PutOptions,
@@ -241,6 +245,7 @@ async fn put_input(
     let look = move || Ok((file.is_terminal(), Steady::new(&file)?, file.metadata()?, start_if_seekable(&file), file));
     let (is_terminal, steady, about, start, file) =
         touch(name, timeout, look).await.context("cannot look at the input")?;
+    args.version.check_secret(grid, client, &args.key).await?;
     if is_terminal {
         note(format_args!("Storing what you type as {}. End with Ctrl-D, or give up with Ctrl-C.", shown(&args.key)));
     }

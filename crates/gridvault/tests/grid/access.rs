@@ -210,7 +210,7 @@ async fn each_role_is_refused_all_that_it_may_not_do() {
         (Role::Admin, "log"),
     ];
     for role in [Role::Watch, Role::Read, Role::Append, Role::Write] {
-        grid.run_as("is-admin", "put cli").succeeds();
+        grid.run_as("is-admin", "put cli --allow-empty").succeeds();
         for (least, line) in lines {
             grid.run_as(&format!("is-{role}"), line).exits(if role < least { 77 } else { 0 });
         }
@@ -230,7 +230,7 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
             ["hello", "read", "list", "query", "announce", "write", "derive", "renew", "postpone"].contains(&call);
         assert_eq!(matches!(refusal, Some(Error::Denied(_))), !names_no_key, "{call} ({least}): {refusal:?}");
     }
-    grid.run_as("db", "put db/a").succeeds();
+    grid.run_as("db", "put db/a --allow-empty").succeeds();
     for line in ["put dbx", "get dbx", "get absent", "rm dbx", "ls dbx", "status"] {
         grid.run_as("db", line).exits(77);
     }
@@ -286,8 +286,8 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
     // Nor does it have an administrator delete it unawares.
     grid.run("expire r --keep-last 2").succeeds();
     grid.run("expire r --keep-last 2 --together").succeeds();
-    grid.run_as("red", "put r").succeeds();
-    grid.run("put r --replace --trust-pipe").succeeds();
+    grid.run_as("red", "put r --allow-empty").succeeds();
+    grid.run("put r --allow-empty --replace --trust-pipe").succeeds();
     assert_eq!(grid.keys_of("red"), ["r 1", "r 2", "r 4"]);
 }
 
@@ -295,9 +295,9 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
 async fn a_lock_binds_everybody_until_it_ends() {
     let grid = Grid::up("");
     let client = grid.token("client", "--role append --longest-lock 2h --room 64KiB");
-    grid.run_as("client", "put ledger").succeeds();
-    grid.run_as("client", "put ledger --lock-for 1h").succeeds();
-    grid.run_as("client", "put ledger --lock-for 3h").exits(77);
+    grid.run_as("client", "put ledger --allow-empty").succeeds();
+    grid.run_as("client", "put ledger --allow-empty --lock-for 1h").succeeds();
+    grid.run_as("client", "put ledger --allow-empty --lock-for 3h").exits(77);
     grid.kill_all();
     grid.up_again();
 
@@ -320,13 +320,13 @@ async fn a_lock_binds_everybody_until_it_ends() {
     client.write_root(RootRequest { lock: extension, ..bare() }).await.unwrap();
     assert_eq!(grid.keys_of("client"), ["ledger 1", "ledger 2"]);
 
-    grid.run_as("client", "put ledger").succeeds();
+    grid.run_as("client", "put ledger --allow-empty").succeeds();
     grid.run("expire ledger --keep-last 1 --now").succeeds();
     grid.run("gc").succeeds();
     assert_eq!(grid.keys_of("client"), ["ledger 2", "ledger 3"]);
     assert_eq!(grid.run("get ledger --version 2").succeeds().stdout, b"some bytes");
 
-    grid.run_as("client", "put brief --lock-for 1s").succeeds();
+    grid.run_as("client", "put brief --allow-empty --lock-for 1s").succeeds();
     wait_until("the lock has ended", || grid.run("rm brief").code == Some(0));
 
     // Roots cannot be piled up without end, and others are not kept out by the attempt.
@@ -344,8 +344,8 @@ async fn a_lock_binds_everybody_until_it_ends() {
 fn a_token_that_is_given_no_limit_cannot_lock_for_years() {
     let grid = Grid::up("");
     grid.run("token create client --role append --out client.toml").succeeds();
-    grid.run_as("client", "put ledger --lock-for 365d").succeeds();
-    assert!(grid.run_as("client", "put ledger --lock-for 36500d").exits(77).stderr.contains("400 days"));
+    grid.run_as("client", "put ledger --allow-empty --lock-for 365d").succeeds();
+    assert!(grid.run_as("client", "put ledger --allow-empty --lock-for 36500d").exits(77).stderr.contains("400 days"));
     grid.run_as("client", "lock ledger --for 36500d").exits(77);
     grid.run("lock ledger --for 36500d").succeeds();
 }
@@ -453,7 +453,7 @@ async fn a_revoked_token_is_ended_on_every_node_and_all_is_on_record() {
     let grid = Grid::up("");
     grid.token("thief", "--role write");
     grid.run("token create thief --role read").exits(1);
-    grid.run_as("thief", "put loot").succeeds();
+    grid.run_as("thief", "put loot --allow-empty").succeeds();
     grid.run_as("thief", "rm loot").succeeds();
     let config = ClientConfig::read(&grid.path("thief.toml")).unwrap();
     let connect = |endpoint: &String| Remote::new(endpoint, &config.credentials().unwrap(), Arc::default()).unwrap();

@@ -124,7 +124,7 @@ fn a_directory_comes_back_as_it_was() {
 
     grid.run("verify odd").succeeds();
     assert!(grid.run("get odd").exits(1).stderr.contains("gridvault restore"));
-    grid.run("put stream").succeeds();
+    grid.run("put stream --allow-empty").succeeds();
     assert!(grid.run("restore stream out").exits(1).stderr.contains("gridvault get"));
     grid.run("backup odd in/a/empty").exits(1);
     grid.run("backup stream in/hollow --allow-empty --lock-for 1h").succeeds();

@@ -66,8 +66,8 @@ fn a_client_s_clock_judges_no_lock() {
 #[test]
 fn ls_tells_an_ended_lock_from_one_in_force_by_the_grid_s_clocks() {
     let grid = Grid::up("--nodes 12");
-    grid.run("put a --lock-for 1s").succeeds();
-    grid.run("put b --lock-for 1h").succeeds();
+    grid.run("put a --allow-empty --lock-for 1s").succeeds();
+    grid.run("put b --allow-empty --lock-for 1h").succeeds();
     let ls = |shift: &str| grid.shell(&format!("{} FAKETIME={shift} gridvault ls", faketime())).succeeds().text();
     wait_until("the short lock has ended", || ls("-2h").contains("a  (lock ended 2"));
     assert!(ls("+2h").contains("b  (lock until 2"));
@@ -101,11 +101,11 @@ fn an_append_token_s_versions_push_none_out_for_a_week() {
     let grid = grid_with_a_time_server("now");
     grid.token("victim", "--role append");
     for key in ["db", "web"].repeat(4) {
-        grid.run_as("victim", &format!("put {key}")).succeeds();
+        grid.run_as("victim", &format!("put {key} --allow-empty")).succeeds();
     }
     // Neither clocks that were behind nor clocks that are ahead shorten the week.
     grid.shell("./clock 'last year'").succeeds();
-    (0..2).for_each(|_| drop(grid.run_as("victim", "put mail").succeeds()));
+    (0..2).for_each(|_| drop(grid.run_as("victim", "put mail --allow-empty").succeeds()));
     for time in ["now", "next year"] {
         grid.shell(&format!("./clock '{time}'; gridvault expire '' --keep-last 1")).succeeds();
         assert_eq!([grid.versions("db").len(), grid.versions("mail").len()], [4, 2]);

@@ -92,16 +92,23 @@ fn nothing_is_not_stored_on_top_of_something_unasked() {
     fs::write(grid.path("empty"), "").unwrap();
     fs::create_dir_all(grid.path("mount")).unwrap();
     fs::create_dir_all(grid.path("excluded/all")).unwrap();
-    for line in
-        ["put dump", "put dump empty", "backup dump mount", "backup new mount", "backup dump excluded --exclude *"]
-    {
+    for line in [
+        "put dump",
+        "put new",
+        "put dump empty",
+        "backup dump mount",
+        "backup new mount",
+        "backup dump excluded --exclude *",
+    ] {
         for flag in ["", "--replace"] {
             assert!(grid.run(&format!("{line} {flag}")).exits(1).stderr.contains("--allow-empty"));
         }
     }
     assert_only_the_good_dump(&grid);
 
-    for line in ["put new", "put new", "put dump --allow-empty", "put dump", "backup dump mount --allow-empty"] {
+    for line in
+        ["put new --allow-empty", "put new", "put dump --allow-empty", "put dump", "backup dump mount --allow-empty"]
+    {
         grid.run(line).succeeds();
     }
 }
@@ -267,7 +274,7 @@ fn a_file_that_is_cut_short_while_it_is_read_is_not_stored() {
 fn an_empty_night_with_a_key_of_its_own_is_never_the_one_to_keep() {
     let grid = Grid::up("");
     grid.command("put db/monday").feed(&b"good"[..]).succeeds();
-    grid.run("put db/tuesday").succeeds();
+    grid.run("put db/tuesday --allow-empty").succeeds();
     grid.run("expire db --together --keep-last 1").succeeds();
     assert_eq!(grid.run("get db/monday").succeeds().stdout, b"good");
 }
@@ -428,11 +435,13 @@ fn a_restore_goes_to_the_current_folder_though_its_name_leads_elsewhere() {
 }
 
 #[test]
-fn an_empty_dump_does_not_follow_a_night_with_data_under_a_dated_key_unless_that_is_meant() {
+fn an_empty_dump_is_refused_whatever_form_its_key_has_unless_that_key_was_empty_before() {
     let script = r#"
-        echo dump | gridvault put db/2027-01-01
-        for day in 2 3; do true | gridvault put db/2027-01-0$day || echo $?; done
-        true | gridvault put db/2027-01-04 --allow-empty; true | gridvault put db/2027-01-05
-        true | gridvault put other/2027-01-05; gridvault ls --json | wc -l"#;
-    crate::odd_files::assert_prints(script, "1 1 4");
+        for nights in 'a/2027-01-04 a/2027-01-05' 'b/270104 b/270105' 'c/night-9 c/night-10' 'd/alpha d/beta'; do
+            read -r first second <<<$nights
+            echo dump | gridvault put $first; true | gridvault put $second || echo $?
+            true | gridvault put $second --allow-empty; true | gridvault put $second
+        done
+        gridvault ls --versions --json | wc -l"#;
+    crate::odd_files::assert_prints(script, "1 1 1 1 12");
 }

@@ -10,7 +10,7 @@ use crate::harness::{Grid, wait_until};
 fn old_copies_of_all_disks_deny_no_backup_and_the_originals_bring_it_back() {
     let grid = Grid::up("--nodes 12 --slots-per-node 1");
     let (nodes, coordinators) = (grid.names("node"), grid.names("coordinator"));
-    grid.run("put early").succeeds();
+    grid.run("put early --allow-empty").succeeds();
     grid.run("status --wait 2m").succeeds();
     // A file may vanish while it is copied.
     grid.shell("mkdir copies originals; cp -a grid/data/node-* copies; ls copies/node-12").succeeds();
@@ -27,7 +27,7 @@ fn old_copies_of_all_disks_deny_no_backup_and_the_originals_bring_it_back() {
     grid.start(&nodes);
 
     wait_until("a restore is told why", || grid.run("get late --timeout 3s").exits(75).stderr.contains("old copies"));
-    grid.run("put other --timeout 3s").exits(75);
+    grid.run("put other --allow-empty --timeout 3s").exits(75);
     wait_until("the status says why", || grid.status().standstill.is_some());
     assert_eq!(grid.status().health, Health::Unavailable);
 
@@ -52,7 +52,7 @@ fn a_sixth_disk_is_not_given_up_and_the_grid_goes_on_when_they_return() {
 
     grid.start(lost);
     assert_eq!(grid.run("get monday").succeeds().stdout, b"monday\n");
-    grid.run("put tuesday").succeeds();
+    grid.run("put tuesday --allow-empty").succeeds();
 }
 
 #[test]

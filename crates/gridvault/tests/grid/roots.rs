@@ -67,7 +67,7 @@ async fn when_a_backup_began_is_the_grid_s_word() {
         assert_eq!(late.began_ms, time.time_ms - counted_ms);
     }
 
-    grid.run("put slow -- sleep 2").succeeds();
+    grid.run("put slow --allow-empty -- sleep 2").succeeds();
     let slow = appender.look_up(key("slow"), None).await.unwrap();
     assert!(slow.began_ms < slow.time_ms, "{slow:?}");
 }

@@ -292,7 +292,7 @@ fn any_endpoint_carries_an_upload_on_and_one_that_is_abandoned_is_collected() {
              echo -n $id"
         ))
     };
-    first.run("gridvault put uploads/first </dev/null");
+    first.run("gridvault put uploads/first --allow-empty </dev/null");
     let id = begin("finished");
     let (second, shell) = Second::start(&grid, "");
     shell.run(&format!(
@@ -375,7 +375,7 @@ fn an_endpoint_whose_clock_is_fast_sweeps_no_live_upload_away() {
     // A sweep deletes parts without an upload last, so this one shows when a sweep is over.
     let id = shell.run(
         r"aws s3 mb s3://live >/dev/null
-          gridvault put $'.gridvault/s3/parts/live/orphan\001id/00001' </dev/null >/dev/null
+          gridvault put $'.gridvault/s3/parts/live/orphan\001id/00001' --allow-empty </dev/null >/dev/null
           aws s3api create-multipart-upload --bucket live --key a --query UploadId --output text",
     );
     let _sweeper = Second::start_with_clock(&grid, "--abandon-after 60s", "+8d");

@@ -141,7 +141,7 @@ fn a_domain_that_requires_a_secret_takes_no_plain_byte() {
         assert!(sent.len() < 5000 && !String::from_utf8_lossy(&sent).contains(MARKER));
     }
     grid.run("put key folder/large --secret own").succeeds();
-    grid.run("put empty /dev/null --secret own").succeeds();
+    grid.run("put empty /dev/null --allow-empty --secret own").succeeds();
     grid.run("domain set default --require-secret=false").succeeds();
     grid.settle();
     grid.run("put key folder/large --unsealed").succeeds();

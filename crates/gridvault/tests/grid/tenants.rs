@@ -65,7 +65,7 @@ fn a_domain_without_a_quota_cannot_lock_more_than_half_of_a_shared_grid_for_long
     let refusal = (0..20).map(|_| lock("400d")).find(|outcome| outcome.stderr.contains("--quota")).unwrap();
     refusal.exits(77);
     wait_until("the status warns", || grid.run("status").text().contains("domain set a --quota"));
-    let version = grid.run_as("a", "put small --lock-for 30d --json").json()["version"].clone();
+    let version = grid.run_as("a", "put small --allow-empty --lock-for 30d --json").json()["version"].clone();
     grid.run_as("a", &format!("lock small --version {version} --for 31d")).exits(77);
     put_noise(&grid, "b", "night --lock-for 400d", "8M").succeeds();
     grid.run("domain set a --quota 1GiB").succeeds();
@@ -76,16 +76,16 @@ fn a_domain_without_a_quota_cannot_lock_more_than_half_of_a_shared_grid_for_long
 fn a_domain_can_demand_a_lock_on_every_new_version() {
     let grid = Grid::up("--nodes 13");
     grid.token("acme", "--role write --domain acme --longest-lock 3d");
-    grid.run_as("acme", "put before").succeeds();
+    grid.run_as("acme", "put before --allow-empty").succeeds();
     grid.run("domain set acme --lock-for 14d").succeeds();
     grid.kill(&grid.peers(0)[..1]);
     for (key, flags) in [("plain", ""), ("short", " --lock-for 1ms")] {
-        grid.run_as("acme", &format!("put {key}{flags}")).succeeds();
+        grid.run_as("acme", &format!("put {key}{flags} --allow-empty")).succeeds();
         assert!(grid.run(&format!("rm {key}")).exits(77).stderr.contains("locked"));
     }
-    grid.run_as("acme", "put long --lock-for 15d").exits(77);
+    grid.run_as("acme", "put long --allow-empty --lock-for 15d").exits(77);
     grid.run("domain set acme --lock-for none").succeeds();
-    grid.run_as("acme", "put after").succeeds();
+    grid.run_as("acme", "put after --allow-empty").succeeds();
     ["before", "after"].into_iter().for_each(|key| drop(grid.run_as("acme", &format!("rm {key}")).succeeds()));
 }
 
@@ -94,7 +94,7 @@ fn the_grid_deletes_what_its_preview_said_while_a_node_dies() {
     let grid = Grid::up("");
     grid.token("acme", "--role write --domain acme");
     for key in ["etc", "db/mon", "etc", "db/tue", "etc", "db/wed", "law", "law"] {
-        grid.run_as("acme", &format!("put {key}")).succeeds();
+        grid.run_as("acme", &format!("put {key} --allow-empty")).succeeds();
     }
     for (flags, code) in
         [("", 1), (" --keep-last 0", 1), (" --keep-last 1 --together", 2), (" --keep-daily 1 --timezone Mars", 2)]
@@ -143,7 +143,7 @@ fn a_tenant_leaves_as_far_as_locks_allow_and_no_byte_of_it_stays() {
     grid.run("domain rm leaver --dry-run").succeeds();
     grid.run("domain rm default").exits(1);
     grid.run_as("leaver", "domain rm leaver").exits(77);
-    grid.run_as("leaver", "put audit --lock-for 8s").succeeds();
+    grid.run_as("leaver", "put audit --allow-empty --lock-for 8s").succeeds();
     assert!(grid.run("domain rm leaver").exits(77).stderr.contains("the last lock ends at"));
     grid.run_as("leaver", "ls").exits(77);
     grid.run("gc").succeeds();

@@ -48,7 +48,7 @@ fn a_prefix_that_is_a_name_does_not_reach_a_longer_name() {
 fn a_refused_rm_names_the_lock_that_ends_last() {
     let grid = Grid::up("--nodes 12");
     for length in ["1h", "30d", "2h"] {
-        grid.run(&format!("put ledger --lock-for {length}")).succeeds();
+        grid.run(&format!("put ledger --allow-empty --lock-for {length}")).succeeds();
     }
     for (line, version) in [("rm ledger", 2), ("rm ledger --version 1", 1)] {
         let said = grid.run(line).exits(77).stderr;
@@ -60,9 +60,11 @@ fn a_refused_rm_names_the_lock_that_ends_last() {
 #[test]
 fn minutes_are_not_mistaken_for_months() {
     let grid = Grid::up("");
-    let said = grid.run("put ledger --lock-for 6m").succeeds().stderr;
+    let said = grid.run("put ledger --allow-empty --lock-for 6m").succeeds().stderr;
     assert!(said.contains("minutes") && said.contains("locked until"), "{said}");
-    for line in ["put ledger --lock-for", "lock ledger --for", "token create t --role append --longest-lock"] {
+    for line in
+        ["put ledger --allow-empty --lock-for", "lock ledger --for", "token create t --role append --longest-lock"]
+    {
         for length in ["6M", "1y6m", "2y5m7d", "3m15d", "6m12h", "1w2m"] {
             assert!(grid.run(&format!("{line} {length}")).exits(2).stderr.contains("6months"));
         }
@@ -134,7 +136,7 @@ fn a_new_token_replaces_no_file() {
 #[test]
 fn a_version_may_be_given_as_ls_prints_it() {
     let grid = Grid::up("");
-    grid.run("put ledger").succeeds();
+    grid.run("put ledger --allow-empty").succeeds();
     assert!(grid.run("ls").succeeds().text().contains(" v1 "));
     for command in ["get", "verify", "release", "rm"] {
         grid.run(&format!("{command} ledger --version v1")).succeeds();

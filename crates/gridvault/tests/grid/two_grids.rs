@@ -42,7 +42,7 @@ fn lose_registry_and_add_nodes(grid: &Grid, meanwhile: impl FnOnce()) {
 async fn no_grid_forms_by_itself_and_a_second_tells_no_client_that_its_backup_does_not_exist() {
     let grid = Grid::up("--nodes 12");
     grid.token("db1", "--role append");
-    grid.run_as("db1", "put monday").succeeds();
+    grid.run_as("db1", "put monday --allow-empty").succeeds();
     let (founder, db1, old) = (config(&grid, "grid/client.toml"), config(&grid, "db1.toml"), grid.names("node"));
     lose_registry_and_add_nodes(&grid, || {
         assert!(grid.run("get monday --timeout 2s").exits(75).stderr.contains("coordinator form"));
@@ -79,13 +79,13 @@ async fn no_grid_forms_by_itself_and_a_second_tells_no_client_that_its_backup_do
     grid.kill(&new);
     grid.local("rebuild").succeeds();
     grid.start(&new);
-    grid.run_as("db1", "put tuesday").succeeds();
+    grid.run_as("db1", "put tuesday --allow-empty").succeeds();
 }
 
 #[test]
 fn form_changes_nothing_in_a_grid_that_exists_and_makes_none_of_its_nodes() {
     let grid = Grid::up("--nodes 12");
-    grid.run("put monday").succeeds();
+    grid.run("put monday --allow-empty").succeeds();
     let first = fs::read_to_string(grid.path("grid/client.toml")).unwrap();
     assert!(grid.run(&format!("{FORM} --out grid/client.toml")).succeeds().stderr.contains("exists already"));
     assert_eq!(fs::read_to_string(grid.path("grid/client.toml")).unwrap(), first);
