@@ -236,6 +236,7 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 1580 [An interrupted backup goes on](1580-an-interrupted-backup-goes-on.md)
 - 1581 [A backup's lists on tapes](1581-a-backups-lists-on-tapes.md)
 - 1582 [Jobs, threads, and sources that hang](1582-jobs-threads-and-sources-that-hang.md)
+- 3490 [A source's failure never passes for its end](3490-a-sources-failure-never-passes-for-its-end.md)
 
 ## Testing
 

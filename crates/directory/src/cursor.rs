@@ -11,7 +11,14 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use rustix::fs::{AtFlags, Mode, OFlags, Stat, StatxFlags, openat, statat, statx};
+use gridvault_os::stalls::{step, watched};
+use rustix::{
+    fs::{AtFlags, Mode, OFlags, Stat, StatxFlags, openat, statat, statx},
+    io::Errno,
+};
+
+/// A thing that is not found this many times, and is there right after each, does not just come and go.
+const MAX_ATTEMPTS: usize = 4;
 
 /// Keeps the last directory open, since the next file is most likely in it too.
 pub(crate) struct Cursor<'a> {
@@ -26,7 +33,7 @@ impl<'a> Cursor<'a> {
 
     /// Opens the directory at `path`. The descriptor is `O_PATH`, so it can only be used to open names in it.
     pub fn enter(&mut self, path: &Path) -> io::Result<BorrowedFd<'_>> {
-        gridvault_os::stalls::step();
+        step();
         if self.last.as_ref().is_none_or(|(last, _)| last.as_os_str() != path.as_os_str()) {
             let further =
                 self.last.take().and_then(|(last, directory)| Some((path.strip_prefix(last).ok()?, directory)));
@@ -42,8 +49,20 @@ impl<'a> Cursor<'a> {
 
     pub fn stat(&mut self, path: &Path) -> io::Result<Stat> {
         let above = self.enter(path.parent().unwrap_or(path))?;
-        refresh(above, path.file_name().unwrap_or_default());
+        refresh(above, path.file_name().unwrap_or_default())?;
         Ok(statat(above, path.file_name().unwrap_or_default(), AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH)?)
+    }
+
+    /// Repeats an attempt to list or read `path` that fails with `ENOENT` although the path is there, as happens on network
+    /// shares. So `NotFound` comes out only for what has gone.
+    pub fn insist<T>(&mut self, path: &Path, mut attempt: impl FnMut(&mut Self) -> io::Result<T>) -> io::Result<T> {
+        for _ in 0..MAX_ATTEMPTS {
+            match attempt(self) {
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::NOENT) => watched(path, || self.stat(path))?,
+                outcome => return outcome,
+            };
+        }
+        Err(io::Error::other("it is there, but each attempt to read it fails with \"No such file or directory\""))
     }
 
     /// Opens the directory at `path` for reading, to list it or to change its metadata.
@@ -55,9 +74,12 @@ impl<'a> Cursor<'a> {
 
 /// Makes the next `stat` of `name`, or of `thing` itself if the name is empty, tell what the server has. NFS and FUSE
 /// would answer from their caches.
-pub(crate) fn refresh(thing: impl AsFd, name: &OsStr) {
+pub fn refresh(thing: impl AsFd, name: &OsStr) -> rustix::io::Result<()> {
     let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
-    let _ = statx(thing, name, flags, StatxFlags::BASIC_STATS);
+    match statx(thing, name, flags, StatxFlags::BASIC_STATS) {
+        Err(Errno::NOSYS) => Ok(()),
+        outcome => outcome.map(drop),
+    }
 }
 
 /// Opens the top directory. The user has named it, so it may be a symbolic link.

@@ -53,6 +53,7 @@ pub use catalog::{Catalog, Encoded};
 pub use changes::{Change, changes};
 pub use choice::Choice;
 pub use content::{Extents, content};
+pub use cursor::refresh;
 pub use entry::{Attribute, Entry, File, Holes, Kind, Stamp, Time};
 pub use exclusions::{Exclusions, MAX_LIST_BYTES, OwnStore, Pattern};
 pub use layout::{MARK, is_directory, is_hollow};

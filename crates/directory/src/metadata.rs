@@ -92,7 +92,7 @@ impl Handle<'_> {
             Self::Located(file) => fs::listxattr(in_proc(file), into),
         };
         // A quick test, since nearly all files have no attributes. If there are any, a buffer of one byte is too small.
-        if let Ok(0) | Err(Errno::NOTSUP | Errno::NOENT) = list(&mut [0]) {
+        if let Ok(0) | Err(Errno::NOTSUP) = list(&mut [0]) {
             return Ok(());
         }
         let (mut buffer, mut outcome) = (vec![0; MAX_ATTRIBUTE_BYTES], Ok(()));

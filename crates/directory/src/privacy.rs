@@ -6,7 +6,7 @@
 use std::{fs, io, os::fd::OwnedFd, os::unix::fs::MetadataExt, path::Path};
 
 use rustix::{
-    fs::{Dir, Mode, Stat, fchmod, fstat},
+    fs::{Mode, Stat, fchmod, fstat},
     process::geteuid,
 };
 
@@ -15,6 +15,7 @@ use crate::{
     cursor::Cursor,
     inventory::mount_of,
     metadata::{ACCESS_ACL, Handle, describe},
+    scan::names_in,
     target::Target,
 };
 
@@ -138,7 +139,5 @@ fn acl_of(entry: &Entry) -> Option<&[u8]> {
 
 /// A new file system counts as empty.
 fn is_empty(directory: &OwnedFd) -> bool {
-    let is_nothing = |name: &[u8]| matches!(name, b"." | b".." | b"lost+found");
-    Dir::read_from(directory)
-        .is_ok_and(|mut all| all.all(|it| it.is_ok_and(|it| is_nothing(it.file_name().to_bytes()))))
+    names_in(directory).is_ok_and(|names| names.iter().all(|name| **name == *b"lost+found"))
 }

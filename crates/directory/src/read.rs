@@ -65,17 +65,11 @@ pub(crate) fn read_all(
         let mut busy = VecDeque::new();
         for batch in batches.by_ref().take(thread_count()) {
             let ((sender, receiver), (work, to_do)) = (sync_channel(0), sync_channel(1));
-            let mut reader = Reader {
-                cursor: Cursor::new(top),
-                options,
-                stamps,
-                links,
-                sender,
-                kinds: HashMap::new(),
-                output: Output::default(),
-            };
-            thread::Builder::new()
-                .spawn_scoped(scope, move || to_do.into_iter().try_for_each(|batch| reader.read_batch(batch)))?;
+            let mut cursor = Cursor::new(top);
+            let mut reader =
+                Reader { options, stamps, links, sender, kinds: HashMap::new(), output: Output::default() };
+            let read = move || to_do.into_iter().try_for_each(|batch| reader.read_batch(&mut cursor, batch));
+            thread::Builder::new().spawn_scoped(scope, read)?;
             drop(work.send(batch?));
             busy.push_back((work, receiver));
         }
@@ -136,7 +130,6 @@ struct Done {
 }
 
 struct Reader<'a> {
-    cursor: Cursor<'a>,
     options: &'a BackupOptions,
     stamps: Option<&'a Stamps>,
     links: &'a Links,
@@ -162,15 +155,17 @@ struct Output {
 
 impl Reader<'_> {
     /// Fails only if the receiver has gone. Errors on single files are reported as problems.
-    fn read_batch(&mut self, mut files: Vec<Unread>) -> io::Result<()> {
+    fn read_batch(&mut self, cursor: &mut Cursor, mut files: Vec<Unread>) -> io::Result<()> {
         self.output = Output { expected_bytes: files.iter().map(Unread::bytes).sum(), ..Output::default() };
         for file in &mut files {
-            file.item.seen.state = match watched(file.path(), || self.read_file(file)) {
+            let path = file.path();
+            let outcome = cursor.insist(&path, |cursor| watched(&path, || self.read_file(cursor, file)));
+            file.item.seen.state = match outcome {
                 Ok(()) if file.link_to.is_some() => State::Unread,
                 Ok(()) => State::Kept,
                 Err(error) if error.kind() == ErrorKind::NotFound => State::Gone,
                 Err(error) => {
-                    self.output.problems.push(Problem::loss(&file.path(), error));
+                    self.output.problems.push(Problem::loss(&path, error));
                     State::Failed
                 }
             };

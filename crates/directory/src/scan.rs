@@ -6,6 +6,7 @@ use std::{
     collections::{HashMap, HashSet},
     ffi::OsStr,
     io::{self, ErrorKind},
+    mem::MaybeUninit,
     os::{fd::OwnedFd, unix::ffi::OsStrExt},
     path::{Path, PathBuf},
     time::SystemTime,
@@ -17,7 +18,10 @@ use gridvault_os::{
 };
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use rustix::fs::{self, AtFlags, Dir, OFlags};
+use rustix::{
+    fs::{self, AtFlags, OFlags, RawDir, SeekFrom},
+    io::Errno,
+};
 
 use self::levels::{Level, Listing, Unlisted, depth_first};
 use crate::{
@@ -68,7 +72,7 @@ pub(crate) fn scan(top: &OwnedFd, options: &BackupOptions, moves: Option<&Moves>
             let path = Path::new(&directory.path);
             Level::of(
                 path,
-                match scan.list(cursor, directory, depth) {
+                match cursor.insist(path, |cursor| scan.list(cursor, directory, depth)) {
                     Err(error) if error.kind() == ErrorKind::NotFound => None,
                     listed => Some(scan.unless_gone(path, listed).unwrap_or_default()),
                 },
@@ -189,7 +193,7 @@ impl Scan<'_> {
         if Some(mount) == *covered_mount {
             return Err(ErrorKind::NotFound.into());
         }
-        refresh(&directory, "".as_ref());
+        refresh(&directory, "".as_ref())?;
         let stat = fs::fstat(&directory)?;
         self.moves.inspect(|moves| moves.watch(&directory, &stat, path));
         let ground = self.ground(&directory, path, stat.st_dev, mount);
@@ -234,23 +238,20 @@ impl Scan<'_> {
             self.leave_empty(&path.join(name), "it is another file system, or a snapshot");
             return Ok(Some(Found::beyond(&glimpse)));
         }
-        if ground.kind == FileSystem::Network {
-            refresh(directory, name);
-        }
+        let refreshed = if ground.kind == FileSystem::Network { refresh(directory, name) } else { Ok(()) };
         // A later scan asks for the thing's age too, and by then its name may lead elsewhere, or nowhere.
         let thing = self.moves.map(|_| open(directory, name, OFlags::PATH));
-        let stat = match &thing {
+        let stat = refreshed.and_then(|()| match &thing {
             Some(thing) => thing.as_ref().map_err(|&error| error).and_then(fs::fstat),
             None => fs::statat(directory, name, AtFlags::SYMLINK_NOFOLLOW),
-        };
+        });
         let entry = stat.as_ref().map(describe).map_err(|&error| error);
-        if excludes(entry.as_ref().is_ok_and(Entry::is_directory)) {
+        // What cannot be looked at may be a directory, which a pattern for files does not leave out.
+        if entry.as_ref().is_ok_and(|entry| excludes(entry.is_directory())) {
             return Ok(None);
         }
         // Only its own user can look at such a mount.
-        if matches!(stat, Err(rustix::io::Errno::ACCESS))
-            && mount_at_a_glimpse(directory, name).is_some_and(shows_backups)
-        {
+        if matches!(stat, Err(Errno::ACCESS)) && mount_at_a_glimpse(directory, name).is_some_and(shows_backups) {
             self.leave_empty(&path.join(name), "it is a mount of backups");
             return Ok(None);
         }
@@ -274,7 +275,11 @@ impl Scan<'_> {
                 true => Handle::Open(&open(directory, name, OFlags::RDONLY | OFlags::DIRECTORY)?).attributes(),
                 false => Handle::Located(&open(directory, name, OFlags::PATH)?).attributes(),
             };
-            self.problems.lock().extend(failure.map(|why| self.options.missing_attributes(&path.join(name), why)));
+            if let Some(why) = failure {
+                // It lacks no attributes if it has gone.
+                refresh(directory, name)?;
+                self.problems.lock().push(self.options.missing_attributes(&path.join(name), why));
+            }
         }
         if let Kind::Symlink(target) = &mut entry.kind {
             *target = fs::readlinkat(directory, name, Vec::new())?.into_bytes().into();
@@ -324,15 +329,18 @@ fn shows_backups(mount: u64) -> bool {
 
 type Names = Vec<Box<[u8]>>;
 
-/// The names in a directory, sorted.
+/// The names in a directory, sorted. This uses `RawDir`, since rustix's `Dir` and the C library's `readdir` take `ENOENT`
+/// for the end of the listing.
 pub(crate) fn names_in(directory: &OwnedFd) -> io::Result<Names> {
-    let (mut listing, mut names) = (Dir::new(directory.try_clone()?)?, Names::new());
-    listing.rewind();
-    for listed in listing {
+    fs::seek(directory, SeekFrom::Start(0))?;
+    let (mut buffer, mut names) = ([MaybeUninit::uninit(); 32 << 10], Names::new());
+    let mut listing = RawDir::new(directory, &mut buffer);
+    while let Some(listed) = listing.next() {
         step();
-        match listed?.file_name().to_bytes() {
-            b"." | b".." => {}
-            name => names.push(name.into()),
+        match listed.as_ref().map(|listed| listed.file_name().to_bytes()) {
+            Ok(b"." | b"..") | Err(&Errno::INTR) => {}
+            Ok(name) => names.push(name.into()),
+            Err(&error) => return Err(error.into()),
         }
     }
     names.sort_unstable();

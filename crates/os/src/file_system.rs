@@ -66,3 +66,14 @@ impl FileSystem {
         self.is_native() && self != Self::Bcachefs || matches!(self, Self::Overlay | Self::Memory)
     }
 }
+
+/// Whether the kernel makes the file up as it is read, and states a size that means nothing. Any other file that ends
+/// before its size has shrunk, or its file system has failed.
+pub fn has_nominal_size(file: impl AsFd) -> bool {
+    const PROC: u32 = 0x9fa0;
+    const SYSFS: u32 = 0x6265_6572;
+    const CONFIGFS: u32 = 0x6265_6570;
+    const DEBUGFS: u32 = 0x6462_6720;
+    const MQUEUE: u32 = 0x1980_0202;
+    fstatfs(file).is_ok_and(|about| matches!(about.f_type as u32, PROC | SYSFS | CONFIGFS | DEBUGFS | MQUEUE))
+}

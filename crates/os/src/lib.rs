@@ -26,7 +26,7 @@ mod writers;
 
 pub use disk::{OsDisk, OsDrive};
 pub use extents::{hash_extents, is_btrfs_snapshot, is_btrfs_stub, write_back_pages};
-pub use file_system::FileSystem;
+pub use file_system::{FileSystem, has_nominal_size};
 pub use host::{OsHost, allow_many_open_files, cores, limit_threads, most_threads, peak_memory_bytes, uptime};
 pub use layers::is_from_a_lower_layer;
 pub use names::resolve;

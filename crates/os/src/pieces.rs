@@ -4,6 +4,7 @@ use std::{
     fs::File,
     io::{self, ErrorKind, Read},
     ops::Range,
+    os::unix::fs::FileExt,
 };
 
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use rustix::{
     io::Errno,
 };
 
-use crate::UncachedFile;
+use crate::{FileSystem, UncachedFile};
 
 /// The size of one huge page, which is faulted in ten times as fast as 512 small pages.
 const BUFFER_BYTES: usize = 2 << 20;
@@ -53,7 +54,13 @@ pub fn holes(file: &File, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
     while offset < range.end {
         let start = seek(file, SeekFrom::Hole(offset))?.min(range.end);
         let end = match seek(file, SeekFrom::Data(start)) {
-            Err(Errno::NXIO) => range.end,
+            Err(Errno::NXIO) => {
+                // A server gives the same answer if it has less of the file than its size says.
+                if start < range.end && !FileSystem::of(file).is_local() {
+                    file.read_exact_at(&mut [0], range.end - 1)?;
+                }
+                range.end
+            }
             data => data?.min(range.end),
         };
         if start < offset || end <= offset {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use gridvault_os::{
-    FileSystem, UncachedFile, holes,
+    FileSystem, UncachedFile, has_nominal_size, holes, piece_at,
     stalls::{step, unwatched},
 };
 use rustix::{
@@ -20,7 +20,7 @@ use rustix::{
 use super::{BATCH_BYTES, Reader, SMALL_FILE_BYTES, Unread, second_reading};
 use crate::{
     Entry, File, Kind,
-    cursor::{open, refresh},
+    cursor::{Cursor, open, refresh},
     inventory::{Seen, mount_of},
     items::Item,
     metadata::{Handle, describe, describe_stamp},
@@ -54,7 +54,7 @@ pub(crate) fn open_to_read(directory: BorrowedFd, name: &OsStr) -> io::Result<Ow
 
 fn fresh_stat(file: impl AsFd, kind: FileSystem) -> io::Result<Stat> {
     if !kind.is_local() {
-        refresh(&file, "".as_ref());
+        refresh(&file, "".as_ref())?;
     }
     Ok(fstat(file)?)
 }
@@ -64,17 +64,27 @@ fn is_same(before: &Stat, after: &Stat) -> bool {
     marks(before) == marks(after)
 }
 
-/// Whether the file shrank during a reading. It may since have been filled again, and so seem only to have grown.
-fn was_cut_short(before: &Stat, after: &Stat, read: &Entry) -> bool {
-    !is_same(before, after) && read.file().is_some_and(|file| file.bytes < before.st_size as u64)
+/// Whether a reading ended before the size that the file had at its start. Either its file system has failed, or the file
+/// has shrunk, and may since have been filled again.
+fn is_short(source: &UncachedFile, before: &Stat, read: &Entry) -> bool {
+    read.file().is_some_and(|file| file.bytes < before.st_size as u64) && !has_nominal_size(source.file())
+}
+
+/// Makes the next reading come from the server.
+fn forget_cache(source: &UncachedFile, kind: FileSystem) -> io::Result<()> {
+    if !kind.is_local() {
+        fadvise(source.file(), 0, None, Advice::DontNeed)?;
+    }
+    Ok(())
 }
 
 impl Reader<'_> {
     pub(super) fn read_file(
         &mut self,
+        cursor: &mut Cursor,
         Unread { index, link_to, item: Item { entry, seen }, directory }: &mut Unread,
     ) -> io::Result<()> {
-        let source = open_to_read(self.cursor.enter(directory)?, entry.os_name())?;
+        let source = open_to_read(cursor.enter(directory)?, entry.os_name())?;
         let mut stat = fstat(&source)?;
         let kind = *self.kinds.entry(stat.st_dev).or_insert_with(|| FileSystem::of(&source));
         if !kind.is_local() {
@@ -85,7 +95,7 @@ impl Reader<'_> {
         let identity = Seen::new(&fresh, &stat, seen.mount).identity;
         // Another file may have taken its name. But one that an unmounting has uncovered is no successor.
         let is_another = identity.inode != seen.identity.inode;
-        if is_another && mount_of(self.cursor.enter(directory)?, "".as_ref())? != seen.mount {
+        if is_another && mount_of(cursor.enter(directory)?, "".as_ref())? != seen.mount {
             return Err(ErrorKind::NotFound.into());
         }
         seen.identity = identity;
@@ -108,8 +118,8 @@ impl Reader<'_> {
 
         let after = self.read_once(&source, kind, &stat, stamp.is_some(), &mut fresh)?;
         let is_steady = is_same(&stat, &after);
-        let is_sound = is_steady && !may_hide
-            || !was_cut_short(&stat, &after, &fresh) && self.reads_the_same(&source, kind, &fresh)?;
+        let is_sound = !is_short(&source, &stat, &fresh)
+            && (is_steady && !may_hide || self.reads_the_same(&source, kind, &fresh)?);
         if !is_sound {
             fresh.is_torn = !self.read_anew(&source, kind, after, &mut fresh)?;
         }
@@ -122,7 +132,7 @@ impl Reader<'_> {
     }
 
     /// Replaces a reading that ended with the file as in `last`, if it has come to rest. What has been sent of it is then
-    /// dead. Returns whether the new reading is sound.
+    /// dead. Returns whether the new reading is sound, and fails if the file is at rest and still comes up short.
     fn read_anew(
         &mut self,
         source: &UncachedFile,
@@ -138,8 +148,15 @@ impl Reader<'_> {
         if !is_same(&last, &fresh_stat(source.file(), kind)?) {
             return Ok(false);
         }
+        forget_cache(source, kind)?;
         let after = self.read_once(source, kind, &last, false, entry)?;
-        Ok(!was_cut_short(&last, &after, entry) && self.reads_the_same(source, kind, entry)?)
+        match is_short(source, &last, entry) {
+            false => self.reads_the_same(source, kind, entry),
+            true if is_same(&last, &after) => {
+                Err(io::Error::other(format!("it has {} bytes, but its file system delivers fewer", last.st_size)))
+            }
+            true => Ok(false),
+        }
     }
 
     /// Reads a file, which was as in `stat`, to its end. Gives `entry` its data and time, and returns its last `stat`.
@@ -198,16 +215,13 @@ impl Reader<'_> {
     /// Whether a second reading agrees with the one that has just ended.
     fn reads_the_same(&self, source: &UncachedFile, kind: FileSystem, entry: &Entry) -> io::Result<bool> {
         wait_for_writes(source.file());
-        if !kind.is_local() {
-            // The second reading must come from the server too.
-            let _ = fadvise(source.file(), 0, None, Advice::DontNeed);
-        }
+        forget_cache(source, kind)?;
         entry.file().map_or(Ok(true), |file| second_reading::agrees(source, file, self.output.hasher.digest128()))
     }
 
     /// Reads what a file has beyond its stated size, as those in /proc and some under FUSE do.
     fn read_unstated(&mut self, source: &UncachedFile, file: &mut File) -> io::Result<()> {
-        let has_more = source.read_at(&mut [0], file.bytes).is_ok_and(|bytes| bytes > 0);
+        let has_more = !piece_at(source, file.bytes, 1)?.is_empty();
         if has_more && source.file().metadata()?.len() == file.bytes {
             let limit = file.bytes + MAX_UNSTATED_BYTES;
             file.bytes = self.read_extent(source, file.bytes..limit)?;

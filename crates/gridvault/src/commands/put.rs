@@ -288,9 +288,7 @@ async fn put_stream(
         return client.put_blocking(key, pieces.chain(ending), options).await;
     }
     // A file that is empty so far may be a dump that has just begun.
-    let same_file = file.try_clone().map_err(Error::Input)?;
-    let unsteady = std::iter::once_with(move || steady.check(&same_file)).filter_map(Result::err).map(Err);
-    client.put_blocking(key, gridvault_os::pieces(file, piece_bytes).chain(unsteady).chain(ending), options).await
+    client.put_blocking(key, steady.pieces(file, piece_bytes).map_err(Error::Input)?.chain(ending), options).await
 }
 
 /// Stores a regular file or a block device, from the offset `start` on.

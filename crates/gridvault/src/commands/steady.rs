@@ -16,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridvault_client::{Fingerprinter, LastCheck};
-use gridvault_os::{UncachedFile, stalls::watched};
+use gridvault_os::{UncachedFile, has_nominal_size, stalls::watched};
 use rustix::fs::{Advice, fadvise};
 
 /// The files in /sys claim this size, and may read differently each time. They are read in one call.
@@ -77,6 +77,8 @@ fn pieces_of((&(start, bytes), row): (&(u64, u64), &Row)) -> impl Iterator<Item 
 
 impl Steady {
     pub fn new(mut file: &File) -> io::Result<Self> {
+        // After another program's short read, FUSE's cache has that length for the size.
+        gridvault_directory::refresh(file, "".as_ref())?;
         let before = file.metadata()?;
         let mut bytes = before.len();
         if let Ok(offset) = file.stream_position() {
@@ -116,10 +118,22 @@ impl Steady {
         let piece = piece_at(input, offset, wanted)?;
         self.check(input.file())?;
         self.first_reading.iter().for_each(|reading| reading.note(offset, &piece));
-        let expected = self.bytes.saturating_sub(offset).min(wanted as u64) as usize;
-        // The files in /sys take no space, and their sizes mean nothing.
-        let has_true_size = !self.before.is_file() || self.before.blocks() > 0;
-        if has_true_size && piece.len() != expected { Err(unsteady(piece.len() < expected)) } else { Ok(piece) }
+        let expected = self.bytes.saturating_sub(offset).min(wanted as u64);
+        check_whole(input.file(), piece.len() as u64, expected)?;
+        // A file that takes no space may be made up as it is read, and have more than its size says.
+        let may_have_more = self.before.is_file() && self.before.blocks() == 0;
+        if piece.len() as u64 > expected && !may_have_more { Err(unsteady(false)) } else { Ok(piece) }
+    }
+
+    /// Reads an input that is empty so far, or can be read only from front to back.
+    pub fn pieces(self, file: File, most_bytes: usize) -> io::Result<impl Iterator<Item = io::Result<Bytes>> + Send> {
+        let (mut pieces, mut read_bytes) = (gridvault_os::pieces(file.try_clone()?, most_bytes), 0);
+        let stated_bytes = if self.before.is_file() { self.bytes } else { 0 };
+        let mut unchecked = Some(self);
+        Ok(std::iter::from_fn(move || match pieces.next() {
+            Some(piece) => Some(piece.inspect(|piece| read_bytes += piece.len() as u64)),
+            None => unchecked.take()?.check(&file).and(check_whole(&file, read_bytes, stated_bytes)).err().map(Err),
+        }))
     }
 }
 
@@ -165,7 +179,9 @@ impl SecondReading {
         let starts = [skipped.start].into_iter().chain(holes.iter().map(|hole| hole.end));
         for (start, end) in starts.zip(holes.iter().map(|hole| hole.start).chain([skipped.end])) {
             for offset in (start..end).step_by(PIECE_BYTES as usize) {
-                let piece = piece_at(&self.input, offset, PIECE_BYTES.min(end - offset) as usize)?;
+                let wanted = PIECE_BYTES.min(end - offset);
+                let piece = piece_at(&self.input, offset, wanted as usize)?;
+                check_whole(self.input.file(), piece.len() as u64, wanted)?;
                 if piece.iter().any(|&byte| byte != 0) {
                     return Err(unsteady(false));
                 }
@@ -196,6 +212,12 @@ fn forget_cache(file: &File, about: &Metadata) {
     if about.file_type().is_block_device() {
         let _ = fadvise(file, 0, None, Advice::DontNeed);
     }
+}
+
+/// An input that ends early has shrunk, or its file system has failed.
+fn check_whole(file: &File, read_bytes: u64, stated_bytes: u64) -> io::Result<()> {
+    let why = "it has shrunk while it was read, or delivers less than its size, so nothing is stored or deleted";
+    if read_bytes >= stated_bytes || has_nominal_size(file) { Ok(()) } else { Err(io::Error::other(why)) }
 }
 
 fn unsteady(has_shrunk: bool) -> io::Error {

@@ -15,6 +15,7 @@ mod disks;
 mod domains;
 mod expiring;
 mod failed_backups;
+mod failing_sources;
 mod failures;
 mod gateways;
 mod going_back;

@@ -1,0 +1,139 @@
+//! A share fails in a way that looks like the end of a listing or a file. It is read again, or the good version stays.
+
+use crate::odd_files::{assert_prints, through_fuse};
+
+/// The server's `fails(path)` is true for names that begin with `odd`, once for each byte in the file `failures`.
+const FAILS: &str = r#"
+    def fails(self, path):
+        left = os.path.basename(path).startswith("odd") and os.path.getsize("failures")
+        if left: os.truncate("failures", left - 1)
+        return left
+    def unless_it_fails(self, path, code):
+        if self.fails(path): raise fusepy.FuseOSError(code)"#;
+
+/// Backs `view` up while the share fails once, and while it keeps failing. Prints each exit code, whether the newest complete
+/// version has all, and what an incomplete one lacks. `prepare` fills `real`.
+#[track_caller]
+fn assert_outcomes(quirks: &str, prepare: &str, expected: &str) {
+    let script = format!(
+        r#"
+        touch failures; echo plain >real/other; {prepare}
+        for count in 1 1000000; do
+            truncate -s $count failures; gridvault backup nas view --replace && echo 0 || echo $?
+            rm -rf out; gridvault restore nas out; diff -r real out && echo whole
+        done
+        gridvault backup nas view --allow-changing || echo $?
+        gridvault files nas --json | grep missing | grep -oP '"path":"\K[^"]*'"#
+    );
+    assert_prints(&(through_fuse(&format!("{FAILS}{quirks}")) + &script), expected);
+}
+
+/// The second call for the folder's names fails.
+#[test]
+fn a_listing_that_breaks_off_is_made_again() {
+    let script = r#"
+        mkdir real/letters; (cd real/letters; seq 1000 3999 | xargs touch -d @1000); sleep 1
+        strace -fqq -o calls -P $PWD/view/letters -e trace=getdents64 -e inject=getdents64:error=ENOENT:when=2 \
+            gridvault backup nas $PWD/view
+        grep -q INJECTED calls; gridvault files nas | grep -c letters/[0-9]"#;
+    assert_prints(&(through_fuse("\n    pass") + script), "3000");
+}
+
+#[test]
+fn a_folder_whose_listing_fails_is_not_stored_as_empty() {
+    let quirks = r#"
+    def readdir(self, path, fh): return self.unless_it_fails(path, errno.ENOENT) or os.listdir(path)"#;
+    assert_outcomes(quirks, "mkdir real/odd; echo 1 >real/odd/letter", "0 whole 1 whole 1 odd");
+}
+
+/// What is newer than the backup may come and go, and a server's clock may be ahead.
+#[test]
+fn a_file_that_fails_to_open_does_not_pass_for_a_new_one_that_has_gone() {
+    let quirks = r#"
+    def open(self, path, flags): return self.unless_it_fails(path, errno.ENOENT) or os.open(path, flags)"#;
+    assert_outcomes(quirks, "echo 1 >real/odd; touch -d tomorrow real/odd", "0 whole 1 whole 1 odd");
+}
+
+const HALF: &str = r#"
+    def read(self, path, size, offset, fh):
+        half = os.fstat(fh).st_size // 2
+        return os.pread(fh, max(0, half - offset) if offset + size > half and self.fails(path) else size, offset)"#;
+
+#[test]
+fn a_file_that_ends_before_its_size_is_not_stored_as_whole() {
+    for bytes in [100, 300_000, 5_000_000] {
+        assert_outcomes(HALF, &format!("head -c {bytes} /dev/urandom >real/odd"), "0 whole 1 whole 1 odd");
+    }
+}
+
+#[test]
+fn a_failure_beyond_an_understated_size_is_not_the_files_end() {
+    let script = r#"
+        mkdir in; touch in/{other,memory}; mount --bind /proc/$$/mem in/memory
+        gridvault backup all in || echo $?; gridvault files all --json | grep missing | grep -oP '"path":"\K[^"]*'"#;
+    assert_prints(script, "1 memory");
+}
+
+#[test]
+fn the_kernels_own_files_may_have_less_than_their_size() {
+    let script = r#"
+        mkdir in; touch in/file; mount --bind /sys/devices/system/cpu/possible in/file; cat in/file >content
+        gridvault backup sys in; restored sys file | cmp - content
+        gridvault put one in/file; gridvault get one | cmp - content && echo same"#;
+    assert_prints(script, "same");
+}
+
+/// A mount of backups is a FUSE server that tells of holes. strace makes it one that has nothing of the file.
+#[test]
+fn what_a_server_lacks_of_a_sparse_file_is_no_hole() {
+    let script = r#"
+        mkdir in view; echo 1 >in/other; truncate -s 8M in/odd; gridvault backup first in
+        gridvault mount view & trap "kill $!" EXIT
+        until mountpoint -q view; do kill -0 $!; sleep 0.1; done
+        share=$PWD/view/first/1
+        ended() { strace -fqq -o calls -P $share/odd -e trace=pread64,preadv2 -e inject=pread64,preadv2:retval=0 "$@"; }
+        gridvault backup nas $share; gridvault restore nas out; diff -r in out; stat -c %b out/odd
+        ended gridvault backup nas $share || echo $?
+        ended gridvault put one $share/odd || echo $?"#;
+    assert_prints(script, "0 1 1");
+}
+
+#[test]
+fn attributes_that_fail_as_if_their_file_had_gone_are_named_as_missing() {
+    let quirks = r#"
+    def listxattr(self, path):
+        if "odd" in path[len(real):]: raise fusepy.FuseOSError(errno.ENOENT)
+        return []"#;
+    let script = r#"
+        mkdir real/odd-folder; echo 1 >real/odd-file
+        gridvault backup nas view || echo $?; gridvault files nas | grep -c 'missing.*odd.*attributes'
+        gridvault backup nas view --allow-missing-attributes; restored nas odd-file"#;
+    assert_prints(&(through_fuse(quirks) + script), "1 2 1");
+}
+
+#[test]
+fn a_folder_that_cannot_be_looked_at_is_not_left_out_as_a_file() {
+    let quirks = r#"
+    def getattr(self, path, fh=None):
+        if path.endswith("/odd"): raise fusepy.FuseOSError(errno.EIO)
+        return super().getattr(path)"#;
+    let script = r#"
+        mkdir real/odd; touch real/{,odd/}letter.txt
+        gridvault backup nas view --exclude '*' --exclude '!*/' --exclude '!*.txt' || echo $?"#;
+    assert_prints(&(through_fuse(quirks) + script), "1");
+}
+
+/// This share counts no blocks, as the kernel's own files do not.
+#[test]
+fn put_stores_no_file_that_ends_before_its_size() {
+    let script = r#"
+        for bytes in 100 300000 5000000; do
+            head -c $bytes /dev/urandom >real/odd$bytes; : >failures; gridvault put dump view/odd$bytes
+            truncate -s 1M failures; gridvault put dump view/odd$bytes --replace || echo $?
+            # Nor one that cannot seek.
+            strace -fqq -o calls -P $PWD/view/odd$bytes -e trace=lseek -e inject=lseek:error=ESPIPE \
+                gridvault put dump $PWD/view/odd$bytes --replace || echo $?
+            gridvault get dump | cmp - real/odd$bytes
+        done"#;
+    assert_prints(&(through_fuse(&format!("{FAILS}{HALF}")) + script), "1 1 1 1 1 1");
+}
