@@ -283,7 +283,7 @@ class Grid:
         if not any(disk.paths for disk in disks):
             sys.exit("none of these folders is a disk with data; name those that hold `identity` and `chains`")
         for disk in disks:
-            if any(identity["format"] not in (5, 6, 7, 8, 9, 10, 11) for identity in disk.decode("identity", "Identity")):
+            if any(identity["format"] not in range(5, 13) for identity in disk.decode("identity", "Identity")):
                 sys.exit(f"{disk.folder} is of another format")
             # Recovery needs neither file. They are decoded only to check that their documented layouts are right.
             is_numbered = len(next(frames(disk.read("map")), b"")) == 1
@@ -305,7 +305,7 @@ class Grid:
             self.gather_run(disk.read(f"{chain}/run-{run['id']}"), run["directory_offset"])
         for record in (record for manifest in manifests for record in manifest["records"]):
             match record:
-                case "Root" | "Root10" | "UntypedRoot", {"request": {"key": key, "retain": {"receipt": top} as kept}, "stamp": stamp}:
+                case "Root" | "Root11" | "Root10" | "UntypedRoot", {"request": {"key": key, "retain": {"receipt": top} as kept}, "stamp": stamp}:
                     dated = kept.get("facts", {}).get("origin") or stamp
                     self.note_root(kept, key, dated["time_ms"], top["address"], top["subtree"]["bytes"], stamp["salt"])
                 case "Block" | "Healed", {"address": address, "location": location} as block:
@@ -333,7 +333,7 @@ class Grid:
         for page in directory["tables"]:
             body = next(frames(run, page["start"]), b"\0")
             root_rows = (row for table, row in decode("TablePage", body) if table == "Root")
-            for root in (row for kind, row in root_rows if kind in ("Live", "Live10", "UntypedLive")):
+            for root in (row for kind, row in root_rows if kind in ("Live", "Live11", "Live10", "UntypedLive")):
                 self.note_root(root, *(root[field] for field in Root._fields[:-2]))
 
     def note_root(self, described, *fields):

@@ -33,6 +33,13 @@ pub struct Facts {
     pub mount_above: u8,
     /// Hashes of the mounts that it lacks, keyed by its secret. It displaces only versions that lack each of them too.
     pub missing_mounts: Box<[u64]>,
+    /// Nobody has proved that it is what it seems, so it never displaces another version. Its writer may say so, and the
+    /// grid does for a deleted original that returns. Nothing clears this, no seal covers it, and a copy keeps it.
+    pub is_unproved: bool,
+    /// Set in a copy whose original was still on probation, until an amendment [vouches](crate::Amendment::vouches) for it.
+    pub awaits_source: bool,
+    /// A hash of the machine and the path from which a directory was read, if its writer says.
+    pub place: Option<[u8; 16]>,
 }
 
 impl Facts {
@@ -75,6 +82,9 @@ impl Facts {
         }
         if has_files.is_some() && *kind != Kind::Directory {
             return invalid("only a directory has files");
+        }
+        if self.place.is_some() && *kind != Kind::Directory {
+            return invalid("only a directory has a place");
         }
         Ok(())
     }

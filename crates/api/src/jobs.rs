@@ -101,6 +101,9 @@ pub struct Backup {
     pub bytes: u64,
     /// See [`crate::Facts::new_percent`].
     pub new_percent: Option<u8>,
+    /// See [`crate::Facts::is_unproved`].
+    #[serde(default)]
+    pub is_unproved: bool,
 }
 
 /// A run that has made no complete version.

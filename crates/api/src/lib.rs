@@ -22,6 +22,7 @@ mod jobs;
 pub mod marks;
 pub mod plain;
 mod root;
+mod series;
 mod status;
 mod stems;
 mod token;
@@ -50,6 +51,7 @@ pub use root::{
     MAX_LISTED, MAX_LISTING_BYTES, MAX_METADATA_BYTES, Neighbours, RESERVED_KEYS, RequestId, Retention, Root,
     RootRequest, RootTicket, Shelf, Until, Version, is_under, rfc3339,
 };
+pub use series::Series;
 pub use status::{
     ClockStatus, CollectionStatus, FailedFolder, Health, Margin, NodeStatus, Obstacle, Planned, RegistryFault, Status,
     SupernodeStatus, Ungoverned, Usage,

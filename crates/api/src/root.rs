@@ -13,7 +13,9 @@ use bytes::Bytes;
 use gridvault_block::{Address, Domain, Epoch, Receipt, Salt};
 use serde::{Deserialize, Serialize};
 
-use crate::{Completeness, Day, Digests, Displacement, Error, Facts, Kind, Serial, SignedTime, VersionId, marks};
+use crate::{
+    Completeness, Day, Digests, Displacement, Error, Facts, Kind, Serial, Series, SignedTime, VersionId, marks,
+};
 
 pub const MAX_KEY_BYTES: usize = 2048;
 /// The limit on a root's metadata, and also on its annotation.
@@ -113,6 +115,8 @@ impl fmt::Display for Version {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Root {
     pub key: Key,
+    /// What its writer stated, or else [`Series::of`] its key.
+    pub series: Series,
     pub version: Version,
     pub id: VersionId,
     pub address: Address,
@@ -144,6 +148,8 @@ pub struct Root {
     pub has_own_hold: bool,
     /// Whether the lock was set or extended after the version had arrived. Only such a lock of a copy goes back.
     pub was_locked_later: bool,
+    /// Whether it came with a lock. Disk formats 5 to 11 did not note that.
+    pub was_locked_on_arrival: bool,
     /// When this grid accepted the root. It differs from `time_ms` only for a copy, or if the wall clocks were behind the
     /// guarded time. Ages count from this.
     pub arrived_ms: u64,
@@ -161,9 +167,10 @@ pub struct Behind {
 }
 
 impl Root {
-    /// A root whose other fields are all zero or empty, for the caller to fill in.
+    /// A root whose other fields are all zero or empty, for the caller to fill in. It is a series by itself.
     pub fn blank(key: Key) -> Self {
         Self {
+            series: key.clone().into(),
             key,
             version: Version(0),
             id: VersionId::default(),
@@ -182,6 +189,7 @@ impl Root {
             held_until_ms: 0,
             has_own_hold: false,
             was_locked_later: false,
+            was_locked_on_arrival: false,
             arrived_ms: 0,
             behind: None,
         }
@@ -195,14 +203,6 @@ impl Root {
     /// Whether this token has made the version's content. It has only passed on that of a copy.
     pub fn is_written_by(&self, token: Serial) -> bool {
         self.token == token && !self.is_copy()
-    }
-
-    /// The name of its [job](crate::Job), unless a policy joins its key with others.
-    pub fn job_name(&self) -> String {
-        match (self.facts.kind, self.key.as_str().split_once('/')) {
-            (Kind::Object | Kind::NullObject, Some((bucket, _))) => format!("{bucket}/*"),
-            _ => self.key.job_name(),
-        }
     }
 
     pub fn is_unfinished(&self) -> bool {
@@ -255,14 +255,17 @@ impl Root {
         self.facts.kind == Kind::DeleteMarker
     }
 
-    /// The total length of the key, the metadata and the annotation. The other fields have a fixed size.
+    /// The total length of the key, the series, the metadata and the annotation. The other fields have a fixed size.
     pub fn variable_bytes(&self) -> usize {
-        self.key.0.len() + marks::marked_bytes(&self.facts, &self.metadata) + self.annotation.len()
+        self.key.0.len()
+            + self.series.charged_bytes(&self.key)
+            + marks::marked_bytes(&self.facts, &self.metadata)
+            + self.annotation.len()
     }
 
     /// The approximate size of the root in a listing.
     pub fn listed_bytes(&self) -> usize {
-        192 + self.variable_bytes()
+        192 + self.variable_bytes() + self.series.as_str().len().min(self.key.0.len())
     }
 
     pub fn is_locked(&self, now_ms: u64) -> bool {
@@ -401,6 +404,8 @@ pub struct Amendment {
     pub is_copied: bool,
     /// Sets [`Facts::is_disowned`] in a copy, for good.
     pub disowns: bool,
+    /// Clears [`Facts::awaits_source`].
+    pub vouches: bool,
 }
 
 impl Amendment {
@@ -415,6 +420,7 @@ impl Amendment {
             held_until_ms,
             is_copied: false,
             disowns: false,
+            vouches: false,
         }
     }
 }
@@ -462,6 +468,8 @@ pub struct Retention {
     /// The receipt for the top block of the tree.
     pub receipt: Receipt,
     pub facts: Facts,
+    /// It must lie under the token's prefix. `None` for [`Series::of`] the key.
+    pub series: Option<Series>,
     /// Opaque bytes that are returned with the root.
     pub metadata: Bytes,
     /// What [`crate::BlockApi::time`] told this token about this key when the backup began.
@@ -488,6 +496,7 @@ impl Retention {
         Self {
             receipt,
             facts: Facts::default(),
+            series: None,
             metadata: Bytes::new(),
             began: None,
             salt: None,

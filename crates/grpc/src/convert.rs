@@ -279,14 +279,30 @@ impl Wire for Amendment {
     type Message = proto::Amendment;
 
     fn encode(self) -> proto::Amendment {
-        let Self { version: Version(version), was, was_held_until_ms, annotation, held_until_ms, is_copied, disowns } =
-            self;
-        proto::Amendment { version, was, was_held_until_ms, annotation, held_until_ms, is_copied, disowns }
+        let Self {
+            version: Version(version),
+            was,
+            was_held_until_ms,
+            annotation,
+            held_until_ms,
+            is_copied,
+            disowns,
+            vouches,
+        } = self;
+        proto::Amendment { version, was, was_held_until_ms, annotation, held_until_ms, is_copied, disowns, vouches }
     }
 
     fn decode(message: proto::Amendment) -> Result<Self> {
-        let proto::Amendment { version, was, was_held_until_ms, annotation, held_until_ms, is_copied, disowns } =
-            message;
+        let proto::Amendment {
+            version,
+            was,
+            was_held_until_ms,
+            annotation,
+            held_until_ms,
+            is_copied,
+            disowns,
+            vouches,
+        } = message;
         Ok(Self {
             version: Version(version),
             was,
@@ -295,6 +311,7 @@ impl Wire for Amendment {
             held_until_ms,
             is_copied,
             disowns,
+            vouches,
         })
     }
 }

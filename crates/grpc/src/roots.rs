@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use gridvault_api::{
     Behind, Completeness, Day, Digest, Displacement, Doubt, Error, Facts, GridTime, Key, Kind, Neighbours, Origin,
-    Result, Retention, Root, Seal, Serial, SignedTime, Version, VersionId, VersionName, WriteOrder, marks,
+    Result, Retention, Root, Seal, Serial, Series, SignedTime, Version, VersionId, VersionName, WriteOrder, marks,
 };
 use gridvault_block::{Domain, Epoch};
 
@@ -19,6 +19,7 @@ impl Wire for Root {
         let (facts, metadata) = (self.facts, self.metadata).encode();
         proto::Root {
             key: self.key.to_string(),
+            series: self.series.to_string(),
             version: self.version.0,
             id: Bytes::copy_from_slice(&self.id.0),
             address: self.address.encode(),
@@ -36,6 +37,7 @@ impl Wire for Root {
             held_until_ms: self.held_until_ms,
             has_own_hold: self.has_own_hold,
             was_locked_later: self.was_locked_later,
+            was_locked_on_arrival: self.was_locked_on_arrival,
             arrived_ms: self.arrived_ms,
             behind: self.behind.map(|Behind { version, rank }| proto::Behind { version: version.0, rank }),
         }
@@ -46,9 +48,11 @@ impl Wire for Root {
             Some(_) => (VersionId(exactly(&root.id, "a version's id")?), root.began_ms),
             None => (VersionId::default(), root.time_ms),
         };
-        let (facts, metadata) = Wire::decode((root.facts, root.metadata))?;
+        let (facts, metadata): (Facts, _) = Wire::decode((root.facts, root.metadata))?;
+        let key = root.key.try_into()?;
         Ok(Self {
-            key: root.key.try_into()?,
+            series: stated_series(&root.series)?.unwrap_or_else(|| Series::of(&key, facts.kind)),
+            key,
             version: Version(root.version),
             id,
             address: Wire::decode(root.address)?,
@@ -66,6 +70,7 @@ impl Wire for Root {
             held_until_ms: root.held_until_ms,
             has_own_hold: root.has_own_hold,
             was_locked_later: root.was_locked_later,
+            was_locked_on_arrival: root.was_locked_on_arrival,
             arrived_ms: root.arrived_ms,
             behind: root.behind.map(|proto::Behind { version, rank }| Behind { version: Version(version), rank }),
         })
@@ -79,6 +84,7 @@ impl Wire for Retention {
         let (facts, metadata) = (self.facts, self.metadata).encode();
         proto::Retention {
             receipt: Some(self.receipt.encode()),
+            series: self.series.map(|series| series.to_string()).unwrap_or_default(),
             facts,
             metadata,
             began: self.began.encode(),
@@ -95,6 +101,7 @@ impl Wire for Retention {
         let receipt = required(retention.receipt, "a retention's receipt")?;
         Ok(Self {
             receipt,
+            series: stated_series(&retention.series)?,
             facts,
             metadata,
             began: Wire::decode(retention.began)?,
@@ -106,6 +113,10 @@ impl Wire for Retention {
             },
         })
     }
+}
+
+fn stated_series(name: &str) -> Result<Option<Series>> {
+    (!name.is_empty()).then(|| name.parse()).transpose()
 }
 
 /// A version's facts and its metadata.
@@ -142,6 +153,9 @@ impl Wire for (Facts, Bytes) {
             new_percent: facts.new_percent.map(Into::into),
             doubt: doubt.into(),
             disowned: facts.is_disowned,
+            unproved: facts.is_unproved,
+            place: facts.place.map(|place| Bytes::copy_from_slice(&place)),
+            awaits_source: facts.awaits_source,
             has_no_mounts: facts.has_no_mounts,
             mount_above: facts.mount_above.into(),
             missing_mounts: facts.missing_mounts.into(),
@@ -195,6 +209,9 @@ impl Wire for (Facts, Bytes) {
             seal,
             doubt,
             is_disowned: facts.disowned,
+            is_unproved: facts.unproved,
+            place: facts.place.map(|place| exactly(&place, "a directory's place")).transpose()?,
+            awaits_source: facts.awaits_source,
             has_no_mounts: facts.has_no_mounts,
             mount_above: facts.mount_above.try_into().unwrap_or(u8::MAX),
             missing_mounts: facts.missing_mounts.into(),

@@ -69,6 +69,8 @@ fn facts() -> Facts {
 fn root_telling(key: Key, question: impl std::fmt::Debug) -> Root {
     let metadata = format!("{question:?}").into();
     Root {
+        series: "stated".parse().unwrap(),
+        was_locked_on_arrival: true,
         address: key.address(),
         key,
         version: Version(1),
@@ -310,6 +312,7 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
         let id = gridvault_api::VersionId([3; 16]);
         let origin = gridvault_api::Origin { grid: 1, id, version: Version(2), began_ms: 4, time_ms: 5 };
         let typed = Retention {
+            series: "stated".parse().ok(),
             receipt: receipt(addresses[2]),
             facts: Facts { origin: Some(origin.into()), ..facts() },
             metadata: "note".into(),
@@ -333,6 +336,7 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
                     annotation: "b".into(),
                     held_until_ms: 3,
                     disowns: true,
+                    vouches: true,
                     is_copied: true,
                 };
                 let amend = only_if.is_none().then_some(amendment);

@@ -151,7 +151,7 @@ pub async fn versions(backups: &dyn Backups, viewer: Grant, query: VersionsQuery
             "sealed": root.facts.seal.is_some(), "delete_marker": root.is_delete_marker(),
             "locked_until_ms": root.locked_until_ms, "held_until_ms": root.held_until_ms,
             "doubt": root.facts.doubt.map(|doubt| doubt.to_string()), "serial": root.token,
-            "of_job": job.as_ref().is_none_or(|job| root.is_delete_marker() || *job == root.job_name()),
+            "of_job": job.as_ref().is_none_or(|job| root.is_delete_marker() || job == root.series.as_str()),
         })
     };
     let versions = Vec::from_iter(roots.iter().filter(|root| !exact || root.key.as_str() == prefix).map(describe));

@@ -18,7 +18,7 @@ use crate::{
     map::{DiskId, Holder, Position, Term},
     prefix::Prefix,
     state::{Hint, JobChange, Tokens},
-    stored::{ten::Request10, untyped::UntypedRequest},
+    stored::{eleven::Request11, ten::Request10, untyped::UntypedRequest},
 };
 
 /// The most blocks in one container. This bounds the messages that list a container's blocks.
@@ -175,9 +175,8 @@ pub enum Record {
     Moved(Vec<(Address, Location, Location)>),
     /// Changes the record of jobs. An administrator's change comes with its audit event.
     Job { change: Box<JobChange>, time_ms: u64, audit_event: Option<Box<AuditEvent>> },
-    /// Writes, amends or deletes versions of a key. A new version's age counts from `arrived_ms`, if that is after the
-    /// stamp's time, as it is while the wall clocks are behind.
-    Root { request: Box<RootRequest>, stamp: Stamp, arrived_ms: u64, context: Box<RootContext> },
+    /// [`Self::Root`] as disk format 11 has it.
+    Root11 { request: Box<Request11>, stamp: Stamp, arrived_ms: u64, context: Box<RootContext> },
     /// Names a domain that has no name.
     NameDomain { name: String, domain: Domain, audit_event: Box<AuditEvent> },
     /// Adds the jobs of versions that were written before jobs were recorded. A chain has it once.
@@ -186,6 +185,9 @@ pub enum Record {
     Issue { token: Box<NewToken>, revoked: Option<Serial>, audit_event: Box<AuditEvent>, number: Domain },
     /// Gives each late copy of this key a rank of its own, so that the next one finds a place between any two.
     SpreadCopies(Key),
+    /// Writes, amends or deletes versions of a key. A new version's age counts from `arrived_ms`, if that is after the
+    /// stamp's time, as it is while the wall clocks are behind.
+    Root { request: Box<RootRequest>, stamp: Stamp, arrived_ms: u64, context: Box<RootContext> },
 }
 
 /// All the disks that may have had fragments of a block, each with its slot.
@@ -197,6 +199,7 @@ impl Record {
         matches!(
             self,
             Self::Root { .. }
+                | Self::Root11 { .. }
                 | Self::Root10 { .. }
                 | Self::UntypedRoot { .. }
                 | Self::Issue { .. }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::encoding::{decode, encode};
 
 /// The version of the peer protocol. Raise it with every change to a message that an older process would misread.
-pub const VERSION: u8 = 11;
+pub const VERSION: u8 = 12;
 
 pub trait Request: Serialize + DeserializeOwned + Send + Sync {
     const KIND: u8;

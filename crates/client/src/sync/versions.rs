@@ -74,6 +74,7 @@ impl Run<'_> {
     fn copy_of(&self, root: &Root, receipt: Receipt, neighbours: Neighbours) -> Change {
         let retention = Retention {
             facts: facts_of_copy(root, &self.from),
+            series: Some(root.series.clone()),
             metadata: root.metadata.clone(),
             annotation: root.annotation.clone(),
             salt: Some(root.salt),

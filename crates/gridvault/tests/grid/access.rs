@@ -95,6 +95,7 @@ async fn try_everything(
     let amend = Some(Amendment {
         is_copied: false,
         disowns: false,
+        vouches: false,
         version: first,
         was_held_until_ms: None,
         was: Bytes::new(),

@@ -83,3 +83,9 @@ fn a_grid_of_c8cf75b0_opens_whole() {
 fn a_grid_of_8b3531ea_opens_whole() {
     assert_opens_whole("8b3531ea");
 }
+
+/// Disk format 11, the last whose logs hold root requests.
+#[test]
+fn a_grid_of_9d180e52_opens_whole() {
+    assert_opens_whole("9d180e52");
+}

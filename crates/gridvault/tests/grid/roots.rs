@@ -71,3 +71,26 @@ async fn when_a_backup_began_is_the_grid_s_word() {
     let slow = appender.look_up(key("slow"), None).await.unwrap();
     assert!(slow.began_ms < slow.time_ms, "{slow:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_root_stores_its_series_which_lies_under_its_token_s_prefix_and_a_copy_keeps_it() {
+    let (grid, second) = (Grid::up("--nodes 12"), Grid::up("--nodes 12"));
+    let appender = grid.token("appender", "--role append --prefix web1 --domain default");
+    let plain = Retention::of(empty_tree(&grid, &appender).await);
+    let stating = |series: &str| Retention { series: Some(series.parse().unwrap()), ..plain.clone() };
+    for series in ["web2/db", "web10", ".gridvault/web1"] {
+        assert!(matches!(write(&appender, "web1/night-1", stating(series)).await, Err(Error::Denied(_))), "{series}");
+    }
+    write(&appender, "web1/2027-01-04", plain.clone()).await.unwrap();
+    let unproved = Retention { facts: Facts { is_unproved: true, ..Facts::default() }, ..stating("web1/db") };
+    write(&appender, "web1/night-1", unproved).await.unwrap();
+
+    grid.run(&format!("sync --to {}", second.path("grid/client.toml").display())).succeeds();
+    for site in [&grid, &second] {
+        let reader = site.token("reader", "--role read --domain default");
+        for (name, series, is_unproved) in [("web1/2027-01-04", "web1/*", false), ("web1/night-1", "web1/db", true)] {
+            let root = reader.look_up(key(name), None).await.unwrap();
+            assert_eq!((root.series.as_str(), root.facts.is_unproved), (series, is_unproved));
+        }
+    }
+}

@@ -7,8 +7,8 @@ use std::{pin::Pin, sync::Arc};
 use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Gate, Grant, GridInfo, GridTime,
-    IsAwaited, Key, ListRequest, Listing, NewBlock, Pace, ReadIntent, Reserve, Result, Role, Root, RootRequest,
-    RootTicket, Serial, Status, StoredBlock, Token, TokenKey, Version, WriteIntent,
+    IsAwaited, Key, ListRequest, Listing, NewBlock, Pace, ReadIntent, Reserve, Result, Retention, Role, Root,
+    RootRequest, RootTicket, Serial, Series, Status, StoredBlock, Token, TokenKey, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Epoch, Receipt};
 
@@ -73,6 +73,20 @@ impl Guard {
     /// Receipts hold back garbage collection, so a caller that may only read gets no receipts.
     fn may_store(&self) -> Result<()> {
         self.grant()?.require(Role::Append, "store backups")
+    }
+}
+
+/// A token must not write into another's series. A copy of such a version is kept all the same, in the series of its key.
+fn check_series(grant: &Grant, key: &Key, Retention { series, facts, .. }: &mut Retention) -> Result<()> {
+    let is_foreign = |series: &mut Series| grant.may_retain(series.as_key()).is_err();
+    match series.take_if(is_foreign).filter(|series| facts.origin.is_none() && *series != Series::of(key, facts.kind)) {
+        Some(series) => Err(Error::Denied(format!(
+            "the series {:?} is reserved, or does not lie under the prefix {:?} of the token {}",
+            series.as_str(),
+            grant.prefix,
+            grant.name
+        ))),
+        None => Ok(()),
     }
 }
 
@@ -154,7 +168,7 @@ impl BlockApi for Guard {
     async fn commit(
         &self,
         blocks: Vec<NewBlock>,
-        request: RootRequest,
+        mut request: RootRequest,
         is_awaited: IsAwaited<'_>,
     ) -> Result<Option<Root>> {
         let grant = self.grant()?;
@@ -171,6 +185,7 @@ impl BlockApi for Guard {
             Some(_) => grant.may_copy(&request.key)?,
             None => grant.may_retain(&request.key)?,
         }
+        request.retain.iter_mut().try_for_each(|retention| check_series(grant, &request.key, retention))?;
         self.0.commit(blocks, request, is_awaited).await
     }
 

@@ -223,6 +223,7 @@ mod tests {
             held_until_ms: 0,
             is_copied: false,
             disowns: false,
+            vouches: false,
         });
         let key = "k".repeat(MAX_KEY_BYTES).parse().unwrap();
         let request = RootRequest { amend, ..RootRequest::blank(RequestId([0; 16]), Epoch(1), key) };

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{ChainFile, Edit, FileName, MAX_WHOLE_BYTES, Reason, Store, Volume};
 
 /// Raised with every change to the files that an older node would misread.
-const FORMAT: u32 = 11;
+const FORMAT: u32 = 12;
 /// The formats since this one have only added kinds of file and record. A disk in any of them is brought up to date once
 /// a coordinator of this release governs its node.
 const OLDEST_FORMAT: u32 = 5;

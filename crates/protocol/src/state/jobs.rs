@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gridvault_api::{Backup, Error, Expectation, Key, Result, Root, Run, Serial};
+use gridvault_api::{Backup, Error, Expectation, Facts, Key, Result, Root, Run, Serial, Series};
 use gridvault_block::{Address, Domain};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,7 @@ const CLOCK_SLACK_MS: u64 = 3_600_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct JobId {
-    /// See [`Key::job_name`].
+    /// Its [`Series`], unless a policy joins its keys with others.
     pub name: Arc<str>,
     pub domain: Domain,
     pub token: Serial,
@@ -38,6 +38,7 @@ pub struct JobPart {
     /// The address of its latest key, with which it stays in a split.
     pub home: Address,
     /// The newest first.
+    #[serde(with = "crate::stored::backups")]
     pub backups: Vec<Backup>,
     pub run: Option<Run>,
     /// When the job was first heard of.
@@ -80,14 +81,15 @@ impl JobPart {
 
     pub(crate) fn of_root(root: &Root) -> Self {
         let (id, home) =
-            (JobId { name: root.job_name().into(), domain: root.domain, token: root.token }, root.key.address());
+            (JobId { name: root.series.as_str().into(), domain: root.domain, token: root.token }, root.key.address());
         let Root { time_ms, version, began_ms, bytes, .. } = *root;
         if root.is_incomplete() || root.facts.doubt.is_some() {
             let why = root.facts.doubt.map_or("is incomplete".into(), |doubt| format!("is in doubt: {doubt}"));
             let failure = Some(format!("version {version} {why}"));
             return Self::of_run(id, home, Run { heard_ms: time_ms, failure, began_ms });
         }
-        let backups = vec![Backup { time_ms, version, began_ms, bytes, new_percent: root.facts.new_percent }];
+        let Facts { new_percent, is_unproved, .. } = root.facts;
+        let backups = vec![Backup { time_ms, version, began_ms, bytes, new_percent, is_unproved }];
         Self { backups, first_ms: began_ms, ..Self::blank(id, home) }
     }
 
@@ -216,8 +218,8 @@ impl Jobs {
     }
 
     /// Drops the parts whose latest key this is, since the domain has no version of it left.
-    pub(super) fn note_removal(&mut self, key: &Key, joint: Option<&str>, domain: Domain) {
-        for name in joint.into_iter().chain([&*key.job_name()]) {
+    pub(super) fn note_removal(&mut self, key: &Key, series: &Series, joint: Option<&str>, domain: Domain) {
+        for name in joint.into_iter().chain([series.as_str()]) {
             let (id, home) = (|number| JobId { name: name.into(), domain, token: Serial(number) }, key.address());
             let gone = self.parts.range(id(0)..=id(u32::MAX)).filter(|(_, part)| part.home == home);
             Vec::from_iter(gone.map(|(id, _)| id.clone())).iter().for_each(|id| drop(self.remove(id)));

@@ -128,6 +128,10 @@ impl State {
             Record::Root { request, stamp, arrived_ms, context } => {
                 return self.apply_root(request, stamp, *arrived_ms, context, roots::Rules::Current, |root| root);
             }
+            Record::Root11 { request, stamp, arrived_ms, context } => {
+                let (request, rules) = ((**request).clone().into(), roots::Rules::OfFormatEleven);
+                return self.apply_root(&request, stamp, *arrived_ms, context, rules, |root| root);
+            }
             Record::Root10 { request, stamp, arrived_ms } => {
                 let fill_in = |root| crate::stored::ten::fill_in(root, stamp.by.role);
                 return self.apply_root(
@@ -201,7 +205,9 @@ impl State {
         // A stolen token must not be able to silence the alarm by deleting what it is about.
         let may_end_a_job = stamp.by.role >= Role::DomainAdmin || stamp.by.serial == Serial::RETENTION;
         let doomed = self.roots.versions_to_delete(&stamp.by, request).next().filter(|_| may_end_a_job);
-        let losing = doomed.filter(|it| matches!(it.facts.kind, Kind::Stream | Kind::Directory)).map(|it| it.domain);
+        let losing = doomed
+            .filter(|it| matches!(it.facts.kind, Kind::Stream | Kind::Directory))
+            .map(|it| (it.domain, it.series.clone()));
         let finish = |root: Root| fill_in(Root { arrived_ms: root.arrived_ms.max(arrived_ms), ..root });
         let is_own = |root: &&Root| root.facts.origin.as_ref().is_some_and(|origin| origin.grid == context.grid);
         let returned =
@@ -213,8 +219,10 @@ impl State {
             (Outcome::Rooted(Some(root)), _) if is_a_new_backup => {
                 self.roots.jobs.note_root(root, joint, stamp.time_ms)
             }
-            (_, Some(domain)) if self.roots.look_up(&Grant::retention(domain), &request.key, None).is_none() => {
-                self.roots.jobs.note_removal(&request.key, joint, domain);
+            (_, Some((domain, series)))
+                if self.roots.look_up(&Grant::retention(domain), &request.key, None).is_none() =>
+            {
+                self.roots.jobs.note_removal(&request.key, &series, joint, domain);
             }
             _ => {}
         }

@@ -23,8 +23,8 @@ use std::{
 
 use gridvault_api::{
     Act, Amendment, AuditEvent, AuditEventId, Completeness, Day, Deletion, Digest, Digests, Error, Facts, Grant, Key,
-    ListRequest, Listing, Result, Retention, Role, Root, RootRequest, Serial, Shelf, Until, Version, VersionName,
-    is_under,
+    ListRequest, Listing, Result, Retention, Role, Root, RootRequest, Serial, Series, Shelf, Until, Version,
+    VersionName, is_under,
 };
 use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
@@ -463,7 +463,7 @@ impl Roots {
             return Ok(Some(there));
         }
         self.delete(request, stamp)?;
-        let Some(Retention { receipt, facts, metadata, began, annotation, neighbours, salt: _ }) =
+        let Some(Retention { receipt, facts, series, metadata, began, annotation, neighbours, salt: _ }) =
             request.retain.clone()
         else {
             return Ok(None);
@@ -471,15 +471,26 @@ impl Roots {
         let last = self.keys.get(key).or_else(|| self.emptied.get(key)).map_or(self.floor, |history| history.last);
         let has_own_hold = held_until_ms > 0 && facts.origin.is_none();
         let is_disowned = facts.is_disowned && facts.origin.is_some();
+        let awaits_source = facts.awaits_source && facts.origin.is_some();
+        let has_returned =
+            facts.origin.as_ref().is_some_and(|it| self.is_a_deleted_original(key, receipt.domain, it.id));
+        let is_unproved = facts.is_unproved || has_returned && rules == Rules::Current;
         let mut root = finish(Root {
             key: key.clone(),
+            series: series.unwrap_or_else(|| Series::of(key, facts.kind)),
             version: Version(last.0.saturating_add(1)),
             id: request.version_id(by.serial),
             address: receipt.address,
             bytes: receipt.subtree.bytes,
             time_ms: stamp.time_ms,
             began_ms: began.map_or(stamp.time_ms, |began| began.time_ms),
-            facts: Facts { has_deltas: receipt.subtree.height.has_deltas(), is_disowned, ..facts },
+            facts: Facts {
+                has_deltas: receipt.subtree.height.has_deltas(),
+                is_disowned,
+                is_unproved,
+                awaits_source,
+                ..facts
+            },
             metadata,
             annotation,
             domain: receipt.domain,
@@ -490,6 +501,7 @@ impl Roots {
             held_until_ms,
             has_own_hold,
             was_locked_later: false,
+            was_locked_on_arrival: locked_until_ms > 0 && rules == Rules::Current,
             arrived_ms: stamp.time_ms,
             behind: None,
         });
@@ -497,7 +509,7 @@ impl Roots {
             return Ok(Some(self.keep_unfinished(root)));
         }
         self.drop_predecessor_of(&root);
-        let history = self.history_to_fill(&mut root.key);
+        let history = self.history_to_fill(&mut root);
         if let Some(origin) = root.facts.origin.clone() {
             root = copies::as_copy(root, &origin, neighbours, rules, || history.of_domain(receipt.domain));
         }
@@ -518,13 +530,18 @@ impl Roots {
         Ok(Some(root))
     }
 
-    /// The history of a key that is about to get a live version. All its versions come to share one copy of `key`.
-    fn history_to_fill(&mut self, key: &mut Key) -> &mut History {
-        self.keys.extend(self.emptied.remove_with_key(key));
-        if let Some((shared, _)) = self.keys.get_key_value(key) {
-            *key = shared.clone();
+    /// The history that `root` is about to join. Its versions come to share one copy of their key, and of their series.
+    fn history_to_fill(&mut self, root: &mut Root) -> &mut History {
+        self.keys.extend(self.emptied.remove_with_key(&root.key));
+        if let Some((shared, _)) = self.keys.get_key_value(&root.key) {
+            root.key = shared.clone();
         }
-        self.keys.entry(key.clone()).or_default()
+        let history = self.keys.entry(root.key.clone()).or_default();
+        let known = history.live.values().next_back().map_or_else(|| root.key.clone().into(), |it| it.series.clone());
+        if root.series == known {
+            root.series = known;
+        }
+        history
     }
 
     /// If the request is for a copy, the version that has its id already. Fails if no such copy may be made.
@@ -616,15 +633,17 @@ impl Roots {
         if until_ms < root.locked_until_ms {
             return Err(Error::Denied(format!("the lock lasts until {}, and cannot be shortened", root.lock_ends())));
         }
-        let root = Root { locked_until_ms: until_ms, was_locked_later: rules == Rules::Current, ..root.clone() };
+        let root = Root { locked_until_ms: until_ms, was_locked_later: rules != Rules::OfFormatTen, ..root.clone() };
         self.keys.get_mut(&key).into_iter().for_each(|history| history.live.insert(root.clone()));
         self.log(request, stamp, Act::Locked { key, domain: root.domain, version, until_ms });
         Ok(root)
     }
 
     fn amend(&mut self, request: &RootRequest, stamp: &Stamp, amendment: &Amendment) -> Result<Root> {
-        let (key, Amendment { version, was, was_held_until_ms, annotation, held_until_ms, is_copied, disowns }) =
-            (request.key.clone(), amendment.clone());
+        let (
+            key,
+            Amendment { version, was, was_held_until_ms, annotation, held_until_ms, is_copied, disowns, vouches },
+        ) = (request.key.clone(), amendment.clone());
         let old = self.look_up(&stamp.by, &key, Some(version)).filter(|root| root.annotation == was);
         let old = old.filter(|root| was_held_until_ms.is_none_or(|was| was == root.held_until_ms));
         let old = old.filter(|root| !(is_copied && root.has_own_hold && held_until_ms < root.held_until_ms));
@@ -637,6 +656,7 @@ impl Roots {
         let has_own_hold = if is_copied { old.has_own_hold } else { held_until_ms > 0 };
         let mut root = Root { annotation, held_until_ms, has_own_hold, ..old.clone() };
         root.facts.is_disowned |= disowns && old.is_copy();
+        root.facts.awaits_source &= !vouches;
         self.keys.get_mut(&key).into_iter().for_each(|history| history.live.insert(root.clone()));
         self.count(&old, -1);
         self.count(&root, 1);

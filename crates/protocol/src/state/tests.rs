@@ -226,6 +226,7 @@ fn a_held_version_stays_until_an_amendment_that_has_seen_the_hold_lifts_it() {
             held_until_ms,
             is_copied: false,
             disowns: false,
+            vouches: false,
         })
     };
     assert!(send(2, amendment("", "held", u64::MAX), None));

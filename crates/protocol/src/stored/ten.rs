@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use gridvault_api::{
     Amendment, Behind, Completeness, Condition, Deletion, Facts, Key, Kind, Lock, Origin, RequestId, Retention, Role,
-    Root, RootRequest, Seal, Serial, SignedTime, Version, VersionId, WriteOrder,
+    Root, RootRequest, Seal, Serial, Series, SignedTime, Version, VersionId, WriteOrder,
 };
 use gridvault_block::{Address, Domain, Epoch, Receipt, Salt};
 use serde::{Deserialize, Serialize};
@@ -42,7 +42,7 @@ struct Retention10 {
 
 impl From<Retention10> for Retention {
     fn from(Retention10 { receipt, facts, metadata, began, salt, annotation }: Retention10) -> Self {
-        Self { receipt, facts: facts.into(), metadata, began, salt, annotation, neighbours: Default::default() }
+        Self { facts: facts.into(), metadata, began, salt, annotation, ..Self::of(receipt) }
     }
 }
 
@@ -58,7 +58,16 @@ pub(super) struct Amendment10 {
 
 impl From<Amendment10> for Amendment {
     fn from(Amendment10 { version, was, was_held_until_ms, annotation, held_until_ms }: Amendment10) -> Self {
-        Self { version, was, was_held_until_ms, annotation, held_until_ms, is_copied: false, disowns: false }
+        Self {
+            version,
+            was,
+            was_held_until_ms,
+            annotation,
+            held_until_ms,
+            is_copied: false,
+            disowns: false,
+            vouches: false,
+        }
     }
 }
 
@@ -105,6 +114,7 @@ pub(crate) struct Root10 {
 impl From<Root10> for Root {
     fn from(old: Root10) -> Self {
         Self {
+            series: Series::of(&old.key, old.facts.kind),
             key: old.key,
             version: old.version,
             id: old.id,
@@ -125,6 +135,7 @@ impl From<Root10> for Root {
             // Nothing says where a hold was set, so no sync may lift it.
             has_own_hold: old.held_until_ms > 0,
             was_locked_later: false,
+            was_locked_on_arrival: false,
             arrived_ms: old.arrived_ms,
             behind: old.behind,
         }

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use gridvault_api::{
-    Condition, Deletion, Grant, Key, Lock, RequestId, Retention, Root, RootRequest, Serial, Version, VersionId,
+    Condition, Deletion, Grant, Key, Lock, RequestId, Retention, Root, RootRequest, Serial, Series, Version, VersionId,
     marks::unmark,
 };
 use gridvault_block::{Address, Domain, Epoch, Receipt, Salt};
@@ -54,6 +54,7 @@ impl From<UntypedRoot> for Root {
     fn from(old: UntypedRoot) -> Self {
         let (facts, metadata) = unmark(old.metadata);
         fill_in(Self {
+            series: Series::of(&old.key, facts.kind),
             version: old.version,
             address: old.address,
             bytes: old.bytes,

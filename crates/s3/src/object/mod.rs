@@ -170,6 +170,7 @@ impl Object {
         let amendment = Amendment {
             is_copied: false,
             disowns: false,
+            vouches: false,
             version: *version,
             was: annotation.clone(),
             was_held_until_ms: Some(self.root.held_until_ms),

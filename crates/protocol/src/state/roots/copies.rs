@@ -15,6 +15,7 @@ const NUMBER_COUNTS_FOR_MS: u64 = 10 * 60 * 1000;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Rules {
     Current,
+    OfFormatEleven,
     OfFormatTen,
 }
 
@@ -50,7 +51,7 @@ pub fn as_copy<'a, I: Iterator<Item = &'a Root>>(
     let last_older =
         others().filter(|other| !seems_newer(other) && !other.is_marker_of_a_rule()).map(Root::order).max();
     let is_misdated =
-        |other: &Root| rules == Rules::Current && placed_ms(other) > now_ms && Some(other.order()) < last_older;
+        |other: &Root| rules != Rules::OfFormatTen && placed_ms(other) > now_ms && Some(other.order()) < last_older;
     let [older, newer] = [neighbours.older, neighbours.newer].map(|number| others().find(|it| it.version == number));
     let is_newer = |other: &&Root| {
         newer.is_some_and(|newer| other.order() >= newer.order())

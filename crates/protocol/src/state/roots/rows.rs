@@ -11,7 +11,7 @@ use crate::state::{
     Hint,
     requests::{Answered, Name},
 };
-use crate::stored::{ten::Root10, untyped::UntypedRoot};
+use crate::stored::{eleven::Root11, ten::Root10, untyped::UntypedRoot};
 
 /// One row of any of those tables.
 #[derive(Serialize, Deserialize)]
@@ -34,13 +34,16 @@ enum Row {
     Answer10(Name, Answered<Root10>),
     Unfinished10(Root10),
     DeletedCopy((Key, Version), Tombstone),
-    Live(Root),
-    Answer(Name, Answered),
-    Unfinished(Root),
+    Live11(Root11),
+    Answer11(Name, Answered<Root11>),
+    Unfinished11(Root11),
     DeletedOriginal((Key, Version), Tombstone),
     LastUnfinished(Version),
     /// Follows its tombstone.
     Writer((Key, Version), Writer),
+    Live(Root),
+    Answer(Name, Answered),
+    Unfinished(Root),
 }
 
 impl Roots {
@@ -70,10 +73,10 @@ impl Roots {
                 drop(self.emptied.insert(key, History { last, bytes, ..History::default() }))
             }
             Row::Live(mut root) => {
-                self.history_to_fill(&mut root.key);
+                self.history_to_fill(&mut root);
                 self.count_usage(&root, 1);
                 // Not a clone, which would have the metadata allocate a reference count.
-                self.history_to_fill(&mut root.key).live.insert(root);
+                self.history_to_fill(&mut root).live.insert(root);
             }
             Row::Change(id, change) => drop(self.changes.insert(id, change)),
             Row::FrozenChange(id, change) => drop(self.frozen_changes.insert(id, change)),
@@ -83,6 +86,9 @@ impl Roots {
             Row::Live10(root) => self.restore(RootRow(Row::Live(root.into()))),
             Row::Answer10(id, answered) => self.requests.insert(id, answered.migrated()),
             Row::Unfinished10(root) => self.restore(RootRow(Row::Unfinished(root.into()))),
+            Row::Live11(root) => self.restore(RootRow(Row::Live(root.into()))),
+            Row::Answer11(id, answered) => self.requests.insert(id, answered.migrated()),
+            Row::Unfinished11(root) => self.restore(RootRow(Row::Unfinished(root.into()))),
             Row::Hint(hint) => self.hints.insert(hint),
             Row::LastUnfinished(last) => self.last_unfinished = last,
             Row::Unfinished(root) => {

@@ -102,6 +102,14 @@ fn r23_each_deleted_version_leaves_a_tombstone_until_it_comes_back() {
 }
 
 #[test]
+fn r23_only_a_deleted_original_that_returns_is_unproved_unasked() {
+    let (mut ledger, [original]) = Ledger::with_versions();
+    let copy = ledger.copy(VersionId([1; 16]), 0);
+    ledger.displace(&[&original, &copy], &[]).unwrap();
+    assert_eq!([original.id, copy.id].map(|id| ledger.copy(id, 0).facts.is_unproved), [true, false]);
+}
+
+#[test]
 fn r23_a_revocation_disowns_the_tombstones_of_its_probation_also_after_a_checkpoint() {
     const DAY_MS: u64 = 86_400_000;
     let (mut roots, mut access) = (Roots::default(), Access::default());

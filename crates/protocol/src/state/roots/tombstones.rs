@@ -111,6 +111,11 @@ impl Roots {
         (domain != by.domain && by.readable().sees(domain)).then_some(domain)
     }
 
+    pub(super) fn is_a_deleted_original(&self, key: &Key, domain: Domain, id: VersionId) -> bool {
+        let mut of_key = self.deleted_originals.range((key.clone(), Version(0))..=(key.clone(), Version(u64::MAX)));
+        of_key.any(|(_, it)| (it.domain, it.id) == (domain, id))
+    }
+
     /// Drops the tombstones of a version that has come back as `copy`.
     pub(super) fn unbury(&mut self, copy: &Root) {
         for table in [&mut self.deleted_copies, &mut self.deleted_originals] {
