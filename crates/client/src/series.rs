@@ -83,16 +83,6 @@ impl Client {
         [newest].into_iter().chain(own).collect()
     }
 
-    /// Whether a backup of `key` takes the place of an unfinished one of `earlier`. If their times differ, those may be
-    /// machines' numbers: on one date, or if `key`'s comes on other dates too.
-    pub(crate) async fn follows(&self, key: &Key, earlier: &Key) -> Result<bool> {
-        if earlier.differs_only_in_date(key) || key.dates().is_empty() {
-            return Ok(true);
-        }
-        let has_that_time = |root: &Root| root.key != *key && root.key.differs_only_in_date(key);
-        Ok(earlier.dates() != key.dates() && !self.series(key).await?.iter().any(has_that_time))
-    }
-
     pub async fn refuse_to_follow_a_sealed_version(&self, key: &Key, base: Option<&Key>) -> Result<()> {
         let mut sealed = self.sealed_predecessor(key).await?;
         if let Some(base) = base.filter(|_| sealed.is_none()) {

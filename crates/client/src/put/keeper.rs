@@ -124,13 +124,10 @@ impl<'a> Keeper<'a> {
 
     /// A root frees its predecessor only under its own key, and last night's may have had another date.
     pub async fn free_predecessor(&self) {
-        let is_due = |old: &Root| old.key != *self.put.key && old.key.differs_only_in_moment(self.put.key);
+        let Put { key, options, .. } = self.put;
+        let is_due = |old: &Root| old.key != **key && old.series == options.series_of(key);
         let Some(old) = self.predecessor.lock().clone().filter(is_due) else { return };
-        let client = &self.session.client;
-        let free = async || match client.follows(self.put.key, &old.key).await? {
-            true => client.delete(&old.key, Deletion::of(&old)).await,
-            false => Ok(()),
-        };
+        let free = || self.session.client.delete(&old.key, Deletion::of(&old));
         _ = timeout(PARTING_TIMEOUT, self.freed.get_or_try_init(free)).await;
     }
 
@@ -162,7 +159,8 @@ impl<'a> Keeper<'a> {
         let (Put { key, salt, began_ms, options, .. }, client) = (self.put, &self.session.client);
         let new_percent = Some(options.progress.new_percent_of(top.subtree.bytes));
         let facts = Facts { completeness: Completeness::Unfinished, new_percent, ..Facts::of(options.kind) };
-        let retention = Retention { facts, metadata, salt: Some(*salt), ..Retention::of(top) };
+        let series = options.series.clone();
+        let retention = Retention { facts, metadata, series, salt: Some(*salt), ..Retention::of(top) };
         let retain = Some(client.seal(key, *salt, *began_ms, retention));
         let _writing = self.writing.lock().await;
         client.change(key, Change { retain, ..Change::default() }).await?;

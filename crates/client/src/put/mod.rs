@@ -70,7 +70,7 @@ use futures::{
 };
 use gridvault_api::{
     self as api, Completeness, Deletion, Facts, Key, Kind, Lock, MAX_METADATA_BYTES, Placement, Retention, Root,
-    SignedTime, Until, Version, WriteOrder,
+    Series, SignedTime, Until, Version, WriteOrder,
 };
 use gridvault_block::{Receipt, Salt};
 use tokio::{sync::mpsc, time::sleep};
@@ -143,6 +143,10 @@ pub struct PutOptions {
     /// Without it, the backup takes the salt of its likeliest base.
     pub salt: Option<Salt>,
     pub kind: Kind,
+    /// The series that the backup belongs to, if that is not [`Series::of`] its key.
+    pub series: Option<Series>,
+    /// See [`Facts::place`].
+    pub place: Option<[u8; 16]>,
     /// What [`Client::time`] said when the backup began. Retention goes by it. It may be filled while the backup runs.
     ///
     /// Off by default, since it costs a call that reads twelve clocks; the version is then dated by its end. Set it for
@@ -189,6 +193,11 @@ pub struct PutOptions {
 }
 
 impl PutOptions {
+    /// The series of a backup of `key` with these options.
+    pub fn series_of(&self, key: &Key) -> Series {
+        self.series.clone().unwrap_or_else(|| Series::of(key, self.kind))
+    }
+
     fn hint<'a>(&'a self, key: &'a Key) -> BaseHint<'a> {
         BaseHint {
             named: self.base.as_ref(),
@@ -530,6 +539,7 @@ impl Put<'_> {
                     metadata: metadata.clone(),
                     began: began.get().copied(),
                     salt: Some(self.salt),
+                    series: self.options.series.clone(),
                     ..Retention::of(receipt)
                 });
                 let retain = retain.map(|it| self.session.client.seal(self.key, self.salt, self.began_ms, it));
@@ -572,6 +582,7 @@ impl Put<'_> {
             completeness,
             has_files,
             has_no_mounts,
+            place: self.options.place,
             mount_above: progress.mount_above.load(Relaxed),
             order,
             new_percent,
