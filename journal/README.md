@@ -7,6 +7,31 @@ decision was later overturned, a note under the entry's heading says what replac
 code as it is, and [the known issues](../docs/known-issues.md) say which bugs are still open. Notes on single bugs are in
 [bugs/](bugs/README.md).
 
+## Twenty decisions to begin with
+
+| Entry | Question | Result |
+|---|---|---|
+| [002](002-content-defined-chunking.md) | Where a stream is cut | MinCDC with a rule for ties: 20 GB/s on noise where FastCDC does 3, and fewer new bytes on most inputs. |
+| [108](108-which-leaves-are-bundled.md) | Which leaves stay together | Private leaves go in bundles, and shared ones by their own hash: a fifth of the calls or less, for about 7% more space. |
+| [090](090-homes-in-addresses.md) | How a client keeps them together | It chooses the first two bytes of an address. Random homes balance a large grid well enough. |
+| [088](088-derived-receipts.md) | How last night is reused | A receipt for a pointer block yields receipts for its children, so an unchanged leaf costs no call to a leader. |
+| [1221](1221-the-clients-cache.md) | What a client remembers | Only a memo of cuts and names by keyed fingerprint, which no base can mislead. |
+| [1151](1151-the-packed-leaf.md) | One format for deltas and secrets | The packed leaf, which the grid verifies, repairs and collects without reading it. |
+| [1380](1380-deltas-from-sums-of-slivers.md) | How deltas are made | From sums in the client's cache. A database's later night sends a tenth as much, and its restore costs three times the CPU. |
+| [042](042-directory-backups.md) | How a directory is stored | As one stream with a catalog at its end, so the grid knows nothing of files. |
+| [004](004-rpc-transport.md) | How nodes talk | Framed TCP, at a quarter to a half of the CPU of gRPC. Clients keep gRPC. |
+| [008](008-log-replication-and-snapshots.md) | How a supernode replicates | One batch is in flight, so its state holds only what is acknowledged and a hit waits for nothing. |
+| [028](028-write-ahead-log.md) | How a disk commits | One journal for each disk. Long runs bypass it, but never on a hard disk. |
+| [041](041-deduplication-index.md) | Where the index lives | In packed pages in memory: 63 bytes a block where maps took 288, and no read for a hit. |
+| [011](011-garbage-collection-rounds.md) | How garbage is found | By reference counts in rounds that are pure functions of frozen state, so failovers and splits never wait. |
+| [1500](1500-compaction-makes-stripes.md) | When blocks are striped | Only by compaction. Striping each write saved 3 to 5% of the reads, and stripes across writes up to 80%. |
+| [007](007-data-placement.md) | Where supernodes live | By each disk's share of the addresses, and not by its bytes, so a plan does not change as it is carried out. |
+| [099](099-one-failure-detector.md) | When a peer is replaced | One detector measures processes, links and disks apart, so that load is not taken for failure. |
+| [102](102-admission-by-measured-delay.md) | How overload is borne | Admission by measured delay. Four times the load keeps about 90% of the rate, where it had kept 10%. |
+| [072](072-registry-rollback-and-split-brain.md) | Which map a node believes | Only one that descends from its own, so an old or copied registry cannot split a grid. |
+| [079](079-last-copies-and-returning-disks.md) | When a disk may delete | Never a file with a damaged block, so giving up a disk destroys nothing. |
+| [017](017-deterministic-simulation.md) | How races are found | The shipped code runs in a simulator on virtual time, where a seed replays any failure. |
+
 ## Workload and baseline
 
 - 001 [The benchmark's synthetic backup data](001-benchmark-data.md)
