@@ -59,6 +59,7 @@ fn the_package_has_a_program_with_its_units_manual_and_completions() {
     sh(
         "cp usr/share/gridvault/jobs/directory.toml etc/gridvault/jobs/%i.toml; rm lib/systemd/system/gridvault-job@.timer",
     );
+    sh("grep -q node-%i.toml lib/systemd/system/gridvault-node@.service; cp etc/gridvault/node{,-%i}.toml");
     for unit in fs::read_dir(folder.path().join("lib/systemd/system")).unwrap() {
         let unit = fs::read_to_string(unit.unwrap().path()).unwrap();
         let start = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
