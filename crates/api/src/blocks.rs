@@ -50,17 +50,8 @@ pub trait BlockApi: Send + Sync + 'static {
     /// Returns what a client must know before it starts.
     async fn hello(&self) -> Result<GridInfo>;
 
-    /// The deduplication query. Returns a receipt for each block that is stored with its whole subtree, and `None` for
-    /// each block that the caller must write.
-    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>>;
-
-    /// Like [`Self::query`], but also announces that the caller will soon write the missing blocks. Other clients are
-    /// then told to expect those blocks, which may save them from sending the same data.
-    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>>;
-
-    /// Like [`Self::announce`], for blocks that the caller will not write at these addresses. It learns what other
-    /// clients have announced, and makes none of them wait.
-    async fn probe(&self, addresses: Vec<Address>) -> Result<Vec<Answer>>;
+    /// The deduplication query. Returns a receipt for each block that is stored with its whole subtree.
+    async fn query(&self, addresses: Vec<Address>, intent: QueryIntent) -> Result<Vec<Answer>>;
 
     /// Waits, for a few seconds at most, until the grid has room for a write. Once the turn is granted, send the write
     /// to the same gateway, with its blocks in the same order. Until then, call again at once to keep the place.
@@ -104,26 +95,20 @@ pub trait BlockApi: Send + Sync + 'static {
 
     /// Returns the requested blocks in order. The reply stops early once it exceeds [`MAX_READ_BYTES`], but always has
     /// at least one block.
-    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>>;
-
-    /// Like [`Self::read`], for a server that bounds its memory. A gateway calls `reserve` as soon as it knows the
-    /// blocks' sizes, and before it fetches them.
-    async fn read_within(&self, addresses: Vec<Address>, reserve: Reserve<'_>) -> Result<Vec<StoredBlock>>;
-
-    /// Applies a root request once, however often it is sent. Returns the new version, if the request creates one.
     ///
-    /// A request that names a tree takes effect only once that has passed a [`Self::check`].
-    async fn write_root(&self, request: RootRequest) -> Result<Option<Root>>;
+    /// `reserve` is for a server that bounds its memory. A gateway calls it as soon as it knows the blocks' sizes, and
+    /// before it fetches them.
+    async fn read(&self, addresses: Vec<Address>, reserve: Reserve<'_>) -> Result<Vec<StoredBlock>>;
 
-    /// Like [`Self::write_root`], for a server that lets the call end although its client has hung up. From then on a
-    /// gateway begins no further attempt, so that the request does not take effect long after its client has gone.
-    async fn write_root_while(&self, request: RootRequest, is_awaited: IsAwaited<'_>) -> Result<Option<Root>>;
-
-    /// Writes the last `blocks` of a small tree, and then applies the request that names the tree. Those blocks need no
-    /// check, since they are acknowledged after the request has come in. Their limits are those of one write, and
-    /// [`crate::MAX_CARRIED`].
+    /// Writes `blocks`, of which there may be none, and then applies a root request once, however often it is sent.
+    /// Returns the new version, if the request creates one.
     ///
-    /// A [`Receipt::blank`] stands for each of them, in its parent or in the request.
+    /// A request that names a tree takes effect only once that has passed a [`Self::check`]. `blocks` are the last of a
+    /// small tree, and need no check, since they are acknowledged after the request has come in. Their limits are those
+    /// of one write, and [`crate::MAX_CARRIED`]. A [`Receipt::blank`] stands for each, in its parent or in the request.
+    ///
+    /// Once `is_awaited` says no, a gateway begins no further attempt, so that the request does not take effect long
+    /// after its client has gone.
     async fn commit(
         &self,
         blocks: Vec<NewBlock>,
@@ -187,7 +172,19 @@ pub struct LinkCounts {
     pub broken_calls: u64,
 }
 
-/// The result of [`BlockApi::announce`] for one block.
+/// Why a client asks for blocks, in [`BlockApi::query`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum QueryIntent {
+    /// To learn whether they are stored, however long their supernodes take. Each answer is `Stored` or `Missing`.
+    Find,
+    /// The client will soon write the missing blocks. Other clients are then told to expect those, which may save them
+    /// from sending the same data.
+    Announce,
+    /// The client will not write them at these addresses. It learns what others have announced, and makes none wait.
+    Probe,
+}
+
+/// The result of [`BlockApi::query`] for one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     Stored(Receipt),
@@ -196,7 +193,7 @@ pub enum Answer {
     /// block, but do not rely on it to arrive.
     Expected,
     /// The block's supernode is not taking writes just now, and was not asked. Choose another home for a new bundle.
-    /// For any other block use [`BlockApi::query`], which waits for the supernode.
+    /// For any other block use [`QueryIntent::Find`], which waits for the supernode.
     Stalled,
 }
 

@@ -34,7 +34,7 @@ pub use audit_event::{Act, AuditEvent, AuditEventId, MAX_AUDIT_EVENTS};
 pub use blocks::{
     AdmitOutcome, Answer, BlockApi, GridInfo, IsAwaited, LARGE_READ_BLOCKS, LinkCounts, MAX_ADDRESSES, MAX_BASES,
     MAX_DECOMPRESSED_BYTES, MAX_DERIVED, MAX_READ_BYTES, MAX_WRITE_BYTES, MAX_WRITE_COST, NewBlock, Pace, Placement,
-    ReadIntent, Reserve, SMALL_WRITE_BYTES, StoredBlock, TRANSFER_TIMEOUT, WriteIntent,
+    QueryIntent, ReadIntent, Reserve, SMALL_WRITE_BYTES, StoredBlock, TRANSFER_TIMEOUT, WriteIntent,
 };
 pub use carried::{MAX_CARRIED, write_carried};
 pub use digest::{Day, Digest, Digests};

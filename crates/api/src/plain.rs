@@ -9,13 +9,6 @@ pub use gridvault_block::Address;
 #[macro_export]
 macro_rules! plain_calls {
     ($($call:ident),+ $(,)?) => { $($crate::plain_calls!(@$call);)+ };
-    (@announce) => { $crate::plain_calls!(@as_query announce); };
-    (@probe) => { $crate::plain_calls!(@as_query probe); };
-    (@as_query $call:ident) => {
-        $crate::plain_calls!(@fn $call<>(this, addresses: Vec<$crate::plain::Address>) -> Vec<$crate::Answer> {
-            Ok(this.query(addresses).await?.into_iter().map($crate::Answer::from).collect())
-        });
-    };
     (@admit) => {
         $crate::plain_calls!(@fn admit<>(_this, _intent: $crate::WriteIntent) -> $crate::AdmitOutcome {
             Ok($crate::AdmitOutcome::Granted)
@@ -27,29 +20,6 @@ macro_rules! plain_calls {
         });
     };
     (@reads_are_moving) => { $crate::plain_calls!(@fn reads_are_moving<>(_this) -> bool { Ok(false) }); };
-    (@read_within) => {
-        $crate::plain_calls!(@fn read_within<'b>(
-            this, addresses: Vec<$crate::plain::Address>, _reserve: $crate::Reserve<'b>
-        ) -> Vec<$crate::StoredBlock> {
-            this.read(addresses).await
-        });
-    };
-    (@write_root_while) => {
-        $crate::plain_calls!(@fn write_root_while<'b>(
-            this, request: $crate::RootRequest, _is_awaited: $crate::IsAwaited<'b>
-        ) -> Option<$crate::Root> {
-            this.write_root(request).await
-        });
-    };
-    (@commit) => {
-        $crate::plain_calls!(@fn commit<'b>(
-            this, blocks: Vec<$crate::NewBlock>, request: $crate::RootRequest, is_awaited: $crate::IsAwaited<'b>
-        ) -> Option<$crate::Root> {
-            let mut request = request;
-            $crate::write_carried(this, blocks, &mut request).await?;
-            this.write_root_while(request, is_awaited).await
-        });
-    };
     (@bases) => {
         $crate::plain_calls!(@fn bases<>(this, key: $crate::Key) -> Vec<$crate::Root> {
             match this.look_up(key, None).await {

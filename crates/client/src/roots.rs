@@ -4,8 +4,9 @@ use std::{convert::Infallible, future::ready, pin::pin, sync::Arc, time::Duratio
 
 use futures::{Stream, TryFutureExt, TryStreamExt, stream};
 use gridvault_api::{
-    self as api, Amendment, Condition, Deletion, Displacement, Gateway, GridTime, Key, ListRequest, Listing, Lock,
-    NewBlock, RequestId, Retention, Root, RootRequest, RootTicket, SignedTime, Until, Version, WriteIntent,
+    self as api, Amendment, Answer, Condition, Deletion, Displacement, Gateway, GridTime, Key, ListRequest, Listing,
+    Lock, NewBlock, QueryIntent, RequestId, Retention, Root, RootRequest, RootTicket, SignedTime, Until, Version,
+    WriteIntent,
 };
 use gridvault_block::{Address, Epoch, Receipt};
 use serde::{Deserialize, Serialize};
@@ -93,7 +94,10 @@ impl Client {
         let none = Version(u64::MAX);
         let (delete, only_if) = (Some(Deletion::Only(none)), Some(Condition::Newest(none)));
         let request = &RootRequest { delete, only_if, ..RootRequest::blank(name.id, name.epoch, key.clone()) };
-        match Session::new(self).call(|gateway| async move { gateway.write_root(request.clone()).await }).await {
+        match Session::new(self)
+            .call(|gateway| async move { gateway.commit(Vec::new(), request.clone(), &|| true).await })
+            .await
+        {
             Err(Error::Refused(api::Error::Conflict | api::Error::NeverApplied)) => Ok(None),
             outcome => outcome,
         }
@@ -333,8 +337,8 @@ pub(crate) async fn look_up(session: &Session, key: &Key, version: Option<Versio
 }
 
 pub(crate) async fn ask_for(session: &Session, address: Address) -> Result<Option<Receipt>> {
-    let answers = session.call(|gateway| async move { gateway.query(vec![address]).await }).await?;
-    Ok(answers.into_iter().flatten().find(|receipt| receipt.address == address))
+    let answers = session.call(|gateway| async move { gateway.query(vec![address], QueryIntent::Find).await }).await?;
+    Ok(answers.iter().filter_map(Answer::receipt).copied().find(|receipt| receipt.address == address))
 }
 
 /// Learns the present epoch, and gets the change a receipt of that epoch.
@@ -388,7 +392,7 @@ async fn write_named(
         };
         async move {
             if blocks.is_empty() {
-                gateway.write_root(request).await
+                gateway.commit(Vec::new(), request, &|| true).await
             } else {
                 gateway.commit(blocks, request, &|| true).await
             }

@@ -11,8 +11,8 @@ use std::{
 use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, GridInfo, GridTime, IsAwaited, Key,
-    LinkCounts, ListRequest, Listing, NewBlock, Pace, ReadIntent, Result, Root, RootRequest, RootTicket, Status,
-    StoredBlock, Version, WriteIntent,
+    LinkCounts, ListRequest, Listing, NewBlock, Pace, QueryIntent, ReadIntent, Result, Root, RootRequest, RootTicket,
+    Status, StoredBlock, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Child, Epoch, Receipt};
 use hyper::{Uri, http::uri::Authority};
@@ -132,18 +132,6 @@ impl Remote {
         }
         outcome.map(tonic::Response::into_inner).map_err(|status| from_status(status, &self.endpoint))
     }
-
-    async fn answers(&self, request: proto::QueryRequest) -> Result<Vec<Answer>> {
-        let decode = |proto::query_reply::Answer { receipt, expected, stalled }| {
-            let absent = match (stalled, expected) {
-                (true, _) => Answer::Stalled,
-                (false, true) => Answer::Expected,
-                (false, false) => Answer::Missing,
-            };
-            Ok(Option::decode(receipt)?.map_or(absent, Answer::Stored))
-        };
-        self.reply(self.blocks().await?.query(request).await)?.answers.into_iter().map(decode).collect()
-    }
 }
 
 fn admit_outcome(reply: proto::AdmitReply) -> AdmitOutcome {
@@ -160,18 +148,18 @@ impl BlockApi for Remote {
         Wire::decode(self.reply(self.blocks().await?.hello(proto::HelloRequest { knows_secrets: true }).await)?)
     }
 
-    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
-        let request = proto::QueryRequest { addresses: addresses.encode(), will_write: false, is_probe: false };
-        let reply = self.reply(self.blocks().await?.query(request).await)?;
-        reply.answers.into_iter().map(|answer| Wire::decode(answer.receipt)).collect()
-    }
-
-    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        self.answers(proto::QueryRequest { addresses: addresses.encode(), will_write: true, is_probe: false }).await
-    }
-
-    async fn probe(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        self.answers(proto::QueryRequest { addresses: addresses.encode(), will_write: false, is_probe: true }).await
+    async fn query(&self, addresses: Vec<Address>, intent: QueryIntent) -> Result<Vec<Answer>> {
+        let (will_write, is_probe) = (intent == QueryIntent::Announce, intent == QueryIntent::Probe);
+        let request = proto::QueryRequest { addresses: addresses.encode(), will_write, is_probe };
+        let decode = |proto::query_reply::Answer { receipt, expected, stalled }| {
+            let absent = match (stalled, expected) {
+                (true, _) => Answer::Stalled,
+                (false, true) => Answer::Expected,
+                (false, false) => Answer::Missing,
+            };
+            Ok(Option::decode(receipt)?.map_or(absent, Answer::Stored))
+        };
+        self.reply(self.blocks().await?.query(request).await)?.answers.into_iter().map(decode).collect()
     }
 
     async fn admit(&self, WriteIntent { stream, addresses, cost }: WriteIntent) -> Result<AdmitOutcome> {
@@ -220,21 +208,22 @@ impl BlockApi for Remote {
         Ok(self.reply(self.blocks().await?.reads_are_moving(proto::ReadsAreMovingRequest {}).await)?.moving)
     }
 
-    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
+    /// The gateway bounds its own memory.
+    async fn read(&self, addresses: Vec<Address>, _: gridvault_api::Reserve<'_>) -> Result<Vec<StoredBlock>> {
         let request = proto::ReadRequest { addresses: addresses.encode(), reads_packed: true };
         Wire::decode(self.reply(self.blocks().await?.read(request).await)?.blocks)
     }
 
-    async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
-        Wire::decode(self.reply(self.blocks().await?.write_root(request.encode()).await)?.root)
-    }
-
+    /// The gateway sees for itself when its client hangs up. `Commit` takes the right to store, and `WriteRoot` need not.
     async fn commit(
         &self,
         blocks: Vec<NewBlock>,
         root: RootRequest,
         _is_awaited: IsAwaited<'_>,
     ) -> Result<Option<Root>> {
+        if blocks.is_empty() {
+            return Wire::decode(self.reply(self.blocks().await?.write_root(root.encode()).await)?.root);
+        }
         let request = proto::CommitRequest { blocks: blocks.encode(), root: Some(root.encode()) };
         Wire::decode(self.reply(self.blocks().await?.commit(request).await)?.root)
     }
@@ -274,16 +263,6 @@ impl BlockApi for Remote {
     fn link_counts(&self) -> Option<LinkCounts> {
         let (congested_bytes, broken_calls) = (self.congested_bytes.load(Relaxed), self.broken_calls.load(Relaxed));
         Some(LinkCounts { congested_bytes, broken_calls })
-    }
-
-    /// The gateway bounds its own memory.
-    async fn read_within(&self, addresses: Vec<Address>, _: gridvault_api::Reserve<'_>) -> Result<Vec<StoredBlock>> {
-        self.read(addresses).await
-    }
-
-    /// The gateway sees for itself when its client hangs up.
-    async fn write_root_while(&self, request: RootRequest, _: IsAwaited<'_>) -> Result<Option<Root>> {
-        self.write_root(request).await
     }
 
     fn take_leader_calls(&self) -> u64 {

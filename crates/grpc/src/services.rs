@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream::BoxStream};
-use gridvault_api::{AdmitOutcome, Answer, Error, Gateway, Pace, ReadIntent, Version, WriteIntent};
+use gridvault_api::{AdmitOutcome, Answer, Error, Gateway, Pace, QueryIntent, ReadIntent, Version, WriteIntent};
 use gridvault_block::Epoch;
 use tonic::{Request, Response, Status};
 
@@ -53,12 +53,12 @@ impl Blocks for Services {
     async fn query(&self, request: Request<QueryRequest>) -> Reply<QueryReply> {
         reply(async {
             let QueryRequest { addresses, will_write, is_probe } = request.into_inner();
-            let addresses = Wire::decode(addresses)?;
-            let answers = match will_write {
-                true => self.0.announce(addresses).await?,
-                false if is_probe => self.0.probe(addresses).await?,
-                false => self.0.query(addresses).await?.into_iter().map(Answer::from).collect(),
+            let intent = match (will_write, is_probe) {
+                (true, _) => QueryIntent::Announce,
+                (false, true) => QueryIntent::Probe,
+                (false, false) => QueryIntent::Find,
             };
+            let answers = self.0.query(Wire::decode(addresses)?, intent).await?;
             let encode = |answer: Answer| query_reply::Answer {
                 receipt: answer.receipt().copied().encode(),
                 expected: answer == Answer::Expected,
@@ -142,7 +142,7 @@ impl Blocks for Services {
         let (ReadRequest { addresses, reads_packed }, reserve) =
             (request.into_inner(), |bytes| admitted.reserve(bytes));
         reply(async {
-            let blocks = self.0.read_within(Wire::decode(addresses)?, &reserve).await?;
+            let blocks = self.0.read(Wire::decode(addresses)?, &reserve).await?;
             // Such a caller would call a sound backup broken, and its user might then delete it.
             if !reads_packed && blocks.iter().any(gridvault_api::StoredBlock::shows_a_packed_leaf) {
                 return Err(Error::Invalid(
@@ -157,7 +157,7 @@ impl Blocks for Services {
     async fn write_root(&self, request: Request<WriteRootRequest>) -> Reply<WriteRootReply> {
         let admitted = admission_of(&request)?;
         let (request, is_awaited) = (Wire::decode(request.into_inner()), || admitted.is_awaited());
-        reply(async { Ok(WriteRootReply { root: self.0.write_root_while(request?, &is_awaited).await?.encode() }) })
+        reply(async { Ok(WriteRootReply { root: self.0.commit(Vec::new(), request?, &is_awaited).await?.encode() }) })
             .await
     }
 

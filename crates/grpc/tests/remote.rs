@@ -11,7 +11,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use gridvault_api::{Completeness, Facts, IsAwaited, Kind, Pace, SignedTime, WriteOrder, *};
+use gridvault_api::{Completeness, Facts, IsAwaited, Kind, Pace, QueryIntent, SignedTime, WriteOrder, *};
 use gridvault_block::{Address, Block, Child, Compressed, Domain, Epoch, Height, Receipt, Salt, Subtree};
 use gridvault_grpc::{ClientCredentials, Remote, Traffic, proto};
 use gridvault_tls::{Acceptor, Authority, Connector, Credentials, Subject, client_config};
@@ -106,7 +106,7 @@ fn heaviest_write() -> Vec<NewBlock> {
 #[async_trait]
 impl BlockApi for Mirror {
     gridvault_api::plain_calls! {
-        announce, probe, admit, admit_read, reads_are_moving, commit, check, bases, time, ticket, void_tickets,
+        admit, admit_read, reads_are_moving, check, bases, time, ticket, void_tickets,
         take_leader_calls, link_counts
     }
 
@@ -130,8 +130,8 @@ impl BlockApi for Mirror {
         )
     }
 
-    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
-        Ok(addresses.into_iter().map(|address| (address.0[0] % 2 == 0).then(|| receipt(address))).collect())
+    async fn query(&self, addresses: Vec<Address>, _: QueryIntent) -> Result<Vec<Answer>> {
+        Ok(addresses.into_iter().map(|address| (address.0[0] % 2 == 0).then(|| receipt(address)).into()).collect())
     }
 
     async fn write(&self, blocks: Vec<NewBlock>, _: Pace) -> Result<Vec<Receipt>> {
@@ -172,28 +172,26 @@ impl BlockApi for Mirror {
         Ok(oldest.next())
     }
 
-    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
+    async fn read(&self, addresses: Vec<Address>, reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
+        reserve(9 << 20)?;
+        self.reads.fetch_add(1, SeqCst);
+        self.writes_held.subscribe().wait_for(|held| !held).await.unwrap();
         let payloads =
             [Compressed::new(&vec![0; 9000].into())].into_iter().chain(vec![block(1 << 20, 0).compressed; 9]);
         let children: Vec<_> = addresses.iter().map(|address| receipt(*address).child()).collect();
         Ok(payloads.map(|compressed| StoredBlock { children: children.clone(), compressed }).collect())
     }
 
-    async fn read_within(&self, addresses: Vec<Address>, reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
-        reserve(9 << 20)?;
-        self.reads.fetch_add(1, SeqCst);
-        self.writes_held.subscribe().wait_for(|held| !held).await.unwrap();
-        self.read(addresses).await
-    }
-
-    async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
+    async fn commit(
+        &self,
+        blocks: Vec<NewBlock>,
+        mut request: RootRequest,
+        is_awaited: IsAwaited<'_>,
+    ) -> Result<Option<Root>> {
+        gridvault_api::write_carried(self, blocks, &mut request).await?;
         self.changes.fetch_add(1, SeqCst);
         self.writes_held.subscribe().wait_for(|held| !held).await.unwrap();
-        Ok(request.retain.is_some().then(|| root_telling(request.key.clone(), request)))
-    }
-
-    async fn write_root_while(&self, request: RootRequest, is_awaited: IsAwaited<'_>) -> Result<Option<Root>> {
-        let (id, made) = (request.id, self.write_root(request).await);
+        let (id, made) = (request.id, Ok(request.retain.is_some().then(|| root_telling(request.key.clone(), request))));
         while id == ENDLESS && is_awaited() {
             sleep(Duration::from_millis(5)).await;
         }
@@ -284,13 +282,13 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
     let far = remote(&serve(&near).await.0);
     macro_rules! same {
         ($method:ident($($argument:expr),*)) => {
-            assert!(far.$method($($argument.clone()),*).await == near.$method($($argument.clone()),*).await, stringify!($method))
+            assert!(far.$method($(Clone::clone(&$argument)),*).await == near.$method($(Clone::clone(&$argument)),*).await, stringify!($method))
         };
     }
     let addresses: Vec<_> = (0..MAX_ADDRESSES).map(|number| Address([number as u8; 32])).collect();
     let key: Key = "nightly/größe".parse().unwrap();
     same!(hello());
-    same!(query(addresses));
+    same!(query(addresses, QueryIntent::Find));
     same!(write(heaviest_write(), Pace::Bulk));
     same!(write(vec![block(0, 1023); MAX_WRITE_BYTES / block(0, 1023).weight()], Pace::Bulk));
     same!(write(Vec::new(), Pace::Bulk));
@@ -301,7 +299,8 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
     }
     same!(renew(vec![receipt(addresses[1])]));
     same!(postpone(Epoch(7)));
-    same!(read(addresses));
+    let (reserve, is_awaited): (Reserve, IsAwaited) = (&|_| Ok(()), &|| true);
+    same!(read(addresses, reserve));
     for delete in [
         None,
         Some(Deletion::Only(Version(0))),
@@ -363,7 +362,7 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
                     displace: only_if.map(|_| displacement.into()),
                     refusal: None,
                 };
-                same!(write_root(request));
+                same!(commit(Vec::new(), request, is_awaited));
             }
         }
     }
@@ -541,7 +540,7 @@ async fn bytes_that_cross_a_slow_link_are_counted_as_they_move_and_the_pulse_is_
         let gateway = remote(&narrow_link(endpoint.clone()).await);
         tokio::select! {
             outcome = gateway.write(heaviest_write(), Pace::Bulk), if writes => panic!("{outcome:?}"),
-            outcome = gateway.read(Vec::new()), if !writes => panic!("{:?}", outcome.err()),
+            outcome = gateway.read(Vec::new(), &|_| Ok(())), if !writes => panic!("{:?}", outcome.err()),
             () = async { while congested_bytes(&gateway) < 50_000 { sleep(Duration::from_millis(20)).await } } => {}
         }
     }
@@ -554,7 +553,7 @@ async fn a_gateway_keeps_a_client_whose_bytes_are_moving() {
     let calls = async {
         tokio::select! {
             outcome = gateway.write(heaviest_write(), Pace::Bulk) => outcome.err(),
-            outcome = gateway.read(Vec::new()) => outcome.err(),
+            outcome = gateway.read(Vec::new(), &|_| Ok(())) => outcome.err(),
         }
     };
     let outcome = tokio::time::timeout(Duration::from_secs(35), calls).await;
@@ -657,7 +656,7 @@ async fn a_read_is_charged_for_its_reply_before_that_is_fetched() {
     mirror.writes_held.send_replace(true);
     let (endpoint, _server) = serve(&mirror).await;
     let remote = remote(&endpoint);
-    let mut reads: FuturesUnordered<_> = (0..100).map(|_| remote.read(vec![Address([1; 32])])).collect();
+    let mut reads: FuturesUnordered<_> = (0..100).map(|_| remote.read(vec![Address([1; 32])], &|_| Ok(()))).collect();
     tokio::select! {
         first = reads.next() => assert_eq!(first, Some(Err(Error::Overloaded))),
         () = async { while mirror.reads.load(SeqCst) < 100 { sleep(Duration::from_millis(5)).await } } => {
@@ -674,7 +673,7 @@ async fn a_read_stays_charged_until_it_ends_though_its_client_has_hung_up() {
     for begun in 1.. {
         assert!(begun < 100, "900 MiB were being fetched at once");
         tokio::select! {
-            refused = remote.read(vec![Address([1; 32])]) => {
+            refused = remote.read(vec![Address([1; 32])], &|_| Ok(())) => {
                 assert_eq!(refused, Err(Error::Overloaded));
                 break;
             }
@@ -682,7 +681,7 @@ async fn a_read_stays_charged_until_it_ends_though_its_client_has_hung_up() {
         }
     }
     mirror.writes_held.send_replace(false);
-    while remote.read(vec![Address([1; 32])]).await.is_err() {
+    while remote.read(vec![Address([1; 32])], &|_| Ok(())).await.is_err() {
         sleep(Duration::from_millis(5)).await;
     }
 }
@@ -697,7 +696,7 @@ async fn a_root_request_or_a_command_stays_charged_until_it_ends_though_its_clie
         let request = RootRequest::blank(RequestId([1; 16]), Epoch(1), "key".parse().unwrap());
         let call = async || match is_command {
             true => remote.execute(AdminCommand::Scrub).await.map(drop),
-            false => remote.write_root(request.clone()).await.map(drop),
+            false => remote.commit(Vec::new(), request.clone(), &|| true).await.map(drop),
         };
         let until_begun = async |count| {
             while mirror.changes.load(SeqCst) < count {
@@ -725,7 +724,7 @@ async fn a_root_request_learns_that_its_client_has_hung_up() {
     let mirror = Arc::new(Mirror::default());
     let (endpoint, _server) = serve(&mirror).await;
     let (remote, request) = (remote(&endpoint), RootRequest::blank(RequestId([1; 16]), Epoch(1), "k".parse().unwrap()));
-    remote.write_root(request.clone()).await.unwrap();
+    remote.commit(Vec::new(), request.clone(), &|| true).await.unwrap();
     assert_eq!(mirror.unawaited.load(SeqCst), 0);
 
     let until = async |counter: &AtomicUsize, count| {
@@ -734,7 +733,7 @@ async fn a_root_request_learns_that_its_client_has_hung_up() {
         }
     };
     tokio::select! {
-        ended = remote.write_root(RootRequest { id: ENDLESS, ..request }) => panic!("{ended:?}"),
+        ended = remote.commit(Vec::new(), RootRequest { id: ENDLESS, ..request }, &|| true) => panic!("{ended:?}"),
         () = until(&mirror.changes, 2) => {}
     }
     tokio::time::timeout(Duration::from_secs(120), until(&mirror.unawaited, 1)).await.unwrap();

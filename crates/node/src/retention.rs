@@ -158,7 +158,7 @@ impl Pass {
         let is_in_force = || self.node.map().is_some_and(|map| map.domains.of(domain).policies == *policies);
         for displacement in Displacement::all_of(&expired, &inquiry.successors(&roots)) {
             let request = RootRequest { displace: Some(displacement.into()), ..self.blank(&expired[0].key)? };
-            gateway.write_root_while(request, &is_in_force).await?;
+            gateway.commit(Vec::new(), request, &is_in_force).await?;
         }
         Ok(())
     }
@@ -171,7 +171,7 @@ impl Pass {
             }
         }
         let request = RootRequest { delete: Some(Deletion::of(unfinished)), ..self.blank(&unfinished.key)? };
-        self.gateway(unfinished.domain).write_root(request).await.map(drop)
+        self.gateway(unfinished.domain).commit(Vec::new(), request, &|| true).await.map(drop)
     }
 
     fn blank(&self, key: &Key) -> Result<RootRequest> {

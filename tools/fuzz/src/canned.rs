@@ -16,7 +16,7 @@ fn refuse<T>() -> Result<T> {
 #[async_trait]
 impl BlockApi for Canned {
     gridvault_api::plain_calls! {
-        announce, probe, admit, admit_read, reads_are_moving, read_within, write_root_while, commit, check, bases, time,
+        admit, admit_read, reads_are_moving, check, bases, time,
         ticket, void_tickets, take_leader_calls, link_counts
     }
 
@@ -37,11 +37,11 @@ impl BlockApi for Canned {
         })
     }
 
-    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
+    async fn read(&self, addresses: Vec<Address>, _: Reserve<'_>) -> Result<Vec<StoredBlock>> {
         addresses.iter().map(|address| self.0.get(address).cloned().map_or_else(refuse, Ok)).collect()
     }
 
-    async fn query(&self, _: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
+    async fn query(&self, _: Vec<Address>, _: QueryIntent) -> Result<Vec<Answer>> {
         refuse()
     }
 
@@ -61,7 +61,7 @@ impl BlockApi for Canned {
         refuse()
     }
 
-    async fn write_root(&self, _: RootRequest) -> Result<Option<Root>> {
+    async fn commit(&self, _: Vec<NewBlock>, _: RootRequest, _: IsAwaited<'_>) -> Result<Option<Root>> {
         refuse()
     }
 

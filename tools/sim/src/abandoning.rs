@@ -4,7 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{FutureExt, future::BoxFuture};
-use gridvault_api::{self as api, AbandonCost, AdminCommand, AdminReply, BlockApi, NewBlock, Pace, Root, StoredBlock};
+use gridvault_api::{
+    self as api, AbandonCost, AdminCommand, AdminReply, Answer, BlockApi, NewBlock, Pace, QueryIntent, Root,
+    StoredBlock,
+};
 use gridvault_block::{Address, Receipt};
 use gridvault_client::Error;
 use gridvault_protocol::prefix::Prefix;
@@ -28,7 +31,7 @@ impl OffSite {
         let (mut copy, mut edge) = (Self::default(), BTreeSet::from_iter(roots.iter().map(|root| root.address)));
         while !edge.is_empty() {
             let asked = &Vec::from_iter(edge.iter().copied().take(256));
-            let blocks = user.call(|link| async move { link.read(asked.clone()).await }).await;
+            let blocks = user.call(|link| async move { link.read(asked.clone(), &|_| Ok(())).await }).await;
             for (address, block) in asked.iter().zip(blocks.map_err(|error| format!("P1: no copy was made: {error}"))?)
             {
                 edge.extend(block.children.iter().map(|child| child.address));
@@ -54,8 +57,8 @@ impl OffSite {
     }
 
     fn receipts<'a>(&'a self, user: &'a User, addresses: Vec<Address>) -> BoxFuture<'a, api::Result<Vec<Receipt>>> {
-        let store = move |(address, hit): (Address, Option<Receipt>)| async move {
-            if let Some(hit) = hit {
+        let store = move |(address, hit): (Address, Answer)| async move {
+            if let Answer::Stored(hit) = hit {
                 return Ok(hit);
             }
             let StoredBlock { children, compressed } = self.0[&address].clone();
@@ -67,7 +70,7 @@ impl OffSite {
             let asked = &addresses;
             let hits = match asked.is_empty() {
                 true => Vec::new(),
-                false => user.call(|link| async move { link.query(asked.clone()).await }).await?,
+                false => user.call(|link| async move { link.query(asked.clone(), QueryIntent::Find).await }).await?,
             };
             futures::future::try_join_all(addresses.into_iter().zip(hits).map(store)).await
         };

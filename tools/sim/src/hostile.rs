@@ -12,9 +12,9 @@ use std::{fmt::Debug, sync::Arc};
 use bytes::Bytes;
 use futures::future::join_all;
 use gridvault_api::{
-    AdminApi, AdminCommand, Amendment, BlockApi, Condition, Deletion, Error, Gateway, Grant, Key, ListRequest, Lock,
-    MAX_ADDRESSES, MAX_METADATA_BYTES, NewBlock, Pace, RequestId, Result, Retention, Role, RootRequest, Serial, Token,
-    Until, Version,
+    AdminApi, AdminCommand, Amendment, Answer, BlockApi, Condition, Deletion, Error, Gateway, Grant, Key, ListRequest,
+    Lock, MAX_ADDRESSES, MAX_METADATA_BYTES, NewBlock, Pace, QueryIntent, RequestId, Result, Retention, Role,
+    RootRequest, Serial, Token, Until, Version,
 };
 use gridvault_block::{
     Address, Block, Child, Codec, Compressed, Domain, Epoch, Height, Home, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT,
@@ -147,7 +147,8 @@ async fn write(user: &User, block: NewBlock) -> Result<Vec<Receipt>> {
 }
 
 async fn write_root(user: &User, request: RootRequest) -> Result<Option<gridvault_api::Root>> {
-    unchecked(user, request, |gateway, request| async move { gateway.write_root(request).await }).await
+    unchecked(user, request, |gateway, request| async move { gateway.commit(Vec::new(), request, &|| true).await })
+        .await
 }
 
 fn block(user: &User, data: Bytes, children: Vec<Receipt>) -> NewBlock {
@@ -198,7 +199,7 @@ async fn overreach(user: &User, own_key: Key) -> Result<()> {
         requests.push(RootRequest { delete, ..blank_request(user, root.key).await? });
     }
     let link = user.link(&dice.pick(user.grid.nodes()).unwrap_or_default());
-    join_all(requests.into_iter().map(|request| link.write_root(request))).await;
+    join_all(requests.into_iter().map(|request| link.commit(Vec::new(), request, &|| true))).await;
     let revocation = AdminCommand::RevokeToken { name: Grant::founder().name, serial: Some(Grant::founder().serial) };
     join_all([AdminCommand::Scrub, AdminCommand::ListTokens, revocation].map(|command| link.execute(command))).await;
     drop(link.list(ListRequest { prefix: "db2/key".into(), ..ListRequest::default() }).await);
@@ -316,11 +317,11 @@ async fn repeat_a_block(user: &User) -> Result<()> {
     let dice = &user.grid.world.dice;
     let (link, times) = (user.link(&dice.pick(user.grid.nodes()).unwrap_or_default()), dice.within(2..=16));
     let leaf = block(user, vec![dice.within(0..4); 5].into(), Vec::new());
-    link.query(vec![leaf.address; times]).await?;
+    link.query(vec![leaf.address; times], QueryIntent::Find).await?;
     let receipts = link.write(vec![leaf; times], Pace::Prompt).await?;
     let receipt = link.renew(receipts).await?[0];
     let wide = store(user, Bytes::new(), vec![receipt; 300]).await?;
-    link.read(vec![wide.address; times]).await.map(drop)
+    link.read(vec![wide.address; times], &|_| Ok(())).await.map(drop)
 }
 
 /// Each level names the one below it once, so that the height reaches its limit, or 16 times, so that the size does.
@@ -343,7 +344,12 @@ async fn send_extremes(user: &User, key: Key) -> Result<()> {
         must_refuse(user, "a block beyond the limits", write(user, block).await);
     }
     let addresses = vec![receipt.address; MAX_ADDRESSES + 1];
-    let query = unchecked(user, addresses, |gateway, addresses| async move { gateway.query(addresses).await });
+    let query =
+        unchecked(
+            user,
+            addresses,
+            |gateway, addresses| async move { gateway.query(addresses, QueryIntent::Find).await },
+        );
     must_refuse(user, "too long a query", query.await);
 
     let sound = retention(user, key.clone(), receipt, Bytes::new()).await?;
@@ -368,8 +374,8 @@ async fn snoop(user: &User) -> Result<()> {
     let link = user.link(&dice.pick(user.grid.nodes()).unwrap_or_default());
     let mut addresses = live_blocks(user, 8);
     addresses.retain(|address| transcript.domain_of(address) != Some(user.grant.domain));
-    join_all(addresses.iter().map(|address| link.read(vec![*address]))).await;
-    let hit = link.query(addresses).await?.into_iter().flatten().next();
+    join_all(addresses.iter().map(|address| link.read(vec![*address], &|_| Ok(())))).await;
+    let hit = link.query(addresses, QueryIntent::Find).await?.iter().find_map(Answer::receipt).copied();
     must_refuse(user, "a query for another domain's block", hit.ok_or(Error::Expired));
 
     let foreign = transcript.certainly_live().into_iter().filter(|root| root.domain != user.grant.domain);
@@ -399,7 +405,7 @@ async fn replay_others_id(user: &User) -> Result<()> {
     let Some((_, other)) = user.grid.world.dice.pick(recent) else { return Ok(()) };
     let tag = user.grid.transcript.begin_backup(None);
     let request = &RootRequest { id: other.id, ..retention(user, other.key, new_leaf(user).await?, tag).await? };
-    user.call(|link| async move { link.write_root(request.clone()).await }).await.map(drop)
+    user.call(|link| async move { link.commit(Vec::new(), request.clone(), &|| true).await }).await.map(drop)
 }
 
 async fn flood(user: &User) -> Result<()> {
@@ -408,8 +414,11 @@ async fn flood(user: &User) -> Result<()> {
     let call = async |_| match dice.within(0..4) {
         0 => link.write(vec![block(user, dice.bytes(4).into(), Vec::new())], Pace::Bulk).await.map(drop),
         // Honest users write these very blocks.
-        1 => link.announce(vec![block(user, vec![dice.within(0..4); 300].into(), Vec::new()).address]).await.map(drop),
-        2 => link.read(live_blocks(user, 4)).await.map(drop),
+        1 => link
+            .query(vec![block(user, vec![dice.within(0..4); 300].into(), Vec::new()).address], QueryIntent::Announce)
+            .await
+            .map(drop),
+        2 => link.read(live_blocks(user, 4), &|_| Ok(())).await.map(drop),
         _ => link.postpone(oldest).await.map(drop),
     };
     join_all((0..dice.scale(16..=256)).map(call)).await;

@@ -14,8 +14,8 @@ use std::{
 use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Gateway, Grant, GridInfo, GridTime,
-    IsAwaited, Key, LinkCounts, ListRequest, Listing, MAX_BASES, NewBlock, Pace, ReadIntent, Result, Role, Root,
-    RootRequest, Status, StoredBlock, Token, Version, WriteIntent,
+    IsAwaited, Key, LinkCounts, ListRequest, Listing, MAX_BASES, NewBlock, Pace, QueryIntent, ReadIntent, Reserve,
+    Result, Role, Root, RootRequest, Status, StoredBlock, Token, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Compressed, Domain, Epoch, Receipt};
 use tokio::time::{sleep, timeout};
@@ -224,29 +224,15 @@ impl Link {
 
 #[async_trait]
 impl BlockApi for Link {
-    gridvault_api::plain_calls!(read_within, write_root_while, ticket, void_tickets, take_leader_calls);
+    gridvault_api::plain_calls!(ticket, void_tickets, take_leader_calls);
 
     async fn hello(&self) -> Result<GridInfo> {
         self.call(Right::Yes, |link, gateway| async move { link.judge("hello", None, gateway.hello().await) }).await
     }
 
-    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
-        self.call(self.needs(Role::Append), |link, gateway| async move {
-            link.judge("query", None, gateway.query(addresses).await)
-        })
-        .await
-    }
-
-    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        self.call(self.needs(Role::Append), |link, gateway| async move {
-            link.judge("query", None, gateway.announce(addresses).await)
-        })
-        .await
-    }
-
-    async fn probe(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        self.call(self.needs(Role::Append), |link, gateway| async move {
-            link.judge("query", None, gateway.probe(addresses).await)
+    async fn query(&self, addresses: Vec<Address>, intent: QueryIntent) -> Result<Vec<Answer>> {
+        self.call(self.needs(Role::Append), move |link, gateway| async move {
+            link.judge("query", None, gateway.query(addresses, intent).await)
         })
         .await
     }
@@ -332,9 +318,9 @@ impl BlockApi for Link {
     }
 
     /// Whether a block may be missing depends on the root that it is read for, so that is for the reader to judge.
-    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
+    async fn read(&self, addresses: Vec<Address>, _: Reserve<'_>) -> Result<Vec<StoredBlock>> {
         let reading = self.call(self.needs(Role::Read), |link, gateway| async move {
-            let blocks = gateway.read(addresses.clone()).await?;
+            let blocks = gateway.read(addresses.clone(), &|_| Ok(())).await?;
             for (block, address) in blocks.iter().zip(addresses) {
                 let domain = link.grid.transcript.domain_of(&address).unwrap_or(Domain::SHARED);
                 let foreign = || format!("{:?} has read {address:?} of {domain:?}", link.grant);
@@ -348,10 +334,6 @@ impl BlockApi for Link {
         let blocks = reading.await?;
         self.cross(blocks.iter().map(|block| &block.compressed)).await?;
         Ok(blocks)
-    }
-
-    async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
-        self.commit(Vec::new(), request, &|| true).await
     }
 
     async fn commit(&self, blocks: Vec<NewBlock>, request: RootRequest, _: IsAwaited<'_>) -> Result<Option<Root>> {

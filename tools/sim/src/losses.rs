@@ -202,7 +202,7 @@ pub async fn back_up_after_failed_reads(grid: &Arc<Grid>, checker: &User) -> Che
     let leader = &stage.peers(grid)?[0];
     let (process, gateway) = grid.gateway(leader).ok_or("a settled grid lacks a leader")?;
     let blocks = grid.transcript.reachable_from(std::slice::from_ref(&stage.root));
-    process.run(join_all(blocks.into_iter().map(|address| gateway.read(vec![address])))).await;
+    process.run(join_all(blocks.into_iter().map(|address| gateway.read(vec![address], &|_| Ok(()))))).await;
     if dice.chance(0.5) {
         grid.strike(leader, ProcessFault::Kill);
         grid.revive(leader);

@@ -272,7 +272,7 @@ impl User {
         let (mut edge, mut reached) = (vec![top], BTreeSet::new());
         while !edge.is_empty() {
             let asked = &edge;
-            let blocks = self.call(|link| async move { link.read(asked.clone()).await }).await;
+            let blocks = self.call(|link| async move { link.read(asked.clone(), &|_| Ok(())).await }).await;
             let blocks = blocks
                 .map_err(|error| if error.is_retryable() { Error::TimedOut(error) } else { Error::Refused(error) })?;
             edge.drain(..blocks.len());

@@ -55,7 +55,7 @@ impl WideTree {
             let epoch = user.call(|link| async move { link.hello().await }).await?.epoch;
             let retain = Some(Retention::from_marks(top[0], user.grid.transcript.begin_backup(None)));
             let request = &RootRequest { retain, ..RootRequest::blank(id, epoch, key("wide")) };
-            user.call(|link| async move { link.write_root(request.clone()).await }).await?;
+            user.call(|link| async move { link.commit(Vec::new(), request.clone(), &|| true).await }).await?;
         }
         Ok(())
     }

@@ -6,7 +6,8 @@ use std::{io, time::Duration};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use gridvault_api::{
-    self as api, AdminCommand, BlockApi, Grant, Key, NewBlock, Pace, Parity, RequestId, Retention, RootRequest,
+    self as api, AdminCommand, Answer, BlockApi, Grant, Key, NewBlock, Pace, Parity, QueryIntent, RequestId, Retention,
+    RootRequest,
 };
 use gridvault_block::{Block, Compressed, Epoch, Home, Receipt};
 use parking_lot::Mutex;
@@ -245,7 +246,9 @@ pub async fn blank_request(user: &User, key: Key) -> api::Result<RootRequest> {
 pub async fn retain(user: &User, key: Key, receipt: Receipt) -> api::Result<RootRequest> {
     let retain = Some(Retention::from_marks(receipt, user.grid.transcript.begin_backup(None)));
     let request = &RootRequest { retain, ..blank_request(user, key).await? };
-    if let Some(root) = user.call(|link| async move { link.write_root(request.clone()).await }).await? {
+    if let Some(root) =
+        user.call(|link| async move { link.commit(Vec::new(), request.clone(), &|| true).await }).await?
+    {
         drop(user.restore(&root).await);
     }
     Ok(request.clone())
@@ -264,7 +267,8 @@ pub async fn store(user: &User, data: Bytes, children: Vec<Receipt>) -> api::Res
         Block { children: children.iter().map(Receipt::child).collect(), data }.address(salt_of(user.grant.domain));
     let address = if dice.chance(0.3) { address.at(edge_home(dice)) } else { address };
     if dice.chance(0.7)
-        && let [Some(hit)] = user.call(|link| async move { link.query(vec![address]).await }).await?[..]
+        && let [Answer::Stored(hit)] =
+            user.call(|link| async move { link.query(vec![address], QueryIntent::Find).await }).await?[..]
     {
         return Ok(hit);
     }

@@ -9,8 +9,8 @@ use std::{
 };
 
 use gridvault_api::{
-    AdminCommand, AdmitOutcome, Answer, Deletion, Grant, NewBlock, Pace, RequestId, Role, RootRequest, Serial,
-    WriteIntent,
+    AdminCommand, AdmitOutcome, Answer, Deletion, Grant, NewBlock, Pace, QueryIntent, RequestId, Role, RootRequest,
+    Serial, WriteIntent,
 };
 use gridvault_block::{Block, Compressed, Salt};
 use gridvault_protocol::limits::Limits;
@@ -116,7 +116,8 @@ fn a_client_is_told_which_homes_are_stalled_and_gets_its_other_answers() {
     grid.hold(Leg::Reply, move |_, write: Write| write.leader.prefix == prefix);
     let _write = grid.begin_write_at(gateway, blocks[..1].to_vec());
     grid.wait(Duration::from_secs(2));
-    let answers = grid.call(gateway, async |gateway| gateway.announce(addresses.clone()).await).unwrap();
+    let answers =
+        grid.call(gateway, async |gateway| gateway.query(addresses.clone(), QueryIntent::Announce).await).unwrap();
     for (address, answer) in addresses.iter().zip(&answers) {
         assert_eq!(*answer, if prefix.contains(address) { Answer::Stalled } else { Answer::Missing });
     }
@@ -238,7 +239,7 @@ fn an_admitted_write_is_sent_once_to_a_leader_that_outlasts_a_failover() {
         grid.strike(&[&peers[..1], &peers[6..8]].concat(), ProcessFault::Kill);
         let addresses = Vec::from_iter(receipts.iter().map(|receipt| receipt.address));
         grid.wait(Duration::from_secs(5));
-        assert_eq!(grid.call(&peers[1], async |gateway| gateway.read(addresses).await).unwrap().len(), 64);
+        assert_eq!(grid.call(&peers[1], async |gateway| gateway.read(addresses, &|_| Ok(())).await).unwrap().len(), 64);
     }
 }
 
@@ -287,7 +288,8 @@ fn a_write_that_is_carried_over_keeps_each_blocks_own_fragments_and_is_durable_o
 
     for block in blocks {
         assert_eq!(grid.slots_with_a_fragment_of(block.address), 12);
-        let stored = grid.call(&peers[1], async |gateway| gateway.read(vec![block.address]).await).unwrap();
+        let stored =
+            grid.call(&peers[1], async |gateway| gateway.read(vec![block.address], &|_| Ok(())).await).unwrap();
         assert_eq!(stored[0].compressed, block.compressed);
     }
 }
@@ -300,7 +302,7 @@ fn a_gateway_that_has_found_itself_cut_off_keeps_no_later_client_and_serves_agai
     let query = || {
         grid.call(&gateway[0], async |gateway| {
             let began = tokio::time::Instant::now();
-            Ok((gateway.query(vec![leaf]).await.is_ok(), began.elapsed()))
+            Ok((gateway.query(vec![leaf], QueryIntent::Find).await.is_ok(), began.elapsed()))
         })
         .unwrap()
     };

@@ -393,7 +393,7 @@ fn a_block_is_not_called_lost_while_its_fragments_are_in_journals_that_cannot_be
     grid.forget_accepting_loss(&peers[4..5]);
     grid.wait(Duration::from_secs(3));
 
-    let read = grid.call(&peers[0], async |gateway| gateway.read(vec![leaf]).await.map(drop));
+    let read = grid.call(&peers[0], async |gateway| gateway.read(vec![leaf], &|_| Ok(())).await.map(drop));
     assert_eq!(read, Ok(()));
     grid.calm();
     assert_eq!(grid.restore("monday"), Ok(ledger));
@@ -416,7 +416,7 @@ fn a_block_is_not_called_lost_on_the_word_of_disks_that_have_failed() {
     grid.forget_accepting_loss(&peers[4..5]);
     grid.wait(Duration::from_secs(3));
 
-    let read = grid.call(&peers[0], async |gateway| gateway.read(vec![leaf]).await.map(drop));
+    let read = grid.call(&peers[0], async |gateway| gateway.read(vec![leaf], &|_| Ok(())).await.map(drop));
     assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
 }
 

@@ -211,7 +211,7 @@ fn r14_receipts_are_renewed_while_the_disks_are_full() {
         }
     }
     assert!(is_full());
-    assert!(grid.call(&node, async |gateway| gateway.read(vec![address]).await).is_ok());
+    assert!(grid.call(&node, async |gateway| gateway.read(vec![address], &|_| Ok(())).await).is_ok());
 }
 
 #[test]

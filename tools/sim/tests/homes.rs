@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gridvault_api::{Error, NewBlock, Pace};
+use gridvault_api::{Answer, Error, NewBlock, Pace, QueryIntent};
 use gridvault_block::{Address, Compressed, Home, Receipt, Salt};
 use gridvault_sim::{ProcessFault, Shape, SimGrid, WideTree};
 
@@ -21,9 +21,10 @@ fn r2_the_same_content_at_another_home_is_another_block() {
     let receipt = write(block(here, "ledger", &[])).unwrap()[0];
     let moved = Receipt { address: receipt.address.at(there), ..receipt };
 
-    let hits = grid.call(node, async |gateway| gateway.query(vec![receipt.address, moved.address]).await);
-    assert_eq!(hits, Ok(vec![Some(receipt), None]));
-    let read = grid.call(node, async |gateway| gateway.read(vec![moved.address]).await);
+    let hits =
+        grid.call(node, async |gateway| gateway.query(vec![receipt.address, moved.address], QueryIntent::Find).await);
+    assert_eq!(hits, Ok(vec![Answer::Stored(receipt), Answer::Missing]));
+    let read = grid.call(node, async |gateway| gateway.read(vec![moved.address], &|_| Ok(())).await);
     assert!(matches!(read, Err(Error::NotFound(_))), "{read:?}");
     assert!(matches!(write(block(here, "", &[moved])), Err(Error::Invalid(_))));
 

@@ -1,7 +1,9 @@
 //! What one token can make a leader hold, compute or log.
 
 use bytes::Bytes;
-use gridvault_api::{Error, Key, MAX_ADDRESSES, MAX_READ_BYTES, NewBlock, RequestId, Retention, RootRequest};
+use gridvault_api::{
+    Answer, Error, Key, MAX_ADDRESSES, MAX_READ_BYTES, NewBlock, QueryIntent, RequestId, Retention, RootRequest,
+};
 use gridvault_block::{Block, Codec, Compressed, Epoch, MAX_CHILDREN, Receipt, Salt};
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
@@ -79,7 +81,7 @@ fn a_root_request_whose_client_has_hung_up_is_not_sent_again() {
         let blank = RootRequest::blank(RequestId([id; 16]), receipt.epoch, key.clone());
         let request = RootRequest { retain: Some(Retention::of(receipt)), ..blank };
         grid.strike(&peers[..1], ProcessFault::Kill);
-        let made = grid.call(gateway, async |gateway| gateway.write_root_while(request, &|| is_awaited).await);
+        let made = grid.call(gateway, async |gateway| gateway.commit(Vec::new(), request, &|| is_awaited).await);
         grid.calm();
         grid.wait_until_healthy();
         let found = grid.call(gateway, async |gateway| gateway.look_up(key, None).await);
@@ -125,8 +127,10 @@ fn grid_with_condemned_leaves() -> (SimGrid, [NewBlock; 2], Arc<AtomicUsize>) {
 #[test]
 fn r13_a_block_is_touched_once_however_often_a_call_names_it() {
     let (grid, [queried, written], logged) = grid_with_condemned_leaves();
-    let hits = grid.call(&grid.peers()[5], async |it| it.query(vec![queried.address; MAX_ADDRESSES]).await).unwrap();
-    assert!(hits.iter().all(Option::is_some));
+    let hits = grid
+        .call(&grid.peers()[5], async |it| it.query(vec![queried.address; MAX_ADDRESSES], QueryIntent::Find).await)
+        .unwrap();
+    assert!(hits.iter().all(|hit| hit.receipt().is_some()));
     assert_eq!(write(&grid, vec![written; MAX_ADDRESSES]).unwrap().len(), MAX_ADDRESSES);
     assert!((64..1000).contains(&logged.load(Relaxed)), "{logged:?}");
 }
@@ -136,11 +140,12 @@ fn r13_a_full_disk_logs_nothing_to_save_a_condemned_leaf() {
     let (grid, [leaf, _], _) = grid_with_condemned_leaves();
     grid.inject_disk_fault(&grid.nodes(), DiskFault::Crowded(40_000));
     while write(&grid, vec![block(grid.data(10), Vec::new())]) != Err(Error::Full) {}
-    let query = || grid.call(&grid.peers()[5], async |it| it.query(vec![leaf.address]).await).unwrap()[0];
-    assert_eq!((query(), write(&grid, vec![leaf.clone()])), (None, Err(Error::Full)));
+    let query =
+        || grid.call(&grid.peers()[5], async |it| it.query(vec![leaf.address], QueryIntent::Find).await).unwrap()[0];
+    assert_eq!((query(), write(&grid, vec![leaf.clone()])), (Answer::Missing, Err(Error::Full)));
     grid.calm();
     while write(&grid, vec![block(grid.data(10), Vec::new())]).is_err() {
         grid.wait(Duration::from_secs(1));
     }
-    assert!(query().is_some());
+    assert!(query().receipt().is_some());
 }

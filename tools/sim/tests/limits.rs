@@ -115,7 +115,7 @@ fn r19_a_hold_can_be_lifted_for_as_long_as_a_version_can_be_deleted() {
     let hold = |id, root: &Root, until_ms| {
         let blank = RootRequest::blank(RequestId([id; 16]), grid.epoch(), root.key.clone());
         let request = RootRequest { amend: Some(Amendment::hold(root, until_ms)), ..blank };
-        grid.call(&grid.peers()[0], async |gateway| gateway.write_root(request).await)
+        grid.call(&grid.peers()[0], async |gateway| gateway.commit(Vec::new(), request, &|| true).await)
     };
     let held = hold(1, &root, u64::MAX).unwrap().unwrap();
     assert!((0..40).any(|day| grid.try_back_up(&day.to_string(), &grid.data(4_000)).is_err()));

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use gridvault_api::{
-    AdminCommand, Deletion, Error, Lock, NewToken, RequestId, Retention, Role, Root, RootRequest, Serial, Until,
+    AdminCommand, Deletion, Error, Lock, NewToken, QueryIntent, RequestId, Retention, Role, Root, RootRequest, Serial,
+    Until,
 };
 use gridvault_sim::{ProcessFault, Shape, SimGrid};
 
@@ -15,14 +16,16 @@ fn request(grid: &SimGrid, root: &Root, id: u8) -> RootRequest {
 }
 
 fn send(grid: &SimGrid, request: &RootRequest) -> Result<Option<Root>, Error> {
-    grid.call(&grid.peers()[0], async |gateway| gateway.write_root(request.clone()).await)
+    grid.call(&grid.peers()[0], async |gateway| gateway.commit(Vec::new(), request.clone(), &|| true).await)
 }
 
 /// Retains a tree under a lock. This and the deletions go past the ledger, which does not know of locks.
 fn lock(grid: &SimGrid, name: &str) -> Root {
     let tree = grid.back_up(&format!("source of {name}"), &grid.data(1000));
-    let receipt = grid.call(&grid.peers()[0], async |gateway| gateway.query(vec![tree.address]).await).unwrap()[0];
-    let retain = receipt.map(Retention::of);
+    let answer = grid
+        .call(&grid.peers()[0], async |gateway| gateway.query(vec![tree.address], QueryIntent::Find).await)
+        .unwrap()[0];
+    let retain = answer.receipt().copied().map(Retention::of);
     let (key, lock) = (name.parse().unwrap(), Some(Lock { version: None, until: Until::After(LENGTH) }));
     send(grid, &RootRequest { key, retain, lock, ..request(grid, &tree, 0) }).unwrap().unwrap()
 }

@@ -179,7 +179,8 @@ fn a_root_on_a_block_that_was_never_stored_stops_collection_and_the_status_says_
     // The blocks of a small tree would be asked about one by one, and the root refused.
     let (gateway, subtree) = (&grid.nodes()[0], Subtree { height: Height(1), bytes: 4 << 20 });
     let forged = grid.map().receipt_key.sign(Address([7; 32]), Domain::SHARED, subtree, grid.epoch());
-    grid.call(gateway, async |gateway| gateway.write_root(root_request("forged", forged)).await).unwrap();
+    grid.call(gateway, async |gateway| gateway.commit(Vec::new(), root_request("forged", forged), &|| true).await)
+        .unwrap();
     grid.execute(AdminCommand::Collect { audit: false });
     grid.wait(Duration::from_secs(10));
     let status = grid.call(gateway, async |gateway| gateway.status().await).unwrap();
@@ -201,7 +202,7 @@ fn a_client_that_describes_more_bytes_than_can_be_counted_harms_no_status() {
         let receipt = children[0];
         assert_eq!(receipt.subtree.bytes, 1 << 63);
         for key in 0..16 {
-            gateway.write_root(root_request(&key.to_string(), receipt)).await?;
+            gateway.commit(Vec::new(), root_request(&key.to_string(), receipt), &|| true).await?;
         }
         gateway.status().await
     });

@@ -132,7 +132,7 @@ fn a_read_does_not_wait_for_three_holders_that_never_answer() {
 
     // Far less than the time after which a holder is given up.
     let read = async |gateway: &dyn gridvault_api::Gateway| {
-        Ok(tokio::time::timeout(Duration::from_secs(1), gateway.read(vec![leaf])).await)
+        Ok(tokio::time::timeout(Duration::from_secs(1), gateway.read(vec![leaf], &|_| Ok(()))).await)
     };
     assert!(matches!(grid.call(gateway, read), Ok(Ok(Ok(_)))));
     grid.assert_reached("a hedged read");
@@ -149,7 +149,7 @@ fn a_read_does_not_wait_for_a_frozen_leader_to_be_given_up() {
 
     // Less than it takes anybody to give a node up.
     let read = async |gateway: &dyn gridvault_api::Gateway| {
-        Ok(tokio::time::timeout(Duration::from_millis(800), gateway.read(vec![leaf])).await)
+        Ok(tokio::time::timeout(Duration::from_millis(800), gateway.read(vec![leaf], &|_| Ok(()))).await)
     };
     assert!(matches!(grid.call(&gateway, read), Ok(Ok(Ok(_)))));
     grid.assert_reached("a hedged search");
@@ -175,7 +175,7 @@ fn a_gateway_reserves_memory_for_a_reply_and_fetches_nothing_without_it() {
     let (top, node) = (grid.back_up("ledger", &grid.data(3000)).address, &grid.peers()[0]);
     let read = |room: usize| {
         let reserve = move |bytes| if bytes <= room { Ok(()) } else { Err(gridvault_api::Error::Overloaded) };
-        grid.call(node, async |gateway| gateway.read_within(vec![top; 10], &reserve).await)
+        grid.call(node, async |gateway| gateway.read(vec![top; 10], &reserve).await)
     };
     let bytes =
         read(usize::MAX).unwrap().iter().map(|block| block.compressed.bytes.len() + 32 * block.children.len()).sum();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::{NewBlock, Pace};
+use gridvault_api::{Answer, NewBlock, Pace, QueryIntent};
 use gridvault_block::{Block, Compressed, Salt};
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::leader::Write;
@@ -34,7 +34,9 @@ fn write_and_ask(grid: &SimGrid, gateway: &str) -> Duration {
         let began = Instant::now();
         let written = gateway.write(blocks, Pace::Bulk).await?;
         assert!(written.iter().map(|receipt| receipt.address).eq(addresses.iter().copied()));
-        assert!(gateway.query(addresses).await?.into_iter().eq(written.into_iter().map(Some)));
+        assert!(
+            gateway.query(addresses, QueryIntent::Find).await?.into_iter().eq(written.into_iter().map(Answer::Stored))
+        );
         Ok(began.elapsed())
     });
     timed.unwrap()

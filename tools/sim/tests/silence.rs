@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use gridvault_api::{AdminCommand, Error, Gateway, Key, NewBlock, Pace};
+use gridvault_api::{AdminCommand, Error, Gateway, Key, NewBlock, Pace, QueryIntent};
 use gridvault_block::{Address, Block, Compressed, Salt};
 use gridvault_protocol::{detector::timeouts::STUCK, map::Slot};
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
@@ -127,7 +127,12 @@ fn a_gateway_that_is_cut_off_sends_its_clients_on_after_one_wait() {
     grid.cut(gateway, &grid.nodes());
     // These end the term meanwhile, since the gateway is a peer too.
     under_load(&grid, "backup", 3, || false);
-    assert!(time_to_fail(&grid, &gateway[0], async |gateway| gateway.query(vec![Address([7; 32])]).await) < LIMIT);
+    assert!(
+        time_to_fail(&grid, &gateway[0], async |gateway| gateway
+            .query(vec![Address([7; 32])], QueryIntent::Find)
+            .await)
+            < LIMIT
+    );
     assert!(!grid.peers().contains(&gateway[0]));
 }
 
@@ -146,7 +151,10 @@ fn a_call_that_shares_the_end_of_one_ping_does_not_wait_for_all_of_the_next() {
     grid.cut(std::slice::from_ref(&gateway), &grid.nodes());
     drop(grid.begin_look_up_at(&gateway, &"monday".parse().unwrap()));
     grid.wait(4 * TICK);
-    assert!(time_to_fail(&grid, &gateway, async |gateway| gateway.query(vec![Address([7; 32])]).await) < LIMIT);
+    assert!(
+        time_to_fail(&grid, &gateway, async |gateway| gateway.query(vec![Address([7; 32])], QueryIntent::Find).await)
+            < LIMIT
+    );
 }
 
 #[test]
@@ -177,7 +185,9 @@ fn a_gateway_that_reaches_too_few_peers_sends_its_readers_on_after_one_wait() {
         grid.strike(&grid.coordinators(), ProcessFault::Kill);
         grid.mute(&gateway, &nodes[..cut_from.min(nodes.len())]);
         for _ in 0..2 {
-            let time = time_to_fail(&grid, &gateway[0], async |gateway| gateway.read(vec![address; blocks]).await);
+            let time = time_to_fail(&grid, &gateway[0], async |gateway| {
+                gateway.read(vec![address; blocks], &|_| Ok(())).await
+            });
             assert!(time < LIMIT, "{time:?} at {place}, for {blocks} blocks");
         }
     }
@@ -193,7 +203,7 @@ fn empty_stand_ins_do_not_keep_a_reader_at_a_gateway_that_cannot_reach_their_pre
     grid.wait_for_map(|_| !grid.peers().contains(&peers[1]));
     grid.strike(&grid.coordinators(), ProcessFault::Kill);
     grid.cut(&peers[11..], &peers[1..5]);
-    let time = time_to_fail(&grid, &peers[11], async |gateway| gateway.read(vec![address; 40]).await);
+    let time = time_to_fail(&grid, &peers[11], async |gateway| gateway.read(vec![address; 40], &|_| Ok(())).await);
     assert!(time < 2 * LIMIT, "{time:?}");
 }
 

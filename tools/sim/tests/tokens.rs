@@ -101,7 +101,8 @@ fn a_revoked_token_reads_no_data_at_a_node_that_has_not_heard_of_it() {
         let leaf = grid.first_leaf(&grid.back_up("ledger", &grid.data(3000)));
         let (thief, honest) = (create(&grid, "stolen", Role::Read), create(&grid, "honest", Role::Read));
         let node = if is_leader { grid.peers().remove(0) } else { spares(&grid).remove(1) };
-        let read = |by: &Grant| grid.call_as(&node, by.clone(), async |gateway| gateway.read(vec![leaf]).await);
+        let read =
+            |by: &Grant| grid.call_as(&node, by.clone(), async |gateway| gateway.read(vec![leaf], &|_| Ok(())).await);
         let stored = read(&thief).unwrap();
         let uninformed = node.clone();
         grid.hold_maps(move |to, _| to == uninformed);
@@ -295,7 +296,11 @@ fn a_new_domain_takes_the_place_of_one_that_has_neither_a_token_nor_a_backup() {
         let receipt = gateway.write(vec![block], Pace::Prompt).await?[0];
         let retain = Some(Retention::of(receipt));
         gateway
-            .write_root(RootRequest { retain, ..RootRequest::blank(RequestId([1; 16]), receipt.epoch, "a".parse()?) })
+            .commit(
+                Vec::new(),
+                RootRequest { retain, ..RootRequest::blank(RequestId([1; 16]), receipt.epoch, "a".parse()?) },
+                &|| true,
+            )
             .await
     })
     .unwrap();

@@ -239,7 +239,7 @@ pub(crate) async fn read_some(session: &Session, wanted: &[&Wanted]) -> Result<V
             let bytes = |reply: Option<&Vec<_>>| {
                 wanted.iter().zip(reply.into_iter().flatten()).filter_map(saved).fold(bytes, usize::saturating_sub)
             };
-            let blocks = pacing.measure_by(&*gateway, bytes, gateway.read(addresses)).await?;
+            let blocks = pacing.measure_by(&*gateway, bytes, gateway.read(addresses, &|_| Ok(()))).await?;
             if blocks.is_empty() {
                 Err(api::Error::Unavailable("the gateway returned no block".into()))
             } else {

@@ -5,7 +5,7 @@
 //! the backup's input or writes are stalled. It also asks the grid to postpone the next epoch until that is done.
 //! Safety does not depend on the postponement: the grid refuses an expired receipt, so at worst the backup fails.
 
-use gridvault_api::MAX_ADDRESSES;
+use gridvault_api::{Answer, MAX_ADDRESSES, QueryIntent};
 use gridvault_block::{Epoch, Receipt};
 use tokio::{sync::Notify, time::sleep};
 
@@ -79,9 +79,10 @@ async fn renew_all(session: &Session, receipt_table: &ReceiptTable) -> Result<()
 /// backup shares it.
 async fn query_again(session: &Session, receipt_table: &ReceiptTable, expired: &[Receipt]) -> Result<()> {
     let addresses = || expired.iter().map(|receipt| receipt.address).collect();
-    let query =
-        session.call(|gateway| async move { check_answer_count(expired.len(), gateway.query(addresses()).await?) });
-    receipt_table.record(query.await?.into_iter().flatten());
+    let query = session.call(|gateway| async move {
+        check_answer_count(expired.len(), gateway.query(addresses(), QueryIntent::Find).await?)
+    });
+    receipt_table.record(query.await?.iter().filter_map(Answer::receipt).copied());
     // A missing leaf's data may still be in memory, so the task that needs it decides. The data under a missing pointer
     // block is long gone, so the backup fails now rather than after reading the rest of the stream.
     let gone = receipt_table.older_than(expired.first().map_or(Epoch::default(), |receipt| receipt.epoch.next()));

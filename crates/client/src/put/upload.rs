@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
-use gridvault_api::{Answer, MAX_ADDRESSES, NewBlock};
+use gridvault_api::{Answer, MAX_ADDRESSES, NewBlock, QueryIntent};
 use gridvault_block::{Address, Child, Compressed, Home, Receipt, Salt};
 use parking_lot::Mutex;
 use tokio::{
@@ -384,39 +384,32 @@ impl<'a> Upload<'a> {
 
     /// Queries blocks that will be written if they are missing, and records the receipts of the hits.
     pub async fn announce(&self, addresses: &[Address]) -> Result<BTreeMap<Address, Answer>> {
-        let calls = addresses.chunks(MAX_ADDRESSES).map(|addresses| {
-            self.session.call(move |gateway| async move {
-                self.progress.sent.add(size_of_val(addresses) as u64);
-                check_answer_count(addresses.len(), gateway.announce(addresses.to_vec()).await?)
-            })
-        });
-        let answers = try_join_all(calls).await?.concat();
+        let answers = self.ask(addresses, QueryIntent::Announce).await?;
         self.receipt_table.record(answers.iter().filter_map(Answer::receipt).copied());
         Ok(addresses.iter().copied().zip(answers).collect())
     }
 
     /// Like [`Self::announce`], for blocks that no other client is to wait for.
     pub async fn probe(&self, addresses: &[Address]) -> Result<BTreeMap<Address, Answer>> {
-        let calls = addresses.chunks(MAX_ADDRESSES).map(|addresses| {
-            self.session.call(move |gateway| async move {
-                self.progress.sent.add(size_of_val(addresses) as u64);
-                check_answer_count(addresses.len(), gateway.probe(addresses.to_vec()).await?)
-            })
-        });
-        Ok(addresses.iter().copied().zip(try_join_all(calls).await?.concat()).collect())
+        Ok(addresses.iter().copied().zip(self.ask(addresses, QueryIntent::Probe).await?).collect())
     }
 
     /// Queries blocks, and records and returns the receipts of the hits.
     pub async fn query(&self, addresses: &[Address]) -> Result<Vec<Receipt>> {
+        let answers = self.ask(addresses, QueryIntent::Find).await?;
+        let hits = Vec::from_iter(answers.iter().filter_map(Answer::receipt).copied());
+        self.receipt_table.record(hits.iter().copied());
+        Ok(hits)
+    }
+
+    async fn ask(&self, addresses: &[Address], intent: QueryIntent) -> Result<Vec<Answer>> {
         let calls = addresses.chunks(MAX_ADDRESSES).map(|addresses| {
             self.session.call(move |gateway| async move {
                 self.progress.sent.add(size_of_val(addresses) as u64);
-                check_answer_count(addresses.len(), gateway.query(addresses.to_vec()).await?)
+                check_answer_count(addresses.len(), gateway.query(addresses.to_vec(), intent).await?)
             })
         });
-        let hits: Vec<_> = try_join_all(calls).await?.into_iter().flatten().flatten().collect();
-        self.receipt_table.record(hits.iter().copied());
-        Ok(hits)
+        Ok(try_join_all(calls).await?.concat())
     }
 }
 

@@ -8,7 +8,8 @@ use futures::{
     future::{LocalBoxFuture, try_join_all},
 };
 use gridvault_api::{
-    MAX_ADDRESSES, MAX_WRITE_BYTES, NewBlock, Pace, Root, SMALL_WRITE_BYTES, StoredBlock, WriteIntent,
+    Answer, MAX_ADDRESSES, MAX_WRITE_BYTES, NewBlock, Pace, QueryIntent, Root, SMALL_WRITE_BYTES, StoredBlock,
+    WriteIntent,
 };
 use gridvault_block::{Address, Child, Compressed, MAX_DATA_BYTES, Receipt};
 use parking_lot::Mutex;
@@ -99,13 +100,13 @@ impl<'a> Tree<'a> {
     /// Records the receipts of the hits, and says which addresses they are.
     async fn query(&self, addresses: &[Address]) -> Result<Vec<bool>> {
         let asking = self.target.call(|gateway| async move {
-            check_answer_count(addresses.len(), gateway.query(addresses.to_vec()).await?)
+            check_answer_count(addresses.len(), gateway.query(addresses.to_vec(), QueryIntent::Find).await?)
         });
         let answers = asking.await?;
-        let hits = Vec::from_iter(answers.iter().flatten().copied());
+        let hits = Vec::from_iter(answers.iter().filter_map(Answer::receipt).copied());
         self.unfinished.note_hits(&hits);
         self.run.receipts.record(hits);
-        Ok(answers.iter().map(Option::is_some).collect())
+        Ok(answers.iter().map(|it| it.receipt().is_some()).collect())
     }
 
     /// Copies missing blocks of one height, with their subtrees.

@@ -241,7 +241,7 @@ impl Door {
 #[async_trait]
 impl BlockApi for Door {
     gridvault_api::plain_calls! {
-        admit_read, reads_are_moving, read_within, write_root_while, commit, bases, time, ticket, void_tickets,
+        admit_read, reads_are_moving, bases, time, ticket, void_tickets,
         take_leader_calls
     }
 
@@ -267,34 +267,22 @@ impl BlockApi for Door {
         .await
     }
 
-    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
-        self.serve("query", |state| {
-            state.asked.extend(&addresses);
-            let suspects_a_loss = state.suspects_a_loss;
-            let is_hit = |receipt: &Receipt| !receipt.subtree.height.has_children() || !suspects_a_loss;
-            Ok(addresses.iter().map(|address| state.receipt(*address).filter(is_hit)).collect())
-        })
-        .await
-    }
-
-    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        let receipts = self.query(addresses.clone()).await?;
-        let answer = |(address, receipt)| match receipt {
-            _ if Address::home(&address) < self.grid.state().stalled_below => Answer::Stalled,
-            Some(receipt) => Answer::Stored(receipt),
-            None if self.grid.state().announced.insert(address) => Answer::Missing,
-            None => Answer::Expected,
-        };
-        Ok(addresses.into_iter().zip(receipts).map(answer).collect())
-    }
-
-    async fn probe(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        let receipts = self.query(addresses.clone()).await?;
-        let state = self.grid.state();
-        let answer = |(address, receipt): (Address, _)| match receipt {
+    async fn query(&self, addresses: Vec<Address>, intent: QueryIntent) -> Result<Vec<Answer>> {
+        let receipts: Vec<_> = self
+            .serve("query", |state| {
+                state.asked.extend(&addresses);
+                let suspects_a_loss = state.suspects_a_loss;
+                let is_hit = |receipt: &Receipt| !receipt.subtree.height.has_children() || !suspects_a_loss;
+                Ok(addresses.iter().map(|address| state.receipt(*address).filter(is_hit)).collect())
+            })
+            .await?;
+        let mut state = self.grid.state();
+        let answer = |(address, receipt): (Address, _)| match (intent, receipt) {
+            (QueryIntent::Find, _) => Answer::from(receipt),
             _ if address.home() < state.stalled_below => Answer::Stalled,
-            None if state.announced.contains(&address) => Answer::Expected,
-            receipt => Answer::from(receipt),
+            (QueryIntent::Announce, None) if !state.announced.insert(address) => Answer::Expected,
+            (QueryIntent::Probe, None) if state.announced.contains(&address) => Answer::Expected,
+            _ => Answer::from(receipt),
         };
         Ok(addresses.into_iter().zip(receipts).map(answer).collect())
     }
@@ -341,7 +329,7 @@ impl BlockApi for Door {
         .await
     }
 
-    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
+    async fn read(&self, addresses: Vec<Address>, _: Reserve<'_>) -> Result<Vec<StoredBlock>> {
         let read = |state: &mut State, address: &Address| {
             state.read.push(*address);
             state.blocks.get(address).map(|(block, _)| block.clone()).ok_or(Error::NotFound("no such block".into()))
@@ -361,7 +349,8 @@ impl BlockApi for Door {
         self.grid.state().link.as_ref().map(|link| link.counts())
     }
 
-    async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
+    async fn commit(&self, blocks: Vec<NewBlock>, mut request: RootRequest, _: IsAwaited<'_>) -> Result<Option<Root>> {
+        gridvault_api::write_carried(self, blocks, &mut request).await?;
         self.serve("write_root", |state| state.write_root(request)).await
     }
 

@@ -15,7 +15,7 @@ use std::{
 use anyhow::{Result, ensure};
 use clap::Parser;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
-use gridvault_api::{BlockApi, NewBlock, Pace, RequestId, Retention, RootRequest};
+use gridvault_api::{Answer, BlockApi, NewBlock, Pace, QueryIntent, RequestId, Retention, RootRequest};
 use gridvault_block::{Block, Compressed, Receipt};
 use gridvault_grpc::{ClientConfig, Remote};
 
@@ -81,9 +81,9 @@ impl Grid {
     async fn back_up(&self, backup: u64) -> Result<()> {
         let top = tokio::task::spawn_blocking(move || trees::top_of(backup, drop)).await?;
         let address = top.address(trees::salt());
-        let receipt = match self.call(backup, |gateway| gateway.query(vec![address])).await?[0] {
-            Some(receipt) => receipt,
-            None => {
+        let receipt = match self.call(backup, |gateway| gateway.query(vec![address], QueryIntent::Find)).await?[0] {
+            Answer::Stored(receipt) => receipt,
+            _ => {
                 let trees = stream::iter(trees::trees_of(backup)).map(|tree| self.write_tree(tree)).buffered(8);
                 self.write(backup, &[top], &trees.try_collect::<Vec<_>>().await?, Pace::Bulk).await?[0]
             }
@@ -92,7 +92,7 @@ impl Grid {
             retain: Some(Retention::of(receipt)),
             ..RootRequest::blank(RequestId(rand::random()), receipt.epoch, format!("many-blocks/{backup}").parse()?)
         };
-        self.call(backup, |gateway| gateway.write_root(request.clone())).await.map(drop)
+        self.call(backup, |gateway| gateway.commit(Vec::new(), request.clone(), &|| true)).await.map(drop)
     }
 
     /// Asks for one tree that is stored and for one that is not, and reads the first back if told to.
@@ -102,10 +102,14 @@ impl Grid {
             let Tree { leaves, pointers, .. } = Tree::new(number);
             for blocks in [leaves, pointers] {
                 let addresses: Vec<_> = blocks.iter().map(|block| block.address(trees::salt())).collect();
-                let receipts = self.call(number, |gateway| gateway.query(addresses.clone())).await?;
-                ensure!(receipts.iter().all(|receipt| receipt.is_some() == is_stored), "tree {number} is misjudged");
+                let receipts = self.call(number, |gateway| gateway.query(addresses.clone(), QueryIntent::Find)).await?;
+                ensure!(
+                    receipts.iter().all(|answer| answer.receipt().is_some() == is_stored),
+                    "tree {number} is misjudged"
+                );
                 if read && is_stored {
-                    let found = self.call(number, |gateway| gateway.read(addresses[..64].to_vec())).await?;
+                    let found =
+                        self.call(number, |gateway| gateway.read(addresses[..64].to_vec(), &|_| Ok(()))).await?;
                     ensure!(found.len() == 64, "tree {number} came back short");
                     for (block, address) in found.into_iter().zip(addresses) {
                         block.verify(trees::salt(), address)?;
@@ -123,8 +127,8 @@ impl Grid {
             let blocks: Vec<_> = (0..256).map(|_| trees::leaf(rand::random::<u64>() | 1 << 63)).collect();
             let (asked, old) = (Instant::now(), vec![trees::leaf(0).address(trees::salt())]);
             self.write(0, &blocks, &[], Pace::Prompt).await?;
-            let hit = self.call(0, |gateway| gateway.query(old.clone())).await?[0];
-            ensure!(hit.is_some(), "an old block is reported missing");
+            let hit = self.call(0, |gateway| gateway.query(old.clone(), QueryIntent::Find)).await?[0];
+            ensure!(hit.receipt().is_some(), "an old block is reported missing");
             longest = longest.max(asked.elapsed());
             tokio::time::sleep(Duration::from_millis(20)).await;
         }

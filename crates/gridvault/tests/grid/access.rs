@@ -14,8 +14,8 @@ use std::{
 use bytes::Bytes;
 use gridvault_api::{
     AdminApi, AdminCommand, Amendment, Answer, AuditEventId, BlockApi, Condition, Deletion, Displacement, Error, Grant,
-    Key, ListRequest, Lock, NewBlock, NewToken, Pace, RequestId, Retention, Role, Root, RootRequest, Serial, Token,
-    TokenKey, Until, Version,
+    Key, ListRequest, Lock, NewBlock, NewToken, Pace, QueryIntent, RequestId, Retention, Role, Root, RootRequest,
+    Serial, Token, TokenKey, Until, Version,
 };
 use gridvault_block::{Block, Compressed, Receipt, Salt};
 use gridvault_grpc::{ClientConfig, Remote};
@@ -103,16 +103,16 @@ async fn try_everything(
         held_until_ms: 0,
     });
     let marker = Some(Retention::from_marks(leaf, "gvo\x01\x01".into()));
-    let root = async |request| refusal(gateway.write_root(request).await);
+    let root = async |request| refusal(gateway.commit(Vec::new(), request, &|| true).await);
     let mut tried = vec![
         ("hello", Role::Watch, refusal(gateway.hello().await)),
         ("status", Role::Watch, refusal(gateway.status().await)),
-        ("read", Role::Read, refusal(gateway.read(vec![leaf.address]).await)),
+        ("read", Role::Read, refusal(gateway.read(vec![leaf.address], &|_| Ok(())).await)),
         ("look up", Role::Read, refusal(gateway.look_up(key(name), None).await)),
         ("list", Role::Read, refusal(gateway.list(ListRequest::default()).await)),
-        ("announce", Role::Append, refusal(gateway.announce(vec![leaf.address]).await)),
-        ("query", Role::Append, refusal(gateway.query(vec![leaf.address]).await)),
-        ("announce", Role::Append, refusal(gateway.announce(vec![leaf.address]).await)),
+        ("announce", Role::Append, refusal(gateway.query(vec![leaf.address], QueryIntent::Announce).await)),
+        ("query", Role::Append, refusal(gateway.query(vec![leaf.address], QueryIntent::Find).await)),
+        ("announce", Role::Append, refusal(gateway.query(vec![leaf.address], QueryIntent::Announce).await)),
         ("write", Role::Append, refusal(gateway.write(block(salt, "new", &[]), Pace::Prompt).await)),
         ("derive", Role::Append, refusal(gateway.derive(leaf, Vec::new()).await)),
         ("renew", Role::Append, refusal(gateway.renew(vec![leaf]).await)),
@@ -161,7 +161,7 @@ async fn each_role_is_refused_all_that_it_may_not_do() {
     let grid = Grid::up("");
     let admin = grid.gateway();
     let leaf = admin.write(block(grid.salt().await, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
-    admin.write_root(retention("kept", leaf)).await.unwrap();
+    admin.commit(Vec::new(), retention("kept", leaf), &|| true).await.unwrap();
 
     let config = ClientConfig::read(&grid.path("grid/client.toml")).unwrap();
     let reader: Token = {
@@ -181,7 +181,7 @@ async fn each_role_is_refused_all_that_it_may_not_do() {
     for role in Role::ALL {
         let name = format!("is-{role}");
         let gateway = grid.token(&name, &format!("--role {role}"));
-        admin.write_root(retention(&name, leaf)).await.unwrap();
+        admin.commit(Vec::new(), retention(&name, leaf), &|| true).await.unwrap();
         for (call, least, refusal) in try_everything(&gateway, grid.salt().await, leaf, &name).await {
             assert_eq!(matches!(refusal, Some(Error::Denied(_))), role < least, "{role}, {call}: {refusal:?}");
         }
@@ -225,7 +225,7 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
     let grid = Grid::up("");
     let confined = grid.token("db", "--role write --prefix db/ --domain default");
     let leaf = confined.write(block(grid.salt().await, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
-    grid.gateway().write_root(retention("dbx", leaf)).await.unwrap();
+    grid.gateway().commit(Vec::new(), retention("dbx", leaf), &|| true).await.unwrap();
     for (call, least, refusal) in try_everything(&confined, grid.salt().await, leaf, "dbx").await {
         let names_no_key =
             ["hello", "read", "list", "query", "announce", "write", "derive", "renew", "postpone"].contains(&call);
@@ -257,16 +257,16 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
     let secret = red.write(block(of_red.salt, "secret", &[]), Pace::Prompt).await.unwrap()[0];
     let own = blue.write(block(of_blue.salt, "secret", &[]), Pace::Prompt).await.unwrap()[0];
     assert_ne!(secret.address, own.address);
-    assert_eq!(blue.query(vec![secret.address]).await, Ok(vec![None]));
+    assert_eq!(blue.query(vec![secret.address], QueryIntent::Find).await, Ok(vec![Answer::Missing]));
     let unwritten = block(of_red.salt, "unwritten", &[])[0].address;
-    red.announce(vec![unwritten]).await.unwrap();
-    assert_eq!(blue.announce(vec![secret.address, unwritten]).await, Ok(vec![Answer::Missing; 2]));
-    assert!(matches!(blue.read(vec![secret.address]).await, Err(Error::NotFound(_))));
+    red.query(vec![unwritten], QueryIntent::Announce).await.unwrap();
+    assert_eq!(blue.query(vec![secret.address, unwritten], QueryIntent::Announce).await, Ok(vec![Answer::Missing; 2]));
+    assert!(matches!(blue.read(vec![secret.address], &|_| Ok(())).await, Err(Error::NotFound(_))));
     for stolen in [secret, Receipt { domain: of_blue.domain, ..secret }] {
         assert!(matches!(blue.derive(stolen, Vec::new()).await, Err(Error::Invalid(_))));
         assert!(matches!(blue.renew(vec![stolen]).await, Err(Error::Invalid(_))));
         assert!(matches!(blue.write(block(of_blue.salt, "", &[stolen]), Pace::Prompt).await, Err(Error::Invalid(_))));
-        assert!(matches!(blue.write_root(retention("loot", stolen)).await, Err(Error::Invalid(_))));
+        assert!(matches!(blue.commit(Vec::new(), retention("loot", stolen), &|| true).await, Err(Error::Invalid(_))));
     }
     for guess in ["secret", "not stored"] {
         assert!(matches!(blue.write(block(of_red.salt, guess, &[]), Pace::Prompt).await, Err(Error::Invalid(_))));
@@ -275,7 +275,7 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
     // Under the same name, another domain neither hides a backup nor deletes it.
     for name in ["r", "plain"] {
         let all = Some(Deletion::Through(Version(u64::MAX)));
-        blue.write_root(RootRequest { delete: all, ..retention(name, own) }).await.unwrap();
+        blue.commit(Vec::new(), RootRequest { delete: all, ..retention(name, own) }, &|| true).await.unwrap();
     }
     assert_eq!(grid.keys_of("red"), ["r 1", "r 2"]);
     for restored in [grid.run_as("red", "get r"), grid.run("get plain --domain default"), grid.run("get b")] {
@@ -310,15 +310,15 @@ async fn a_lock_binds_everybody_until_it_ends() {
     let (locked, bare) = (Version(2), || RootRequest { retain: None, ..retention("ledger", leaf) });
     let before = admin.look_up(key("ledger"), Some(locked)).await.unwrap();
     let amend = Some(Amendment { annotation: "junk".into(), ..Amendment::hold(&before, 0) });
-    let after = admin.write_root(RootRequest { amend, ..bare() }).await.unwrap();
+    let after = admin.commit(Vec::new(), RootRequest { amend, ..bare() }, &|| true).await.unwrap();
     assert_eq!(after, Some(Root { annotation: "junk".into(), ..before }));
     let log = String::from_utf8(grid.run("log --by admin").succeeds().stdout).unwrap();
     assert!(log.contains("changed the annotation of ledger version 2"), "{log}");
     let lift = Some(Lock { version: Some(locked), until: Until::At { time_ms: 0 } });
-    assert!(is_denied(admin.write_root(RootRequest { lock: lift, ..bare() }).await));
-    assert!(is_denied(admin.write_root(deletion("ledger", leaf, Deletion::Only(locked))).await));
+    assert!(is_denied(admin.commit(Vec::new(), RootRequest { lock: lift, ..bare() }, &|| true).await));
+    assert!(is_denied(admin.commit(Vec::new(), deletion("ledger", leaf, Deletion::Only(locked)), &|| true).await));
     let extension = Some(Lock { version: Some(locked), until: HOUR });
-    client.write_root(RootRequest { lock: extension, ..bare() }).await.unwrap();
+    client.commit(Vec::new(), RootRequest { lock: extension, ..bare() }, &|| true).await.unwrap();
     assert_eq!(grid.keys_of("client"), ["ledger 1", "ledger 2"]);
 
     grid.run_as("client", "put ledger --allow-empty").succeeds();
@@ -334,11 +334,13 @@ async fn a_lock_binds_everybody_until_it_ends() {
     let leaf = client.write(block(grid.salt().await, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
     let retain = Some(Retention::from_marks(leaf, vec![0; 8 << 10].into()));
     let mut taken = 0;
-    while !is_denied(client.write_root(RootRequest { retain: retain.clone(), ..retention("pile", leaf) }).await) {
+    while !is_denied(
+        client.commit(Vec::new(), RootRequest { retain: retain.clone(), ..retention("pile", leaf) }, &|| true).await,
+    ) {
         taken += 1;
         assert!(taken <= 8);
     }
-    admin.write_root(retention("pile", leaf)).await.unwrap();
+    admin.commit(Vec::new(), retention("pile", leaf), &|| true).await.unwrap();
 }
 
 #[test]
@@ -360,7 +362,7 @@ async fn a_refused_deletion_is_logged_for_a_reader_too_and_wherever_it_names_the
     let leaf = confined.write(block(grid.salt().await, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
     let mut names = Vec::new();
     for _ in 0..2 {
-        names.push(confined.write_root(retention("own/db", leaf)).await.unwrap().unwrap().name());
+        names.push(confined.commit(Vec::new(), retention("own/db", leaf), &|| true).await.unwrap().unwrap().name());
     }
     let (versions, successors, foreign) = (vec![names[0]], vec![names[1]], vec![(key("foreign"), names[0])]);
     for displace in [
@@ -373,7 +375,7 @@ async fn a_refused_deletion_is_logged_for_a_reader_too_and_wherever_it_names_the
         Displacement { versions, successors_elsewhere: foreign, ..Default::default() },
     ] {
         let request = RootRequest { retain: None, displace: Some(displace.into()), ..retention("own/db", leaf) };
-        assert!(matches!(confined.write_root(request).await, Err(Error::Denied(_))));
+        assert!(matches!(confined.commit(Vec::new(), request, &|| true).await, Err(Error::Denied(_))));
     }
     for name in ["by-read", "foreign", "own/db"] {
         wait_until(name, || grid.run("log").succeeds().text().contains(&format!("failed to delete {name}:")));
@@ -395,10 +397,15 @@ async fn refused_deletions_take_no_more_than_a_tokens_room_however_many_come_at_
     let enemy = grid.token("enemy", "--role write --room 64KiB");
     let leaf = enemy.write(block(grid.salt().await, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
     let name = "k".repeat(2000);
-    enemy.write_root(retention(&name, leaf)).await.unwrap();
+    enemy.commit(Vec::new(), retention(&name, leaf), &|| true).await.unwrap();
     // Not repeated: a request that finds no room is told to try again, and those answers are counted.
-    let delete =
-        |only_if| enemy.0.write_root(RootRequest { only_if, ..deletion(&name, leaf, Deletion::Only(Version(1))) });
+    let delete = |only_if| {
+        enemy.0.commit(
+            Vec::new(),
+            RootRequest { only_if, ..deletion(&name, leaf, Deletion::Only(Version(1))) },
+            &|| true,
+        )
+    };
     let answers = futures::future::join_all((0..200).map(|_| delete(Some(Condition::Absent)))).await;
     // Each conflict is remembered, with its key.
     let conflicts = answers.iter().filter(|answer| **answer == Err(Error::Conflict)).count();
@@ -429,7 +436,10 @@ async fn what_a_small_request_can_make_the_grid_hold_or_decompress_is_bounded() 
     // Some keys have so many versions that their supernodes must be asked twice for one page.
     let retain = Some(Retention::from_marks(leaf, vec![0; 8 << 10].into()));
     for name in (0..400).map(|number| format!("pile/{:03}", if number % 2 == 0 { number } else { number % 4 })) {
-        client.write_root(RootRequest { retain: retain.clone(), ..retention(&name, leaf) }).await.unwrap();
+        client
+            .commit(Vec::new(), RootRequest { retain: retain.clone(), ..retention(&name, leaf) }, &|| true)
+            .await
+            .unwrap();
     }
     let (mut request, mut listed) = (ListRequest { all_versions: true, ..ListRequest::default() }, Vec::new());
     loop {
@@ -563,7 +573,7 @@ async fn a_full_grid_keeps_its_reserve_and_tells_no_domain_of_another() {
     let retain = Some(Retention::from_marks(own, vec![0; 8 << 10].into()));
     let pile = |number: u32| RootRequest { retain: retain.clone(), ..retention(&format!("pile/{}", number / 16), own) };
     let mut taken = 0;
-    while enemy.write_root(pile(taken)).await != Err(Error::Full) {
+    while enemy.commit(Vec::new(), pile(taken), &|| true).await != Err(Error::Full) {
         taken += 1;
         assert!(taken < 500, "roots are taken without end");
     }
@@ -586,7 +596,7 @@ async fn a_planted_directory_of_endless_repetitions_stops_neither_expire_nor_ver
     }
     for _ in 0..2 {
         let retain = Some(Retention::from_marks(top, gridvault_directory::MARK.into()));
-        hostile.write_root(RootRequest { retain, ..retention("planted", top) }).await.unwrap();
+        hostile.commit(Vec::new(), RootRequest { retain, ..retention("planted", top) }, &|| true).await.unwrap();
     }
     grid.command("expire --keep-last 1 --now").argument("").run().succeeds();
     assert_eq!(grid.versions("db"), [3]);

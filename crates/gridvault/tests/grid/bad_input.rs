@@ -7,7 +7,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_api::{BlockApi, Error, MAX_ADDRESSES, NewBlock, Pace, RequestId, Retention, RootRequest};
+use gridvault_api::{
+    Answer, BlockApi, Error, MAX_ADDRESSES, NewBlock, Pace, QueryIntent, RequestId, Retention, RootRequest,
+};
 use gridvault_block::{Address, Block, Codec, Compressed, Epoch, MAX_CHILDREN, MAX_DATA_BYTES, Receipt, Salt, Subtree};
 
 use crate::harness::{Grid, MIB, data, recipe, wait_until};
@@ -70,11 +72,11 @@ async fn bad_blocks_are_refused_and_not_stored() {
     for (case, bad) in cases {
         let address = bad.address;
         assert_invalid(case, gateway.write(vec![bad], Pace::Prompt).await);
-        assert_eq!(gateway.query(vec![address]).await, Ok(vec![None]), "{case}");
-        assert!(matches!(gateway.read(vec![address]).await, Err(Error::NotFound(_))), "{case}");
+        assert_eq!(gateway.query(vec![address], QueryIntent::Find).await, Ok(vec![Answer::Missing]), "{case}");
+        assert!(matches!(gateway.read(vec![address], &|_| Ok(())).await, Err(Error::NotFound(_))), "{case}");
     }
     assert_invalid("forged renewal", gateway.renew(vec![nothing]).await);
-    assert_invalid("too many questions", gateway.query(vec![leaf.address; MAX_ADDRESSES + 1]).await);
+    assert_invalid("too many questions", gateway.query(vec![leaf.address; MAX_ADDRESSES + 1], QueryIntent::Find).await);
 
     let mut top = leaf;
     for _ in 0..32 {
@@ -95,12 +97,12 @@ async fn a_root_needs_a_genuine_receipt_and_is_applied_once() {
         ..RootRequest::blank(RequestId([id; 16]), leaf.epoch, "key".parse().unwrap())
     };
     let nothing = Receipt { address: Address([7; 32]), ..leaf };
-    assert_invalid("root of nothing", gateway.write_root(request(1, nothing, vec![])).await);
-    assert_invalid("huge metadata", gateway.write_root(request(2, leaf, vec![0; 1 << 20])).await);
+    assert_invalid("root of nothing", gateway.commit(Vec::new(), request(1, nothing, vec![]), &|| true).await);
+    assert_invalid("huge metadata", gateway.commit(Vec::new(), request(2, leaf, vec![0; 1 << 20]), &|| true).await);
     grid.run("get key").exits(3);
 
-    let root = gateway.write_root(request(3, leaf, vec![])).await.unwrap();
-    assert_eq!(gateway.write_root(request(3, leaf, vec![])).await.unwrap(), root);
+    let root = gateway.commit(Vec::new(), request(3, leaf, vec![]), &|| true).await.unwrap();
+    assert_eq!(gateway.commit(Vec::new(), request(3, leaf, vec![]), &|| true).await.unwrap(), root);
     assert_eq!(grid.run("ls --versions --json").json_lines().len(), 1);
     assert_unharmed(&grid);
 }

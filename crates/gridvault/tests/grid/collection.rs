@@ -14,7 +14,7 @@ async fn reachable_blocks(grid: &Grid) -> u64 {
     let mut reached: BTreeSet<_> = roots.iter().map(|root| root.address).collect();
     let mut unread = Vec::from_iter(reached.clone());
     while !unread.is_empty() {
-        let blocks = gateway.read(unread.iter().take(64).copied().collect()).await.unwrap();
+        let blocks = gateway.read(unread.iter().take(64).copied().collect(), &|_| Ok(())).await.unwrap();
         unread.drain(..blocks.len());
         let children = blocks.into_iter().flat_map(|block| block.children).map(|child| child.address);
         unread.extend(children.filter(|child| reached.insert(*child)));

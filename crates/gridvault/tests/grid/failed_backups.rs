@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use gridvault_api::{BlockApi, Health, RequestId, Retention, RootRequest};
+use gridvault_api::{BlockApi, Health, QueryIntent, RequestId, Retention, RootRequest};
 use gridvault_client::{Client, Options, Piece, PutOptions};
 
 use crate::harness::{Grid, MIB, Outcome, Signal, data, recipe, rot, send, wait_until};
@@ -360,10 +360,11 @@ async fn a_backup_that_records_no_order_expires_only_if_its_date_is_trusted() {
     let gateway = grid.gateway();
     let source = gateway.look_up("source".parse().unwrap(), None).await.unwrap();
     for night in 1..=2 {
-        let receipt = gateway.query(vec![source.address]).await.unwrap()[0].unwrap();
+        let receipt =
+            gateway.query(vec![source.address], QueryIntent::Find).await.unwrap()[0].receipt().copied().unwrap();
         let blank = RootRequest::blank(RequestId([night; 16]), receipt.epoch, format!("db/{night}").parse().unwrap());
         let retain = Some(Retention::of(receipt));
-        gateway.write_root(RootRequest { retain, ..blank }).await.unwrap();
+        gateway.commit(Vec::new(), RootRequest { retain, ..blank }, &|| true).await.unwrap();
     }
     let left = || [1, 2].map(|night| grid.versions(&format!("db/{night}")).len());
     let said = grid.run("expire db --together --keep-last 1").succeeds().stderr;

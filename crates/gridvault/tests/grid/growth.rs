@@ -79,7 +79,8 @@ fn a_client_that_aims_everything_at_one_home_splits_it_while_other_backups_go_on
     let spared = &grid.names("node")[0];
     grid.kill(&Vec::from_iter(crowded().next().unwrap().peers.into_iter().filter(|peer| peer != spared).take(3)));
     for bundle in leaves.chunks(32) {
-        let read = runtime.block_on(gateway.read(bundle.iter().map(|leaf| leaf.address).collect())).unwrap();
+        let read =
+            runtime.block_on(gateway.read(bundle.iter().map(|leaf| leaf.address).collect(), &|_| Ok(()))).unwrap();
         assert!(read.iter().map(|block| &block.compressed).eq(bundle.iter().map(|leaf| &leaf.compressed)));
     }
 }

@@ -25,7 +25,7 @@ use std::{
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use gridvault_api::{
-    self as api, AdminApi, Amendment, BlockApi, Grant, Key, RequestId, Retention, Role, RootRequest, Token,
+    self as api, AdminApi, Amendment, BlockApi, Grant, Key, QueryIntent, RequestId, Retention, Role, RootRequest, Token,
 };
 use gridvault_block::{Address, Block, Epoch, Receipt};
 use gridvault_client::{Client, Options};
@@ -517,11 +517,12 @@ fn several_null_versions_of_an_older_release_go_by_their_numbers_and_take_no_bac
     runtime.block_on(async {
         let (gateway, key) = (grid.gateway(), "old/a".parse::<Key>().unwrap());
         let root = gateway.look_up(key.clone(), None).await.unwrap();
-        let receipt = gateway.query(vec![root.address]).await.unwrap()[0].unwrap();
+        let receipt =
+            gateway.query(vec![root.address], QueryIntent::Find).await.unwrap()[0].receipt().copied().unwrap();
         for id in [1, 2] {
             let retain = Some(Retention::from_marks(receipt, [b"gvo\x01\0\x01", &[0; 32][..]].concat().into()));
             let blank = RootRequest::blank(RequestId([id; 16]), receipt.epoch, key.clone());
-            gateway.write_root(RootRequest { retain, ..blank }).await.unwrap();
+            gateway.commit(Vec::new(), RootRequest { retain, ..blank }, &|| true).await.unwrap();
         }
     });
     let ids = shell.run(
@@ -544,10 +545,11 @@ fn a_version_that_falsely_says_it_is_alone_takes_no_backup_along() {
         runtime.block_on(async {
             let thief = grid.gateway_as("thief.toml");
             let model = thief.look_up("web/model".parse().unwrap(), None).await.unwrap();
-            let receipt = thief.query(vec![model.address]).await.unwrap()[0].unwrap();
+            let receipt =
+                thief.query(vec![model.address], QueryIntent::Find).await.unwrap()[0].receipt().copied().unwrap();
             let blank = RootRequest::blank(RequestId([id; 16]), receipt.epoch, format!("web/{name}").parse().unwrap());
             let retain = Some(Retention { facts: model.facts, metadata: model.metadata, ..Retention::of(receipt) });
-            thief.write_root(RootRequest { retain, ..blank }).await.unwrap();
+            thief.commit(Vec::new(), RootRequest { retain, ..blank }, &|| true).await.unwrap();
         });
     }
     shell.run("for night in 1 2; do echo new | aws s3 cp - s3://web/overwritten; done; aws s3 rm s3://web/deleted");
@@ -563,13 +565,13 @@ fn an_append_token_can_neither_take_the_id_null_nor_shield_an_object_from_its_de
     let forged = runtime.block_on(async {
         let (thief, mut outcomes) = (grid.gateway_as("thief.toml"), Vec::new());
         let model = thief.look_up("web/model".parse().unwrap(), None).await.unwrap();
-        let receipt = thief.query(vec![model.address]).await.unwrap()[0].unwrap();
+        let receipt = thief.query(vec![model.address], QueryIntent::Find).await.unwrap()[0].receipt().copied().unwrap();
         // Null, alone, and alone in a longer spelling.
         for (id, naming) in [(1, &b"\x01"[..]), (2, b"\x02"), (3, b"\x82\0")] {
             let metadata = [&model.metadata[..5], naming, &model.metadata[6..]].concat().into();
             let blank = RootRequest::blank(RequestId([id; 16]), receipt.epoch, "web/a".parse().unwrap());
             let request = RootRequest { retain: Some(Retention::from_marks(receipt, metadata)), ..blank };
-            outcomes.push(thief.write_root(request).await);
+            outcomes.push(thief.commit(Vec::new(), request, &|| true).await);
         }
         outcomes
     });
@@ -643,7 +645,7 @@ fn what_another_program_said_of_a_backup_is_never_replaced_or_lost() {
         let root = gateway.look_up(key.clone(), None).await.unwrap();
         let amend = Some(Amendment { annotation: "another's".into(), ..Amendment::hold(&root, 0) });
         let blank = RootRequest::blank(RequestId([1; 16]), gateway.hello().await.unwrap().epoch, key);
-        gateway.write_root(RootRequest { amend, ..blank }).await.unwrap();
+        gateway.commit(Vec::new(), RootRequest { amend, ..blank }, &|| true).await.unwrap();
     });
     shell.run(
         r#"refused() { grep InvalidObjectState <(aws "$@" 2>&1); }
@@ -730,7 +732,7 @@ struct ListingCounts {
 #[async_trait]
 impl BlockApi for CountedListings {
     gridvault_api::plain_calls! {
-        announce, probe, admit, admit_read, reads_are_moving, read_within, write_root_while, commit, check, bases, time,
+        admit, admit_read, reads_are_moving, check, bases, time,
         ticket, void_tickets, take_leader_calls, link_counts
     }
 
@@ -749,7 +751,7 @@ impl BlockApi for CountedListings {
         self.remote.look_up(key, version).await
     }
 
-    async fn query(&self, _: Vec<Address>) -> api::Result<Vec<Option<Receipt>>> {
+    async fn query(&self, _: Vec<Address>, _: api::QueryIntent) -> api::Result<Vec<api::Answer>> {
         unreachable!()
     }
 
@@ -769,11 +771,16 @@ impl BlockApi for CountedListings {
         unreachable!()
     }
 
-    async fn read(&self, _: Vec<Address>) -> api::Result<Vec<api::StoredBlock>> {
+    async fn read(&self, _: Vec<Address>, _: api::Reserve<'_>) -> api::Result<Vec<api::StoredBlock>> {
         unreachable!()
     }
 
-    async fn write_root(&self, _: RootRequest) -> api::Result<Option<api::Root>> {
+    async fn commit(
+        &self,
+        _: Vec<api::NewBlock>,
+        _: RootRequest,
+        _: api::IsAwaited<'_>,
+    ) -> api::Result<Option<api::Root>> {
         unreachable!()
     }
 }

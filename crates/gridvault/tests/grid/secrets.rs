@@ -5,7 +5,7 @@ use std::{
     os::unix::fs::PermissionsExt,
 };
 
-use gridvault_api::BlockApi;
+use gridvault_api::{BlockApi, QueryIntent};
 use gridvault_coordinator::{MAP_KEY, decode_map};
 use gridvault_grpc::ClientConfig;
 use gridvault_os::FileRegistry;
@@ -53,7 +53,7 @@ async fn the_map_which_every_drive_has_is_not_enough_to_sign_a_receipt() {
     grid.run("put monday -- echo monday").succeeds();
     let gateway = grid.gateway();
     let root = gateway.look_up("monday".parse().unwrap(), None).await.unwrap();
-    let receipt = gateway.query(vec![root.address]).await.unwrap()[0].unwrap();
+    let receipt = gateway.query(vec![root.address], QueryIntent::Find).await.unwrap()[0].receipt().copied().unwrap();
     grid.kill(&grid.names("coordinator"));
     let (_, stored) =
         FileRegistry::open(&grid.folder_of("coordinator-1")).unwrap().get(MAP_KEY).await.unwrap().unwrap();

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use gridvault_api::{AdminApi, AdminCommand, BlockApi, Error};
+use gridvault_api::{AdminApi, AdminCommand, BlockApi, Error, QueryIntent};
 use gridvault_grpc::{ClientConfig, Remote};
 use gridvault_os::TcpNetwork;
 use gridvault_platform::{Lane, Network};
@@ -125,7 +125,7 @@ async fn garbage_slow_and_oversized_requests_on_every_port_harm_no_other_client(
     // More calls that never end, or whose replies are never read, than the gateway has room for.
     let own = grid.gateway_as("enemy.toml");
     let large = own.look_up("large".parse().unwrap(), None).await.unwrap();
-    let top = own.read(vec![large.address]).await.unwrap().remove(0);
+    let top = own.read(vec![large.address], &|_| Ok(())).await.unwrap().remove(0);
     let addresses = [&[0x0a, 32][..], &top.children[0].address.0].concat().repeat(400);
     for (method, body, is_complete) in [
         ("Write", message(4 << 20, &[0; 10_000]), false),
@@ -155,7 +155,7 @@ async fn garbage_slow_and_oversized_requests_on_every_port_harm_no_other_client(
     for port in [&ports[2], &ports[4], &ports[5]] {
         assert!(answers_http(port).await, "{port}");
     }
-    let overloaded = own.query(Vec::new()).await;
+    let overloaded = own.query(Vec::new(), QueryIntent::Find).await;
     assert!(matches!(overloaded, Err(Error::Overloaded)), "the enemy has not used up its own room: {overloaded:?}");
     assert!(memory_bytes(&grid, "node-01") < memory_before + 512 * MIB);
     assert!(grid.processes().iter().all(|process| process.pid.is_some()));

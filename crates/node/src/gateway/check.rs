@@ -1,132 +1,129 @@
-//! Checks that the grid holds a tree, before a root may name it (R10).
+//! Checks that the grid holds a tree, before a root may name it or a client is told that it need not send it (R10).
 //!
-//! A receipt may be hours old, so the evidence is gathered after the request has come in. A roll call vouches for most
-//! supernodes at once, and nearly always for all. If some have failed, the gateway *walks* the tree's pointer blocks, and
-//! asks the leader about each block that lies in one of those. A small tree waits for no roll call: the gateway asks about
-//! all its blocks. One that lies on few disks has [a roll call of its own](super::own_roll_call).
+//! A check takes three steps. A roll call vouches for most supernodes at once, and nearly always for all. If it leaves some
+//! unproven, the gateway *walks* the tree's pointer blocks, and asks the leader about each block that lies in one of those.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
-use gridvault_api::{Error, IsAwaited, MAX_ADDRESSES, Result, SMALL_WRITE_BYTES};
-use gridvault_block::{Address, Child, Height, Receipt, Subtree};
-use gridvault_protocol::{manifest::Shape, map::Supernode, region::Region};
+use gridvault_api::{Error, IsAwaited, MAX_ADDRESSES, Result};
+use gridvault_block::{Address, Child, Subtree};
+use gridvault_protocol::{manifest::Shape, map::Supernode};
 use gridvault_wire::leader::{Vouch, Word};
 
-use super::{Gateway, read::Reader, router::by_supernode};
+use super::{
+    Gateway,
+    read::Reader,
+    router::by_supernode,
+    walk::{LOWEST_AT_ONCE, Met, Walk},
+};
 use crate::{admission::ReadClaim, fair_queue::Flow};
 
-/// A tree is small if it has no more than one pointer block, this many bytes and [`SMALL_BLOCKS`] distinct blocks. Each of
-/// those may cost 12 disks a read.
-const SMALL_BYTES: u64 = SMALL_WRITE_BYTES as u64;
-pub const SMALL_BLOCKS: usize = 12;
-/// How many pointer blocks a walk reads at a time, if their children are leaves.
-const LOWEST_AT_ONCE: usize = 256;
-/// The same for the others. Their children wait in memory, so this bounds what a hostile tree can take.
-const HIGHER_AT_ONCE: usize = 8;
-/// The same for those whose children are deltas.
-const OVER_DELTAS_AT_ONCE: usize = 32;
 /// A query reads at most this many pointer blocks and deltas. A hit that needs more is withheld.
 const MAX_READ_FOR_HITS: usize = 4 * MAX_ADDRESSES;
-/// A walk remembers this many pointer blocks, so as not to read a repeated subtree again.
-const MAX_REMEMBERED: usize = 1 << 14;
 
-/// The pointer blocks and deltas of a tree that are still to be read, by level and height.
-pub(super) struct Walk {
-    pending: BTreeSet<(u8, u8, Address)>,
-    seen: BTreeSet<Address>,
+/// The blocks that must not be relied on, each with the reason: `Lost`, or else an error that says to retry.
+pub(super) type Doubts = BTreeMap<Address, Error>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// A receipt may be hours old, so the evidence is gathered after the call. The trees stand or fall together, and a doubt
+    /// that may pass is waited for.
+    Commit,
+    /// This protects nothing, since the commit is checked. But a backup that learns of a loss only then has let go of the
+    /// data that would heal it. So a recent roll call will do, and each hit is judged by itself and at once.
+    Hits,
 }
 
-impl Walk {
-    pub fn from(tops: &[Child]) -> Self {
-        let mut walk = Self { pending: BTreeSet::new(), seen: BTreeSet::new() };
-        walk.add(tops);
-        walk
+impl Purpose {
+    /// No restore reads a list. But a backup writes a lost list again only if its parent is no hit.
+    fn needs(self, child: &Child) -> bool {
+        self == Self::Hits || child.subtree != Subtree::LIST
     }
 
-    pub fn add(&mut self, children: &[Child]) {
-        for Child { address, subtree } in children.iter().filter(|child| child.subtree.height.has_children()) {
-            if self.seen.len() >= MAX_REMEMBERED {
-                self.seen.clear();
-            }
-            if self.seen.insert(*address) {
-                self.pending.insert((subtree.height.level(), subtree.height.0, *address));
-            }
-        }
-    }
-
-    /// Takes some of the lowest. Empty at the end.
-    pub fn next(&mut self) -> Vec<Address> {
-        let kind = |(level, height, _): &(u8, u8, Address)| (*level, Height(*height).has_deltas());
-        let lowest = self.pending.first().map(kind);
-        let count = match lowest {
-            Some((0, _) | (1, false)) => LOWEST_AT_ONCE,
-            Some((1, true)) => OVER_DELTAS_AT_ONCE,
-            _ => HIGHER_AT_ONCE,
-        };
-        self.pending.extract_if(.., |it| Some(kind(it)) == lowest).take(count).map(|(.., address)| address).collect()
+    /// Whether to read so many pointer blocks and deltas in all.
+    fn may_read(self, blocks: usize) -> bool {
+        self == Self::Commit || blocks <= MAX_READ_FOR_HITS
     }
 }
 
 impl Gateway {
-    /// Succeeds if, for each block under `tops`, there was a moment after this call when nine working disks held it and no
-    /// loss of it was known. Fails as `Lost` if one is lost, and with an error that says to retry if that is not known.
-    pub(super) async fn check_trees(&self, tops: &[Child], is_awaited: IsAwaited<'_>) -> Result<()> {
-        if let [top] = tops
-            && let Some(blocks) = self.blocks_if_small(*top).await?
-        {
-            return self.check_blocks(blocks).await;
-        }
-        if self.passes_own_roll_call(tops).await {
-            return Ok(());
-        }
-        let failed = &self.roll_calls.next(&self.router).await?.failed;
-        if failed.is_empty() {
-            return Ok(());
-        }
-        gridvault_protocol::mark("a tree that is walked");
-        let mut walk = Walk::from(tops);
-        let mut suspects = BTreeSet::from_iter(within(failed, tops));
-        while let pointers @ [_, ..] = &walk.next()[..] {
-            if !is_awaited() {
-                return Err(Error::Unavailable("the client has hung up".into()));
+    /// Returns the tops that are in doubt. For a commit, one stands for all.
+    ///
+    /// If a commit has none, then for each block under `tops` there was a moment after this call when nine working disks
+    /// held it, and no loss of it was known.
+    pub(super) async fn doubts(&self, tops: &[Child], purpose: Purpose, is_awaited: IsAwaited<'_>) -> Result<Doubts> {
+        let (mut walk, mut doubts) = (Walk::default(), Doubts::new());
+        let unproven = match purpose {
+            _ if tops.is_empty() => return Ok(doubts),
+            Purpose::Commit => {
+                tops.iter().for_each(|top| walk.meet(*top, tops[0].address));
+                self.unproven_for_commit(tops, &mut walk).await?
             }
-            for shape in self.shapes(pointers).await? {
-                walk.add(shape.children());
-                suspects.extend(needed(&shape).filter(|child| failed.contains(child)));
-                if suspects.len() >= MAX_ADDRESSES {
-                    self.check_blocks(std::mem::take(&mut suspects)).await?;
+            Purpose::Hits => {
+                let failed = self.roll_calls.recent(&self.router).await?.failed.clone();
+                for top in tops.iter().filter(|_| !failed.is_empty()) {
+                    match top.subtree.height.level() {
+                        0 | 1 => walk.meet(*top, top.address),
+                        _ => _ = doubts.insert(top.address, too_large()),
+                    }
                 }
+                failed
             }
+        };
+        while !unproven.is_empty() {
+            walk.met.retain(|met| unproven.contains(&met.block));
+            let found = if walk.met.len() >= MAX_ADDRESSES || walk.is_at_the_end() && !walk.met.is_empty() {
+                self.ask_about(std::mem::take(&mut walk.met), purpose).await?
+            } else if walk.is_at_the_end() {
+                break;
+            } else if !is_awaited() {
+                return Err(Error::Unavailable("the client has hung up".into()));
+            } else if let Err(error) = self.descend(&mut walk, purpose).await {
+                walk.next().iter().map(|parent| (parent.top, error.clone())).collect()
+            } else {
+                continue;
+            };
+            walk.give_up(|top| found.contains_key(top));
+            doubts.extend(found);
         }
-        self.check_blocks(suspects).await
+        Ok(doubts)
     }
 
-    async fn blocks_if_small(&self, Child { address, subtree }: Child) -> Result<Option<BTreeSet<Address>>> {
-        let mut blocks = BTreeSet::from([address]);
-        match subtree.height {
-            height if !height.has_children() => {}
-            Height(1) if subtree.bytes <= SMALL_BYTES => {
-                blocks.extend(self.shapes(&[address]).await?.iter().flat_map(needed));
-            }
-            _ => return Ok(None),
-        }
-        Ok(Some(blocks).filter(|blocks| blocks.len() <= SMALL_BLOCKS))
+    /// Fails with the reason if the trees are in doubt for a commit.
+    pub(super) async fn check_trees(&self, tops: &[Child], is_awaited: IsAwaited<'_>) -> Result<()> {
+        self.doubts(tops, Purpose::Commit, is_awaited).await?.into_values().next().map_or(Ok(()), Err)
     }
 
-    /// Like [`Self::check_trees`], for these blocks alone.
-    pub(super) async fn check_blocks(&self, mut blocks: BTreeSet<Address>) -> Result<()> {
+    /// Reads the walk's next blocks. After an error they are still the next.
+    pub(super) async fn descend(&self, walk: &mut Walk, purpose: Purpose) -> Result<()> {
+        let parents = Vec::from_iter(walk.next().iter().map(|parent| parent.block));
+        if !purpose.may_read(walk.read + parents.len()) {
+            return Err(too_large());
+        }
+        let needed = |shape: &Shape| shape.children().iter().copied().filter(|child| purpose.needs(child)).collect();
+        walk.descend(self.shapes(&parents).await?.iter().map(needed).collect());
+        Ok(())
+    }
+
+    /// Returns the tops of those `suspects` for which no leader vouches.
+    async fn ask_about(&self, suspects: BTreeSet<Met>, purpose: Purpose) -> Result<Doubts> {
         let mut retries = self.router.retries();
-        loop {
-            let doubts = self.doubts(&blocks).await?;
-            let Some(worst) = doubts.values().min_by_key(|error| error.is_retryable()) else { return Ok(()) };
-            retries.pause(worst.clone()).await?;
-            blocks = doubts.into_keys().collect();
+        let mut doubts = self.ask_leaders(&suspects.iter().map(|met| met.block).collect()).await?;
+        while purpose == Purpose::Commit
+            && let Some(worst) = doubts.values().min_by_key(|error| error.is_retryable())
+        {
+            if let Err(error) = retries.pause(worst.clone()).await {
+                doubts.values_mut().for_each(|doubt| *doubt = error.clone());
+                break;
+            }
+            doubts = self.ask_leaders(&doubts.into_keys().collect()).await?;
         }
+        Ok(suspects.iter().filter_map(|met| Some((met.top, doubts.get(&met.block)?.clone()))).collect())
     }
 
     /// Asks each block's leader once, and returns the blocks for which it does not vouch.
-    async fn doubts(&self, blocks: &BTreeSet<Address>) -> Result<BTreeMap<Address, Error>> {
+    async fn ask_leaders(&self, blocks: &BTreeSet<Address>) -> Result<Doubts> {
         let (map, blocks) = (self.router.map.current()?, Vec::from_iter(blocks.iter().copied()));
         let ask = async |(supernode, indexes): (&Supernode, Vec<usize>)| {
             let addresses = Vec::from_iter(indexes.into_iter().map(|index| blocks[index]));
@@ -161,63 +158,10 @@ impl Gateway {
         }
         Ok(shapes)
     }
-
-    /// Those of the hits that the caller must not rely on. This protects nothing, since the commit is checked. But a
-    /// backup that learns of a loss only then has let go of the data that would heal it.
-    ///
-    /// While a supernode has failed, a hit is checked as a commit is. A pointer block over other pointer blocks is no hit
-    /// then, so that no query walks far. Nor is one that has lost its list, so that the backup writes that again.
-    pub(super) async fn unsafe_hits(&self, hits: Vec<Receipt>) -> Result<BTreeSet<Address>> {
-        if hits.is_empty() {
-            return Ok(BTreeSet::new());
-        }
-        let failed = &self.roll_calls.recent(&self.router).await?.failed;
-        if failed.is_empty() {
-            return Ok(BTreeSet::new());
-        }
-        let (high, low): (Vec<_>, Vec<_>) =
-            hits.iter().map(Receipt::child).partition(|it| it.subtree.height.level() > 1);
-        let mut withheld = BTreeSet::from_iter(high.iter().map(|it| it.address));
-        withheld.extend(self.doubts(&within(failed, &low).collect()).await?.into_keys());
-        let (mut walk, mut read, mut deltas) = (Walk::from(&low), 0, Vec::new());
-        while let parents @ [_, ..] = &walk.next()[..] {
-            read += parents.len();
-            let shapes = if read <= MAX_READ_FOR_HITS { self.shapes(parents).await.ok() } else { None };
-            let Some(shapes) = shapes else {
-                withheld.extend(parents);
-                continue;
-            };
-            let doubts = self.doubts(&shapes.iter().flat_map(|it| within(failed, it.children())).collect()).await?;
-            for (parent, shape) in parents.iter().zip(&shapes) {
-                if deltas.len() > MAX_READ_FOR_HITS
-                    || shape.children().iter().any(|it| doubts.contains_key(&it.address))
-                {
-                    withheld.insert(*parent);
-                    continue;
-                }
-                walk.add(shape.children());
-                let below = shape.children().iter().filter(|child| child.subtree.height.has_children());
-                deltas.extend(below.map(|delta| (delta.subtree.height.depth(), delta.address, *parent)));
-            }
-        }
-        // A doubt rises from the shallowest deltas to all that are built on them.
-        deltas.sort_unstable();
-        for (_, delta, parent) in deltas {
-            if withheld.contains(&delta) {
-                withheld.insert(parent);
-            }
-        }
-        Ok(withheld)
-    }
 }
 
-/// The children without which a restore fails. It reads no list.
-fn needed(shape: &Shape) -> impl Iterator<Item = Address> {
-    shape.children().iter().filter(|child| child.subtree != Subtree::LIST).map(|child| child.address)
-}
-
-fn within<'a>(region: &'a Region, children: &'a [Child]) -> impl Iterator<Item = Address> + 'a {
-    children.iter().map(|child| child.address).filter(|address| region.contains(address))
+fn too_large() -> Error {
+    Error::Unavailable("a query does not walk so far".into())
 }
 
 fn lost(why: String) -> Error {

@@ -6,14 +6,12 @@ use futures::future::join;
 use gridvault_api::{
     Error, Grant, IsAwaited, NewBlock, Result, Retention, Role, Root, RootRequest, Serial, write_carried,
 };
-use gridvault_block::{Address, Domain, Receipt};
+use gridvault_block::{Domain, Receipt};
 use gridvault_protocol::state::ADMIN_ADDRESS;
 use gridvault_wire::{access::ReadDomains, leader::WriteRoot};
 
 use super::{
-    Gateway, bases,
-    check::SMALL_BLOCKS,
-    check_root_request,
+    Gateway, bases, check_root_request,
     leaderless::Asker,
     router::supernode_of,
     scatter::{has_only_waited_its_turn, has_successor},
@@ -97,12 +95,8 @@ impl Gateway {
             return write_carried(self, blocks, request).await;
         }
         // A write's acknowledgement is evidence for its block. What was stored before is checked meanwhile.
-        let check = async {
-            match few_leaves(stored) {
-                Some(leaves) => self.check_blocks(leaves).await,
-                None => self.check_trees(&Vec::from_iter(stored.iter().map(Receipt::child)), is_awaited).await,
-            }
-        };
+        let stored_trees = Vec::from_iter(stored.iter().map(Receipt::child));
+        let check = self.check_trees(&stored_trees, is_awaited);
         let (written, checked) = join(write_carried(self, blocks, request), check).await;
         // A block whose receipt has expired may rightly have been collected. The client may know of a later epoch than this
         // gateway does.
@@ -166,10 +160,4 @@ impl Gateway {
 /// gateway with newer receipts would take that for a reason to try again, for ever.
 fn given_up() -> Error {
     Error::Invalid("an attempt of this request had an expired receipt".into())
-}
-
-fn few_leaves(receipts: &[Receipt]) -> Option<BTreeSet<Address>> {
-    let leaves = BTreeSet::from_iter(receipts.iter().map(|receipt| receipt.address));
-    (leaves.len() <= SMALL_BLOCKS && receipts.iter().all(|receipt| !receipt.subtree.height.has_children()))
-        .then_some(leaves)
 }

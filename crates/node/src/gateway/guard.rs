@@ -7,8 +7,8 @@ use std::{pin::Pin, sync::Arc};
 use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Gate, Grant, GridInfo, GridTime,
-    IsAwaited, Key, ListRequest, Listing, NewBlock, Pace, ReadIntent, Reserve, Result, Retention, Role, Root,
-    RootRequest, RootTicket, Serial, Series, Status, StoredBlock, Token, TokenKey, Version, WriteIntent,
+    IsAwaited, Key, ListRequest, Listing, NewBlock, Pace, QueryIntent, ReadIntent, Reserve, Result, Retention, Role,
+    Root, RootRequest, RootTicket, Serial, Series, Status, StoredBlock, Token, TokenKey, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Epoch, Receipt};
 
@@ -97,19 +97,9 @@ impl BlockApi for Guard {
         self.0.hello().await
     }
 
-    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
+    async fn query(&self, addresses: Vec<Address>, intent: QueryIntent) -> Result<Vec<Answer>> {
         self.may_store()?;
-        self.0.query(addresses).await
-    }
-
-    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        self.may_store()?;
-        self.0.announce(addresses).await
-    }
-
-    async fn probe(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        self.may_store()?;
-        self.0.probe(addresses).await
+        self.0.query(addresses, intent).await
     }
 
     async fn admit(&self, intent: WriteIntent) -> Result<AdmitOutcome> {
@@ -147,22 +137,9 @@ impl BlockApi for Guard {
         self.0.reads_are_moving().await
     }
 
-    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
+    async fn read(&self, addresses: Vec<Address>, reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
         self.reader()?;
-        self.0.read(addresses).await
-    }
-
-    async fn read_within(&self, addresses: Vec<Address>, reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
-        self.reader()?;
-        self.0.read_within(addresses, reserve).await
-    }
-
-    async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
-        self.write_root_while(request, &|| true).await
-    }
-
-    async fn write_root_while(&self, request: RootRequest, is_awaited: IsAwaited<'_>) -> Result<Option<Root>> {
-        self.commit(Vec::new(), request, is_awaited).await
+        self.0.read(addresses, reserve).await
     }
 
     async fn commit(

@@ -17,18 +17,19 @@ mod jobs;
 mod leaderless;
 mod list;
 mod meter;
-mod own_roll_call;
 mod postponements;
 mod quotas;
 mod read;
 mod retries;
 mod roll_calls;
+mod roll_scope;
 mod router;
 mod scatter;
 mod sightings;
 mod status_poll;
 mod successors;
 mod tickets;
+mod walk;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -36,8 +37,8 @@ use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Amendment, Answer, BlockApi, Deletion, Error, Grant, GridInfo,
     GridTime, IsAwaited, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_DERIVED,
-    MAX_METADATA_BYTES, MAX_WRITE_BYTES, MAX_WRITE_COST, NewBlock, Pace, ReadIntent, Reserve, Result, Retention, Root,
-    RootRequest, RootTicket, SignedTime, Status, StoredBlock, TokenKey, Version, WriteIntent,
+    MAX_METADATA_BYTES, MAX_WRITE_BYTES, MAX_WRITE_COST, NewBlock, Pace, QueryIntent, ReadIntent, Reserve, Result,
+    Retention, Root, RootRequest, RootTicket, SignedTime, Status, StoredBlock, TokenKey, Version, WriteIntent,
 };
 use gridvault_block::{Address, BadBlock, Block, Child, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_platform::Host;
@@ -54,6 +55,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::{
     admin_commands::AdminCommands,
+    check::Purpose,
     fail_fast::{SlotsNeeded, until_out_of_reach},
     leaderless::Asker,
     read::Reader,
@@ -195,9 +197,8 @@ impl Gateway {
         Query { leader, token: self.grant.serial, domain: self.grant.domain, addresses }
     }
 
-    async fn query_unless_stalled(&self, addresses: Vec<Address>, will_write: bool) -> Result<Vec<Answer>> {
-        let map = self.begin(addresses.len())?;
-        let timing = self.meter.begin(|served| &mut served.queries);
+    /// Asks the leaders, except those that take no writes just now.
+    async fn announce(&self, map: &Map, addresses: &[Address], will_write: bool) -> Result<Vec<Answer>> {
         let announce = |leader, addresses| Announce { query: self.query_for(leader, addresses), will_write };
         let overdue = self.admission.stalled_for(Some(self.grant.serial));
         let is_stalled = |supernode: &Supernode| overdue.contains(&supernode.prefix) || self.router.is_down(supernode);
@@ -205,23 +206,15 @@ impl Gateway {
         let asked: Vec<_> = addresses.iter().zip(&stalled).filter(|(_, stalled)| !**stalled).map(|it| *it.0).collect();
         let mut answers = scatter(&self.router, &asked, |address| *address, announce).await?.into_iter();
         let answer = |stalled| if stalled { Some(Answer::Stalled) } else { answers.next() };
-        let mut answers: Vec<_> = stalled.into_iter().filter_map(answer).collect();
-        self.withhold(&mut answers, Answer::receipt, Answer::Missing).await?;
-        self.postpone_for(answers.iter().filter_map(Answer::receipt));
-        timing.succeeded(answers.iter().filter_map(Answer::receipt).map(|receipt| receipt.subtree.bytes));
-        Ok(answers)
+        Ok(stalled.into_iter().filter_map(answer).collect())
     }
 
     /// R10: reports a block as missing if something under it may be lost. The client will ask for its children.
-    async fn withhold<A: Copy>(
-        &self,
-        answers: &mut [A],
-        receipt: fn(&A) -> Option<&Receipt>,
-        missing: A,
-    ) -> Result<()> {
-        let withheld = self.unsafe_hits(answers.iter().filter_map(receipt).copied().collect()).await?;
-        let is_withheld = |answer: &A| receipt(answer).is_some_and(|hit| withheld.contains(&hit.address));
-        answers.iter_mut().filter(|answer| is_withheld(answer)).for_each(|answer| *answer = missing);
+    async fn withhold(&self, answers: &mut [Answer]) -> Result<()> {
+        let hits = Vec::from_iter(answers.iter().filter_map(Answer::receipt).map(Receipt::child));
+        let doubts = self.doubts(&hits, Purpose::Hits, &|| true).await?;
+        let is_withheld = |answer: &Answer| answer.receipt().is_some_and(|hit| doubts.contains_key(&hit.address));
+        answers.iter_mut().filter(|answer| is_withheld(answer)).for_each(|answer| *answer = Answer::Missing);
         Ok(())
     }
 
@@ -281,23 +274,22 @@ impl BlockApi for Gateway {
         })
     }
 
-    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
-        self.begin(addresses.len())?;
+    async fn query(&self, addresses: Vec<Address>, intent: QueryIntent) -> Result<Vec<Answer>> {
+        let map = self.begin(addresses.len())?;
         let timing = self.meter.begin(|served| &mut served.queries);
-        let query = |leader, addresses| self.query_for(leader, addresses);
-        let mut receipts = scatter(&self.router, &addresses, |address| *address, query).await?;
-        self.withhold(&mut receipts, Option::as_ref, None).await?;
-        self.postpone_for(receipts.iter().flatten());
-        timing.succeeded(receipts.iter().flatten().map(|receipt| receipt.subtree.bytes));
-        Ok(receipts)
-    }
-
-    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        self.query_unless_stalled(addresses, true).await
-    }
-
-    async fn probe(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        self.query_unless_stalled(addresses, false).await
+        let mut answers = match intent {
+            QueryIntent::Find => {
+                let query = |leader, addresses| self.query_for(leader, addresses);
+                let hits = scatter(&self.router, &addresses, |address| *address, query).await?;
+                hits.into_iter().map(Answer::from).collect()
+            }
+            QueryIntent::Announce => self.announce(&map, &addresses, true).await?,
+            QueryIntent::Probe => self.announce(&map, &addresses, false).await?,
+        };
+        self.withhold(&mut answers).await?;
+        self.postpone_for(answers.iter().filter_map(Answer::receipt));
+        timing.succeeded(answers.iter().filter_map(Answer::receipt).map(|receipt| receipt.subtree.bytes));
+        Ok(answers)
     }
 
     async fn admit(&self, intent: WriteIntent) -> Result<AdmitOutcome> {
@@ -425,11 +417,7 @@ impl BlockApi for Gateway {
         Ok(self.read_admission.is_moving())
     }
 
-    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
-        self.read_within(addresses, &|_| Ok(())).await
-    }
-
-    async fn read_within(&self, addresses: Vec<Address>, reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
+    async fn read(&self, addresses: Vec<Address>, reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
         check_count(addresses.len())?;
         let timing = self.meter.begin(|served| &mut served.reads);
         // A read that has not asked for its turn names no stream, and is taken for one of its own.
@@ -441,14 +429,6 @@ impl BlockApi for Gateway {
         let blocks = blocks.map_err(|error| self.router.coordinators.explain_read(error))?;
         timing.succeeded(blocks.iter().map(|block| block.compressed.data_bytes.into()));
         Ok(blocks)
-    }
-
-    async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
-        self.write_root_while(request, &|| true).await
-    }
-
-    async fn write_root_while(&self, request: RootRequest, is_awaited: IsAwaited<'_>) -> Result<Option<Root>> {
-        self.commit_tree(Vec::new(), request, is_awaited).await
     }
 
     async fn commit(

@@ -5,7 +5,7 @@
 
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, Amendment, Answer, BlockApi, Deletion, Error, Grant, GridInfo, Key,
-    ListRequest, NewToken, Pace, Placement, Result, Role, Root, RootRequest, Token, TokenKey,
+    ListRequest, NewToken, Pace, Placement, QueryIntent, Result, Role, Root, RootRequest, Token, TokenKey,
 };
 use gridvault_block::{Receipt, Salt};
 use gridvault_grpc::ClientConfig;
@@ -180,13 +180,13 @@ impl Caller {
             self.exceed_role(&lesser.reader, "a read token", &root, receipt).await?;
             let (request, leaf) = (self.request(&key, Some(receipt), None), self.fresh_tree(0));
             let (block, gateway) = (self.pack(&leaf, Vec::new()), self.any_gateway().remote);
-            self.trespass("a read token to add a version", gateway.write_root(request)).await;
+            self.trespass("a read token to add a version", gateway.commit(Vec::new(), request, &|| true)).await;
             self.trespass("a read token to write a block", gateway.write(vec![block], Pace::Prompt)).await;
         }
         for (account, who) in [(&lesser.impostor, "a forged token"), (&lesser.anonymous, "a caller with no token")] {
             self.exceed_role(account, who, &root, receipt).await?;
             let gateway = self.any_gateway().remote;
-            self.trespass(&format!("{who} to read"), gateway.read(vec![root.address])).await;
+            self.trespass(&format!("{who} to read"), gateway.read(vec![root.address], &|_| Ok(()))).await;
         }
 
         self.account = owner.clone();
@@ -204,7 +204,7 @@ impl Caller {
         let root = self.retain(&key, receipt).await?;
         let amend = Some(Amendment { annotation: "forged".into(), ..Amendment::hold(&root, 0) });
         let (request, gateway) = (RootRequest { amend, ..self.request(&key, None, None) }, self.any_gateway().remote);
-        self.trespass("a write token to amend a version", gateway.write_root(request)).await;
+        self.trespass("a write token to amend a version", gateway.commit(Vec::new(), request, &|| true)).await;
         self.cross_domains(&lesser.visitor, &root, receipt).await?;
 
         self.account = lesser.neighbour.clone();
@@ -235,7 +235,7 @@ impl Caller {
             ("replace a version", self.request(&root.key, Some(receipt), Some(Deletion::Through(root.version)))),
             ("write outside its prefix", self.request(&outside, Some(receipt), None)),
         ] {
-            self.trespass(&format!("{who} to {act}"), gateway.write_root(request)).await;
+            self.trespass(&format!("{who} to {act}"), gateway.commit(Vec::new(), request, &|| true)).await;
         }
         let promotion = new_token(self.fresh_name(), Role::Admin, String::new(), None);
         self.trespass(&format!("{who} to make a token"), gateway.execute(promotion)).await;
@@ -246,12 +246,21 @@ impl Caller {
     async fn cross_domains(&mut self, stranger: &Account, root: &Root, receipt: Receipt) -> Result<()> {
         self.account = stranger.clone();
         let (gateway, tops) = (self.any_gateway().remote, vec![root.address]);
-        let query = async { found(gateway.query(tops.clone()).await?.iter().any(Option::is_some)) };
+        let query = async {
+            found(gateway.query(tops.clone(), QueryIntent::Find).await?.iter().any(|hit| hit.receipt().is_some()))
+        };
         self.trespass("a hit in another domain", query).await;
-        let announce =
-            async { found(gateway.announce(tops.clone()).await?.iter().any(|hit| matches!(hit, Answer::Stored(_)))) };
+        let announce = async {
+            found(
+                gateway
+                    .query(tops.clone(), QueryIntent::Announce)
+                    .await?
+                    .iter()
+                    .any(|hit| matches!(hit, Answer::Stored(_))),
+            )
+        };
         self.trespass("an announcement in another domain", announce).await;
-        self.trespass("a read in another domain", gateway.read(tops.clone())).await;
+        self.trespass("a read in another domain", gateway.read(tops.clone(), &|_| Ok(()))).await;
         self.trespass("a lookup in another domain", gateway.look_up(root.key.clone(), None)).await;
         let listing = ListRequest { prefix: root.key.to_string(), all_versions: true, ..ListRequest::default() };
         let list = async { found(gateway.list(listing).await?.roots.iter().any(|listed| listed.key == root.key)) };
@@ -262,9 +271,14 @@ impl Caller {
         self.trespass("a child in another domain", gateway.write(vec![parent], Pace::Prompt)).await;
         self.trespass("a renewal in another domain", gateway.renew(vec![receipt])).await;
         let request = self.request(&self.key("stolen")?, Some(receipt), None);
-        self.trespass("a root over a tree of another domain", gateway.write_root(request)).await;
+        self.trespass("a root over a tree of another domain", gateway.commit(Vec::new(), request, &|| true)).await;
         // To the stranger there is no such version, and deleting none is no error. Only the effect counts.
-        let _ = limited(gateway.write_root(self.request(&root.key, None, Some(Deletion::Through(root.version))))).await;
+        let _ = limited(gateway.commit(
+            Vec::new(),
+            self.request(&root.key, None, Some(Deletion::Through(root.version))),
+            &|| true,
+        ))
+        .await;
         Ok(())
     }
 

@@ -9,8 +9,8 @@ use std::{
 
 use futures::future::BoxFuture;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, BlockApi, Deletion, Error, Key, ListRequest, NewBlock, Pace, RequestId, Result,
-    Retention, Root, RootRequest, Version,
+    AdminApi, AdminCommand, AdminReply, BlockApi, Deletion, Error, Key, ListRequest, NewBlock, Pace, QueryIntent,
+    RequestId, Result, Retention, Root, RootRequest, Version,
 };
 use gridvault_block::{Address, Compressed, Epoch, Receipt};
 use rand::prelude::*;
@@ -131,7 +131,8 @@ impl Caller {
 
     pub async fn query(&mut self, trees: &[Tree]) -> Result<Vec<Option<Receipt>>> {
         let addresses: &Vec<_> = &trees.iter().map(|tree| tree.address).collect();
-        self.retry(Need::Write, |tap| async move { tap.query(addresses.clone()).await }).await
+        let query = self.retry(Need::Write, |tap| async move { tap.query(addresses.clone(), QueryIntent::Find).await });
+        Ok(query.await?.iter().map(|answer| answer.receipt().copied()).collect())
     }
 
     /// Packs it either way, so that copies of one block differ (R9).
@@ -176,7 +177,8 @@ impl Caller {
         wanted.retain(|address| seen.insert(*address));
         while !wanted.is_empty() {
             let asked = &wanted[..wanted.len().min(64)];
-            let blocks = self.retry(Need::Read, |tap| async move { tap.read(asked.to_vec()).await }).await?;
+            let blocks =
+                self.retry(Need::Read, |tap| async move { tap.read(asked.to_vec(), &|_| Ok(())).await }).await?;
             if blocks.is_empty() || blocks.len() > asked.len() {
                 return Err(too_few_answers());
             }
@@ -212,7 +214,7 @@ impl Caller {
     }
 
     pub async fn send(&mut self, request: &RootRequest) -> Result<Option<Root>> {
-        self.retry(Need::Write, |tap| async move { tap.write_root(request.clone()).await }).await
+        self.retry(Need::Write, |tap| async move { tap.commit(Vec::new(), request.clone(), &|| true).await }).await
     }
 
     pub async fn retain(&mut self, key: &Key, receipt: Receipt) -> Result<Root> {

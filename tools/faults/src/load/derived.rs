@@ -74,7 +74,8 @@ impl Caller {
         for _ in 0..8 {
             self.wait_for_epoch(receipt.epoch.0 + 1).await;
             receipt = self.renew(&[receipt]).await?.first().copied().unwrap_or(receipt);
-            if self.any_gateway().read(vec![base.address]).await.is_err_and(|error| !error.is_retryable()) {
+            if self.any_gateway().read(vec![base.address], &|_| Ok(())).await.is_err_and(|error| !error.is_retryable())
+            {
                 break;
             }
         }

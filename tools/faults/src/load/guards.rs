@@ -46,7 +46,7 @@ impl Caller {
             let lock = Some(Lock { version: Some(root.version), until: Until::After(Duration::from_millis(1)) });
             let (request, gateway) =
                 (RootRequest { lock, ..self.request(&key, None, None) }, self.any_gateway().remote);
-            self.trespass("a lock to be shortened", gateway.write_root(request)).await;
+            self.trespass("a lock to be shortened", gateway.commit(Vec::new(), request, &|| true)).await;
         } else {
             let locking = RootRequest { lock: lock(Some(root.version)), ..self.request(&key, None, None) };
             let (deleting, mut rival) = (self.request(&key, None, only), self.companion());

@@ -88,6 +88,10 @@ impl Caller {
     }
 
     async fn send_aside(&mut self, request: &RootRequest) -> Result<Option<Root>> {
-        self.retry(Need::Write, |tap| async move { limited(tap.remote.write_root(request.clone())).await }).await
+        self.retry(
+            Need::Write,
+            |tap| async move { limited(tap.remote.commit(Vec::new(), request.clone(), &|| true)).await },
+        )
+        .await
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Context;
 use bytes::Bytes;
 use futures::StreamExt;
-use gridvault_api::{BlockApi, Deletion, Key, Result, Root};
+use gridvault_api::{Answer, BlockApi, Deletion, Key, QueryIntent, Result, Root};
 use gridvault_block::Block;
 use gridvault_client::{Chunking, Options, Piece, PutOptions};
 use rand::prelude::*;
@@ -134,9 +134,10 @@ impl Series {
     /// hit or by derived receipts.
     pub async fn tempt_after<T>(&mut self, loss: impl Future<Output = Result<T>>) -> anyhow::Result<()> {
         let (caller, top) = (&mut self.caller, self.live.last().context("no night was backed up")?.address);
-        let hits = caller.retry(Need::Write, |tap| async move { tap.query(vec![top]).await }).await?;
-        let mut receipt = hits.into_iter().flatten().next().context("last night's top is no hit")?;
-        let blocks = caller.retry(Need::Read, |tap| async move { tap.read(vec![top]).await }).await?;
+        let hits =
+            caller.retry(Need::Write, |tap| async move { tap.query(vec![top], QueryIntent::Find).await }).await?;
+        let mut receipt = hits.iter().find_map(Answer::receipt).copied().context("last night's top is no hit")?;
+        let blocks = caller.retry(Need::Read, |tap| async move { tap.read(vec![top], &|_| Ok(())).await }).await?;
         let children = blocks.into_iter().flat_map(|block| block.children).collect();
         let block = Block { children, data: Bytes::new() };
 
@@ -155,7 +156,9 @@ impl Series {
 
         for (_, gateway) in caller.account.gateways.iter() {
             let start = now();
-            let hit = limited(gateway.query(vec![top])).await.map(|hits| hits.iter().any(Option::is_some));
+            let hit = limited(gateway.query(vec![top], QueryIntent::Find))
+                .await
+                .map(|hits| hits.iter().any(|hit| hit.receipt().is_some()));
             let derived = limited(gateway.derive(receipt, vec![block.clone()])).await.map(|derived| derived.is_some());
             for (what, answer) in [("a query for a pointer block", hit), ("a derivation", derived)] {
                 let what = format!("{what} while blocks were lost");

@@ -37,8 +37,8 @@ impl Caller {
             tokio::join!(
                 self.trespass("a revoked token to look up", gateway.look_up(key.clone(), None)),
                 self.trespass("a revoked token to list", gateway.list(listing)),
-                self.trespass("a revoked token to delete a version", gateway.write_root(deleting)),
-                self.trespass("a revoked token to add a version", gateway.write_root(retaining)),
+                self.trespass("a revoked token to delete a version", gateway.commit(Vec::new(), deleting, &|| true)),
+                self.trespass("a revoked token to add a version", gateway.commit(Vec::new(), retaining, &|| true)),
             );
             self.trespass_s3("a revoked token", None).await;
             self.pause(0..3000).await;

@@ -47,7 +47,7 @@ impl Caller {
         if self.dice.random_ratio(1, 10) {
             // Hang up in mid-call. It may land all the same.
             let gateway = self.any_gateway();
-            tokio::select! { _ = gateway.write_root(request.clone()) => {}, () = self.pause(0..10) => {} }
+            tokio::select! { _ = gateway.commit(Vec::new(), request.clone(), &|| true) => {}, () = self.pause(0..10) => {} }
         } else {
             self.send(request).await?;
         }
@@ -167,7 +167,7 @@ impl Caller {
             self.note(start, Event::Forgery { what: what.into(), answer });
         }
         let request = self.request(&self.key("forged")?, Some(stolen), None);
-        let answer = limited(remote.write_root(request)).await.map(drop);
+        let answer = limited(remote.commit(Vec::new(), request, &|| true)).await.map(drop);
         self.note(start, Event::Forgery { what: "a root with a forged receipt".into(), answer });
         let answer = limited(remote.renew(vec![stolen])).await.map(drop);
         self.note(start, Event::Forgery { what: "the renewal of a forged receipt".into(), answer });

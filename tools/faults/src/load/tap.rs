@@ -4,8 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Grant, GridInfo, Key, ListRequest,
-    Listing, NewBlock, Pace, ReadIntent, Result, Root, RootRequest, Status, StoredBlock, Version, WriteIntent,
+    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Grant, GridInfo, IsAwaited, Key,
+    ListRequest, Listing, NewBlock, Pace, QueryIntent, ReadIntent, Reserve, Result, Root, RootRequest, Status,
+    StoredBlock, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Epoch, Home, Receipt, Salt};
 use gridvault_grpc::Remote;
@@ -83,7 +84,7 @@ fn held(receipts: &[Receipt]) -> Vec<Held> {
 #[async_trait]
 impl BlockApi for Tap {
     gridvault_api::plain_calls! {
-        probe, read_within, write_root_while, commit, check, time, ticket, void_tickets, take_leader_calls
+        check, time, ticket, void_tickets, take_leader_calls
     }
 
     fn link_counts(&self) -> Option<gridvault_api::LinkCounts> {
@@ -95,21 +96,12 @@ impl BlockApi for Tap {
             .await
     }
 
-    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
-        let ids = ids(&addresses);
-        self.record(self.remote.query(addresses), |answer| Event::Query {
-            ids,
-            answer: answer.map(|hits| hits.iter().map(|hit| hit.as_ref().map(Held::from)).collect()),
-        })
-        .await
-    }
-
     /// `Expected` and `Stalled` claim nothing, and so are recorded like a miss.
-    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+    async fn query(&self, addresses: Vec<Address>, intent: QueryIntent) -> Result<Vec<Answer>> {
         let ids = ids(&addresses);
-        self.record(self.remote.announce(addresses), |answer| Event::Query {
+        self.record(self.remote.query(addresses, intent), |answer| Event::Query {
             ids,
-            answer: answer.map(|answers| answers.iter().map(|answer| answer.receipt().map(Held::from)).collect()),
+            answer: answer.map(|hits| hits.iter().map(|hit| hit.receipt().map(Held::from)).collect()),
         })
         .await
     }
@@ -159,12 +151,12 @@ impl BlockApi for Tap {
         limited(self.remote.reads_are_moving()).await
     }
 
-    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
+    async fn read(&self, addresses: Vec<Address>, _: Reserve<'_>) -> Result<Vec<StoredBlock>> {
         let ids = ids(&addresses);
         // A block that was not asked for is recorded too, so that the checker sees it.
         let homes =
             Vec::from_iter(addresses.iter().map(Address::home)).into_iter().chain(std::iter::repeat(Home::default()));
-        self.record(self.remote.read(addresses), |answer| Event::Read {
+        self.record(self.remote.read(addresses, &|_| Ok(())), |answer| Event::Read {
             ids,
             bytes: answer.iter().flat_map(|blocks| *blocks).map(|block| u64::from(block.compressed.data_bytes)).sum(),
             answer: answer.map(|blocks| blocks.iter().zip(homes).map(|(block, home)| self.hash(block, home)).collect()),
@@ -172,7 +164,8 @@ impl BlockApi for Tap {
         .await
     }
 
-    async fn write_root(&self, sent: RootRequest) -> Result<Option<Root>> {
+    async fn commit(&self, blocks: Vec<NewBlock>, mut sent: RootRequest, _: IsAwaited<'_>) -> Result<Option<Root>> {
+        gridvault_api::write_carried(self, blocks, &mut sent).await?;
         let retain = sent.retain.as_ref();
         let request = SentRoot {
             id: Id::of(&sent.id.0),
@@ -183,7 +176,7 @@ impl BlockApi for Tap {
             only_if: sent.only_if,
             locks: sent.lock.map(|lock| lock.version.map_or(Locks::New, Locks::Old)),
         };
-        self.record(self.remote.write_root(sent), |answer| Event::WriteRoot {
+        self.record(self.remote.commit(Vec::new(), sent, &|| true), |answer| Event::WriteRoot {
             request,
             answer: answer.map(|root| root.as_ref().map(Into::into)),
         })

@@ -108,7 +108,7 @@ fn root(key: Key) -> Root {
 #[async_trait]
 impl BlockApi for Agreeable {
     gridvault_api::plain_calls! {
-        announce, probe, admit, admit_read, reads_are_moving, read_within, write_root_while, commit, check, bases,
+        admit, admit_read, reads_are_moving, check, bases,
         take_leader_calls, link_counts
     }
 
@@ -129,9 +129,9 @@ impl BlockApi for Agreeable {
         })
     }
 
-    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
+    async fn query(&self, addresses: Vec<Address>, _: QueryIntent) -> Result<Vec<Answer>> {
         let sign = |address| ReceiptKey([0; 32]).sign(address, Domain::SHARED, Subtree::leaf(0), Epoch::FIRST);
-        Ok(addresses.into_iter().map(sign).map(Some).collect())
+        Ok(addresses.into_iter().map(sign).map(Answer::Stored).collect())
     }
 
     async fn write(&self, _: Vec<NewBlock>, _: Pace) -> Result<Vec<Receipt>> {
@@ -150,11 +150,12 @@ impl BlockApi for Agreeable {
         Ok(oldest)
     }
 
-    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
+    async fn read(&self, addresses: Vec<Address>, _: Reserve<'_>) -> Result<Vec<StoredBlock>> {
         Ok(vec![StoredBlock { children: Vec::new(), compressed: Compressed::raw(DATA.into()) }; addresses.len()])
     }
 
-    async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
+    async fn commit(&self, blocks: Vec<NewBlock>, mut request: RootRequest, _: IsAwaited<'_>) -> Result<Option<Root>> {
+        gridvault_api::write_carried(self, blocks, &mut request).await?;
         Ok(Some(root(request.key)))
     }
 

@@ -62,13 +62,13 @@ impl SimGrid {
     #[expect(clippy::disallowed_methods, reason = "a scenario's own task belongs to no process")]
     pub fn begin_read_at(&self, node: &str, addresses: Vec<Address>) -> JoinHandle<api::Result<Vec<api::StoredBlock>>> {
         let (_, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
-        self.act(|_| tokio::spawn(async move { gateway.read(addresses).await }))
+        self.act(|_| tokio::spawn(async move { gateway.read(addresses, &|_| Ok(())).await }))
     }
 
     #[expect(clippy::disallowed_methods, reason = "a scenario's own task belongs to no process")]
     pub fn begin_root_at(&self, node: &str, request: api::RootRequest) -> JoinHandle<api::Result<Option<Root>>> {
         let (_, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
-        self.act(|_| tokio::spawn(async move { gateway.write_root(request).await }))
+        self.act(|_| tokio::spawn(async move { gateway.commit(Vec::new(), request, &|| true).await }))
     }
 
     /// One request to a node's peer port.

@@ -115,7 +115,9 @@ impl SimGrid {
         use gridvault_api::{RequestId, Retention, RootRequest};
         let retain = Some(Retention::from_marks(top, self.grid().transcript.begin_backup(None)));
         let request = &RootRequest { retain, ..RootRequest::blank(RequestId(top.mac), top.epoch, key(name)) };
-        self.with(async |user| Ok(user.call(|link| async move { link.write_root(request.clone()).await }).await))
+        self.with(async |user| {
+            Ok(user.call(|link| async move { link.commit(Vec::new(), request.clone(), &|| true).await }).await)
+        })
     }
 
     /// Gives a stored tree another key, with nothing but a commit, and says how long that took.

@@ -3,8 +3,9 @@
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, AdmitOutcome, BlockApi, GridInfo, GridTime, IsAwaited, Key, ListRequest,
-    Listing, NewBlock, Pace, ReadIntent, Result, Root, RootRequest, Status, StoredBlock, Version, WriteIntent,
+    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, GridInfo, GridTime, IsAwaited, Key,
+    ListRequest, Listing, NewBlock, Pace, QueryIntent, ReadIntent, Reserve, Result, Root, RootRequest, Status,
+    StoredBlock, Version, WriteIntent,
 };
 use gridvault_block::{Address, Block, Epoch, Receipt};
 
@@ -21,7 +22,7 @@ macro_rules! forward {
 #[async_trait]
 impl BlockApi for Unchecked {
     gridvault_api::plain_calls! {
-        announce, probe, reads_are_moving, read_within, write_root_while, commit, ticket, void_tickets, take_leader_calls,
+        reads_are_moving, ticket, void_tickets, take_leader_calls,
         link_counts
     }
 
@@ -29,8 +30,8 @@ impl BlockApi for Unchecked {
         forward!(self, hello())
     }
 
-    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
-        forward!(self, query(addresses))
+    async fn query(&self, addresses: Vec<Address>, intent: QueryIntent) -> Result<Vec<Answer>> {
+        forward!(self, query(addresses, intent))
     }
 
     async fn admit(&self, intent: WriteIntent) -> Result<AdmitOutcome> {
@@ -57,12 +58,13 @@ impl BlockApi for Unchecked {
         forward!(self, admit_read(intent))
     }
 
-    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
-        forward!(self, read(addresses))
+    async fn read(&self, addresses: Vec<Address>, _: Reserve<'_>) -> Result<Vec<StoredBlock>> {
+        forward!(self, read(addresses, &|_| Ok(())))
     }
 
-    async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
-        forward!(self, write_root(request))
+    async fn commit(&self, blocks: Vec<NewBlock>, mut request: RootRequest, _: IsAwaited<'_>) -> Result<Option<Root>> {
+        gridvault_api::write_carried(self, blocks, &mut request).await?;
+        forward!(self, commit(Vec::new(), request, &|| true))
     }
 
     async fn check(&self, tops: Vec<Address>, _: IsAwaited<'_>) -> Result<()> {

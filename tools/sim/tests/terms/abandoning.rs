@@ -231,7 +231,7 @@ fn r22_a_receipt_that_was_derived_from_a_lost_block_is_still_good() {
     grid.wait(Duration::from_secs(1));
     let (retain, name) = (Some(Retention::from_marks(derived, Bytes::new())), name("late", false));
     let request = RootRequest { retain, ..RootRequest::blank(RequestId([1; 16]), grid.epoch(), key(&name)) };
-    grid.call(&grid.peers()[0], async |gateway| gateway.write_root(request).await).unwrap();
+    grid.call(&grid.peers()[0], async |gateway| gateway.commit(Vec::new(), request, &|| true).await).unwrap();
     grid.let_go();
     assert!(!grid.carry_out(GC).collection.audit_failed);
     assert!(crate::read(&grid, &grid.peers()[0], child.address).is_ok());

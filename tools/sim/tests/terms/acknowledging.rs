@@ -28,7 +28,10 @@ fn r1_nothing_is_taken_on_a_forged_receipt() {
 
     let retain = Some(Retention::of(forged));
     let request = RootRequest { retain, ..RootRequest::blank(RequestId([1; 16]), forged.epoch, key("a")) };
-    assert!(matches!(grid.call(gateway, async |gateway| gateway.write_root(request).await), Err(Error::Invalid(_))));
+    assert!(matches!(
+        grid.call(gateway, async |gateway| gateway.commit(Vec::new(), request, &|| true).await),
+        Err(Error::Invalid(_))
+    ));
     assert!(matches!(grid.call(gateway, async |gateway| gateway.renew(vec![forged]).await), Err(Error::Invalid(_))));
 }
 

@@ -58,7 +58,7 @@ fn commit(grid: &SimGrid, gateway: &str, top: Receipt, victims: &[String]) -> Re
     let key = (0..20).map(|number| key(&format!("key{number}"))).min_by_key(victims_under).unwrap();
     let retain = Some(Retention::of(top));
     let request = RootRequest { retain, ..RootRequest::blank(RequestId([1; 16]), top.epoch, key) };
-    grid.call(gateway, async |gateway| gateway.write_root(request).await.map(drop))
+    grid.call(gateway, async |gateway| gateway.commit(Vec::new(), request, &|| true).await.map(drop))
 }
 
 /// Asserts that neither a check passes nor a root is written. A root may fail for the sake of its own supernode.

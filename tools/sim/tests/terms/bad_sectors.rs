@@ -68,7 +68,7 @@ fn p1_bad_sectors_under_different_blocks_of_one_container_lose_none() {
     grid.hold(Leg::Request, |_, _: Fill| true);
     (0..4).for_each(|block| spoil_block(&grid, &peers[3 * block..][..3], block));
     let addresses = blocks.iter().map(|block| block.address).collect();
-    let read = grid.call(&peers[0], async |gateway| gateway.read(addresses).await);
+    let read = grid.call(&peers[0], async |gateway| gateway.read(addresses, &|_| Ok(())).await);
     assert_eq!(read.map(|blocks| blocks.len()), Ok(4));
     grid.let_go();
     grid.carry_out(AdminCommand::Scrub);
@@ -83,7 +83,8 @@ fn p1_a_read_error_that_passes_harms_no_fragment() {
     grid.inject_disk_fault(&peers, DiskFault::Unreadable(0.3));
     for _ in 0..20 {
         let addresses = blocks.iter().map(|block| block.address).collect();
-        let read = grid.call(&peers[0], async |gateway| gateway.read(addresses).await).map(|blocks| blocks.len());
+        let read =
+            grid.call(&peers[0], async |gateway| gateway.read(addresses, &|_| Ok(())).await).map(|blocks| blocks.len());
         assert!(read == Ok(4) || read.as_ref().is_err_and(Error::is_retryable), "{read:?}");
     }
 }

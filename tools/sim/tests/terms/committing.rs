@@ -71,7 +71,9 @@ fn r10_a_backup_that_was_open_when_four_peers_died_does_not_commit() {
         grid.strike(&victims[..4], ProcessFault::Kill);
         for (id, pause) in [(1, 0), (2, 30)] {
             grid.wait(Duration::from_secs(pause));
-            let outcome = grid.call(gateway, async |gateway| gateway.write_root(root_over(top, &tuesday, id)).await);
+            let outcome = grid.call(gateway, async |gateway| {
+                gateway.commit(Vec::new(), root_over(top, &tuesday, id), &|| true).await
+            });
             assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
         }
         let found = grid.call(gateway, async |gateway| gateway.look_up(key(&tuesday), None).await);
@@ -91,7 +93,8 @@ fn r10_a_commit_is_refused_for_good_once_the_four_are_given_up() {
         grid.execute(AdminCommand::Forget { node: node.clone(), accept_data_loss: true });
     }
     grid.wait(Duration::from_secs(30));
-    let outcome = grid.call(&peers[0], async |gateway| gateway.write_root(root_over(top, "tuesday", 1)).await);
+    let outcome =
+        grid.call(&peers[0], async |gateway| gateway.commit(Vec::new(), root_over(top, "tuesday", 1), &|| true).await);
     assert!(matches!(outcome, Err(Error::Lost(_))), "{outcome:?}");
 }
 
@@ -109,7 +112,8 @@ fn r10_a_recorded_loss_refuses_no_commit_for_good_while_a_silent_disk_could_undo
         grid.settle();
         grid.wait(Duration::from_secs(5));
         let top = receipt(&grid, gateway, block.address);
-        let write_root = || grid.call(gateway, async |it| it.write_root(root_over(top, "monday", 1)).await);
+        let write_root =
+            || grid.call(gateway, async |it| it.commit(Vec::new(), root_over(top, "monday", 1), &|| true).await);
 
         grid.strike(silent, ProcessFault::Kill);
         grid.spoil(rotten, "container", 0);
@@ -244,7 +248,8 @@ fn r10_while_a_block_stays_lost_only_the_roots_that_need_it_are_refused() {
     grid.expect_losses(true);
     let (peers, ledger) = (grid.peers(), grid.data(LARGE));
     let top = receipt(&grid, &peers[0], grid.back_up("monday", &ledger).address);
-    let write_root = |id| grid.call(&peers[0], async |it| it.write_root(root_over(top, "copy", id)).await);
+    let write_root =
+        |id| grid.call(&peers[0], async |it| it.commit(Vec::new(), root_over(top, "copy", id), &|| true).await);
     let copy = write_root(1).unwrap();
     grid.spoil(&peers[1..7], "container", 0);
     grid.execute(AdminCommand::Scrub);
@@ -350,7 +355,8 @@ fn r10_a_roll_call_for_one_backup_finds_disks_that_have_just_died() {
         let top = receipt(grid, gateway, roots.find(|root| first.contains(&grid.first_leaf(root))).unwrap().address);
         grid.assert_reached("a roll call for one backup");
         grid.inject_disk_fault(&victims[..dead], DiskFault::Dead);
-        let outcome = grid.call(gateway, async |gateway| gateway.write_root(root_over(top, &name, 1)).await);
+        let outcome =
+            grid.call(gateway, async |gateway| gateway.commit(Vec::new(), root_over(top, &name, 1), &|| true).await);
         assert_eq!((outcome.is_ok(), grid.has_reached("a roll call")), (dead < 4, dead == 4), "{outcome:?}");
     }
 }
@@ -421,6 +427,6 @@ fn r14_a_block_that_was_collected_after_its_receipt_had_expired_is_not_called_lo
     grid.collect();
     let retain = Some(Retention::from_marks(receipt, Bytes::new()));
     let request = RootRequest { retain, ..RootRequest::blank(RequestId(receipt.mac), grid.epoch(), key("late")) };
-    let answer = grid.call(&grid.nodes()[0], async |gateway| gateway.write_root(request).await);
+    let answer = grid.call(&grid.nodes()[0], async |gateway| gateway.commit(Vec::new(), request, &|| true).await);
     assert_eq!(answer, Err(Error::NeverApplied));
 }

@@ -65,7 +65,7 @@ fn r21_a_root_over_a_derived_receipt_outlives_the_parent() {
     let receipt = pair.derive(&grid, gateway).unwrap().unwrap()[0];
     let retain = Some(Retention::of(receipt));
     let request = RootRequest { retain, ..RootRequest::blank(RequestId([1; 16]), receipt.epoch, key("leaf")) };
-    grid.call(gateway, async |gateway| gateway.write_root(request).await).unwrap();
+    grid.call(gateway, async |gateway| gateway.commit(Vec::new(), request, &|| true).await).unwrap();
     // The transcript knows nothing of this root, so the blocks that are left are counted here.
     let status = grid.carry_out(AdminCommand::Collect { audit: true });
     assert_eq!((status.blocks, status.collection.audit_failed), (1, false));

@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_api::{AdminCommand, Health, Pace, Root};
+use gridvault_api::{AdminCommand, Answer, Health, Pace, QueryIntent, Root};
 use gridvault_block::{Address, Compressed};
 use gridvault_sim::{DiskFault, Hardware, Leg, Past, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::Fill;
@@ -45,7 +45,8 @@ fn living_peers(grid: &SimGrid) -> Vec<String> {
 
 /// A leader that merely gets too few attestations answers with an error instead.
 fn is_reported_missing(grid: &SimGrid, gateway: &str, address: Address) -> bool {
-    grid.call(gateway, async |gateway| gateway.query(vec![address]).await) == Ok(vec![None])
+    grid.call(gateway, async |gateway| gateway.query(vec![address], QueryIntent::Find).await)
+        == Ok(vec![Answer::Missing])
 }
 
 #[test]

@@ -51,7 +51,7 @@ mod unreadable_pages;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use gridvault_api::{Error, Key, NewBlock, Pace};
+use gridvault_api::{Answer, Error, Key, NewBlock, Pace, QueryIntent};
 use gridvault_block::{Address, Block, Child, Compressed, Receipt, Salt, Subtree};
 use gridvault_protocol::map::Map;
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
@@ -88,15 +88,23 @@ fn address_above(leaf: &NewBlock) -> Address {
 }
 
 fn receipt(grid: &SimGrid, gateway: &str, address: Address) -> Receipt {
-    grid.call(gateway, async |gateway| gateway.query(vec![address]).await).unwrap()[0].expect("the block is offered")
+    grid.call(gateway, async |gateway| gateway.query(vec![address], QueryIntent::Find).await).unwrap()[0]
+        .receipt()
+        .copied()
+        .expect("the block is offered")
 }
 
 fn is_offered(grid: &SimGrid, gateway: &str, address: Address) -> bool {
-    matches!(grid.call(gateway, async |gateway| gateway.query(vec![address]).await).as_deref(), Ok([Some(_)]))
+    matches!(
+        grid.call(gateway, async |gateway| gateway.query(vec![address], QueryIntent::Find).await).as_deref(),
+        Ok([Answer::Stored(_)])
+    )
 }
 
 fn read(grid: &SimGrid, gateway: &str, address: Address) -> Result<Bytes, Error> {
-    grid.call(gateway, async |gateway| Ok(gateway.read(vec![address]).await?[0].compressed.decompress()?))
+    grid.call(gateway, async |gateway| {
+        Ok(gateway.read(vec![address], &|_| Ok(())).await?[0].compressed.decompress()?)
+    })
 }
 
 /// Leaves `block` on all but the last `missing` peers, in a batch that was never acknowledged, and restarts the grid.

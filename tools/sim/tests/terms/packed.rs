@@ -48,7 +48,8 @@ fn a_delta_keeps_its_bases_for_as_long_as_it_is_needed() {
     grid.blackout();
     grid.settle();
     for link in chain.iter().chain([&list]) {
-        let stored = grid.call(gateway, async |gateway| gateway.read(vec![link.address]).await).unwrap().remove(0);
+        let stored =
+            grid.call(gateway, async |gateway| gateway.read(vec![link.address], &|_| Ok(())).await).unwrap().remove(0);
         assert!(stored.shows_a_packed_leaf() && stored.verify(Salt::default(), link.address).is_ok());
     }
     grid.delete("monday");
@@ -190,5 +191,8 @@ fn a_domain_that_requires_a_secret_refuses_plain_leaves_and_versions() {
     }
     let blank = RootRequest::blank(RequestId([1; 16]), sealed.epoch, key("plain"));
     let request = RootRequest { retain: Some(Retention::of(sealed)), ..blank };
-    assert_eq!(grid.call(gateway, async |gateway| gateway.write_root(request).await), Err(Error::needs_secret()));
+    assert_eq!(
+        grid.call(gateway, async |gateway| gateway.commit(Vec::new(), request, &|| true).await),
+        Err(Error::needs_secret())
+    );
 }

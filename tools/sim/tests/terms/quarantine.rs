@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::{AdminCommand, Error, NewBlock};
+use gridvault_api::{AdminCommand, Answer, Error, NewBlock, QueryIntent};
 use gridvault_block::Compressed;
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{leader::Unreadable, peer::Fill};
@@ -71,7 +71,10 @@ fn r10_an_idle_leader_that_was_not_told_of_a_failed_read_gives_no_hit() {
         let (grid, peers, child, parent) = stored_tree(14);
         fail_a_read_behind_the_leader(&grid, &peers, &child);
         let address = if asks_for_the_leaf { child.address } else { parent.address };
-        assert_eq!(grid.call(&peers[7], async move |gateway| gateway.query(vec![address]).await), Ok(vec![None]));
+        assert_eq!(
+            grid.call(&peers[7], async move |gateway| gateway.query(vec![address], QueryIntent::Find).await),
+            Ok(vec![Answer::Missing])
+        );
     }
 }
 

@@ -36,8 +36,9 @@ fn leaves(grid: &SimGrid) -> Vec<(Address, Location)> {
 }
 
 fn is_read_within(grid: &SimGrid, leaf: Address, time: Duration) -> bool {
-    let read =
-        async |gateway: &dyn gridvault_api::Gateway| Ok(tokio::time::timeout(time, gateway.read(vec![leaf])).await);
+    let read = async |gateway: &dyn gridvault_api::Gateway| {
+        Ok(tokio::time::timeout(time, gateway.read(vec![leaf], &|_| Ok(()))).await)
+    };
     matches!(grid.call(&grid.peers()[11], read), Ok(Ok(Ok(_))))
 }
 

@@ -23,7 +23,7 @@ fn gateway(grid: &SimGrid) -> String {
 }
 
 fn send(grid: &SimGrid, request: &RootRequest) -> Result<(), Error> {
-    grid.call(&gateway(grid), async |gateway| gateway.write_root(request.clone()).await).map(drop)
+    grid.call(&gateway(grid), async |gateway| gateway.commit(Vec::new(), request.clone(), &|| true).await).map(drop)
 }
 
 fn void(grid: &SimGrid, node: &str) -> Result<(), Error> {
@@ -69,7 +69,7 @@ fn r2_voiding_waits_for_the_batch_in_flight_and_stops_a_request_that_waits_for_t
         let after = |milliseconds| tokio::time::sleep(Duration::from_millis(milliseconds));
         let second = async {
             after(50).await;
-            gateway.write_root(waiting.clone()).await
+            gateway.commit(Vec::new(), waiting.clone(), &|| true).await
         };
         let voiding = async {
             after(100).await;
@@ -80,7 +80,7 @@ fn r2_voiding_waits_for_the_batch_in_flight_and_stops_a_request_that_waits_for_t
             after(200).await;
             grid.let_go();
         };
-        Ok(tokio::join!(biased; gateway.write_root(in_flight.clone()), second, voiding, releasing))
+        Ok(tokio::join!(biased; gateway.commit(Vec::new(), in_flight.clone(), &|| true), second, voiding, releasing))
     });
     assert!(matches!(outcomes, Ok((Ok(None), Err(Error::Conflict), Err(Error::NotFound(_)), ()))), "{outcomes:?}");
     assert_eq!(newest(&grid, "waiting"), Some(Version(1)));

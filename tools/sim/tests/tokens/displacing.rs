@@ -118,9 +118,9 @@ fn overtake(grid: &SimGrid, by: &Grant, expiry: RootRequest, removal: RootReques
     let outcomes = grid.call_as(&grid.peers()[1], by.clone(), async |gateway| {
         let removing = async {
             sleep(Duration::from_millis(300)).await;
-            gateway.write_root(removal).await.map(|_| grid.let_go())
+            gateway.commit(Vec::new(), removal, &|| true).await.map(|_| grid.let_go())
         };
-        Ok(tokio::join!(biased; gateway.write_root(expiry), removing))
+        Ok(tokio::join!(biased; gateway.commit(Vec::new(), expiry, &|| true), removing))
     });
     assert_eq!(outcomes, Ok((Err(Error::Conflict), Ok(()))));
     grid.assert_reached("a root request whose ticket is void");
@@ -197,7 +197,7 @@ fn r24_two_versions_do_not_each_go_in_favour_of_the_other() {
     let [one, other] = [(&a, &b), (&b, &a)]
         .map(|(doomed, kept)| RootRequest { displace: displacement(doomed, &[kept]), ..blank(&grid, doomed) });
     let outcomes = grid.call_as(&grid.peers()[1], acme.clone(), async |gateway| {
-        Ok(<[_; 2]>::from(tokio::join!(biased; gateway.write_root(one), gateway.write_root(other))))
+        Ok(<[_; 2]>::from(tokio::join!(biased; gateway.commit(Vec::new(), one, &|| true), gateway.commit(Vec::new(), other, &|| true))))
     });
     let outcomes = outcomes.unwrap();
     assert!(outcomes.contains(&Ok(None)) && outcomes.contains(&Err(Error::Conflict)), "{outcomes:?}");

@@ -114,7 +114,7 @@ fn an_administrator_s_read_by_address_goes_on_while_nothing_can_be_written_and_i
     let victims = [&grid.peers()[5..6], &grid.coordinators()].concat();
     grid.strike(&victims, ProcessFault::Kill);
     for by in [&acme, &Grant::founder(), &Grant::founder()] {
-        grid.call_as(node, by.clone(), async move |gateway| gateway.read(vec![top]).await).unwrap();
+        grid.call_as(node, by.clone(), async move |gateway| gateway.read(vec![top], &|_| Ok(())).await).unwrap();
     }
     grid.revive(&victims);
     grid.settle();

@@ -132,7 +132,7 @@ fn lose_four_twice(seed: u64) {
     assert_eq!(grid.status().lost_blocks, theirs.len() as u64);
 
     mixed.assert_ours_are_whole();
-    assert!(grid.call(&old[8], async |gateway| gateway.read(vec![theirs[4].address]).await).is_err());
+    assert!(grid.call(&old[8], async |gateway| gateway.read(vec![theirs[4].address], &|_| Ok(())).await).is_err());
     assert!(!grid.has_reached("a quarantined container"), "a fragment that was left out is taken for rot");
     assert_eq!(mixed.readable_without(&old[8..]), ours.len());
 }

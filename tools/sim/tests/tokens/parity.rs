@@ -73,7 +73,7 @@ fn a_domains_blocks_are_converted_both_ways_and_its_neighbours_are_not() {
         grid.settle();
         assert_eq!((usage(&grid, neighbour.domain), grid.times_reached("a recoded container")), (before[1], recodings));
         assert_restorable(&grid, &backups);
-        grid.call(&grid.peers()[0], async |gateway| gateway.read(vec![theirs.address]).await).unwrap();
+        grid.call(&grid.peers()[0], async |gateway| gateway.read(vec![theirs.address], &|_| Ok(())).await).unwrap();
     }
     assert_eq!(usage(&grid, Domain::SHARED), before[0]);
 }

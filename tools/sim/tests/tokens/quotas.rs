@@ -59,7 +59,7 @@ pub fn change_at(
     let id = RequestId(grid.data(16)[..].try_into().unwrap());
     let mut request = RootRequest::blank(id, grid.epoch(), key.parse().unwrap());
     fill(&mut request);
-    grid.call_as(node, by.clone(), async |gateway| gateway.write_root(request).await)
+    grid.call_as(node, by.clone(), async |gateway| gateway.commit(Vec::new(), request, &|| true).await)
 }
 
 pub fn put(grid: &SimGrid, by: &Grant, key: &str) -> Root {
@@ -196,7 +196,7 @@ fn a_full_quota_stops_new_blocks_everywhere_and_nothing_else() {
 
     let retain = Some(Retention::of(write(&grid, node, &acme, &first).unwrap()));
     let root = change(&grid, &acme, "etc", |request| request.retain = retain).unwrap().unwrap();
-    grid.call_as(node, acme.clone(), async |gateway| gateway.read(vec![root.address]).await).unwrap();
+    grid.call_as(node, acme.clone(), async |gateway| gateway.read(vec![root.address], &|_| Ok(())).await).unwrap();
     change(&grid, &acme, "etc", |request| request.delete = Some(Deletion::Only(root.version))).unwrap();
     grid.carry_out(AdminCommand::Collect { audit: true });
     assert!(grid.nodes().iter().all(|node| write_leaf(&grid, node, &acme).is_ok()));

@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, GridInfo, Key, ListRequest, Listing, NewBlock, Pace,
-    Result, Root, RootRequest, Status, StoredBlock, Version,
+    AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, GridInfo, IsAwaited, Key, ListRequest, Listing,
+    NewBlock, Pace, QueryIntent, Reserve, Result, Root, RootRequest, Status, StoredBlock, Version,
 };
 use gridvault_block::{Address, Block, Epoch, Receipt};
 use gridvault_grpc::Remote;
@@ -29,7 +29,7 @@ async fn repeat<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Resul
 #[async_trait]
 impl BlockApi for Retrying {
     gridvault_api::plain_calls! {
-        probe, admit, admit_read, reads_are_moving, read_within, write_root_while, commit, check, time, ticket,
+        admit, admit_read, reads_are_moving, check, time, ticket,
         void_tickets, take_leader_calls, link_counts
     }
 
@@ -37,12 +37,8 @@ impl BlockApi for Retrying {
         repeat(|| self.0.hello()).await
     }
 
-    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
-        repeat(|| self.0.query(addresses.clone())).await
-    }
-
-    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        repeat(|| self.0.announce(addresses.clone())).await
+    async fn query(&self, addresses: Vec<Address>, intent: QueryIntent) -> Result<Vec<Answer>> {
+        repeat(|| self.0.query(addresses.clone(), intent)).await
     }
 
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {
@@ -61,12 +57,13 @@ impl BlockApi for Retrying {
         repeat(|| self.0.postpone(oldest)).await
     }
 
-    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
-        repeat(|| self.0.read(addresses.clone())).await
+    async fn read(&self, addresses: Vec<Address>, _: Reserve<'_>) -> Result<Vec<StoredBlock>> {
+        repeat(|| self.0.read(addresses.clone(), &|_| Ok(()))).await
     }
 
-    async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
-        repeat(|| self.0.write_root(request.clone())).await
+    async fn commit(&self, blocks: Vec<NewBlock>, mut request: RootRequest, _: IsAwaited<'_>) -> Result<Option<Root>> {
+        gridvault_api::write_carried(self, blocks, &mut request).await?;
+        repeat(|| self.0.commit(Vec::new(), request.clone(), &|| true)).await
     }
 
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use async_trait::async_trait;
-use gridvault_api::{self as api, AdminApi, BlockApi, Key, RootRequest};
+use gridvault_api::{self as api, AdminApi, BlockApi, Key, QueryIntent, RootRequest};
 use gridvault_block::{Address, Block, Epoch, Receipt};
 use gridvault_client::{Client, Options};
 use gridvault_grpc::{ClientConfig, Remote};
@@ -30,15 +30,21 @@ struct Stalling {
 #[async_trait]
 impl BlockApi for Stalling {
     gridvault_api::plain_calls! {
-        announce, probe, admit, admit_read, reads_are_moving, read_within, write_root_while, commit, check, bases,
+        admit, admit_read, reads_are_moving, check, bases,
         take_leader_calls, link_counts
     }
 
-    async fn write_root(&self, request: RootRequest) -> api::Result<Option<api::Root>> {
+    async fn commit(
+        &self,
+        blocks: Vec<api::NewBlock>,
+        mut request: RootRequest,
+        _: api::IsAwaited<'_>,
+    ) -> api::Result<Option<api::Root>> {
+        gridvault_api::write_carried(self, blocks, &mut request).await?;
         if (self.stalls_at)(&request) {
             let _ = (self.stalled.send(true), self.gate.acquire().await.map(SemaphorePermit::forget));
         }
-        self.remote.write_root(request).await
+        self.remote.commit(Vec::new(), request, &|| true).await
     }
 
     async fn hello(&self) -> api::Result<api::GridInfo> {
@@ -65,8 +71,8 @@ impl BlockApi for Stalling {
         self.remote.void_tickets().await
     }
 
-    async fn query(&self, addresses: Vec<Address>) -> api::Result<Vec<Option<Receipt>>> {
-        self.remote.query(addresses).await
+    async fn query(&self, addresses: Vec<Address>, intent: api::QueryIntent) -> api::Result<Vec<api::Answer>> {
+        self.remote.query(addresses, intent).await
     }
 
     async fn write(&self, blocks: Vec<api::NewBlock>, pace: api::Pace) -> api::Result<Vec<Receipt>> {
@@ -85,8 +91,8 @@ impl BlockApi for Stalling {
         self.remote.postpone(oldest).await
     }
 
-    async fn read(&self, addresses: Vec<Address>) -> api::Result<Vec<api::StoredBlock>> {
-        self.remote.read(addresses).await
+    async fn read(&self, addresses: Vec<Address>, _: api::Reserve<'_>) -> api::Result<Vec<api::StoredBlock>> {
+        self.remote.read(addresses, &|_| Ok(())).await
     }
 }
 
@@ -202,7 +208,8 @@ fn no_key_brings_a_deleted_bucket_back_and_one_that_is_made_anew_inherits_nothin
             "forged" => runtime.block_on(async {
                 let gateway = grid.gateway();
                 let model = gateway.look_up("model/a".parse().unwrap(), None).await.unwrap();
-                let receipt = gateway.query(vec![model.address]).await.unwrap()[0].unwrap();
+                let receipt =
+                    gateway.query(vec![model.address], QueryIntent::Find).await.unwrap()[0].receipt().copied().unwrap();
                 let blank =
                     RootRequest::blank(api::RequestId([1; 16]), receipt.epoch, "forged/planted".parse().unwrap());
                 let retain = Some(api::Retention {
@@ -210,7 +217,7 @@ fn no_key_brings_a_deleted_bucket_back_and_one_that_is_made_anew_inherits_nothin
                     metadata: model.metadata,
                     ..api::Retention::of(receipt)
                 });
-                gateway.write_root(RootRequest { retain, ..blank }).await.unwrap();
+                gateway.commit(Vec::new(), RootRequest { retain, ..blank }, &|| true).await.unwrap();
             }),
             _ => {}
         }
