@@ -1,12 +1,14 @@
-//! Makes sure that a file is read once, under however many names, even if it keeps changing.
+//! Makes sure that a file is stored once, under however many names, even if it keeps changing.
 //!
 //! A scan takes names for one file only if their times agree. Otherwise any user could have a file read, and its holes
-//! listed in the catalog, once for each of its hard links.
+//! listed in the catalog, once for each of its hard links. Where inodes [prove nothing](needs_proof), each name is read, and
+//! their contents must agree too.
 
 use std::{collections::HashMap, io, os::fd::OwnedFd, time::SystemTime};
 
 use gridvault_os::FileSystem;
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Entry, Stamp, Time, entry::LinkIdentity, inventory::birth, moves::Inode, stamps::is_in_tick};
 
@@ -25,20 +27,22 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    /// The entry that reads `file`, if that is another than `index`. That entry was `scanned`, and is now `fresh`.
+    /// The entry that reads `file`, if that is another than `index`. That entry is now `fresh`, and `has_changed` since
+    /// the scan.
     pub fn claim(
         &self,
         file: &OwnedFd,
         inode: Inode,
         index: usize,
-        [scanned, fresh]: [&Entry; 2],
+        fresh: &Entry,
+        has_changed: bool,
     ) -> io::Result<Option<usize>> {
         let Some(times) = fresh.file().and(fresh.link_identity()) else { return Ok(None) };
         let first = match telling_birth(file, inode) {
             Some(made) => *self.by_birth.lock().entry((inode, made)).or_insert(index),
             None => {
                 let first = *self.by_times.lock().entry(times).or_insert(index);
-                if first == index && scanned.link_identity() != Some(times) {
+                if first == index && has_changed {
                     let count = *self.changed.lock().entry(inode).and_modify(|count| *count += 1).or_insert(1);
                     if count > MAX_CHANGED_NAMES {
                         return Err(io::Error::other(
@@ -57,4 +61,20 @@ impl Links {
 fn telling_birth(file: &OwnedFd, (_, inode): Inode) -> Option<Time> {
     FileSystem::of(file).keeps_true_inodes().then_some(())?;
     birth(file).filter(|&changed| !is_in_tick(Stamp { inode, changed }, SystemTime::now()))
+}
+
+/// Whether hard links with this scanned entry's device, inode and times may still be different files. A pool of disks behind FUSE
+/// passes their inode numbers on, and may have no time of change. A stamp that is believed does tell files apart.
+pub(crate) fn needs_proof(entry: &Entry, kind: FileSystem) -> bool {
+    !kind.keeps_true_inodes() && entry.file().is_none_or(|file| file.stamp.is_none())
+}
+
+/// Makes all that would be restored of `entry` part of its link, so that only names which agree in it are joined. For a
+/// regular file, that takes the hash of its `content`.
+pub(crate) fn narrow(entry: &mut Entry, content: u128) -> io::Result<()> {
+    let kind = entry.file().is_none().then_some(&entry.kind);
+    let marks = postcard::to_stdvec(&(entry.mode, entry.user, entry.group, &entry.attributes, kind, content));
+    let hash = xxh3_64(&marks.map_err(io::Error::other)?);
+    entry.link.iter_mut().for_each(|link| link.0 ^= hash);
+    Ok(())
 }

@@ -126,6 +126,20 @@ impl Handle<'_> {
         }
     }
 
+    /// Removes the attributes that `entry` lacks, and returns the first failure. Those of the security modules are the
+    /// machine's own, and [`Self::apply`] sees to the access control lists.
+    pub fn remove_other_attributes(self, entry: &Entry) -> Result<(), String> {
+        let stays = |name: &[u8]| {
+            name.starts_with(b"security.")
+                || name.starts_with(b"system.")
+                || entry.attributes.iter().any(|it| it.name == name)
+        };
+        let (present, failure) = self.attributes();
+        let removed =
+            present.iter().filter(|it| !stays(&it.name)).map(|it| self.set(&it.name, None)).fold(Ok(()), Result::and);
+        removed.and(failure.map_or(Ok(()), |why| Err(format!("cannot read the attributes that it had: {why}"))))
+    }
+
     /// Sets all that it can, and returns the first failure. The order matters: a change of owner clears the set-id bits
     /// and the capabilities, and the access ACL and the mode may forbid setting attributes.
     ///

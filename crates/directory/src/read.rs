@@ -5,7 +5,7 @@ mod second_reading;
 
 use std::{
     collections::{HashMap, VecDeque},
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Read},
     iter,
     ops::Range,
     os::fd::OwnedFd,
@@ -175,7 +175,20 @@ impl Reader<'_> {
     }
 
     /// Reads one extent. Returns the offset reached, which is short of the extent's end if the file has shrunk.
-    fn read_extent(&mut self, source: &UncachedFile, Range { mut start, end }: Range<u64>) -> io::Result<u64> {
+    fn read_extent(&mut self, source: &UncachedFile, extent: Range<u64>) -> io::Result<u64> {
+        self.fill(extent, |into, offset| source.read_at(into, offset))
+    }
+
+    /// Adds data that has been read elsewhere.
+    fn append(&mut self, mut data: &[u8]) -> io::Result<()> {
+        self.fill(0..data.len() as u64, |into, _| data.read(into)).map(drop)
+    }
+
+    fn fill(
+        &mut self,
+        Range { mut start, end }: Range<u64>,
+        mut read_at: impl FnMut(&mut [u8], u64) -> io::Result<usize>,
+    ) -> io::Result<u64> {
         while start < end {
             if self.output.filled == self.output.buffer.len() {
                 if self.output.filled > 0 {
@@ -188,7 +201,7 @@ impl Reader<'_> {
             }
             let room = &mut self.output.buffer[self.output.filled..];
             let most = (room.len() as u64).min(end - start) as usize;
-            match source.read_at(&mut room[..most], start) {
+            match read_at(&mut room[..most], start) {
                 Ok(0) => break,
                 Ok(bytes) => {
                     step();

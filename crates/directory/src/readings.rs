@@ -26,8 +26,8 @@ pub(crate) struct Readings {
 struct Firsts(Option<HashMap<LinkIdentity, usize>>);
 
 impl Firsts {
-    fn of(&mut self, index: usize, entry: &Entry) -> usize {
-        let known = self.0.as_mut().zip(entry.link_identity());
+    fn of(&mut self, index: usize, Item { entry, seen }: &Item) -> usize {
+        let known = self.0.as_mut().zip(entry.link_identity()).filter(|_| !seen.link_needs_proof);
         known.map_or(index, |(firsts, identity)| *firsts.entry(identity).or_insert(index))
     }
 }
@@ -47,7 +47,7 @@ impl Readings {
         let mut directory = Arc::<Path>::from(Path::new(""));
         let mut next = move || {
             while let Some((item, index)) = walk.next()?.zip(indexes.next()) {
-                if item.seen.state == State::Unread && firsts.of(index, &item.entry) == index {
+                if item.seen.state == State::Unread && firsts.of(index, &item) == index {
                     if let Some(other) = walk.path().parent().filter(|it| it.as_os_str() != directory.as_os_str()) {
                         directory = other.into();
                     }
@@ -71,7 +71,7 @@ impl Readings {
         let (mut linked, mut files, mut problems) = (self.linked()?, self.files.read(), Vec::new());
         let mut next = files.try_next()?;
         while let Some((mut item, index)) = walk.next()?.zip(indexes.next()) {
-            let first = if item.seen.state == State::Unread { firsts.of(index, &item.entry) } else { index };
+            let first = if item.seen.state == State::Unread { firsts.of(index, &item) } else { index };
             if let Some((_, link_to, read)) = next.take_if(|(read, ..)| *read == index) {
                 (item, next) = (read, files.try_next()?);
                 match link_to.map(|first| linked.get(&first).cloned()) {

@@ -30,6 +30,7 @@ use rustix::{
 
 use crate::{
     Browser, Catalog, Choice, Entry, Error, Kind, Privileges, Problem, Result, Time, blocking,
+    catalog::steps,
     cursor::{Cursor, open, open_top},
     metadata::{Handle, in_proc},
     privacy::lets_in_more,
@@ -81,6 +82,7 @@ pub async fn restore(
             catalog,
             top: open_top(&target)?,
             kept_mode,
+            partly_read: missing.iter().map(|lost| steps(&lost.path).collect()).collect(),
             written,
             problems: Mutex::default(),
             failed: Mutex::new(left_out),
@@ -293,6 +295,11 @@ impl Target {
                 let _ = fchmod(&there, mode);
                 if index > 0 && lets_in_more(&there, entry)? {
                     let _ = fchmod(&there, mode - Mode::RWXG - Mode::RWXO);
+                }
+                let path = self.catalog.path(index);
+                if index > 0 && !self.partly_read.contains(&path) {
+                    let failure = Handle::Open(&there).remove_other_attributes(entry).err();
+                    self.problems.lock().extend(failure.map(|why| Problem::warning(&path, why)));
                 }
                 Ok(())
             }

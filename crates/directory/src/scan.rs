@@ -32,6 +32,7 @@ use crate::{
     cursor::{Cursor, open, refresh},
     inventory::{Inventory, Seen, is_untraceable, mount_of},
     items::{Item, Items},
+    links,
     metadata::{Handle, describe, describe_stamp, has_proc},
     moves::Moves,
     stamps::{is_from_a_clock, is_in_tick, with_extents},
@@ -284,6 +285,10 @@ impl Scan<'_> {
         if let Kind::Symlink(target) = &mut entry.kind {
             *target = fs::readlinkat(directory, name, Vec::new())?.into_bytes().into();
         }
+        let link_needs_proof = links::needs_proof(&entry, kind);
+        if link_needs_proof && entry.link.is_some() && entry.file().is_none() {
+            links::narrow(&mut entry, 0)?;
+        }
         let own_mount = if entry.is_directory() { mount_of(directory, name.as_ref())? } else { mount };
         let is_new = self.moves.zip(thing.transpose()?).is_some_and(|(moves, thing)| !moves.meet(&thing, &stat));
         let is_untraceable = is_untraceable(directory, name, &entry);
@@ -292,6 +297,7 @@ impl Scan<'_> {
             seen: Seen {
                 is_new,
                 is_untraceable,
+                link_needs_proof,
                 is_mount_point,
                 volume_group,
                 volume_stays_itself: kind.stays_itself(),

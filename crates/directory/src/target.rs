@@ -5,6 +5,7 @@ use std::{
     ffi::OsStr,
     io,
     os::fd::{BorrowedFd, OwnedFd},
+    path::PathBuf,
     sync::{Arc, atomic::AtomicU64},
 };
 
@@ -26,6 +27,8 @@ pub(crate) struct Target {
     pub top: OwnedFd,
     /// The mode of the top directory, if that existed before the restore.
     pub kept_mode: Option<Mode>,
+    /// The paths of which the backup could not read all, and so may lack attributes.
+    pub partly_read: HashSet<PathBuf>,
     pub written: Arc<AtomicU64>,
     pub problems: Mutex<Vec<Problem>>,
     /// The entries that have failed, or are left out.

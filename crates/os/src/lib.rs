@@ -23,6 +23,7 @@ mod tcp;
 mod uncached;
 mod volume;
 mod writers;
+mod zeros;
 
 pub use disk::{OsDisk, OsDrive};
 pub use extents::{hash_extents, is_btrfs_snapshot, is_btrfs_stub, write_back_pages};
@@ -37,3 +38,4 @@ pub use tcp::TcpNetwork;
 pub use uncached::{UncachedFile, absent_ranges};
 pub use volume::{Mounts, Volume};
 pub use writers::{has_writers, is_open_for_writing};
+pub use zeros::{HOLE_BLOCK_BYTES, MIN_HOLE_BYTES, runs_of_zeros};

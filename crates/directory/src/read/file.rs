@@ -9,7 +9,7 @@ use std::{
 };
 
 use gridvault_os::{
-    FileSystem, UncachedFile, has_nominal_size, holes, piece_at,
+    FileSystem, MIN_HOLE_BYTES, UncachedFile, has_nominal_size, holes, piece_at, runs_of_zeros,
     stalls::{step, unwatched},
 };
 use rustix::{
@@ -23,6 +23,7 @@ use crate::{
     cursor::{Cursor, open, refresh},
     inventory::{Seen, mount_of},
     items::Item,
+    links,
     metadata::{Handle, describe, describe_stamp},
     stamps::{may_change_unseen, wait_for_writes},
 };
@@ -99,7 +100,14 @@ impl Reader<'_> {
             return Err(ErrorKind::NotFound.into());
         }
         seen.identity = identity;
-        *link_to = self.links.claim(&source, identity.device_and_inode(), *index, [entry, &fresh])?;
+        let has_changed = entry.link_identity() != fresh.link_identity();
+        if seen.link_needs_proof && fresh.link.is_some() && fresh.file().is_some() {
+            match second_reading::hash_of(&UncachedFile::new(source.try_clone()?.into(), &stat), stat.st_size as u64)? {
+                Some(content) => links::narrow(&mut fresh, content)?,
+                None => fresh.link = None,
+            }
+        }
+        *link_to = self.links.claim(&source, identity.device_and_inode(), *index, &fresh, has_changed)?;
         if link_to.is_some() {
             return Ok(());
         }
@@ -181,7 +189,11 @@ impl Reader<'_> {
             self.output
                 .cuts
                 .extend((extension == 0 && file.data_bytes() >= SMALL_FILE_BYTES).then_some(self.output.filled));
-            self.read_data(source, &mut file, start)?;
+            if is_sparse && new_holes.is_empty() && !kind.is_local() {
+                self.read_data_between_zeros(source, &mut file, start)?;
+            } else {
+                self.read_data(source, &mut file, start)?;
+            }
             entry.modified = describe(&stat).modified;
             let is_whole = file.bytes == size;
             if !has_true_size && is_whole && extension == 0 {
@@ -209,6 +221,31 @@ impl Reader<'_> {
                 break;
             }
         }
+        Ok(())
+    }
+
+    /// Like [`Self::read_data`], for a sparse file whose server does not tell where its holes are. Its long runs of zeros are
+    /// taken for them.
+    fn read_data_between_zeros(&mut self, source: &UncachedFile, file: &mut File, mut start: u64) -> io::Result<()> {
+        let mut holes = file.holes.to_vec();
+        while start < file.bytes {
+            let wanted = (file.bytes - start).min(BATCH_BYTES);
+            let piece = piece_at(source, start, wanted as usize)?;
+            step();
+            if (piece.len() as u64) < wanted {
+                file.bytes = start + piece.len() as u64;
+            }
+            for (is_zeros, run) in runs_of_zeros(&piece, start) {
+                let end = start + run.len() as u64;
+                match holes.last_mut() {
+                    Some(last) if is_zeros && last.end == start => last.end = end,
+                    _ if is_zeros && end - start >= MIN_HOLE_BYTES => holes.push(start..end),
+                    _ => self.append(run)?,
+                }
+                start = end;
+            }
+        }
+        file.holes = holes.into();
         Ok(())
     }
 

@@ -1,4 +1,4 @@
-//! Finds out whether what was read of a file that may have changed is a state that the file once had.
+//! Readings that store nothing. The main one finds out whether what was read of a file that may have changed is a state that the file once had.
 //!
 //! The first reading goes on to the file's end, however that has moved. If a second one finds the same bytes, they are
 //! what the file held at the moment when the first reached the end. What has been appended since does not matter.
@@ -31,6 +31,22 @@ pub(crate) fn agrees(source: &UncachedFile, file: &File, first_hash: u128) -> io
         }
     }
     Ok(hasher.digest128() == first_hash)
+}
+
+/// A hash of all that `source` holds, given its size. `None` if it holds less or more.
+pub(crate) fn hash_of(source: &UncachedFile, bytes: u64) -> io::Result<Option<u128>> {
+    let file = File { bytes, holes: holes(source.file(), 0..bytes).unwrap_or_default().into(), ..File::default() };
+    let mut hasher = Xxh3Default::new();
+    for piece in file.extents().flat_map(pieces) {
+        let data = read(source, piece.clone())?;
+        if (data.len() as u64) < piece.end - piece.start {
+            return Ok(None);
+        }
+        [&piece.start.to_le_bytes()[..], &piece.end.to_le_bytes(), &data]
+            .into_iter()
+            .for_each(|part| hasher.update(part));
+    }
+    Ok(read(source, bytes..bytes + 1)?.is_empty().then(|| hasher.digest128()))
 }
 
 fn pieces(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {

@@ -10,16 +10,12 @@ use std::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridvault_client::{Disk, Extents};
-use gridvault_os::UncachedFile;
+use gridvault_os::{HOLE_BLOCK_BYTES, MIN_HOLE_BYTES, UncachedFile, runs_of_zeros};
 use rustix::fs::{FallocateFlags, fallocate};
 use tokio::task::spawn_blocking;
 
 use super::steady::Steady;
 
-/// Holes begin and end at multiples of this, which suits every file system and device.
-const BLOCK_BYTES: u64 = 4 << 10;
-/// Fewer zeros than this are written, since small holes fragment a file.
-const MIN_HOLE_BYTES: u64 = 32 << 10;
 static ZEROS: [u8; 256 << 10] = [0; _];
 
 /// A file to be stored.
@@ -83,16 +79,20 @@ impl SparseWriter {
 
     pub fn write(&mut self, pieces: &[Bytes]) -> io::Result<()> {
         let mut slices = Vec::new();
-        for mut rest in pieces.iter().map(|piece| &piece[..]) {
-            while !rest.is_empty() {
-                let (is_zeros, length) = self.first_run(rest);
+        for piece in pieces {
+            if self.destination == Destination::Stream {
+                slices.extend((!piece.is_empty()).then(|| IoSlice::new(piece)));
+                self.position += piece.len() as u64;
+                continue;
+            }
+            for (is_zeros, run) in runs_of_zeros(piece, self.position) {
                 if is_zeros {
-                    self.zeros += length as u64;
+                    self.zeros += run.len() as u64;
                 } else {
                     self.end_zeros(&mut slices)?;
-                    slices.push(IoSlice::new(&rest[..length]));
+                    slices.push(IoSlice::new(run));
                 }
-                (self.position, rest) = (self.position + length as u64, &rest[length..]);
+                self.position += run.len() as u64;
             }
         }
         self.write_slices(&mut slices)
@@ -108,22 +108,10 @@ impl SparseWriter {
         Ok(self.file)
     }
 
-    /// Whether `data` begins with a block of zeros, and the length of the blocks at its start that are alike in that.
-    fn first_run(&self, data: &[u8]) -> (bool, usize) {
-        if self.destination == Destination::Stream {
-            return (false, data.len());
-        }
-        let is_zeros = |block: &[u8]| *block == ZEROS[..block.len()];
-        let (first, rest) = data.split_at(data.len().min((BLOCK_BYTES - self.position % BLOCK_BYTES) as usize));
-        let begins_with_zeros = is_zeros(first);
-        let alike = rest.chunks(BLOCK_BYTES as usize).take_while(|block| is_zeros(block) == begins_with_zeros);
-        (begins_with_zeros, first.len() + alike.map(<[u8]>::len).sum::<usize>())
-    }
-
     /// Makes a hole of the pending zeros as far as it can, and adds the others to `slices`.
     fn end_zeros(&mut self, slices: &mut Vec<IoSlice>) -> io::Result<()> {
         let mut start = self.position - std::mem::take(&mut self.zeros);
-        let hole = start.next_multiple_of(BLOCK_BYTES)..self.position - self.position % BLOCK_BYTES;
+        let hole = start.next_multiple_of(HOLE_BLOCK_BYTES)..self.position - self.position % HOLE_BLOCK_BYTES;
         if hole.start + MIN_HOLE_BYTES <= hole.end && self.clear(&hole) {
             self.add_zeros(slices, hole.start - start)?;
             self.write_slices(slices)?;

@@ -457,6 +457,53 @@ fn different_files_with_one_inode_number_are_not_taken_for_hard_links() {
     assert_prints(script, "a a b b 2 2");
 }
 
+/// Stores of packages give all files one time, and link them. This pool has no time of change either.
+#[test]
+fn nor_are_those_whose_sizes_and_times_agree_too() {
+    let script = r#"
+        mkdir -p pool/{a,b} view
+        for disk in a b; do
+            mount -t tmpfs none pool/$disk; cd pool/$disk
+            echo $disk >file; ln -s $disk pointer; echo same | tee private marked >&2; setfattr -n trusted.disk -v $disk marked
+            test $disk = a || chmod 600 private
+            for name in *; do ln -P $name $name.link; done; touch -hd @1000 *; cd ../..
+        done
+        bindfs -f --ctime-from-mtime pool view & trap "kill $!" EXIT
+        until mountpoint -q view; do kill -0 $!; sleep 0.1; done
+        stat -c %i view/?/file | uniq | wc -l; read_files pool view
+        restored pool '?/file*'; readlink out/?/pointer; stat -c %a out/?/private; getfattr --only-values -n trusted.disk out/?/marked
+        echo; stat -c %h out/?/* | uniq"#;
+    assert_prints(script, "1 6 a a b b a b 644 600 ab 2");
+}
+
+/// bindfs cannot tell where holes are.
+#[test]
+fn a_sparse_file_of_a_share_comes_back_with_holes_and_a_full_one_without() {
+    let script = r#"
+        mkdir real view; new_ext4 small; head -c 1M /dev/zero >real/reserved
+        head -c 100000 /dev/urandom >real/sparse; truncate -s 40M real/sparse
+        for at in 300000 310000 2097100 9000000 20971520; do echo data | dd of=real/sparse bs=1 seek=$at conv=notrunc status=none; done
+        bindfs -f real view & trap "kill $!" EXIT
+        until mountpoint -q view; do kill -0 $!; sleep 0.1; done
+        gridvault backup disks view; gridvault restore disks small/out; diff -r real small/out
+        (($(stat -c %b small/out/sparse) < 512 && $(stat -c %b small/out/reserved) >= 2048)) && echo alike"#;
+    assert_prints(script, "alike");
+}
+
+#[test]
+fn a_restore_takes_from_a_folder_the_attributes_that_its_backup_lacks() {
+    let script = r#"
+        mkdir in; mount -t tmpfs none in; mkdir in/{folder,unread}; touch in/folder/file; setfattr -n trusted.own -v 1 in/folder
+        # Linux cannot list over 64 KiB of names.
+        crowd() { for n in {1..300}; do setfattr "$@" trusted.$(printf %0240d $n) in/unread; done; }
+        crowd -n; gridvault backup tree in || echo $?; crowd -x
+        for name in trusted.later security.label; do setfattr -n $name -v 1 in in/{folder,unread}; done
+        gridvault restore tree in || echo $?
+        for folder in in/folder in/unread in; do getfattr -m - $folder | grep -v '#' | sort | xargs | tr ' ' ,; done"#;
+    let untouched = "security.label,trusted.later";
+    assert_prints(script, &format!("1 1 security.label,trusted.own {untouched} {untouched}"));
+}
+
 #[test]
 fn neither_a_size_of_nothing_nor_a_missing_proc_loses_anything_silently() {
     let script = r#"
