@@ -1,7 +1,7 @@
 //! Reads as much of a stored catalog as a question about it needs.
 
 use std::{
-    collections::HashSet,
+    collections::BTreeMap,
     num::NonZero,
     ops::Range,
     path::{Path, PathBuf},
@@ -126,14 +126,9 @@ impl Browser {
     }
 
     /// Those that lack more than attributes. Nothing is known of a path that is at or under one of them, and has no entry.
-    pub async fn unread(&self) -> Result<Vec<Problem>> {
-        let mut missing = self.missing().await?;
-        missing.retain(|lost| !lost.what.starts_with(Problem::ONLY_ATTRIBUTES));
-        Ok(missing)
-    }
-
-    pub async fn unread_paths(&self) -> Result<HashSet<PathBuf>> {
-        Ok(self.unread().await?.iter().map(|lost| steps(&lost.path).collect()).collect())
+    pub async fn unread(&self) -> Result<BTreeMap<PathBuf, Problem>> {
+        let unread = self.missing().await?.into_iter().filter(|lost| !lost.what.starts_with(Problem::ONLY_ATTRIBUTES));
+        Ok(unread.map(|lost| (steps(&lost.path).collect(), lost)).collect())
     }
 
     fn pages_of(&self, path: &Path) -> Range<usize> {

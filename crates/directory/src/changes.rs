@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Ordering,
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, HashMap},
     future::ready,
     path::{Path, PathBuf},
     pin::pin,
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::{Stream, TryFutureExt, TryStreamExt, future::try_join, stream};
 use gridvault_client::TreeReader;
 
-use crate::{Browser, Entry, File, Kind, Result, content, entry::LinkIdentity};
+use crate::{Browser, Entry, File, Kind, Problem, Result, content, entry::LinkIdentity};
 
 const COMPARISONS_AT_ONCE: usize = 4;
 
@@ -39,11 +39,11 @@ pub fn changes<'a>(
     path: &'a Path,
 ) -> impl Stream<Item = Result<(Change, Pair)>> + 'a {
     let is_untouched = |[old, new]: &[Option<Entry>; 2]| matches!((old, new), (Some(old), Some(new)) if has_same_metadata(old, new) && has_same_content(old, new) == Some(true));
-    let missing = try_join(browsers[0].unread_paths(), browsers[1].unread_paths());
-    let with = move |(in_old, in_new): (HashSet<PathBuf>, HashSet<PathBuf>)| {
+    let missing = try_join(browsers[0].unread(), browsers[1].unread());
+    let with = move |(in_old, in_new): (BTreeMap<PathBuf, Problem>, BTreeMap<PathBuf, Problem>)| {
         let mut links = Links::default();
         let what_is_plain = move |pair: Pair| {
-            let is_among = |missing: &HashSet<PathBuf>| pair.0.ancestors().any(|path| missing.contains(path));
+            let is_among = |missing: &BTreeMap<PathBuf, _>| pair.0.ancestors().any(|path| missing.contains_key(path));
             let at_least = match &pair.1 {
                 // A path that has changed is listed anyway, and the links that it has left have not changed.
                 [Some(old), Some(new)] if !has_same_metadata(old, new) || has_same_content(old, new) == Some(false) => {

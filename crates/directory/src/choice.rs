@@ -61,7 +61,7 @@ impl Browser {
     }
 
     async fn why_absent(&self, typed: &Path) -> Result<Error> {
-        if let Some(lost) = self.unread().await?.into_iter().rfind(|lost| lost.concerns(typed)) {
+        if let Some(lost) = self.unread().await?.into_values().rfind(|lost| lost.concerns(typed)) {
             return Ok(Error::Missing(lost));
         }
         // People give a file the path that it had on its machine.
@@ -100,10 +100,12 @@ impl Browser {
         }
         if let Some(&(unmatched, ..)) = chooser.patterns.iter().find(|(.., has_matched)| !has_matched) {
             // Nothing tells what a directory held that could not be read.
-            return Err(match self.unread().await?.into_iter().find(|lost| lost.concerns(&meanings[unmatched].path)) {
-                Some(lost) => Error::Missing(lost),
-                None => self.why_absent(&typed[unmatched]).await?,
-            });
+            return Err(
+                match self.unread().await?.into_values().find(|lost| lost.concerns(&meanings[unmatched].path)) {
+                    Some(lost) => Error::Missing(lost),
+                    None => self.why_absent(&typed[unmatched]).await?,
+                },
+            );
         }
         let mut missing = self.missing().await?;
         missing.retain(|lost| scopes.iter().any(|scope| lost.concerns(scope)));

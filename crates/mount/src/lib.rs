@@ -7,14 +7,15 @@ mod filesystem;
 mod inodes;
 mod names;
 mod tree;
+mod waiting;
 
 use std::{io, path::Path};
 
-use fuser::{Config, MountOption, Session, asynchronous::AsyncAdapter};
+use fuser::{Config, MountOption, Session};
 use gridvault_client::Client;
 use tokio::task::spawn_blocking;
 
-/// How many requests can wait for the grid at once. Each is answered on the thread that read it, since most need no wait.
+/// These read the requests, and answer those that need no wait.
 const THREADS: usize = 8;
 
 /// Shows the keys that begin with `prefix` at `directory`, until that is unmounted or `end` has completed. `end` is first
@@ -23,7 +24,7 @@ const THREADS: usize = 8;
 /// Only the mounting user can enter it, and nothing in it is set-id or works as a device, whoever wrote the backups.
 pub async fn mount(client: Client, prefix: String, directory: &Path, end: impl Future) -> io::Result<()> {
     let filesystem = filesystem::Filesystem::new(tree::Tree::new(client, prefix));
-    let (adapter, directory) = (AsyncAdapter::on_session_threads(filesystem), directory.to_owned());
+    let directory = directory.to_owned();
     let mut config = Config::default();
     config.n_threads = Some(THREADS);
     config.mount_options = vec![
@@ -32,7 +33,7 @@ pub async fn mount(client: Client, prefix: String, directory: &Path, end: impl F
         MountOption::NoSuid,
         MountOption::NoDev,
     ];
-    let mut session = spawn_blocking(move || Session::new(adapter, directory, &config)).await??;
+    let mut session = spawn_blocking(move || Session::new(filesystem, directory, &config)).await??;
     let mut unmounter = session.unmount_callable();
     tokio::select! {
         served = spawn_blocking(|| session.run()) => served?,

@@ -1,10 +1,11 @@
 //! What the mount shows: a folder for each part of a key, the key's versions in it, and the entries of those.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     ffi::{OsStr, OsString},
     hash::{Hash, Hasher},
     num::NonZero,
+    os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -12,7 +13,7 @@ use std::{
 use gridvault_api::{Key, Root, Version};
 use gridvault_block::Address;
 use gridvault_client::{Client, walk};
-use gridvault_directory::{Browser, Entry, Error, File, Kind, Result, Time, is_directory};
+use gridvault_directory::{Browser, Entry, Error, File, Kind, Problem, Result, Time, is_directory};
 use lru::LruCache;
 use parking_lot::Mutex;
 use rustix::process::{getegid, geteuid};
@@ -23,6 +24,8 @@ use crate::names::{self, Name};
 const OPEN_CATALOGS: NonZero<usize> = NonZero::new(4).unwrap();
 /// A longer name would make the kernel refuse its whole listing.
 pub const MAX_NAME_BYTES: usize = 1024;
+/// Stands in a listing for whatever a folder lacks under names that the backup never learnt.
+const UNKNOWN_NAMES: &str = "gridvault-incomplete";
 
 pub struct Node {
     pub place: Place,
@@ -42,6 +45,19 @@ pub struct Shown {
     as_latest: bool,
 }
 
+impl Node {
+    /// The folder above, with no more of its entry than its type. `None` if that is the top, or this is.
+    pub fn parent(&self) -> Option<Self> {
+        match &self.place {
+            Place::Within(shown, path) => Some(match path.parent() {
+                Some(above) => Self { place: Place::Within(shown.clone(), above.into()), entry: Entry::default() },
+                None => folder(format!("{}/", shown.root.key)),
+            }),
+            Place::Folder(prefix) => Some(folder(format!("{}/", prefix.strip_suffix('/')?.rsplit_once('/')?.0))),
+        }
+    }
+}
+
 /// Two nodes hash alike if they are one file, as its hard links are.
 impl Hash for Node {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
@@ -59,12 +75,52 @@ impl Hash for Node {
 pub struct Tree {
     pub client: Client,
     prefix: String,
-    browsers: Mutex<LruCache<Address, Arc<OnceCell<Arc<Browser>>>>>,
+    catalogs: Mutex<LruCache<Address, Arc<OnceCell<Arc<Catalog>>>>>,
+}
+
+/// A version of a directory.
+struct Catalog {
+    browser: Browser,
+    /// What its backup could not read, by path.
+    unread: BTreeMap<PathBuf, Problem>,
+}
+
+impl Catalog {
+    /// Those that are at `path` or under it.
+    fn unread_within<'a>(&'a self, path: &'a Path) -> impl Iterator<Item = (&'a PathBuf, &'a Problem)> {
+        self.unread.range(path.to_owned()..).take_while(move |(lost, _)| lost.starts_with(path))
+    }
+
+    /// For a path without an entry, or an empty folder. What a backup could not read must not pass for absent.
+    fn refuse_if_unread(&self, path: &Path) -> Result<()> {
+        let above = path.ancestors().find_map(|above| self.unread.get(above));
+        let lost = above.or_else(|| Some(self.unread_within(path).next()?.1));
+        lost.map_or(Ok(()), |lost| Err(Error::Missing(lost.clone())))
+    }
+
+    /// The entries in the folder at `path`. What could not be read is among them, as a file, so that a copy of the folder fails
+    /// at its lookup.
+    async fn children(&self, path: &Path) -> Result<Vec<Entry>> {
+        let mut entries = self.browser.children(path).await?;
+        if entries.is_empty() && path.ancestors().any(|above| self.unread.contains_key(above)) {
+            self.refuse_if_unread(path)?;
+        }
+        let name_of =
+            |lost: &Path| lost.iter().nth(path.iter().count()).unwrap_or(UNKNOWN_NAMES.as_ref()).as_bytes().into();
+        let mut unread = BTreeSet::<Box<[u8]>>::from_iter(self.unread_within(path).map(|(lost, _)| name_of(lost)));
+        entries.iter().for_each(|entry| _ = unread.remove(&entry.name));
+        entries.extend(unread.into_iter().map(|name| Entry {
+            name,
+            kind: Kind::File(File::default()),
+            ..Entry::default()
+        }));
+        Ok(entries)
+    }
 }
 
 impl Tree {
     pub fn new(client: Client, prefix: String) -> Self {
-        Self { client, prefix, browsers: LruCache::new(OPEN_CATALOGS).into() }
+        Self { client, prefix, catalogs: LruCache::new(OPEN_CATALOGS).into() }
     }
 
     pub fn top() -> Node {
@@ -101,11 +157,7 @@ impl Tree {
                     let place = Place::Within(shown.clone(), path.join(entry.os_name()));
                     (entry.os_name().into(), Node { place, entry })
                 };
-                let entries = self.browser(&shown.root).await?.children(path).await?;
-                if entries.is_empty() {
-                    self.refuse_if_missing(&shown.root, path).await?;
-                }
-                entries.into_iter().map(child).collect()
+                self.catalog(&shown.root).await?.children(path).await?.into_iter().map(child).collect()
             }
             Place::Folder(prefix) => {
                 let (mut versions, parts) = futures::try_join!(self.versions(prefix), self.parts(prefix, usize::MAX))?;
@@ -124,35 +176,32 @@ impl Tree {
         // No read checks the seal of an empty version, nor of one whose content is cached under its address.
         self.client.unseal(&shown.root).map_err(gridvault_client::Error::from)?;
         let entry = match is_directory(&shown.root) {
-            true => self.browser(&shown.root).await?.entry(&path).await?,
+            true => {
+                let catalog = self.catalog(&shown.root).await?;
+                let entry = catalog.browser.entry(&path).await?;
+                if entry.is_none() {
+                    catalog.refuse_if_unread(&path)?;
+                }
+                entry
+            }
             false => (path == Path::new("")).then(|| outline(&shown.root)),
         };
-        if entry.is_none() {
-            self.refuse_if_missing(&shown.root, &path).await?;
-        }
         Ok(entry.map(|entry| Node { place: Place::Within(shown, path), entry }))
     }
 
-    /// What a backup could not read must not pass for absent.
-    async fn refuse_if_missing(&self, root: &Root, path: &Path) -> Result<()> {
-        if !(is_directory(root) && root.is_incomplete()) {
-            return Ok(());
-        }
-        let (missing, path) = (self.browser(root).await?.unread().await?, Path::new(".").join(path));
-        missing.into_iter().find(|lost| path.starts_with(&lost.path)).map_or(Ok(()), |lost| Err(Error::Missing(lost)))
-    }
-
-    async fn browser(&self, root: &Root) -> Result<Arc<Browser>> {
-        let cell = self.browsers.lock().get_or_insert(root.address, Arc::default).clone();
+    async fn catalog(&self, root: &Root) -> Result<Arc<Catalog>> {
+        let cell = self.catalogs.lock().get_or_insert(root.address, Arc::default).clone();
         let open = || async {
+            let (browser, mut unread) = (Browser::open(&self.client, root).await?, BTreeMap::new());
             if root.is_incomplete() {
                 tracing::warn!(
                     "{:?} version {} lacks files that could not be read when it was made",
                     root.key.as_str(),
                     root.version
                 );
+                unread = browser.unread().await?;
             }
-            Browser::open(&self.client, root).await.map(Arc::new)
+            Ok(Arc::new(Catalog { browser, unread }))
         };
         cell.get_or_try_init(open).await.cloned()
     }

@@ -2,7 +2,7 @@
 
 use crate::harness::{Grid, Outcome};
 
-const MOUNT: &str =
+pub const MOUNT: &str =
     "set -e; mkdir -p m; gridvault mount m $MOUNTED 2>mount.log & mounter=$!; trap 'kill $mounter || true' EXIT
     until mountpoint -q m; do kill -0 $mounter; sleep 0.05; done";
 

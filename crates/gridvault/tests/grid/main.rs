@@ -29,6 +29,7 @@ mod last_night;
 mod left_out;
 mod lost_bases_and_lists;
 mod monitoring;
+mod mounts;
 mod new_disks;
 mod nights;
 mod odd_files;
