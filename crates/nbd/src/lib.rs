@@ -73,7 +73,18 @@ impl Export {
     fn start(&self, command: Command) -> impl Future<Output = io::Result<Reply>> + use<> {
         let (reply_to, reply) = oneshot::channel();
         drop(self.commands.send((command, reply_to)));
-        async { reply.await.map_err(|_| io::Error::other("the connection to the NBD server has failed"))? }
+        let About { bytes, min_read_bytes, .. } = self.about;
+        // One refusal fails all requests, so any of them may be the first to be reported.
+        let explain = move |error: io::Error| match bytes % min_read_bytes {
+            0 => error,
+            _ => io::Error::other(format!(
+                "{error}; the server may refuse the disk's end, since its size of {bytes} bytes is no multiple of its least \
+                 block of {min_read_bytes}"
+            )),
+        };
+        async move {
+            reply.await.map_err(|_| io::Error::other("the connection to the NBD server has failed"))?.map_err(explain)
+        }
     }
 
     /// Describes `range`. The server may answer for only a part of it, and a different part for each context.

@@ -54,6 +54,8 @@ functions! {
     nbd_close(Raw) -> ();
     nbd_get_error() -> *const c_char;
     nbd_set_uri_allow_local_file(Raw, bool) -> c_int;
+    nbd_get_strict_mode(Raw) -> u32;
+    nbd_set_strict_mode(Raw, u32) -> c_int;
     nbd_add_meta_context(Raw, *const c_char) -> c_int;
     nbd_can_meta_context(Raw, *const c_char) -> c_int;
     nbd_get_size(Raw) -> i64;
@@ -114,6 +116,9 @@ impl<T> Connection<T> {
         let connection = Self { lib, raw, timeout, in_flight: Vec::new() };
         // The URI is the user's own, so it may name files with TLS credentials.
         connection.check(unsafe { (lib.nbd_set_uri_allow_local_file)(raw, true) })?;
+        // A size that is no multiple of the least block has an end that only an unaligned request reaches.
+        const STRICT_ALIGN: u32 = 0x10;
+        connection.check(unsafe { (lib.nbd_set_strict_mode)(raw, (lib.nbd_get_strict_mode)(raw) & !STRICT_ALIGN) })?;
         for context in contexts {
             connection.check(unsafe { (lib.nbd_add_meta_context)(raw, CString::new(*context)?.as_ptr()) })?;
         }

@@ -529,6 +529,21 @@ fn no_write_to_an_overlay_is_missed_for_the_bitmap_of_its_backing_file() {
 }
 
 #[test]
+fn a_disk_whose_size_is_no_multiple_of_its_least_block_is_stored_or_its_refusal_explained() {
+    let grid = Grid::up("--nodes 12");
+    fs::write(grid.path("content"), data(recipe(1, 4 * MIB + 512))).unwrap();
+    let put = |policy: &str| {
+        let blocks = format!("blocksize-minimum=4096 blocksize-preferred=4096 blocksize-error-policy={policy}");
+        let run = r#"--run 'gridvault put disk --nbd "$uri"'"#;
+        grid.shell(&format!("nbdkit -r -U - --filter=blocksize-policy file content {blocks} {run}"))
+    };
+    put("allow").succeeds();
+    grid.shell("gridvault get disk | cmp - content").succeeds();
+    let said = put("error").exits(1).stderr;
+    assert!(said.contains("no multiple of its least block of 4096"), "{said}");
+}
+
+#[test]
 fn a_write_to_a_raw_data_file_behind_the_images_back_is_not_missed() {
     let grid = Grid::up("--nodes 12");
     fs::write(grid.path("content"), data(recipe(1, 64 * MIB))).unwrap();
