@@ -121,7 +121,9 @@ bash recipe.sh vm &>/dev/null && broken "a machine that is off was backed up"
 must virsh start vm --paused
 night "after a crash"
 restart
-cheap_night "after a clean restart"
+night "after a clean restart"
+((read_bytes >= 64 << 20)) || broken "a bitmap was believed across a restart"
+cheap_night "the night after"
 # The image now has the bitmap, which the crash leaves marked as in use.
 restart
 start_stalled

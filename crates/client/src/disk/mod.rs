@@ -57,7 +57,9 @@ pub enum FullRead {
     NotOffered,
     #[error("the disk had {0} bytes at that checkpoint, and has another size now")]
     Resized(u64),
-    #[error("the disk's backing files are not known to be as they were at the last backup")]
+    #[error(
+        "the disk's image or backing files are not known to be as they were at the last backup, as after a restart"
+    )]
     OtherChain,
     #[error("the disk has changed near byte {0}, which the bitmap does not mark")]
     Unmarked(u64),

@@ -27,6 +27,7 @@ mod interface;
 mod jobs;
 mod last_night;
 mod left_out;
+mod libvirt;
 mod lost_bases_and_lists;
 mod monitoring;
 mod mounts;
