@@ -7,7 +7,7 @@ use std::{
     ffi::OsString,
     fs::File,
     io,
-    os::fd::OwnedFd,
+    os::fd::{BorrowedFd, OwnedFd, RawFd},
     process::{Child, Command},
 };
 
@@ -61,4 +61,18 @@ pub fn in_a_new_session(command: &mut Command) {
     use std::os::unix::process::CommandExt;
     // SAFETY: it makes one system call, and neither allocates nor takes a lock.
     unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
+}
+
+/// The command then has these descriptors too. They must stay open until it has been spawned.
+#[allow(unsafe_code)]
+pub fn inherit(command: &mut Command, descriptors: Vec<RawFd>) {
+    use std::os::unix::process::CommandExt;
+
+    use rustix::io::{FdFlags, fcntl_setfd};
+    // SAFETY: the descriptors are open. It makes one system call for each, and neither allocates nor takes a lock.
+    unsafe {
+        command.pre_exec(move || {
+            Ok(descriptors.iter().try_for_each(|&it| fcntl_setfd(BorrowedFd::borrow_raw(it), FdFlags::empty()))?)
+        })
+    };
 }

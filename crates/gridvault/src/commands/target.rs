@@ -137,8 +137,8 @@ impl DomainArg {
     /// The same, but a wrong domain or a secret that cannot be opened is reported as a failure of the `job` with that key.
     pub async fn connect_to_back_up(&self, grid: &GridArgs, job: Option<&Key>) -> anyhow::Result<Scope> {
         let scope = Scope::open(grid, grid.config()?)?;
-        // An administrator's token does not tell whose job it is.
-        let own = job.filter(|_| !scope.sees_all_domains).map(|key| (key, scope.client.clone()));
+        // An administrator's token does not tell whose job it is, so that failure shows in the default domain.
+        let own = job.map(|key| (key, scope.client.clone()));
         let scope = match (self.enter(grid, scope).await, own) {
             (failure @ Err(_), Some((key, client))) => client.reporting(key, async { failure }).await?,
             (scope, _) => scope?,

@@ -165,6 +165,36 @@ fn a_job_is_reported_whatever_else_is_wrong_with_its_file_or_its_domain() {
 }
 
 #[test]
+fn an_administrators_job_with_a_wrong_domain_is_a_problem_at_once() {
+    let script = r#"
+        for name in acme other; do gridvault token create $name --role append --domain $name >&2; done
+        gridvault token create operator --role admin --out operator.toml
+        job() { echo "run = ['put', 'db', '--domain', '$1', '--', 'date']" >db.toml; gridvault --config operator.toml job db.toml; }
+        job acme; job other; gridvault overdue --problems >&2
+        job acne || echo $?; gridvault overdue --problems >said || echo $?; grep -w failed said | grep -c acne"#;
+    assert_prints(script, "1 1 1");
+}
+
+#[test]
+fn the_last_script_of_a_killed_job_keeps_the_next_run_out_and_its_services_do_not() {
+    let grid = Grid::up("--nodes 12");
+    let text = "run = ['put', 'db', '--', 'echo', '1']
+        after = 'mkdir once || exit 0; while test -e job.toml; do sleep 0.1; done &>/dev/null & until test -e go; do sleep 0.1; done'";
+    fs::write(grid.path("job.toml"), text).unwrap();
+    fs::hard_link(grid.path("job.toml"), grid.path("link.toml")).unwrap();
+    let mut job = grid.command("job job.toml").spawn();
+    wait_until("the last script runs", || grid.path("once").exists());
+    job.kill().and_then(|()| job.wait()).unwrap();
+    // Neither by another name of its file, nor by another file of its name.
+    let by_file = grid.run("job link.toml");
+    let by_name = grid.shell("cp job.toml copy; mv copy job.toml; gridvault job job.toml");
+    fs::write(grid.path("go"), "").unwrap();
+    assert!([by_file, by_name].into_iter().all(|next| next.exits(1).stderr.contains("still running")));
+    wait_until("the last script has ended", || grid.run("job job.toml").code == Some(0));
+    grid.run("job link.toml").succeeds();
+}
+
+#[test]
 fn a_step_is_stopped_with_the_process_groups_that_it_has_made() {
     assert_is_stopped_under("timeout 600");
 }

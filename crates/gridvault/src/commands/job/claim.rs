@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 const TAKEN: &str = "it is still running";
 
 /// Locks the job's file, which may have other names, and its name, which an editor may give to another file. The locks
-/// last as long as the returned files stay open.
+/// last as long as any process has the returned files open.
 pub fn claim(file: File, path: &Path) -> anyhow::Result<Vec<File>> {
     ensure!(!matches!(file.try_lock(), Err(TryLockError::WouldBlock)), TAKEN);
     let path = absolute(path)?;
@@ -34,9 +34,9 @@ pub fn claim(file: File, path: &Path) -> anyhow::Result<Vec<File>> {
         l_len: 1,
         l_pid: 0,
     };
-    fcntl(&folder, FcntlArg::F_SETLK(&byte(libc::F_RDLCK)))?;
+    fcntl(&folder, FcntlArg::F_OFD_SETLK(&byte(libc::F_RDLCK)))?;
     let mut other = byte(libc::F_WRLCK);
-    fcntl(&folder, FcntlArg::F_GETLK(&mut other))?;
+    fcntl(&folder, FcntlArg::F_OFD_GETLK(&mut other))?;
     ensure!(libc::c_int::from(other.l_type) == libc::F_UNLCK, TAKEN);
     Ok(vec![file, folder])
 }

@@ -62,11 +62,11 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         Ok(parsed) => parsed,
         Err(mistake) => return report_mistake(grid, &text, mistake).await,
     };
-    let _claim = claim::claim(file, &args.file).with_context(unusable)?;
+    let claim = claim::claim(file, &args.file).with_context(unusable)?;
     let scope = domain.connect_to_back_up(&grid, Some(&key)).await?;
     sleep(job.random_delay.map_or(Duration::ZERO, |longest| longest.duration().mul_f64(rand::random()))).await;
     let inputs = inputs::text(&scope.config, scope.client.secret().map(|secret| &**secret))?;
-    scope.client.reporting(&key, job.run(&line, inputs)).await
+    scope.client.reporting(&key, job.run(&line, inputs, &claim)).await
 }
 
 /// Fails with `mistake`, and tells the grid of it if the file names a key all the same.
@@ -123,7 +123,7 @@ impl Job {
         Ok(line)
     }
 
-    async fn run(&self, line: &[OsString], inputs: String) -> anyhow::Result<()> {
+    async fn run(&self, line: &[OsString], inputs: String, claim: &[File]) -> anyhow::Result<()> {
         let mut stop = Stop::new(self.stop_after)?;
         let outcome = async {
             first_script(self.before.as_deref(), &mut stop)
@@ -132,7 +132,7 @@ impl Job {
             back_up(line, inputs, &mut stop).await
         };
         let outcome = outcome.await;
-        let cleaned_up = last_script(self.after.as_deref(), &mut stop).await;
+        let cleaned_up = last_script(self.after.as_deref(), claim, &mut stop).await;
         match (outcome, cleaned_up) {
             (Ok(()), cleaned_up) => cleaned_up.context("the backup is stored, but `after` has failed"),
             (Err(first), Err(second)) => Err(first.context(format!("`after` has failed ({second}), and before that"))),

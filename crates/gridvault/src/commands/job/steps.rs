@@ -2,7 +2,9 @@
 
 use std::{
     ffi::OsString,
+    fs::File,
     io,
+    os::fd::AsRawFd,
     process::{ExitStatus, Stdio},
     time::Duration,
 };
@@ -20,7 +22,7 @@ use super::offspring::Offspring;
 use crate::{
     commands::{
         console::note,
-        producer::{end_with_this_thread, in_a_new_session},
+        producer::{end_with_this_thread, in_a_new_session, inherit},
         signals::unless_ignored,
     },
     exit::Passed,
@@ -41,16 +43,16 @@ pub async fn first_script(text: Option<&str>, stop: &mut Stop) -> anyhow::Result
 }
 
 /// Nothing stops this one, since it undoes what the first has done.
-pub async fn last_script(text: Option<&str>, stop: &mut Stop) -> anyhow::Result<()> {
+pub async fn last_script(text: Option<&str>, claim: &[File], stop: &mut Stop) -> anyhow::Result<()> {
     let Some(text) = text else { return Ok(()) };
     let ((mut one, stdout), (mut other, stderr)) = (relay(io::stdout())?, relay(io::stderr())?);
-    let mut script = lasting_bash(text).stdout(stdout).stderr(stderr).spawn()?;
+    let mut script = holding(claim, text).stdout(stdout).stderr(stderr).spawn()?;
     let id = script.id().unwrap_or_default();
     let status = loop {
         tokio::select! {
             biased;
             status = script.wait() => break status?,
-            () = stop.signalled() => note(format_args!("Waiting for `after` to finish, as process {id}")),
+            () = stop.signalled() => note(format_args!("Waiting for `after` to finish, as process group {id}")),
         }
     };
     let _ = timeout(LAST_WORDS_TIMEOUT, futures::future::join(one.wait(), other.wait())).await;
@@ -70,6 +72,19 @@ fn lasting_bash(script: &str) -> Command {
     let mut bash = bash(script);
     in_a_new_session(bash.as_std_mut());
     bash
+}
+
+/// A lasting script whose parent keeps the `claim` until it ends, also if the job is killed. The script itself must not get
+/// the claim, or a service that it starts would keep the job from ever running again.
+fn holding(claim: &[File], script: &str) -> Command {
+    let descriptors = Vec::from_iter(claim.iter().map(AsRawFd::as_raw_fd));
+    let close = String::from_iter(descriptors.iter().map(|descriptor| format!(" {descriptor}<&-")));
+    // Without `exit`, bash would let its last command take its place.
+    let mut parent = lasting_bash(&format!("\"$@\"{close}; exit"));
+    let script = bash(script);
+    parent.arg("after").arg(script.as_std().get_program()).args(script.as_std().get_args());
+    inherit(parent.as_std_mut(), descriptors);
+    parent
 }
 
 /// A way to `output` that stays open once its terminal or its reader has gone, when a script would end at its next `echo`.
