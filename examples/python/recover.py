@@ -286,8 +286,8 @@ class Grid:
             if any(identity["format"] not in range(5, 13) for identity in disk.decode("identity", "Identity")):
                 sys.exit(f"{disk.folder} is of another format")
             # Recovery needs neither file. They are decoded only to check that their documented layouts are right.
-            is_numbered = len(next(frames(disk.read("map")), b"")) == 1
-            disk.decode("map", *(("byte", "Map", "MapDelta") if is_numbered else ("Map6", "MapDelta6")))
+            numbered = {b"\x07": ("byte", "Map7", "MapDelta7"), b"\x08": ("byte", "Map", "MapDelta")}
+            disk.decode("map", *numbered.get(bytes(next(frames(disk.read("map")), b"")), ("Map6", "MapDelta6")))
             disk.decode("generation", "Generation")
             for path in disk.paths:
                 chain, _, file = path.rpartition("/")

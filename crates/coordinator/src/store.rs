@@ -116,7 +116,8 @@ pub fn decode_map(bytes: &[u8]) -> Result<Arc<Map>, StoreError> {
     if decompressor.read_to_end(&mut decompressed).map_err(format_error)? > MAX_MAP_BYTES {
         return Err(format_error("it is too long"));
     }
-    let map = if is_earlier { Map::from_earlier_format(&decompressed) } else { postcard::from_bytes(&decompressed) };
+    let map =
+        if is_earlier { Map::from_earlier_format(*format, &decompressed) } else { postcard::from_bytes(&decompressed) };
     map.map(Arc::new).map_err(format_error)
 }
 

@@ -1,6 +1,6 @@
 //! The formats in which the registry and the disks store the map.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use gridvault_api::{Parity, Placement, Serial};
 use gridvault_coordinator::{decode_map, encode_map};
@@ -10,12 +10,26 @@ use gridvault_protocol::map::{Map, Membership};
 /// `verify` and `clock --confirm`. The disk's file has deltas.
 const REGISTRY_OF_0_2_0: &[u8] = include_bytes!("fixtures/8b3531ea.registry");
 const SAVED_BY_0_2_0: &[u8] = include_bytes!("fixtures/8b3531ea.saved");
+/// The release that had format 7 wrote these, on a grid of the same kind.
+const REGISTRY_IN_FORMAT_7: &[u8] = include_bytes!("fixtures/9d180e52.registry");
+const SAVED_IN_FORMAT_7: &[u8] = include_bytes!("fixtures/9d180e52.saved");
 
 #[test]
 fn the_maps_that_0_2_0_stored_are_read_whole_and_stored_again() {
+    read_whole_and_store_again(REGISTRY_OF_0_2_0, SAVED_BY_0_2_0);
+}
+
+#[test]
+fn the_maps_of_format_7_are_read_whole_and_stored_again() {
+    let map = read_whole_and_store_again(REGISTRY_IN_FORMAT_7, SAVED_IN_FORMAT_7);
+    let revoked_ms = Vec::from_iter(map.access.revoked_ms.values());
+    assert!(matches!(revoked_ms[..], [time_ms] if time_ms.abs_diff(map.scrub.started_ms) < 60_000), "{revoked_ms:?}");
+}
+
+fn read_whole_and_store_again(registry: &[u8], saved: &[u8]) -> Arc<Map> {
     const DAY: Duration = Duration::from_secs(86_400);
-    let map = decode_map(REGISTRY_OF_0_2_0).unwrap();
-    assert_eq!(Map::from_saved(SAVED_BY_0_2_0).as_ref(), Ok(&*map));
+    let map = decode_map(registry).unwrap();
+    assert_eq!(Map::from_saved(saved).as_ref(), Ok(&*map));
 
     let draining = map.nodes.values().filter(|member| member.membership == Membership::Draining);
     assert_eq!((map.nodes.len(), Vec::from_iter(draining.map(|it| &*it.info.name))), (14, vec!["node-14"]));
@@ -31,6 +45,7 @@ fn the_maps_that_0_2_0_stored_are_read_whole_and_stored_again() {
 
     assert_eq!(decode_map(&encode_map(&map).unwrap()).unwrap(), map);
     assert_eq!(Map::from_saved(&map.to_saved()).as_ref(), Ok(&*map));
+    map
 }
 
 #[test]

@@ -5,7 +5,7 @@
 //! from the roots, passes over what is missing, and takes no notice of the old counts. Rounds do that until nothing is
 //! missing any more, because it has been written again or the backups that needed it have been deleted.
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use gridvault_api::{Abandoned, Serial, Version};
 use gridvault_block::{Address, Epoch};
@@ -58,6 +58,8 @@ pub struct Abandonments {
     pub(crate) tokens: Option<Tokens>,
     /// The schedules and jobs that have been salvaged, likewise.
     pub(crate) jobs: Vec<JobChange>,
+    /// The supernodes that may lack some of the jobs that they had, each with the [life](Term::life) that had them.
+    pub lacking_jobs: BTreeSet<(Prefix, u8)>,
 }
 
 /// The layout in the map's format 6.
@@ -66,7 +68,17 @@ pub(crate) struct Abandonments6(Vec<Abandonment>, Epoch, Option<Epoch>, Option<T
 
 impl From<Abandonments6> for Abandonments {
     fn from(Abandonments6(all, recount_through, orphans_freed_in, tokens): Abandonments6) -> Self {
-        Self { all, recount_through, orphans_freed_in, tokens, jobs: Vec::new() }
+        Self { all, recount_through, orphans_freed_in, tokens, ..Self::default() }
+    }
+}
+
+/// The layout in the map's format 7.
+#[derive(Deserialize)]
+pub(crate) struct Abandonments7(Abandonments6, Vec<JobChange>);
+
+impl From<Abandonments7> for Abandonments {
+    fn from(Abandonments7(earlier, jobs): Abandonments7) -> Self {
+        Self { jobs, ..earlier.into() }
     }
 }
 
@@ -88,6 +100,7 @@ impl Abandonments {
                 self.add(Abandonment { epoch, ..theirs.clone() });
                 self.tokens = other.tokens.clone().or(self.tokens.take());
                 self.jobs.clone_from(&other.jobs);
+                self.lacking_jobs.extend(&other.lacking_jobs);
             }
         }
         self.recount_through = self.recount_through.max(other.recount_through);

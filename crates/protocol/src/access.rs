@@ -18,6 +18,8 @@ pub struct Access {
     pub audit_events: Vec<AuditEvent>,
     /// When each token was revoked, by the time by which probations end. Maps of format 6 and before do not say.
     pub revoked_ms: BTreeMap<Serial, u64>,
+    /// The domains that take no new version. A removal revokes a domain's tokens, but an administrator needs none of them.
+    pub removed: BTreeSet<Domain>,
 }
 
 impl Access {
@@ -32,6 +34,13 @@ impl Access {
     fn admits_token(&self, serial: Serial, name: &str) -> Result<()> {
         match self.revoked.contains(&serial) {
             true => Err(Error::revoked(name)),
+            false => Ok(()),
+        }
+    }
+
+    pub fn admits_versions_in(&self, domain: Domain) -> Result<()> {
+        match self.removed.contains(&domain) {
+            true => Err(Error::Denied("this domain has been removed".into())),
             false => Ok(()),
         }
     }
@@ -51,9 +60,10 @@ impl Access {
         root.facts.is_disowned |= self.disowns(root);
     }
 
-    /// Takes in the revocations of another branch of the map, and the record of its commands.
+    /// Takes in the revocations and removals of another branch of the map, and the record of its commands.
     pub fn merge(&mut self, other: &Self) {
         self.revoked.extend(&other.revoked);
+        self.removed.extend(&other.removed);
         for (serial, time_ms) in &other.revoked_ms {
             self.revoked_ms.entry(*serial).and_modify(|ours| *ours = *time_ms.min(ours)).or_insert(*time_ms);
         }

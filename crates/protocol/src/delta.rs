@@ -7,7 +7,7 @@ use crate::{
     frame::{self, Corrupt},
     lineage::MapId,
     map::{Map, covers_once},
-    stored::map::{Map6, MapDelta6},
+    stored::map::{EarlierDelta, Map6, Map7},
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,8 +80,9 @@ impl Map {
         let mut rest = file;
         match frame::take_body(&mut rest)? {
             [Self::FORMAT] => read_frames::<Self, MapDelta>(rest),
+            [7] => read_frames::<Map7, EarlierDelta<Map7>>(rest),
             [_] => Err(Corrupt),
-            _ => read_frames::<Map6, MapDelta6>(file),
+            _ => read_frames::<Map6, EarlierDelta<Map6>>(file),
         }
     }
 }

@@ -1,8 +1,8 @@
-//! The map as registries and disks store it. Format 7 is the type [`Map`] itself. This module has the layout of formats 4
-//! to 6, which is only ever read.
+//! The map as registries and disks store it. Format 8 is the type [`Map`] itself. This module has the layouts of formats 4
+//! to 7, which are only ever read.
 //!
-//! A type that both layouts share needs a copy here before it is changed. `coordinator/tests/stored_map.rs` reads the
-//! bytes that 0.2.0 wrote.
+//! A type that layouts share needs a copy here before it is changed. `coordinator/tests/stored_map.rs` reads the
+//! bytes that earlier releases wrote.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,7 +16,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    abandonment::Abandonments6,
+    abandonment::{Abandonments6, Abandonments7},
     access::Access,
     clock::RecordedTime,
     delta::MapDelta,
@@ -32,13 +32,68 @@ use crate::{
 
 impl Map {
     /// The format in which this release stores maps.
-    pub const FORMAT: u8 = 7;
+    pub const FORMAT: u8 = 8;
     pub const OLDEST_FORMAT: u8 = 4;
 
     /// Decodes a whole map of a format before [`Self::FORMAT`].
-    pub fn from_earlier_format(bytes: &[u8]) -> postcard::Result<Self> {
-        let map = Self::from(postcard::from_bytes::<Map6>(bytes)?);
+    pub fn from_earlier_format(format: u8, bytes: &[u8]) -> postcard::Result<Self> {
+        let map: Self = match format {
+            7 => postcard::from_bytes::<Map7>(bytes)?.into(),
+            _ => postcard::from_bytes::<Map6>(bytes)?.into(),
+        };
         Some(map).filter(|map| covers_once(&map.supernodes)).ok_or(postcard::Error::SerdeDeCustom)
+    }
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Map7 {
+    grid: GridId,
+    version: u64,
+    lineage: Lineage,
+    receipt_key: ReceiptKey,
+    salt: Salt,
+    settings: Settings,
+    #[serde(deserialize_with = "crate::state::read_map")]
+    nodes: OrdMap<NodeId, Member>,
+    #[serde(deserialize_with = "crate::state::read_map")]
+    supernodes: OrdMap<Prefix, Supernode>,
+    collection: Collection,
+    scrub: Scrub,
+    loss_suspected: bool,
+    failed_reads: FailedReads,
+    cuts: Vec<Cut>,
+    abandonments: Abandonments7,
+    access: Access6,
+    revoked_ms: BTreeMap<Serial, u64>,
+    domains: Domains6,
+    time: RecordedTime,
+    erasure: Epoch,
+    absent_since_ms: BTreeMap<DiskId, u64>,
+}
+
+impl From<Map7> for Map {
+    fn from(map: Map7) -> Self {
+        Self {
+            grid: map.grid,
+            version: map.version,
+            lineage: map.lineage,
+            receipt_key: map.receipt_key,
+            salt: map.salt,
+            settings: map.settings,
+            nodes: map.nodes,
+            supernodes: map.supernodes,
+            collection: map.collection,
+            scrub: map.scrub,
+            loss_suspected: map.loss_suspected,
+            failed_reads: map.failed_reads,
+            cuts: map.cuts,
+            abandonments: Arc::new(map.abandonments.into()),
+            access: Arc::new(Access { revoked_ms: map.revoked_ms, ..map.access.into() }),
+            domains: map.domains.into(),
+            time: map.time,
+            erasure: map.erasure,
+            absent_since_ms: map.absent_since_ms,
+        }
     }
 }
 
@@ -72,7 +127,7 @@ enum Loss6 {
 /// The fields that the maps of earlier formats lack.
 #[derive(Default, Deserialize)]
 struct AddedInFormat6 {
-    domains: BTreeMap<Domain, DomainSettings6>,
+    domains: Domains6,
     time: RecordedTime6,
     erasure: Epoch,
     abandonments: Abandonments6,
@@ -92,7 +147,6 @@ impl From<Map6> for Map {
                 (suspected, cuts, failed_reads)
             }
         };
-        let domains = added.domains.into_iter().map(|(domain, it)| (domain, Arc::new(DomainSettings::from(it))));
         Self {
             grid,
             version,
@@ -109,7 +163,7 @@ impl From<Map6> for Map {
             cuts,
             abandonments: Arc::new(added.abandonments.into()),
             access: Arc::new(map.access.into()),
-            domains: Domains(domains.collect()),
+            domains: added.domains.into(),
             time: added.time.into(),
             erasure: added.erasure,
             absent_since_ms: BTreeMap::new(),
@@ -117,14 +171,15 @@ impl From<Map6> for Map {
     }
 }
 
+/// A delta that goes with a [`Map6`] or a [`Map7`].
 #[derive(Deserialize)]
-pub(crate) struct MapDelta6 {
+pub(crate) struct EarlierDelta<M> {
     base: MapId,
-    changed: Map6,
+    changed: M,
 }
 
-impl From<MapDelta6> for MapDelta {
-    fn from(MapDelta6 { base, changed }: MapDelta6) -> Self {
+impl<M: Into<Map>> From<EarlierDelta<M>> for MapDelta {
+    fn from(EarlierDelta { base, changed }: EarlierDelta<M>) -> Self {
         Self { base, changed: changed.into() }
     }
 }
@@ -182,6 +237,15 @@ struct Access6 {
 impl From<Access6> for Access {
     fn from(Access6 { revoked, placements, audit_events }: Access6) -> Self {
         Self { revoked, placements, audit_events, ..Self::default() }
+    }
+}
+
+#[derive(Default, Deserialize)]
+struct Domains6(BTreeMap<Domain, DomainSettings6>);
+
+impl From<Domains6> for Domains {
+    fn from(Domains6(stored): Domains6) -> Self {
+        Self(stored.into_iter().map(|(domain, it)| (domain, Arc::new(DomainSettings::from(it)))).collect())
     }
 }
 
