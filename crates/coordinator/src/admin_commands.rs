@@ -234,7 +234,13 @@ fn apply_command(
         }
         AdminCommand::RemoveDomain { number, .. } => {
             map.domains.wind_up(*number);
-            Arc::make_mut(&mut map.access).placements.remove(number);
+            let access = Arc::make_mut(&mut map.access);
+            access.placements.remove(number);
+            access.removed.insert(*number);
+            AdminReply::Done
+        }
+        AdminCommand::NameDomain { number, .. } => {
+            Arc::make_mut(&mut map.access).removed.remove(number);
             AdminReply::Done
         }
         AdminCommand::Scrub => Schedule::request_scrub(map, now_ms),
@@ -278,9 +284,7 @@ fn apply_command(
         | AdminCommand::ReadLog { .. } => AdminReply::Done,
         AdminCommand::ListDomains | AdminCommand::ListUsage | AdminCommand::Set { .. } => AdminReply::Done,
         AdminCommand::ReportJob(_) | AdminCommand::ListJobs | AdminCommand::DismissJob { .. } => AdminReply::Done,
-        AdminCommand::Expect { .. } | AdminCommand::ListExpectations | AdminCommand::NameDomain { .. } => {
-            AdminReply::Done
-        }
+        AdminCommand::Expect { .. } | AdminCommand::ListExpectations => AdminReply::Done,
         AdminCommand::SetBudget { bytes_per_second } => {
             map.settings.budget_bytes_per_second = *bytes_per_second;
             AdminReply::Done

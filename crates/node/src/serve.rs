@@ -14,7 +14,7 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault, Incoming, Request,
     access::{
-        AwaitMap, AwaitRevocation, FreeDomains, Issue, NameDomain, ReadAuditEvents, ReadClock, ReadDomains,
+        AwaitMap, AwaitRevocation, Flush, FreeDomains, Issue, NameDomain, ReadAuditEvents, ReadClock, ReadDomains,
         ReadIdleDomains, ReadTokens, StoreAuditEvents,
     },
     control::{Adopt, Deltas, Echo, Fence, Prepare, Probe, ProbeNodes, SavedMap},
@@ -77,7 +77,8 @@ impl Service for Node {
             AskLastNight => |_request| Ok(self.last_night().await?),
             ListFor => |request| Ok(self.gate(None).gateway(request.by).list(request.request).await?),
             AwaitRevocation => |request| self.until_revoked(request).await,
-            AwaitMap => |request| self.until_map(request.grid, |map| map.version >= request.version).await,
+            AwaitMap => |request| self.until_version(request).await,
+            Flush => |request| self.flush(request).await,
             Deltas => |request| Ok(self.map.apply_deltas(&request.0)),
             Prepare => |request| self.promise(request.generation).await,
             SavedMap => |request| Ok(self.map.current().ok().filter(|map| request.asker.takes(map))),
@@ -123,7 +124,7 @@ impl Service for Node {
             Locate => |request| self.leaders.get(request.leader)?.locate(request).await,
             WriteRoot => |request| self.write_root(request).await,
             Rely => |request| self.leaders.get(request.leader)?.rely(request).await,
-            TakeTicket => |request| Ok(self.leaders.get(request.leader)?.take_ticket(request)),
+            TakeTicket => |request| self.leaders.get(request.leader)?.take_ticket(request),
             VoidTickets => |request| self.leaders.get(request.leader)?.void_tickets(request).await,
             LookUp => |request| self.leaders.get(request.leader)?.answer(request).await,
             List => |request| self.leaders.get(request.leader)?.answer(request).await,
@@ -202,6 +203,15 @@ impl Node {
             return Err(Fault::Misdirected);
         }
         within(REVOCATION_TIMEOUT, "the map", self.map.wait_until(is_awaited)).await.map(drop)
+    }
+
+    async fn until_version(&self, AwaitMap { grid, version }: AwaitMap) -> Result<(), Fault> {
+        self.until_map(grid, |map| map.version >= version).await
+    }
+
+    async fn flush(&self, Flush { leader, after }: Flush) -> Result<(), Fault> {
+        self.until_version(after).await?;
+        self.leaders.get(leader)?.flush().await
     }
 
     async fn until_revoked(&self, AwaitRevocation { grid, serial }: AwaitRevocation) -> Result<(), Fault> {

@@ -60,10 +60,9 @@ impl Access {
         root.facts.is_disowned |= self.disowns(root);
     }
 
-    /// Takes in the revocations and removals of another branch of the map, and the record of its commands.
+    /// Takes in the revocations of another branch of the map, and the record of its commands.
     pub fn merge(&mut self, other: &Self) {
         self.revoked.extend(&other.revoked);
-        self.removed.extend(&other.removed);
         for (serial, time_ms) in &other.revoked_ms {
             self.revoked_ms.entry(*serial).and_modify(|ours| *ours = *time_ms.min(ours)).or_insert(*time_ms);
         }

@@ -262,6 +262,15 @@ impl Map {
         self.supernodes.values().flat_map(|supernode| &supernode.slots)
     }
 
+    /// The leaders of the terms that have all 12 peers, and so may take writes. Those that are being handed over count.
+    pub fn writing_leaders(&self) -> impl Iterator<Item = NodeId> {
+        let terms = self.supernodes.values().flat_map(|it| {
+            it.predecessor.iter().map(|before| (before.leader, &before.slots)).chain([(it.leader, &it.slots)])
+        });
+        let whole = terms.filter(|(_, slots)| slots.iter().all(|slot| slot.mount.is_some()));
+        whole.map(|(leader, slots)| slots[usize::from(leader) % SLOTS].owner.node)
+    }
+
     /// How many times the mean share of the address space `node` leads.
     pub fn shares_led_by(&self, node: NodeId) -> f64 {
         let led = self.supernodes.values().filter(|supernode| supernode.leading_slot().owner.node == node);

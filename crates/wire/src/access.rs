@@ -24,6 +24,7 @@ requests! {
     108: FreeDomains => (), on Ask;
     109: NameDomain => (), on Ask;
     159: AwaitMap => (), on Background;
+    183: Flush => (), on Background;
 }
 
 /// Creates a token. It is sent to the leader of the supernode that stores the tokens.
@@ -99,6 +100,13 @@ pub struct AwaitRevocation {
 pub struct AwaitMap {
     pub grid: GridId,
     pub version: u64,
+}
+
+/// Asks a leader to reply once it has the map, and has finished the batches that it formed by older ones.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Flush {
+    pub leader: Leader,
+    pub after: AwaitMap,
 }
 
 /// Asks any node for the time.

@@ -110,6 +110,22 @@ pub struct Write {
     pub pace: Pace,
     /// Whether its gateway has admitted the write as a small one.
     pub is_small: bool,
+    /// The leader turns the write away unless its own map says the same.
+    pub checked_by: BlockRules,
+}
+
+/// The settings of a domain by which a gateway lets new blocks in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockRules {
+    quota_bytes: Option<u64>,
+    requires_secret: bool,
+}
+
+impl BlockRules {
+    pub fn of(map: &Map, domain: Domain) -> Self {
+        let settings = map.domains.of(domain);
+        Self { quota_bytes: settings.quota_bytes, requires_secret: settings.requires_secret }
+    }
 }
 
 impl Request for Write {
@@ -213,6 +229,8 @@ pub struct WriteRoot {
 pub struct TakeTicket {
     pub leader: Leader,
     pub of: (Domain, TicketUse),
+    /// The taker's, if it goes by a policy of the map. It gets no ticket while the leader's map is newer.
+    pub map_version: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -75,7 +75,7 @@ fn a_revoked_administrator_is_not_obeyed_at_a_node_that_has_not_heard_of_it() {
         let uninformed = node.clone();
         grid.hold_maps(move |to, _| to == uninformed);
         grid.cut(&spares(&grid)[..1], std::slice::from_ref(&node));
-        order(&grid, &Grant::founder(), revocation(&thief)).unwrap();
+        assert_eq!(order(&grid, &Grant::founder(), revocation(&thief)).is_ok(), !is_leader);
 
         for command in [
             AdminCommand::CreateToken(new_token("heir", Role::Admin)),
@@ -107,7 +107,7 @@ fn a_revoked_token_reads_no_data_at_a_node_that_has_not_heard_of_it() {
         let uninformed = node.clone();
         grid.hold_maps(move |to, _| to == uninformed);
         grid.cut(&spares(&grid)[..1], std::slice::from_ref(&node));
-        order(&grid, &Grant::founder(), revocation(&thief)).unwrap();
+        assert_eq!(order(&grid, &Grant::founder(), revocation(&thief)).is_ok(), !is_leader);
 
         // Retryable, so the gateway itself knew of no revocation, and took the refusals for no loss.
         assert!(read(&thief).is_err_and(|error| error.is_retryable()));

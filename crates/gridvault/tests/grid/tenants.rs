@@ -20,6 +20,20 @@ fn put_noise(grid: &Grid, token: &str, key_and_flags: &str, size: &str) -> Outco
 }
 
 #[test]
+fn a_secret_is_not_said_to_be_required_while_a_node_is_down() {
+    let grid = Grid::up("--nodes 13");
+    grid.token("acme", "--role write --domain acme");
+    let victim = grid.peers(0).remove(0);
+    grid.kill(std::slice::from_ref(&victim));
+    grid.run("domain set acme --lock-for 1s --quota 1GiB").succeeds();
+    let said = grid.run("domain set acme --require-secret --timeout 10s").exits(75).stderr;
+    assert!(said.contains(&victim) && said.contains("node forget"), "{said}");
+    put_noise(&grid, "acme", "db", "1M").exits(77);
+    grid.run(&format!("node forget {victim}")).succeeds();
+    grid.run("domain set acme --require-secret").succeeds();
+}
+
+#[test]
 fn a_quota_stops_one_tenant_while_others_go_on_and_a_node_dies() {
     let grid = Grid::up("");
     grid.token("acme", "--role write --domain acme");

@@ -4,37 +4,39 @@
 //! This node may not have heard that the caller's token has been revoked, and nor may a leader. So the coordinator checks
 //! the token again, and the answers of leaders are handed out only once nine peers have checked it too.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{
     StreamExt,
-    future::join_all,
     stream::{self, FuturesUnordered},
 };
 use gridvault_api::{
     Act, AdminCommand, AdminReply, AuditEvent, AuditEventId, DomainChange, DomainInfo, DomainUsage, Error, Grant,
-    Issued, ListRequest, MAX_AUDIT_EVENTS, NewToken, Result, Role, Serial, Setting, TokenKey, UsageList,
+    Issued, ListRequest, MAX_AUDIT_EVENTS, NewToken, Result, Role, Serial, Setting, Shelf, TokenKey, UsageList,
 };
 use gridvault_block::Domain;
 use gridvault_platform::Host;
 use gridvault_protocol::{
     QUORUM,
-    map::{Membership, NodeId},
     state::{ADMIN_ADDRESS, Tokens},
 };
 use gridvault_wire::{
-    Fault, Request,
+    Fault,
     access::{
-        AwaitMap, AwaitRevocation, FreeDomains, Issue, NameDomain, ReadAuditEvents, ReadDomains, ReadIdleDomains,
-        ReadTokens, StoreAuditEvents,
+        FreeDomains, Issue, NameDomain, ReadAuditEvents, ReadDomains, ReadIdleDomains, ReadTokens, StoreAuditEvents,
     },
-    control::{SavedMap, Submit},
+    control::Submit,
     peer::{Shard, Testify},
     usage::AskUsage,
 };
 use tokio::time::timeout;
 
 use super::{
+    in_force::Needed,
     leaderless::Asker,
     list::list_page,
     router::{Router, supernode_of},
@@ -46,8 +48,6 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(5);
 /// must not wait for a chain that cannot be written.
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(1);
 const REVOCATION_TIMEOUT: Duration = Duration::from_secs(3);
-/// How often the nodes are asked whether they have saved a revocation. Each time they wait for their disks.
-const REVOCATION_POLLS: usize = 4;
 /// How many supernodes are asked for their audit events at a time.
 const LOGS_AT_ONCE: usize = 32;
 /// How many domains without a token are searched for backups, when a new token finds no room.
@@ -88,20 +88,23 @@ impl AdminCommands<'_> {
                 {
                     *number = Some(self.number_of(domain).await?);
                 }
-                if let Setting::Domain { changes, .. } = &setting {
+                let mut changed = None;
+                if let Setting::Domain { number, changes, .. } = &setting {
                     self.make_way_for(changes).await?;
+                    let bans_plain_text = changes.contains(&DomainChange::RequiresSecret(true));
+                    changed = number.zip(Some(if bans_plain_text { Needed::AllNodes } else { Needed::Leaders }));
                 }
-                let changed = if let Setting::Domain { number, .. } = &setting { *number } else { None };
                 let reply = self.submit_audited(AdminCommand::Set { setting, ticket }).await?;
-                if let Some(domain) = changed.filter(|_| !matches!(reply, AdminReply::Ticket(_))) {
-                    self.until_in_force().await?;
+                if let Some((domain, needed)) = changed.filter(|_| !matches!(reply, AdminReply::Ticket(_))) {
+                    let in_force = self.router.until_settings_hold(needed).await;
                     super::successors::stop_displacements(self.router, domain).await;
+                    in_force?;
                 }
                 return Ok(reply);
             }
             command @ AdminCommand::Preview { .. } => {
                 // A preview is not logged. Its event only names the caller, and needs no date.
-                return self.submit(self.audit_event_at(0, command.clone()), command).await;
+                return self.submit(Some(self.audit_event_at(0, command.clone())), command).await;
             }
             command if command.setting().is_some() => {
                 let why =
@@ -154,7 +157,7 @@ impl AdminCommands<'_> {
     /// an older map show it too. If that fails, the coordinator will store it.
     async fn submit_audited(&self, command: AdminCommand) -> Result<AdminReply> {
         let audit_event = self.audit_event(command.clone().without_ticket()).await?;
-        let reply = self.submit(audit_event.clone(), command).await?;
+        let reply = self.submit(Some(audit_event.clone()), command).await?;
         // Nothing has changed, so there is nothing to log.
         if let AdminReply::Ticket(_) = reply {
             return Ok(reply);
@@ -168,9 +171,9 @@ impl AdminCommands<'_> {
         Ok(reply)
     }
 
-    async fn submit(&self, audit_event: AuditEvent, command: AdminCommand) -> Result<AdminReply> {
+    async fn submit(&self, audit_event: Option<AuditEvent>, command: AdminCommand) -> Result<AdminReply> {
         let (coordinators, request) =
-            (&self.router.coordinators, Submit { command, audit_event: Some(audit_event.into()) });
+            (&self.router.coordinators, Submit { command, audit_event: audit_event.map(Into::into) });
         coordinators.ask_active(&request, COMMAND_TIMEOUT).await.map_err(|error| coordinators.explain(error))
     }
 
@@ -189,24 +192,24 @@ impl AdminCommands<'_> {
             })
         };
         let mut issued = self.router.retries().run(issue).await;
-        if issued == Err(Tokens::full()) && self.router.retries().run(|| self.free_domains()).await? {
+        if issued == Err(Tokens::full()) && self.router.retries().run(|| self.free_a_domain()).await? {
             issued = self.router.retries().run(issue).await;
         }
         Ok(AdminReply::Token(key.sign_for(self.router.map.current()?.grid.0, &issued?)))
     }
 
-    /// Gives up the names of some domains that have neither a token nor a backup. Returns whether it has found any.
-    async fn free_domains(&self) -> Result<bool> {
-        let mut idle = self.router.ask_leader_of(ADMIN_ADDRESS, |leader| ReadIdleDomains { leader }).await?;
-        let mut domains = Vec::new();
-        for _ in 0..DOMAINS_SEARCHED.min(idle.len()) {
-            let domain = idle.swap_remove(self.host.random() as usize % idle.len());
-            domains.extend(self.is_empty(domain).await?.then_some(domain));
+    /// Removes a domain that has neither a token nor a backup. Returns whether it has found one.
+    async fn free_a_domain(&self) -> Result<bool> {
+        let idle = self.router.ask_leader_of(ADMIN_ADDRESS, |leader| ReadIdleDomains { leader }).await?;
+        let idle = BTreeSet::from_iter(idle);
+        let mut named = Vec::from_iter(self.domains().await?.into_iter().filter(|(_, it)| idle.contains(&it.number)));
+        for _ in 0..DOMAINS_SEARCHED.min(named.len()) {
+            let (name, DomainInfo { number, .. }) = named.swap_remove(self.host.random() as usize % named.len());
+            if self.is_empty(number).await? {
+                return self.remove_domain(name, number).await.map(|_| true);
+            }
         }
-        if domains.is_empty() {
-            return Ok(false);
-        }
-        self.router.ask_leader_of(ADMIN_ADDRESS, |leader| FreeDomains { leader, domains }).await.map(|()| true)
+        Ok(false)
     }
 
     /// Takes the salts that `changes` ask for from domains that have been removed, once those have no blocks (R23).
@@ -245,37 +248,58 @@ impl AdminCommands<'_> {
     }
 
     /// Succeeds too if the domain is gone already. A new domain gets a new number, so a late copy of the command does nothing.
+    ///
+    /// The name goes last, so the command can be repeated until the domain is empty for good.
     async fn remove_domain(&self, name: String, number: Domain) -> Result<AdminReply> {
-        if self.domains().await?.get(&name).is_none_or(|info| info.number != number) {
+        let is_named = async || self.domains().await.map(|all| all.get(&name).is_some_and(|it| it.number == number));
+        if !is_named().await? {
             return Ok(AdminReply::Done);
         }
+        let in_use = Err(Error::Invalid(format!("the domain {name} has a token in force, or a version")));
         let retries = || self.router.retries();
+        let is_empty = || retries().run(|| self.is_empty(number));
         let idle =
             retries().run(|| self.router.ask_leader_of(ADMIN_ADDRESS, |leader| ReadIdleDomains { leader })).await?;
-        if !idle.contains(&number) || !retries().run(|| self.is_empty(number)).await? {
-            return Err(Error::Invalid(format!("the domain {name} has a token in force, or a version")));
+        if !idle.contains(&number) || !is_empty().await? {
+            return in_use;
         }
-        let reply = self.submit_audited(AdminCommand::RemoveDomain { domain: name, number }).await?;
+        let reply = self.submit_audited(AdminCommand::RemoveDomain { domain: name.clone(), number }).await?;
+        self.router.flush_roots().await?;
+        // Until just now, an administrator's sync or backup could still write to it.
+        if !is_empty().await? {
+            return in_use;
+        }
         let free = || self.router.ask_leader_of(ADMIN_ADDRESS, |leader| FreeDomains { leader, domains: vec![number] });
-        retries().run(free).await.map(|()| reply)
+        retries().run(free).await?;
+        if is_named().await? { in_use } else { Ok(reply) }
     }
 
     async fn name_domain(&self, name: String, domain: Domain) -> Result<AdminReply> {
         NewToken::check_name(&name)?;
         Grant::clone(self.grant).within(domain)?;
-        let audit_event = self.audit_event(AdminCommand::NameDomain { domain: name.clone(), number: domain }).await?;
+        let command = AdminCommand::NameDomain { domain: name.clone(), number: domain };
+        let audit_event = self.audit_event(command.clone()).await?;
+        // The name comes last, since nobody repeats this command for a domain that has one. Its leader logs the command.
+        if self.router.newest_map().await?.access.removed.contains(&domain) {
+            self.submit(None, command).await?;
+        }
+        self.router.until_settings_hold(Needed::Leaders).await?;
         let request = |leader| NameDomain { leader, name: name.clone(), domain, audit_event: audit_event.clone() };
         self.router.retries().run(|| self.router.ask_leader_of(ADMIN_ADDRESS, request)).await.map(|()| AdminReply::Done)
     }
 
     async fn is_empty(&self, domain: Domain) -> Result<bool> {
         let within = Grant::clone(self.grant).within(domain)?.into();
-        let request = ListRequest { all_versions: true, limit: 1, ..ListRequest::default() };
-        list_page(self.router, &within, &request).await.map(|listing| listing.roots.is_empty() && !listing.more)
+        for shelf in [Shelf::Unfinished, Shelf::Versions] {
+            let request = ListRequest { all_versions: true, limit: 1, shelf, ..ListRequest::default() };
+            let listing = list_page(self.router, &within, &request).await?;
+            if !listing.roots.is_empty() || listing.more {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
-    /// Returns once every reachable node refuses the token, and so many of the peers that keep the tokens have saved that
-    /// on a disk that no other node can [confirm](Self::confirm_caller) it, and no rebuild of the registry can miss it.
     async fn revoke_token(&self, name: String, serial: Option<Serial>) -> Result<AdminReply> {
         // The name is checked because it goes into the map, in the command's audit event.
         NewToken::check_name(&name)?;
@@ -287,47 +311,7 @@ impl AdminCommands<'_> {
             return Err(Error::Invalid("a token cannot revoke itself; make another administrator first".into()));
         }
         let reply = self.submit_audited(AdminCommand::RevokeToken { name, serial: Some(serial) }).await?;
-        // Slow disks are waited for here, since each retry by the client is one more entry in the audit log.
-        for _ in 0..REVOCATION_POLLS {
-            if self.is_revocation_saved(serial).await? {
-                return Ok(reply);
-            }
-        }
-        Err(Error::Unavailable("most peers that keep the tokens may not have saved the revocation".into()))
-    }
-
-    /// Returns once every node in reach goes by the coordinator's present map. One that is out of reach leads no supernode
-    /// for long, and leaders enforce a domain's rules too.
-    async fn until_in_force(&self) -> Result<()> {
-        let Router { map, coordinators, .. } = self.router;
-        let newer = coordinators.ask_active(&SavedMap { asker: map.acceptor() }, COMMAND_TIMEOUT).await?;
-        let newest = newer.map_or_else(|| map.current(), Ok)?;
-        self.await_everywhere(AwaitMap { grid: newest.grid, version: newest.version }, "setting").await.map(drop)
-    }
-
-    /// Each member's answer. Fails if one that is up has not got the map with this `news`.
-    async fn await_everywhere(
-        &self,
-        request: impl Request<Reply = ()>,
-        news: &str,
-    ) -> Result<BTreeMap<NodeId, Result<(), Fault>>> {
-        let map = self.router.map.current()?;
-        let ask = async |node: NodeId| (node, self.router.rpc.ask(node, &request, REVOCATION_TIMEOUT).await);
-        let members = map.nodes.iter().filter(|(_, member)| member.membership != Membership::Forgotten);
-        let answers = BTreeMap::from_iter(join_all(members.map(|(node, _)| ask(*node))).await);
-        if answers.values().any(|answer| matches!(answer, Err(Fault::NotNow(_)))) {
-            return Err(Error::Unavailable(format!("a node that is up has not yet learnt of the {news}")));
-        }
-        Ok(answers)
-    }
-
-    /// Fails if a node that is up still admits the token.
-    async fn is_revocation_saved(&self, serial: Serial) -> Result<bool> {
-        let request = AwaitRevocation { grid: self.router.map.current()?.grid, serial };
-        let answers = self.await_everywhere(request, "revocation").await?;
-        let map = self.router.map.current()?;
-        let keepers = supernode_of(&map, &ADMIN_ADDRESS)?.slots.iter().map(|slot| slot.owner.node);
-        Ok(keepers.filter(|node| answers.get(node) != Some(&Ok(()))).count() < QUORUM)
+        self.router.until_revoked(serial).await.map(|()| reply)
     }
 
     pub(super) async fn token(&self, name: &str) -> Result<Issued> {

@@ -3,16 +3,12 @@
 use std::collections::BTreeSet;
 
 use futures::future::join;
-use gridvault_api::{
-    Error, Grant, IsAwaited, NewBlock, Result, Retention, Role, Root, RootRequest, Serial, write_carried,
-};
-use gridvault_block::{Domain, Receipt};
-use gridvault_protocol::state::ADMIN_ADDRESS;
-use gridvault_wire::{access::ReadDomains, leader::WriteRoot};
+use gridvault_api::{Error, IsAwaited, NewBlock, Result, Retention, Root, RootRequest, write_carried};
+use gridvault_block::Receipt;
+use gridvault_wire::leader::WriteRoot;
 
 use super::{
     Gateway, bases, check_root_request,
-    leaderless::Asker,
     router::supernode_of,
     scatter::{has_only_waited_its_turn, has_successor},
 };
@@ -52,7 +48,6 @@ impl Gateway {
         let timing = self.meter.begin(|served| &mut served.roots);
         let checked = self.write_and_check(blocks, &stored, &mut request, is_awaited).await;
         let checked = if checked.is_ok() { self.check_room_for(&map, &request).await } else { checked };
-        let checked = if checked.is_ok() { self.check_domain_exists(&request).await } else { checked };
         // The receipts of carried blocks are this gateway's own. If only those have expired, another attempt gets new ones.
         let oldest = stored.iter().map(|receipt| receipt.epoch).fold(request.epoch, Ord::min);
         let may_retry =
@@ -104,17 +99,6 @@ impl Gateway {
         match written.and(checked) {
             Err(Error::Lost(_)) if stored.iter().any(|receipt| !epoch.honours(receipt.epoch)) => Err(Error::Expired),
             outcome => outcome,
-        }
-    }
-
-    /// The removal of a domain revokes its tokens, but not that of an administrator who is writing in it.
-    async fn check_domain_exists(&self, request: &RootRequest) -> Result<()> {
-        let Grant { role, domain, serial, .. } = *self.grant;
-        let is_a_guest = role == Role::DomainAdmin && domain != Domain::SHARED && serial != Serial::RETENTION;
-        let (asker, read) = (Asker::new(&self.router, &self.grant), |leader| ReadDomains { leader, readable: domain });
-        match is_a_guest && request.retain.is_some() && asker.ask_about(ADMIN_ADDRESS, read).await?.is_empty() {
-            true => Err(Error::Denied("this domain has been removed".into())),
-            false => Ok(()),
         }
     }
 

@@ -13,6 +13,7 @@ mod commit;
 mod confirm;
 mod fail_fast;
 mod guard;
+mod in_force;
 mod jobs;
 mod leaderless;
 mod list;
@@ -49,7 +50,9 @@ use gridvault_protocol::{
     prefix::Prefix,
     state::index_bytes,
 };
-use gridvault_wire::leader::{Admit, Announce, BlockData, BlockWrite, LookUp, Query, Renew, TicketUse, Turn, Write};
+use gridvault_wire::leader::{
+    Admit, Announce, BlockData, BlockRules, BlockWrite, LookUp, Query, Renew, TicketUse, Turn, Write,
+};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -332,6 +335,7 @@ impl BlockApi for Gateway {
             );
             return Err(Error::Invalid(why));
         }
+        let checked_by = BlockRules::of(&map, self.grant.domain);
         let room = self.charge(&map, &uploads, charged_bytes).await?;
         let timing = self.meter.begin(|served| &mut served.writes);
         let (cost, is_small) = (claim.cost as u32, self.limits.is_small_write(claim.cost));
@@ -349,7 +353,8 @@ impl BlockApi for Gateway {
                 None => uploads,
             };
             let at_gateway = began.elapsed();
-            let write = |leader, uploads| Write { leader, uploads, token, seat, at_gateway, pace, is_small };
+            let write =
+                |leader, uploads| Write { leader, uploads, token, seat, at_gateway, pace, is_small, checked_by };
             let note = |supernode, is_stored| permit.note_reply(supernode, is_stored);
             let receipts = scatter_noting(&router, &uploads, |upload| upload.address, write, note, &hung_up).await;
             permit.finish(receipts.as_ref().err());

@@ -9,12 +9,13 @@ use std::{
     time::Duration,
 };
 
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use gridvault_api::{Error, Result};
 use gridvault_block::Address;
 use gridvault_protocol::{
     health::Unnoted,
     map::{Leader, Map, NodeId, Supernode},
+    prefix::Prefix,
 };
 use gridvault_wire::{Fault, Request};
 use parking_lot::Mutex;
@@ -27,6 +28,7 @@ use crate::{coordinator_link::CoordinatorLink, local_map::LocalMap, rpc::Rpc};
 const TIMEOUT: Duration = Duration::from_secs(30);
 /// A request that has taken this long starts to watch the map and ping its node. Most finish sooner, and cost neither.
 pub const WATCH_AFTER: Duration = Duration::from_millis(100);
+const LEADERS_AT_ONCE: usize = 64;
 
 #[derive(Clone)]
 pub struct Router {
@@ -68,6 +70,27 @@ impl Router {
         let (node, leader) =
             supernode.leader().ok_or_else(|| Error::Unavailable("a supernode has no leader".into()))?;
         self.ask_leaders(node, &[leader], &request(leader)).await
+    }
+
+    /// Returns once the leader of each address has carried the request out.
+    pub async fn tell_all_leaders<R: Request<Reply = ()>>(&self, request: impl Fn(Leader) -> R + Copy) -> Result<()> {
+        let map = self.map.current()?;
+        let tell = |&prefix| self.retries().for_a_leader().run(move || self.tell_leaders_within(prefix, request));
+        let telling: Vec<_> = map.supernodes.keys().map(tell).collect();
+        stream::iter(telling).buffer_unordered(LEADERS_AT_ONCE).try_collect().await
+    }
+
+    /// Tells the supernode of `prefix`, or those into which it has since been split.
+    async fn tell_leaders_within<R: Request<Reply = ()>>(
+        &self,
+        prefix: Prefix,
+        request: impl Fn(Leader) -> R + Copy,
+    ) -> Result<()> {
+        let map = self.map.current()?;
+        for supernode in Vec::from_iter(map.overlapping(prefix)) {
+            self.ask_leader(supernode, request).await?;
+        }
+        Ok(())
     }
 
     /// Like [`Self::ask_leader`], for a request to several leaders on one node.

@@ -150,7 +150,8 @@ impl Gateway {
 
     async fn take_ticket(&self, supernode: &Supernode) -> Result<RootTicket> {
         let of = (self.grant.domain, TicketUse::Displacement);
-        self.router.ask_leader(supernode, |leader| TakeTicket { leader, of }).await
+        let map_version = Some(self.router.map.current()?.version);
+        self.router.ask_leader(supernode, |leader| TakeTicket { leader, of, map_version }).await
     }
 
     /// Whether all the successors stand.

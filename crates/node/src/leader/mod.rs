@@ -14,6 +14,7 @@
 //! | `StoreAuditEvents`, `ReadAuditEvents` | Gateways, about the audit log | `requests/access.rs` |
 //! | `Suspect`, `Unreadable` | Readers that found a corrupt fragment, or too few good ones | [`Reach`] |
 //! | `ReadUsage`, `ReadNames` | The coordinator, about what domains hold | This file |
+//! | `Flush` | Gateways that remove a domain | [`Sequencer`] |
 //! | `AskRelease` | Disks that want to delete files | [`Reconciler`] |
 //! | `Step`, `Conclude`, `Pull` | The coordinator and other leaders, for garbage collection | [`Collector`] |
 //!
@@ -223,6 +224,10 @@ impl Leader {
     pub fn read_names(&self, ReadNames { max_bytes, .. }: ReadNames) -> Result<(Edition, Names), Fault> {
         let state = self.chain.snapshot().filter(|snapshot| snapshot.open).ok_or_else(sequencer::not_writable)?.state;
         Ok(((self.chain.supernode.term, state.roots.name_changes()), state.roots.names(max_bytes as usize)))
+    }
+
+    pub async fn flush(&self) -> Result<(), Fault> {
+        self.sequencer.flush().await
     }
 
     pub async fn suspect(&self, request: Suspect) -> Result<(), Fault> {

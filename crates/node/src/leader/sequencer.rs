@@ -8,7 +8,7 @@
 
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
-use gridvault_api::{Error, Pace, Serial};
+use gridvault_api::{Error, Grant, Pace, RootRequest, Serial};
 use gridvault_block::Address;
 use gridvault_platform::Host;
 use gridvault_protocol::{
@@ -105,6 +105,15 @@ impl Sequencer {
         if items.is_empty() {
             return Ok(Vec::new());
         }
+        self.enqueue(items, token, pace).await
+    }
+
+    /// Returns once all 12 peers have acknowledged a batch that was formed after the call, and so all before it.
+    pub async fn flush(&self) -> Result<(), Fault> {
+        self.enqueue(Vec::new(), None, Pace::Prompt).await.map(drop)
+    }
+
+    async fn enqueue(&self, items: Vec<Item>, token: Option<Serial>, pace: Pace) -> Result<Vec<Outcome>, Fault> {
         self.check_writable()?;
         let weight = items.iter().map(Item::weight).sum::<usize>();
         if weight > MAX_PROPOSAL_BYTES {
@@ -253,9 +262,9 @@ impl Sequencer {
             }
             let Proposal { mut items, weight, token, pace, reply } = proposal;
             let ticketed = match &mut items[..] {
-                [Item::Record(Record::Root { request, stamp, .. })] => {
-                    self.tickets.check(request, stamp.by.domain, Some(state.position.next()))
-                }
+                [Item::Record(Record::Root { request, stamp, .. })] => self
+                    .check_access(request, &stamp.by)
+                    .and_then(|()| self.tickets.check(request, stamp.by.domain, Some(state.position.next()))),
                 _ => Ok(()),
             };
             if !fits {
@@ -277,6 +286,18 @@ impl Sequencer {
             next = if batch.is_complete(&self.limits) { None } else { queue.try_next(batch.weight) };
         }
         (batch.finish(), if is_bulk { Pace::Bulk } else { Pace::Prompt }, taken)
+    }
+
+    /// A token may have been revoked, or a domain removed, while the request was on its way or in the queue.
+    fn check_access(&self, request: &mut RootRequest, by: &Grant) -> Result<(), Fault> {
+        let access = &self.map.current()?.access;
+        // R2: an earlier attempt may have come before the removal, and then keeps its answer.
+        if let Err(removed) = access.admits_versions_in(by.domain)
+            && request.retain.is_some()
+        {
+            request.doom(removed);
+        }
+        Ok(access.admits(by)?)
     }
 
     /// Appends a batch to all 12 peers. Only then applies it to `state` and publishes the result, so that nothing is

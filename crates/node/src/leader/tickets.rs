@@ -164,9 +164,14 @@ impl Leader {
         &self.sequencer.tickets
     }
 
-    pub fn take_ticket(&self, TakeTicket { of, .. }: TakeTicket) -> RootTicket {
+    pub fn take_ticket(&self, TakeTicket { of, map_version, .. }: TakeTicket) -> Result<RootTicket, Fault> {
         let base = *self.tickets().valid.lock().by_domain.entry(of).or_insert_with(|| self.host.random());
-        RootTicket(if of.1 == TicketUse::Displacement { base.wrapping_add(self.tickets().age_ms()) } else { base })
+        // Whoever changes a policy voids the tickets once this leader has that map.
+        let newest = self.map.current()?.version;
+        if map_version.is_some_and(|version| version < newest) {
+            return Err(Fault::NotNow("the gateway has an older map than a leader".into()));
+        }
+        Ok(RootTicket(if of.1 == TicketUse::Displacement { base.wrapping_add(self.tickets().age_ms()) } else { base }))
     }
 
     pub async fn rely(&self, request: Rely) -> Result<bool, Fault> {

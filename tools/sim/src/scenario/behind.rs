@@ -65,10 +65,25 @@ impl SimGrid {
         self.act(|_| tokio::spawn(async move { gateway.read(addresses, &|_| Ok(())).await }))
     }
 
-    #[expect(clippy::disallowed_methods, reason = "a scenario's own task belongs to no process")]
     pub fn begin_root_at(&self, node: &str, request: api::RootRequest) -> JoinHandle<api::Result<Option<Root>>> {
-        let (_, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
+        self.begin_root_as(node, api::Grant::founder(), request)
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "a scenario's own task belongs to no process")]
+    pub fn begin_root_as(
+        &self,
+        node: &str,
+        grant: api::Grant,
+        request: api::RootRequest,
+    ) -> JoinHandle<api::Result<Option<Root>>> {
+        let gateway = self.grid().gate(node).unwrap_or_else(|| panic!("{node} is not running")).1.gateway(grant);
         self.act(|_| tokio::spawn(async move { gateway.commit(Vec::new(), request, &|| true).await }))
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "a scenario's own task belongs to no process")]
+    pub fn begin_command_at(&self, node: &str, command: api::AdminCommand) -> JoinHandle<api::Result<api::AdminReply>> {
+        let (_, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
+        self.act(|_| tokio::spawn(async move { gateway.execute(command).await }))
     }
 
     /// One request to a node's peer port.

@@ -161,7 +161,8 @@ fn r24_a_ticket_lapses_before_anybody_stops_waiting_for_its_leader() {
     let [old, new] = ["db/1", "db/2"].map(|key| put(&grid, &acme, key));
     let (node, leader) = (&grid.peers()[0], grid.supernode().leader().unwrap().1);
     for (pause_ms, is_valid) in [(3000, false), (2000, true)] {
-        let ticket = grid.ask(node, &TakeTicket { leader, of: (acme.domain, TicketUse::Displacement) }).ok();
+        let ticket =
+            grid.ask(node, &TakeTicket { leader, of: (acme.domain, TicketUse::Displacement), map_version: None }).ok();
         grid.wait(Duration::from_millis(pause_ms));
         let request = RootRequest { displace: displacement(&old, &[&new]), ..blank(&grid, &old) };
         assert_eq!(grid.ask(node, &WriteRoot { leader, by: acme.clone().into(), request, ticket }).is_ok(), is_valid);
@@ -183,7 +184,10 @@ fn r24_only_a_new_leader_voids_the_tickets_for_a_version_that_nothing_is_known_t
         let (node, leader) = (&peers[0], supernode.leader().unwrap().1);
         let old = put(&grid, &acme, "db/1");
         put(&grid, &acme, "other");
-        let ticket = Some(grid.ask(node, &TakeTicket { leader, of: (acme.domain, TicketUse::Displacement) }).unwrap());
+        let ticket = Some(
+            grid.ask(node, &TakeTicket { leader, of: (acme.domain, TicketUse::Displacement), map_version: None })
+                .unwrap(),
+        );
         remove(&grid, &acme, "other", 1);
         let request = RootRequest { displace: displacement(&old, &[]), ..blank(&grid, &old) };
         assert_eq!(grid.ask(node, &WriteRoot { leader, by: acme.into(), request, ticket }).is_err(), is_new);

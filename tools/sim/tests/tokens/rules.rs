@@ -1,15 +1,130 @@
 //! A domain's rules are in force once they are acknowledged, and leave a way out.
 
+use std::time::Duration;
+
 use gridvault_api::{
-    AdminCommand, AdminReply, BUCKET_KEYS, Deletion, DomainChange, Error, Facts, Grant, Kind, RESERVED_KEYS, Retention,
-    Role, Version,
+    AdminCommand, AdminReply, BUCKET_KEYS, Deletion, Displacement, DomainChange, Error, Facts, Grant, Kind,
+    ListRequest, RESERVED_KEYS, RequestId, Retention, Role, RootRequest, Version,
 };
-use gridvault_sim::{Shape, SimGrid};
+use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
+use gridvault_wire::{leader::WriteRoot, peer::Append};
 
 use super::{
-    quotas::{block, change, change_at, set, tenant, write, write_leaf},
-    spares,
+    order,
+    quotas::{block, change, change_at, put, set, tenant, write, write_leaf},
+    revocation, spares,
 };
+
+fn setting(tenant: &Grant, change: DomainChange) -> AdminCommand {
+    AdminCommand::SetDomain { domain: tenant.name.clone(), number: None, changes: vec![change] }
+}
+
+/// Keeps all new maps from `node`, and cuts it off from the gateway that [`order`] uses.
+fn keep_uninformed(grid: &SimGrid, node: &str) {
+    let uninformed = node.to_owned();
+    grid.hold_maps(move |to, _| to == uninformed);
+    grid.cut(&spares(grid)[..1], &[node.to_owned()]);
+}
+
+fn waits_for(node: &str, answer: Result<AdminReply, Error>) -> bool {
+    matches!(answer, Err(Error::Unavailable(why)) if why.contains(node))
+}
+
+#[test]
+fn a_secret_is_required_only_once_every_node_knows_of_it() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (acme, node) = (tenant(&grid, "acme", Role::Append), &spares(&grid)[1]);
+    let demand_a_secret = || order(&grid, &Grant::founder(), setting(&acme, DomainChange::RequiresSecret(true)));
+    keep_uninformed(&grid, node);
+    assert!(waits_for(node, demand_a_secret()));
+    assert!(write_leaf(&grid, node, &acme).is_err(), "the leader knows of the rule");
+    grid.let_go();
+    grid.calm();
+    demand_a_secret().unwrap();
+    assert_eq!(write_leaf(&grid, node, &acme), Err(Error::needs_secret()));
+}
+
+#[test]
+fn no_rule_is_acknowledged_while_a_leader_may_not_know_of_it() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (acme, leader) = (tenant(&grid, "acme", Role::Write), &grid.peers()[0]);
+    let lock = setting(&acme, DomainChange::LockFor(Some(Duration::from_secs(60))));
+    keep_uninformed(&grid, leader);
+    for command in [lock, setting(&acme, DomainChange::QuotaBytes(Some(0))), revocation(&acme)] {
+        assert!(waits_for(leader, order(&grid, &Grant::founder(), command.clone())), "{command:?}");
+    }
+}
+
+#[test]
+fn a_dead_node_holds_up_no_lock_quota_or_revocation() {
+    let grid = SimGrid::new(7, Shape::default());
+    let acme = tenant(&grid, "acme", Role::Write);
+    grid.strike(&grid.peers()[..1], ProcessFault::Kill);
+    set(&grid, &acme, DomainChange::LockFor(Some(Duration::from_secs(60))));
+    set(&grid, &acme, DomainChange::QuotaBytes(Some(0)));
+    grid.execute(revocation(&acme));
+}
+
+#[test]
+fn a_gateway_that_has_not_heard_of_a_quota_or_a_policy_cannot_go_by_the_old_one() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (acme, node) = (tenant(&grid, "acme", Role::Write), &spares(&grid)[1]);
+    let [old, new] = ["db/1", "db/2"].map(|key| put(&grid, &acme, key));
+    keep_uninformed(&grid, node);
+    order(&grid, &Grant::founder(), setting(&acme, DomainChange::QuotaBytes(Some(0)))).unwrap();
+    assert!(write_leaf(&grid, node, &acme).is_err());
+    let displace = Displacement::all_of(&[&old], &[&new]).pop().map(Into::into);
+    assert!(change_at(&grid, node, &acme, "db/1", |it| it.displace = displace).is_err());
+}
+
+/// Empties the tenant's domain but for a block, and returns an administrator's request to make a version of that.
+fn late_request(grid: &SimGrid, tenant: &Grant) -> (Grant, RootRequest) {
+    let retain = Some(Retention::of(write_leaf(grid, &grid.peers()[0], tenant).unwrap()));
+    grid.execute(revocation(tenant));
+    let request = RootRequest { retain, ..RootRequest::blank(RequestId([1; 16]), grid.epoch(), "db".parse().unwrap()) };
+    (Grant::founder().within(tenant.domain).unwrap(), request)
+}
+
+fn versions(grid: &SimGrid) -> usize {
+    grid.call(&grid.peers()[0], async |gateway| gateway.list(ListRequest::default()).await).unwrap().roots.len()
+}
+
+#[test]
+fn a_backup_that_is_held_up_throughout_a_removal_does_not_land_until_the_domain_is_named_again() {
+    let grid = SimGrid::new(7, Shape::default());
+    let acme = tenant(&grid, "acme", Role::Append);
+    let (guest, request) = late_request(&grid, &acme);
+    grid.hold(Leg::Request, |_, _: WriteRoot| true);
+    let backup = grid.begin_root_as(&spares(&grid)[1], guest.clone(), request.clone());
+    grid.wait(Duration::from_secs(1));
+    grid.execute(AdminCommand::RemoveDomain { domain: acme.name.clone(), number: acme.domain });
+    grid.let_go();
+    assert!(matches!(grid.finish(backup), Err(Error::Denied(why)) if why.contains("removed")));
+    assert_eq!(versions(&grid), 0);
+
+    grid.execute(AdminCommand::NameDomain { domain: acme.name.clone(), number: acme.domain });
+    put(&grid, &guest, "db");
+}
+
+#[test]
+fn a_domain_is_not_removed_while_a_version_of_it_is_on_its_way_to_the_disks() {
+    let grid = SimGrid::new(7, Shape::default());
+    let acme = tenant(&grid, "acme", Role::Append);
+    let (guest, request) = late_request(&grid, &acme);
+    let removal = AdminCommand::RemoveDomain { domain: acme.name.clone(), number: acme.domain };
+    // The batches that follow the revocation must not be the ones that are held.
+    grid.wait(Duration::from_secs(2));
+    grid.hold(Leg::Reply, |_, _: Append| true);
+    let backup = grid.begin_root_as(&spares(&grid)[1], guest, request);
+    grid.wait(Duration::from_millis(300));
+    let removal = grid.begin_command_at(&spares(&grid)[0], removal);
+    grid.wait(Duration::from_millis(300));
+    grid.let_go();
+    grid.finish(backup).unwrap();
+    assert!(matches!(grid.finish(removal), Err(Error::Invalid(_))));
+    let Ok(AdminReply::Domains(named)) = order(&grid, &Grant::founder(), AdminCommand::ListDomains) else { panic!() };
+    assert!(named.contains_key("acme"), "the removal cannot be repeated");
+}
 
 #[test]
 fn a_setting_waits_for_every_node_in_reach_and_leaders_enforce_it() {

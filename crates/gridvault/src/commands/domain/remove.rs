@@ -57,13 +57,10 @@ pub async fn run(grid: &GridArgs, admin: &Client, name: &str, number: Domain, dr
         return Err(Error::Denied(tally.why_kept()).into());
     }
     // The records of S3's buckets go last, since locked objects need theirs. Only an unconfined administrator may delete them.
-    tally.delete_all(&within, admin, Shelf::Versions, |_| true).await?;
-    execute_by_name(admin, AdminCommand::RemoveDomain { domain: name.into(), number }).await?;
-    // Until just now, an administrator's sync or backup could still write to it.
     for shelf in [Shelf::Unfinished, Shelf::Versions] {
-        tally.delete_all(&within, &within, shelf, |root| !root.key.is_reserved()).await?;
+        tally.delete_all(&within, admin, shelf, |_| true).await?;
     }
-    ensure!(tally.kept == 0, "a locked version has arrived meanwhile; `gridvault ls` shows it in #{}", number.0);
+    execute_by_name(admin, AdminCommand::RemoveDomain { domain: name.into(), number }).await?;
     note(format_args!("Removed the domain {name}. Its bytes stay on the disks until `gridvault gc --erase`."));
     Ok(())
 }

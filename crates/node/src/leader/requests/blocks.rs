@@ -13,7 +13,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
-    leader::{Admit, Announce, BlockData, BlockWrite, Locate, Located, Query, Renew, Turn, Write},
+    leader::{Admit, Announce, BlockData, BlockRules, BlockWrite, Locate, Located, Query, Renew, Turn, Write},
 };
 use tokio::time::timeout;
 
@@ -118,8 +118,11 @@ impl Leader {
     /// Verifies and erasure-codes blocks, and returns their receipts once all 12 peers have the fragments on disk.
     /// The blocks that it has coded are left so in `uploads`.
     async fn store(&self, write: &mut Write) -> Result<Vec<Receipt>, Fault> {
-        let Write { ref mut uploads, token, seat, pace, .. } = *write;
+        let Write { ref mut uploads, token, seat, pace, checked_by, .. } = *write;
         let (map, state) = self.ready_for_writers().await?;
+        if uploads.first().is_some_and(|upload| BlockRules::of(&map, upload.shape.domain) != checked_by) {
+            return Err(Fault::NotNow("the domain's settings have just changed".into()));
+        }
         if !uploads.iter().all(|upload| state.honours(upload.oldest_receipt)) {
             return Err(Error::Expired.into());
         }
