@@ -300,7 +300,10 @@ fn r13_a_conversion_pauses_while_there_is_still_room_for_backups() {
     shape.settings.container_bytes = 128 << 10;
     let grid = SimGrid::new(7, shape);
     for number in (0..).take_while(|_| grid.percent_full(&grid.nodes()[0]) < 90) {
-        grid.back_up(&format!("backup {number}"), &grid.data(200_000));
+        // Conversion stops at 91%, and a large backup or the journal's swings would each overshoot that.
+        let is_near = grid.percent_full(&grid.nodes()[0]) >= 85;
+        grid.back_up(&format!("backup {number}"), &grid.data(if is_near { 40_000 } else { 200_000 }));
+        grid.wait(Duration::from_secs(if is_near { 120 } else { 0 }));
     }
     choose(&grid, Parity::Four);
     grid.wait(Duration::from_secs(120));
