@@ -299,11 +299,9 @@ fn r13_a_conversion_pauses_while_there_is_still_room_for_backups() {
     let mut shape = Shape { nodes: 12, disk_bytes: 2 << 20, leaf_bytes: 32 << 10, ..Shape::default() };
     shape.settings.container_bytes = 128 << 10;
     let grid = SimGrid::new(7, shape);
-    for number in (0..).take_while(|_| grid.percent_full(&grid.nodes()[0]) < 90) {
-        // Conversion stops at 91%, and a large backup or the journal's swings would each overshoot that.
-        let is_near = grid.percent_full(&grid.nodes()[0]) >= 85;
-        grid.back_up(&format!("backup {number}"), &grid.data(if is_near { 40_000 } else { 200_000 }));
-        grid.wait(Duration::from_secs(if is_near { 120 } else { 0 }));
+    // Conversion stops at 91%, and would take this to 96%. The last backup and a checkpoint's ballast may add 4% before it.
+    for number in (0..).take_while(|_| grid.percent_full(&grid.nodes()[0]) < 85) {
+        grid.back_up(&format!("backup {number}"), &grid.data(200_000));
     }
     choose(&grid, Parity::Four);
     grid.wait(Duration::from_secs(120));
