@@ -1,0 +1,121 @@
+"""Watches a grid and its machine while a night lasts, and says what explains a miss."""
+
+import os
+import statistics
+import threading
+import time
+from dataclasses import dataclass
+from itertools import pairwise
+from pathlib import Path
+
+from ..grid import LocalGrid
+from ..machine import GB, MB, Broken
+from .clients import TICKS_A_SECOND
+from .disks import KINDS, WAYS, Costs, HardDisks, total
+from .marks import WINDOW_SECONDS, Night, Status
+
+
+@dataclass
+class Sample:
+    time: float
+    costs: Costs
+    loads: dict[str, tuple[float, float]]
+    busy_cpu_seconds: float
+    free_memory: int
+
+
+def fullness(status: Status) -> float:
+    """In percent, of the nodes that are up."""
+    nodes = [node for node in status["nodes"] if node["up"]]
+    return 100 * sum(node["used_bytes"] for node in nodes) / sum(node["capacity_bytes"] for node in nodes)
+
+
+class Watch:
+    """It samples each second inside a `with`. A status may be slow to come, so those have a thread of their own."""
+
+    def __init__(self, grid: LocalGrid, disks: HardDisks) -> None:
+        self.grid, self.disks, self.cores = grid, disks, {f"cpu{core}" for core in os.sched_getaffinity(0)}
+        self.samples, self.statuses = [self.sample()], [grid.status()]
+        self.is_over = threading.Event()
+        self.threads = [threading.Thread(target=it, daemon=True) for it in (self.keep_sampling, self.keep_asking)]
+
+    def __enter__(self) -> "Watch":
+        for thread in self.threads:
+            thread.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.is_over.set()
+        for thread in self.threads:
+            thread.join()
+        self.ask()
+
+    def sample(self) -> Sample:
+        lines = (line.split() for line in Path("/proc/stat").read_text().splitlines())
+        # All but idle and waiting for I/O.
+        ticks = sum(int(line[at]) for line in lines if line[0] in self.cores for at in (1, 2, 3, 6, 7, 8))
+        free = int(Path("/proc/meminfo").read_text().split("MemAvailable:")[1].split()[0]) << 10
+        return Sample(time.time(), self.disks.costs(), self.disks.loads(), ticks / os.sysconf("SC_CLK_TCK"), free)
+
+    def keep_sampling(self) -> None:
+        while not self.is_over.wait(1):
+            self.samples.append(self.sample())
+
+    def ask(self) -> None:
+        try:
+            self.statuses.append(self.grid.status())
+        except Broken:
+            # Terms are counted from any status to the next, and a grid that gives none is not seen to settle.
+            pass
+
+    def keep_asking(self) -> None:
+        while not self.is_over.wait(1):
+            self.ask()
+
+    def between(self, start: float, end: float) -> list[Sample]:
+        first, last = (min(self.samples, key=lambda it: abs(it.time - moment)) for moment in (start, end))
+        return [it for it in self.samples if first.time <= it.time <= last.time]
+
+    def cpu_share(self, first: Sample, last: Sample) -> float:
+        return (last.busy_cpu_seconds - first.busy_cpu_seconds) / (last.time - first.time) / len(self.cores)
+
+    def explain(self, night: Night, disks: int) -> list[str]:
+        samples = self.between(night.start, night.start + night.seconds)
+        steps = samples[::WINDOW_SECONDS] if len(samples) > WINDOW_SECONDS else [samples[0], samples[-1]]
+        backups = [it for record in night.records for it in record.backups]
+        if not backups:
+            return ["no backup was acknowledged"]
+        read, gigabytes = night.acknowledged_bytes(), max(1, night.mean_rate() * night.seconds) / GB
+        costs, shares = samples[-1].costs - samples[0].costs, arm_shares(samples[0], samples[-1])
+        rates = night.rates(WINDOW_SECONDS)[:: WINDOW_SECONDS * TICKS_A_SECOND]
+        waited, overslept = night.generator_lag()
+        return [
+            f"MB/s a disk: mean {night.mean_rate() / disks / MB:.1f}; each {WINDOW_SECONDS} s "
+            + " ".join(f"{rate / disks / MB:.0f}" for rate in rates),
+            f"arms busy: mean {statistics.fmean(shares):.0%}, busiest {max(shares):.0%}, longest queue "
+            f"{max(queued for it in samples for _, queued in it.loads.values()):.1f} s; busiest % each {WINDOW_SECONDS} s "
+            + " ".join(f"{100 * max(arm_shares(*pair)):.0f}" for pair in pairwise(steps)),
+            f"a GB: {total(costs, 'ns') / 1e9 / gigabytes:.1f} arm s, {total(costs, 'seeks') / gigabytes:.0f} seeks. "
+            "Arm s/seeks/MB:",
+            *(f"  {way} {by_kind(costs, way, gigabytes)}" for way in WAYS),
+            f"{len(backups)} backups read {read / GB:.1f} GB: {sum(it.new_bytes for it in backups) / read:.1%} new, "
+            f"{sum(it.sent_bytes for it in backups) / read:.1%} sent",
+            f"CPU: {self.cpu_share(samples[0], samples[-1]):.0%} of {len(self.cores)} cores, "
+            f"{max(self.cpu_share(*pair) for pair in pairwise(steps)):.0%} at most; "
+            f"{min(it.free_memory for it in samples) / GB:.0f} GB free; "
+            f"the worst client waited {waited:.0%} for its data, and woke {overslept:.2f} s late",
+        ]
+
+
+def arm_shares(first: Sample, last: Sample) -> list[float]:
+    seconds = last.time - first.time
+    return [(done - first.loads.get(name, (0, 0))[0]) / seconds for name, (done, _) in last.loads.items()]
+
+
+def by_kind(costs: Costs, way: str, gigabytes: float) -> str:
+    """Leaves out what rounds to nothing."""
+    parts = []
+    for kind in KINDS:
+        ns, seeks, size = (costs[way, kind, unit] / gigabytes for unit in ("ns", "seeks", "bytes"))
+        parts += [f"{kind} {ns / 1e9:.1f}/{seeks:.0f}/{size / MB:.0f}"] * (ns >= 5e7)
+    return ", ".join(parts)
