@@ -305,6 +305,7 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 1953 [The long checks of 0.2.0](1953-the-long-checks-of-0.2.0.md)
 - 3309 [`diff` listed the hard links that a file had left](3309-diff-listed-the-links-that-a-file-had-left.md)
 - 3310 [The last checks of the fixes since 0.2.0](3310-the-last-checks.md)
+- 3550 [A night on emulated hard disks](3550-a-night-on-emulated-hard-disks.md)
 
 ## Code review and terminology
 

@@ -79,6 +79,15 @@ class Marks(unittest.TestCase):
             self.assertEqual([it.passes for it in marks.twice_the_baseline(night(range(stalled)), 1, baseline)], verdicts)
         self.assertEqual([marks.restore_keeps_half(night(), night(made=n)).passes for n in (12, 11)], [True, False])
 
+    def test_a_miss_is_blamed_on_a_generator_that_lagged(self):
+        def kept_up(made, **lag):
+            it = night(made=made)
+            vars(it.records[0]).update(lag)
+            return it.generator_kept_up()
+
+        self.assertEqual([kept_up(20), kept_up(24, waited_for_data=200)], [True, True])
+        self.assertEqual([kept_up(20, waited_for_data=200), kept_up(20, overslept=2)], [False, False])
+
     def test_uneven_clients_offer_the_rate_and_are_out_of_step(self):
         sizes = marks.uneven_sizes(96, 2 << 30)
         counts = marks.backup_counts(sizes, 680e9)

@@ -21,7 +21,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO, Any, cast
 
-from ..machine import MIB, ensure
+from ..machine import MIB, ensure, reap
 
 KEEP = 2
 PIECE = MIB
@@ -108,6 +108,9 @@ class Record:
     # These two tell whether the load generator kept up.
     waited_for_data: float = 0
     overslept: float = 0
+    # CPU seconds: of making and pacing the data, and of `put` and `rm`.
+    generator_cpu: float = 0
+    program_cpu: float = 0
 
 
 def widened(pipe: IO[bytes] | None) -> IO[bytes]:
@@ -169,6 +172,8 @@ def back_up_once(record: Record, start: float, plan: Plan) -> None:
         answer, _ = put.communicate()
         ended = time.time()
         patience.cancel()
+        source.close()
+        record.generator_cpu += reap(maker)[0]
     stall = max(stall, ended - fed)
     if put.returncode:
         record.stall = max(record.stall, stall)
@@ -203,6 +208,9 @@ def back_up(client: Client, plan: Plan) -> Record:
             for version in sorted(client.kept)[:-KEEP]:
                 del client.kept[version]
                 beside.submit(expire, version)
+    used = os.times()
+    record.program_cpu = used.children_user + used.children_system - record.generator_cpu
+    record.generator_cpu += used.user + used.system
     return record
 
 

@@ -19,8 +19,8 @@ TERMS_A_BAD_SLOT = 1.1
 SETTLING_SECONDS = 180
 # In points of a percent. The live data itself varies by about as much from night to night.
 FULLNESS_NOISE = 0.1
-# The load generator is too slow if a client waited for its data for this share of a night, or woke this late.
-MOST_WAITING_FOR_DATA = 0.25
+# A miss may be the load generator's fault if a client waited for its data for this share of a night, or woke this late.
+MOST_WAITING_FOR_DATA = 0.5
 MOST_OVERSLEPT_SECONDS = 1
 
 
@@ -73,8 +73,10 @@ class Night:
         return waited / self.seconds, max(record.overslept for record in self.records)
 
     def generator_kept_up(self) -> bool:
+        """A slow generator can only lower the figures. So it has kept up if the offer was taken, however narrowly."""
         waited, overslept = self.generator_lag()
-        return waited <= MOST_WAITING_FOR_DATA and overslept <= MOST_OVERSLEPT_SECONDS
+        had_slack = waited <= MOST_WAITING_FOR_DATA and overslept <= MOST_OVERSLEPT_SECONDS
+        return had_slack or (bytes_done(self).passes and worst_window(self).passes)
 
 
 def uneven_sizes(count: int, largest: int) -> list[int]:

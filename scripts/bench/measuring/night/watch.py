@@ -89,6 +89,9 @@ class Watch:
         costs, shares = samples[-1].costs - samples[0].costs, arm_shares(samples[0], samples[-1])
         rates = night.rates(WINDOW_SECONDS)[:: WINDOW_SECONDS * TICKS_A_SECOND]
         waited, overslept = night.generator_lag()
+        cpu = (samples[-1].busy_cpu_seconds - samples[0].busy_cpu_seconds) / gigabytes
+        of_clients = sum(it.program_cpu for it in night.records) * GB / read
+        of_generator = sum(it.generator_cpu for it in night.records) * GB / read
         return [
             f"MB/s a disk: mean {night.mean_rate() / disks / MB:.1f}; each {WINDOW_SECONDS} s "
             + " ".join(f"{rate / disks / MB:.0f}" for rate in rates),
@@ -102,8 +105,9 @@ class Watch:
             f"{sum(it.sent_bytes for it in backups) / read:.1%} sent",
             f"CPU: {self.cpu_share(samples[0], samples[-1]):.0%} of {len(self.cores)} cores, "
             f"{max(self.cpu_share(*pair) for pair in pairwise(steps)):.0%} at most; "
-            f"{min(it.free_memory for it in samples) / GB:.0f} GB free; "
-            f"the worst client waited {waited:.0%} for its data, and woke {overslept:.2f} s late",
+            f"s a GB: clients {of_clients:.1f}, generator {of_generator:.1f}, grid {cpu - of_clients - of_generator:.1f}; "
+            f"{min(it.free_memory for it in samples) / GB:.0f} GB free",
+            f"generator: the worst client waited {waited:.0%} for its data, and woke {overslept:.2f} s late",
         ]
 
 
