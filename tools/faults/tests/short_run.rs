@@ -9,7 +9,10 @@ fn a_real_grid_keeps_its_promises_under_load_and_faults() {
     let checker = Path::new(env!("CARGO_BIN_EXE_gridvault-faults"));
     let mut build = Command::new(env!("CARGO"));
     build.args(["build", "--quiet", "--workspace", "--test", "grid"]);
-    build.args(checker.parent().is_some_and(|folder| folder.ends_with("release")).then_some("--release"));
+    let profile = checker.parent().and_then(Path::file_name).unwrap();
+    if profile != "debug" {
+        build.arg("--profile").arg(profile);
+    }
     assert!(build.status().unwrap().success());
 
     let folder = tempfile::tempdir().unwrap();

@@ -36,7 +36,14 @@ pub struct Stage {
 }
 
 /// Hands each stage to `report` as it ends. Every check of a random run applies.
-pub fn run_large(seed: u64, nodes: usize, slots_per_node: u32, log: LevelFilter, report: impl FnMut(Stage)) -> Check {
+// Were it generic, each caller would compile a whole run again.
+pub fn run_large(
+    seed: u64,
+    nodes: usize,
+    slots_per_node: u32,
+    log: LevelFilter,
+    report: &mut dyn FnMut(Stage),
+) -> Check {
     let settings = Settings { slots_per_node, rebuild_after: Duration::from_secs(2), ..Settings::default() };
     let rig = Rig::new(seed, Shape { nodes, racks: 12, settings, ..Shape::default() }, log);
     rig.run(live(&rig.grid, report))

@@ -6,6 +6,10 @@ use clap::Parser;
 use gridvault_sim::{Outcome, Theme, run_large, run_seeds, run_theme};
 use tracing::level_filters::LevelFilter;
 
+/// A run takes an eighth less time than with glibc's, and is the same run (journal 3570).
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Puts simulated grids through random runs of faults, and checks that they keep their promises.
 #[derive(Parser)]
 struct Args {
@@ -47,7 +51,7 @@ fn main() -> ExitCode {
     let (args, began) = (Args::parse(), Instant::now());
     let log = args.log.unwrap_or(LevelFilter::OFF);
     if let (Some(nodes), Some(seed)) = (args.nodes, args.seed) {
-        let result = run_large(seed, nodes.into(), args.slots_per_node, log, |stage| print!("{stage}"));
+        let result = run_large(seed, nodes.into(), args.slots_per_node, log, &mut |stage| print!("{stage}"));
         println!("{} in {:.1?}", result.as_ref().err().map_or("passed", String::as_str), began.elapsed());
         return if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
     }

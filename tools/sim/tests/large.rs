@@ -17,7 +17,7 @@ use tracing::level_filters::LevelFilter;
 fn a_large_grid_is_told_only_what_changes_and_pulls_only_what_is_sent() {
     const NODES: u64 = 36;
     let mut stages = Vec::new();
-    run_large(1, NODES as usize, 12, LevelFilter::OFF, |stage| stages.push(stage)).unwrap();
+    run_large(1, NODES as usize, 12, LevelFilter::OFF, &mut |stage| stages.push(stage)).unwrap();
     let stage = |name: &str| stages.iter().find(|stage| stage.name.starts_with(name)).unwrap();
 
     let collection = stage("collection");

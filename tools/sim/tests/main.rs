@@ -36,6 +36,10 @@ mod sweeps;
 mod tokens;
 mod wide;
 
+/// A run takes an eighth less time than with glibc's, and is the same run (journal 3570).
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Cargo does not look for tests here, so a file that the list above lacks would never run.
 #[test]
 fn every_file_of_tests_is_in_a_program() {

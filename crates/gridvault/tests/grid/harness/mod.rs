@@ -32,7 +32,6 @@ pub const MIB: u64 = 1 << 20;
 const BINARY: &str = env!("CARGO_BIN_EXE_gridvault");
 /// Only there to turn a hang into a failure. No test is about speed.
 pub const TIMEOUT: Duration = Duration::from_secs(300);
-const CORES_FOR_A_GRID: usize = 4;
 
 /// Streams with different numbers have nothing in common.
 pub fn recipe(client: u64, bytes: u64) -> Recipe {
@@ -298,9 +297,10 @@ fn this_tests_turn() -> Arc<File> {
     turn
 }
 
-/// The turns are locks on files, so they hold whether tests are threads or processes.
+/// The turns are locks on files, so they hold whether tests are threads or processes. A test keeps one core busy on
+/// average, so there are three turns for four cores, as in `scripts/test`.
 fn wait_for_a_turn() -> File {
-    let turns = thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(CORES_FOR_A_GRID));
+    let turns = thread::available_parallelism().map_or(1, |cores| (3 * cores.get()).div_ceil(4));
     let lock = |turn| {
         let file = File::create(Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("turn-{turn}"))).unwrap();
         file.try_lock().is_ok().then_some(file)
