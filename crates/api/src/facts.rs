@@ -17,6 +17,9 @@ pub struct Facts {
     pub order: Option<WriteOrder>,
     /// Whether any leaf is a delta, and so keeps the bytes of its base alive. The grid sets it, from the top's receipt.
     pub has_deltas: bool,
+    /// Each byte of this directory's contents belongs to one of its files, so it keeps nothing of a deleted one. Only the
+    /// writer of a sealed directory can tell.
+    pub has_no_dead_bytes: bool,
     pub seal: Option<Box<Seal>>,
     /// Set in a copy of another grid's version.
     pub origin: Option<Box<Origin>>,

@@ -23,6 +23,7 @@ pub struct Progress {
     /// Whether it has yielded a [`Piece::NoMounts`](crate::Piece::NoMounts).
     pub(crate) has_no_mounts: AtomicBool,
     pub(crate) mount_above: AtomicU8,
+    pub(crate) has_no_dead_bytes: AtomicBool,
     pub(crate) doubt: Mutex<Option<Doubt>>,
     pub(crate) missing_mounts: Mutex<Vec<Vec<u8>>>,
 }
@@ -57,6 +58,11 @@ impl Progress {
     /// See [`gridvault_api::Facts::mount_above`].
     pub fn expect_mount_above(&self, steps: u8) {
         self.mount_above.store(steps, Relaxed);
+    }
+
+    /// See [`gridvault_api::Facts::has_no_dead_bytes`].
+    pub fn rule_out_dead_bytes(&self) {
+        self.has_no_dead_bytes.store(true, Relaxed);
     }
 
     /// Bytes read from the source.

@@ -20,6 +20,7 @@ use crate::{
     index::{Bound, Index},
     is_directory,
     layout::Layout,
+    live::Live,
 };
 
 const PAGES_IN_A_READ: usize = 32;
@@ -41,6 +42,7 @@ pub(crate) fn ranges_of(client: &Client, root: &Root) -> Result<ReadRange> {
 /// A version of a directory. Paths are relative to its top, whose own path is empty.
 pub struct Browser {
     layout: Layout,
+    contents_bytes: u64,
     /// A catalog without an index is one page.
     index: Index,
     /// For each page but the first, the last path before it.
@@ -78,9 +80,9 @@ impl Browser {
 
     pub async fn new(read: ReadRange, stream_bytes: u64) -> Result<Self> {
         let layout = Layout::read(read, stream_bytes).await?;
-        let index = layout.index().await?;
+        let (index, contents_bytes) = layout.index().await?;
         let before = index.bounds[1..index.bounds.len() - 1].iter().map(Bound::path).collect();
-        Ok(Self { layout, index, before, pages: LruCache::new(CACHED_PAGES).into() })
+        Ok(Self { layout, contents_bytes, index, before, pages: LruCache::new(CACHED_PAGES).into() })
     }
 
     pub async fn entry(&self, path: &Path) -> Result<Option<Entry>> {
@@ -113,6 +115,15 @@ impl Browser {
             stream::iter(page.within(path).map(move |index| entry(&page, index)))
         };
         self.load_all(self.pages_of(path).collect()).map_ok(entries).try_flatten().boxed()
+    }
+
+    /// The ranges of the contents that belong to no file, in order.
+    pub async fn dead_ranges(&self) -> Result<Vec<Range<u64>>> {
+        let (mut live, mut entries) = (Live::default(), self.walk("".as_ref()));
+        while let Some((_, entry)) = entries.try_next().await? {
+            entry.file().into_iter().for_each(|file| live.add(file.range()));
+        }
+        Ok(live.gaps(self.contents_bytes).collect())
     }
 
     /// All that the backup could not read.

@@ -159,19 +159,19 @@ impl Layout {
         Ok(bytes)
     }
 
-    /// The stored index, or else one that makes the whole catalog a page.
-    pub async fn index(&self) -> Result<Index> {
+    /// The stored index, or else one that makes the whole catalog a page. Also where the contents end.
+    pub async fn index(&self) -> Result<(Index, u64)> {
         let Range { start, end } = self.entries;
         let (entries, places) = (end - start, self.places.end - self.places.start);
         if self.get(start..end.min(start + INDEXED.len() as u64)).await? != INDEXED {
             let bounds = vec![Bound::default(), Bound { entries, places, ..Bound::default() }];
-            return Ok(Index { bounds, ..Index::default() });
+            return Ok((Index { bounds, ..Index::default() }, start));
         }
         let impossible = || Error::Malformed("its index is impossible");
         let length = self.get(start.saturating_sub(8)..start).await?;
         let length = u64::from_le_bytes(length.try_into().map_err(|_| impossible())?);
         let index_start = (start - 8).checked_sub(length).filter(|_| length <= 2 * entries).ok_or_else(impossible)?;
-        Index::decode(&self.get(index_start..start - 8).await?, entries, places)
+        Ok((Index::decode(&self.get(index_start..start - 8).await?, entries, places)?, index_start))
     }
 }
 

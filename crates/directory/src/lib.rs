@@ -19,6 +19,7 @@ mod inventory;
 mod items;
 mod layout;
 mod links;
+mod live;
 mod mend;
 mod metadata;
 mod mount_points;

@@ -3,7 +3,7 @@
 //! Small files share leaves. A leaf is reused whole if any of its files is unchanged, so it may carry dead bytes. A
 //! version that replaces the others must hold nothing of a deleted file. It gets a copy of only the live bytes instead.
 
-use std::{collections::BTreeMap, mem::take, ops::Range, os::fd::OwnedFd, path::Path};
+use std::{mem::take, ops::Range, os::fd::OwnedFd, path::Path};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -15,6 +15,7 @@ use crate::{
     BackupOptions, Entry, File, Result,
     inventory::{Inventory, State},
     items::{Item, Items},
+    live::Live,
     pieces::Sender,
     read::SMALL_FILE_BYTES,
     recheck::{Doubted, if_small, same_small_files},
@@ -94,7 +95,7 @@ pub(crate) fn reuse(
             if reused_file(item).is_some_and(|file| !stays(file.range())) {
                 item.seen.state = State::Unread;
             }
-            left.add(item);
+            reused_file(item).into_iter().for_each(|file| left.add(file.range()));
         })?;
         live = left.into_ranges();
         parts = subtrees(&live)?;
@@ -139,7 +140,7 @@ fn keep_unchanged(
             waiting[index].seen.state = State::Kept;
         }
         for mut item in waiting.drain(..) {
-            live.add(&mut item);
+            reused_file(&mut item).into_iter().for_each(|file| live.add(file.range()));
             items.push(&item);
         }
         Ok(())
@@ -198,29 +199,6 @@ fn pair_up(old: &Spooled, items: Items, mut visit: impl FnMut(&Path, Item, Optio
         next = pass(later, None)?;
     }
     Ok(())
-}
-
-/// The ranges of the previous version that are taken over. It has the end of each by its start, and no two touch.
-#[derive(Default)]
-struct Live(BTreeMap<u64, u64>);
-
-impl Live {
-    fn add(&mut self, item: &mut Item) {
-        let Some(Range { start, mut end }) = reused_file(item).map(|file| file.range()) else { return };
-        while let Some((&other_start, other_end)) = self.0.range_mut(..=end).next_back().filter(|it| *it.1 >= start) {
-            end = end.max(*other_end);
-            if other_start <= start {
-                *other_end = end;
-                return;
-            }
-            self.0.remove(&other_start);
-        }
-        self.0.insert(start, end);
-    }
-
-    fn into_ranges(self) -> Vec<Range<u64>> {
-        self.0.into_iter().map(|(start, end)| start..end).collect()
-    }
 }
 
 /// The overlap of `range` with each range of `sorted` that it meets.

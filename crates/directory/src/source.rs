@@ -17,6 +17,7 @@ use crate::{
     cursor::Cursor,
     inventory::{Age, Inventory, State},
     items::Item,
+    live::Live,
     metadata::describe_stamp,
     mount_points,
     moves::{Inode, Moved, Moves, wait_for_reports_along},
@@ -219,7 +220,7 @@ impl Source {
     ) -> Result<Totals> {
         let (mut catalog, mut kept, mut has_files) = (Spooler::default(), 0, false);
         // An entry that has gone or failed is kept only if the next lies in it.
-        let mut doubtful = None::<Entry>;
+        let (mut doubtful, mut live) = (None::<Entry>, Live::default());
         items.for_each(|path, Item { mut entry, seen }| {
             if entry.is_torn {
                 let severity = if self.options.allow_changing { Severity::Warning } else { Severity::Doubt };
@@ -236,6 +237,7 @@ impl Source {
                 (doubtful.take().filter(|it| it.depth < entry.depth), entry.depth == 0 || seen.state == State::Kept);
             for entry in above.iter().chain(is_kept.then_some(&entry)) {
                 catalog.push(entry);
+                entry.file().into_iter().for_each(|file| live.add(file.range()));
                 (kept, has_files) = (kept + 1, has_files || !entry.is_directory());
             }
             doubtful = (!is_kept).then_some(entry);
@@ -257,6 +259,9 @@ impl Source {
             self.options.put.progress.distrust(gridvault_api::Doubt::KeptChanging);
         }
         let progress = &self.options.put.progress;
+        if live.gaps(self.sent_bytes).next().is_none() {
+            progress.rule_out_dead_bytes();
+        }
         if problems.iter().any(mount_points::is_about_a_missing_one) {
             progress.distrust(gridvault_api::Doubt::MountMissing);
         } else if mount_points.is_empty() && why_unchecked.is_none() {

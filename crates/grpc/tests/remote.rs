@@ -60,6 +60,7 @@ fn facts() -> Facts {
         doubt: Some(Doubt::MountUnchecked),
         is_disowned: true,
         has_no_mounts: true,
+        has_no_dead_bytes: true,
         mount_above: 2,
         missing_mounts: [7, 8].into(),
         ..Facts::of(Kind::Directory)

@@ -11,6 +11,7 @@ pub(crate) mod fetch;
 mod in_memory;
 mod packed;
 pub(crate) mod queue;
+mod remains;
 mod sharing;
 mod substitutes;
 mod verify;
@@ -24,7 +25,6 @@ use gridvault_block::Salt;
 use gridvault_seal::BadSeal;
 use tokio::sync::{mpsc, oneshot};
 
-pub use self::verify::Wholeness;
 use self::{
     cache::{BlockCache, Hits},
     deltas_ahead::DeltasAhead,
@@ -32,6 +32,7 @@ use self::{
     substitutes::Substitutes,
     verify::Visited,
 };
+pub use self::{remains::Shown, verify::Wholeness};
 use crate::{
     Client, Error, Result,
     session::Session,

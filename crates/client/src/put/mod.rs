@@ -582,6 +582,7 @@ impl Put<'_> {
             completeness,
             has_files,
             has_no_mounts,
+            has_no_dead_bytes: progress.has_no_dead_bytes.load(Relaxed),
             place: self.options.place,
             mount_above: progress.mount_above.load(Relaxed),
             order,

@@ -15,6 +15,7 @@ use gridvault_protocol::SLOTS;
 
 use super::{
     console::{self, count, named, note, print, size},
+    remains,
     target::{DomainArg, Scope},
 };
 use crate::{connect::GridArgs, units::parse_size};
@@ -31,7 +32,7 @@ pub struct GcArgs {
     #[arg(long)]
     audit: bool,
     /// Leave no byte of a deleted backup's blocks on any disk that works, however little space that frees. It implies
-    /// --free-orphans, and frees all unfinished backups, which then start again
+    /// --free-orphans, and frees all unfinished backups, which then start again. It exits 1 if any such byte may be left
     // Off by default, since it copies a whole container to be rid of one block. Turn it on when data must be gone, as
     // when a tenant has left (journal 1285).
     #[arg(long)]
@@ -51,7 +52,9 @@ pub async fn gc(grid: &GridArgs, args: GcArgs) -> anyhow::Result<()> {
         client.execute(AdminCommand::FreeOrphans).await.context("cannot free the orphans")?;
     }
     let GcArgs { audit, erase, .. } = args;
+    let mut suspects = Vec::new();
     if erase {
+        suspects = remains::suspects(client).await.context("cannot list the versions")?;
         free_unfinished(client).await.context("cannot free the unfinished backups")?;
         free_surplus_parts(client).await.context("cannot free the parts of S3's uploads")?;
     }
@@ -74,7 +77,7 @@ pub async fn gc(grid: &GridArgs, args: GcArgs) -> anyhow::Result<()> {
     let (freed, left) = (size(before.stored_bytes.saturating_sub(after.stored_bytes)), size(after.stored_bytes));
     let audited = if args.audit { ", and the audit agrees" } else { "" };
     note(format_args!("Collected garbage{audited}: freed {freed}; {} blocks take {left}", after.blocks));
-    if erase { finish_erasing(&scope, &admin_reply).await } else { Ok(()) }
+    if erase { finish_erasing(&scope, &admin_reply, suspects).await } else { Ok(()) }
 }
 
 /// An unfinished backup keeps the blocks that it shares with a deleted version.
@@ -112,8 +115,8 @@ async fn free_surplus_parts(client: &Client) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Waits until the files that splits and moves have left behind are gone too, and says what may not have been erased.
-async fn finish_erasing(scope: &Scope, collected: &AdminReply) -> anyhow::Result<()> {
+/// Waits until the files that splits and moves have left behind are gone too, and fails for what may not have been erased.
+async fn finish_erasing(scope: &Scope, collected: &AdminReply, suspects: Vec<Root>) -> anyhow::Result<()> {
     let lacks_a_disk = |node: &NodeStatus| !node.up || node.failed_disks > 0;
     let (began, patience) = (Instant::now(), SWEEP_TAKES.min(scope.client.options().timeout / 2));
     let is_over = |status: &Status| {
@@ -146,10 +149,12 @@ async fn finish_erasing(scope: &Scope, collected: &AdminReply) -> anyhow::Result
         left.extend(unerased.map(|path| format!("{} on {name} was not erased", path.escape_debug())));
     }
     left.iter().for_each(|what| note(format_args!("warning: {what}")));
-    let except = if left.is_empty() { "" } else { ", except there" };
-    note(format_args!(
-        "Erased all blocks that no version needs{except}. A version that is made of deltas needs their bases too."
-    ));
+    let on_disks =
+        (!left.is_empty()).then(|| "deleted bytes may be left in the places that are named above".to_owned());
+    let in_versions = remains::name_keepers(scope, suspects).await.context("cannot tell whether all is erased")?;
+    let failures = Vec::from_iter(on_disks.into_iter().chain(in_versions));
+    ensure!(failures.is_empty(), "all else is erased, but {}", failures.join("; and "));
+    note(format_args!("Erased all bytes that no version shows."));
     Ok(())
 }
 

@@ -22,6 +22,7 @@ mod pipe;
 mod producer;
 mod put;
 mod release;
+mod remains;
 mod remove;
 mod restore;
 mod roll;

@@ -162,7 +162,7 @@ fn an_erasure_names_a_node_that_is_back_and_must_keep_its_files_while_its_succes
     grid.start(&returning);
     wait_until("it is back", || grid.status().nodes.iter().any(|node| node.name == returning[0] && node.up));
 
-    let said = grid.run("gc --erase").succeeds().stderr;
+    let said = grid.run("gc --erase").exits(1).stderr;
     let files = grid.shell("grep -rl to-be-erased grid/data").succeeds().text();
     assert!(files.contains(&returning[0]) && said.contains(&returning[0]), "{said}{files}");
 }

@@ -13,6 +13,7 @@ mod deltas;
 mod directories;
 mod disks;
 mod domains;
+mod erasing;
 mod expiring;
 mod failed_backups;
 mod failing_sources;

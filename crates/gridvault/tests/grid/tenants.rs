@@ -168,7 +168,7 @@ fn a_tenant_leaves_as_far_as_locks_allow_and_no_byte_of_it_stays() {
     grid.under_load(|_| {
         grid.kill(victim);
         wait_until("the lock has ended", || grid.run("domain rm leaver").stderr.contains("Removed"));
-        assert!(grid.run("gc --erase --timeout 1m").succeeds().stderr.contains(&victim[0]));
+        assert!(grid.run("gc --erase --timeout 1m").exits(1).stderr.contains(&victim[0]));
         assert!(holders().lines().all(|file| file.contains(&victim[0])), "{}", holders());
     });
     grid.start(victim);

@@ -27,6 +27,6 @@ fn an_erasure_removes_metadata_and_tags_and_names_the_folders_that_it_has_left()
         .succeeds();
     grid.start(&node);
     grid.settle();
-    let said = grid.run("gc --erase").succeeds().stderr;
+    let said = grid.run("gc --erase").exits(1).stderr;
     assert!(said.contains("disk-2 on node-03") && said.contains("disk-1/set-aside/ on node-03"), "{said}");
 }
